@@ -1,0 +1,49 @@
+cmake_minimum_required(VERSION 3.25)
+project(tallytree VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+
+option(TALLYTREE_BUILD_TESTS "Build the tests, benchmarks and experiments" ON)
+
+find_package(Boost 1.81 REQUIRED COMPONENTS json)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(Threads REQUIRED)
+
+add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+include_directories(src)
+
+# Defines the static library tallytree_<name> from the calling directory's sources. The remaining
+# arguments are the libraries that it depends on.
+function(add_tallytree_library name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  add_library(tallytree_${name} STATIC ${sources})
+  target_link_libraries(tallytree_${name} PUBLIC ${ARGN})
+endfunction()
+
+# Adds each direct subdirectory of `parent` that has a CMakeLists.txt.
+function(add_subdirectories parent)
+  file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
+  foreach(list_file ${list_files})
+    cmake_path(GET list_file PARENT_PATH directory)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+add_subdirectories(src)
+
+if(TALLYTREE_BUILD_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+  add_subdirectories(tests)
+  add_subdirectories(bench)
+  add_subdirectories(experiments)
+endif()

@@ -1,0 +1,43 @@
+#include "tree/message_budget.h"
+
+#include <algorithm>
+
+namespace tallytree {
+namespace {
+
+constexpr double kNanosecondsPerSecond = 1e9;
+constexpr double kRootReportRate = 0.5 * kMessageBudget;
+constexpr double kMaxCombinerParentRate = 0.4 * kMessageBudget;
+constexpr Duration kMinReportInterval = 1500us;
+
+double get_replication_rate() { return (kReplicaCount - 1) * get_link_rate(kRaftInterval); }
+
+}  // namespace
+
+double get_link_rate(Duration interval) {
+  return 2 * kNanosecondsPerSecond / static_cast<double>(interval.count());
+}
+
+Duration divide_rate(double rate, std::size_t link_count) {
+  const double nanoseconds = 2 * kNanosecondsPerSecond * static_cast<double>(link_count) / rate;
+  return std::max(kMinLinkInterval, Duration(static_cast<Duration::rep>(nanoseconds)));
+}
+
+Duration get_report_interval(std::size_t shard_count) {
+  return std::max(kMinReportInterval, divide_rate(kRootReportRate, shard_count));
+}
+
+double get_shard_child_rate(std::size_t shard_count) {
+  return kMessageBudget - get_replication_rate() - get_link_rate(get_report_interval(shard_count));
+}
+
+double get_root_child_rate(std::size_t shard_count) {
+  return kMessageBudget - get_replication_rate() -
+         static_cast<double>(shard_count) * get_link_rate(get_report_interval(shard_count));
+}
+
+Duration get_min_parent_interval(std::size_t parent_count) {
+  return divide_rate(kMaxCombinerParentRate, parent_count);
+}
+
+}  // namespace tallytree

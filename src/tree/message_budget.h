@@ -1,0 +1,34 @@
+// Divides a node's message limit among its links. Rates count frames sent plus received.
+#pragma once
+
+#include <cstdint>
+
+#include "base/time.h"
+#include "wire/protocol_node.h"
+
+namespace tallytree {
+
+// The rest of kMessageLimit absorbs pacer bursts, frames that queued during a pause, and the time
+// that children take to learn a longer interval.
+inline constexpr double kMessageBudget = 0.9 * kMessageLimit;
+
+// Shorter intervals cost CPU time and gain little latency.
+inline constexpr Duration kMinLinkInterval = 500us;
+inline constexpr Duration kRaftInterval = 1500us;
+// The interval of a link whose child currently uses another parent.
+inline constexpr Duration kBackupInterval = 50ms;
+
+// Returns the rate of a link that sends one frame per `interval` in each direction.
+[[nodiscard]] double get_link_rate(Duration interval);
+// Returns the interval at which `link_count` links together reach `rate`.
+[[nodiscard]] Duration divide_rate(double rate, std::size_t link_count);
+
+// Returns the interval between a shard leader and the root leader.
+[[nodiscard]] Duration get_report_interval(std::size_t shard_count);
+// Return the rate that a leader can spend on its links to combiners.
+[[nodiscard]] double get_shard_child_rate(std::size_t shard_count);
+[[nodiscard]] double get_root_child_rate(std::size_t shard_count);
+// Returns the shortest interval that a combiner accepts on each of `parent_count` active links.
+[[nodiscard]] Duration get_min_parent_interval(std::size_t parent_count);
+
+}  // namespace tallytree

@@ -1,0 +1,192 @@
+// The binary encoding of every frame, log entry and snapshot; docs/formats.md specifies it.
+//
+// Integers and enums are fixed-width little-endian. Strings and vectors have a LEB128 length
+// prefix. An optional or a variant has a one-byte tag. An aggregate is its fields in declaration
+// order, so reordering fields or variant alternatives changes the format.
+#pragma once
+
+#include <array>
+#include <bit>
+#include <boost/mp11/algorithm.hpp>
+#include <boost/pfr/core.hpp>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+#include <stdexcept>
+#include <type_traits>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace tallytree {
+
+static_assert(std::endian::native == std::endian::little);
+
+// Malformed or out-of-protocol input. The transport closes the connection that sent it.
+class DecodeError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+namespace codec_detail {
+
+template <class T, template <class...> class Template>
+inline constexpr bool kIsInstance = false;
+template <template <class...> class Template, class... Arguments>
+inline constexpr bool kIsInstance<Template<Arguments...>, Template> = true;
+
+template <class T>
+inline constexpr bool kIsRaw = std::is_arithmetic_v<T> || std::is_enum_v<T>;
+template <std::size_t Size>
+inline constexpr bool kIsRaw<std::array<std::uint8_t, Size>> = true;
+
+template <class T>
+inline constexpr bool kIsString = std::is_same_v<T, Bytes> || std::is_same_v<T, ByteView>;
+
+// Calls write(data, size) for each piece of the encoding of `value`.
+template <class Write, class T>
+inline void visit_encoding(Write& write, const T& value) {
+  const auto write_length = [&write](std::size_t length) {
+    for (; length >= 0x80; length >>= 7U) {
+      visit_encoding(write, static_cast<std::uint8_t>(length | 0x80U));
+    }
+    visit_encoding(write, static_cast<std::uint8_t>(length));
+  };
+  if constexpr (kIsRaw<T>) {
+    write(&value, sizeof(value));
+  } else if constexpr (kIsString<T>) {
+    write_length(value.size());
+    if (!value.empty()) {
+      write(value.data(), value.size());
+    }
+  } else if constexpr (kIsInstance<T, std::vector>) {
+    write_length(value.size());
+    for (const auto& element : value) {
+      visit_encoding(write, element);
+    }
+  } else if constexpr (kIsInstance<T, std::optional>) {
+    visit_encoding(write, value.has_value());
+    if (value) {
+      visit_encoding(write, *value);
+    }
+  } else if constexpr (kIsInstance<T, std::variant>) {
+    visit_encoding(write, static_cast<std::uint8_t>(value.index()));
+    std::visit([&write](const auto& alternative) { visit_encoding(write, alternative); }, value);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value,
+                               [&write](const auto& field) { visit_encoding(write, field); });
+  }
+}
+
+}  // namespace codec_detail
+
+// Appends the encodings of `values` to `output`.
+template <class... T>
+inline void append_encoded(Bytes& output, const T&... values) {
+  std::size_t total_size = output.size();
+  const std::size_t offset = total_size;
+  auto add_size = [&total_size](const void* /*data*/, std::size_t size) { total_size += size; };
+  (codec_detail::visit_encoding(add_size, values), ...);
+  output.resize(total_size);
+  char* position = output.data() + offset;
+  auto copy_bytes = [&position](const void* data, std::size_t size) {
+    std::memcpy(position, data, size);
+    position += size;
+  };
+  (codec_detail::visit_encoding(copy_bytes, values), ...);
+}
+
+template <class... T>
+[[nodiscard]] Bytes encode(const T&... values) {
+  Bytes output;
+  append_encoded(output, values...);
+  return output;
+}
+
+// Decodes values from a byte range and throws DecodeError on malformed input. A decoded ByteView
+// points into that range. Enum values are not validated.
+class Decoder {
+ public:
+  explicit Decoder(ByteView input) : input_(input) {}
+
+  [[nodiscard]] bool is_empty() const { return input_.empty(); }
+  [[nodiscard]] ByteView get_remainder() const { return input_; }
+
+  template <class T>
+  [[nodiscard]] T read() {
+    T value{};
+    read_into(value);
+    return value;
+  }
+
+  ByteView read_bytes(std::size_t size) {
+    if (size > input_.size()) [[unlikely]] {
+      throw DecodeError("encoded value is truncated");
+    }
+    const ByteView bytes(input_.data(), size);
+    input_.remove_prefix(size);
+    return bytes;
+  }
+
+ private:
+  // Every element takes at least one byte, so a length above the remaining size is malformed.
+  std::size_t read_length() {
+    std::size_t length = 0;
+    for (unsigned shift = 0; shift < 35; shift += 7) {
+      const auto byte = read<std::uint8_t>();
+      length |= static_cast<std::size_t>(byte & 0x7FU) << shift;
+      if (byte < 0x80 && length <= input_.size()) {
+        return length;
+      }
+      if (byte < 0x80) {
+        break;
+      }
+    }
+    throw DecodeError("encoded length exceeds the input size");
+  }
+
+  template <class T>
+  void read_into(T& value) {
+    using codec_detail::kIsInstance;
+    if constexpr (std::is_same_v<T, bool>) {
+      value = read<std::uint8_t>() != 0;
+    } else if constexpr (codec_detail::kIsRaw<T>) {
+      std::memcpy(&value, read_bytes(sizeof(value)).data(), sizeof(value));
+    } else if constexpr (codec_detail::kIsString<T>) {
+      value = read_bytes(read_length());
+    } else if constexpr (kIsInstance<T, std::vector>) {
+      for (std::size_t count = read_length(); count > 0; --count) {
+        read_into(value.emplace_back());
+      }
+    } else if constexpr (kIsInstance<T, std::optional>) {
+      if (read<bool>()) {
+        value = read<typename T::value_type>();
+      }
+    } else if constexpr (kIsInstance<T, std::variant>) {
+      const auto tag = read<std::uint8_t>();
+      if (tag >= std::variant_size_v<T>) [[unlikely]] {
+        throw DecodeError("encoded variant has an unknown tag");
+      }
+      boost::mp11::mp_with_index<std::variant_size_v<T>>(
+          tag, [&](auto index) { this->read_into(value.template emplace<index>()); });
+    } else if constexpr (!std::is_empty_v<T>) {
+      boost::pfr::for_each_field(value, [this](auto& field) { this->read_into(field); });
+    }
+  }
+
+  ByteView input_;
+};
+
+// Decodes `input` as exactly one T.
+template <class T>
+[[nodiscard]] T decode(ByteView input) {
+  Decoder decoder(input);
+  T value = decoder.read<T>();
+  if (!decoder.is_empty()) [[unlikely]] {
+    throw DecodeError("encoded value has trailing bytes");
+  }
+  return value;
+}
+
+}  // namespace tallytree

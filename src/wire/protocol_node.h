@@ -1,0 +1,84 @@
+// The boundary between protocol logic and I/O. The server and the simulator both implement
+// Environment and drive a ProtocolNode from one thread.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/node_id.h"
+#include "base/time.h"
+
+namespace tallytree {
+
+inline constexpr std::uint32_t kWireVersion = 1;
+inline constexpr std::size_t kMaxFrameSize = std::size_t{64} << 20U;
+// The bound on frames sent plus received by one node in any second.
+inline constexpr std::uint32_t kMessageLimit = 20'000;
+
+// Services that protocol logic calls. No method calls back into the ProtocolNode.
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  // Copies `frame` into the connection to `peer`, or discards it if there is none. Within one
+  // connection, frames arrive in order and at most once.
+  virtual void send_frame(NodeId peer, ByteView frame) = 0;
+  // Returns false while the connection to `peer` has a backlog of unwritten bytes. The node is
+  // flushed when that changes.
+  [[nodiscard]] virtual bool is_writable(NodeId peer) const = 0;
+  [[nodiscard]] virtual WallTime get_wall_time() const = 0;
+  // Unpredictable in the server, seeded in the simulator.
+  [[nodiscard]] virtual std::uint64_t generate_random() = 0;
+};
+
+enum class RaftState : std::uint8_t { kRecovering, kFollower, kCandidate, kLeader };
+
+struct ReplicaStatus {
+  RaftState state = RaftState::kRecovering;
+  // False until the disk holds a log: before `init`, or after disk loss until the first append.
+  bool is_initialized = false;
+  // True once the durable log has reached the vote floor.
+  bool is_ready = false;
+  std::uint64_t term = 0;
+  std::uint64_t commit_index = 0;
+  // On a leader: the number of replicas, itself included, that are responsive and caught up.
+  std::uint32_t healthy_replica_count = 0;
+};
+
+// Counters are totals since the process started.
+struct NodeStatus {
+  bool is_ready = false;
+  std::optional<ReplicaStatus> replica;
+  // The parents that currently receive this node's requests.
+  std::vector<NodeId> active_parents;
+  std::uint64_t pending_claims = 0;
+  std::uint64_t claims_received = 0;
+  std::uint64_t sale_count = 0;
+  // On a shard replica: totals over its sales.
+  std::uint64_t stored_key_count = 0;
+  std::uint64_t gap_count = 0;
+};
+
+// A sans-IO node. `now` never decreases between calls. After every batch of input events, and at
+// the time that the last flush returned, the driver calls flush.
+class ProtocolNode {
+ public:
+  virtual ~ProtocolNode() = default;
+
+  // For each peer, connects and disconnects alternate, and frames arrive only between the two.
+  virtual void handle_connect(NodeId peer, TimePoint now) = 0;
+  virtual void handle_disconnect(NodeId peer, TimePoint now) = 0;
+  // Throws DecodeError if `frame` is malformed or is not allowed from the role of `peer`.
+  virtual void handle_frame(NodeId peer, ByteView frame, TimePoint now) = 0;
+  // Runs expired timers and sends what pacing allows. Returns the time of the next required call.
+  [[nodiscard]] virtual TimePoint flush(TimePoint now) = 0;
+
+  // Starts a graceful stop. The driver exits once is_drained returns true, or after a timeout.
+  virtual void begin_drain(TimePoint now) = 0;
+  [[nodiscard]] virtual bool is_drained() const = 0;
+  [[nodiscard]] virtual NodeStatus get_status() const = 0;
+};
+
+}  // namespace tallytree
