@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+
+struct ssl_ctx_st;
+
+namespace tallytree::net {
+
+enum class TlsRole : std::uint8_t {
+  // Serves clients with TLS 1.2 or 1.3. Needs certificate_file and key_file.
+  kServer,
+  // Verifies the server's chain and host name. An empty ca_file selects the system's CAs.
+  kClient,
+  // Mutual TLS 1.3 in either direction. Needs all three files. Verifies the chain; the caller
+  // checks Stream::get_peer_name.
+  kPeer,
+};
+
+// The files are in PEM format.
+struct TlsConfig {
+  TlsRole role = TlsRole::kServer;
+  std::filesystem::path ca_file;
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+};
+
+// Certificates and settings for new connections. To reload, assign a newly constructed context:
+// a failed load then changes nothing, and open connections keep the old one. Threads may share a
+// const context.
+class TlsContext {
+ public:
+  // Throws NetworkError.
+  explicit TlsContext(const TlsConfig& config);
+
+  [[nodiscard]] TlsRole get_role() const { return role_; }
+  [[nodiscard]] ssl_ctx_st* get_handle() const { return handle_.get(); }
+
+ private:
+  TlsRole role_;
+  std::shared_ptr<ssl_ctx_st> handle_;
+};
+
+}  // namespace tallytree::net
