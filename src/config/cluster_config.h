@@ -2,20 +2,15 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <stdexcept>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/node_id.h"
+#include "config/config_error.h"
 #include "tree/tree_config.h"
 
 namespace tallytree {
-
-// Invalid user input. The message names the file, the line and the cause.
-class ConfigError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
 
 // One [[node]] table. A port that does not apply to the role is 0.
 struct NodeConfig {
@@ -36,7 +31,16 @@ struct ClusterConfig {
   // Holds ca.crt, <node id>.crt, <node id>.key and the *.token files.
   std::filesystem::path secrets_directory;
   bool plaintext_clients = false;
+  // The operator's own certificate chain and key for the http_port and resp_port of gateways. Both
+  // are empty if gateways present their node certificates.
+  std::filesystem::path client_certificate_file;
+  std::filesystem::path client_key_file;
+  // For commands that connect to gateways with that certificate: the name that it is valid for
+  // (each gateway's host if empty) and its issuer (the system's certificates if empty).
+  std::string client_tls_name;
+  std::filesystem::path client_ca_file;
   Routing routing = Routing::kTree;
+  // Sorted by id.
   std::vector<NodeConfig> nodes;
 };
 
@@ -47,5 +51,11 @@ struct ClusterConfig {
 [[nodiscard]] TreeConfig create_tree_config(const ClusterConfig& cluster, NodeId id);
 // Returns whether the node's http_port and resp_port use TLS.
 [[nodiscard]] bool uses_client_tls(const ClusterConfig& cluster, const NodeConfig& node);
+[[nodiscard]] std::uint8_t count_shards(const ClusterConfig& cluster);
+// Returns the ids of the nodes with `role`, or of all nodes.
+[[nodiscard]] std::vector<NodeId> list_nodes(const ClusterConfig& cluster,
+                                             std::optional<Role> role = {});
+// Returns the contents of a token file without surrounding whitespace. Throws ConfigError.
+[[nodiscard]] std::string read_token(const std::filesystem::path& path);
 
 }  // namespace tallytree

@@ -1,0 +1,6 @@
+find_package(CLI11 REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(tallytree ${sources})
+target_compile_definitions(tallytree PRIVATE TALLYTREE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(tallytree PRIVATE CLI11::CLI11 tallytree_base)

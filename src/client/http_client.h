@@ -1,0 +1,61 @@
+// A blocking HTTP(S) client for operator commands. It opens one connection per request.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace tallytree {
+
+struct HttpEndpoint {
+  std::string host;
+  std::uint16_t port = 0;
+  bool uses_tls = false;
+  // The name that the server's certificate must be valid for; `host` if empty.
+  std::string tls_name;
+};
+
+struct HttpRequest {
+  std::string method = "GET";
+  std::string target;
+  // Sent as application/json unless empty.
+  std::string body;
+};
+
+struct HttpResponse {
+  // 0 if no response arrived; `body` then describes the cause.
+  unsigned status = 0;
+  std::string body;
+};
+
+struct HttpCall {
+  HttpEndpoint endpoint;
+  HttpRequest request;
+};
+
+// Thread-safe.
+class HttpClient {
+ public:
+  // Trusts the certificates in `ca_file`, or the system's certificates if it is empty.
+  HttpClient(std::string token, const std::filesystem::path& ca_file);
+
+  // Runs `calls` concurrently, each with its own `timeout`. Returns the responses in call order.
+  [[nodiscard]] std::vector<HttpResponse> send_requests(std::span<const HttpCall> calls,
+                                                        Duration timeout) const;
+
+ private:
+  struct State;
+  std::shared_ptr<State> state_;
+};
+
+// Returns "http://host:port" or "https://host:port".
+[[nodiscard]] std::string format_url(const HttpEndpoint& endpoint);
+// Percent-encodes every character that is not allowed in a path segment.
+[[nodiscard]] std::string encode_path_segment(std::string_view text);
+
+}  // namespace tallytree

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "client/cluster_client.h"
+
+namespace tallytree {
+
+// One node's answer to GET /v1/status. If is_reachable is false, only `id` and `error` are set.
+struct NodeReport {
+  NodeId id;
+  bool is_reachable = false;
+  std::string error;
+  bool is_ready = false;
+  bool is_initialized = false;
+  bool is_leader = false;
+  std::uint64_t term = 0;
+  std::uint64_t healthy_replica_count = 0;
+  // Frames sent plus received since the node started.
+  std::uint64_t message_count = 0;
+  std::uint64_t peak_messages_per_second = 0;
+  // The complete response.
+  boost::json::object fields;
+};
+
+// Polls `nodes` concurrently. A node that answers with another node id or cluster id counts as
+// unreachable.
+[[nodiscard]] std::vector<NodeReport> poll_nodes(const ClusterClient& client,
+                                                 std::span<const NodeId> nodes,
+                                                 Duration timeout = 2s);
+
+// Returns once all `nodes` have reported that they are ready. Throws std::runtime_error after
+// `timeout`.
+void wait_until_ready(const ClusterClient& client, std::vector<NodeId> nodes, Duration timeout);
+
+}  // namespace tallytree

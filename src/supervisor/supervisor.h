@@ -1,0 +1,53 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/node_id.h"
+#include "base/time.h"
+
+namespace tallytree {
+
+struct SupervisorOptions {
+  std::filesystem::path config_path;
+  // Receives data/<id>/, logs/<id>.log and pids/<id>.pid.
+  std::filesystem::path directory;
+  std::vector<NodeId> nodes;
+  // The delay before a node that exited is started again; it doubles, up to 5 s, while the node
+  // keeps exiting. With nullopt, only start_node starts it again.
+  std::optional<Duration> restart_delay = 100ms;
+};
+
+// Runs `tallytree node` child processes of the current executable. The children receive SIGKILL if
+// this process dies. Thread-safe.
+class Supervisor {
+ public:
+  // Starts every node. Throws if another Supervisor uses options.directory.
+  explicit Supervisor(SupervisorOptions options);
+  // Stops the nodes with SIGTERM, gateways first and the root last, and with SIGKILL after 10 s.
+  ~Supervisor();
+  Supervisor(const Supervisor&) = delete;
+  Supervisor& operator=(const Supervisor&) = delete;
+
+  // Does nothing if the node is not running.
+  void send_signal(NodeId id, int signal_number);
+  // Sends `signal_number` and waits for the exit. The node stays stopped until start_node.
+  void stop_node(NodeId id, int signal_number);
+  // Does nothing if the node is running. `id` need not be in options.nodes.
+  void start_node(NodeId id);
+  [[nodiscard]] std::optional<pid_t> get_pid(NodeId id) const;
+  // Returns a description, with the last log line, of each exit since the last call that stop_node
+  // did not cause.
+  [[nodiscard]] std::vector<std::string> take_exit_reports();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace tallytree
