@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <optional>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "base/node_id.h"
@@ -11,6 +12,8 @@
 #include "tree/tree_config.h"
 
 namespace tallytree {
+
+inline constexpr std::size_t kMaxCombinerLevelCount = 4;
 
 // One [[node]] table. A port that does not apply to the role is 0.
 struct NodeConfig {
@@ -57,5 +60,8 @@ struct ClusterConfig {
                                              std::optional<Role> role = {});
 // Returns the contents of a token file without surrounding whitespace. Throws ConfigError.
 [[nodiscard]] std::string read_token(const std::filesystem::path& path);
+
+[[nodiscard]] std::string_view format_routing(Routing routing);
+[[nodiscard]] std::optional<Routing> parse_routing(std::string_view text);
 
 }  // namespace tallytree

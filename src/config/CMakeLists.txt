@@ -1,0 +1,3 @@
+find_package(tomlplusplus REQUIRED)
+add_tallytree_library(config tallytree_tree)
+target_link_libraries(tallytree_config PRIVATE tomlplusplus::tomlplusplus)
