@@ -130,6 +130,8 @@ class EventLoop {
 
   // Returns the time at which the current iteration began.
   [[nodiscard]] TimePoint get_now() const { return now_; }
+  // Reads the clock again; for use after blocking work outside `run`.
+  TimePoint update_now();
   // Makes steps 3 and 4 run once more in the current iteration.
   void request_batch_hooks() { has_hook_request_ = true; }
   // For threads that may outlive the loop.
@@ -146,7 +148,10 @@ class EventLoop {
   struct Poller;
 
   void run_iteration(TimePoint deadline);
+  [[nodiscard]] TimePoint get_timer_deadline() const;
+  [[nodiscard]] bool has_batch_work() const;
   void dispatch_events();
+  static void run_tasks(List<DeferredTask>& scheduled_tasks);
   void run_timers();
   void finish_batch();
 

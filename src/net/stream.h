@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/bytes.h"
+#include "net/connector.h"
 #include "net/event_loop.h"
 #include "net/socket.h"
 #include "net/tls_context.h"
@@ -31,15 +32,8 @@ class StreamHandler {
   virtual void handle_close(const std::string& error) = 0;
 };
 
-struct ConnectOptions {
-  // A DNS name is resolved on another thread.
-  Endpoint endpoint;
-  // The local address to connect from; empty lets the kernel choose.
-  std::string source_host;
-};
-
 // A buffered TCP connection, with TLS if `tls` is not null. `tls` is used only during
-// construction. Has no timeouts and no limit on either buffer: the handler enforces both. The
+// construction. Has no idle timeout and no limit on either buffer: the handler enforces both. The
 // destructor closes the connection at once and discards unwritten output. Not thread-safe.
 class Stream {
  public:
@@ -81,8 +75,9 @@ class Stream {
   // Returns "address:port", for logs.
   [[nodiscard]] std::string get_remote_address() const;
   // Fails the connection when the peer's kernel acknowledges nothing for `timeout`, even if idle.
-  // Precondition: handle_open has been called, or this is the server side.
   void set_liveness_timeout(Duration timeout);
+  // handle_write is enabled initially. Disabling it saves one round of BatchHooks per write.
+  void set_write_notification(bool is_enabled);
 
  private:
   class Connection;
