@@ -8,16 +8,10 @@
 
 #include "base/node_id.h"
 #include "raft/log_store.h"
+#include "storage/segment_sizes.h"
 #include "storage/storage_error.h"
 
 namespace tallytree::storage {
-
-// Each new segment is twice as large as the previous one, up to max_size. Both sizes are multiples
-// of 4096.
-struct SegmentSizes {
-  std::uint64_t initial_size = std::uint64_t{1} << 20U;
-  std::uint64_t max_size = std::uint64_t{32} << 20U;
-};
 
 // A LogStore in one data directory; docs/formats.md specifies the files. Call its methods from one
 // thread. It owns the threads that write, prepare segments and compact.

@@ -1,0 +1,2 @@
+add_executable(log_sync_experiment log_sync_experiment.cpp)
+target_link_libraries(log_sync_experiment PRIVATE tallytree_storage)

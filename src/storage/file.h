@@ -1,0 +1,59 @@
+#pragma once
+
+#include <boost/align/aligned_allocator.hpp>
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+
+namespace tallytree::storage {
+
+// The unit of every write to a segment or snapshot: a multiple of any common sector size.
+inline constexpr std::size_t kBlockSize = 4096;
+
+using AlignedBuffer = std::vector<char, boost::alignment::aligned_allocator<char, kBlockSize>>;
+
+// Owns a file descriptor. Every method throws StorageError if its system call fails.
+class File {
+ public:
+  // Opens a file or directory for reading.
+  [[nodiscard]] static File open_for_reading(const std::filesystem::path& path);
+  [[nodiscard]] static File open_for_writing(const std::filesystem::path& path);
+  // Creates an empty file with mode 0600, replacing any previous content.
+  [[nodiscard]] static File create_empty(const std::filesystem::path& path);
+
+  File(File&& other) noexcept;
+  File& operator=(File&& other) noexcept;
+  ~File();
+
+  [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
+  [[nodiscard]] std::uint64_t get_size() const;
+
+  // Bypasses the page cache, if the file system supports that. Later writes must have an address,
+  // offset and size that are multiples of kBlockSize.
+  void enable_direct_io() const;
+  // Returns false if another open file holds the exclusive lock.
+  [[nodiscard]] bool try_lock() const;
+
+  // Precondition: the range is inside the file.
+  void read_at(std::uint64_t offset, std::span<char> output) const;
+  void write_at(std::uint64_t offset, ByteView bytes) const;
+  // Reserves disk space and extends the file with zeros.
+  void allocate_space(std::uint64_t size) const;
+  void truncate_to(std::uint64_t size) const;
+  void sync_data() const;
+  void sync_all() const;
+  void drop_cached_pages() const;
+
+ private:
+  File(std::filesystem::path path, int flags);
+  [[noreturn]] void report_failure(std::string_view operation, int error_number) const;
+
+  std::filesystem::path path_;
+  int descriptor_ = -1;
+};
+
+}  // namespace tallytree::storage

@@ -1,0 +1,181 @@
+#include "store_fixture.h"
+
+#include <fmt/format.h>
+#include <spdlog/sinks/ostream_sink.h>
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+#include <utility>
+
+#include "base/invariant.h"
+#include "base/time.h"
+
+namespace tallytree::storage {
+namespace {
+
+SharedBytes create_content(const std::string& label, std::size_t size) {
+  Bytes content = label;
+  content.resize(size, 'x');
+  return share_bytes(std::move(content));
+}
+
+std::string describe_bytes(const SharedBytes& bytes) {
+  return fmt::format("{}:{:x}", bytes.view.size(), std::hash<ByteView>()(bytes.view));
+}
+
+}  // namespace
+
+void StoreModel::begin_snapshot(raft::LogIndex last_index, raft::Term last_term) {
+  TALLYTREE_ASSERT(get_last_index() == 0 && !is_in_snapshot_);
+  snapshot = {last_index, last_term, {}};
+  is_in_snapshot_ = true;
+}
+
+void StoreModel::visit_snapshot_piece(SharedBytes piece) {
+  TALLYTREE_ASSERT(is_in_snapshot_);
+  snapshot.pieces.push_back(std::move(piece));
+}
+
+void StoreModel::end_snapshot() { TALLYTREE_ASSERT(std::exchange(is_in_snapshot_, false)); }
+
+void StoreModel::visit_write(raft::LogWrite write) {
+  TALLYTREE_ASSERT(!is_in_snapshot_ && !write.installed_snapshot);
+  apply_write(write);
+}
+
+void StoreModel::apply_write(const raft::LogWrite& write) {
+  hard_state = write.hard_state.value_or(hard_state);
+  if (write.installed_snapshot) {
+    snapshot = *write.installed_snapshot;
+    entries.clear();
+  }
+  if (!write.entries.empty()) {
+    const raft::LogIndex first_index = write.entries.front().index;
+    TALLYTREE_ASSERT(first_index > snapshot.last_index && first_index <= get_last_index() + 1);
+    entries.resize(first_index - snapshot.last_index - 1);
+    entries.insert(entries.end(), write.entries.begin(), write.entries.end());
+  }
+  commit_index = std::max({commit_index, write.commit_index, snapshot.last_index});
+  TALLYTREE_ASSERT(commit_index <= get_last_index());
+}
+
+void StoreModel::apply_compaction(const raft::Snapshot& new_snapshot) {
+  snapshot = new_snapshot;
+  commit_index = std::max(commit_index, snapshot.last_index);
+  std::erase_if(entries, [&](const auto& entry) { return entry.index <= snapshot.last_index; });
+}
+
+raft::LogIndex StoreModel::get_last_index() const { return snapshot.last_index + entries.size(); }
+
+std::string StoreModel::describe_state() const {
+  TALLYTREE_ASSERT(!is_in_snapshot_);
+  std::string text = fmt::format("term {} vote {} commit {} snapshot {}/{}", hard_state.term,
+                                 hard_state.voted_for ? int{*hard_state.voted_for} : -1,
+                                 commit_index, snapshot.last_index, snapshot.last_term);
+  for (const SharedBytes& piece : snapshot.pieces) {
+    text += " piece " + describe_bytes(piece);
+  }
+  for (const raft::LogEntry& entry : entries) {
+    text += fmt::format(" entry {}/{} {}", entry.index, entry.term, describe_bytes(entry.command));
+  }
+  return text;
+}
+
+raft::LogWrite create_append(raft::LogIndex first_index, std::size_t count, raft::Term term,
+                             std::size_t command_size) {
+  raft::LogWrite write{.hard_state = raft::HardState{term, term % kReplicaCount}};
+  for (raft::LogIndex index = first_index; index < first_index + count; ++index) {
+    write.entries.push_back(
+        {index, term, create_content(fmt::format("{}/{}", index, term), command_size)});
+  }
+  return write;
+}
+
+raft::Snapshot create_snapshot(raft::LogIndex last_index, raft::Term last_term,
+                               std::size_t piece_count, std::size_t piece_size) {
+  raft::Snapshot snapshot{last_index, last_term, {}};
+  for (std::size_t piece = 0; piece < piece_count; ++piece) {
+    snapshot.pieces.push_back(create_content(fmt::format("{}.{}", last_index, piece), piece_size));
+  }
+  return snapshot;
+}
+
+StoreHarness::StoreHarness() : previous_logger_(spdlog::default_logger()) {
+  std::string path = std::filesystem::temp_directory_path() / "tallytree-storage-XXXXXX";
+  TALLYTREE_ASSERT(mkdtemp(path.data()) != nullptr);
+  directory = path;
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(
+      "test", std::make_shared<spdlog::sinks::ostream_sink_mt>(log_output_)));
+}
+
+StoreHarness::~StoreHarness() {
+  store.reset();
+  spdlog::set_default_logger(previous_logger_);
+  std::error_code error;
+  std::filesystem::remove_all(directory, error);
+}
+
+std::string StoreHarness::reopen_store(SegmentSizes sizes) {
+  store.reset();
+  submitted_write_ = 0;
+  model = StoreModel();
+  const auto notify_progress = [this] {
+    const std::scoped_lock lock(mutex_);
+    progress_condition_.notify_all();
+  };
+  store = std::make_unique<FileLogStore>(directory, "cluster", kNodeId, notify_progress, sizes);
+  store->replay(model);
+  return model.describe_state();
+}
+
+void StoreHarness::submit_write(const raft::LogWrite& write) {
+  model.apply_write(write);
+  TALLYTREE_ASSERT(store->submit_write(write) == ++submitted_write_);
+}
+
+void StoreHarness::write_durably(const raft::LogWrite& write) {
+  submit_write(write);
+  wait_until([this] { return store->get_durable_write() == submitted_write_; });
+}
+
+void StoreHarness::compact_store(const raft::Snapshot& snapshot) {
+  model.apply_compaction(snapshot);
+  store->start_compaction(snapshot);
+  wait_until_idle();
+}
+
+void StoreHarness::wait_until_idle() {
+  wait_until(
+      [this] { return store->get_durable_write() == submitted_write_ && !store->is_compacting(); });
+}
+
+void StoreHarness::wait_until(const std::function<bool()>& condition) {
+  std::unique_lock lock(mutex_);
+  while (!condition()) {
+    TALLYTREE_ASSERT(progress_condition_.wait_for(lock, 120s) == std::cv_status::no_timeout);
+  }
+}
+
+DirectoryImage StoreHarness::read_image() {
+  store.reset();
+  DirectoryImage image;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    Bytes& content = image[entry.path().filename()];
+    content.resize(entry.file_size());
+    File::open_for_reading(entry.path()).read_at(0, content);
+  }
+  return image;
+}
+
+void StoreHarness::restore_image(const DirectoryImage& image) {
+  store.reset();
+  std::filesystem::remove_all(directory);
+  std::filesystem::create_directory(directory);
+  for (const auto& [name, content] : image) {
+    File::create_empty(directory / name).write_at(0, content);
+  }
+}
+
+std::string StoreHarness::take_log_output() { return std::exchange(log_output_, {}).str(); }
+
+}  // namespace tallytree::storage
