@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "raft/context.h"
+#include "raft/snapshot_transfer.h"
+
+namespace tallytree::raft {
+
+// The leader's record of one follower in one term. It sends only entries that the leader has
+// submitted to its own store.
+class FollowerProgress {
+ public:
+  explicit FollowerProgress(const Context& context);
+
+  [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
+  [[nodiscard]] ReadNumber get_acknowledged_read() const { return acknowledged_read_; }
+  // Returns true if the follower is responsive, electable and has been sent every committed entry.
+  [[nodiscard]] bool is_healthy(TimePoint now) const;
+  // Returns the index after which the follower needs entries, unless it is absent.
+  [[nodiscard]] std::optional<LogIndex> get_required_index() const;
+
+  void handle_connect() { heartbeat_time_ = kImmediately; }
+  void handle_disconnect();
+  void handle_reply(const AppendReply& reply, TimePoint now);
+  // Releases the snapshot of an absent follower, and one that the log no longer continues.
+  void advance(TimePoint now);
+
+  // `read_number` is the latest read that the leader's rounds have started.
+  [[nodiscard]] TimePoint get_send_time(ReadNumber read_number) const;
+  [[nodiscard]] Append take_append(ReadNumber read_number, TimePoint now);
+
+ private:
+  struct InFlightAppend {
+    LogIndex last_index = 0;
+    std::uint64_t size = 0;
+  };
+
+  [[nodiscard]] bool can_send_entries() const;
+  void add_entries(Append& append);
+  void handle_rejection(const Rejection& rejection);
+
+  const Context& context_;
+  LogIndex match_index_ = 0;
+  LogIndex sent_index_;
+  SequenceNumber next_sequence_ = 1;
+  // Appends before this one preceded the last rewind, so their rejections are obsolete.
+  SequenceNumber rewind_sequence_ = 0;
+  std::deque<InFlightAppend> in_flight_appends_;
+  std::uint64_t in_flight_size_ = 0;
+  ReadNumber sent_read_ = 0;
+  ReadNumber acknowledged_read_ = 0;
+  TimePoint heartbeat_time_ = kImmediately;
+  std::optional<TimePoint> reply_time_;  // Unset while the follower is absent.
+  bool is_electable_ = false;
+  std::optional<SnapshotSender> sender_;
+};
+
+}  // namespace tallytree::raft

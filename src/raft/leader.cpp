@@ -1,0 +1,131 @@
+#include "raft/leader.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallytree::raft {
+
+Leader::Leader(const Context& context, ReadNumber last_read, TimePoint now)
+    : context_(context),
+      followers_{FollowerProgress(context), FollowerProgress(context)},
+      barrier_index_(append_command({})),
+      started_read_(last_read),
+      confirmed_read_(last_read),
+      quorum_timer_(now, kMaxElectionTimeout),
+      sync_timer_(now, kMaxElectionTimeout) {}
+
+bool Leader::is_established() const { return context_.log.get_applied_index() >= barrier_index_; }
+
+const FollowerProgress& Leader::get_follower(PeerIndex peer) const { return followers_.at(peer); }
+
+LogIndex Leader::get_required_index() const {
+  LogIndex index = context_.log.get_last_index();
+  for (const FollowerProgress& follower : followers_) {
+    index = std::min(index, follower.get_required_index().value_or(index));
+  }
+  return index;
+}
+
+std::optional<PeerIndex> Leader::find_successor(TimePoint now) const {
+  for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
+    if (followers_[peer].is_healthy(now) &&
+        followers_[peer].get_match_index() == context_.log.get_last_index()) {
+      return peer;
+    }
+  }
+  return std::nullopt;
+}
+
+LogIndex Leader::append_command(Bytes command) {
+  const LogIndex index = context_.log.get_last_index() + 1;
+  context_.writer.append_entry(
+      {index, context_.writer.get_term(), share_bytes(std::move(command))});
+  return index;
+}
+
+ReadNumber Leader::request_read() {
+  // A read never joins a round that has started.
+  const ReadNumber number = started_read_ + 1;
+  if (pending_reads_.empty() || pending_reads_.back().number != number) {
+    pending_reads_.push_back({.number = number});
+  }
+  pending_reads_.back().commit_index = context_.log.get_commit_index();
+  return number;
+}
+
+void Leader::handle_reply(PeerIndex peer, const AppendReply& reply, TimePoint now) {
+  followers_.at(peer).handle_reply(reply, now);
+  quorum_timer_.restart(now, kMaxElectionTimeout);
+}
+
+LogIndex Leader::get_best_match_index() const {
+  return std::max(followers_[0].get_match_index(), followers_[1].get_match_index());
+}
+
+void Leader::update_commit_index() {
+  // The quorum always includes this replica's own disk.
+  const LogIndex index = std::min(get_best_match_index(), context_.writer.get_durable_index());
+  // Replica counts commit only entries of this term (Raft paper, section 5.4.2).
+  if (index >= barrier_index_) {
+    context_.log.raise_commit_index(index);
+  }
+}
+
+void Leader::confirm_reads() {
+  const ReadNumber acknowledged_read =
+      std::max(followers_[0].get_acknowledged_read(), followers_[1].get_acknowledged_read());
+  while (!pending_reads_.empty() && pending_reads_.front().number <= acknowledged_read &&
+         pending_reads_.front().commit_index <= context_.log.get_applied_index()) {
+    confirmed_read_ = pending_reads_.front().number;
+    pending_reads_.pop_front();
+  }
+}
+
+const char* Leader::poll_failure(TimePoint now) {
+  for (FollowerProgress& follower : followers_) {
+    follower.advance(now);
+  }
+  // A stall counts only while a follower's disk is ahead. When all disks stall, as they do if they
+  // are one device, another leader would commit nothing either.
+  const LogIndex durable_index = context_.writer.get_durable_index();
+  if (std::exchange(polled_durable_index_, durable_index) != durable_index ||
+      get_best_match_index() <= durable_index) {
+    sync_timer_.restart(now, kMaxElectionTimeout);
+  }
+  if (sync_timer_.poll_expiry(now)) {
+    return "its sync outlasted the election timeout";
+  }
+  return quorum_timer_.poll_expiry(now) ? "no follower answered within the election timeout"
+                                        : nullptr;
+}
+
+TimePoint Leader::get_poll_time() const {
+  return std::min({quorum_timer_.get_poll_time(), sync_timer_.get_poll_time(), get_round_time()});
+}
+
+TimePoint Leader::get_round_time() const {
+  const bool has_new_read = !pending_reads_.empty() && pending_reads_.back().number > started_read_;
+  return has_new_read || context_.writer.has_unsubmitted_changes() ? round_pacer_.get_send_time()
+                                                                   : kNever;
+}
+
+void Leader::start_round(TimePoint now) {
+  if (now < get_round_time()) {
+    return;
+  }
+  round_pacer_.record_send(now, context_.config.frame_interval);
+  context_.writer.submit_changes(now);
+  if (!pending_reads_.empty()) {
+    started_read_ = pending_reads_.back().number;
+  }
+}
+
+TimePoint Leader::get_send_time(PeerIndex peer) const {
+  return followers_.at(peer).get_send_time(started_read_);
+}
+
+Append Leader::take_append(PeerIndex peer, TimePoint now) {
+  return followers_.at(peer).take_append(started_read_, now);
+}
+
+}  // namespace tallytree::raft

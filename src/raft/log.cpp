@@ -1,0 +1,70 @@
+#include "raft/log.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/invariant.h"
+
+namespace tallytree::raft {
+
+LogPosition Log::get_position(LogIndex index) const {
+  return index == base_.index ? base_ : LogPosition{get_entry(index).term, index};
+}
+
+const LogEntry& Log::get_entry(LogIndex index) const {
+  TALLYTREE_ASSERT(index > base_.index && index <= get_last_index());
+  return entries_[index - base_.index - 1];
+}
+
+bool Log::contains(LogPosition position) const {
+  return position.index < base_.index ||
+         (position.index <= get_last_index() && get_position(position.index) == position);
+}
+
+void Log::append_entry(LogEntry entry) {
+  TALLYTREE_ASSERT(entry.index > commit_index_ && entry.index <= get_last_index() + 1);
+  entries_.resize(entry.index - base_.index - 1);
+  entries_.push_back(std::move(entry));
+}
+
+void Log::reset_to_snapshot(LogPosition base) {
+  TALLYTREE_ASSERT(base.index >= commit_index_);
+  base_ = base;
+  entries_.clear();
+  commit_index_ = base.index;
+  applied_index_ = base.index;
+  applied_size_ = 0;
+}
+
+void Log::raise_commit_index(LogIndex index) {
+  TALLYTREE_ASSERT(index <= get_last_index());
+  commit_index_ = std::max(commit_index_, index);
+}
+
+void Log::apply_entries(StateMachine& state_machine, LogIndex max_index, std::uint64_t max_size) {
+  const std::uint64_t initial_size = applied_size_;
+  while (applied_index_ < std::min(commit_index_, max_index) &&
+         applied_size_ - initial_size < max_size) {
+    const LogEntry& entry = get_entry(applied_index_ + 1);
+    if (!entry.command.view.empty()) {
+      state_machine.apply_entry(entry);
+    }
+    ++applied_index_;
+    applied_size_ += get_entry_size(entry);
+  }
+}
+
+void Log::discard_entries(LogIndex max_index, std::uint64_t retained_size) {
+  while (applied_size_ > retained_size && base_.index < max_index) {
+    const LogEntry& entry = entries_.front();
+    base_ = {entry.term, entry.index};
+    applied_size_ -= get_entry_size(entry);
+    entries_.pop_front();
+  }
+}
+
+Snapshot Log::create_snapshot(const StateMachine& state_machine) const {
+  return {applied_index_, get_position(applied_index_).term, state_machine.create_snapshot()};
+}
+
+}  // namespace tallytree::raft

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/node_id.h"
+#include "base/time.h"
+
+namespace tallytree::raft {
+
+inline constexpr Duration kHeartbeatInterval = 40ms;
+inline constexpr Duration kMinElectionTimeout = 150ms;
+inline constexpr Duration kMaxElectionTimeout = 300ms;
+
+struct ReplicaConfig {
+  NodeId id;
+  // The pacing interval of frames to each peer, of every kind.
+  Duration frame_interval = 1500us;
+  // A replica keeps this many bytes of applied entries in memory for slow followers.
+  std::uint64_t retained_log_size = std::uint64_t{16} << 20U;
+  // Compaction starts when the stored size exceeds twice the snapshot estimate plus this size.
+  std::uint64_t compaction_slack_size = std::uint64_t{64} << 20U;
+  // A frame, and the entries applied by one call, end with the first entry that reaches this size.
+  std::uint64_t batch_size = std::uint64_t{1} << 20U;
+  // The leader stops sending to a follower that has this many unacknowledged bytes.
+  std::uint64_t window_size = std::uint64_t{8} << 20U;
+};
+
+}  // namespace tallytree::raft

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace tallytree::raft {
+
+// A timeout on an external event. A process that was paused or descheduled may have that event
+// waiting unread, so the timer never expires in the first poll that finds it due. It starts a grace
+// period instead, which grows with the lateness of that poll.
+class SilenceTimer {
+ public:
+  static constexpr Duration kMinGracePeriod = 10ms;
+  static constexpr Duration kMaxGracePeriod = 100ms;
+
+  SilenceTimer(TimePoint now, Duration timeout) { restart(now, timeout); }
+
+  // `timeout` includes kMinGracePeriod.
+  void restart(TimePoint now, Duration timeout) {
+    poll_time_ = now + timeout - kMinGracePeriod;
+    is_in_grace_period_ = false;
+  }
+
+  [[nodiscard]] bool poll_expiry(TimePoint now) {
+    if (now >= poll_time_ && !is_in_grace_period_) {
+      is_in_grace_period_ = true;
+      poll_time_ = now + std::min(kMinGracePeriod + (now - poll_time_), kMaxGracePeriod);
+    }
+    return now >= poll_time_;
+  }
+
+  [[nodiscard]] TimePoint get_poll_time() const { return poll_time_; }
+
+ private:
+  TimePoint poll_time_;
+  bool is_in_grace_period_ = false;
+};
+
+}  // namespace tallytree::raft
