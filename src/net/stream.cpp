@@ -353,6 +353,10 @@ std::string Stream::get_peer_name() const {
   return connection_->tls_ ? connection_->tls_->get_peer_name() : std::string();
 }
 
+bool Stream::is_peer_trusted(const TlsContext& tls) const {
+  return connection_->tls_ && connection_->tls_->is_peer_trusted(tls);
+}
+
 std::string Stream::get_remote_address() const {
   return format_endpoint(SocketAddress::get_remote(connection_->socket_).get_endpoint());
 }

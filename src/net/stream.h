@@ -72,6 +72,8 @@ class Stream {
 
   // Returns the common name of the peer's verified certificate, or an empty string.
   [[nodiscard]] std::string get_peer_name() const;
+  // Returns whether the CAs of `tls` accept the certificate that the peer presented.
+  [[nodiscard]] bool is_peer_trusted(const TlsContext& tls) const;
   // Returns "address:port", for logs.
   [[nodiscard]] std::string get_remote_address() const;
   // Fails the connection when the peer's kernel acknowledges nothing for `timeout`, even if idle.

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <cstdint>
+#include <ctime>
 #include <filesystem>
 #include <memory>
+#include <string>
 
 struct ssl_ctx_st;
 
@@ -35,6 +37,9 @@ class TlsContext {
   explicit TlsContext(const TlsConfig& config);
 
   [[nodiscard]] TlsRole get_role() const { return role_; }
+  // Both require a role other than kClient, and describe config.certificate_file.
+  [[nodiscard]] std::string get_certificate_name() const;
+  [[nodiscard]] std::time_t get_certificate_expiry() const;
   [[nodiscard]] ssl_ctx_st* get_handle() const { return handle_.get(); }
 
  private:

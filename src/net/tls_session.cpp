@@ -22,6 +22,13 @@ std::string take_tls_error() {
   return reason == nullptr ? "unknown TLS error" : reason;
 }
 
+std::string get_common_name(const X509* certificate) {
+  std::array<char, 256> name{};
+  const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
+                                             name.data(), name.size());
+  return size < 0 ? std::string() : std::string(name.data(), size);
+}
+
 // Returns a BIO that reads from `incoming_` and appends to `outgoing_`. Unlike BIO_s_mem, it
 // needs no additional copy in either direction.
 BIO* TlsSession::create_bio() {
@@ -122,10 +129,20 @@ std::string TlsSession::get_peer_name() const {
   if (!is_established_ || certificate == nullptr) {
     return {};
   }
-  std::array<char, 256> name{};
-  const int size = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate), NID_commonName,
-                                             name.data(), name.size());
-  return size < 0 ? std::string() : std::string(name.data(), size);
+  return get_common_name(certificate);
+}
+
+bool TlsSession::is_peer_trusted(const TlsContext& context) const {
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verification(
+      X509_STORE_CTX_new(), &X509_STORE_CTX_free);
+  const bool is_trusted =
+      verification != nullptr &&
+      X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context.get_handle()),
+                          SSL_get0_peer_certificate(handle_.get()),
+                          SSL_get_peer_cert_chain(handle_.get())) == 1 &&
+      X509_verify_cert(verification.get()) == 1;
+  ERR_clear_error();
+  return is_trusted;
 }
 
 void TlsSession::continue_handshake() {

@@ -10,11 +10,14 @@
 
 struct ssl_st;
 struct bio_st;
+struct x509_st;
 
 namespace tallytree::net {
 
 // Returns the oldest error in this thread's OpenSSL error queue, and clears the queue.
 [[nodiscard]] std::string take_tls_error();
+// Returns the subject's common name, or an empty string.
+[[nodiscard]] std::string get_common_name(const x509_st* certificate);
 
 // The TLS state of one connection. Performs no I/O: ciphertext enters through `decrypt` and leaves
 // through the buffer given at construction. Not thread-safe.
@@ -42,6 +45,7 @@ class TlsSession {
   // Not empty once the session has failed.
   [[nodiscard]] const std::string& get_error() const { return error_; }
   [[nodiscard]] std::string get_peer_name() const;
+  [[nodiscard]] bool is_peer_trusted(const TlsContext& context) const;
 
  private:
   static bio_st* create_bio();

@@ -1,0 +1,85 @@
+// One connection between two nodes: mutual TLS, then frames, each with a 32-bit little-endian
+// length prefix. The first frame in each direction is a PeerHello.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "base/node_id.h"
+#include "net/stream.h"
+#include "net/traffic_meter.h"
+
+namespace tallytree::net {
+
+// `wire_version` must stay the first field in every version.
+struct PeerHello {
+  std::uint32_t wire_version = 0;
+  std::string cluster_id;
+  std::string node_id;
+};
+
+class PeerConnection;
+
+class PeerObserver {
+ public:
+  virtual ~PeerObserver() = default;
+
+  // The first two may throw DecodeError, which closes the connection, and must not destroy it.
+  virtual void handle_authentication(PeerConnection& connection) = 0;
+  virtual void handle_frame(NodeId peer, ByteView frame) = 0;
+  // The last call; must destroy the connection. `is_protocol_error` marks a DecodeError.
+  virtual void handle_failure(PeerConnection& connection, const std::string& cause,
+                              bool is_protocol_error) = 0;
+};
+
+// What the connections of one node share.
+struct PeerContext {
+  EventLoop& loop;
+  PeerObserver& observer;
+  TlsContext tls;
+  std::string cluster_id;
+  NodeId id;
+  TrafficMeter traffic;
+};
+
+// Not thread-safe. `context` must outlive the connection.
+class PeerConnection final : private StreamHandler {
+ public:
+  PeerConnection(PeerContext& context, Socket accepted_socket);
+  PeerConnection(PeerContext& context, const ConnectOptions& options, NodeId expected_peer);
+
+  // Never calls the observer. Closes the connection later if the backlog exceeds its hard limit.
+  void send_frame(ByteView frame);
+  [[nodiscard]] bool is_writable() const;
+
+  // Set from the start on a dialed connection, and otherwise once the certificate is verified.
+  [[nodiscard]] std::optional<NodeId> get_peer() const { return peer_; }
+  [[nodiscard]] bool is_dialed() const { return is_dialed_; }
+  [[nodiscard]] const std::string& get_address() const { return address_; }
+  // Returns whether the context's current CAs accept the peer's certificate.
+  [[nodiscard]] bool is_trusted() const { return stream_.is_peer_trusted(context_.tls); }
+
+ private:
+  void handle_open() override;
+  void handle_input() override;
+  void handle_input_end() override;
+  void handle_write() override;
+  void handle_close(const std::string& error) override;
+
+  void initialize();
+  void read_frames();
+  void check_hello(ByteView frame) const;
+  void handle_timeout();
+
+  PeerContext& context_;
+  Stream stream_;
+  Timer timer_;
+  std::string address_;
+  std::optional<NodeId> peer_;
+  bool is_dialed_ = false;
+  bool is_authenticated_ = false;
+  bool has_overflowed_ = false;
+};
+
+}  // namespace tallytree::net
