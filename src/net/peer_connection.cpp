@@ -71,9 +71,10 @@ void PeerConnection::handle_open() {
   const std::optional<NodeId> certified_id = parse_node_id(stream_.get_peer_name());
   if (!certified_id) {
     context_.observer.handle_failure(*this, "the certificate's common name is not a node id", true);
-  } else if (peer_ && peer_ != certified_id) {
+  } else if (is_dialed_ ? peer_ != certified_id
+                        : !context_.observer.is_inbound_allowed(*certified_id)) {
     context_.observer.handle_failure(
-        *this, fmt::format("the certificate is for {}", format_node_id(*certified_id)), true);
+        *this, fmt::format("unexpected certificate of {}", format_node_id(*certified_id)), true);
   } else {
     peer_ = certified_id;
     send_frame(encode(PeerHello{kWireVersion, context_.cluster_id, format_node_id(context_.id)}));

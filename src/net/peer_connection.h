@@ -25,10 +25,12 @@ class PeerObserver {
  public:
   virtual ~PeerObserver() = default;
 
-  // The first two may throw DecodeError, which closes the connection, and must not destroy it.
+  [[nodiscard]] virtual bool is_inbound_allowed(NodeId peer) const = 0;
+  // The peer's hello is valid. Must not destroy the connection.
   virtual void handle_authentication(PeerConnection& connection) = 0;
+  // May throw DecodeError, which closes the connection.
   virtual void handle_frame(NodeId peer, ByteView frame) = 0;
-  // The last call; must destroy the connection. `is_protocol_error` marks a DecodeError.
+  // The last call; must destroy the connection. `is_protocol_error` marks invalid input.
   virtual void handle_failure(PeerConnection& connection, const std::string& cause,
                               bool is_protocol_error) = 0;
 };

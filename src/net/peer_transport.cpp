@@ -8,7 +8,6 @@
 #include <vector>
 
 #include "net/system_call.h"
-#include "wire/codec.h"
 
 namespace tallytree::net {
 namespace {
@@ -154,9 +153,6 @@ void PeerTransport::handle_authentication(PeerConnection& connection) {
   if (connection.is_dialed()) {
     dialers_.at(peer)->authenticated_at = now;
     dialers_.at(peer)->last_cause.clear();
-  } else if (!is_inbound_allowed(peer)) {
-    throw DecodeError(
-        fmt::format("{} may not connect to {}", format_node_id(peer), format_node_id(context_.id)));
   } else if (const auto entry = peers_.find(peer); entry != peers_.end()) {
     handle_failure(*entry->second, "the peer opened a new connection", false);
   }

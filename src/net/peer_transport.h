@@ -69,6 +69,7 @@ class PeerTransport final : public Environment, private PeerObserver {
     std::size_t operator()(NodeId id) const;
   };
 
+  [[nodiscard]] bool is_inbound_allowed(NodeId peer) const override;
   void handle_authentication(PeerConnection& connection) override;
   void handle_frame(NodeId peer, ByteView frame) override;
   void handle_failure(PeerConnection& connection, const std::string& cause,
@@ -78,7 +79,6 @@ class PeerTransport final : public Environment, private PeerObserver {
   void dial_peer(NodeId peer);
   void add_handshake(std::unique_ptr<PeerConnection> connection);
   void schedule_redial(Dialer& dialer);
-  [[nodiscard]] bool is_inbound_allowed(NodeId peer) const;
 
   PeerContext context_;
   std::string listen_host_;
