@@ -31,7 +31,7 @@ class GatewayService : public ClientHandler {
  private:
   ClientServer& clients_;
   const TokenStore& tokens_;
-  std::unique_ptr<EventHub> events_;
+  std::shared_ptr<EventHub> events_;
 };
 
 }  // namespace tallytree

@@ -27,6 +27,7 @@ struct Request {
   // kGet also for HEAD.
   Method method = Method::kOther;
   ResponseStyle style;
+  bool is_http_1_0 = false;
   std::string_view path;
   std::string_view query;
   std::string_view authorization;
@@ -61,6 +62,8 @@ struct Problem {
 
 // Appends the status line, and the Date and Connection headers.
 void append_response_start(int status, Persistence persistence, Bytes& output);
-void append_response(const Response& response, ResponseStyle style, Bytes& output);
+// Returns what follows append_response_start, for a response that is not to a HEAD request.
+[[nodiscard]] Bytes encode_response_end(const Response& response);
+[[nodiscard]] Bytes encode_response(const Response& response, ResponseStyle style);
 
 }  // namespace tallytree::http

@@ -25,7 +25,7 @@ class Server {
   Server(ClientServer& clients, const TokenStore& tokens) : clients_(clients), tokens_(tokens) {}
 
   // `pattern` is a path with up to two placeholder segments, such as "/v1/sales/{sale}". A kGet
-  // route also serves HEAD. Routes are tried in order of registration.
+  // route also serves HEAD. No path may match two routes of one method.
   void add_route(Method method, std::string_view pattern, Access access, Handler handler);
   void add_async_route(Method method, std::string_view pattern, Access access,
                        AsyncHandler handler);

@@ -30,10 +30,10 @@ struct ClientLimits {
   std::size_t reduced_in_flight_count = 16;
   // Bounds one connection's unwritten output, and separately its queued replies.
   std::size_t max_output_size = std::size_t{128} << 10U;
-  // Until the first request with a valid token.
-  Duration authentication_timeout = 10s;
+  // The idle timeout before the first request with a valid token.
+  Duration authentication_timeout = 60s;
   // Without a request in flight or a subscription.
-  Duration idle_timeout = 300s;
+  Duration idle_timeout = 1h;
   // For an incomplete request, and for output that the client does not read.
   Duration stall_timeout = 10s;
   // From the arrival of a claim that is held behind a read.
@@ -98,7 +98,7 @@ class ClientServer {
   void accept_connection(net::Socket socket, const net::TlsContext* tls,
                          const ConnectionFactory& factory);
   [[nodiscard]] ClientConnection* find_connection(RequestToken token) const;
-  void check_timeouts();
+  void check_connections();
   void destroy_closed_connections();
 
   net::EventLoop& loop_;

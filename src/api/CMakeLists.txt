@@ -1,0 +1,1 @@
+add_tallytree_library(api tallytree_http tallytree_resp Boost::json)

@@ -1,0 +1,2 @@
+find_library(SODIUM_LIBRARY sodium REQUIRED)
+add_tallytree_library(auth tallytree_base ${SODIUM_LIBRARY})

@@ -1,0 +1,241 @@
+// The only file that includes Beast.
+#include "http/request_parser.h"
+
+#include <boost/beast/http/basic_parser.hpp>
+#include <optional>
+#include <string>
+
+#include "pipeline/text.h"
+
+namespace tallytree::http {
+namespace {
+
+namespace beast = boost::beast;
+using beast::error_code;
+using Text = beast::string_view;
+
+constexpr Problem kHeaderTooLarge{431, "too_large", "the request header exceeds 16384 bytes"};
+constexpr Problem kBodyTooLarge{413, "too_large", "the request body exceeds 4096 bytes"};
+
+Method convert_method(beast::http::verb verb) {
+  switch (verb) {
+    case beast::http::verb::get:
+    case beast::http::verb::head:
+      return Method::kGet;
+    case beast::http::verb::put:
+      return Method::kPut;
+    case beast::http::verb::post:
+      return Method::kPost;
+    case beast::http::verb::delete_:
+      return Method::kDelete;
+    default:
+      return Method::kOther;
+  }
+}
+
+// Removes the scheme and the authority from a target in absolute form.
+std::string_view convert_to_origin_form(std::string_view target) {
+  const std::size_t scheme_end = target.starts_with('/') ? std::string::npos : target.find("://");
+  if (scheme_end == std::string::npos) {
+    return target;
+  }
+  const std::size_t path_begin = target.find('/', scheme_end + 3);
+  return path_begin == std::string::npos ? "/" : target.substr(path_begin);
+}
+
+// Copies of a request's parts. The strings keep their capacity between requests.
+struct RequestStorage {
+  std::string target;
+  std::string authorization;
+  std::string idempotency_key;
+  Bytes body;
+};
+
+// Beast's parser for one request, with the checks of RFC 9112 that Beast leaves to its user.
+class MessageParser final : public beast::http::basic_parser<true> {
+ public:
+  explicit MessageParser(RequestStorage& storage) : storage_(storage) {
+    header_limit(kMaxHeaderSize);
+    body_limit(kMaxBodySize);
+    storage_.body.clear();
+  }
+
+  [[nodiscard]] bool expects_continue() const { return expects_continue_ && !is_http_1_0_; }
+  [[nodiscard]] bool is_head() const { return verb_ == beast::http::verb::head; }
+  [[nodiscard]] const std::optional<Problem>& get_problem() const { return problem_; }
+
+  [[nodiscard]] Request create_request() const {
+    Request request{.method = convert_method(verb_), .is_http_1_0 = is_http_1_0_};
+    request.style.is_head = is_head();
+    if (!keep_alive()) {
+      request.style.persistence = Persistence::kClose;
+    } else if (is_http_1_0_) {
+      request.style.persistence = Persistence::kKeepAlive;
+    }
+    const std::string_view target = convert_to_origin_form(storage_.target);
+    request.path = target.substr(0, target.find('?'));
+    request.query = target.substr(std::min(target.size(), request.path.size() + 1));
+    if (authorization_count_ != 0) {
+      request.authorization = storage_.authorization;
+    }
+    if (idempotency_key_count_ != 0) {
+      request.idempotency_key = storage_.idempotency_key;
+    }
+    request.body = storage_.body;
+    return request;
+  }
+
+ private:
+  void on_request_impl(beast::http::verb verb, Text /*method*/, Text target, int version,
+                       error_code& /*error*/) override {
+    verb_ = verb;
+    is_http_1_0_ = version == 10;
+    storage_.target.assign(target.data(), target.size());
+  }
+
+  void on_field_impl(beast::http::field field, Text name, Text value,
+                     error_code& /*error*/) override {
+    // Trailer fields must not act as header fields.
+    if (is_header_done()) {
+      return;
+    }
+    if (field == beast::http::field::host) {
+      ++host_count_;
+    } else if (field == beast::http::field::authorization) {
+      ++authorization_count_;
+      storage_.authorization.assign(value.data(), value.size());
+    } else if (field == beast::http::field::expect) {
+      expects_continue_ = equals_ignoring_case(value, "100-continue");
+    } else if (field == beast::http::field::transfer_encoding) {
+      // Beast would take the body of another coding for the next request.
+      if (is_http_1_0_ || !equals_ignoring_case(value, "chunked")) {
+        problem_ = Problem{400, "invalid_request", "Transfer-Encoding must be chunked in HTTP/1.1"};
+      }
+    } else if (equals_ignoring_case(name, "idempotency-key")) {
+      ++idempotency_key_count_;
+      storage_.idempotency_key.assign(value.data(), value.size());
+    }
+  }
+
+  void on_header_impl(error_code& /*error*/) override {
+    if (host_count_ > 1 || (host_count_ == 0 && !is_http_1_0_)) {
+      problem_ = Problem{400, "invalid_request", "the request needs exactly one Host header"};
+    } else if (authorization_count_ > 1 || idempotency_key_count_ > 1) {
+      problem_ = Problem{400, "invalid_request", "Authorization or Idempotency-Key is repeated"};
+    }
+  }
+
+  std::size_t on_body_impl(Text bytes, error_code& /*error*/) override {
+    storage_.body.append(bytes.data(), bytes.size());
+    return bytes.size();
+  }
+
+  std::size_t on_chunk_body_impl(std::uint64_t /*remaining_size*/, Text bytes,
+                                 error_code& error) override {
+    return on_body_impl(bytes, error);
+  }
+
+  void on_response_impl(int, Text, int, error_code&) override {}
+  void on_body_init_impl(const boost::optional<std::uint64_t>&, error_code&) override {}
+  void on_chunk_header_impl(std::uint64_t, Text, error_code&) override {}
+  void on_finish_impl(error_code&) override {}
+
+  RequestStorage& storage_;
+  beast::http::verb verb_ = beast::http::verb::unknown;
+  bool is_http_1_0_ = false;
+  bool expects_continue_ = false;
+  int host_count_ = 0;
+  int authorization_count_ = 0;
+  int idempotency_key_count_ = 0;
+  std::optional<Problem> problem_;
+};
+
+}  // namespace
+
+class RequestParser::Implementation {
+ public:
+  ParseResult parse(ByteView input) {
+    std::size_t offset = 0;
+    if (!message_) {
+      // RFC 9112, section 2.2: ignore empty lines before the request line.
+      while (input.substr(offset).starts_with("\r\n")) {
+        offset += 2;
+      }
+      if (offset == input.size() || input.substr(offset) == "\r") {
+        return {ParseStatus::kIncomplete, offset};
+      }
+      message_.emplace(storage_);
+      remaining_size_ = kMaxHeaderSize;
+    }
+    const ParseStatus status = parse_message(input, offset);
+    if (status == ParseStatus::kComplete) {
+      request = message_->create_request();
+      message_.reset();
+    }
+    return {status, offset};
+  }
+
+  Request request;
+  Problem problem;
+
+ private:
+  // Beast bounds neither chunk headers nor a header that arrives in parts, so `remaining_size_`
+  // limits what it is given.
+  ParseStatus parse_message(ByteView input, std::size_t& offset) {
+    while (!message_->is_done()) {
+      const bool is_in_header = !message_->is_header_done();
+      const ByteView part = input.substr(offset, remaining_size_);
+      const bool is_at_limit = part.size() == remaining_size_;
+      error_code error = beast::http::error::need_more;
+      if (!part.empty()) {
+        const std::size_t size = message_->put({part.data(), part.size()}, error);
+        offset += size;
+        remaining_size_ -= size;
+      }
+      if (error == beast::http::error::need_more && !is_at_limit) {
+        return ParseStatus::kIncomplete;
+      }
+      if (error || message_->get_problem()) {
+        set_problem(error, is_in_header);
+        return ParseStatus::kError;
+      }
+      if (is_in_header) {
+        remaining_size_ = kMaxEncodedBodySize;
+        if (message_->expects_continue() && !message_->is_done() && offset == input.size()) {
+          return ParseStatus::kContinue;
+        }
+      }
+    }
+    return ParseStatus::kComplete;
+  }
+
+  void set_problem(const error_code& error, bool is_in_header) {
+    request = {.style = {Persistence::kClose, message_->is_head()}};
+    if (error == beast::http::error::body_limit) {
+      problem = kBodyTooLarge;
+    } else if (error == beast::http::error::need_more ||
+               error == beast::http::error::header_limit) {
+      problem = is_in_header ? kHeaderTooLarge : kBodyTooLarge;
+    } else if (error) {
+      detail_ = "malformed HTTP request: " + error.message();
+      problem = {400, "invalid_request", detail_};
+    } else {
+      problem = *message_->get_problem();
+    }
+  }
+
+  RequestStorage storage_;
+  std::optional<MessageParser> message_;
+  // The bytes that the header, or later the body, may still take.
+  std::size_t remaining_size_ = 0;
+  std::string detail_;
+};
+
+RequestParser::RequestParser() : implementation_(std::make_unique<Implementation>()) {}
+RequestParser::~RequestParser() = default;
+
+ParseResult RequestParser::parse(ByteView input) { return implementation_->parse(input); }
+Request& RequestParser::get_request() { return implementation_->request; }
+const Problem& RequestParser::get_problem() const { return implementation_->problem; }
+
+}  // namespace tallytree::http
