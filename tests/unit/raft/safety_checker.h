@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <stdexcept>
+#include <vector>
+
+#include "raft/messages.h"
+#include "recording_state_machine.h"
+#include "support/memory_log_store.h"
+#include "test_environment.h"
+
+namespace tallytree::raft {
+
+class PropertyViolation : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// Checks a group from outside: statuses, applied entries, frames and disks. Every method throws
+// PropertyViolation, whose message starts with the name of the property.
+class SafetyChecker {
+ public:
+  using Disks = std::array<const MemoryLogStore::Disk*, kReplicaCount>;
+
+  // Returns every entry that any replica has applied.
+  [[nodiscard]] const std::vector<AppliedEntry>& get_history() const { return history_; }
+  // Returns the number of terms that had a leader.
+  [[nodiscard]] std::size_t get_election_count() const { return leaders_.size(); }
+
+  // Election safety: at most one process leads a term.
+  void check_leader(Term term, std::uint64_t process_id);
+  // State machine safety: all replicas apply the same entries in the same order.
+  void check_applied_entry(std::size_t offset, const AppliedEntry& entry);
+  // Durability: the last applied entry and the last leader's term are on two disks. A disk that
+  // was lost counts until its replica is ready again.
+  void check_disks(const Disks& disks, const std::array<bool, kReplicaCount>& is_lost) const;
+  // ReadIndex linearizability: a read sees every entry that was applied anywhere before its start.
+  static void check_read(std::size_t entry_count_at_start, std::size_t visible_entry_count);
+
+  // Abstention: a replica does not vote while its log is behind both recovery answers.
+  void record_start(ReplicaIndex replica) { lowest_answers_.at(replica).reset(); }
+  void record_recovery_answer(ReplicaIndex replica, LogPosition last);
+  void check_unready_vote(ReplicaIndex replica, const MemoryLogStore::Disk& disk) const;
+
+ private:
+  std::vector<AppliedEntry> history_;
+  std::map<Term, std::uint64_t> leaders_;
+  std::array<std::optional<LogPosition>, kReplicaCount> lowest_answers_;
+};
+
+}  // namespace tallytree::raft

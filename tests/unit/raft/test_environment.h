@@ -1,0 +1,39 @@
+#pragma once
+
+#include <spdlog/spdlog.h>
+
+#include <array>
+#include <cstdint>
+#include <functional>
+#include <random>
+
+#include "wire/protocol_node.h"
+
+namespace tallytree::raft {
+
+using ReplicaIndex = std::size_t;
+
+[[nodiscard]] inline NodeId make_replica_id(ReplicaIndex index) {
+  return {.role = Role::kRoot, .index = static_cast<std::uint16_t>(index)};
+}
+
+// Passes frames to a callback. It also turns off the replicas' informational log.
+class TestEnvironment final : public Environment {
+ public:
+  explicit TestEnvironment(std::uint64_t seed) : random_(seed) {
+    spdlog::set_level(spdlog::level::warn);
+  }
+
+  void send_frame(NodeId peer, ByteView frame) override { frame_handler(peer.index, frame); }
+  [[nodiscard]] bool is_writable(NodeId peer) const override { return !has_backlog.at(peer.index); }
+  [[nodiscard]] WallTime get_wall_time() const override { return 0; }
+  [[nodiscard]] std::uint64_t generate_random() override { return random_(); }
+
+  std::function<void(ReplicaIndex, ByteView)> frame_handler;
+  std::array<bool, kReplicaCount> has_backlog{};
+
+ private:
+  std::mt19937_64 random_;
+};
+
+}  // namespace tallytree::raft
