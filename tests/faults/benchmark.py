@@ -1,0 +1,58 @@
+#!/usr/bin/python3
+"""Prints the stall and the alarm delay of each single fault as a Markdown table."""
+
+import argparse
+import re
+import sys
+import time
+from pathlib import Path
+from tempfile import TemporaryDirectory
+
+from blackbox.history import get_time
+from blackbox.measurements import get_alarm_delays, get_claim_latencies
+from blackbox.workload import Traffic
+from harness.cluster import Shape
+from harness.experiment import run_experiment
+from harness.faults import FAULT_CASES
+from harness.namespace import find_missing_requirement
+from harness.scenarios import run_single_fault
+
+
+def measure_fault(name: str, target: str, seed: int, arguments: argparse.Namespace) -> list[float]:
+    """Returns the stall at the fault, the stall at its repair and the longest alarm delay."""
+    shape = Shape(arguments.gateways, arguments.combiners, arguments.shards)
+    with TemporaryDirectory() as directory:
+        with run_experiment(Path(directory) / "cluster", seed, shape) as experiment:
+            experiment.create_sale("steady", traffic=Traffic(claim_rate=arguments.rate,
+                                                             read_rate=20))
+            node, interval = run_single_fault(experiment, name, target)
+            time.sleep(1)
+            end = get_time()
+            history = experiment.verify_history()
+    stalls = [max(entry.seconds for entry in get_claim_latencies(history, *window, [node.id]))
+              for window in ((interval.start, interval.end - 0.1), (interval.end - 0.1, end))]
+    return [*stalls, max(get_alarm_delays(history, [node.id]))]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("pattern", nargs="?", default="", help="selects by FAULT-TARGET")
+    parser.add_argument("--runs", type=int, default=3, help="runs for each fault")
+    parser.add_argument("--rate", type=float, default=2000, help="recorded claims per second")
+    parser.add_argument("--gateways", type=int, default=Shape.gateway_count, help="count")
+    parser.add_argument("--combiners", type=int, default=Shape.combiner_count, help="count")
+    parser.add_argument("--shards", type=int, default=Shape.shard_count, help="count")
+    arguments = parser.parse_args()
+    if reason := find_missing_requirement():
+        sys.exit(reason)
+    print("| Fault | Target | Stall, ms | Stall at repair, ms | Alarm delay, ms |\n|-|-|-|-|-|")
+    for name, target in FAULT_CASES:
+        if re.search(arguments.pattern, f"{name}-{target}"):
+            runs = [measure_fault(name, target, seed, arguments) for seed in range(arguments.runs)]
+            cells = [f"{min(column) * 1000:.0f}-{max(column) * 1000:.0f}" for column in zip(*runs)]
+            print(f"| {name} | {target} | {' | '.join(cells)} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,35 @@
+"""Promise 5: a node without a quorum delays or refuses. Every reply is timely and well-formed."""
+
+from ..history import UNREAD_OUTCOMES, Operation
+from .sale_history import Findings, SaleHistory
+
+
+def check_availability(sale: SaleHistory) -> Findings:
+    reply_bound = sale.options.reply_bound
+    for operation in sale.operations:
+        if operation.outcome == "malformed":
+            yield "malformed_reply", str(operation)
+        elif operation.outcome == "unknown_sale":
+            yield "false_unknown_sale", str(operation)
+        elif operation.outcome == "data_loss":
+            yield "false_data_loss", str(operation)
+        elif operation.outcome == "ok" and _is_answered_by_minority(sale, operation):
+            yield "minority_answered", str(operation)
+        is_late = (operation.kind != "subscribe"
+                   and operation.earliest_end - operation.start > reply_bound)
+        is_dropped = operation.outcome in UNREAD_OUTCOMES and operation.outcome != "abandoned"
+        if ((is_late or is_dropped) and sale.options.has_all_faults
+                and not sale.has_gateway_failed(operation.gateway, operation.start, operation.end)):
+            yield "missed_deadline", f"a live gateway gave no reply in {reply_bound} s: {operation}"
+
+
+def _is_answered_by_minority(sale: SaleHistory, operation: Operation) -> bool:
+    """A minority may repeat what is final: an earlier key's seat or a finished sale's counts."""
+    if operation.kind == "claim":
+        start = sale.first_start[operation.key]
+    elif operation.kind == "read" and operation.reply["state"] not in ("sold_out", "closed"):
+        start = operation.start
+    else:
+        return False
+    return any(operation.gateway in fault.isolated_gateways
+               and fault.start < start and operation.end < fault.end for fault in sale.faults)

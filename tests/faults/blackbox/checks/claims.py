@@ -1,0 +1,55 @@
+"""Promise 1: a claim is durable and is applied at most once."""
+
+from ..history import INDETERMINATE_OUTCOMES
+from .sale_history import Findings, SaleHistory
+
+
+def check_claims(sale: SaleHistory) -> Findings:
+    yield from _check_replies(sale)
+    yield from _check_lookups(sale)
+    yield from _check_ledger_keys(sale)
+
+
+def _check_replies(sale: SaleHistory) -> Findings:
+    for operation in sale.operations:
+        rows = sale.rows_by_key.get(operation.key, [])
+        if operation.kind in ("claim", "lookup") and operation.outcome == "ok":
+            reply = operation.reply
+            seats = list(range(reply["seat"], reply["seat"] + reply["quantity"]))
+            if not rows:
+                yield "lost_claim", f"the ledger has no row for {operation}"
+            elif seats != [row.seat for row in rows]:
+                yield "changed_seat", f"the ledger has {rows} for {operation}"
+            elif reply.get("granted_at", rows[0].granted_at) != rows[0].granted_at:
+                yield "changed_timestamp", f"the ledger has {rows[0]} for {operation}"
+        elif operation.kind == "claim" and operation.outcome in ("sold_out", "closed") and rows:
+            yield "refusal_not_final", f"the ledger has {rows[0]} despite {operation}"
+        elif operation.outcome == "key_reused":
+            if all(claim.quantity == operation.quantity or claim.start > operation.end
+                   for claim in sale.claims_by_key[operation.key]):
+                yield "false_key_reuse", f"no other quantity was sent before {operation}"
+
+
+def _check_lookups(sale: SaleHistory) -> Findings:
+    for lookup in sale.select_operations("lookup", "no_seat"):
+        rows = sale.rows_by_key.get(lookup.key)
+        if rows and lookup.reply.get("final"):
+            yield "refusal_not_final", f"the ledger has {rows[0]} despite {lookup}"
+        elif rows and sale.observed_granted.get_value_before(lookup.start) >= rows[0].seat:
+            yield "stale_lookup", f"{rows[0]} was granted before {lookup}"
+
+
+def _check_ledger_keys(sale: SaleHistory) -> Findings:
+    for key, rows in sale.rows_by_key.items():
+        claims = sale.claims_by_key.get(key, [])
+        quantities = {claim.quantity for claim in claims}
+        if (rows[-1].seat - rows[0].seat + 1 != len(rows)
+                or len(rows) > max(quantities, default=len(rows))):
+            yield "applied_twice", f"quantities {quantities} were requested for {rows}"
+        elif claims and len(rows) not in quantities and rows[-1].seat != sale.capacity:
+            yield "partial_quantity", f"quantities {quantities} were requested for {rows}"
+        if not claims and sale.options.is_complete:
+            yield "unknown_key", f"no client sent the key of {rows[0]}"
+        if claims and not any(claim.outcome in ("ok", "voided", *INDETERMINATE_OUTCOMES)
+                              for claim in claims):
+            yield "refused_claim_applied", f"{rows[0]} exists, but every reply refused: {claims}"

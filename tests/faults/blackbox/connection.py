@@ -1,0 +1,128 @@
+"""One pipelined, non-blocking client connection that timestamps its operations."""
+
+import selectors
+import socket
+import ssl
+import struct
+from collections import deque
+from collections.abc import Callable
+
+from .deployment import Deployment, Node
+from .event_loop import EventLoop
+from .history import Operation, get_time
+from .protocols import HttpCodec, IncompleteReply, RespCodec, Result
+
+Callback = Callable[[Operation], object]
+_WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+_READ_WRITE = selectors.EVENT_READ | selectors.EVENT_WRITE
+
+
+class Connection:
+    """Completes each operation exactly once. Confined to the thread of `loop`."""
+
+    def __init__(self, loop: EventLoop, deployment: Deployment, gateway: Node,
+                 protocol: str) -> None:
+        self.is_closed = False
+        self.pending: deque[tuple[Operation, Callback]] = deque()
+        self._loop = loop
+        self._host = gateway.host
+        self._codec: HttpCodec | RespCodec = (
+            HttpCodec(deployment.client_token, deployment.admin_token) if protocol == "http"
+            else RespCodec(deployment.client_token))
+        self._tls_context = deployment.get_tls_context(gateway)
+        self._input = b""
+        self._output = bytearray(self._codec.encode_handshake())
+        self._has_sent = False
+        port = gateway.http_port if protocol == "http" else gateway.resp_port
+        family, _, _, _, address = socket.getaddrinfo(gateway.host, port,
+                                                      type=socket.SOCK_STREAM)[0]
+        self._socket = socket.socket(family)
+        self._socket.setblocking(False)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self._socket.connect_ex(address)
+        self._descriptor = self._socket.fileno()
+        loop.selector.register(self._descriptor, _READ_WRITE, self._handle_events)
+
+    def send_operation(self, operation: Operation, callback: Callback) -> None:
+        operation.start = get_time()
+        self.pending.append((operation, callback))
+        if not self._output:
+            self._loop.selector.modify(self._descriptor, _READ_WRITE, self._handle_events)
+        self._output += self._codec.encode_request(operation)
+
+    def close_socket(self, outcome: str, reset: bool = False, detail: str = "") -> None:
+        """Completes pending operations with `outcome`. `reset` sends RST instead of FIN."""
+        if self.is_closed:
+            return
+        self.is_closed = True
+        self._loop.selector.unregister(self._descriptor)
+        if reset:
+            self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        self._socket.close()
+        while self.pending:
+            self._complete_operation((outcome if self._has_sent else "not_sent",
+                                      {"detail": detail} if detail else {}))
+
+    def _complete_operation(self, result: Result) -> None:
+        operation, callback = self.pending.popleft()
+        operation.outcome, operation.reply = result
+        operation.earliest_end = max(operation.start, self._loop.previous_poll_time)
+        operation.end = get_time()
+        callback(operation)
+
+    def _handle_events(self, events: int) -> None:
+        if self.is_closed:
+            return
+        try:
+            if self._tls_context and not self._has_sent:
+                self._advance_tls_handshake(self._tls_context)
+            if events & selectors.EVENT_READ:
+                self._read_replies()
+            if self._output and not self.is_closed:
+                self._write_requests()
+        except _WOULD_BLOCK:
+            pass
+        except OSError as error:
+            self.close_socket("lost", detail=str(error))
+
+    def _advance_tls_handshake(self, context: ssl.SSLContext) -> None:
+        if not isinstance(self._socket, ssl.SSLSocket):
+            self._socket.getpeername()  # Raises if the TCP connection failed.
+            self._socket = context.wrap_socket(self._socket, server_hostname=self._host,
+                                               do_handshake_on_connect=False)
+        self._loop.selector.modify(self._descriptor, selectors.EVENT_READ, self._handle_events)
+        self._socket.do_handshake()
+        self._loop.selector.modify(self._descriptor, _READ_WRITE, self._handle_events)
+
+    def _write_requests(self) -> None:
+        del self._output[:self._socket.send(self._output)]
+        self._has_sent = True
+        if not self._output:
+            self._loop.selector.modify(self._descriptor, selectors.EVENT_READ, self._handle_events)
+
+    def _read_replies(self) -> None:
+        """Reads until the socket is empty, which EventLoop.previous_poll_time relies on."""
+        while not self.is_closed:
+            try:
+                data = self._socket.recv(65536)
+            except _WOULD_BLOCK:
+                return
+            if data:
+                self._input += data
+                self._decode_replies()
+            else:
+                self.close_socket("lost", detail="end of stream")
+
+    def _decode_replies(self) -> None:
+        offset = 0
+        while self.pending:
+            try:
+                result, offset = self._codec.decode_reply(self.pending[0][0], self._input, offset)
+            except IncompleteReply:
+                break
+            except (ValueError, LookupError, TypeError) as error:
+                self.close_socket("malformed",
+                                  detail=f"{error!r} in {self._input[offset:offset + 300]!r}")
+                break
+            self._complete_operation(result)
+        self._input = self._input[offset:]

@@ -1,0 +1,256 @@
+"""Open-loop clients that record every operation in a History."""
+
+import random
+import secrets
+import time
+from collections import defaultdict
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from functools import partial
+
+from .connection import Callback, Connection
+from .deployment import Deployment, Node
+from .event_loop import EventLoop
+from .history import FINAL_OUTCOMES, History, Operation, get_time
+
+_CLIENT_TIMEOUT_SECONDS = 6.0
+_MIN_BACKOFF_SECONDS = 0.01
+_MAX_BACKOFF_SECONDS = 0.5
+
+
+@dataclass(frozen=True)
+class Traffic:
+    """Poisson rates per second for one sale, and fractions of its new claims."""
+
+    claim_rate: float = 0.0  # New keys.
+    replay_rate: float = 0.0  # Earlier keys, through any gateway.
+    read_rate: float = 0.0
+    lookup_rate: float = 0.0
+    void_rate: float = 0.0
+    pause_rate: float = 0.0  # Each pause is followed by a resume.
+    max_quantity: int = 1
+    duplicate_fraction: float = 0.05  # Sent to two gateways at once.
+    leave_fraction: float = 0.0  # The client disconnects without waiting for the reply.
+    return_fraction: float = 0.5  # Of the clients that left: retry later with the same key.
+
+
+class Workload:
+    """Public methods are called from one controlling thread; the rest run on the loop."""
+
+    def __init__(self, deployment: Deployment, seed: int = 0,
+                 gateways: list[Node] | None = None) -> None:
+        self.history = History()
+        self._deployment = deployment
+        self._gateways = {node.id: node for node in gateways or deployment.gateways}
+        self._gateway_ids = list(self._gateways)
+        self._random = random.Random(seed)
+        self._key_prefix = secrets.token_hex(4)
+        self._claims: dict[str, list[Operation]] = defaultdict(list)
+        self._pool: dict[tuple[str, str, bool], Connection] = {}
+        self._dedicated_connections: set[Connection] = set()
+        self._traffic_generation = 0
+        self._unfinished_client_count = 0
+        self._is_closed = False
+        self._loop = EventLoop()
+        self._loop.run_in_loop(self._expire_connections)
+
+    def start_traffic(self, sale: str, traffic: Traffic) -> None:
+        actions: list[tuple[float, Callable[[float], None]]] = [
+            (traffic.claim_rate, partial(self._start_claim, sale, traffic, "")),
+            (traffic.replay_rate, partial(self._send_for_earlier_key, "claim", sale)),
+            (traffic.lookup_rate, partial(self._send_for_earlier_key, "lookup", sale)),
+            (traffic.void_rate, partial(self._send_for_earlier_key, "void", sale)),
+            (traffic.read_rate, partial(self._send_read, sale)),
+            (traffic.pause_rate, partial(self._send_pause, sale))]
+        for rate, action in actions:
+            if rate > 0:
+                self._loop.run_in_loop(partial(self._schedule_arrival, self._traffic_generation,
+                                               rate, action, get_time()))
+
+    def stop_traffic(self) -> None:
+        """Stops arrivals. Clients that have no final outcome keep retrying."""
+        self._traffic_generation += 1
+
+    def schedule_claims(self, due_times: list[tuple[str, float]], traffic: Traffic = Traffic(),
+                        gateway: str = "") -> None:
+        """Starts one client with a new key for each (sale, time) in `due_times`."""
+        def schedule_all() -> None:
+            for sale, due_time in due_times:
+                self._schedule_client(due_time,
+                                      partial(self._start_claim, sale, traffic, gateway, due_time))
+        self._loop.run_in_loop(schedule_all)
+
+    def replay_claims(self, sale: str) -> None:
+        """Retries every key of `sale` until it has a final outcome again."""
+        def retry_all() -> None:
+            for claim in self._claims[sale]:
+                self._run_client(self._reroute_operation(claim))
+        self._loop.run_in_loop(retry_all)
+
+    def subscribe_to_alarm(self, sale: str) -> None:
+        """Subscribes at every gateway, and resubscribes until its alarm arrives."""
+        for gateway in self._gateway_ids:
+            self._loop.run_in_loop(partial(self._send_subscription, sale, gateway))
+
+    def send_operations(self, operations: list[Operation], leave_after: float | None = None,
+                        reset: bool = False) -> None:
+        """Sends each operation once. With `leave_after`, disconnects after that many seconds."""
+        def send_all() -> None:
+            for operation in operations:
+                if leave_after is None:
+                    self._send_pooled(operation)
+                else:
+                    self._send_and_leave(operation, leave_after, reset)
+        self._loop.run_in_loop(send_all)
+
+    def execute_operation(self, operation: Operation) -> Operation:
+        """Sends `operation` once and returns it, completed."""
+        self.send_operations([operation])
+        while not self._loop.run_in_loop(lambda: operation.outcome):
+            time.sleep(0.002)
+        return operation
+
+    def wait_for_clients(self, timeout: float) -> int:
+        """Waits for every client's final outcome. Returns the number of clients without one."""
+        def count_clients() -> int:
+            return self._unfinished_client_count + sum(
+                len(connection.pending) for connection in self._pool.values())
+        deadline = get_time() + timeout
+        while (count := self._loop.run_in_loop(count_clients)) and get_time() < deadline:
+            time.sleep(0.02)
+        return count
+
+    def close_connections(self) -> None:
+        """Abandons what is pending and stops the loop, after which `history` is complete."""
+        def close_all() -> None:
+            self._is_closed = True
+            for connection in [*self._pool.values(), *self._dedicated_connections]:
+                connection.close_socket("abandoned")
+        if not self._is_closed:
+            self._loop.run_in_loop(close_all)
+            self._loop.stop_thread()
+
+    def _schedule_arrival(self, generation: int, rate: float, action: Callable[[float], None],
+                          previous_time: float) -> None:
+        due_time = previous_time + self._random.expovariate(rate)
+
+        def handle_arrival() -> None:
+            if generation == self._traffic_generation:
+                action(due_time)
+                self._schedule_arrival(generation, rate, action, due_time)
+        self._loop.schedule_call(due_time, handle_arrival)
+
+    def _schedule_client(self, due_time: float, action: Callable[[], None]) -> None:
+        def run_action() -> None:
+            self._unfinished_client_count -= 1
+            action()
+        self._unfinished_client_count += 1
+        self._loop.schedule_call(due_time, run_action)
+
+    def _reroute_operation(self, operation: Operation) -> Operation:
+        """Returns an unsent copy for another gateway, with a random protocol."""
+        # Squaring the variate makes the first gateways much busier than the last.
+        index = int(self._random.random() ** 2 * len(self._gateway_ids))
+        if self._gateway_ids[index] == operation.gateway:
+            index -= 1
+        has_resp_command = operation.kind in ("claim", "read")
+        protocol = self._random.choice(("http", "resp")) if has_resp_command else "http"
+        return Operation(operation.kind, operation.sale, self._gateway_ids[index], protocol,
+                         operation.key, operation.quantity, operation.scheduled)
+
+    def _start_claim(self, sale: str, traffic: Traffic, gateway: str, due_time: float) -> None:
+        claim = self._reroute_operation(Operation(
+            "claim", sale, key=f"{self._key_prefix}-{len(self._claims[sale])}",
+            quantity=self._random.randint(1, traffic.max_quantity), scheduled=due_time))
+        claim.gateway = gateway or claim.gateway
+        self._claims[sale].append(claim)
+        if self._random.random() < traffic.leave_fraction:
+            self._send_and_leave(claim, self._random.uniform(0, 0.003), self._random.random() < 0.5)
+            if self._random.random() < traffic.return_fraction:
+                self._schedule_client(due_time + self._random.uniform(0, 1),
+                                      partial(self._run_client, self._reroute_operation(claim)))
+            return
+        self._run_client(claim)
+        if self._random.random() < traffic.duplicate_fraction:
+            self._send_pooled(self._reroute_operation(claim))
+
+    def _run_client(self, operation: Operation, backoff: float = _MIN_BACKOFF_SECONDS) -> None:
+        """Sends `operation`, then retries through other gateways until the outcome is final."""
+        def handle_outcome(_: Operation) -> None:
+            gives_up = operation.outcome == "not_open" and self._random.random() < 0.2
+            if operation.outcome not in FINAL_OUTCOMES and not gives_up:
+                self._schedule_client(
+                    get_time() + backoff * self._random.random(),
+                    partial(self._run_client, self._reroute_operation(operation),
+                            min(2 * backoff, _MAX_BACKOFF_SECONDS)))
+        self._send_pooled(operation, handle_outcome, is_primary=True)
+
+    def _send_for_earlier_key(self, kind: str, sale: str, due_time: float) -> None:
+        claims = self._claims[sale]
+        if claims:
+            # Half of the choices race with the most recent claims.
+            claim = self._random.choice(claims[-5:] if self._random.random() < 0.5 else claims)
+            self._send_pooled(
+                self._reroute_operation(replace(claim, kind=kind, scheduled=due_time)))
+
+    def _send_read(self, sale: str, due_time: float) -> None:
+        self._send_pooled(self._reroute_operation(Operation("read", sale, scheduled=due_time)))
+
+    def _send_pause(self, sale: str, due_time: float) -> None:
+        def schedule_resume(_: Operation) -> None:
+            self._schedule_client(get_time() + 0.1, partial(
+                self._run_client, self._reroute_operation(Operation("resume", sale))))
+        self._send_pooled(self._reroute_operation(Operation("pause", sale, scheduled=due_time)),
+                          schedule_resume)
+
+    def _send_subscription(self, sale: str, gateway: str) -> None:
+        def handle_outcome(operation: Operation) -> None:
+            if operation.outcome != "ok":
+                self._loop.schedule_call(get_time() + 0.1,
+                                         partial(self._send_subscription, sale, gateway))
+        protocol = self._random.choice(("http", "resp"))
+        self._send_dedicated(Operation("subscribe", sale, gateway, protocol), handle_outcome)
+
+    def _send_and_leave(self, operation: Operation, delay: float, reset: bool) -> None:
+        if connection := self._send_dedicated(operation, None):
+            self._schedule_client(get_time() + delay,
+                                  partial(connection.close_socket, "abandoned", reset))
+
+    def _open_connection(self, operation: Operation) -> Connection:
+        return Connection(self._loop, self._deployment, self._gateways[operation.gateway],
+                          operation.protocol)
+
+    def _send_dedicated(self, operation: Operation, callback: Callback | None) -> Connection | None:
+        if self._is_closed:
+            return None
+        connection = self._open_connection(operation)
+        self._dedicated_connections.add(connection)
+
+        def release_connection(_: Operation) -> None:
+            connection.close_socket("abandoned")
+            self._dedicated_connections.discard(connection)
+            self._record_operation(callback, operation)
+        connection.send_operation(operation, release_connection)
+        return connection
+
+    def _send_pooled(self, operation: Operation, callback: Callback | None = None,
+                     is_primary: bool = False) -> None:
+        """Primary connections carry no reads, whose latency would delay the claims after them."""
+        if self._is_closed:
+            return
+        pool_key = (operation.gateway, operation.protocol, is_primary)
+        if pool_key not in self._pool or self._pool[pool_key].is_closed:
+            self._pool[pool_key] = self._open_connection(operation)
+        self._pool[pool_key].send_operation(operation, partial(self._record_operation, callback))
+
+    def _record_operation(self, callback: Callback | None, operation: Operation) -> None:
+        self.history.operations.append(operation)
+        if callback:
+            callback(operation)
+
+    def _expire_connections(self) -> None:
+        oldest_start = self._loop.previous_poll_time - _CLIENT_TIMEOUT_SECONDS
+        for connection in list(self._pool.values()):
+            if connection.pending and connection.pending[0][0].start < oldest_start:
+                connection.close_socket("timeout")
+        self._loop.schedule_call(get_time() + 0.25, self._expire_connections)

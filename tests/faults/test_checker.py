@@ -1,0 +1,192 @@
+"""The checker accepts a valid history and reports each kind of violation."""
+
+import re
+from dataclasses import replace
+from datetime import datetime, timezone
+from pathlib import Path
+
+import pytest
+
+from blackbox import checks
+from blackbox.checks import CheckOptions, check_history
+from blackbox.history import (FaultInterval, History, Ledger, LedgerRow, Operation,
+                              merge_histories, read_history)
+
+
+def format_time(seconds):
+    return datetime.fromtimestamp(seconds, timezone.utc).isoformat()
+
+
+def make_operation(kind, start, outcome="ok", key="", quantity=1, duration=0.1, reply=None):
+    return Operation(kind, "sale", "gateway", "http", key, quantity, start, start,
+                     start + duration, start + duration, outcome, reply or {})
+
+
+def make_grant(start, key, seat, quantity=1, kind="claim", **fields):
+    return make_operation(kind, start, "ok", key, quantity,
+                          reply={"seat": seat, "quantity": quantity, **fields})
+
+
+def make_summary(granted, gaps=0, **overrides):
+    return {"sale": "sale", "sale_id": 7, "state": "open", "capacity": 5, "granted": granted,
+            "gaps": gaps, "count": granted - gaps, "unconfirmed": 0, "remaining": 5 - granted,
+            **overrides}
+
+
+def make_read(start, granted, gaps=0, **overrides):
+    return make_operation("read", start, reply=make_summary(granted, gaps, **overrides))
+
+
+def make_history():
+    """Key a has seat 1, b has 2 and 3, c leaves seat 4 as a gap, d has 5, e is too late."""
+    rows = [LedgerRow(seat, key, format_time(time + 0.05), "gap" if key == "c" else "acknowledged",
+                      False)
+            for seat, key, time in [(1, "a", 10), (2, "b", 20), (3, "b", 20), (4, "c", 30),
+                                    (5, "d", 40)]]
+    operations = [
+        make_grant(10, "a", 1), make_grant(20, "b", 2, 2),
+        make_operation("claim", 30, "abandoned", "c"), make_grant(40, "d", 5),
+        make_operation("claim", 50, "sold_out", "e"), make_grant(60, "a", 1),
+        make_read(15, 1), make_read(35, 4, 1), make_read(55, 5, 1, state="sold_out"),
+        make_operation("subscribe", 1, duration=39.2),
+        make_operation("pause", 22), make_operation("claim", 23, "not_open", "f"),
+        make_operation("resume", 24),
+        make_operation("void", 25, key="g"), make_operation("claim", 26, "voided", "g"),
+        make_grant(27, "a", 1, kind="lookup"), make_operation("lookup", 5, "no_seat", "a")]
+    ledger = Ledger(make_summary(5, 1, state="sold_out"), rows, [4])
+    return History(operations, [], {"sale": ledger})
+
+
+def add_operations(*operations):
+    return lambda history: history.operations.extend(operations)
+
+
+def change_row(index, **changes):
+    def apply_change(history):
+        rows = history.ledgers["sale"].rows
+        rows[index] = rows[index]._replace(**changes)
+    return apply_change
+
+
+def change_operation(index, **changes):
+    def apply_change(history):
+        history.operations[index] = replace(history.operations[index], **changes)
+    return apply_change
+
+
+def add_fault(**gateways):
+    return lambda history: history.faults.append(FaultInterval("fault", 9, 16, **gateways))
+
+
+MUTATIONS = [
+    ("lost_claim", add_operations(make_grant(10, "x", 1))),
+    ("changed_seat", add_operations(make_grant(61, "a", 4))),
+    ("changed_timestamp", add_operations(make_grant(61, "a", 1, granted_at=format_time(61)))),
+    ("refusal_not_final", add_operations(make_operation("claim", 61, "sold_out", "a"))),
+    ("refusal_not_final", add_operations(
+        make_operation("lookup", 5, "no_seat", "a", reply={"final": True}))),
+    ("false_key_reuse", add_operations(make_operation("claim", 61, "key_reused", "a"))),
+    ("stale_lookup", add_operations(make_operation("lookup", 12, "no_seat", "a"))),
+    ("applied_twice", change_row(3, key="a")),
+    ("applied_twice", change_row(1, key="a")),
+    ("partial_quantity", change_operation(2, quantity=2)),
+    ("unknown_key", change_row(3, key="x")),
+    ("refused_claim_applied", change_operation(2, outcome="not_open")),
+    ("seat_out_of_range", add_operations(make_grant(10, "x", 6))),
+    ("seat_out_of_range", add_operations(make_grant(10, "x", 0))),
+    ("duplicate_seat", add_operations(make_grant(10, "x", 1))),
+    ("ledger_not_contiguous", lambda history: history.ledgers["sale"].rows.pop(3)),
+    ("order", change_operation(3, start=3.0, earliest_end=4.0, end=4.0)),
+    ("summary_mismatch", change_row(3, delivery="acknowledged")),
+    ("gap_report_mismatch", lambda history: history.ledgers["sale"].gap_report.clear()),
+    ("false_gap", add_operations(make_grant(61, "c", 4))),
+    ("lost_receipt", change_row(0, delivery="unconfirmed")),
+    ("unreported_gap", change_operation(3, outcome="unavailable")),
+    ("early_alarm", lambda history: history.ledgers["sale"].rows.pop()),
+    ("grant_after_alarm", add_operations(make_operation("subscribe", 1, duration=38))),
+    ("grant_after_alarm", change_row(4, granted_at=format_time(41))),
+    ("state_after_alarm", add_operations(make_read(45, 5, 1))),
+    ("late_alarm", add_operations(make_operation("subscribe", 1, duration=41.1))),
+    ("late_alarm", add_operations(make_operation("subscribe", 70, "abandoned", duration=2.1))),
+    ("inconsistent_read", add_operations(make_read(15, 1, remaining=3))),
+    ("read_too_low", add_operations(make_read(21, 3, 1))),
+    ("read_too_high", add_operations(make_read(15, 2))),
+    ("read_too_high", add_operations(make_operation("read", 20, reply=make_summary(3),
+                                                    duration=0.05))),
+    ("count_decreased", add_operations(make_read(32, 4))),
+    ("stale_read", add_operations(make_read(37, 3))),
+    ("grant_while_paused", change_operation(12, start=45.0, earliest_end=45.1, end=45.1)),
+    ("false_pause", add_operations(make_operation("claim", 28, "not_open", "x"))),
+    ("stale_state", add_operations(make_read(23, 3))),
+    ("close_not_final", add_operations(make_operation("close", 36, reply={"granted": 4}))),
+    ("false_close", add_operations(make_operation("claim", 36, "closed", "x"))),
+    ("void_not_durable", add_operations(make_operation("claim", 61, "sold_out", "g"))),
+    ("void_not_durable", add_operations(make_operation("void", 70, key="a"))),
+    ("false_void", add_operations(make_operation("claim", 61, "voided", "a"))),
+    ("false_void", change_row(0, voided=True)),
+    ("malformed_reply", add_operations(make_operation("read", 5, "malformed"))),
+    ("false_unknown_sale", add_operations(make_operation("read", 5, "unknown_sale"))),
+    ("false_data_loss", add_operations(make_operation("read", 5, "data_loss"))),
+    ("minority_answered", add_fault(isolated_gateways=["gateway"])),
+    ("missed_deadline", add_operations(make_operation("read", 5, "unavailable", duration=3.1))),
+    ("missed_deadline", add_operations(make_operation("read", 5, "lost"))),
+]
+
+
+def get_rules(history, options=CheckOptions()):
+    return {violation.rule for violation in check_history(history, options)}
+
+
+def test_valid_history_has_no_violation():
+    assert check_history(make_history()) == []
+
+
+@pytest.mark.parametrize("rule, mutate", MUTATIONS, ids=[rule for rule, _ in MUTATIONS])
+def test_violation_is_reported(rule, mutate):
+    history = make_history()
+    mutate(history)
+    assert rule in get_rules(history)
+
+
+def test_every_rule_has_a_mutation_and_is_documented():
+    sources = "".join(path.read_text() for path in Path(checks.__file__).parent.glob("*.py"))
+    rules = set(re.findall(r'yield "(\w+)"', sources))
+    assert rules == {rule for rule, _ in MUTATIONS}
+    promises = Path(__file__).with_name("PROMISES.md").read_text()
+    assert [rule for rule in rules if f"`{rule}`" not in promises] == []
+
+
+def test_unconfirmed_seats_widen_the_upper_bound():
+    history = make_history()
+    history.operations.append(make_operation("read", 20, reply=make_summary(3, unconfirmed=2),
+                                             duration=0.05))
+    assert get_rules(history) == set()
+
+
+@pytest.mark.parametrize("gateway, fault_end, expected_rules", [
+    ("gateway", 44, set()), ("gateway", 42, {"late_alarm"}), ("other", 44, {"late_alarm"})])
+def test_alarm_bound_starts_when_the_gateway_is_reachable(gateway, fault_end, expected_rules):
+    history = make_history()
+    history.operations.append(make_operation("subscribe", 1, duration=44))
+    history.faults.append(FaultInterval("partition", 40, fault_end, unreachable_gateways=[gateway]))
+    assert get_rules(history) == expected_rules
+
+
+def test_shared_sale_permits_unrecorded_keys():
+    history = make_history()
+    del history.operations[1]
+    assert "unknown_key" in get_rules(history)
+    assert get_rules(history, CheckOptions(is_complete=False)) == set()
+
+
+def test_clock_error_excuses_only_reorderings_within_it():
+    other_recorder = History([make_read(10.11, 0)])
+    assert "read_too_low" in get_rules(merge_histories([make_history(), other_recorder], 0.001))
+    assert get_rules(merge_histories([make_history(), other_recorder], 0.01)) == set()
+
+
+def test_history_file_round_trip(tmp_path):
+    history = make_history()
+    history.faults.append(FaultInterval("kill", 1.0, failed_gateways=["gateway"]))
+    history.write_file(tmp_path / "history.jsonl")
+    assert read_history(tmp_path / "history.jsonl") == history

@@ -1,0 +1,77 @@
+"""A group loses more disks than it is designed to survive."""
+
+import subprocess
+import time
+
+import pytest
+
+from blackbox.history import get_time
+from blackbox.workload import Traffic
+from harness import disks
+from harness.cluster import BINARY
+from harness.faults import back_up_replica
+
+OBSERVATION_SECONDS = 4
+
+
+def assert_no_wrong_answer(experiment, seat_by_key, damage_time):
+    granted_count = len(seat_by_key)
+    for grant in experiment.select_operations("claim", "sale", "ok"):
+        assert seat_by_key.setdefault(grant.key, grant.reply["seat"]) == grant.reply["seat"], grant
+    assert len(set(seat_by_key.values())) == len(seat_by_key), "a seat was issued to two keys"
+    for operation in experiment.history.operations:
+        if operation.start < damage_time:
+            continue
+        assert operation.outcome not in ("sold_out", "closed", "unknown_sale", "malformed")
+        if operation.kind == "read" and operation.outcome == "ok":
+            assert operation.reply["count"] >= granted_count, operation
+        if operation.outcome == "no_seat":
+            assert seat_by_key.get(operation.key, granted_count + 1) > granted_count, operation
+
+
+@pytest.mark.parametrize("restarts_all_nodes", [False, True], ids=["group_restart", "full_restart"])
+@pytest.mark.parametrize("disk_count", [2, 3])
+@pytest.mark.parametrize("damage", ["empty", "old"])
+@pytest.mark.parametrize("role", ["root", "shard"])
+def test_group_never_reissues_a_seat(experiment, role, damage, disk_count, restarts_all_nodes):
+    """The group may recover from an intact replica. Otherwise it must name the loss."""
+    cluster, workload = experiment.cluster, experiment.workload
+    group = cluster.get_group(cluster.find_replica(role, "leader"))
+    experiment.create_sale("sale", sold_count=200)
+    experiment.wait_for_clients()
+    backups = {node: back_up_replica(cluster, node) for node in group}
+    # One replica is down during the next claims, so two damaged disks can lose all their copies.
+    lagging_replica = cluster.find_replica(role, "follower")
+    cluster.kill_nodes([lagging_replica])
+    workload.schedule_claims([("sale", get_time())] * 200)
+    experiment.wait_for_clients()
+    seat_by_key = {row.key: row.seat for row in experiment.deployment.fetch_rows("sale")}
+    assert len(seat_by_key) == 400
+
+    stopped = [node for node in cluster.processes if restarts_all_nodes or node in group]
+    cluster.kill_nodes(stopped)
+    for node in sorted(group, key=lambda node: node == lagging_replica)[:disk_count]:
+        if damage == "old":
+            disks.copy_directory(backups[node], cluster.get_data_directory(node))
+        else:
+            disks.clear_directory(cluster.get_data_directory(node))
+    damage_time = get_time()
+    for node in (*stopped, lagging_replica):
+        cluster.start_node(node)
+    workload.start_traffic("sale", Traffic(claim_rate=100, replay_rate=200, read_rate=50,
+                                           lookup_rate=100))
+    # An operator's likely reaction; it must not create the group a second time.
+    with subprocess.Popen([BINARY, "init", "--config", experiment.deployment.config_path],
+                          stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as init:
+        time.sleep(OBSERVATION_SECONDS)
+        init.kill()
+    workload.close_connections()
+
+    assert_no_wrong_answer(experiment, seat_by_key, damage_time)
+    outcomes = {operation.outcome for operation in experiment.history.operations
+                if operation.start > damage_time}
+    if damage == "empty" and disk_count == 3:
+        # Empty replicas wait for `init`; they cannot know that they ever held data.
+        assert outcomes & {"data_loss", "unavailable"}
+    else:
+        assert "data_loss" in outcomes
