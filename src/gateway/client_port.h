@@ -69,23 +69,6 @@ struct ListSeats {  // kOk, with a SeatPage.
 using Operation = std::variant<CreateSale, ControlSale, ResolveSale, ReadSale, ListSales, LookUpKey,
                                VoidKey, ListSeats>;
 
-struct SaleReading {
-  SaleId sale_id = 0;
-  SaleState state = SaleState::kOpen;
-  SeatCount capacity = 0;
-  SeatCount granted = 0;
-  SeatCount gaps = 0;
-  SeatCount unconfirmed = 0;
-};
-
-struct SeatRow {
-  SeatCount seat = 0;
-  std::string_view key;
-  WallTime granted_at = 0;
-  DeliveryState delivery = DeliveryState::kAcknowledged;
-  bool is_voided = false;
-};
-
 // One row per seat, in seat order. With is_gaps_only, a page may be short or empty before the end.
 struct SeatPage {
   std::vector<SeatRow> rows;

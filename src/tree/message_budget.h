@@ -18,6 +18,22 @@ inline constexpr Duration kRaftInterval = 1500us;
 // The interval of a link whose child currently uses another parent.
 inline constexpr Duration kBackupInterval = 50ms;
 
+// A child stops sending at this many frames without an echo, which bounds what a parent finds
+// queued after a pause.
+inline constexpr std::size_t kMaxUnechoedFrameCount = 24;
+// The least number of unanswered requests that a child may have in each lane.
+inline constexpr std::uint32_t kMinPendingCount = 8192;
+
+// What a parent grants to each child.
+struct LinkShare {
+  Duration active_interval{};
+  Duration backup_interval{};
+  std::uint32_t max_pending_count = 0;
+};
+
+[[nodiscard]] LinkShare divide_among_children(double rate, std::size_t active_count,
+                                              std::size_t backup_count);
+
 // Returns the rate of a link that sends one frame per `interval` in each direction.
 [[nodiscard]] double get_link_rate(Duration interval);
 // Returns the interval at which `link_count` links together reach `rate`.

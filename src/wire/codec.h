@@ -104,6 +104,16 @@ template <class... T>
   return output;
 }
 
+template <class Variant, class T>
+inline constexpr std::uint8_t kVariantTag = boost::mp11::mp_find<Variant, T>::value;
+
+// Appends the encoding of Variant(value) without constructing the variant.
+template <class Variant, class T>
+inline void append_alternative(Bytes& output, const T& value) {
+  static_assert(kVariantTag<Variant, T> < std::variant_size_v<Variant>);
+  append_encoded(output, kVariantTag<Variant, T>, value);
+}
+
 // Decodes values from a byte range and throws DecodeError on malformed input. A decoded ByteView
 // points into that range. Enum values are not validated.
 class Decoder {
@@ -187,6 +197,14 @@ template <class T>
     throw DecodeError("encoded value has trailing bytes");
   }
   return value;
+}
+
+// Decodes consecutive Variants from `input` and calls `visitor` with each alternative.
+template <class Variant, class Visitor>
+void visit_encoded(ByteView input, Visitor&& visitor) {
+  for (Decoder decoder(input); !decoder.is_empty();) {
+    std::visit(visitor, decoder.read<Variant>());
+  }
 }
 
 }  // namespace tallytree

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <bit>
 
+#include "base/node_id.h"
+
 namespace tallytree {
 namespace {
 
@@ -38,6 +40,13 @@ bool is_valid_key(std::string_view key) {
 bool is_valid_settings(const SaleSettings& settings) {
   return settings.capacity >= 1 && settings.capacity <= kMaxCapacity &&
          settings.max_quantity >= 1 && settings.max_quantity <= kMaxQuantity;
+}
+
+bool is_valid_record(const SaleRecord& record) {
+  return is_valid_sale_name(record.name) && is_valid_settings(record.settings) &&
+         record.state <= SaleState::kFailed && record.shard_count >= 1 &&
+         record.shard_count <= kMaxShardCount &&
+         record.final_lengths.size() == (is_sealed(record.state) ? record.shard_count : 0U);
 }
 
 std::string_view format_sale_state(SaleState state) {

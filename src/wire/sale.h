@@ -36,6 +36,11 @@ enum class SaleState : std::uint8_t {
   kFailed,  // A Raft group lost committed data of this sale.
 };
 
+// Returns whether the sale has its final ledger lengths.
+[[nodiscard]] inline bool is_sealed(SaleState state) {
+  return state >= SaleState::kSealed && state <= SaleState::kClosed;
+}
+
 struct SaleSettings {
   SeatCount capacity = 0;
   Quantity max_quantity = 1;
@@ -89,9 +94,27 @@ enum class SaleAction : std::uint8_t { kPause, kResume, kClose, kDelete };
 
 enum class DeliveryState : std::uint8_t { kAcknowledged, kUnconfirmed, kGap };
 
+struct SaleReading {
+  SaleId sale_id = 0;
+  SaleState state = SaleState::kOpen;
+  SeatCount capacity = 0;
+  SeatCount granted = 0;
+  SeatCount gaps = 0;
+  SeatCount unconfirmed = 0;
+};
+
+struct SeatRow {
+  SeatCount seat = 0;
+  std::string_view key;
+  WallTime granted_at = 0;
+  DeliveryState delivery = DeliveryState::kAcknowledged;
+  bool is_voided = false;
+};
+
 [[nodiscard]] bool is_valid_sale_name(std::string_view name);
 [[nodiscard]] bool is_valid_key(std::string_view key);
 [[nodiscard]] bool is_valid_settings(const SaleSettings& settings);
+[[nodiscard]] bool is_valid_record(const SaleRecord& record);
 // Returns the state's name in the client API.
 [[nodiscard]] std::string_view format_sale_state(SaleState state);
 

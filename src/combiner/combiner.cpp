@@ -1,0 +1,66 @@
+#include "combiner/combiner.h"
+
+#include <algorithm>
+
+namespace tallytree {
+
+Combiner::Combiner(const TreeConfig& config, Environment& environment)
+    : uplink_(config, environment, *this), downlink_(environment, *this) {}
+
+void Combiner::handle_connect(NodeId peer, TimePoint /*now*/) {
+  if (uplink_.is_parent(peer)) {
+    uplink_.handle_connect(peer);
+  } else {
+    downlink_.handle_connect(peer);
+  }
+}
+
+void Combiner::handle_disconnect(NodeId peer, TimePoint /*now*/) {
+  if (uplink_.is_parent(peer)) {
+    uplink_.handle_disconnect(peer);
+  } else {
+    downlink_.handle_disconnect(peer);
+  }
+}
+
+void Combiner::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
+  if (uplink_.is_parent(peer)) {
+    uplink_.handle_frame(peer, frame);
+  } else {
+    downlink_.handle_frame(peer, frame, now);
+  }
+}
+
+TimePoint Combiner::flush(TimePoint now) {
+  const TimePoint uplink_deadline = uplink_.flush(now);
+  const SaleDirectory& directory = uplink_.get_directory();
+  // A combiner that offers no group is left by its children at once.
+  const Service service{.groups = is_draining_ ? 0 : uplink_.get_reachable_groups()};
+  return std::min(uplink_deadline,
+                  downlink_.flush(service, directory.is_synchronized() ? &directory : nullptr,
+                                  kMessageBudget - uplink_.get_message_rate(), now));
+}
+
+void Combiner::begin_drain(TimePoint /*now*/) { is_draining_ = true; }
+
+bool Combiner::is_drained() const {
+  return is_draining_ && uplink_.count_pending_requests() == 0 && !downlink_.has_unsent_answers();
+}
+
+NodeStatus Combiner::get_status() const {
+  NodeStatus status = uplink_.get_status();
+  status.is_ready = status.is_ready && !is_draining_;
+  status.claims_received = claims_received_;
+  return status;
+}
+
+void Combiner::handle_request(const Origin& origin, ByteView request, TimePoint now) {
+  claims_received_ += is_request_of_type<ClaimRequest>(request) ? 1 : 0;
+  uplink_.submit_request(origin.lane, origin, request, now);
+}
+
+void Combiner::handle_answer(const Origin& origin, ByteView /*request*/, const Answer& answer) {
+  downlink_.send_answer(origin, answer);
+}
+
+}  // namespace tallytree

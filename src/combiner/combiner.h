@@ -1,0 +1,32 @@
+#pragma once
+
+#include "tree/downlink.h"
+#include "tree/uplink.h"
+
+namespace tallytree {
+
+// An interior node of the tree: it merges its children's requests into one request per lane and
+// splits the answers. It holds nothing that its children cannot send again.
+class Combiner final : public ProtocolNode, private DownlinkHandler, private UplinkHandler {
+ public:
+  Combiner(const TreeConfig& config, Environment& environment);
+
+  void handle_connect(NodeId peer, TimePoint now) override;
+  void handle_disconnect(NodeId peer, TimePoint now) override;
+  void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
+  [[nodiscard]] TimePoint flush(TimePoint now) override;
+  void begin_drain(TimePoint now) override;
+  [[nodiscard]] bool is_drained() const override;
+  [[nodiscard]] NodeStatus get_status() const override;
+
+ private:
+  void handle_request(const Origin& origin, ByteView request, TimePoint now) override;
+  void handle_answer(const Origin& origin, ByteView request, const Answer& answer) override;
+
+  Uplink uplink_;
+  Downlink downlink_;
+  bool is_draining_ = false;
+  std::uint64_t claims_received_ = 0;
+};
+
+}  // namespace tallytree

@@ -1,0 +1,1 @@
+add_tallytree_library(gateway tallytree_tree)

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <cstdint>
+#include <vector>
+
+#include "base/node_id.h"
+#include "base/pacer.h"
+#include "tree/message_budget.h"
+#include "wire/frames.h"
+
+namespace tallytree {
+
+// A child's view of its connection to one parent: what the parent offers, whether it answers, and
+// when the next frame may leave.
+class ParentLink {
+ public:
+  // A parent that has not echoed a frame for this long is unresponsive.
+  static constexpr Duration kEchoTimeout = 200ms;
+
+  explicit ParentLink(NodeId id) : id_(id) {}
+
+  [[nodiscard]] NodeId get_id() const { return id_; }
+  [[nodiscard]] const Service& get_service() const { return service_; }
+  [[nodiscard]] Duration get_granted_interval() const { return granted_interval_; }
+  [[nodiscard]] std::size_t get_max_pending_count() const { return max_pending_count_; }
+
+  // Returns the time at which the parent is, or will be, unresponsive; kNever if it owes no echo.
+  [[nodiscard]] TimePoint get_echo_deadline() const {
+    return unechoed_send_times_.empty() ? kNever : unechoed_send_times_.front() + kEchoTimeout;
+  }
+  [[nodiscard]] bool is_usable(TimePoint now) const {
+    return service_.groups != 0 && now < get_echo_deadline();
+  }
+
+  // Returns the earliest time for a frame; kNever while disconnected or out of window.
+  [[nodiscard]] TimePoint get_send_time() const {
+    return is_connected_ && !unechoed_send_times_.full() ? pacer_.get_send_time() : kNever;
+  }
+  // Returns when a frame is due even if there is nothing to carry.
+  [[nodiscard]] TimePoint get_heartbeat_time(bool is_active, bool has_requests) const;
+
+  void reset_connection(bool is_connected);
+  // Returns the number of the frame.
+  std::uint64_t record_send(bool is_active, Duration interval, TimePoint now);
+  void record_header(const DownHeader& header);
+  // Returns the records of `update` and of the partial updates before it, once it is complete.
+  [[nodiscard]] std::vector<SaleRecord> assemble_update(DirectoryUpdate& update);
+
+ private:
+  NodeId id_;
+  bool is_connected_ = false;
+  Service service_;
+  Duration granted_interval_ = kBackupInterval;
+  std::size_t max_pending_count_ = 0;
+  Pacer pacer_;
+  std::uint64_t sent_frame_count_ = 0;
+  TimePoint last_send_time_;
+  bool was_active_ = false;
+  boost::circular_buffer<TimePoint> unechoed_send_times_{kMaxUnechoedFrameCount};
+  std::vector<SaleRecord> partial_records_;
+};
+
+}  // namespace tallytree

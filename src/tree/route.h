@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "tree/parent_link.h"
+#include "tree/tree_config.h"
+
+namespace tallytree {
+
+// Decides which of several equivalent parents receive requests: the combiners above a node, or the
+// three replicas of one group.
+class Route {
+ public:
+  struct Candidate {
+    ParentLink link;
+    // The parent is usable and no other offers more.
+    bool is_eligible = false;
+    // New requests may go to this parent.
+    bool is_active = false;
+    // The parent may hold unanswered requests.
+    bool has_requests = false;
+    TimePoint eligible_since = kNever;
+    TimePoint outranked_since = kNever;
+  };
+
+  // The route carries the lanes from first_lane up to, but excluding, end_lane.
+  Route(Routing routing, LaneIndex first_lane, LaneIndex end_lane)
+      : routing_(routing), first_lane_(first_lane), end_lane_(end_lane) {}
+
+  void add_candidate(NodeId id) { candidates_.push_back({ParentLink(id)}); }
+  // In order of preference.
+  [[nodiscard]] std::vector<Candidate>& get_candidates() { return candidates_; }
+  [[nodiscard]] const std::vector<Candidate>& get_candidates() const { return candidates_; }
+  [[nodiscard]] LaneIndex get_first_lane() const { return first_lane_; }
+  [[nodiscard]] LaneIndex get_end_lane() const { return end_lane_; }
+
+  // Updates is_eligible and is_active. Returns when the result can next change without input.
+  TimePoint select_parents(bool has_pending_requests, TimePoint now);
+
+ private:
+  TimePoint update_eligibility(Candidate& candidate, TimePoint now);
+
+  Routing routing_;
+  LaneIndex first_lane_;
+  LaneIndex end_lane_;
+  std::vector<Candidate> candidates_;
+};
+
+}  // namespace tallytree

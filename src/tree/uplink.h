@@ -1,0 +1,87 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "tree/request_lane.h"
+#include "tree/route.h"
+#include "tree/sale_directory.h"
+#include "tree/tree_config.h"
+#include "wire/protocol_node.h"
+
+namespace tallytree {
+
+// For one frame, the calls are: answers, then sale changes, then messages.
+class UplinkHandler : public AnswerHandler {
+ public:
+  virtual void handle_sale_change(const SaleRecord& /*record*/) {}
+  virtual void handle_messages(ByteView /*messages*/) {}
+};
+
+// The upper half of a gateway, combiner or shard replica: it sends requests to its parents, paced,
+// and sends them again elsewhere when a parent fails. Resending is safe for every request.
+class Uplink {
+ public:
+  Uplink(const TreeConfig& config, Environment& environment, UplinkHandler& handler);
+
+  [[nodiscard]] bool is_parent(NodeId peer) const;
+  void handle_connect(NodeId parent) { reset_connection(parent, true); }
+  void handle_disconnect(NodeId parent) { reset_connection(parent, false); }
+  void handle_frame(NodeId parent, ByteView frame);
+  [[nodiscard]] TimePoint flush(TimePoint now);
+
+  // Calls the handler with exactly one answer, which is kOverloaded, at once, if the lane is full.
+  void submit_request(LaneIndex lane, const Origin& origin, ByteView request, TimePoint now);
+
+  // For a shard's link to the root. A follower disables it, so that it takes no budget. Messages go
+  // to the active parent; a new session number means that earlier ones may be lost in both
+  // directions, and that the unsent ones were discarded.
+  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
+  [[nodiscard]] Bytes& get_outgoing_messages() { return outgoing_messages_; }
+  [[nodiscard]] std::uint64_t get_session_number() const { return session_number_; }
+
+  [[nodiscard]] const SaleDirectory& get_directory() const { return directory_; }
+  // These three describe the routes as of the last flush.
+  [[nodiscard]] GroupMask get_reachable_groups() const { return reachable_groups_; }
+  [[nodiscard]] double get_message_rate() const { return message_rate_; }
+  [[nodiscard]] NodeStatus get_status() const;
+  [[nodiscard]] std::size_t count_pending_requests() const;
+
+ private:
+  struct ParentPosition {
+    std::size_t route = 0;
+    RequestLane::ParentIndex candidate = 0;
+  };
+
+  // Returns nullopt if `peer` is not a parent.
+  [[nodiscard]] std::optional<ParentPosition> find_parent(NodeId peer) const;
+  [[nodiscard]] std::span<RequestLane> get_lanes(const Route& route);
+  [[nodiscard]] Duration get_interval(const ParentLink& link) const;
+  void reset_connection(NodeId parent, bool is_connected);
+  void abandon_parent(Route& route, RequestLane::ParentIndex parent);
+  void start_session();
+  void apply_directory_update(ParentLink& link, DirectoryUpdate& update);
+  TimePoint update_route(Route& route, TimePoint now);
+  TimePoint flush_route(Route& route, TimePoint now);
+  [[nodiscard]] TimePoint get_data_time(const Route& route, const ParentLink& link);
+  void send_frame(Route& route, RequestLane::ParentIndex parent, TimePoint now);
+
+  Environment& environment_;
+  UplinkHandler& handler_;
+  SaleDirectory directory_;
+  // One route for all lanes if the parents are combiners, otherwise one for each group.
+  std::vector<Route> routes_;
+  // Has capacity for every lane, so that a handler can add one while another is in use.
+  std::vector<RequestLane> lanes_;
+  std::vector<std::size_t> max_pending_counts_;
+  Duration min_interval_{};
+  bool is_enabled_ = true;
+  Bytes outgoing_messages_;
+  std::uint64_t session_number_ = 0;
+  GroupMask reachable_groups_ = 0;
+  double message_rate_ = 0;
+  Bytes frame_;
+};
+
+}  // namespace tallytree

@@ -1,0 +1,88 @@
+// The messages between a shard leader and the root leader. They carry counts, never keys.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "wire/requests.h"
+
+namespace tallytree {
+
+// Assigns the seats from first_seat on to a range of one shard's ledger.
+struct Block {
+  IndexRange range;
+  SeatCount first_seat = 0;
+  WallTime granted_at = 0;
+};
+
+struct SaleBlock {
+  SaleId sale_id = 0;
+  Block block;
+};
+
+// The length of the ledger prefix that has blocks.
+struct ServedLength {
+  SaleId sale_id = 0;
+  SeatCount length = 0;
+};
+
+// From the shard.
+
+// Starts a session; sent whenever either leader or their connection changes. Both sides ignore
+// other messages until the Welcome.
+struct Join {
+  std::uint64_t join_id = 0;
+  std::uint64_t shard_term = 0;
+  std::uint64_t directory_version = 0;
+  std::vector<ServedLength> served_lengths;
+};
+
+// A request for a block. Both lengths are cumulative and committed, so a report is idempotent.
+struct Report {
+  SaleId sale_id = 0;
+  SeatCount ledger_length = 0;
+  // The root may forget the blocks below this index.
+  SeatCount logged_block_length = 0;
+};
+
+// Echoed by the root after a ReadIndex, behind every directory change that precedes it.
+struct Barrier {
+  std::uint64_t number = 0;
+};
+
+struct SettleReply {
+  std::uint64_t settle_id = 0;
+  SeatCount granted = 0;
+  SeatCount gaps = 0;
+  SeatCount unconfirmed = 0;
+};
+
+// The shard's ledger is shorter than the root has served.
+struct LossReport {
+  SaleId sale_id = 0;
+};
+
+using ShardMessage = std::variant<Join, Report, Barrier, SettleReply, LossReport>;
+
+// From the root.
+
+struct Welcome {
+  std::uint64_t join_id = 0;
+  std::vector<SaleBlock> retained_blocks;
+  std::vector<ServedLength> served_lengths;
+};
+
+// Asks for the delivery counts of a ledger prefix. For a paused sale, `is_draining` extends the
+// prefix to every key that the shard has logged.
+struct SettleRequest {
+  std::uint64_t settle_id = 0;
+  ServedLength prefix;
+  bool is_draining = false;
+};
+
+using RootMessage = std::variant<Welcome, SaleBlock, Barrier, SettleRequest>;
+
+// A delivery without a receipt after this time is unconfirmed.
+inline constexpr Duration kDeliveryTimeout = 500ms;
+
+}  // namespace tallytree
