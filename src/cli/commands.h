@@ -5,6 +5,9 @@
 
 namespace tallytree {
 
+void add_init_command(Command& program);
 void add_plan_command(Command& program);
+void add_secrets_command(Command& program);
+void add_up_command(Command& program);
 
 }  // namespace tallytree

@@ -4,7 +4,12 @@ namespace tallytree {
 namespace {
 
 // The help lists the commands in this order.
-void add_commands([[maybe_unused]] Command& program) {}
+void add_commands(Command& program) {
+  add_up_command(program);
+  add_plan_command(program);
+  add_init_command(program);
+  add_secrets_command(program);
+}
 
 }  // namespace
 }  // namespace tallytree

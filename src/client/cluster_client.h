@@ -39,6 +39,10 @@ class ClusterClient {
 };
 
 [[nodiscard]] HttpEndpoint get_http_endpoint(const ClusterConfig& cluster, const NodeConfig& node);
+// Returns whether the status is 2xx.
+[[nodiscard]] bool is_success(const HttpResponse& response);
+// Throws std::runtime_error, naming `request` and the cause, unless the status is 2xx.
+void check_success(const HttpRequest& request, const HttpResponse& response);
 // Returns a one-line description of a failed response.
 [[nodiscard]] std::string describe_failure(const HttpResponse& response);
 

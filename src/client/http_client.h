@@ -18,6 +18,8 @@ struct HttpEndpoint {
   bool uses_tls = false;
   // The name that the server's certificate must be valid for; `host` if empty.
   std::string tls_name;
+  // The trusted certificates; the system's if empty.
+  std::filesystem::path ca_file;
 };
 
 struct HttpRequest {
@@ -41,8 +43,8 @@ struct HttpCall {
 // Thread-safe.
 class HttpClient {
  public:
-  // Trusts the certificates in `ca_file`, or the system's certificates if it is empty.
-  HttpClient(std::string token, const std::filesystem::path& ca_file);
+  // Sends `token` as the bearer token of every request.
+  explicit HttpClient(std::string token);
 
   // Runs `calls` concurrently, each with its own `timeout`. Returns the responses in call order.
   [[nodiscard]] std::vector<HttpResponse> send_requests(std::span<const HttpCall> calls,

@@ -2,6 +2,7 @@
 
 #include <boost/json/object.hpp>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <vector>
@@ -33,8 +34,17 @@ struct NodeReport {
                                                  std::span<const NodeId> nodes,
                                                  Duration timeout = 2s);
 
+// Receives a description of what is still awaited. It may throw to end the wait.
+using WaitCallback = std::function<void(const std::string& reason)>;
+
+// Calls `find_pending_reason` until it returns an empty string. Throws std::runtime_error with the
+// last reason after `deadline`.
+void wait_until_done(const std::function<std::string()>& find_pending_reason, TimePoint deadline,
+                     const WaitCallback& on_wait);
+
 // Returns once all `nodes` have reported that they are ready. Throws std::runtime_error after
 // `timeout`.
-void wait_until_ready(const ClusterClient& client, std::vector<NodeId> nodes, Duration timeout);
+void wait_until_ready(const ClusterClient& client, std::vector<NodeId> nodes, Duration timeout,
+                      const WaitCallback& on_wait = {});
 
 }  // namespace tallytree

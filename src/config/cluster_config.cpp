@@ -55,6 +55,10 @@ std::string read_token(const std::filesystem::path& path) {
   return token;
 }
 
+std::string format_group(NodeId replica) {
+  return replica.role == Role::kRoot ? "root" : fmt::format("shard-{}", replica.shard);
+}
+
 std::string_view format_routing(Routing routing) {
   return routing == Routing::kTree ? "tree" : "pyramid";
 }

@@ -61,6 +61,8 @@ struct ClusterConfig {
 // Returns the contents of a token file without surrounding whitespace. Throws ConfigError.
 [[nodiscard]] std::string read_token(const std::filesystem::path& path);
 
+// Returns "root" or "shard-S" for the Raft group of `replica`.
+[[nodiscard]] std::string format_group(NodeId replica);
 [[nodiscard]] std::string_view format_routing(Routing routing);
 [[nodiscard]] std::optional<Routing> parse_routing(std::string_view text);
 

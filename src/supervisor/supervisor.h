@@ -28,7 +28,7 @@ struct SupervisorOptions {
 class Supervisor {
  public:
   // Starts every node. Throws if another Supervisor uses options.directory.
-  explicit Supervisor(SupervisorOptions options);
+  explicit Supervisor(const SupervisorOptions& options);
   // Stops the nodes with SIGTERM, gateways first and the root last, and with SIGKILL after 10 s.
   ~Supervisor();
   Supervisor(const Supervisor&) = delete;

@@ -1,0 +1,198 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <memory>
+#include <set>
+
+#include "cli/commands.h"
+#include "cli/shape_options.h"
+#include "plan/placement.h"
+#include "plan/plan_directory.h"
+#include "plan/planner.h"
+#include "plan/rate_prediction.h"
+#include "plan/shape.h"
+#include "wire/protocol_node.h"
+
+namespace tallytree {
+namespace {
+
+struct PlanCommandOptions {
+  ShapeOptions shape;
+  std::map<Role, std::vector<std::string>> pinned_hosts;
+  std::filesystem::path output_directory;
+  bool is_extension = false;
+  // ID=HOST entries.
+  std::vector<std::string> moves;
+};
+
+PlanOptions create_plan_options(const PlanCommandOptions& options, PlanOptions defaults) {
+  defaults.pinned_hosts = options.pinned_hosts;
+  std::erase_if(defaults.pinned_hosts, [](const auto& entry) { return entry.second.empty(); });
+  return apply_shape_options(options.shape, std::move(defaults));
+}
+
+// Returns the options under which extend_plan leaves `cluster` unchanged.
+PlanOptions get_existing_options(const ClusterConfig& cluster) {
+  PlanOptions options{.gateway_count = get_shape(cluster).gateway_count,
+                      .peak_rate = 0,
+                      .hosts = {},
+                      .base_port = UINT16_MAX};
+  for (const NodeConfig& node : cluster.nodes) {
+    options.base_port = std::min(options.base_port, node.http_port);
+  }
+  return options;
+}
+
+// Without --hosts, a new node goes to one of the hosts that already run its role.
+void pin_roles_to_existing_hosts(const ClusterConfig& cluster, PlanOptions& options) {
+  std::map<Role, std::set<std::string>> entries_by_role;
+  for (const NodeConfig& node : cluster.nodes) {
+    entries_by_role[node.id.role].insert(node.host + (node.zone.empty() ? "" : "@") + node.zone);
+  }
+  for (const auto& [role, entries] : entries_by_role) {
+    options.pinned_hosts.try_emplace(role, entries.begin(), entries.end());
+  }
+}
+
+void print_plan(const ClusterConfig& cluster, double peak_rate,
+                const std::filesystem::path& directory) {
+  std::set<std::string_view> hosts;
+  for (const NodeConfig& node : cluster.nodes) {
+    hosts.insert(node.host);
+  }
+  const Shape shape = get_shape(cluster);
+  fmt::print("Wrote {}\n", (directory / kConfigFileName).string());
+  fmt::print("Gateways: {}, combiners: {}, shards: {}, nodes: {}, hosts: {}, routing: {}\n",
+             shape.gateway_count, fmt::join(shape.combiner_counts, "+"), shape.shard_count,
+             cluster.nodes.size(), hosts.size(), format_routing(cluster.routing));
+  if (peak_rate > 0) {
+    fmt::print("\nPredicted messages/s of the busiest node at {:.0f} attempts/s (limit {}):\n",
+               peak_rate, kMessageLimit);
+    fmt::print("{:<18}{:>6}{:>12}\n", "ROLE", "NODES", "MESSAGES/S");
+    for (const RatePrediction& prediction : predict_message_rates(cluster, peak_rate)) {
+      fmt::print("{:<18}{:>6}{:>12.0f}\n", prediction.role_name, prediction.node_count,
+                 prediction.message_rate);
+    }
+  }
+  if (std::filesystem::exists(directory / "hosts")) {
+    fmt::print("\nCopy {} to each host; it holds only that host's keys.\n",
+               (directory / "hosts" / "HOST").string());
+  }
+  for (const std::string& warning : list_placement_warnings(cluster)) {
+    fmt::print(stderr, "warning: {}\n", warning);
+  }
+}
+
+void print_changes(const ClusterConfig& cluster, const ClusterConfig& previous) {
+  const std::vector<NodeId> previous_ids = list_nodes(previous);
+  const bool has_new_shard = count_shards(cluster) > count_shards(previous);
+  const auto is_new = [&](NodeId id) {
+    return !std::binary_search(previous_ids.begin(), previous_ids.end(), id);
+  };
+  std::vector<std::string> started_nodes;
+  bool has_moved_node = false;
+  for (const NodeConfig& node : cluster.nodes) {
+    if (is_new(node.id) || get_node_config(previous, node.id).host != node.host) {
+      started_nodes.push_back(format_node_id(node.id));
+      has_moved_node = has_moved_node || !is_new(node.id);
+    }
+  }
+  // In the order of the restarts: from the top-level combiners down, and the root last.
+  std::vector<std::string> restarted_nodes;
+  Levels levels = list_levels(cluster);
+  std::reverse(levels.begin(), levels.end());
+  levels.push_back(list_nodes(cluster, Role::kRoot));
+  for (const std::vector<NodeId>& level : levels) {
+    for (const NodeId id : level) {
+      if (!is_new(id) &&
+          ((has_new_shard && id.role != Role::kGateway) ||
+           get_node_config(cluster, id).parents != get_node_config(previous, id).parents)) {
+        restarted_nodes.push_back(format_node_id(id));
+      }
+    }
+  }
+  fmt::print("\n");
+  if (has_moved_node) {
+    fmt::print("Make sure that each moved node can never run on its old host again.\n");
+  }
+  if (!started_nodes.empty()) {
+    fmt::print("Send SIGHUP to every running node.\nStart: {}\n", fmt::join(started_nodes, " "));
+  }
+  if (has_new_shard) {
+    fmt::print("Run `tallytree init`.\n");
+  }
+  if (!restarted_nodes.empty()) {
+    fmt::print("Restart one at a time: {}\n", fmt::join(restarted_nodes, " "));
+  }
+}
+
+void apply_move(ClusterConfig& cluster, const std::string& entry, std::uint16_t base_port) {
+  const std::size_t separator = entry.find('=');
+  const std::optional<NodeId> id = parse_node_id(entry.substr(0, separator));
+  if (!id || separator == std::string::npos) {
+    throw ConfigError(
+        fmt::format("--move must be ID=HOST, such as shard-0-1=10.0.0.9, got '{}'", entry));
+  }
+  move_node(cluster, *id, entry.substr(separator + 1), base_port);
+}
+
+void change_plan(const PlanCommandOptions& options) {
+  if (!options.shape.routing.empty() || options.shape.plaintext_clients) {
+    throw ConfigError("--routing and --plaintext-clients apply only to a new plan");
+  }
+  if (!options.is_extension &&
+      options.shape != ShapeOptions{.base_port = options.shape.base_port}) {
+    throw ConfigError("--move accepts only --base-port; add --extend to change the shape too");
+  }
+  const ClusterConfig previous = load_cluster_config(options.output_directory / kConfigFileName);
+  ClusterConfig cluster = previous;
+  PlanOptions plan = create_plan_options(options, get_existing_options(previous));
+  for (const std::string& entry : options.moves) {
+    apply_move(cluster, entry, plan.base_port);
+  }
+  if (options.is_extension) {
+    if (plan.hosts.empty()) {
+      pin_roles_to_existing_hosts(cluster, plan);
+    }
+    extend_plan(cluster, plan);
+  }
+  write_changed_plan(cluster, previous, options.output_directory);
+  print_plan(cluster, plan.peak_rate, options.output_directory);
+  print_changes(cluster, previous);
+}
+
+int run_plan(const PlanCommandOptions& options) {
+  if (options.is_extension || !options.moves.empty()) {
+    change_plan(options);
+    return 0;
+  }
+  if (options.shape.gateway_count == 0) {
+    throw ConfigError("--gateways is required for a new plan");
+  }
+  const PlanOptions plan = create_plan_options(options, {});
+  ClusterConfig cluster = create_plan(plan);
+  write_new_plan(cluster, options.output_directory);
+  print_plan(cluster, plan.peak_rate, options.output_directory);
+  return 0;
+}
+
+}  // namespace
+
+void add_plan_command(Command& program) {
+  const auto options = std::make_shared<PlanCommandOptions>();
+  Command command =
+      program.add_subcommand("plan", "Write or change a cluster's configuration and secrets");
+  command.add_option("--out", options->output_directory, "The plan's directory").set_required();
+  add_shape_options(command, options->shape);
+  for (const Role role : {Role::kRoot, Role::kShard, Role::kCombiner, Role::kGateway}) {
+    command.add_option(fmt::format("--{}-hosts", format_role(role)), options->pinned_hosts[role],
+                       fmt::format("Replaces --hosts for {} nodes", format_role(role)));
+  }
+  command.add_flag("--extend", options->is_extension,
+                   "Add nodes to the existing plan; counts are the new totals");
+  command.add_option("--move", options->moves,
+                     "ID=HOST[@ZONE]: move a dead node of the existing plan to another host");
+  command.set_action([options] { return run_plan(*options); });
+}
+
+}  // namespace tallytree

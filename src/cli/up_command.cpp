@@ -1,0 +1,190 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
+#include <csignal>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/connection_options.h"
+#include "cli/shape_options.h"
+#include "plan/plan_directory.h"
+#include "plan/shape.h"
+#include "supervisor/local_cluster.h"
+
+namespace tallytree {
+namespace {
+
+struct UpOptions {
+  std::filesystem::path directory = kDefaultClusterDirectory;
+  ShapeOptions shape;
+  std::filesystem::path config_path;
+  std::string host;
+};
+
+// Returns all nodes if `host` is empty.
+std::vector<NodeId> list_host_nodes(const ClusterConfig& cluster, const std::string& host) {
+  std::vector<NodeId> ids;
+  for (const NodeConfig& node : cluster.nodes) {
+    if (host.empty() || node.host == host) {
+      ids.push_back(node.id);
+    }
+  }
+  return ids;
+}
+
+std::string quote_path(const std::filesystem::path& path) {
+  return "'" + boost::algorithm::replace_all_copy(path.string(), "'", "'\\''") + "'";
+}
+
+// Prints commands that name the token files, so that no token reaches a log.
+void print_example(const ClusterConfig& cluster, NodeId gateway) {
+  const HttpEndpoint endpoint = get_http_endpoint(cluster, get_node_config(cluster, gateway));
+  std::string command = "curl";
+  std::string url = format_url(endpoint);
+  if (endpoint.uses_tls && !endpoint.ca_file.empty()) {
+    command += " --cacert " + quote_path(endpoint.ca_file);
+  }
+  if (endpoint.uses_tls && !endpoint.tls_name.empty()) {
+    command += " --connect-to ::" + url.substr(url.rfind('/') + 1);
+    url = "https://" + endpoint.tls_name;
+  }
+  const auto print_request = [&](const char* token_name, const char* arguments, const char* path) {
+    fmt::print("  {} -H \"Authorization: Bearer $(cat {})\" {} {}{}\n", command,
+               quote_path(cluster.secrets_directory / token_name), arguments, url, path);
+  };
+  fmt::print("\nCreate a sale and claim a seat:\n");
+  print_request("admin.token", R"(-X PUT --json '{"capacity": 1000}')", "/v1/sales/concert");
+  print_request("client.token", "-X POST -H 'Idempotency-Key: order-1'",
+                "/v1/sales/concert/claims");
+}
+
+// Forwards SIGHUP, starts the nodes that the file now adds, and stops those that it moved away.
+void reload_nodes(Supervisor& supervisor, const UpOptions& options, std::vector<NodeId>& nodes) {
+  std::vector<NodeId> new_nodes = nodes;
+  try {
+    new_nodes = list_host_nodes(load_cluster_config(options.config_path), options.host);
+  } catch (const ConfigError& error) {
+    fmt::print(stderr, "tallytree: {}\n", error.what());
+  }
+  for (const NodeId id : nodes) {
+    if (std::binary_search(new_nodes.begin(), new_nodes.end(), id)) {
+      supervisor.send_signal(id, SIGHUP);
+    } else {
+      supervisor.stop_node(id, SIGTERM);
+    }
+  }
+  for (const NodeId id : new_nodes) {
+    if (!std::binary_search(nodes.begin(), nodes.end(), id)) {
+      supervisor.start_node(id);
+    }
+  }
+  nodes = std::move(new_nodes);
+}
+
+// Returns after SIGINT or SIGTERM.
+void supervise_nodes(Supervisor& supervisor, const UpOptions& options,
+                     const ClusterConfig& cluster) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
+    sigaddset(&signals, signal_number);
+  }
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  // A closed output pipe must not stop the nodes.
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
+
+  std::vector<NodeId> nodes = list_host_nodes(cluster, options.host);
+  fmt::print("{} {} nodes. Logs are in {}. Stop with Ctrl-C.\n",
+             options.host.empty() ? "Ready:" : "Started", nodes.size(),
+             (options.directory / "logs").string());
+  const auto gateway = std::lower_bound(nodes.begin(), nodes.end(), NodeId{Role::kGateway});
+  if (gateway != nodes.end()) {
+    print_example(cluster, *gateway);
+  }
+  static_cast<void>(std::fflush(stdout));
+
+  constexpr timespec kReportInterval{.tv_sec = 0, .tv_nsec = 200'000'000};
+  for (int signal_number = 0; signal_number != SIGINT && signal_number != SIGTERM;
+       signal_number = sigtimedwait(&signals, nullptr, &kReportInterval)) {
+    if (signal_number == SIGHUP) {
+      reload_nodes(supervisor, options, nodes);
+    }
+    for (const std::string& report : supervisor.take_exit_reports()) {
+      // Unlike fmt::print, fputs does not throw if the stream is closed.
+      static_cast<void>(std::fputs(fmt::format("Restarting: {}\n", report).c_str(), stderr));
+    }
+  }
+}
+
+// Fails if an option contradicts the plan that is being resumed.
+void check_resumed_plan(const UpOptions& options) {
+  const ClusterConfig cluster = load_cluster_config(options.config_path);
+  const Shape shape = get_shape(cluster);
+  const auto check_option = [&](const char* name, const auto& value, const auto& planned_value) {
+    if (value != std::decay_t<decltype(value)>{} && value != planned_value) {
+      throw ConfigError(
+          fmt::format("{} differs from the existing plan {}; omit it, choose another --dir, or run "
+                      "`tallytree plan --extend`",
+                      name, options.config_path.string()));
+    }
+  };
+  check_option("--gateways", options.shape.gateway_count, shape.gateway_count);
+  check_option("--shards", options.shape.shard_count, shape.shard_count);
+  check_option("--combiners", options.shape.combiner_counts, shape.combiner_counts);
+  check_option("--routing", options.shape.routing, format_routing(cluster.routing));
+  check_option("--plaintext-clients", options.shape.plaintext_clients, cluster.plaintext_clients);
+  check_option("--base-port", options.shape.base_port,
+               get_node_config(cluster, list_nodes(cluster, Role::kGateway).front()).http_port);
+}
+
+void run_local_cluster(UpOptions options) {
+  options.config_path = options.directory / kConfigFileName;
+  if (std::filesystem::exists(options.config_path)) {
+    check_resumed_plan(options);
+    fmt::print("Resuming the cluster in {}\n", options.config_path.string());
+  }
+  LocalCluster cluster(
+      {.directory = options.directory, .plan = apply_shape_options(options.shape, {})});
+  supervise_nodes(cluster.get_supervisor(), options, cluster.get_config());
+}
+
+void run_host(const UpOptions& options) {
+  if (options.shape != ShapeOptions{}) {
+    throw ConfigError("--config cannot be combined with options that shape a new cluster");
+  }
+  const ClusterConfig cluster = load_cluster_config(options.config_path);
+  const std::vector<NodeId> nodes = list_host_nodes(cluster, options.host);
+  if (options.host.empty() || nodes.empty()) {
+    throw ConfigError(fmt::format("{}: no [[node]] has the host '{}'", options.config_path.string(),
+                                  options.host));
+  }
+  Supervisor supervisor(
+      {.config_path = options.config_path, .directory = options.directory, .nodes = nodes});
+  supervise_nodes(supervisor, options, cluster);
+}
+
+}  // namespace
+
+void add_up_command(Command& program) {
+  const auto options = std::make_shared<UpOptions>();
+  Command command = program.add_subcommand(
+      "up", "Run a whole cluster on this machine, or one host's nodes of a planned cluster");
+  command.add_option("--dir", options->directory, "The directory for data, logs and pid files");
+  add_shape_options(command, options->shape);
+  CommandOption config =
+      command.add_option("--config", options->config_path, "The planned cluster's cluster.toml");
+  config.require_option(
+      command.add_option("--host", options->host, "Run the nodes of --config that have this host")
+          .require_option(config));
+  command.set_action([options] {
+    if (options->config_path.empty()) {
+      run_local_cluster(*options);
+    } else {
+      run_host(*options);
+    }
+    return 0;
+  });
+}
+
+}  // namespace tallytree

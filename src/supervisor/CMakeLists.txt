@@ -1,0 +1,1 @@
+add_tallytree_library(supervisor tallytree_client tallytree_plan)
