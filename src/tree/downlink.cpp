@@ -49,6 +49,9 @@ void Downlink::handle_frame(NodeId child, ByteView frame, TimePoint now) {
   state.directory_cursor = std::max(state.directory_cursor, header.directory_version);
   state.min_interval = std::chrono::microseconds(header.min_interval_us);
   state.is_active = header.is_active;
+  if (child.role == Role::kShard ? !decoder.is_empty() : !header.messages.empty()) {
+    throw DecodeError("a shard sends messages only, and every other child requests only");
+  }
   if (!header.messages.empty()) {
     handler_.handle_messages(child, state.key, header.messages, now);
   }

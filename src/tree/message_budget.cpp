@@ -45,9 +45,14 @@ double get_shard_child_rate(std::size_t shard_count) {
   return kMessageBudget - get_replication_rate() - get_link_rate(get_report_interval(shard_count));
 }
 
+double get_root_shard_rate(std::size_t shard_count) {
+  const double backup_rate = (kReplicaCount - 1) * get_link_rate(kBackupInterval);
+  return static_cast<double>(shard_count) *
+         (get_link_rate(get_report_interval(shard_count)) + backup_rate);
+}
+
 double get_root_child_rate(std::size_t shard_count) {
-  return kMessageBudget - get_replication_rate() -
-         static_cast<double>(shard_count) * get_link_rate(get_report_interval(shard_count));
+  return kMessageBudget - get_replication_rate() - get_root_shard_rate(shard_count);
 }
 
 Duration get_min_parent_interval(std::size_t parent_count) {

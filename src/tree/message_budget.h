@@ -41,6 +41,8 @@ struct LinkShare {
 
 // Returns the interval between a shard leader and the root leader.
 [[nodiscard]] Duration get_report_interval(std::size_t shard_count);
+// Returns the rate that the root leader can spend on its links to shard replicas.
+[[nodiscard]] double get_root_shard_rate(std::size_t shard_count);
 // Return the rate that a leader can spend on its links to combiners.
 [[nodiscard]] double get_shard_child_rate(std::size_t shard_count);
 [[nodiscard]] double get_root_child_rate(std::size_t shard_count);

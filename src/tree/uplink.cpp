@@ -64,7 +64,7 @@ void Uplink::handle_frame(NodeId parent, ByteView frame) {
     apply_directory_update(candidate.link, *header.directory_update);
   }
   if (!header.messages.empty() && candidate.has_requests) {
-    handler_.handle_messages(header.messages);
+    handler_.handle_root_messages(header.messages);
   }
 }
 

@@ -16,7 +16,7 @@ namespace tallytree {
 class UplinkHandler : public AnswerHandler {
  public:
   virtual void handle_sale_change(const SaleRecord& /*record*/) {}
-  virtual void handle_messages(ByteView /*messages*/) {}
+  virtual void handle_root_messages(ByteView /*messages*/) {}
 };
 
 // The upper half of a gateway, combiner or shard replica: it sends requests to its parents, paced,

@@ -81,20 +81,30 @@ inline void visit_encoding(Write& write, const T& value) {
 
 }  // namespace codec_detail
 
+template <class... T>
+[[nodiscard]] inline std::size_t get_encoded_size(const T&... values) {
+  std::size_t total_size = 0;
+  auto add_size = [&total_size](const void* /*data*/, std::size_t size) { total_size += size; };
+  (codec_detail::visit_encoding(add_size, values), ...);
+  return total_size;
+}
+
+// Precondition: `output` has room for get_encoded_size(values...) bytes.
+template <class... T>
+inline void write_encoded(char* output, const T&... values) {
+  auto copy_bytes = [&output](const void* data, std::size_t size) {
+    std::memcpy(output, data, size);
+    output += size;
+  };
+  (codec_detail::visit_encoding(copy_bytes, values), ...);
+}
+
 // Appends the encodings of `values` to `output`.
 template <class... T>
 inline void append_encoded(Bytes& output, const T&... values) {
-  std::size_t total_size = output.size();
-  const std::size_t offset = total_size;
-  auto add_size = [&total_size](const void* /*data*/, std::size_t size) { total_size += size; };
-  (codec_detail::visit_encoding(add_size, values), ...);
-  output.resize(total_size);
-  char* position = output.data() + offset;
-  auto copy_bytes = [&position](const void* data, std::size_t size) {
-    std::memcpy(position, data, size);
-    position += size;
-  };
-  (codec_detail::visit_encoding(copy_bytes, values), ...);
+  const std::size_t offset = output.size();
+  output.resize(offset + get_encoded_size(values...));
+  write_encoded(output.data() + offset, values...);
 }
 
 template <class... T>

@@ -1,0 +1,1 @@
+add_tallytree_library(replica tallytree_tree tallytree_raft)

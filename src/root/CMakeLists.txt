@@ -1,0 +1,1 @@
+add_tallytree_library(root tallytree_replica)

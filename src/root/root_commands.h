@@ -1,0 +1,62 @@
+// The entries of the root's Raft log; each entry is one RootCommand. The leader supplies times and
+// random values, so that applying is deterministic.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "wire/root_messages.h"
+
+namespace tallytree {
+
+struct ShardReport {
+  std::uint8_t shard = 0;
+  Report report;
+};
+
+// Gives each report a block, in the order listed, until the sale's seats run out.
+struct CutCommand {
+  WallTime time = 0;
+  std::vector<ShardReport> reports;
+};
+
+struct CreateCommand {
+  WallTime time = 0;
+  std::string name;
+  SaleSettings settings;
+  std::uint64_t expected_version = 0;
+  HashKey hash_key{};
+  std::uint8_t shard_count = 0;
+};
+
+struct ControlCommand {
+  WallTime time = 0;
+  SaleId sale_id = 0;
+  SaleAction action = SaleAction::kPause;
+  std::uint64_t expected_version = 0;
+};
+
+// Opens every scheduled sale whose opens_at is not after `time`.
+struct OpenCommand {
+  WallTime time = 0;
+};
+
+struct AlarmCommand {
+  SaleId sale_id = 0;
+};
+
+// Stops one sale of which a group has lost committed data.
+struct FailSaleCommand {
+  SaleId sale_id = 0;
+};
+
+// A shard has seen `seen_version`, which the root has lost. Stops every unfinished sale.
+struct FailDirectoryCommand {
+  std::uint64_t seen_version = 0;
+};
+
+using RootCommand = std::variant<CutCommand, CreateCommand, ControlCommand, OpenCommand,
+                                 AlarmCommand, FailSaleCommand, FailDirectoryCommand>;
+
+}  // namespace tallytree

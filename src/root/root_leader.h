@@ -1,0 +1,77 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <deque>
+#include <functional>
+
+#include "replica/read_queue.h"
+#include "root/settle_rounds.h"
+
+namespace tallytree {
+
+// The volatile state of the root leader for one term: it turns shard reports into cuts, returns the
+// blocks, and serves reads and admin requests.
+class RootLeader final : private RootObserver {
+ public:
+  struct Context {
+    Environment& environment;
+    raft::Replica& replica;
+    RootState& state;
+    Downlink& combiners;
+    Downlink& shards;
+    // The number of shards that a new sale uses.
+    std::uint8_t shard_count;
+  };
+
+  RootLeader(const Context& context, raft::Term term);
+  ~RootLeader() override { context_.state.set_observer(nullptr); }
+  RootLeader(const RootLeader&) = delete;
+  RootLeader& operator=(const RootLeader&) = delete;
+
+  [[nodiscard]] raft::Term get_term() const override { return term_; }
+  void handle_request(const Origin& origin, ByteView request, TimePoint now);
+  void handle_shard_messages(std::uint8_t shard, LinkKey link, ByteView messages);
+  [[nodiscard]] TimePoint flush(TimePoint now);
+
+ private:
+  struct AdminCommand {
+    Origin origin;
+    RootCommand command;
+    // Describes the command in the audit log.
+    std::string description;
+    TimePoint deadline;
+  };
+
+  void handle_block(std::uint8_t shard, const SaleBlock& block) override;
+  void handle_seal(SaleId sale_id) override { sealed_sales_.push_back(sale_id); }
+  void handle_command_result(Status status) override;
+
+  void queue_creation(const Origin& origin, const CreateRequest& request, TimePoint now);
+  void queue_control(const Origin& origin, const ControlRequest& request, TimePoint now);
+  void answer_with_version(const Origin& origin, Status status);
+  void handle_session_message(std::uint8_t shard, LinkKey link, const ShardMessage& message);
+  void complete_join(std::uint8_t shard, LinkKey link, const Join& join);
+  void detect_lost_commits(std::uint8_t shard, const Join& join);
+  void start_reads(TimePoint now);
+  void propose_cut();
+  [[nodiscard]] TimePoint propose_opening(TimePoint now);
+  void propose(const RootCommand& command) { context_.replica.propose(encode(command)); }
+
+  Context context_;
+  raft::Term term_;
+  ShardSessions sessions_;
+  SettleRounds settle_rounds_;
+  // If the root has lost commits, only a shard can know. No seat is granted and no sale is changed
+  // until every shard has joined in this term.
+  GroupMask unchecked_shards_ = 0;
+  boost::container::flat_map<std::pair<SaleId, std::uint8_t>, Report> reports_;
+  std::uint32_t cut_count_ = 0;
+  std::vector<SaleId> sealed_sales_;
+  ReadQueue<std::pair<SaleId, Origin>> reads_;
+  ReadQueue<std::function<void()>> confirmed_actions_;
+  std::deque<AdminCommand> queued_commands_;
+  std::deque<AdminCommand> proposed_commands_;
+  TimePoint next_opening_check_;
+};
+
+}  // namespace tallytree

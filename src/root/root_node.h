@@ -1,0 +1,36 @@
+#pragma once
+
+#include <boost/utility/base_from_member.hpp>
+#include <optional>
+
+#include "replica/replica_node.h"
+#include "root/root_leader.h"
+#include "tree/tree_config.h"
+
+namespace tallytree {
+
+// One replica of the root. Its children are the top-level combiners and the shard replicas.
+class RootNode final : private boost::base_from_member<RootState>, public ReplicaNode {
+ public:
+  RootNode(const TreeConfig& config, const raft::ReplicaConfig& replica_config,
+           Environment& environment, raft::LogStore& store, TimePoint now);
+
+  void handle_connect(NodeId peer, TimePoint now) override;
+  void handle_disconnect(NodeId peer, TimePoint now) override;
+  void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
+  [[nodiscard]] NodeStatus get_status() const override;
+
+ private:
+  void change_leadership(std::optional<raft::Term> term, TimePoint now) override;
+  [[nodiscard]] TimePoint flush_role(TimePoint now) override;
+  void handle_request(const Origin& origin, ByteView request, TimePoint now) override;
+  void handle_messages(NodeId child, LinkKey link, ByteView messages, TimePoint now) override;
+
+  RootState& state_ = member;
+  Environment& environment_;
+  std::uint8_t shard_count_;
+  Downlink shards_;
+  std::optional<RootLeader> leader_;
+};
+
+}  // namespace tallytree

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <set>
+#include <vector>
+
+#include "raft/state_machine.h"
+#include "root/root_commands.h"
+#include "tree/sale_directory.h"
+
+namespace tallytree {
+
+// How the seats of one sale are divided among its shards.
+struct Allocation {
+  struct ShardPrefix {
+    SeatCount served_length = 0;
+    // The blocks that the shard has not yet copied into its own log.
+    std::vector<Block> retained_blocks;
+  };
+
+  SeatCount granted = 0;
+  std::vector<ShardPrefix> shards;
+};
+
+// Told about the entries of the leader's own term. Its methods must not call the Replica.
+class RootObserver {
+ public:
+  virtual ~RootObserver() = default;
+
+  [[nodiscard]] virtual raft::Term get_term() const = 0;
+  virtual void handle_block(std::uint8_t shard, const SaleBlock& block) = 0;
+  virtual void handle_seal(SaleId sale_id) = 0;
+  // Called once for each CreateCommand and ControlCommand.
+  virtual void handle_command_result(Status status) = 0;
+};
+
+// The root's replicated state: the only place where seat numbers are created.
+class RootState final : public raft::StateMachine {
+ public:
+  void set_observer(RootObserver* observer) { observer_ = observer; }
+
+  [[nodiscard]] const SaleDirectory& get_directory() const { return data_.directory; }
+  // Has every sale that is not deleted.
+  [[nodiscard]] const auto& get_allocations() const { return data_.allocations; }
+  [[nodiscard]] std::optional<WallTime> get_next_opening_time() const;
+
+  void apply_entry(const raft::LogEntry& entry) override;
+  [[nodiscard]] std::vector<SharedBytes> create_snapshot() const override;
+  [[nodiscard]] std::uint64_t estimate_snapshot_size() const override;
+  [[nodiscard]] std::unique_ptr<raft::SnapshotLoader> create_loader() override;
+
+ private:
+  struct Data {
+    Data() { directory.advance_version(0); }
+    void store_record(SaleRecord record);
+
+    SaleDirectory directory;
+    boost::unordered_flat_map<SaleId, Allocation> allocations;
+    std::set<std::pair<WallTime, SaleId>> scheduled_sales;
+    // Keeps granted_at from decreasing when a leader's clock is behind its predecessor's.
+    WallTime last_grant_time = 0;
+  };
+  class Loader;
+
+  void apply_command(const CutCommand& command);
+  void apply_command(const CreateCommand& command);
+  void apply_command(const ControlCommand& command);
+  void apply_command(const OpenCommand& command);
+  void apply_command(const AlarmCommand& command);
+  void apply_command(const FailSaleCommand& command);
+  void apply_command(const FailDirectoryCommand& command);
+
+  void serve_report(const ShardReport& shard_report);
+  [[nodiscard]] Status create_sale(const CreateCommand& command);
+  [[nodiscard]] Status control_sale(const ControlCommand& command);
+  void change_state(SaleRecord record, SaleState state, WallTime time = 0);
+  [[nodiscard]] std::uint64_t get_next_version() const;
+
+  Data data_;
+  RootObserver* observer_ = nullptr;
+  // Describe the entry that is being applied.
+  raft::LogIndex entry_index_ = 0;
+  RootObserver* entry_observer_ = nullptr;
+};
+
+}  // namespace tallytree

@@ -1,0 +1,1 @@
+add_tallytree_library(shard tallytree_replica)

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <deque>
+#include <utility>
+
+#include "raft/replica.h"
+#include "shard/shard_operations.h"
+#include "tree/origin.h"
+
+namespace tallytree {
+
+// Collects a shard leader's operations into the next log entry.
+class EntryBuilder {
+ public:
+  // A client waits for `operation`.
+  template <class Operation>
+  void append_urgent(const Operation& operation) {
+    append_alternative<ShardOperation>(entry_, operation);
+    is_urgent_ = true;
+  }
+
+  // `operation` can wait for an urgent one and share its disk write.
+  template <class Operation>
+  void append_deferrable(const Operation& operation) {
+    append_alternative<ShardOperation>(entry_, operation);
+  }
+
+  // Operations are applied in the order in which they were appended, so one queue holds the origin
+  // of each that has one.
+  void push_origin(const Origin& origin) { origins_.push_back(origin); }
+  [[nodiscard]] Origin pop_origin() {
+    const Origin origin = origins_.front();
+    origins_.pop_front();
+    return origin;
+  }
+
+  // Proposes the entry if it is due. Returns the time at which it will be otherwise.
+  TimePoint flush(raft::Replica& replica, TimePoint now) {
+    if (entry_.empty()) {
+      return kNever;
+    }
+    deadline_ = std::min(deadline_, now + kMaxDeferral);
+    if (is_urgent_ || now >= deadline_) {
+      // The copy has no spare capacity, and entry_ keeps its buffer.
+      replica.propose(entry_);
+      entry_.clear();
+      is_urgent_ = false;
+      deadline_ = kNever;
+    }
+    return deadline_;
+  }
+
+ private:
+  static constexpr Duration kMaxDeferral = 20ms;
+
+  Bytes entry_;
+  bool is_urgent_ = false;
+  TimePoint deadline_ = kNever;
+  std::deque<Origin> origins_;
+};
+
+}  // namespace tallytree

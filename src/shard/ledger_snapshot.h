@@ -1,0 +1,17 @@
+// The snapshot format of a shard.
+#pragma once
+
+#include <functional>
+
+#include "raft/state_machine.h"
+#include "shard/ledger.h"
+
+namespace tallytree {
+
+[[nodiscard]] std::vector<SharedBytes> create_ledger_snapshot(const LedgerMap& ledgers);
+[[nodiscard]] std::uint64_t estimate_ledger_size(const Ledger& ledger);
+// The loader's `finish` passes the ledgers to `install`.
+[[nodiscard]] std::unique_ptr<raft::SnapshotLoader> create_ledger_loader(
+    std::function<void(LedgerMap)> install);
+
+}  // namespace tallytree

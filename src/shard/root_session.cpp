@@ -1,0 +1,61 @@
+#include "shard/root_session.h"
+
+#include <utility>
+
+namespace tallytree {
+namespace {
+
+constexpr std::size_t kMaxDeferredRequestCount = 500'000;
+
+}  // namespace
+
+bool RootSession::accept_welcome(const Welcome& welcome) {
+  if (welcome.join_id != join_id_ || session_number_ != uplink_.get_session_number()) {
+    return false;
+  }
+  is_welcomed_ = true;
+  needs_barrier_ = !deferred_requests_.empty();
+  return true;
+}
+
+bool RootSession::defer_request(const Origin& origin, ByteView request, TimePoint now) {
+  if (deferred_requests_.size() >= kMaxDeferredRequestCount) {
+    return false;
+  }
+  deferred_requests_.push_back({origin, Bytes(request), now, next_barrier_number_});
+  needs_barrier_ = true;
+  return true;
+}
+
+std::vector<RootSession::DeferredRequest> RootSession::take_confirmed_requests(
+    const Barrier& barrier) {
+  std::vector<DeferredRequest> requests;
+  for (; !deferred_requests_.empty() && deferred_requests_.front().barrier_number <= barrier.number;
+       deferred_requests_.pop_front()) {
+    requests.push_back(std::move(deferred_requests_.front()));
+  }
+  return requests;
+}
+
+void RootSession::flush(const LedgerMap& ledgers, TimePoint now) {
+  while (!deferred_requests_.empty() &&
+         deferred_requests_.front().start_time + kRequestTimeout <= now) {
+    deferred_requests_.pop_front();
+  }
+  if (session_number_ != uplink_.get_session_number()) {
+    session_number_ = uplink_.get_session_number();
+    join_id_ = environment_.generate_random();
+    is_welcomed_ = false;
+    Join join{join_id_, term_, uplink_.get_directory().get_version()};
+    for (const auto& [sale_id, ledger] : ledgers) {
+      join.served_lengths.push_back({sale_id, ledger->get_served_length()});
+    }
+    uplink_.get_outgoing_messages().clear();
+    append_alternative<ShardMessage>(uplink_.get_outgoing_messages(), join);
+  }
+  if (is_established() && std::exchange(needs_barrier_, false)) {
+    send_message(Barrier{next_barrier_number_++});
+  }
+}
+
+}  // namespace tallytree

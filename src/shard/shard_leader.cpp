@@ -1,0 +1,321 @@
+#include "shard/shard_leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace tallytree {
+namespace {
+
+constexpr Duration kSettleCheckInterval = 1ms;
+constexpr Duration kExpiryInterval = 500ms;
+
+SaleId get_request_sale_id(const Request& request) {
+  return std::visit(
+      [](const auto& alternative) -> SaleId {
+        using Type = std::decay_t<decltype(alternative)>;
+        if constexpr (kVariantTag<Request, Type> < kVariantTag<Request, ReadRequest>) {
+          return alternative.sale_id;
+        } else {
+          throw DecodeError("a shard received a request that is meant for the root");
+        }
+      },
+      request);
+}
+
+bool is_within_ledger(IndexRange range, const Ledger& ledger) {
+  return range.count > 0 &&
+         std::uint64_t{range.first_index} + range.count <= ledger.keys.get_length();
+}
+
+}  // namespace
+
+ShardLeader::ShardLeader(const Dependencies& dependencies, std::uint8_t shard, raft::Term term,
+                         TimePoint now)
+    : replica_(dependencies.replica),
+      state_(dependencies.state),
+      directory_(dependencies.root.get_directory()),
+      context_{
+          shard, term, now, now, dependencies.combiners, {}, ReadQueue<UnloggedClaim>(replica_)},
+      root_(dependencies.root, dependencies.environment, term),
+      confirmed_actions_(replica_) {
+  state_.set_observer(this);
+}
+
+void ShardLeader::handle_request(const Origin& origin, ByteView request,
+                                 bool is_directory_confirmed) {
+  const auto decoded = decode<Request>(request);
+  const SaleId sale_id = get_request_sale_id(decoded);
+  SaleServer* sale = find_sale(sale_id);
+  if (sale == nullptr) {
+    if (is_directory_confirmed || directory_.find_by_id(sale_id) != nullptr) {
+      context_.combiners.send_answer(origin, {Status::kUnknownSale});
+    } else {
+      defer_request(origin, request);
+    }
+  } else if (const bool has_failed = sale->get_record().state == SaleState::kFailed;
+             has_failed ? !std::holds_alternative<PageRequest>(decoded) : sale->is_suspect()) {
+    context_.combiners.send_answer(origin, {has_failed ? Status::kDataLoss : Status::kUnavailable});
+  } else if (const auto* claim = std::get_if<ClaimRequest>(&decoded)) {
+    if (!sale->handle_claim(origin, *claim, is_directory_confirmed)) {
+      defer_request(origin, request);
+    }
+  } else if (std::holds_alternative<LookupRequest>(decoded) && !is_directory_confirmed) {
+    // The barrier also brings every block and seal that the root committed before the lookup.
+    defer_request(origin, request);
+  } else {
+    handle_sale_request(*sale, origin, decoded);
+  }
+}
+
+void ShardLeader::handle_sale_change(const SaleRecord& record) {
+  if (const auto entry = sales_.find(record.id); entry != sales_.end()) {
+    entry->second->handle_state_change();
+    release_held_claims(record.id);
+  }
+  if (record.state == SaleState::kDeleted && state_.get_ledgers().contains(record.id)) {
+    sales_.erase(record.id);
+    context_.entries.append_deferrable(DeleteLedger{record.id});
+  }
+}
+
+void ShardLeader::handle_root_messages(ByteView messages) {
+  visit_encoded<RootMessage>(messages, [this](const auto& message) {
+    if (std::is_same_v<decltype(message), const Welcome&> || root_.is_established()) {
+      handle_root_message(message);
+    }
+  });
+}
+
+TimePoint ShardLeader::flush() {
+  release_confirmed_reads();
+  for (const SaleId sale_id : unreported_sales_) {
+    if (const SaleServer* sale = find_sale(sale_id); sale != nullptr && !sale->is_suspect()) {
+      const Ledger& ledger = sale->get_ledger();
+      root_.send_message(Report{sale_id, ledger.keys.get_length(), ledger.logged_block_length});
+      release_held_claims(sale_id);
+    }
+  }
+  unreported_sales_.clear();
+  if (context_.now >= next_expiry_time_) {
+    next_expiry_time_ = context_.now + kExpiryInterval;
+    for (const auto& [sale_id, sale] : sales_) {
+      sale->expire_claims();
+    }
+  }
+  const TimePoint settle_deadline = flush_settles();
+  root_.flush(state_.get_ledgers(), context_.now);
+  return std::min(settle_deadline, context_.entries.flush(replica_, context_.now));
+}
+
+void ShardLeader::handle_applied_claim(const ClaimRequest& claim,
+                                       const std::optional<KeyRecord>& record, bool is_new) {
+  const Origin origin = context_.entries.pop_origin();
+  --context_.waiting_claim_count;
+  if (SaleServer* sale = find_sale(claim.sale_id)) {
+    sale->handle_applied_claim(origin, claim, record, is_new);
+    unreported_sales_.insert(claim.sale_id);
+  } else {
+    context_.combiners.send_answer(origin, {Status::kUnknownSale});
+  }
+}
+
+void ShardLeader::handle_applied_operation(const ShardOperation& operation) {
+  if (std::holds_alternative<WrittenReceipt>(operation)) {
+    context_.combiners.send_answer(context_.entries.pop_origin(), {Status::kOk});
+    return;
+  }
+  SaleServer* sale = find_sale(get_sale_id(operation));
+  if (const auto* request = std::get_if<VoidRequest>(&operation)) {
+    const Origin origin = context_.entries.pop_origin();
+    if (sale == nullptr) {
+      context_.combiners.send_answer(origin, {Status::kUnknownSale});
+      return;
+    }
+    spdlog::info("admin action accepted: action=void sale={} key={:?} token={:?}",
+                 sale->get_record().name, request->key, request->actor);
+    context_.combiners.send_answer(origin, {Status::kOk, sale->find_grant(request->key)});
+  } else if (sale == nullptr) {
+    return;
+  } else if (const auto* gap = std::get_if<DeclareGap>(&operation)) {
+    sale->get_deliveries().handle_applied_gap(gap->range);
+  } else if (const auto* revival = std::get_if<ReviveGap>(&operation)) {
+    sale->handle_applied_revival(revival->range);
+  } else if (std::holds_alternative<SaleBlock>(operation) &&
+             sale->get_record().state != SaleState::kOpen) {
+    // In an open sale, the next report of new keys lets the root forget this block.
+    unreported_sales_.insert(get_sale_id(operation));
+  }
+}
+
+SaleServer* ShardLeader::find_sale(SaleId sale_id) {
+  if (const auto entry = sales_.find(sale_id); entry != sales_.end()) {
+    return entry->second->get_record().state == SaleState::kDeleted ? nullptr : entry->second.get();
+  }
+  const SaleRecord* record = directory_.find_by_id(sale_id);
+  if (record == nullptr || record->state == SaleState::kDeleted ||
+      context_.shard >= record->shard_count) {
+    return nullptr;
+  }
+  context_.entries.append_deferrable(CreateLedger{sale_id, record->hash_key});
+  Ledger& ledger = state_.create_ledger(sale_id, record->hash_key);
+  return (sales_[sale_id] = std::make_unique<SaleServer>(context_, *record, ledger)).get();
+}
+
+void ShardLeader::defer_request(const Origin& origin, ByteView request) {
+  if (!root_.defer_request(origin, request, context_.now)) {
+    context_.combiners.send_answer(origin, {Status::kOverloaded});
+  }
+}
+
+void ShardLeader::handle_sale_request(SaleServer& sale, const Origin& origin,
+                                      const Request& request) {
+  Downlink& combiners = context_.combiners;
+  if (const auto* written = std::get_if<WrittenReceipt>(&request)) {
+    // Only a deposed leader can lack these indexes; the gateway then tries again.
+    if (!is_within_ledger(written->range, sale.get_ledger())) {
+      combiners.send_answer(origin, {Status::kUnavailable});
+      return;
+    }
+    sale.get_deliveries().record_written(written->range);
+    context_.entries.append_deferrable(*written);
+    context_.entries.push_origin(origin);
+  } else if (const auto* gone = std::get_if<GoneReceipt>(&request)) {
+    // No later leader could use this receipt, so it need not wait for a commit.
+    if (is_within_ledger(gone->range, sale.get_ledger())) {
+      sale.get_deliveries().record_gone(gone->range, gone->delivery_id);
+    }
+    combiners.send_answer(origin, {Status::kOk});
+  } else if (const auto* voiding = std::get_if<VoidRequest>(&request)) {
+    context_.entries.append_urgent(*voiding);
+    context_.entries.push_origin(origin);
+  } else if (const auto* lookup = std::get_if<LookupRequest>(&request)) {
+    answer_after_read(lookup->sale_id, origin,
+                      [&combiners, origin, key = Bytes(lookup->key)](const SaleServer& current) {
+                        combiners.send_answer(origin, current.look_up_key(key));
+                      });
+  } else if (const auto* page = std::get_if<PageRequest>(&request)) {
+    answer_after_read(page->sale_id, origin,
+                      [&combiners, origin, range = *page](const SaleServer& current) {
+                        const Bytes body = current.get_ledger().encode_page(range);
+                        combiners.send_answer(origin, {.status = Status::kOk, .body = body});
+                      });
+  }
+}
+
+void ShardLeader::answer_after_read(SaleId sale_id, const Origin& origin,
+                                    std::function<void(const SaleServer&)> answer) {
+  confirmed_actions_.add_item([this, sale_id, origin, send_answer = std::move(answer)] {
+    if (const SaleServer* sale = find_sale(sale_id)) {
+      send_answer(*sale);
+    } else {
+      context_.combiners.send_answer(origin, {Status::kUnknownSale});
+    }
+  });
+}
+
+void ShardLeader::handle_root_message(const Welcome& welcome) {
+  if (!root_.accept_welcome(welcome)) {
+    return;
+  }
+  is_serving_ = true;
+  settles_.clear();
+  for (const SaleBlock& block : welcome.retained_blocks) {
+    handle_root_message(block);
+  }
+  for (const ServedLength& served : welcome.served_lengths) {
+    SaleServer* sale = find_sale(served.sale_id);
+    if (sale != nullptr && sale->get_ledger().get_served_length() < served.length) {
+      suspect_loss(*sale);
+    }
+  }
+  for (const auto& [sale_id, ledger] : state_.get_ledgers()) {
+    const SaleRecord* record = directory_.find_by_id(sale_id);
+    if (record != nullptr && record->state == SaleState::kDeleted) {
+      context_.entries.append_deferrable(DeleteLedger{sale_id});
+    } else if (ledger->get_served_length() < ledger->keys.get_length()) {
+      unreported_sales_.insert(sale_id);
+    }
+  }
+}
+
+void ShardLeader::handle_root_message(const SaleBlock& block) {
+  SaleServer* sale = find_sale(block.sale_id);
+  if (sale != nullptr && !sale->is_suspect() && !sale->handle_block(block.block)) {
+    suspect_loss(*sale);
+  }
+}
+
+void ShardLeader::handle_root_message(const Barrier& barrier) {
+  for (const auto& deferred : root_.take_confirmed_requests(barrier)) {
+    handle_request(deferred.origin, deferred.request, true);
+  }
+}
+
+void ShardLeader::handle_root_message(const SettleRequest& request) {
+  SaleServer* sale = find_sale(request.prefix.sale_id);
+  settles_.push_back({request, replica_.request_read(),
+                      sale == nullptr ? 0 : sale->get_deliveries().get_revival_count(),
+                      context_.now + kRequestTimeout});
+}
+
+void ShardLeader::suspect_loss(SaleServer& sale) {
+  sale.mark_suspect();
+  // Only a leader that a quorum still accepts after learning the root's length has lost data.
+  confirmed_actions_.add_item([this, sale_id = sale.get_record().id] {
+    spdlog::critical("this shard has lost committed keys of sale_id {}", sale_id);
+    root_.send_message(LossReport{sale_id});
+  });
+}
+
+void ShardLeader::release_confirmed_reads() {
+  confirmed_actions_.release_confirmed([](const auto& action) { action(); });
+  context_.unlogged_claims.release_confirmed([this](const UnloggedClaim& claim) {
+    if (claim.status != Status::kGranted) {
+      context_.combiners.send_answer(claim.origin, {claim.status});
+    } else if (SaleServer* sale = find_sale(claim.sale_id)) {
+      sale->answer_known_key(claim.origin, claim.record);
+    } else {
+      context_.combiners.send_answer(claim.origin, {Status::kUnknownSale});
+    }
+  });
+}
+
+void ShardLeader::release_held_claims(SaleId sale_id) {
+  SaleServer& sale = *sales_.at(sale_id);
+  while (const auto held = sale.take_unblocked_claim()) {
+    handle_request(held->first, held->second, false);
+  }
+}
+
+bool ShardLeader::try_settle(const Settle& settle) {
+  SaleServer* sale = find_sale(settle.request.prefix.sale_id);
+  if (sale == nullptr || context_.now >= settle.deadline) {
+    return true;
+  }
+  const bool is_draining = settle.request.is_draining;
+  if (settle.read_number > replica_.get_confirmed_read() || sale->is_suspect() ||
+      (is_draining && !sale->is_drained())) {
+    return false;
+  }
+  const SeatCount length =
+      is_draining ? sale->get_ledger().get_served_length() : settle.request.prefix.length;
+  auto reply =
+      sale->get_deliveries().settle_prefix(length, settle.start_revival_count, context_.now);
+  if (reply) {
+    reply->settle_id = settle.request.settle_id;
+    root_.send_message(*reply);
+  }
+  return reply.has_value();
+}
+
+TimePoint ShardLeader::flush_settles() {
+  if (!settles_.empty() && context_.now >= next_settle_time_) {
+    next_settle_time_ = context_.now + kSettleCheckInterval;
+    std::erase_if(settles_, [this](const Settle& settle) { return try_settle(settle); });
+  }
+  return settles_.empty() ? kNever : next_settle_time_;
+}
+
+}  // namespace tallytree

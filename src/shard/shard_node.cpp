@@ -1,0 +1,114 @@
+#include "shard/shard_node.h"
+
+#include <algorithm>
+
+#include "tree/message_budget.h"
+
+namespace tallytree {
+namespace {
+
+constexpr Duration kMemoryReleaseInterval = 2ms;
+
+}  // namespace
+
+ShardNode::ShardNode(const TreeConfig& config, const raft::ReplicaConfig& replica_config,
+                     Environment& environment, raft::LogStore& store, TimePoint now)
+    : ReplicaNode(replica_config, environment, store, member, now),
+      environment_(environment),
+      shard_(config.id.shard),
+      shard_count_(config.shard_count),
+      root_(config, environment, *this) {
+  root_.set_enabled(false);
+}
+
+void ShardNode::handle_connect(NodeId peer, TimePoint now) {
+  if (root_.is_parent(peer)) {
+    root_.handle_connect(peer);
+  } else {
+    ReplicaNode::handle_connect(peer, now);
+  }
+}
+
+void ShardNode::handle_disconnect(NodeId peer, TimePoint now) {
+  if (root_.is_parent(peer)) {
+    root_.handle_disconnect(peer);
+  } else {
+    ReplicaNode::handle_disconnect(peer, now);
+  }
+}
+
+void ShardNode::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
+  if (leader_) {
+    leader_->set_time(now);
+  }
+  if (root_.is_parent(peer)) {
+    root_.handle_frame(peer, frame);
+  } else {
+    ReplicaNode::handle_frame(peer, frame, now);
+  }
+}
+
+NodeStatus ShardNode::get_status() const {
+  NodeStatus status = ReplicaNode::get_status();
+  status.active_parents = root_.get_status().active_parents;
+  status.pending_claims = leader_ ? leader_->get_waiting_claim_count() : 0;
+  status.claims_received = claims_received_;
+  status.sale_count = state_.get_ledgers().size();
+  for (const auto& [sale_id, ledger] : state_.get_ledgers()) {
+    status.stored_key_count += ledger->keys.get_key_count();
+    status.gap_count += ledger->deliveries.get_gap_count();
+  }
+  return status;
+}
+
+void ShardNode::change_leadership(std::optional<raft::Term> term, TimePoint now) {
+  leader_.reset();
+  root_.get_outgoing_messages().clear();
+  root_.set_enabled(term.has_value());
+  if (term) {
+    leader_.emplace(
+        ShardLeader::Dependencies{environment_, get_replica(), state_, get_combiners(), root_},
+        shard_, *term, now);
+  }
+}
+
+TimePoint ShardNode::flush_role(TimePoint now) {
+  TimePoint deadline = state_.release_deleted_memory() ? now + kMemoryReleaseInterval : kNever;
+  // The uplink's flush can end the session, and the leader then has a Join to send.
+  for (std::optional<std::uint64_t> session; session != root_.get_session_number();) {
+    session = root_.get_session_number();
+    if (leader_) {
+      leader_->set_time(now);
+      deadline = std::min(deadline, leader_->flush());
+    }
+    deadline = std::min(deadline, root_.flush(now));
+  }
+  Service service;
+  if (leader_ && leader_->is_serving()) {
+    service = {get_group_bit(get_shard_group(shard_)), leader_->get_term()};
+  }
+  return std::min(deadline,
+                  get_combiners().flush(service, nullptr, get_shard_child_rate(shard_count_), now));
+}
+
+// A combiner sends its requests again when it learns of the next leader.
+void ShardNode::handle_request(const Origin& origin, ByteView request, TimePoint /*now*/) {
+  if (leader_ && leader_->is_serving()) {
+    claims_received_ += is_request_of_type<ClaimRequest>(request) ? 1 : 0;
+    leader_->handle_request(origin, request, false);
+  }
+}
+
+void ShardNode::handle_sale_change(const SaleRecord& record) {
+  if (leader_) {
+    leader_->handle_sale_change(record);
+  }
+}
+
+void ShardNode::handle_root_messages(ByteView messages) {
+  if (leader_) {
+    leader_->handle_root_messages(messages);
+  }
+}
+
+}  // namespace tallytree

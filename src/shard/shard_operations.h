@@ -1,0 +1,39 @@
+// An entry of a shard's Raft log is a sequence of ShardOperations.
+#pragma once
+
+#include <variant>
+
+#include "wire/root_messages.h"
+
+namespace tallytree {
+
+// Precedes a leader's first operation on a sale. No effect if the ledger exists.
+struct CreateLedger {
+  SaleId sale_id = 0;
+  HashKey hash_key{};
+};
+
+struct DeleteLedger {
+  SaleId sale_id = 0;
+};
+
+// Every delivery of these seats has a GoneReceipt.
+struct DeclareGap {
+  SaleId sale_id = 0;
+  IndexRange range;
+};
+
+// Returns a gap to unconfirmed, before it is delivered again.
+struct ReviveGap {
+  SaleId sale_id = 0;
+  IndexRange range;
+};
+
+using ShardOperation = std::variant<ClaimRequest, WrittenReceipt, SaleBlock, DeclareGap, ReviveGap,
+                                    VoidRequest, CreateLedger, DeleteLedger>;
+
+[[nodiscard]] inline SaleId get_sale_id(const ShardOperation& operation) {
+  return std::visit([](const auto& alternative) { return alternative.sale_id; }, operation);
+}
+
+}  // namespace tallytree

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "raft/state_machine.h"
+#include "shard/ledger.h"
+#include "shard/shard_operations.h"
+
+namespace tallytree {
+
+// Told about each operation of the leader's own term, after it is applied and in the order in which
+// it was proposed. Its methods must not call the Replica.
+class ShardObserver {
+ public:
+  virtual ~ShardObserver() = default;
+
+  [[nodiscard]] virtual raft::Term get_term() const = 0;
+  // `record` is nullopt if the key is voided or the ledger is deleted.
+  virtual void handle_applied_claim(const ClaimRequest& claim,
+                                    const std::optional<KeyRecord>& record, bool is_new) = 0;
+  virtual void handle_applied_operation(const ShardOperation& operation) = 0;
+};
+
+// A shard's replicated state. Deduplication by key happens here, when an entry is applied.
+class ShardState final : public raft::StateMachine {
+ public:
+  void set_observer(ShardObserver* observer) { observer_ = observer; }
+
+  [[nodiscard]] const LedgerMap& get_ledgers() const { return ledgers_; }
+  // An empty ledger is equivalent to none, so a leader may call this ahead of its CreateLedger.
+  Ledger& create_ledger(SaleId sale_id, const HashKey& hash_key);
+  // Frees a bounded part of the deleted ledgers. Returns true if more remains.
+  bool release_deleted_memory();
+
+  void apply_entry(const raft::LogEntry& entry) override;
+  [[nodiscard]] std::vector<SharedBytes> create_snapshot() const override;
+  [[nodiscard]] std::uint64_t estimate_snapshot_size() const override;
+  [[nodiscard]] std::unique_ptr<raft::SnapshotLoader> create_loader() override;
+
+ private:
+  [[nodiscard]] Ledger* find_ledger(SaleId sale_id) const;
+  void apply_claim(const ClaimRequest& claim, ShardObserver* observer);
+  void apply_operation(const ShardOperation& operation);
+
+  LedgerMap ledgers_;
+  std::vector<std::unique_ptr<Ledger>> deleted_ledgers_;
+  ShardObserver* observer_ = nullptr;
+};
+
+}  // namespace tallytree
