@@ -7,7 +7,10 @@ namespace tallytree {
 
 void add_init_command(Command& program);
 void add_plan_command(Command& program);
+void add_sale_command(Command& program);
+void add_sale_export_commands(Command& sale);
 void add_secrets_command(Command& program);
+void add_status_command(Command& program);
 void add_up_command(Command& program);
 
 }  // namespace tallytree

@@ -9,6 +9,9 @@
 namespace tallytree {
 
 inline constexpr const char* kDefaultClusterDirectory = "tallytree-cluster";
+// The range of an --interval option.
+inline constexpr double kMinPollSeconds = 0.1;
+inline constexpr double kMaxPollSeconds = 3600;
 
 // The options of every command that talks to a running cluster.
 struct ConnectionOptions {

@@ -8,6 +8,8 @@ void add_commands(Command& program) {
   add_up_command(program);
   add_plan_command(program);
   add_init_command(program);
+  add_status_command(program);
+  add_sale_command(program);
   add_secrets_command(program);
 }
 

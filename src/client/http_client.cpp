@@ -59,7 +59,8 @@ asio::awaitable<HttpResponse> exchange_messages(Stream& stream, const Request& r
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxBodySize);
   co_await http::async_read(stream, buffer, parser, use_awaitable);
-  co_return HttpResponse{parser.get().result_int(), std::move(parser.get().body())};
+  co_return HttpResponse{parser.get().result_int(), std::move(parser.get().body()),
+                         std::chrono::steady_clock::now()};
 }
 
 void expect_server_name(SSL* connection, const HttpEndpoint& endpoint) {

@@ -33,6 +33,7 @@ struct HttpResponse {
   // 0 if no response arrived; `body` then describes the cause.
   unsigned status = 0;
   std::string body;
+  TimePoint received_at;
 };
 
 struct HttpCall {

@@ -45,6 +45,8 @@ NodeReport parse_report(const ClusterConfig& cluster, NodeId id, const HttpRespo
           .message_count = convert_counter(fields["messages_sent"]) +
                            convert_counter(fields["messages_received"]),
           .peak_messages_per_second = convert_counter(fields["peak_messages_per_second"]),
+          .pid = convert_counter(fields["pid"]),
+          .received_at = response.received_at,
           .fields = document.get_object()};
 }
 

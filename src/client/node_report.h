@@ -3,6 +3,7 @@
 #include <boost/json/object.hpp>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -24,6 +25,10 @@ struct NodeReport {
   // Frames sent plus received since the node started.
   std::uint64_t message_count = 0;
   std::uint64_t peak_messages_per_second = 0;
+  // Set by ClusterMonitor: the average since its previous poll.
+  std::optional<std::uint64_t> messages_per_second;
+  std::uint64_t pid = 0;
+  TimePoint received_at;
   // The complete response.
   boost::json::object fields;
 };

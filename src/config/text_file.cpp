@@ -6,8 +6,6 @@
 #include <unistd.h>
 
 #include <array>
-#include <cstdio>
-#include <memory>
 #include <system_error>
 
 #include "config/config_error.h"
@@ -16,8 +14,6 @@ namespace tallytree {
 namespace {
 
 constexpr std::size_t kMaxFileSize = std::size_t{16} << 20U;
-
-using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
 [[noreturn]] void throw_read_error(const std::filesystem::path& path) {
   throw ConfigError(
@@ -33,7 +29,7 @@ void check_write(bool is_success, const std::filesystem::path& path) {
 }  // namespace
 
 std::string read_text_file(const std::filesystem::path& path) {
-  const File file(std::fopen(path.c_str(), "re"), std::fclose);
+  const FileHandle file(std::fopen(path.c_str(), "re"), std::fclose);
   if (!file) {
     throw_read_error(path);
   }
@@ -51,28 +47,49 @@ std::string read_text_file(const std::filesystem::path& path) {
   return text;
 }
 
+AtomicFile::AtomicFile(const std::filesystem::path& path, FileAccess access)
+    : path_(std::filesystem::weakly_canonical(std::filesystem::absolute(path))),
+      access_(access),
+      temporary_path_(path_.string() + ".XXXXXX") {
+  if (std::filesystem::exists(path) && !std::filesystem::is_regular_file(path)) {
+    throw std::system_error(std::make_error_code(std::errc::invalid_argument),
+                            path.string() + " is not a regular file");
+  }
+  // mkostemp creates the file with mode 0600, so a secret is never readable by others.
+  const int descriptor = mkostemp(temporary_path_.data(), O_CLOEXEC);
+  check_write(descriptor >= 0, path_);
+  file_.reset(fdopen(descriptor, "w"));
+  check_write(file_ != nullptr, path_);
+}
+
+AtomicFile::~AtomicFile() {
+  if (!temporary_path_.empty()) {
+    unlink(temporary_path_.c_str());
+  }
+}
+
+void AtomicFile::append_text(std::string_view text) {
+  check_write(std::fwrite(text.data(), 1, text.size(), file_.get()) == text.size(), path_);
+}
+
+void AtomicFile::commit_file(FileSync sync) {
+  const int descriptor = fileno(file_.get());
+  check_write(access_ == FileAccess::kOwnerOnly || fchmod(descriptor, 0644) == 0, path_);
+  check_write(std::fflush(file_.get()) == 0, path_);
+  check_write(sync == FileSync::kBuffered || fsync(descriptor) == 0, path_);
+  std::filesystem::rename(temporary_path_, path_);
+  temporary_path_.clear();
+  if (sync == FileSync::kDurable) {
+    const FileHandle directory(std::fopen(path_.parent_path().c_str(), "re"), std::fclose);
+    check_write(directory && fsync(fileno(directory.get())) == 0, path_.parent_path());
+  }
+}
+
 void write_text_file(const std::filesystem::path& path, std::string_view text, FileAccess access,
                      FileSync sync) {
-  std::string temporary_path = path.string() + ".XXXXXX";
-  // mkostemp creates the file with mode 0600, so a secret is never readable by others.
-  const File file(fdopen(mkostemp(temporary_path.data(), O_CLOEXEC), "w"), std::fclose);
-  check_write(file != nullptr, path);
-  const int descriptor = fileno(file.get());
-  try {
-    check_write(access == FileAccess::kOwnerOnly || fchmod(descriptor, 0644) == 0, path);
-    check_write(std::fwrite(text.data(), 1, text.size(), file.get()) == text.size(), path);
-    check_write(std::fflush(file.get()) == 0, path);
-    check_write(sync == FileSync::kBuffered || fsync(descriptor) == 0, path);
-    std::filesystem::rename(temporary_path, path);
-  } catch (const std::system_error&) {
-    unlink(temporary_path.c_str());
-    throw;
-  }
-  if (sync == FileSync::kDurable) {
-    const std::filesystem::path parent = std::filesystem::absolute(path).parent_path();
-    const File directory(std::fopen(parent.c_str(), "re"), std::fclose);
-    check_write(directory && fsync(fileno(directory.get())) == 0, parent);
-  }
+  AtomicFile file(path, access);
+  file.append_text(text);
+  file.commit_file(sync);
 }
 
 }  // namespace tallytree

@@ -30,15 +30,13 @@ constexpr Duration kMaxRestartDelay = 5s;
 constexpr Duration kStableRunTime = 2s;
 constexpr std::size_t kMaxExitReportCount = 10'000;
 
-using File = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
-
 // Creates the subdirectories, and returns the locked file that holds this process's id.
-File lock_directory(const fs::path& directory) {
+FileHandle lock_directory(const fs::path& directory) {
   for (const char* name : {"data", "logs", "pids"}) {
     fs::create_directories(directory / name);
   }
   const fs::path path = directory / "supervisor.pid";
-  File file(std::fopen(path.c_str(), "ae"), std::fclose);
+  FileHandle file(std::fopen(path.c_str(), "ae"), std::fclose);
   if (!file) {
     throw std::system_error(errno, std::generic_category(), "cannot open " + path.string());
   }
@@ -228,7 +226,7 @@ class Supervisor::Implementation {
 
   const SupervisorOptions options_;
   const fs::path executable_;
-  const File lock_file_;
+  const FileHandle lock_file_;
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable condition_;
   std::map<NodeId, Child> children_;

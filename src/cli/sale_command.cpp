@@ -1,0 +1,132 @@
+#include <fmt/core.h>
+
+#include <boost/json/serialize.hpp>
+#include <memory>
+
+#include "cli/commands.h"
+#include "cli/connection_options.h"
+#include "cli/table.h"
+#include "client/ledger_export.h"
+#include "wire/sale.h"
+
+namespace tallytree {
+namespace {
+
+struct SaleOptions {
+  ConnectionOptions connection;
+  bool is_json = false;
+  std::string sale;
+  std::string key;
+  std::uint32_t capacity = 0;
+  std::uint32_t max_quantity = 1;
+  std::string opens_at;
+};
+
+using RequestFactory = std::function<HttpRequest(const SaleOptions&)>;
+
+std::string format_sale_list(const boost::json::array& sales) {
+  std::vector<TableRow> rows = {{"SALE", "STATE", "CAPACITY", "MAX QUANTITY", "OPENS AT"}};
+  for (const boost::json::value& sale : sales) {
+    TableRow& row = rows.emplace_back();
+    for (const char* key : {"sale", "state", "capacity", "max_quantity", "opens_at"}) {
+      row.push_back(format_field(sale.as_object(), key));
+    }
+  }
+  return format_table(rows);
+}
+
+std::string format_response(const boost::json::object& response) {
+  if (const boost::json::value* sales = response.if_contains("sales")) {
+    return format_sale_list(sales->as_array());
+  }
+  std::vector<TableRow> rows;
+  for (const boost::json::key_value_pair& field : response) {
+    rows.push_back({std::string(field.key()), format_field(response, field.key())});
+  }
+  return format_table(rows);
+}
+
+// Makes `command` send one request and print the response. Returns the options to bind to.
+SaleOptions& bind_request(Command& command, RequestFactory create_request) {
+  const auto options = std::make_shared<SaleOptions>();
+  add_connection_options(command, options->connection);
+  command.add_flag("--json", options->is_json, "Print the response as JSON");
+  command.set_action([options, create_request = std::move(create_request)] {
+    const HttpRequest request = create_request(*options);
+    const boost::json::value response =
+        create_client(options->connection, request.method == "GET" ? "monitor" : "admin")
+            .call_api(request);
+    fmt::print("{}", options->is_json ? serialize(response) + "\n"
+                                      : format_response(response.as_object()));
+    return 0;
+  });
+  return *options;
+}
+
+SaleOptions& bind_sale_request(Command& command, RequestFactory create_request) {
+  SaleOptions& options = bind_request(command, std::move(create_request));
+  command.add_option("sale", options.sale, "The sale's name").set_required();
+  return options;
+}
+
+void add_simple_command(Command command, const std::string& method, const std::string& suffix) {
+  bind_sale_request(command, [method, suffix](const SaleOptions& options) {
+    return HttpRequest{.method = method, .target = format_sale_path(options.sale) + suffix};
+  });
+}
+
+HttpRequest create_put_request(const SaleOptions& options) {
+  boost::json::object body = {{"capacity", options.capacity},
+                              {"max_quantity", options.max_quantity}};
+  if (!options.opens_at.empty()) {
+    body["opens_at"] = options.opens_at;
+  }
+  return {.method = "PUT", .target = format_sale_path(options.sale), .body = serialize(body)};
+}
+
+void add_create_command(Command command) {
+  SaleOptions& options = bind_sale_request(command, create_put_request);
+  command.add_option("--capacity", options.capacity, "The number of seats")
+      .set_required()
+      .set_range(1, kMaxCapacity);
+  command.add_option("--max-quantity", options.max_quantity, "The most seats in one claim")
+      .set_range(1, kMaxQuantity);
+  command.add_option("--opens-at", options.opens_at,
+                     "An RFC 3339 time such as 2030-05-01T09:00:00Z; opens at once by default");
+}
+
+HttpRequest create_void_request(const SaleOptions& options) {
+  if (!is_valid_key(options.key)) {
+    throw ConfigError(
+        fmt::format("invalid key; expected 1 to {} printable ASCII characters other than . and ..",
+                    kMaxKeySize));
+  }
+  return {.method = "POST",
+          .target = fmt::format("{}/claims/{}/void", format_sale_path(options.sale),
+                                encode_path_segment(options.key))};
+}
+
+void add_void_command(Command command) {
+  SaleOptions& options = bind_sale_request(command, create_void_request);
+  command.add_option("key", options.key, "The claim's idempotency key").set_required();
+}
+
+}  // namespace
+
+void add_sale_command(Command& program) {
+  Command sale = program.add_subcommand("sale", "Create, control and reconcile sales");
+  add_create_command(sale.add_subcommand("create", "Create a sale, or edit a scheduled one"));
+  add_simple_command(sale.add_subcommand("show", "Read a sale's state and count"), "GET", "");
+  Command list = sale.add_subcommand("list", "List the sales");
+  bind_request(list, [](const SaleOptions&) { return HttpRequest{.target = "/v1/sales"}; });
+  add_simple_command(sale.add_subcommand("pause", "Refuse new claims until resume"), "POST",
+                     "/pause");
+  add_simple_command(sale.add_subcommand("resume", "Reopen a paused sale"), "POST", "/resume");
+  add_simple_command(sale.add_subcommand("close", "End a sale for good"), "POST", "/close");
+  add_simple_command(sale.add_subcommand("delete", "Delete a finished sale and its ledger"),
+                     "DELETE", "");
+  add_sale_export_commands(sale);
+  add_void_command(sale.add_subcommand("void", "Cancel a key for good, with its seats"));
+}
+
+}  // namespace tallytree

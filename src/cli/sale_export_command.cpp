@@ -1,0 +1,102 @@
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <memory>
+#include <optional>
+#include <system_error>
+
+#include "cli/commands.h"
+#include "cli/connection_options.h"
+#include "client/ledger_export.h"
+#include "config/text_file.h"
+
+namespace tallytree {
+namespace {
+
+struct ExportCommandOptions {
+  ConnectionOptions connection;
+  ExportOptions selection;
+  std::string format = "csv";
+  bool is_json = false;
+  std::filesystem::path output_path;
+};
+
+// Reports progress on stderr: in place on a terminal, and otherwise as occasional lines.
+class ExportProgress {
+ public:
+  void update_progress(std::uint64_t last_seat, std::uint64_t granted) {
+    const TimePoint now = std::chrono::steady_clock::now();
+    if (now - last_update_ >= (is_terminal_ ? 200ms : 5s)) {
+      last_update_ = now;
+      fmt::print(stderr, "{} of {} seats{}", last_seat, granted, is_terminal_ ? "\r" : "\n");
+    }
+  }
+
+  void print_summary(std::uint64_t row_count) const {
+    const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_;
+    fmt::print(stderr, "{}Exported {} seats in {:.2f} s\n", is_terminal_ ? "\x1b[K" : "", row_count,
+               elapsed.count());
+  }
+
+ private:
+  bool is_terminal_ = isatty(STDERR_FILENO) != 0;
+  TimePoint start_ = std::chrono::steady_clock::now();
+  TimePoint last_update_ = start_;
+};
+
+void write_standard_output(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
+  }
+}
+
+int run_export(const ExportCommandOptions& options) {
+  if (options.format != "csv" && options.format != "jsonl") {
+    throw ConfigError(fmt::format("--format must be csv or jsonl, got '{}'", options.format));
+  }
+  ExportOptions selection = options.selection;
+  selection.format =
+      options.is_json || options.format == "jsonl" ? SeatFormat::kJsonLines : SeatFormat::kCsv;
+  const ClusterClient client = create_client(options.connection);
+  std::optional<AtomicFile> file;
+  if (!options.output_path.empty()) {
+    // Keys can be used to look up seats, so other users must not read them.
+    file.emplace(options.output_path, FileAccess::kOwnerOnly);
+  }
+  ExportProgress progress;
+  const std::uint64_t row_count =
+      export_ledger(client, selection,
+                    [&](std::string_view text, std::uint64_t last_seat, std::uint64_t granted) {
+                      file ? file->append_text(text) : write_standard_output(text);
+                      progress.update_progress(last_seat, granted);
+                    });
+  if (file) {
+    file->commit_file(FileSync::kDurable);
+  }
+  progress.print_summary(row_count);
+  return 0;
+}
+
+void add_export_command(Command command, bool is_gap_report) {
+  const auto options = std::make_shared<ExportCommandOptions>();
+  options->selection.is_gap_report = is_gap_report;
+  command.add_option("sale", options->selection.sale, "The sale's name").set_required();
+  const CommandOption format = command.add_option("--format", options->format, "csv or jsonl");
+  command.add_flag("--json", options->is_json, "The same as --format jsonl").exclude_option(format);
+  command.add_option("-o,--output", options->output_path,
+                     "A file that appears once the export is complete; standard output by default");
+  add_connection_options(command, options->connection);
+  command.set_action([options] { return run_export(*options); });
+}
+
+}  // namespace
+
+void add_sale_export_commands(Command& sale) {
+  add_export_command(sale.add_subcommand("export", "Write every granted seat with its key"), false);
+  add_export_command(
+      sale.add_subcommand("gaps", "Write the granted seats whose delivery is not acknowledged"),
+      true);
+}
+
+}  // namespace tallytree

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "client/cluster_client.h"
+#include "client/seat_format.h"
+
+namespace tallytree {
+
+struct ExportOptions {
+  std::string sale;
+  SeatFormat format = SeatFormat::kCsv;
+  // Selects only the seats whose delivery is a gap or unconfirmed.
+  bool is_gap_report = false;
+};
+
+// Receives consecutive parts of the output on the calling thread, with the last seat that the
+// output covers so far and the last seat that it will cover.
+using ExportSink =
+    std::function<void(std::string_view text, std::uint64_t last_seat, std::uint64_t granted)>;
+
+// Exports, in seat order, the seats that were granted when the call started, and returns the number
+// of rows. Throws std::runtime_error if a request keeps failing or a seat is missing.
+std::uint64_t export_ledger(const ClusterClient& client, const ExportOptions& options,
+                            const ExportSink& write_output);
+
+// Returns "/v1/sales/<sale>". Throws ConfigError if `sale` is not a valid name.
+[[nodiscard]] std::string format_sale_path(const std::string& sale);
+
+}  // namespace tallytree

@@ -1,0 +1,46 @@
+"""Fixtures that provide real clusters. local_cluster.Cluster has the operations."""
+
+import shutil
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from local_cluster import Cluster
+
+
+@contextmanager
+def manage_cluster(directory, *plan_arguments, **shape):
+    """Fails if a node exited by itself. Removes the data directories and keeps the logs."""
+    cluster = Cluster(directory, *plan_arguments, **shape)
+    try:
+        yield cluster
+        exited_nodes = cluster.list_exited_nodes()
+        assert not exited_nodes, {
+            node_id: cluster.get_log_path(node_id).read_text()[-2000:] for node_id in exited_nodes}
+    finally:
+        cluster.kill_nodes()
+        shutil.rmtree(directory / "data", ignore_errors=True)
+
+
+@pytest.fixture
+def plan_cluster(tmp_path_factory):
+    """A function that takes the arguments of Cluster and returns one that is not started."""
+    with ExitStack() as stack:
+        yield lambda *plan_arguments, **shape: stack.enter_context(
+            manage_cluster(tmp_path_factory.mktemp("cluster"), *plan_arguments, **shape))
+
+
+@pytest.fixture
+def cluster(plan_cluster):
+    """A running cluster of 3 gateways, 2 combiners and 2 shards, for one test."""
+    new_cluster = plan_cluster()
+    new_cluster.start_cluster()
+    return new_cluster
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """Like cluster, but shared by a module's tests, which must leave every node running."""
+    with manage_cluster(tmp_path_factory.mktemp("cluster")) as new_cluster:
+        new_cluster.start_cluster()
+        yield new_cluster
