@@ -1,0 +1,1 @@
+add_tallytree_library(check tallytree_wire Boost::json)

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "check/check_result.h"
+#include "check/history.h"
+#include "check/ledger.h"
+
+namespace tallytree {
+
+// Verifies `history` and `ledgers`, one per element of history.sales, against the promises. It
+// reports only what no timing of the network or of the clients can explain. `clock_uncertainty` is
+// the largest difference between two generators' clocks.
+[[nodiscard]] CheckResult check_history(const History& history, const std::vector<Ledger>& ledgers,
+                                        RunTime clock_uncertainty);
+
+}  // namespace tallytree
