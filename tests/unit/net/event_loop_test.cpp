@@ -1,0 +1,145 @@
+#include "net/event_loop.h"
+
+#include <gmock/gmock.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <array>
+#include <csignal>
+#include <optional>
+#include <thread>
+
+#include "net/signal_watcher.h"
+#include "recording_stream.h"
+
+namespace tallytree::net {
+namespace {
+
+using testing::ElementsAre;
+
+TEST(EventLoopTest, RunsTimersInDeadlineOrderAndNeverEarly) {
+  EventLoop loop;
+  const TimePoint start = loop.get_now();
+  std::vector<std::string> calls;
+  Timer postponed(loop, [&] {
+    EXPECT_GE(std::chrono::steady_clock::now(), start + 9ms);
+    calls.emplace_back("postponed");
+    loop.stop();
+  });
+  Timer advanced(loop, [&] { calls.emplace_back("advanced"); });
+  Timer canceled(loop, [&] { calls.emplace_back("canceled"); });
+  postponed.set_timeout(1ms);
+  postponed.set_timeout(9ms);
+  advanced.set_timeout(1h);
+  advanced.set_timeout(2ms);
+  canceled.set_timeout(1ms);
+  canceled.cancel();
+  loop.run();
+  EXPECT_THAT(calls, ElementsAre("advanced", "postponed"));
+  EXPECT_EQ(postponed.get_deadline(), kNever);
+}
+
+TEST(EventLoopTest, RunsTimerThatIsEarlierThanTheArmedDeadline) {
+  EventLoop loop;
+  Timer distant(loop, [] {});
+  Timer near(loop, [&] { loop.stop(); });
+  distant.set_timeout(1h);
+  loop.post([&] { loop.post([&] { near.set_timeout(1ms); }); });
+  loop.run();
+  EXPECT_NE(distant.get_deadline(), kNever);
+}
+
+TEST(EventLoopTest, RunsEachPhaseOnceInOrder) {
+  EventLoop loop;
+  std::vector<std::string> calls;
+  DeferredTask write(
+      loop, [&] { calls.emplace_back("write"); }, Phase::kWrite);
+  DeferredTask process(loop, [&] { calls.emplace_back("process"); });
+  const BatchHook hook(loop, [&] { calls.emplace_back("hook"); });
+  Timer timer(loop, [&] {
+    calls.emplace_back("timer");
+    write.schedule();
+    process.schedule();
+    process.schedule();
+    loop.stop();
+  });
+  timer.set_timeout(0s);
+  loop.run();
+  EXPECT_THAT(calls, ElementsAre("timer", "process", "hook", "write"));
+}
+
+TEST(EventLoopTest, DeliversInputWhileCallbacksRescheduleThemselves) {
+  EventLoop loop;
+  std::optional<Timer> timer;
+  std::optional<DeferredTask> task;
+  timer.emplace(loop, [&] { timer->set_deadline(TimePoint::min()); });
+  task.emplace(loop, [&] { task->schedule(); });
+  timer->set_timeout(0s);
+  task->schedule();
+  bool has_run = false;
+  std::thread thread([&] { loop.post([&] { loop.post([&] { has_run = true; }); }); });
+  EXPECT_TRUE(loop.run_until([&] { return has_run; }, kTestTimeout));
+  thread.join();
+}
+
+TEST(EventLoopTest, DeliversInputThatArrivedDuringPauseBeforeExpiredTimer) {
+  EventLoop loop;
+  std::vector<std::string> calls;
+  const Socket event(eventfd(0, EFD_CLOEXEC));
+  Watcher watcher(loop, [&](std::uint32_t /*events*/) { calls.emplace_back("input"); });
+  watcher.watch(event.get_descriptor(), EPOLLIN | EPOLLET);
+  Timer timer(loop, [&] {
+    calls.emplace_back("timeout");
+    loop.stop();
+  });
+  timer.set_timeout(10ms);
+  // The callback makes the input readable after this iteration has collected its events.
+  loop.post([&] { eventfd_write(event.get_descriptor(), 1); });
+  std::this_thread::sleep_for(50ms);
+  loop.run();
+  EXPECT_THAT(calls, ElementsAre("input", "timeout"));
+}
+
+TEST(EventLoopTest, SkipsCollectedEventOfDestroyedWatcher) {
+  EventLoop loop;
+  const std::array events{Socket(eventfd(1, EFD_CLOEXEC)), Socket(eventfd(1, EFD_CLOEXEC))};
+  std::array<std::unique_ptr<Watcher>, 2> watchers;
+  int call_count = 0;
+  for (std::size_t index = 0; index < 2; ++index) {
+    watchers[index] = std::make_unique<Watcher>(loop, [&, index](std::uint32_t /*events*/) {
+      ++call_count;
+      watchers[1 - index].reset();
+      loop.stop();
+    });
+    watchers[index]->watch(events[index].get_descriptor(), EPOLLIN);
+  }
+  loop.run();
+  EXPECT_EQ(call_count, 1);
+}
+
+TEST(EventLoopTest, RunsEveryCallbackPostedFromOtherThreads) {
+  constexpr int kPostCount = 10'000;
+  EventLoop loop;
+  int call_count = 0;
+  const auto post_callbacks = [&] {
+    for (int index = 0; index < kPostCount; ++index) {
+      loop.post([&] { ++call_count; });
+    }
+  };
+  std::thread first(post_callbacks);
+  std::thread second(post_callbacks);
+  EXPECT_TRUE(loop.run_until([&] { return call_count == 2 * kPostCount; }, kTestTimeout));
+  first.join();
+  second.join();
+}
+
+TEST(SignalWatcherTest, DeliversSignalAsEvent) {
+  EventLoop loop;
+  int received = 0;
+  const SignalWatcher watcher(loop, {SIGUSR1}, [&](int number) { received = number; });
+  ASSERT_EQ(std::raise(SIGUSR1), 0);
+  EXPECT_TRUE(loop.run_until([&] { return received == SIGUSR1; }, kTestTimeout));
+}
+
+}  // namespace
+}  // namespace tallytree::net

@@ -1,0 +1,244 @@
+#include "net/peer_transport.h"
+
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "certificate_authority.h"
+#include "recording_stream.h"
+#include "wire/codec.h"
+
+namespace tallytree::net {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+NodeId parse_id(const std::string& text) { return parse_node_id(text).value(); }
+
+// A transport with a node that records its events. The frame "invalid" raises DecodeError.
+struct TestNode final : ProtocolNode {
+  TestNode(EventLoop& loop, const TransportConfig& config, const TlsConfig& tls)
+      : id(config.id), transport(loop, config, TlsContext(tls)) {
+    transport.start(*this);
+  }
+
+  void handle_connect(NodeId peer, TimePoint /*now*/) override {
+    events.push_back("connect " + format_node_id(peer));
+  }
+  void handle_disconnect(NodeId peer, TimePoint /*now*/) override {
+    events.push_back("disconnect " + format_node_id(peer));
+  }
+  void handle_frame(NodeId /*peer*/, ByteView frame, TimePoint /*now*/) override {
+    if (frame == "invalid") {
+      throw DecodeError("the frame is invalid");
+    }
+    frames.emplace_back(frame);
+  }
+  TimePoint flush(TimePoint /*now*/) override { return kNever; }
+  void begin_drain(TimePoint /*now*/) override {}
+  [[nodiscard]] bool is_drained() const override { return true; }
+  [[nodiscard]] NodeStatus get_status() const override { return {}; }
+
+  NodeId id;
+  PeerTransport transport;
+  std::vector<std::string> events;
+  std::vector<Bytes> frames;
+};
+
+class PeerTransportTest : public testing::Test {
+ protected:
+  TlsConfig issue_certificate(const std::string& name) {
+    return authority.issue_certificate(TlsRole::kPeer, name);
+  }
+  std::unique_ptr<TestNode> start_parent(const std::string& name, const TlsConfig& tls) {
+    return std::make_unique<TestNode>(
+        loop, TransportConfig{parse_id(name), "cluster", "127.0.0.1", 0, {}}, tls);
+  }
+  std::unique_ptr<TestNode> start_child(const std::string& name, const TlsConfig& tls,
+                                        const std::string& cluster_id = "cluster") {
+    return std::make_unique<TestNode>(
+        loop, TransportConfig{parse_id(name), cluster_id, "127.0.0.1", {}, get_parent_endpoints()},
+        tls);
+  }
+  std::unique_ptr<TestNode> connect_child(const std::string& name) {
+    auto child = start_child(name, issue_certificate(name));
+    const std::size_t event_count = parent->events.size();
+    EXPECT_TRUE(
+        wait_until([&] { return !child->events.empty() && parent->events.size() > event_count; }));
+    return child;
+  }
+  PeerEndpoints get_parent_endpoints() {
+    return {{parent->id, {"127.0.0.1", parent->transport.get_port()}}};
+  }
+  void connect_raw_stream(const TlsConfig& tls) {
+    const TlsContext context(tls);
+    raw.stream.emplace(loop, ConnectOptions{get_parent_endpoints().at(parent->id)}, &context, raw);
+  }
+  void send_raw_hello(std::uint32_t wire_version, const std::string& name) {
+    const Bytes hello = encode(PeerHello{wire_version, "cluster", name});
+    raw.stream->get_output() += encode(static_cast<std::uint32_t>(hello.size())) + hello;
+  }
+  void expect_refusal() {
+    EXPECT_TRUE(
+        wait_until([&] { return parent->transport.get_connection_counts().refused_count > 0; }));
+    EXPECT_THAT(parent->events, IsEmpty());
+  }
+  bool wait_until(const std::function<bool()>& condition) {
+    return loop.run_until(condition, kTestTimeout);
+  }
+
+  EventLoop loop;
+  TestAuthority authority;
+  std::unique_ptr<TestNode> parent = start_parent("root-0", issue_certificate("root-0"));
+  RecordingStream raw;
+};
+
+TEST_F(PeerTransportTest, DeliversFramesInOrderAndCountsThem) {
+  const auto child = connect_child("combiner-7");
+  const std::vector<Bytes> frames{"first", "", create_pattern(kMaxFrameSize), "last"};
+  for (const Bytes& frame : frames) {
+    child->transport.send_frame(parent->id, frame);
+  }
+  parent->transport.send_frame(child->id, "reply");
+  parent->transport.send_frame(parse_id("combiner-8"), "discarded");
+  ASSERT_TRUE(wait_until([&] { return parent->frames.size() == 4 && !child->frames.empty(); }));
+  EXPECT_TRUE(parent->frames == frames);
+  EXPECT_THAT(child->frames, ElementsAre("reply"));
+  const TrafficMeter& traffic = parent->transport.get_traffic();
+  EXPECT_EQ(traffic.get_received().frame_count, 5);
+  EXPECT_EQ(traffic.get_sent().frame_count, 2);
+  EXPECT_EQ(traffic.get_received().frame_sizes.get_sum(),
+            child->transport.get_traffic().get_sent().frame_sizes.get_sum());
+}
+
+TEST_F(PeerTransportTest, RunsBatchHooksWhenBacklogEnds) {
+  const auto child = connect_child("combiner-0");
+  child->transport.send_frame(parent->id, create_pattern(2 << 20));
+  EXPECT_FALSE(child->transport.is_writable(parent->id));
+  bool was_writable = false;
+  const BatchHook hook(loop, [&] { was_writable = child->transport.is_writable(parent->id); });
+  ASSERT_TRUE(wait_until([&] { return child->transport.is_writable(parent->id); }));
+  EXPECT_TRUE(was_writable);
+}
+
+TEST_F(PeerTransportTest, ClosesConnectionInsteadOfSkippingFrameAboveBacklogLimit) {
+  const auto child = connect_child("combiner-0");
+  const Bytes frame(kMaxFrameSize, 'x');
+  child->transport.send_frame(parent->id, frame);
+  child->transport.send_frame(parent->id, frame);
+  child->transport.send_frame(parent->id, "after the discarded frame");
+  ASSERT_TRUE(wait_until([&] { return parent->events.size() == 3; }));
+  EXPECT_THAT(parent->frames, IsEmpty());
+}
+
+TEST_F(PeerTransportTest, ReconnectsAfterInvalidFrame) {
+  const auto child = connect_child("combiner-0");
+  child->transport.send_frame(parent->id, "invalid");
+  child->transport.send_frame(parent->id, "ignored");
+  ASSERT_TRUE(wait_until([&] { return child->events.size() == 3; }));
+  EXPECT_THAT(child->events, ElementsAre("connect root-0", "disconnect root-0", "connect root-0"));
+  EXPECT_THAT(parent->frames, IsEmpty());
+  EXPECT_EQ(parent->transport.get_connection_counts().protocol_error_count, 1);
+}
+
+TEST_F(PeerTransportTest, ReconnectsToUpdatedEndpoint) {
+  const auto child = connect_child("combiner-0");
+  parent = start_parent("root-0", issue_certificate("root-0"));
+  child->transport.update_endpoints(get_parent_endpoints());
+  ASSERT_TRUE(wait_until([&] { return !parent->events.empty(); }));
+  EXPECT_THAT(parent->events, ElementsAre("connect combiner-0"));
+}
+
+TEST_F(PeerTransportTest, ReplacesOldConnectionOfSamePeer) {
+  connect_raw_stream(issue_certificate("combiner-0"));
+  send_raw_hello(kWireVersion, "combiner-0");
+  ASSERT_TRUE(wait_until([&] { return !parent->events.empty(); }));
+  const auto child = connect_child("combiner-0");
+  EXPECT_THAT(parent->events,
+              ElementsAre("connect combiner-0", "disconnect combiner-0", "connect combiner-0"));
+  EXPECT_TRUE(wait_until([&] { return raw.has_input_ended; }));
+}
+
+TEST_F(PeerTransportTest, ClosesConnectionOnOversizedFrame) {
+  connect_raw_stream(issue_certificate("combiner-0"));
+  send_raw_hello(kWireVersion, "combiner-0");
+  raw.stream->get_output() += encode(static_cast<std::uint32_t>(kMaxFrameSize + 1));
+  ASSERT_TRUE(wait_until([&] { return parent->events.size() == 2; }));
+  EXPECT_EQ(parent->events.back(), "disconnect combiner-0");
+}
+
+TEST_F(PeerTransportTest, RefusesGatewayCertificateUsedAsReplica) {
+  const auto child = start_child("root-1", issue_certificate("gateway-0"));
+  expect_refusal();
+  EXPECT_THAT(child->events, IsEmpty());
+}
+
+TEST_F(PeerTransportTest, RefusesHelloThatDoesNotMatchCertificate) {
+  const auto child = start_child("root-1", issue_certificate("combiner-0"));
+  expect_refusal();
+}
+
+TEST_F(PeerTransportTest, RefusesReplicaOfAnotherShard) {
+  parent = start_parent("shard-0-0", issue_certificate("shard-0-0"));
+  const auto child = start_child("shard-1-1", issue_certificate("shard-1-1"));
+  expect_refusal();
+}
+
+TEST_F(PeerTransportTest, RefusesCertificateOfForeignAuthority) {
+  const TestAuthority foreign_authority;
+  TlsConfig tls = foreign_authority.issue_certificate(TlsRole::kPeer, "root-1");
+  tls.ca_file = authority.get_ca_file();
+  const auto child = start_child("root-1", tls);
+  expect_refusal();
+  EXPECT_THAT(child->events, IsEmpty());
+}
+
+TEST_F(PeerTransportTest, RefusesClientWithoutCertificate) {
+  connect_raw_stream({TlsRole::kClient, authority.get_ca_file()});
+  send_raw_hello(kWireVersion, "root-1");
+  expect_refusal();
+}
+
+TEST_F(PeerTransportTest, RefusesAnotherClusterId) {
+  const auto child = start_child("root-1", issue_certificate("root-1"), "another");
+  expect_refusal();
+  EXPECT_THAT(child->events, IsEmpty());
+}
+
+TEST_F(PeerTransportTest, RefusesAnotherWireVersion) {
+  connect_raw_stream(issue_certificate("root-1"));
+  send_raw_hello(kWireVersion + 1, "root-1");
+  expect_refusal();
+}
+
+TEST_F(PeerTransportTest, RefusesParentWithCertificateOfAnotherNode) {
+  parent = start_parent("root-0", issue_certificate("gateway-0"));
+  const auto child = start_child("root-1", issue_certificate("root-1"));
+  ASSERT_TRUE(wait_until(
+      [&] { return child->transport.get_connection_counts().protocol_error_count > 0; }));
+  EXPECT_THAT(child->events, IsEmpty());
+}
+
+TEST_F(PeerTransportTest, KeepsConnectionUntilItsAuthorityIsRemoved) {
+  const auto child = connect_child("root-1");
+  const TestAuthority new_authority;
+  TlsConfig tls = new_authority.issue_certificate(TlsRole::kPeer, "root-0");
+  tls.ca_file.replace_filename("both.crt");
+  std::ofstream(tls.ca_file) << std::ifstream(authority.get_ca_file()).rdbuf()
+                             << std::ifstream(new_authority.get_ca_file()).rdbuf();
+  parent->transport.update_tls(TlsContext(tls));
+  child->transport.send_frame(parent->id, "frame");
+  ASSERT_TRUE(wait_until([&] { return !parent->frames.empty(); }));
+  EXPECT_THAT(parent->events, ElementsAre("connect root-1"));
+
+  tls.ca_file = new_authority.get_ca_file();
+  parent->transport.update_tls(TlsContext(tls));
+  EXPECT_THAT(parent->events, ElementsAre("connect root-1", "disconnect root-1"));
+  child->transport.update_tls(
+      TlsContext(new_authority.issue_certificate(TlsRole::kPeer, "root-1")));
+  EXPECT_TRUE(wait_until([&] { return parent->transport.get_peer_count() == 1; }));
+}
+
+}  // namespace
+}  // namespace tallytree::net

@@ -1,0 +1,218 @@
+#include "net/stream.h"
+
+#include <gmock/gmock.h>
+
+#include "certificate_authority.h"
+#include "net/listener.h"
+#include "recording_stream.h"
+
+namespace tallytree::net {
+namespace {
+
+using testing::HasSubstr;
+using testing::Optional;
+using testing::ThrowsMessage;
+
+// Exceeds the kernel's send and receive buffers together.
+constexpr std::size_t kLargeSize = std::size_t{48} << 20U;
+
+class StreamFixture : public testing::Test {
+ protected:
+  void enable_tls() {
+    server_tls.emplace(authority.issue_certificate(TlsRole::kServer, "server"));
+    client_tls.emplace(TlsConfig{TlsRole::kClient, authority.get_ca_file()});
+  }
+  void connect_client(const std::string& host = "127.0.0.1", const std::string& source_host = "") {
+    client.stream.emplace(loop, ConnectOptions{{host, listener->get_port()}, source_host},
+                          client_tls ? &*client_tls : nullptr, client);
+  }
+  void open_connection() {
+    connect_client();
+    ASSERT_TRUE(wait_until([&] { return client.is_open && server.is_open; }));
+  }
+  bool wait_until(const std::function<bool()>& condition) {
+    return loop.run_until(condition, kTestTimeout);
+  }
+  void run_briefly() {
+    loop.run_until([] { return false; }, 50ms);
+  }
+
+  EventLoop loop;
+  TestAuthority authority;
+  std::optional<TlsContext> server_tls;
+  std::optional<TlsContext> client_tls;
+  RecordingStream server;
+  RecordingStream client;
+  std::optional<Listener> listener{
+      std::in_place, loop, Endpoint{"127.0.0.1", 0}, [this](Socket socket) {
+        server.stream.emplace(loop, std::move(socket), server_tls ? &*server_tls : nullptr, server);
+      }};
+};
+
+// The parameter enables TLS.
+class StreamTest : public StreamFixture, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    if (GetParam()) {
+      enable_tls();
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(PlainAndTls, StreamTest, testing::Bool());
+
+TEST_P(StreamTest, TransfersLargeOutputInBothDirections) {
+  const Bytes data = create_pattern(kLargeSize);
+  connect_client();
+  client.stream->get_output() += data;
+  ASSERT_TRUE(wait_until([&] { return server.is_open; }));
+  server.stream->get_output() += data;
+  ASSERT_TRUE(wait_until([&] {
+    return server.received.size() == kLargeSize && client.received.size() == kLargeSize;
+  }));
+  EXPECT_TRUE(server.received == data);
+  EXPECT_TRUE(client.received == data);
+  EXPECT_EQ(client.notified_size, kLargeSize);
+  EXPECT_EQ(client.stream->get_unwritten_size(), 0);
+}
+
+TEST_P(StreamTest, KeepsUnconsumedInput) {
+  open_connection();
+  server.process_input = [&] {
+    server.received = server.stream->get_input();
+    server.stream->consume_input(2);
+  };
+  for (const auto& step : {std::pair("abc", "abc"), std::pair("de", "cde"), std::pair("f", "ef"),
+                           std::pair("gh", "gh")}) {
+    client.stream->get_output() += step.first;
+    ASSERT_TRUE(wait_until([&] { return server.received == step.second; }));
+  }
+}
+
+TEST_P(StreamTest, OffersStoredInputAndEndAfterResume) {
+  open_connection();
+  server.process_input = [&] { server.stream->pause_reading(); };
+  client.stream->get_output() += "request";
+  client.stream->close_after_output();
+  ASSERT_TRUE(wait_until([&] { return !server.stream->get_input().empty(); }));
+  server.process_input = nullptr;
+  run_briefly();
+  EXPECT_EQ(server.received, "");
+  EXPECT_FALSE(server.has_input_ended);
+  server.stream->resume_reading();
+  ASSERT_TRUE(wait_until([&] { return server.has_input_ended; }));
+  EXPECT_EQ(server.received, "request");
+  EXPECT_EQ(server.close_error, std::nullopt);
+}
+
+TEST_P(StreamTest, PeerReceivesExactlyTheWrittenSizeAfterAbortedWrite) {
+  open_connection();
+  client.stream->pause_reading();
+  server.stream->get_output() += create_pattern(kLargeSize);
+  ASSERT_TRUE(wait_until([&] { return server.notified_size > 0; }));
+  run_briefly();
+  const std::uint64_t written_size = server.stream->get_written_size();
+  ASSERT_LT(written_size, kLargeSize);
+  server.stream.reset();
+  client.stream->resume_reading();
+  ASSERT_TRUE(wait_until([&] { return client.has_input_ended; }));
+  EXPECT_EQ(client.received.size(), written_size);
+}
+
+TEST_P(StreamTest, ReportsResetWhilePaused) {
+  open_connection();
+  client.stream->pause_reading();
+  server.stream->pause_reading();
+  server.stream->get_output() += "unread";
+  ASSERT_TRUE(wait_until([&] { return server.notified_size > 0; }));
+  client.stream.reset();
+  ASSERT_TRUE(wait_until([&] { return server.close_error.has_value(); }));
+  EXPECT_NE(server.close_error, "");
+  EXPECT_FALSE(server.has_input_ended);
+}
+
+TEST_P(StreamTest, DeliversLastOutputDespiteUnreadInput) {
+  open_connection();
+  server.stream->pause_reading();
+  client.stream->get_output() += create_pattern(100'000);
+  ASSERT_TRUE(wait_until([&] { return client.notified_size > 0; }));
+  server.stream->get_output() += "reply";
+  server.stream->close_after_output();
+  ASSERT_TRUE(wait_until([&] { return client.has_input_ended; }));
+  EXPECT_EQ(client.received, "reply");
+  ASSERT_TRUE(wait_until([&] { return server.close_error.has_value(); }));
+  EXPECT_EQ(server.close_error, "");
+  EXPECT_EQ(server.received, "");
+}
+
+TEST_P(StreamTest, AllowsDestructionInCallback) {
+  open_connection();
+  server.process_input = [&] { server.stream.reset(); };
+  client.stream->get_output() += create_pattern(kLargeSize);
+  ASSERT_TRUE(wait_until([&] { return client.close_error.has_value(); }));
+  EXPECT_EQ(server.close_error, std::nullopt);
+}
+
+TEST_F(StreamFixture, ResolvesNameAndBindsSourceAddress) {
+  connect_client("localhost", "127.0.0.2");
+  ASSERT_TRUE(wait_until([&] { return server.is_open; }));
+  EXPECT_THAT(server.stream->get_remote_address(), testing::StartsWith("127.0.0.2:"));
+}
+
+TEST_F(StreamFixture, CancelsConnectionDuringResolution) {
+  connect_client("localhost");
+  client.stream.reset();
+  run_briefly();
+  EXPECT_FALSE(server.stream.has_value());
+}
+
+TEST_F(StreamFixture, ReportsRefusedConnection) {
+  connect_client();
+  listener.reset();
+  ASSERT_TRUE(wait_until([&] { return client.close_error.has_value(); }));
+  EXPECT_THAT(client.close_error, Optional(HasSubstr("refused")));
+}
+
+TEST_F(StreamFixture, NamesUsedPort) {
+  const Endpoint endpoint{"127.0.0.1", listener->get_port()};
+  EXPECT_THAT([&] { Listener(loop, endpoint, {}); },
+              ThrowsMessage<NetworkError>(HasSubstr(format_endpoint(endpoint))));
+}
+
+TEST_F(StreamFixture, RefusesServerOfForeignAuthority) {
+  enable_tls();
+  client_tls.emplace(TlsConfig{TlsRole::kClient, TestAuthority().get_ca_file()});
+  connect_client();
+  ASSERT_TRUE(wait_until([&] { return client.close_error.has_value(); }));
+  EXPECT_THAT(client.close_error, Optional(HasSubstr("certificate verify failed")));
+  EXPECT_FALSE(client.is_open);
+}
+
+TEST_F(StreamFixture, RefusesServerWithAnotherHostName) {
+  enable_tls();
+  connect_client("localhost");
+  ASSERT_TRUE(wait_until([&] { return client.close_error.has_value(); }));
+  EXPECT_THAT(client.close_error, Optional(HasSubstr("hostname mismatch")));
+}
+
+TEST_F(StreamFixture, RefusesPlaintextOnTlsPort) {
+  enable_tls();
+  client_tls.reset();
+  connect_client();
+  client.stream->get_output() += "GET / HTTP/1.1\r\n\r\n";
+  ASSERT_TRUE(wait_until([&] { return server.close_error.has_value(); }));
+  EXPECT_FALSE(server.is_open);
+  EXPECT_EQ(server.received, "");
+}
+
+TEST_F(StreamFixture, NamesUnusableCertificateFile) {
+  TlsConfig config = authority.issue_certificate(TlsRole::kPeer, "first");
+  config.key_file = authority.issue_certificate(TlsRole::kPeer, "second").key_file;
+  const auto load_context = [&] { return TlsContext(config); };
+  EXPECT_THAT(load_context, ThrowsMessage<NetworkError>(HasSubstr("second.key")));
+  config.certificate_file.replace_filename("absent.crt");
+  EXPECT_THAT(load_context, ThrowsMessage<NetworkError>(HasSubstr("absent.crt: No such file")));
+}
+
+}  // namespace
+}  // namespace tallytree::net
