@@ -1,0 +1,8 @@
+find_library(EVENT_CORE_LIBRARY event_core)
+if(NOT EVENT_CORE_LIBRARY)
+  message(STATUS "Skipping event_loop_experiment: libevent-dev is not installed")
+  return()
+endif()
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(event_loop_experiment ${sources})
+target_link_libraries(event_loop_experiment PRIVATE tallytree_net ${EVENT_CORE_LIBRARY})
