@@ -6,6 +6,7 @@
 namespace tallytree {
 
 void add_init_command(Command& program);
+void add_node_command(Command& program);
 void add_plan_command(Command& program);
 void add_sale_command(Command& program);
 void add_sale_export_commands(Command& sale);

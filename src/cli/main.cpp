@@ -7,6 +7,7 @@ namespace {
 void add_commands(Command& program) {
   add_up_command(program);
   add_plan_command(program);
+  add_node_command(program);
   add_init_command(program);
   add_status_command(program);
   add_sale_command(program);

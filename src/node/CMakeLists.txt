@@ -1,0 +1,3 @@
+add_tallytree_library(node
+  tallytree_api tallytree_combiner tallytree_config tallytree_gateway tallytree_metrics tallytree_net
+  tallytree_root tallytree_shard tallytree_storage Boost::json)

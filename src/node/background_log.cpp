@@ -1,0 +1,41 @@
+#include "node/background_log.h"
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <thread>
+
+#include "base/time.h"
+
+namespace tallytree {
+namespace {
+
+// Each slot takes about 400 bytes.
+constexpr std::size_t kQueueSize = 1024;
+constexpr Duration kFlushTimeout = 1s;
+
+}  // namespace
+
+BackgroundLog::BackgroundLog(const std::string& logger_name)
+    : previous_logger_(spdlog::default_logger()),
+      writer_(std::make_shared<spdlog::details::thread_pool>(kQueueSize, 1)) {
+  auto logger = std::make_shared<spdlog::async_logger>(
+      logger_name, std::make_shared<spdlog::sinks::stderr_sink_st>(), writer_,
+      spdlog::async_overflow_policy::overrun_oldest);
+  logger->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %n: %v", spdlog::pattern_time_type::utc);
+  spdlog::set_default_logger(std::move(logger));
+}
+
+BackgroundLog::~BackgroundLog() {
+  spdlog::set_default_logger(previous_logger_);
+  // The pool's destructor waits for its queue without a timeout.
+  std::packaged_task<void()> stop_writer(
+      [writer = std::move(writer_)]() mutable { writer.reset(); });
+  const std::future<void> result = stop_writer.get_future();
+  std::thread(std::move(stop_writer)).detach();
+  result.wait_for(kFlushTimeout);
+}
+
+}  // namespace tallytree

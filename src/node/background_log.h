@@ -1,0 +1,29 @@
+#pragma once
+
+#include <spdlog/fwd.h>
+
+#include <memory>
+#include <string>
+
+namespace spdlog::details {
+class thread_pool;  // NOLINT(readability-identifier-naming)
+}  // namespace spdlog::details
+
+namespace tallytree {
+
+// While it exists, spdlog's default logger writes to standard error from another thread. If the
+// reader stalls, the oldest queued messages are discarded, so logging never blocks the caller.
+class BackgroundLog {
+ public:
+  explicit BackgroundLog(const std::string& logger_name);
+  BackgroundLog(const BackgroundLog&) = delete;
+  BackgroundLog& operator=(const BackgroundLog&) = delete;
+  // Waits up to 1 s for the queued messages.
+  ~BackgroundLog();
+
+ private:
+  std::shared_ptr<spdlog::logger> previous_logger_;
+  std::shared_ptr<spdlog::details::thread_pool> writer_;
+};
+
+}  // namespace tallytree

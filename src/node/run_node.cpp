@@ -1,0 +1,32 @@
+#include "node/run_node.h"
+
+#include <csignal>
+
+#include "net/signal_watcher.h"
+#include "node/background_log.h"
+#include "node/node_server.h"
+
+namespace tallytree {
+
+void run_node(const NodeOptions& options) {
+  std::ignore = std::signal(SIGPIPE, SIG_IGN);
+  // A write beyond RLIMIT_FSIZE then fails with a StorageError that names the file.
+  std::ignore = std::signal(SIGXFSZ, SIG_IGN);
+  net::raise_descriptor_limit();
+
+  net::EventLoop loop;
+  NodeServer* server = nullptr;
+  const net::SignalWatcher signals(loop, {SIGTERM, SIGINT, SIGHUP}, [&server](int signal_number) {
+    if (signal_number == SIGHUP) {
+      server->reload_configuration();
+    } else {
+      server->begin_drain();
+    }
+  });
+  const BackgroundLog log(format_node_id(options.id));
+  NodeServer node_server(loop, options, [&loop] { loop.stop(); });
+  server = &node_server;
+  loop.run();
+}
+
+}  // namespace tallytree

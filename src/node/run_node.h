@@ -1,0 +1,21 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/node_id.h"
+
+namespace tallytree {
+
+struct NodeOptions {
+  std::filesystem::path config_path;
+  NodeId id;
+  // Used only by replicas.
+  std::filesystem::path data_directory;
+};
+
+// Runs one node as this process: sets up logging, signals and limits, and returns once the node
+// has drained after SIGTERM or SIGINT. Call it before any other thread starts. Throws an exception
+// with a message for the operator if the node cannot start or must stop.
+void run_node(const NodeOptions& options);
+
+}  // namespace tallytree
