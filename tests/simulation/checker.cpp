@@ -1,0 +1,129 @@
+// The facts that replies of every kind contribute to a sale's history.
+#include "simulation/checker.h"
+
+#include <utility>
+
+namespace tallytree::simulation {
+
+Checker::Checker(Context& context, std::function<WallTime()> get_root_wall_time)
+    : context_(context), get_root_wall_time_(std::move(get_root_wall_time)) {}
+
+void Checker::add_sale(const std::string& name, const SaleSettings& settings) {
+  sales_[name].name = name;
+  sales_[name].settings = settings;
+}
+
+void Checker::declare_quiescence() {
+  ++step_;
+  for (auto& [name, sale] : sales_) {
+    for (Toggle& toggle : sale.toggles) {
+      toggle.end = std::min(toggle.end, step_);
+    }
+  }
+}
+
+KeyHistory& Checker::get_key(SaleHistory& sale, std::string_view key) {
+  KeyHistory& history = sale.keys[std::string(key)];
+  history.key = key;
+  return history;
+}
+
+bool Checker::check_common_status(SaleHistory& sale, Step start, Status status) {
+  switch (status) {
+    case Status::kUnavailable:
+    case Status::kOverloaded:
+      return true;
+    case Status::kUnknownSale:
+      require(!sale.created.is_known_before(start) || sale.delete_requested.is_known(),
+              "stale unknown_sale: {} existed before the request", sale.name);
+      return true;
+    default:
+      require(status != Status::kDataLoss, "{} reports data loss without one", sale.name);
+      require(sale.create_requested.is_known(), "{} answers before its creation", sale.name);
+      sale.created.record_step(step_);
+      return false;
+  }
+}
+
+void Checker::record_grant(SaleHistory& sale, KeyHistory& key, const ClaimResult& result) {
+  require(result.quantity >= 1, "{}/{} is granted 0 seats", sale.name, key.key);
+  if (key.grant) {
+    require(key.grant->seat == result.seat && key.grant->quantity == result.quantity,
+            "applied twice: {}/{} got {} seats from {}, then {} seats from {}", sale.name, key.key,
+            key.grant->quantity, key.grant->seat, result.quantity, result.seat);
+    require(key.grant->granted_at == result.granted_at || has_lost_data_,
+            "granted_at of {}/{} changed", sale.name, key.key);
+    return;
+  }
+  key.grant = result;
+  for (SeatCount offset = 0; offset < result.quantity; ++offset) {
+    record_seat(sale, key, result.seat + offset);
+  }
+  require(key.seats.size() == result.quantity, "the ledger lists {} seats of {}/{}, expected {}",
+          key.seats.size(), sale.name, key.key, result.quantity);
+}
+
+void Checker::record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat) {
+  require(seat >= 1 && seat <= sale.settings.capacity, "seat {} of {} is outside 1 to {}", seat,
+          sale.name, sale.settings.capacity);
+  const KeyHistory* owner = sale.seat_owners.emplace(seat, &key).first->second;
+  require(owner == &key, "issued twice: seat {} of {} belongs to {} and {}", seat, sale.name,
+          owner->key, key.key);
+  key.seats.insert(seat);
+  key.granted.record_step(step_);
+  if (has_lost_data_) {
+    return;
+  }
+
+  require(key.claimed.is_known(), "{}/{} has a seat without a claim", sale.name, key.key);
+  require(key.seats.size() <= (key.grant ? key.grant->quantity : *key.quantities.rbegin()),
+          "applied twice: {}/{} has {} seats", sale.name, key.key, key.seats.size());
+  require(!key.refused.is_known(), "refusal is not final: {}/{} was refused and has seat {}",
+          sale.name, key.key, seat);
+  const Step start = key.claimed.get_step();
+  const SeatCount earlier_seat = sale.granted_count.get_value_before(start);
+  require(seat > earlier_seat, "out of order: {}/{} started after seat {} was known and got {}",
+          sale.name, key.key, earlier_seat, seat);
+  require(!key.voided.is_known_before(start), "{}/{} was voided before its first claim and got {}",
+          sale.name, key.key, seat);
+  require(!sale.is_finished_before(start), "{}/{} started after the sale's end and got seat {}",
+          sale.name, key.key, seat);
+  require(sale.allows_pause_state(false, start), "{}/{} got seat {} during a pause", sale.name,
+          key.key, seat);
+  record_granted_count(sale, seat);
+}
+
+void Checker::record_granted_count(SaleHistory& sale, SeatCount granted) {
+  require(granted <= sale.requested_count, "{} has granted {} seats, but only {} were requested",
+          sale.name, granted, sale.requested_count);
+  require(granted <= sale.final_granted.value_or(sale.settings.capacity),
+          "{} has granted {} seats, more than its capacity or final count", sale.name, granted);
+  if (granted > sale.granted_count.get_value()) {
+    sale.granted_count.raise_value(step_, granted);
+    record_open(sale);
+  }
+  if (granted == sale.settings.capacity && !sale.sold_out.is_known()) {
+    require(!sale.closed.is_known(), "{} is both closed and sold out", sale.name);
+    sale.sold_out.record_step(step_);
+    sale.sold_out_time = context_.get_time();
+  }
+}
+
+void Checker::record_open(SaleHistory& sale) {
+  require(get_root_wall_time_() >= sale.settings.opens_at.value_or(0), "{} opened before opens_at",
+          sale.name);
+  sale.opened.record_step(step_);
+}
+
+void Checker::record_close(SaleHistory& sale) {
+  require(sale.close_requested.is_known(), "{} is closed without a request", sale.name);
+  require(!sale.sold_out.is_known(), "{} is both sold out and closed", sale.name);
+  sale.closed.record_step(step_);
+}
+
+void Checker::record_sale_id(SaleHistory& sale, SaleId id) {
+  require(sale.id == 0 || sale.id == id, "{} has the ids {} and {}", sale.name, sale.id, id);
+  sale.id = id;
+}
+
+}  // namespace tallytree::simulation

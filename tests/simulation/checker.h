@@ -1,0 +1,79 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "simulation/context.h"
+#include "simulation/history.h"
+
+namespace tallytree::simulation {
+
+struct Claim {
+  std::string sale;
+  std::string key;
+  Quantity quantity = 1;
+};
+
+// Checks every completion against the product's promises, at the moment it happens. It sees
+// requests where they enter and leave a gateway, which is the tightest interval a client can see.
+// Every method throws Violation.
+class Checker {
+ public:
+  // `get_root_wall_time` returns the highest wall time that any root replica has read.
+  Checker(Context& context, std::function<WallTime()> get_root_wall_time);
+
+  void add_sale(const std::string& name, const SaleSettings& settings);
+  [[nodiscard]] const std::map<std::string, SaleHistory>& get_sales() const { return sales_; }
+
+  // From now on, only the uniqueness of seats is checked.
+  void declare_data_loss() { has_lost_data_ = true; }
+  [[nodiscard]] bool has_lost_data() const { return has_lost_data_; }
+  // Declares that no earlier pause or resume request can still take effect.
+  void declare_quiescence();
+
+  // In claim_checker.cpp.
+  [[nodiscard]] Step begin_claim(const Claim& claim);
+  void check_claim(const Claim& claim, Step start, const ClaimResult& result);
+  // Records a reply with seats that `writer` wrote. If `writer` is null, the outcome is unknown.
+  void record_write(const Claim& claim, std::shared_ptr<const GatewayProcess> writer);
+
+  // In operation_checker.cpp.
+  [[nodiscard]] Step begin_operation(const Operation& operation);
+  void check_operation(const Operation& operation, Step start, const OperationResult& result);
+  // Checks a record that a gateway has received, including the alarm.
+  void check_sale_change(const SaleRecord& record);
+
+ private:
+  // Returns true if `status` is one that any request can get, after checking that it is justified.
+  bool check_common_status(SaleHistory& sale, Step start, Status status);
+  void check_refusal(SaleHistory& sale, KeyHistory& key, Step start, Status status);
+  void record_grant(SaleHistory& sale, KeyHistory& key, const ClaimResult& result);
+  void record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat);
+  void record_granted_count(SaleHistory& sale, SeatCount granted);
+  void record_open(SaleHistory& sale);
+  void record_close(SaleHistory& sale);
+  void record_sale_id(SaleHistory& sale, SaleId id);
+
+  void check_result(const CreateSale& request, Step start, const OperationResult& result);
+  void check_result(const ControlSale& request, Step start, const OperationResult& result);
+  void check_result(const ResolveSale& request, Step start, const OperationResult& result);
+  void check_result(const ReadSale& request, Step start, const OperationResult& result);
+  void check_result(const ListSales& request, Step start, const OperationResult& result);
+  void check_result(const LookUpKey& request, Step start, const OperationResult& result);
+  void check_result(const VoidKey& request, Step start, const OperationResult& result);
+  void check_result(const ListSeats& request, Step start, const OperationResult& result);
+  void check_reading(SaleHistory& sale, Step start, const SaleReading& reading);
+  void check_state(SaleHistory& sale, Step start, SaleState state);
+  void check_row(SaleHistory& sale, Step start, const SeatRow& row);
+
+  [[nodiscard]] static KeyHistory& get_key(SaleHistory& sale, std::string_view key);
+
+  Context& context_;
+  std::function<WallTime()> get_root_wall_time_;
+  std::map<std::string, SaleHistory> sales_;
+  Step step_ = 0;
+  bool has_lost_data_ = false;
+};
+
+}  // namespace tallytree::simulation

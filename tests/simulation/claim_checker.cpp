@@ -1,0 +1,98 @@
+#include <utility>
+
+#include "simulation/checker.h"
+
+namespace tallytree::simulation {
+
+Step Checker::begin_claim(const Claim& claim) {
+  SaleHistory& sale = sales_.at(claim.sale);
+  KeyHistory& key = get_key(sale, claim.key);
+  key.claimed.record_step(++step_);
+  sale.requested_count -= key.quantities.empty() ? 0 : *key.quantities.rbegin();
+  key.quantities.insert(claim.quantity);
+  sale.requested_count += *key.quantities.rbegin();
+  return step_;
+}
+
+void Checker::check_claim(const Claim& claim, Step start, const ClaimResult& result) {
+  ++step_;
+  SaleHistory& sale = sales_.at(claim.sale);
+  KeyHistory& key = get_key(sale, claim.key);
+  if (result.status == Status::kGranted) {
+    record_grant(sale, key, result);
+  }
+  if (has_lost_data_ || check_common_status(sale, start, result.status)) {
+    return;
+  }
+  if (claim.quantity > sale.settings.max_quantity || result.status == Status::kInvalidQuantity) {
+    require(
+        claim.quantity > sale.settings.max_quantity && result.status == Status::kInvalidQuantity,
+        "{}/{} got {} for quantity {}", sale.name, key.key, result.status, claim.quantity);
+    return;
+  }
+  require(!key.voided.is_known_before(start) || result.status == Status::kVoided ||
+              sale.delete_requested.is_known(),
+          "void is not final: {}/{} got {}", sale.name, key.key, result.status);
+
+  switch (result.status) {
+    case Status::kGranted: {
+      const bool has_last_seat = result.seat + result.quantity - 1 == sale.settings.capacity;
+      require(
+          result.quantity == claim.quantity || (has_last_seat && result.quantity < claim.quantity),
+          "{}/{} got {} seats, expected {}", sale.name, key.key, result.quantity, claim.quantity);
+      break;
+    }
+    case Status::kVoided:
+      require(key.void_requested.is_known(), "{}/{} is voided without a request", sale.name,
+              key.key);
+      key.voided.record_step(step_);
+      break;
+    case Status::kKeyReused:
+      require(key.quantities.size() > 1, "{}/{} got key_reused for its only quantity", sale.name,
+              key.key);
+      break;
+    default:
+      check_refusal(sale, key, start, result.status);
+  }
+}
+
+void Checker::check_refusal(SaleHistory& sale, KeyHistory& key, Step start, Status status) {
+  if (status == Status::kNotOpen) {
+    require(!key.granted.is_known_before(start), "{}/{} holds a seat and got not_open", sale.name,
+            key.key);
+    const bool allows_scheduled = sale.settings.opens_at && !sale.opened.is_known_before(start);
+    require(!sale.is_finished_before(start) &&
+                (allows_scheduled || sale.allows_pause_state(true, start)),
+            "stale not_open for {}/{}", sale.name, key.key);
+    return;
+  }
+  require(!key.granted.is_known(), "a winner is refused: {}/{} holds a seat and got {}", sale.name,
+          key.key, status);
+  key.refused.record_step(step_);
+  if (status == Status::kSoldOut) {
+    record_granted_count(sale, sale.settings.capacity);
+  } else {
+    require(status == Status::kClosed, "a claim of {}/{} got {}", sale.name, key.key, status);
+    record_close(sale);
+  }
+}
+
+void Checker::record_write(const Claim& claim, std::shared_ptr<const GatewayProcess> writer) {
+  ++step_;
+  SaleHistory& sale = sales_.at(claim.sale);
+  KeyHistory& key = get_key(sale, claim.key);
+  if (!key.exposed.is_known()) {
+    key.exposed.record_step(step_);
+    sale.exposed_count.raise_value(step_, sale.exposed_count.get_value() + key.grant->quantity);
+  }
+  if (writer == nullptr) {
+    return;
+  }
+  key.writers.push_back(std::move(writer));
+  if (!key.acknowledged.is_known()) {
+    key.acknowledged.record_step(step_);
+    sale.acknowledged_count += key.grant->quantity;
+  }
+}
+
+}  // namespace tallytree::simulation

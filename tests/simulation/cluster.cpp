@@ -1,0 +1,119 @@
+#include "simulation/cluster.h"
+
+#include <algorithm>
+#include <functional>
+
+#include "combiner/combiner.h"
+
+namespace tallytree::simulation {
+namespace {
+
+// Covers a drain, a restart and the delay with which peers learn of a machine failure.
+constexpr Duration kRecoveryTimeout = 10s;
+constexpr Duration kHealthCheckInterval = 20ms;
+
+class CombinerHost : public NodeHost {
+ public:
+  using NodeHost::NodeHost;
+
+ private:
+  [[nodiscard]] std::unique_ptr<ProtocolNode> create_node() override {
+    return std::make_unique<Combiner>(get_config(), *this);
+  }
+};
+
+bool has_leader(const Cluster::Group& group) {
+  return std::any_of(group.begin(), group.end(), std::mem_fn(&ReplicaHost::is_leader));
+}
+
+}  // namespace
+
+Cluster::Cluster(Context& context)
+    : context_(context),
+      checker_(context, [this] { return get_root_wall_time(); }),
+      groups_(1 + context.scenario.nodes.front().shard_count) {
+  for (const TreeConfig& config : context.scenario.nodes) {
+    add_host(config);
+  }
+  for (const TreeConfig& config : context.scenario.nodes) {
+    NodeHost& dialer = *hosts_by_id_.at(config.id);
+    for (const NodeId peer : list_dialed_peers(config)) {
+      NodeHost& acceptor = *hosts_by_id_.at(peer);
+      links_.push_back(std::make_unique<Link>(context, dialer, acceptor));
+      dialer.attach_link(peer, *links_.back(), 0);
+      acceptor.attach_link(config.id, *links_.back(), 1);
+    }
+  }
+}
+
+void Cluster::add_host(const TreeConfig& config) {
+  std::unique_ptr<NodeHost>& host = hosts_by_id_[config.id];
+  if (is_replica(config.id)) {
+    auto replica = std::make_unique<ReplicaHost>(context_, config);
+    groups_.at(config.id.role == Role::kRoot ? 0 : 1 + config.id.shard).push_back(replica.get());
+    host = std::move(replica);
+  } else if (config.id.role == Role::kGateway) {
+    auto gateway = std::make_unique<GatewayHost>(context_, config, checker_);
+    gateways_.push_back(gateway.get());
+    host = std::move(gateway);
+  } else {
+    host = std::make_unique<CombinerHost>(context_, config);
+  }
+  hosts_.push_back(host.get());
+}
+
+void Cluster::initialize_groups() {
+  for (NodeHost* host : hosts_) {
+    context_.scheduler.schedule_after(context_.random.draw_duration(0ns, 10ms),
+                                      [host] { host->start_process(); });
+  }
+  const TrueTime deadline = context_.get_time() + kRecoveryTimeout;
+  while (!std::all_of(groups_.begin(), groups_.end(), has_leader)) {
+    require(context_.get_time() < deadline, "init elected no leader within {}", kRecoveryTimeout);
+    context_.scheduler.run_for(kHealthCheckInterval);
+    for (const Group& group : groups_) {
+      for (ReplicaHost* replica : group) {
+        replica->request_bootstrap();
+      }
+    }
+  }
+  wait_until_healthy();
+}
+
+void Cluster::wait_until_healthy() {
+  const TrueTime deadline = context_.get_time() + kRecoveryTimeout;
+  for (std::string problem; !(problem = describe_health_problem()).empty();) {
+    require(context_.get_time() < deadline, "no recovery within {}: {}", kRecoveryTimeout, problem);
+    context_.scheduler.run_for(kHealthCheckInterval);
+  }
+}
+
+std::string Cluster::describe_health_problem() const {
+  for (const NodeHost* host : hosts_) {
+    if (!host->is_running() || host->is_draining() || !host->get_status().is_ready) {
+      return fmt::format("{} is not ready", host->get_id());
+    }
+  }
+  for (const Group& group : groups_) {
+    if (!has_leader(group) ||
+        !std::all_of(group.begin(), group.end(), std::mem_fn(&ReplicaHost::has_recovered))) {
+      return fmt::format("the group of {} lacks a leader or a replica", group.front()->get_id());
+    }
+  }
+  for (const auto& link : links_) {
+    if (!link->is_connected()) {
+      return fmt::format("{} is not connected to {}", link->get_node_id(0), link->get_node_id(1));
+    }
+  }
+  return {};
+}
+
+WallTime Cluster::get_root_wall_time() const {
+  WallTime wall_time = 0;
+  for (const ReplicaHost* replica : groups_.front()) {
+    wall_time = std::max(wall_time, replica->get_max_wall_time());
+  }
+  return wall_time;
+}
+
+}  // namespace tallytree::simulation

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "simulation/checker.h"
+#include "simulation/gateway_host.h"
+#include "simulation/replica_host.h"
+
+namespace tallytree::simulation {
+
+// Owns the scenario's hosts and the links between them.
+class Cluster {
+ public:
+  using Group = std::vector<ReplicaHost*>;
+
+  explicit Cluster(Context& context);
+
+  // Starts every node and creates the Raft groups, as `tallytree init` does.
+  void initialize_groups();
+  // Runs until every node is ready and connected and every group has a leader.
+  void wait_until_healthy();
+
+  [[nodiscard]] Checker& get_checker() { return checker_; }
+  [[nodiscard]] const std::vector<NodeHost*>& get_hosts() const { return hosts_; }
+  [[nodiscard]] const std::vector<GatewayHost*>& get_gateways() const { return gateways_; }
+  // The root is first.
+  [[nodiscard]] const std::vector<Group>& get_groups() const { return groups_; }
+  [[nodiscard]] const std::vector<std::unique_ptr<Link>>& get_links() const { return links_; }
+
+ private:
+  void add_host(const TreeConfig& config);
+  // Returns an empty string if the cluster is healthy.
+  [[nodiscard]] std::string describe_health_problem() const;
+  [[nodiscard]] WallTime get_root_wall_time() const;
+
+  Context& context_;
+  Checker checker_;
+  std::map<NodeId, std::unique_ptr<NodeHost>> hosts_by_id_;
+  std::vector<NodeHost*> hosts_;
+  std::vector<GatewayHost*> gateways_;
+  std::vector<Group> groups_;
+  std::vector<std::unique_ptr<Link>> links_;
+};
+
+}  // namespace tallytree::simulation

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "simulation/formatters.h"
+#include "simulation/random.h"
+#include "simulation/scenario.h"
+#include "simulation/scheduler.h"
+#include "simulation/violation.h"
+
+namespace tallytree::simulation {
+
+enum class TraceLevel : std::uint8_t { kNone, kEvents, kFrames };
+
+// What runs exercised. Summed over seeds, it shows that rare paths execute.
+struct Statistics {
+  std::map<std::string, std::uint64_t> counts;
+  std::map<std::string, std::uint64_t> maxima;
+
+  void record_event(const std::string& name) { ++counts[name]; }
+  void record_maximum(const std::string& name, std::uint64_t value) {
+    maxima[name] = std::max(maxima[name], value);
+  }
+};
+
+// The state that all components of one run share. Runs share nothing.
+struct Context {
+  Context(std::uint64_t seed, std::optional<Mode> mode, TraceLevel level)
+      : random(seed), scenario(draw_scenario(random, mode)), trace_level(level) {}
+
+  [[nodiscard]] TrueTime get_time() const { return scheduler.get_time(); }
+
+  template <typename... Arguments>
+  void trace_event(fmt::format_string<Arguments...> message, Arguments&&... arguments) const {
+    if (trace_level != TraceLevel::kNone) {
+      fmt::print("{} {}\n", get_time(),
+                 fmt::format(message, std::forward<Arguments>(arguments)...));
+    }
+  }
+
+  Random random;
+  const Scenario scenario;
+  const TraceLevel trace_level;
+  Scheduler scheduler;
+  Statistics statistics;
+};
+
+}  // namespace tallytree::simulation

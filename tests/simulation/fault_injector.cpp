@@ -1,0 +1,291 @@
+#include "simulation/fault_injector.h"
+
+#include <set>
+#include <utility>
+
+namespace tallytree::simulation {
+namespace {
+
+// A peer learns of a machine failure only from a timeout or from the restarted machine.
+constexpr Duration kMaxSilentCloseDelay = 3s;
+
+}  // namespace
+
+FaultInjector::FaultInjector(Context& context, Cluster& cluster)
+    : context_(context),
+      random_(context.random),
+      cluster_(cluster),
+      damaged_replicas_(cluster.get_groups().size()) {}
+
+void FaultInjector::start_faults() {
+  const Scenario& scenario = context_.scenario;
+  is_active_ = !scenario.fault_kinds.empty();
+  const std::int64_t fault_count =
+      is_single_fault_mode() ? 1 : scenario.duration / scenario.mean_fault_interval;
+  for (std::int64_t index = 0; index < fault_count; ++index) {
+    const Duration time = random_.draw_chance(50) ? draw_busy_time(random_, scenario)
+                                                  : random_.draw_duration(0ns, scenario.duration);
+    context_.scheduler.schedule_after(time, [this] { inject_random_fault(); });
+  }
+  if (scenario.mode == Mode::kDataLoss) {
+    context_.scheduler.schedule_after(draw_busy_time(random_, scenario),
+                                      [this] { inject_data_loss(); });
+  }
+}
+
+void FaultInjector::handle_last_claim() {
+  const Scenario& scenario = context_.scenario;
+  const Duration claim_latency = 8 * scenario.max_network_latency + 3 * scenario.max_sync_latency;
+  context_.scheduler.schedule_after(random_.draw_duration(0ns, claim_latency),
+                                    [this] { inject_random_fault(); });
+}
+
+void FaultInjector::stop_faults() {
+  context_.trace_event("faults stop");
+  is_active_ = false;
+  for (const auto& [number, undo] : std::exchange(undo_actions_, {})) {
+    undo();
+  }
+  for (NodeHost* host : cluster_.get_hosts()) {
+    host->start_process();
+  }
+}
+
+bool FaultInjector::is_single_fault_mode() const {
+  return context_.scenario.mode == Mode::kSingleFault || context_.scenario.mode == Mode::kPeakLoad;
+}
+
+NodeHost& FaultInjector::draw_host() {
+  if (random_.draw_chance(60)) {
+    return draw_replica(random_.draw_element(cluster_.get_groups()));
+  }
+  const Role role = random_.draw_chance(60) ? Role::kCombiner : Role::kGateway;
+  while (true) {
+    NodeHost* host = random_.draw_element(cluster_.get_hosts());
+    if (host->get_id().role == role) {
+      return *host;
+    }
+  }
+}
+
+// Prefers the leader.
+ReplicaHost& FaultInjector::draw_replica(const Cluster::Group& group) {
+  for (ReplicaHost* replica : group) {
+    if (replica->is_leader() && random_.draw_chance(50)) {
+      return *replica;
+    }
+  }
+  return *random_.draw_element(group);
+}
+
+// Selects what one node sends, what it receives, or both; on all its links or on some.
+FaultInjector::LinkFilter FaultInjector::draw_link_filter() {
+  const NodeId victim = draw_host().get_id();
+  const int percent = random_.draw_element({30, 60, 100});
+  std::set<NodeId> peers;
+  for (const NodeHost* host : cluster_.get_hosts()) {
+    if (random_.draw_chance(percent)) {
+      peers.insert(host->get_id());
+    }
+  }
+  const bool is_outgoing = random_.draw_chance(60);
+  const bool is_incoming = !is_outgoing || random_.draw_chance(40);
+  context_.trace_event("  at {}, outgoing {}, incoming {}, peers {}", victim, is_outgoing,
+                       is_incoming, fmt::join(peers, " "));
+  return [=](NodeId sender, NodeId receiver) {
+    return (is_outgoing && sender == victim && peers.contains(receiver)) ||
+           (is_incoming && receiver == victim && peers.contains(sender));
+  };
+}
+
+void FaultInjector::inject_random_fault() {
+  if (!is_active_ || single_victim_ != nullptr) {
+    return;
+  }
+  const FaultKind kind = random_.draw_element(context_.scenario.fault_kinds);
+  const Duration max_duration = is_single_fault_mode() ? 5s : context_.scenario.max_fault_duration;
+  const Duration duration = random_.draw_chance(50) ? random_.draw_duration(0ns, max_duration)
+                                                    : random_.draw_skewed_duration(max_duration);
+  const std::string_view name = kFaultNames.at(static_cast<std::size_t>(kind));
+  context_.trace_event("fault {} for {}", name, duration);
+  context_.statistics.record_event(fmt::format("fault.{}", name));
+
+  switch (kind) {
+    case FaultKind::kEmptyDisk:
+    case FaultKind::kOldDisk:
+    case FaultKind::kSlowDisk:
+      return inject_disk_fault(kind, duration);
+    case FaultKind::kPowerLoss:
+      return inject_power_loss(duration);
+    case FaultKind::kPartition:
+      return inject_partition(duration);
+    case FaultKind::kReset:
+      return inject_reset(duration);
+    case FaultKind::kBlackHole:
+      return add_link_fault(&Link::Faults::black_hole_count, draw_link_filter(), duration);
+    case FaultKind::kUnwritableLink:
+      return add_link_fault(&Link::Faults::unwritable_count, draw_link_filter(), duration);
+    case FaultKind::kPacketLoss:
+      return add_link_fault(&Link::Faults::packet_loss_count, draw_link_filter(), duration);
+    case FaultKind::kRaftFrameFaults:
+      return add_link_fault(&Link::Faults::frame_fault_count, is_same_group, duration);
+    default:
+      return inject_host_fault(kind, draw_host(), duration);
+  }
+}
+
+void FaultInjector::inject_host_fault(FaultKind kind, NodeHost& host, Duration duration) {
+  record_victim(host);
+  switch (kind) {
+    case FaultKind::kCrash:
+      return host.kill_process(0ns, duration);
+    case FaultKind::kMachineFailure:
+      return host.kill_process(kMaxSilentCloseDelay, duration);
+    case FaultKind::kDrain:
+      return host.drain_process(duration / 4);
+    case FaultKind::kPause:
+      host.set_paused(true);
+      return schedule_undo(duration, [&host] { host.set_paused(false); });
+    case FaultKind::kIsolation: {
+      const auto is_cut = [victim = host.get_id()](NodeId sender, NodeId receiver) {
+        return sender == victim || receiver == victim;
+      };
+      return add_link_fault(&Link::Faults::black_hole_count, is_cut, duration);
+    }
+    case FaultKind::kClockJump:
+      return host.jump_clock(random_.draw_skewed_duration(20s));
+    case FaultKind::kClockRate:
+      host.set_clock_rate(random_.draw_element({25, 50, 90, 110, 200, 400}));
+      return schedule_undo(4 * duration, [&host] { host.set_clock_rate(100); });
+    case FaultKind::kWallClockJump:
+      host.set_wall_clock_offset(random_.draw_element({-1, 1}) * random_.draw_skewed_duration(60s));
+      return schedule_undo(4 * duration, [&host] { host.set_wall_clock_offset(0ns); });
+    default:
+      throw Violation("inject_host_fault got a fault kind that is not about one host");
+  }
+}
+
+void FaultInjector::inject_disk_fault(FaultKind kind, Duration duration) {
+  const std::size_t group_index = random_.draw_index(cluster_.get_groups().size());
+  ReplicaHost*& damaged = damaged_replicas_[group_index];
+  if (damaged != nullptr && damaged->has_recovered()) {
+    damaged = nullptr;
+  }
+  const bool is_loss = kind != FaultKind::kSlowDisk;
+  ReplicaHost& replica =
+      is_loss && damaged != nullptr ? *damaged : draw_replica(cluster_.get_groups()[group_index]);
+  record_victim(replica);
+  if (!is_loss) {
+    replica.set_extra_sync_latency(random_.draw_element<Duration>({30ms, 200ms, 1s}));
+    schedule_undo(duration, [&replica] { replica.set_extra_sync_latency(0ns); });
+    return;
+  }
+  damaged = &replica;
+  replica.kill_process(random_.draw_chance(50) ? 0ns : kMaxSilentCloseDelay, duration);
+  if (kind == FaultKind::kEmptyDisk) {
+    replica.wipe_disk();
+  } else {
+    replica.restore_old_disk();
+  }
+}
+
+void FaultInjector::inject_partition(Duration duration) {
+  std::set<NodeId> side;
+  for (const NodeHost* host : cluster_.get_hosts()) {
+    if (random_.draw_chance(35)) {
+      side.insert(host->get_id());
+    }
+  }
+  context_.trace_event("  around {}", fmt::join(side, " "));
+  const auto is_cut = [&side](NodeId sender, NodeId receiver) {
+    return side.contains(sender) != side.contains(receiver);
+  };
+  add_link_fault(&Link::Faults::black_hole_count, is_cut, duration);
+}
+
+// Hits the whole cluster or one group.
+void FaultInjector::inject_power_loss(Duration duration) {
+  std::vector<NodeHost*> hosts = cluster_.get_hosts();
+  if (random_.draw_chance(60)) {
+    const Cluster::Group group = random_.draw_element(cluster_.get_groups());
+    hosts.assign(group.begin(), group.end());
+  }
+  for (NodeHost* host : hosts) {
+    host->kill_process(duration, random_.draw_duration(0ns, duration));
+  }
+}
+
+void FaultInjector::inject_reset(Duration duration) {
+  const LinkFilter filter = draw_link_filter();
+  for (const auto& link : cluster_.get_links()) {
+    if (filter(link->get_node_id(0), link->get_node_id(1)) ||
+        filter(link->get_node_id(1), link->get_node_id(0))) {
+      link->reset_connection(duration);
+    }
+  }
+}
+
+void FaultInjector::inject_data_loss() {
+  const Cluster::Group group = random_.draw_element(cluster_.get_groups());
+  const std::size_t spared_index = random_.draw_index(2 * group.size());
+  cluster_.get_checker().declare_data_loss();
+  context_.statistics.record_event("fault.data_loss");
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    ReplicaHost& replica = *group[index];
+    if (index == spared_index) {
+      continue;
+    }
+    replica.kill_process(0ns, random_.draw_skewed_duration(500ms));
+    const bool is_empty = random_.draw_chance(30);
+    context_.trace_event("data loss: {} gets an {} disk", replica.get_id(),
+                         is_empty ? "empty" : "old");
+    if (is_empty) {
+      replica.wipe_disk();
+    } else {
+      replica.restore_old_disk();
+    }
+  }
+}
+
+void FaultInjector::add_link_fault(int Link::Faults::*counter, const LinkFilter& filter,
+                                   Duration duration) {
+  // A black hole may outlast the connections through it, as after a TCP timeout.
+  const bool has_timeout = counter == &Link::Faults::black_hole_count && random_.draw_chance(40);
+  for (const auto& link : cluster_.get_links()) {
+    for (const Link::Side side : {0, 1}) {
+      if (!filter(link->get_node_id(side), link->get_node_id(1 - side))) {
+        continue;
+      }
+      link->change_fault(side, counter, 1);
+      if (has_timeout) {
+        schedule_undo(random_.draw_duration(duration / 2, duration),
+                      [&link] { link->reset_connection(200ms); });
+      }
+      schedule_undo(duration, [&link, side, counter] { link->change_fault(side, counter, -1); });
+    }
+  }
+}
+
+void FaultInjector::schedule_undo(Duration duration, Scheduler::Action undo) {
+  undo_actions_[++undo_count_] = std::move(undo);
+  context_.scheduler.schedule_after(duration, [this, number = undo_count_] {
+    if (const auto entry = undo_actions_.extract(number)) {
+      entry.mapped()();
+    }
+  });
+}
+
+void FaultInjector::record_victim(NodeHost& host) {
+  context_.trace_event("  at {}", host.get_id());
+  if (!is_single_fault_mode()) {
+    return;
+  }
+  single_victim_ = &host;
+  for (GatewayHost* gateway : cluster_.get_gateways()) {
+    if (gateway == &host) {
+      gateway->set_availability_required(false);
+    }
+  }
+}
+
+}  // namespace tallytree::simulation

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "simulation/cluster.h"
+
+namespace tallytree::simulation {
+
+// Injects the scenario's faults. Except in Mode::kDataLoss, a group loses one disk at a time.
+class FaultInjector {
+ public:
+  FaultInjector(Context& context, Cluster& cluster);
+
+  // Schedules faults for the next scenario.duration.
+  void start_faults();
+  // Aims a fault at the moment at which a sale's last seat is claimed.
+  void handle_last_claim();
+  // Ends every fault and starts every stopped process.
+  void stop_faults();
+
+  // With at most one fault: the node that it hit, or nullptr.
+  [[nodiscard]] const NodeHost* get_single_victim() const { return single_victim_; }
+
+ private:
+  using LinkFilter = std::function<bool(NodeId sender, NodeId receiver)>;
+
+  [[nodiscard]] bool is_single_fault_mode() const;
+  [[nodiscard]] NodeHost& draw_host();
+  [[nodiscard]] ReplicaHost& draw_replica(const Cluster::Group& group);
+  [[nodiscard]] LinkFilter draw_link_filter();
+
+  void inject_random_fault();
+  void inject_host_fault(FaultKind kind, NodeHost& host, Duration duration);
+  void inject_disk_fault(FaultKind kind, Duration duration);
+  void inject_partition(Duration duration);
+  void inject_power_loss(Duration duration);
+  void inject_reset(Duration duration);
+  void inject_data_loss();
+  void add_link_fault(int Link::Faults::*counter, const LinkFilter& filter, Duration duration);
+  // Runs `undo` once: after `duration`, or in stop_faults if that is earlier.
+  void schedule_undo(Duration duration, Scheduler::Action undo);
+  void record_victim(NodeHost& host);
+
+  Context& context_;
+  Random& random_;
+  Cluster& cluster_;
+  bool is_active_ = false;
+  std::uint64_t undo_count_ = 0;
+  std::map<std::uint64_t, Scheduler::Action> undo_actions_;
+  // For each group, the replica that last lost its disk, until it is seen to have recovered.
+  std::vector<ReplicaHost*> damaged_replicas_;
+  const NodeHost* single_victim_ = nullptr;
+};
+
+}  // namespace tallytree::simulation

@@ -1,0 +1,148 @@
+#include "simulation/final_audit.h"
+
+#include <algorithm>
+
+namespace tallytree::simulation {
+namespace {
+
+// Longer than the delivery timeout, and than the resending of a receipt.
+constexpr Duration kSettleDuration = 700ms;
+constexpr Duration kCompletionTimeout = 2 * GatewayHost::kRequestTimeout;
+
+}  // namespace
+
+void FinalAudit::resume_sales() {
+  for (const SaleHistory* sale : list_live_sales()) {
+    if (sale->allows_pause_state(true, kNoStep)) {
+      run_operation(ControlSale{sale->name, SaleAction::kResume, "auditor"}, [](const auto&) {});
+    }
+  }
+}
+
+void FinalAudit::check_sales() {
+  context_.trace_event("the final audit starts");
+  context_.scheduler.run_for(kSettleDuration);
+  for (const SaleHistory* sale : list_live_sales()) {
+    check_ledger(*sale, false);
+  }
+  retry_claims();
+  for (const SaleHistory* sale : list_live_sales()) {
+    check_ledger(*sale, true);
+  }
+}
+
+std::vector<const SaleHistory*> FinalAudit::list_live_sales() const {
+  std::vector<const SaleHistory*> sales;
+  for (const auto& [name, sale] : cluster_.get_checker().get_sales()) {
+    if (!sale.deleted.is_known()) {
+      sales.push_back(&sale);
+    }
+  }
+  return sales;
+}
+
+void FinalAudit::run_operation(const Operation& operation,
+                               const GatewayHost::OperationCallback& callback) {
+  bool is_complete = false;
+  GatewayHost* gateway = context_.random.draw_element(cluster_.get_gateways());
+  gateway->submit_operation(operation, [&](const OperationResult& result) {
+    require(result.status != Status::kUnknownSale, "a sale has disappeared");
+    callback(result);
+    is_complete = true;
+  });
+  require(context_.scheduler.run_until([&] { return is_complete; }, kCompletionTimeout),
+          "an operation of the final audit did not complete");
+}
+
+SaleReading FinalAudit::read_sale(const SaleHistory& sale) {
+  SaleReading reading;
+  run_operation(ReadSale{sale.name}, [&reading](const OperationResult& result) {
+    reading = std::get<SaleReading>(result.value);
+  });
+  return reading;
+}
+
+std::vector<FinalAudit::Row> FinalAudit::list_seats(const SaleHistory& sale, bool is_gaps_only) {
+  const SeatCount limit = 1 + sale.granted_count.get_value() / context_.random.draw_integer(1, 3);
+  std::vector<Row> rows;
+  for (std::optional<SeatCount> after = 0; after;) {
+    run_operation(ListSeats{sale.name, *after, limit, is_gaps_only},
+                  [&](const OperationResult& result) {
+                    const auto& page = std::get<SeatPage>(result.value);
+                    for (const SeatRow& row : page.rows) {
+                      rows.push_back({std::string(row.key), row.delivery});
+                    }
+                    after = page.next_after;
+                  });
+  }
+  return rows;
+}
+
+// The Checker compares each row with the replies; this adds what holds only at rest.
+void FinalAudit::check_ledger(const SaleHistory& sale, bool is_retried) {
+  const SaleReading reading = read_sale(sale);
+  const std::vector<Row> rows = list_seats(sale, false);
+  const auto count_rows = [&rows](DeliveryState delivery) -> std::size_t {
+    return std::count_if(rows.begin(), rows.end(),
+                         [delivery](const Row& row) { return row.delivery == delivery; });
+  };
+  require(rows.size() == reading.granted && count_rows(DeliveryState::kGap) == reading.gaps &&
+              count_rows(DeliveryState::kUnconfirmed) == reading.unconfirmed,
+          "the ledger of {} has {} seats, {} gaps and {} unconfirmed; a read has {}, {} and {}",
+          sale.name, rows.size(), count_rows(DeliveryState::kGap),
+          count_rows(DeliveryState::kUnconfirmed), reading.granted, reading.gaps,
+          reading.unconfirmed);
+  for (const Row& row : rows) {
+    check_row(sale, row, is_retried);
+  }
+  if (!is_retried) {
+    require(list_seats(sale, true).size() == reading.gaps + reading.unconfirmed,
+            "the gap report of {} differs from its ledger", sale.name);
+  }
+  require(reading.granted < reading.capacity || reading.state == SaleState::kSoldOut,
+          "{} has no seat left and is not sold out", sale.name);
+}
+
+void FinalAudit::check_row(const SaleHistory& sale, const Row& row, bool is_retried) const {
+  const KeyHistory& key = sale.keys.at(row.key);
+  const bool has_receipt = std::any_of(key.writers.begin(), key.writers.end(),
+                                       [](const auto& writer) { return !writer->has_failed; });
+  require(!has_receipt || row.delivery == DeliveryState::kAcknowledged,
+          "{}/{} was written by a gateway that did not fail, and is still {}", sale.name, row.key,
+          row.delivery == DeliveryState::kGap ? "a gap" : "unconfirmed");
+  if (key.void_requested.is_known()) {
+    return;
+  }
+  require(has_receipt || !is_retried, "{}/{} is in the ledger, but a retry did not return its seat",
+          sale.name, row.key);
+  const Scenario& scenario = context_.scenario;
+  require(scenario.mode != Mode::kNoFaults || scenario.stall_percent > 0 ||
+              row.delivery != DeliveryState::kUnconfirmed,
+          "{}/{} is unconfirmed without a fault or a stalled client", sale.name, row.key);
+}
+
+void FinalAudit::retry_claims() {
+  std::size_t pending_count = 0;
+  for (const SaleHistory* sale : list_live_sales()) {
+    for (const auto& [name, key] : sale->keys) {
+      for (const Quantity quantity : std::set(key.quantities)) {
+        ++pending_count;
+        context_.random.draw_element(cluster_.get_gateways())
+            ->submit_claim({sale->name, name, quantity}, [&](std::optional<Status> status) {
+              require(status != Status::kNotOpen, "no progress: a sale is still not open");
+              --pending_count;
+            });
+      }
+    }
+  }
+  const auto is_complete = [&] {
+    const auto& gateways = cluster_.get_gateways();
+    return pending_count == 0 &&
+           std::all_of(gateways.begin(), gateways.end(), std::mem_fn(&GatewayHost::is_idle));
+  };
+  require(context_.scheduler.run_until(is_complete, kCompletionTimeout),
+          "a claim of the final audit did not complete");
+  context_.scheduler.run_for(kSettleDuration / 4);
+}
+
+}  // namespace tallytree::simulation

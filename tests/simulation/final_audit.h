@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "simulation/cluster.h"
+
+namespace tallytree::simulation {
+
+// The checks that need a healthy and quiet cluster. Every method runs the scheduler.
+class FinalAudit {
+ public:
+  FinalAudit(Context& context, Cluster& cluster) : context_(context), cluster_(cluster) {}
+
+  // Resumes every paused sale, so that its clients can finish.
+  void resume_sales();
+  // Compares each ledger with the replies, retries every key, and compares again.
+  void check_sales();
+
+ private:
+  struct Row {
+    std::string key;
+    DeliveryState delivery;
+  };
+
+  [[nodiscard]] std::vector<const SaleHistory*> list_live_sales() const;
+  void run_operation(const Operation& operation, const GatewayHost::OperationCallback& callback);
+  [[nodiscard]] SaleReading read_sale(const SaleHistory& sale);
+  [[nodiscard]] std::vector<Row> list_seats(const SaleHistory& sale, bool is_gaps_only);
+  void check_ledger(const SaleHistory& sale, bool is_retried);
+  void check_row(const SaleHistory& sale, const Row& row, bool is_retried) const;
+  void retry_claims();
+
+  Context& context_;
+  Cluster& cluster_;
+};
+
+}  // namespace tallytree::simulation

@@ -1,0 +1,195 @@
+#include "simulation/gateway_host.h"
+
+#include <array>
+#include <utility>
+
+#include "gateway/gateway.h"
+
+namespace tallytree::simulation {
+namespace {
+
+// Covers the flush delay on a fast clock.
+constexpr Duration kDeadlineTolerance = 10 * NodeHost::kMaxFlushDelay;
+
+std::string_view get_operation_name(const Operation& operation) {
+  static constexpr auto kNames = std::to_array<std::string_view>(
+      {"create", "control", "resolve", "read", "list", "lookup", "void", "page"});
+  static constexpr auto kActionNames =
+      std::to_array<std::string_view>({"pause", "resume", "close", "delete"});
+  const auto* control = std::get_if<ControlSale>(&operation);
+  return control == nullptr ? kNames.at(operation.index())
+                            : kActionNames.at(static_cast<std::size_t>(control->action));
+}
+
+template <typename Request>
+std::string format_arguments(const Request& request) {
+  if constexpr (requires { request.key; }) {
+    return request.sale + "/" + request.key;
+  } else if constexpr (requires { request.sale; }) {
+    return request.sale;
+  } else {
+    return "";
+  }
+}
+
+std::string format_result(const OperationResult& result) {
+  if (const auto* reading = std::get_if<SaleReading>(&result.value)) {
+    return fmt::format("{}, granted {}, gaps {}, unconfirmed {}", format_sale_state(reading->state),
+                       reading->granted, reading->gaps, reading->unconfirmed);
+  }
+  return std::string(get_status_name(result.status));
+}
+
+}  // namespace
+
+GatewayHost::GatewayHost(Context& context, const TreeConfig& config, Checker& checker)
+    : NodeHost(context, config), checker_(checker) {}
+
+std::unique_ptr<ProtocolNode> GatewayHost::create_node() {
+  auto gateway = std::make_unique<Gateway>(get_config(), *this);
+  gateway->set_client_handler(*this);
+  port_ = gateway.get();
+  process_ = std::make_shared<GatewayProcess>();
+  return gateway;
+}
+
+void GatewayHost::handle_exit(bool is_drained) {
+  port_ = nullptr;
+  process_->has_failed = !is_drained;
+  records_.clear();
+  for (const auto& [token, request] : std::exchange(pending_writes_, {})) {
+    // The process can fail between a write and its report_delivery call.
+    const bool is_written = get_context().random.draw_chance(50);
+    if (is_written) {
+      checker_.record_write(request.claim, process_);
+    }
+    request.claim_callback(is_written ? Status::kGranted : Status::kUnavailable);
+  }
+  for (const auto& [token, request] : std::exchange(pending_requests_, {})) {
+    if (request.claim_callback) {
+      request.claim_callback(Status::kUnavailable);
+    } else {
+      request.operation_callback({Status::kUnavailable});
+    }
+  }
+}
+
+void GatewayHost::submit_claim(const Claim& claim, ClaimCallback callback) {
+  const RequestToken token = ++last_token_;
+  get_context().trace_event("{} #{} claims {}/{} x{}", get_id(), token, claim.sale, claim.key,
+                            claim.quantity);
+  pending_requests_[token] = {checker_.begin_claim(claim), get_active_time(), claim,
+                              std::move(callback)};
+  port_->submit_claim(token, claim.sale, claim.key, claim.quantity, get_local_time());
+  request_flush();
+}
+
+void GatewayHost::submit_operation(const Operation& operation, OperationCallback callback) {
+  const RequestToken token = ++last_token_;
+  get_context().trace_event(
+      "{} #{} requests {} {}", get_id(), token, get_operation_name(operation),
+      std::visit([](const auto& request) { return format_arguments(request); }, operation));
+  pending_requests_[token] = {.start = checker_.begin_operation(operation),
+                              .start_time = get_active_time(),
+                              .operation = operation,
+                              .operation_callback = std::move(callback)};
+  port_->submit_operation(token, operation, get_local_time());
+  request_flush();
+}
+
+void GatewayHost::set_availability_required(bool is_required) {
+  last_fallible_token_ =
+      is_required ? std::optional(last_fallible_token_.value_or(last_token_)) : std::nullopt;
+}
+
+void GatewayHost::check_deadlines() const {
+  if (!pending_requests_.empty()) {
+    const auto& [token, request] = *pending_requests_.begin();
+    require(get_active_time() - request.start_time <= kRequestTimeout + kDeadlineTolerance,
+            "{} did not complete request #{} within {}", get_id(), token, kRequestTimeout);
+  }
+}
+
+bool GatewayHost::is_idle() const { return pending_requests_.empty() && pending_writes_.empty(); }
+
+bool GatewayHost::has_alarm_fired(const std::string& sale) const {
+  const auto found = records_.find(sale);
+  return found != records_.end() && found->second.has_alarm_fired;
+}
+
+GatewayHost::Request GatewayHost::take_request(RequestToken token, Status status) {
+  check_deadlines();
+  auto entry = pending_requests_.extract(token);
+  require(!entry.empty(), "{} completed request #{} twice", get_id(), token);
+  require(token <= last_fallible_token_.value_or(token) ||
+              (status != Status::kUnavailable && status != Status::kOverloaded),
+          "no progress: request #{} at {} got {}", token, get_id(), status);
+  return std::move(entry.mapped());
+}
+
+void GatewayHost::complete_claim(RequestToken token, const ClaimResult& result) {
+  Context& context = get_context();
+  context.trace_event("{} #{} gets {}, seat {} x{}", get_id(), token, result.status, result.seat,
+                      result.quantity);
+  context.statistics.record_event("claim." + std::string(get_status_name(result.status)));
+  Request request = take_request(token, result.status);
+  max_claim_latency_ = std::max(max_claim_latency_, get_active_time() - request.start_time);
+  checker_.check_claim(request.claim, request.start, result);
+  if (result.status != Status::kGranted) {
+    request.claim_callback(result.status);
+    return;
+  }
+
+  pending_writes_[token] = std::move(request);
+  Random& random = context.random;
+  const bool is_stalled = has_client_faults_ && random.draw_chance(context.scenario.stall_percent);
+  if (!is_stalled && random.draw_chance(30)) {
+    finish_write(token, result.delivery);
+    return;
+  }
+  post_action(random.draw_duration(0ns, is_stalled ? 900ms : kMaxFlushDelay),
+              [this, token, delivery = result.delivery] { finish_write(token, delivery); });
+}
+
+void GatewayHost::finish_write(RequestToken token, const Delivery& delivery) {
+  Context& context = get_context();
+  const Request request = std::move(pending_writes_.extract(token).mapped());
+  if (!has_client_faults_ || !context.random.draw_chance(context.scenario.departure_percent)) {
+    context.trace_event("{} #{} is written", get_id(), token);
+    checker_.record_write(request.claim, process_);
+    port_->report_delivery(delivery, true);
+    request.claim_callback(Status::kGranted);
+    return;
+  }
+  if (context.scenario.stall_percent > 0 && context.random.draw_chance(20)) {
+    context.trace_event("{} #{} is partly written", get_id(), token);
+    checker_.record_write(request.claim, nullptr);
+  } else {
+    context.trace_event("{} #{} has lost its client", get_id(), token);
+    port_->report_delivery(delivery, false);
+  }
+  request.claim_callback(std::nullopt);
+}
+
+void GatewayHost::complete_operation(RequestToken token, const OperationResult& result) {
+  get_context().trace_event("{} #{} gets {}", get_id(), token, format_result(result));
+  const Request request = take_request(token, result.status);
+  get_context().statistics.record_event(
+      fmt::format("{}.{}", get_operation_name(request.operation), result.status));
+  checker_.check_operation(request.operation, request.start, result);
+  request.operation_callback(result);
+}
+
+void GatewayHost::handle_sale_change(const SaleRecord& record) {
+  get_context().trace_event("{} sees {} at version {}: {}", get_id(), record.name, record.version,
+                            format_sale_state(record.state));
+  SaleRecord& known = records_[record.name];
+  require(checker_.has_lost_data() ||
+              (record.version > known.version && record.has_alarm_fired >= known.has_alarm_fired),
+          "{} sees version {} of {} after version {}", get_id(), record.version, record.name,
+          known.version);
+  known = record;
+  checker_.check_sale_change(record);
+}
+
+}  // namespace tallytree::simulation

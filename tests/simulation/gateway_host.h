@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "simulation/checker.h"
+#include "simulation/node_host.h"
+
+namespace tallytree::simulation {
+
+// A gateway together with the client connections that the HTTP and RESP servers would hold. Passes
+// every request and completion to the Checker, and checks that each completes once and in time.
+class GatewayHost : public NodeHost, public ClientHandler {
+ public:
+  // Gets kUnavailable if the gateway fails, and nullopt if the client left before the reply.
+  using ClaimCallback = std::function<void(std::optional<Status>)>;
+  using OperationCallback = std::function<void(const OperationResult&)>;
+
+  static constexpr Duration kRequestTimeout = 2s;
+
+  GatewayHost(Context& context, const TreeConfig& config, Checker& checker);
+
+  [[nodiscard]] bool accepts_requests() const { return is_running() && !is_draining(); }
+  // Precondition: accepts_requests(). A callback may run inside the call and must not submit.
+  void submit_claim(const Claim& claim, ClaimCallback callback);
+  void submit_operation(const Operation& operation, OperationCallback callback);
+
+  // While true, clients leave and stall as the scenario says.
+  void set_client_faults(bool has_client_faults) { has_client_faults_ = has_client_faults; }
+  // If true, kUnavailable or kOverloaded for a request that starts from now on is a violation.
+  void set_availability_required(bool is_required);
+  // Throws Violation if a pending request is past its deadline.
+  void check_deadlines() const;
+
+  // Returns true if no request and no write is pending.
+  [[nodiscard]] bool is_idle() const override;
+  [[nodiscard]] bool has_alarm_fired(const std::string& sale) const;
+  // Returns the longest latency of a completed claim.
+  [[nodiscard]] Duration get_max_claim_latency() const { return max_claim_latency_; }
+
+  void complete_claim(RequestToken token, const ClaimResult& result) override;
+  void complete_operation(RequestToken token, const OperationResult& result) override;
+  void handle_sale_change(const SaleRecord& record) override;
+
+ private:
+  struct Request {
+    Step start = 0;
+    TimePoint start_time;  // In active time.
+    Claim claim;
+    ClaimCallback claim_callback;
+    Operation operation;
+    OperationCallback operation_callback;
+  };
+
+  [[nodiscard]] std::unique_ptr<ProtocolNode> create_node() override;
+  void handle_exit(bool is_drained) override;
+
+  [[nodiscard]] Request take_request(RequestToken token, Status status);
+  void finish_write(RequestToken token, const Delivery& delivery);
+
+  Checker& checker_;
+  ClientPort* port_ = nullptr;  // Owned by NodeHost.
+  std::shared_ptr<GatewayProcess> process_;
+  RequestToken last_token_ = 0;
+  std::map<RequestToken, Request> pending_requests_;
+  std::map<RequestToken, Request> pending_writes_;
+  std::map<std::string, SaleRecord> records_;
+  bool has_client_faults_ = true;
+  // Requests after this one must not fail.
+  std::optional<RequestToken> last_fallible_token_;
+  Duration max_claim_latency_{};
+};
+
+}  // namespace tallytree::simulation

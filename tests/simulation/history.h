@@ -1,0 +1,125 @@
+// What clients have requested and observed, in one total order.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "gateway/client_port.h"
+#include "simulation/scheduler.h"
+
+namespace tallytree::simulation {
+
+// Numbers the starts and completions of all requests at all gateways.
+using Step = std::uint64_t;
+inline constexpr Step kNoStep = std::numeric_limits<Step>::max();
+
+// A condition that stays true once it is observed.
+class Fact {
+ public:
+  void record_step(Step step) { step_ = std::min(step_, step); }
+  [[nodiscard]] Step get_step() const { return step_; }
+  [[nodiscard]] bool is_known() const { return step_ != kNoStep; }
+  [[nodiscard]] bool is_known_before(Step step) const { return step_ < step; }
+
+ private:
+  Step step_ = kNoStep;
+};
+
+// A running maximum with its past values.
+class Watermark {
+ public:
+  void raise_value(Step step, SeatCount value) { values_[step] = std::max(value, get_value()); }
+  [[nodiscard]] SeatCount get_value() const { return values_.rbegin()->second; }
+  [[nodiscard]] SeatCount get_value_before(Step step) const {
+    return std::prev(values_.lower_bound(step))->second;
+  }
+
+ private:
+  std::map<Step, SeatCount> values_{{0, 0}};
+};
+
+// One process of one gateway.
+struct GatewayProcess {
+  // True if the process ended without a complete drain, and so may have lost receipts.
+  bool has_failed = false;
+};
+
+struct KeyHistory {
+  std::string key;
+  Fact claimed;
+  std::set<Quantity> quantities;
+
+  Fact granted;
+  std::optional<ClaimResult> grant;
+  std::set<SeatCount> seats;  // From grants and from seat pages.
+  Fact refused;               // sold_out, closed or a final no_seat.
+  Fact void_requested;
+  Fact voided;
+
+  // A client may have received the seats: a complete write, or one with an unknown outcome.
+  Fact exposed;
+  Fact acknowledged;
+  std::vector<std::shared_ptr<const GatewayProcess>> writers;
+};
+
+// One pause or resume request.
+struct Toggle {
+  bool is_pause = false;
+  Step start = 0;
+  // After this step the request can no longer take effect.
+  Step end = kNoStep;
+  bool is_confirmed = false;
+};
+
+struct SaleHistory {
+  // Returns whether the pause and resume requests allow the sale to be paused (or, if `is_paused`
+  // is false, not paused) at some step from `start` until now.
+  [[nodiscard]] bool allows_pause_state(bool is_paused, Step start) const {
+    return std::any_of(toggles.begin(), toggles.end(), [&](const Toggle& cause) {
+      const auto is_overriding = [&](const Toggle& other) {
+        return other.is_pause != is_paused && other.is_confirmed && cause.end < other.start &&
+               other.end < start;
+      };
+      return cause.is_pause == is_paused &&
+             std::none_of(toggles.begin(), toggles.end(), is_overriding);
+    });
+  }
+  [[nodiscard]] bool is_finished_before(Step step) const {
+    return sold_out.is_known_before(step) || closed.is_known_before(step);
+  }
+
+  std::string name;
+  SaleSettings settings;
+  SaleId id = 0;
+
+  Fact create_requested;
+  Fact created;
+  Fact opened;
+  std::vector<Toggle> toggles{{false, 0, 0, true}};
+  Fact sold_out;  // Any evidence that the last seat is granted.
+  TrueTime sold_out_time{};
+  Fact alarm;
+  Fact close_requested;
+  Fact closed;
+  std::optional<SeatCount> final_granted;
+  Fact delete_requested;
+  Fact deleted;
+
+  std::map<std::string, KeyHistory, std::less<>> keys;
+  std::map<SeatCount, const KeyHistory*> seat_owners;
+  // The sum of each claimed key's largest quantity.
+  SeatCount requested_count = 0;
+  Watermark granted_count;
+  Watermark exposed_count;
+  SeatCount acknowledged_count = 0;
+  Watermark read_count;
+};
+
+}  // namespace tallytree::simulation

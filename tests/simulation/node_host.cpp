@@ -1,0 +1,236 @@
+#include "simulation/node_host.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallytree::simulation {
+namespace {
+
+constexpr int kMaxSpinCount = 20;
+constexpr std::size_t kTracedByteCount = 48;
+
+}  // namespace
+
+NodeHost::NodeHost(Context& context, TreeConfig config)
+    : context_(context),
+      config_(std::move(config)),
+      restart_timer_(context.scheduler, [this] { start_process(); }),
+      flush_timer_(context.scheduler, [this] { flush_node(); }) {}
+
+// Adds the node's id to any exception from production code.
+template <typename Call>
+void NodeHost::call_node(const Call& call) {
+  try {
+    call();
+  } catch (const Violation&) {
+    throw;
+  } catch (const std::exception& error) {
+    throw Violation(fmt::format("{} threw: {}", get_id(), error.what()));
+  }
+}
+
+void NodeHost::attach_link(NodeId peer, Link& link, Link::Side side) {
+  require(peers_.emplace(peer, Peer{&link, side}).second, "{} and {} dial each other", get_id(),
+          peer);
+}
+
+void NodeHost::start_process() {
+  if (is_alive()) {
+    return;
+  }
+  context_.trace_event("{} starts", get_id());
+  // A reboot resets the monotonic clock.
+  clock_.set_local_time(context_.get_time(), TimePoint(context_.random.draw_duration(10s, 1000s)));
+  call_node([this] { node_ = create_node(); });
+  request_flush();
+  for (const auto& [id, peer] : peers_) {
+    peer.link->handle_start(peer.side);
+  }
+}
+
+void NodeHost::kill_process(Duration max_close_delay, Duration downtime) {
+  if (is_alive()) {
+    downtime_ = downtime;
+    stop_process(max_close_delay, false);
+  }
+}
+
+void NodeHost::stop_process(Duration max_close_delay, bool is_drained) {
+  context_.trace_event("{} {}", get_id(), is_drained ? "has drained" : "is killed");
+  node_.reset();
+  ++stop_count_;
+  is_paused_ = false;
+  is_draining_ = false;
+  has_node_drain_begun_ = false;
+  paused_actions_.clear();
+  flush_timer_.cancel();
+  restart_timer_.set_deadline(context_.get_time() + downtime_);
+  for (const auto& [id, peer] : peers_) {
+    peer.link->handle_stop(peer.side, context_.random.draw_duration(0ns, max_close_delay));
+  }
+  handle_exit(is_drained);
+}
+
+void NodeHost::drain_process(Duration downtime) {
+  if (!is_alive() || is_draining_) {
+    return;
+  }
+  context_.trace_event("{} starts to drain", get_id());
+  downtime_ = downtime;
+  is_draining_ = true;
+  request_flush();
+  post_action(kDrainTimeout, [this] {
+    require(context_.scenario.mode != Mode::kSingleFault, "{} did not drain within {}", get_id(),
+            kDrainTimeout);
+    context_.statistics.record_event("drain.timed_out");
+    stop_process(0ns, false);
+  });
+}
+
+void NodeHost::set_paused(bool is_paused) {
+  if (!is_alive() || is_paused == is_paused_) {
+    return;
+  }
+  context_.trace_event("{} {}", get_id(), is_paused ? "pauses" : "resumes");
+  is_paused_ = is_paused;
+  if (is_paused) {
+    pause_time_ = get_local_time();
+    return;
+  }
+  inactive_duration_ += get_local_time() - pause_time_;
+  for (Scheduler::Action& action : std::exchange(paused_actions_, {})) {
+    post_action(0ns, std::move(action));
+  }
+  // Expired timers run before or after the frames that arrived during the pause.
+  if (context_.random.draw_chance(50)) {
+    flush_timer_.set_deadline(context_.get_time());
+  }
+  request_flush();
+  for (const auto& [id, peer] : peers_) {
+    peer.link->handle_start(peer.side);
+  }
+}
+
+void NodeHost::jump_clock(Duration jump) {
+  clock_.set_local_time(context_.get_time(), get_local_time() + jump);
+  if (!is_paused_) {
+    inactive_duration_ += jump;
+  }
+  request_flush();
+}
+
+void NodeHost::set_clock_rate(int rate_percent) {
+  clock_.set_rate(context_.get_time(), rate_percent);
+  request_flush();
+}
+
+void NodeHost::receive_connect(NodeId peer) {
+  context_.trace_event("{} connects to {}", get_id(), peer);
+  call_node([&] { node_->handle_connect(peer, get_local_time()); });
+  request_flush();
+}
+
+void NodeHost::receive_disconnect(NodeId peer) {
+  context_.trace_event("{} disconnects from {}", get_id(), peer);
+  call_node([&] { node_->handle_disconnect(peer, get_local_time()); });
+  request_flush();
+}
+
+void NodeHost::receive_frame(NodeId peer, ByteView frame) {
+  if (context_.trace_level == TraceLevel::kFrames) {
+    const ByteView prefix = frame.substr(0, kTracedByteCount);
+    context_.trace_event("{} receives {} B from {}: {:02x}", get_id(), frame.size(), peer,
+                         fmt::join(std::vector<std::uint8_t>(prefix.begin(), prefix.end()), ""));
+  }
+  count_message();
+  call_node([&] { node_->handle_frame(peer, frame, get_local_time()); });
+  request_flush();
+}
+
+void NodeHost::request_flush() {
+  if (is_running()) {
+    spin_count_ = 0;
+    flush_timer_.advance_deadline(context_.get_time() +
+                                  context_.random.draw_duration(0ns, kMaxFlushDelay));
+  }
+}
+
+void NodeHost::flush_node() {
+  if (!is_running()) {
+    return;
+  }
+  const TimePoint now = get_local_time();
+  TimePoint wakeup_time = kNever;
+  call_node([&] {
+    if (is_draining_ && !has_node_drain_begun_ && is_idle()) {
+      has_node_drain_begun_ = true;
+      node_->begin_drain(now);
+    }
+    wakeup_time = node_->flush(now);
+  });
+  if (has_node_drain_begun_ && node_->is_drained()) {
+    context_.statistics.record_event("drain.completed");
+    stop_process(0ns, true);
+    return;
+  }
+
+  spin_count_ = wakeup_time <= now + 1us ? spin_count_ + 1 : 0;
+  require(spin_count_ <= kMaxSpinCount, "{} spins: {} flushes without input returned a past time",
+          get_id(), spin_count_);
+  if (wakeup_time < now + 24h) {
+    flush_timer_.advance_deadline(clock_.get_true_time(std::max(wakeup_time, now)) +
+                                  context_.random.draw_duration(0ns, kMaxFlushDelay));
+  }
+}
+
+void NodeHost::send_frame(NodeId peer, ByteView frame) {
+  const auto found = peers_.find(peer);
+  require(found != peers_.end(), "{} sends to {}, which is not its peer", get_id(), peer);
+  require(frame.size() <= kMaxFrameSize, "{} sends a frame of {} B", get_id(), frame.size());
+  count_message();
+  found->second.link->send_frame(found->second.side, frame);
+}
+
+bool NodeHost::is_writable(NodeId peer) const {
+  const Peer& found = peers_.at(peer);
+  return found.link->is_writable(found.side);
+}
+
+WallTime NodeHost::get_wall_time() const {
+  const WallTime wall_time = get_true_wall_time(context_.get_time() + wall_clock_offset_);
+  max_wall_time_ = std::max(max_wall_time_, wall_time);
+  return wall_time;
+}
+
+void NodeHost::post_action(Duration delay, Scheduler::Action action) {
+  context_.scheduler.schedule_after(
+      delay, [this, stop_count = stop_count_, posted_action = std::move(action)] {
+        if (stop_count != stop_count_) {
+          return;
+        }
+        if (is_paused_) {
+          paused_actions_.push_back(posted_action);
+          return;
+        }
+        posted_action();
+        request_flush();
+      });
+}
+
+TimePoint NodeHost::get_local_time() const { return clock_.get_local_time(context_.get_time()); }
+
+TimePoint NodeHost::get_active_time() const {
+  return (is_paused_ ? pause_time_ : get_local_time()) - inactive_duration_;
+}
+
+void NodeHost::count_message() {
+  message_times_.push_back(context_.get_time());
+  while (message_times_.front() <= context_.get_time() - 1s) {
+    message_times_.pop_front();
+  }
+  peak_message_rate_ = std::max(peak_message_rate_, message_times_.size());
+  require(message_times_.size() <= kMessageLimit, "{} exceeds {} messages in one second", get_id(),
+          kMessageLimit);
+}
+
+}  // namespace tallytree::simulation

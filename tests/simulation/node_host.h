@@ -1,0 +1,113 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "simulation/network.h"
+#include "simulation/node_clock.h"
+#include "wire/protocol_node.h"
+
+namespace tallytree::simulation {
+
+// A machine and the process that drives one ProtocolNode on it. It calls flush only when the
+// ProtocolNode contract requires it, so a missed wakeup stalls the node as it would in the server.
+// Checks the message bound, and that the node does not spin.
+class NodeHost : public Endpoint, public Environment {
+ public:
+  NodeHost(Context& context, TreeConfig config);
+
+  void attach_link(NodeId peer, Link& link, Link::Side side);
+
+  // Each of these three does nothing if the process is already in the target state.
+  void start_process();
+  // Peers learn of the stop within `max_close_delay`. The process restarts after `downtime`.
+  void kill_process(Duration max_close_delay, Duration downtime);
+  // Stops the process once it has drained, or kills it after kDrainTimeout.
+  void drain_process(Duration downtime);
+  void set_paused(bool is_paused);
+
+  void jump_clock(Duration jump);
+  void set_clock_rate(int rate_percent);
+  void set_wall_clock_offset(Duration offset) { wall_clock_offset_ = offset; }
+
+  [[nodiscard]] bool is_alive() const { return node_ != nullptr; }
+  [[nodiscard]] bool is_draining() const { return is_draining_; }
+  // Precondition: is_alive().
+  [[nodiscard]] NodeStatus get_status() const { return node_->get_status(); }
+  [[nodiscard]] std::size_t get_peak_message_rate() const { return peak_message_rate_; }
+  // Returns the highest wall time that the node has read.
+  [[nodiscard]] WallTime get_max_wall_time() const { return max_wall_time_; }
+
+  [[nodiscard]] NodeId get_id() const override { return config_.id; }
+  [[nodiscard]] bool is_running() const override { return is_alive() && !is_paused_; }
+  void receive_connect(NodeId peer) override;
+  void receive_disconnect(NodeId peer) override;
+  void receive_frame(NodeId peer, ByteView frame) override;
+  void request_flush() override;
+
+  void send_frame(NodeId peer, ByteView frame) override;
+  [[nodiscard]] bool is_writable(NodeId peer) const override;
+  [[nodiscard]] WallTime get_wall_time() const override;
+  [[nodiscard]] std::uint64_t generate_random() override { return context_.random.draw_bits(); }
+
+  static constexpr Duration kDrainTimeout = 3s;
+  // The longest delay between an event or a deadline and the flush that follows it.
+  static constexpr Duration kMaxFlushDelay = 100us;
+
+ protected:
+  [[nodiscard]] virtual std::unique_ptr<ProtocolNode> create_node() = 0;
+  // Called after the node is destroyed. `is_drained` is true after a complete drain.
+  virtual void handle_exit(bool /*is_drained*/) {}
+  // A drain starts only while this returns true, as the server first drains its clients.
+  [[nodiscard]] virtual bool is_idle() const { return true; }
+
+  // Runs `action` in the current process after `delay` and any pause, unless the process ends.
+  void post_action(Duration delay, Scheduler::Action action);
+
+  [[nodiscard]] Context& get_context() const { return context_; }
+  [[nodiscard]] const TreeConfig& get_config() const { return config_; }
+  [[nodiscard]] TimePoint get_local_time() const;
+  // Returns the local time without the pauses and jumps, during which no node can meet a deadline.
+  [[nodiscard]] TimePoint get_active_time() const;
+
+ private:
+  struct Peer {
+    Link* link;
+    Link::Side side;
+  };
+
+  template <typename Call>
+  void call_node(const Call& call);
+  void flush_node();
+  void stop_process(Duration max_close_delay, bool is_drained);
+  void count_message();
+
+  Context& context_;
+  const TreeConfig config_;
+  std::map<NodeId, Peer> peers_;
+  std::unique_ptr<ProtocolNode> node_;
+  std::uint64_t stop_count_ = 0;
+  Duration downtime_{};
+  Timer restart_timer_;
+
+  bool is_paused_ = false;
+  TimePoint pause_time_;
+  Duration inactive_duration_{};
+  std::vector<Scheduler::Action> paused_actions_;
+  bool is_draining_ = false;
+  bool has_node_drain_begun_ = false;
+
+  NodeClock clock_;
+  Duration wall_clock_offset_{};
+  mutable WallTime max_wall_time_ = 0;
+
+  Timer flush_timer_;
+  // Consecutive flushes that had no input and asked for an immediate flush.
+  int spin_count_ = 0;
+  std::deque<TrueTime> message_times_;  // Of the last second.
+  std::size_t peak_message_rate_ = 0;
+};
+
+}  // namespace tallytree::simulation

@@ -1,0 +1,308 @@
+#include <algorithm>
+
+#include "simulation/checker.h"
+
+namespace tallytree::simulation {
+namespace {
+
+bool is_toggle(SaleAction action) {
+  return action == SaleAction::kPause || action == SaleAction::kResume;
+}
+
+// Returns the value of a successful operation.
+template <typename Value>
+const Value& get_value(const OperationResult& result, std::string_view operation_name) {
+  const bool is_successful = result.status == Status::kOk || result.status == Status::kCreated ||
+                             result.status == Status::kGranted;
+  require(is_successful && std::holds_alternative<Value>(result.value),
+          "{} got {} with value alternative {}", operation_name, result.status,
+          result.value.index());
+  return std::get<Value>(result.value);
+}
+
+}  // namespace
+
+Step Checker::begin_operation(const Operation& operation) {
+  ++step_;
+  if (const auto* create = std::get_if<CreateSale>(&operation)) {
+    sales_.at(create->sale).create_requested.record_step(step_);
+  } else if (const auto* void_key = std::get_if<VoidKey>(&operation)) {
+    get_key(sales_.at(void_key->sale), void_key->key).void_requested.record_step(step_);
+  } else if (const auto* control = std::get_if<ControlSale>(&operation)) {
+    SaleHistory& sale = sales_.at(control->sale);
+    if (is_toggle(control->action)) {
+      sale.toggles.push_back({control->action == SaleAction::kPause, step_});
+    } else if (control->action == SaleAction::kClose) {
+      sale.close_requested.record_step(step_);
+    } else {
+      sale.delete_requested.record_step(step_);
+    }
+  }
+  return step_;
+}
+
+void Checker::check_operation(const Operation& operation, Step start,
+                              const OperationResult& result) {
+  ++step_;
+  if (!has_lost_data_) {
+    std::visit([&](const auto& request) { check_result(request, start, result); }, operation);
+  }
+}
+
+void Checker::check_sale_change(const SaleRecord& record) {
+  ++step_;
+  if (has_lost_data_) {
+    return;
+  }
+  SaleHistory& sale = sales_.at(record.name);
+  record_sale_id(sale, record.id);
+  sale.created.record_step(step_);
+  // A gateway's copy may be arbitrarily stale.
+  check_state(sale, 1, record.state);
+  if (record.has_alarm_fired) {
+    record_granted_count(sale, sale.settings.capacity);
+    sale.alarm.record_step(step_);
+  }
+}
+
+void Checker::check_result(const CreateSale& request, Step start, const OperationResult& result) {
+  SaleHistory& sale = sales_.at(request.sale);
+  require(result.status != Status::kUnknownSale, "create of {} got unknown_sale", sale.name);
+  if (check_common_status(sale, start, result.status)) {
+    return;
+  }
+  if (result.status == Status::kSaleExists) {
+    require(request.settings != sale.settings || sale.delete_requested.is_known(),
+            "create of {} with equal settings got sale_exists", sale.name);
+    return;
+  }
+  const auto& record = get_value<SaleRecord>(result, "create");
+  require(request.settings == sale.settings && record.settings == sale.settings,
+          "create of {} with other settings succeeded", sale.name);
+  require(!sale.deleted.is_known_before(start), "the name {} is reused", sale.name);
+  record_sale_id(sale, record.id);
+}
+
+void Checker::check_result(const ControlSale& request, Step start, const OperationResult& result) {
+  SaleHistory& sale = sales_.at(request.sale);
+  if (check_common_status(sale, start, result.status)) {
+    return;
+  }
+  if (is_toggle(request.action)) {
+    Toggle& toggle = *std::find_if(sale.toggles.begin(), sale.toggles.end(),
+                                   [start](const Toggle& other) { return other.start == start; });
+    toggle.end = step_;
+    toggle.is_confirmed = result.status == Status::kOk;
+  }
+  if (result.status == Status::kInvalidState) {
+    require(request.action != SaleAction::kDelete ||
+                !(sale.alarm.is_known_before(start) || sale.closed.is_known_before(start)),
+            "delete of the finished sale {} got invalid_state", sale.name);
+    return;
+  }
+  if (request.action == SaleAction::kDelete) {
+    require(result.status == Status::kOk, "delete of {} got {}", sale.name, result.status);
+    check_state(sale, start, SaleState::kDeleted);
+    return;
+  }
+  const auto& reading = get_value<SaleReading>(result, "sale control");
+  check_reading(sale, start, reading);
+  require(request.action != SaleAction::kClose || sale.is_finished_before(kNoStep),
+          "{} is {} after close", sale.name, format_sale_state(reading.state));
+}
+
+void Checker::check_result(const ResolveSale& request, Step start, const OperationResult& result) {
+  SaleHistory& sale = sales_.at(request.sale);
+  if (!check_common_status(sale, start, result.status)) {
+    const auto& record = get_value<SaleRecord>(result, "resolve");
+    record_sale_id(sale, record.id);
+    check_state(sale, start, record.state);
+  }
+}
+
+void Checker::check_result(const ReadSale& request, Step start, const OperationResult& result) {
+  SaleHistory& sale = sales_.at(request.sale);
+  if (!check_common_status(sale, start, result.status)) {
+    check_reading(sale, start, get_value<SaleReading>(result, "read"));
+  }
+}
+
+void Checker::check_result(const ListSales& /*request*/, Step start,
+                           const OperationResult& result) {
+  if (result.status == Status::kUnavailable || result.status == Status::kOverloaded) {
+    return;
+  }
+  const auto& records = get_value<std::vector<SaleRecord>>(result, "list");
+  for (auto& entry : sales_) {
+    const auto record = std::find_if(records.begin(), records.end(), [&](const SaleRecord& other) {
+      return other.name == entry.first;
+    });
+    const bool is_listed = record != records.end();
+    if (!check_common_status(entry.second, start, is_listed ? Status::kOk : Status::kUnknownSale)) {
+      check_state(entry.second, start, record->state);
+    }
+  }
+}
+
+void Checker::check_result(const LookUpKey& request, Step start, const OperationResult& result) {
+  SaleHistory& sale = sales_.at(request.sale);
+  if (check_common_status(sale, start, result.status)) {
+    return;
+  }
+  KeyHistory& key = get_key(sale, request.key);
+  if (result.status == Status::kVoided) {
+    require(key.void_requested.is_known(), "{}/{} is voided without a request", sale.name, key.key);
+    key.voided.record_step(step_);
+  } else if (result.status == Status::kNoSeat) {
+    require(!key.granted.is_known_before(start), "stale lookup: {}/{} holds a seat", sale.name,
+            key.key);
+  } else if (result.status == Status::kNoSeatFinal) {
+    require(!key.granted.is_known(), "{}/{} holds a seat and got a final no_seat", sale.name,
+            key.key);
+    key.refused.record_step(step_);
+  } else {
+    require(!key.voided.is_known_before(start) || sale.delete_requested.is_known(),
+            "void is not final: a lookup of {}/{} found a seat", sale.name, key.key);
+    record_grant(sale, key, get_value<ClaimResult>(result, "lookup"));
+  }
+}
+
+void Checker::check_result(const VoidKey& request, Step start, const OperationResult& result) {
+  SaleHistory& sale = sales_.at(request.sale);
+  if (check_common_status(sale, start, result.status)) {
+    return;
+  }
+  require(result.status == Status::kOk, "void of {}/{} got {}", sale.name, request.key,
+          result.status);
+  KeyHistory& key = get_key(sale, request.key);
+  key.voided.record_step(step_);
+  const auto* grant = std::get_if<ClaimResult>(&result.value);
+  if (grant != nullptr && grant->quantity > 0) {
+    record_grant(sale, key, *grant);
+  } else {
+    require(!key.granted.is_known_before(start), "void of {}/{} did not return its seat", sale.name,
+            key.key);
+  }
+}
+
+void Checker::check_result(const ListSeats& request, Step start, const OperationResult& result) {
+  SaleHistory& sale = sales_.at(request.sale);
+  if (check_common_status(sale, start, result.status)) {
+    return;
+  }
+  const auto& page = get_value<SeatPage>(result, "seat page");
+  require(page.rows.size() <= request.limit, "a page of {} exceeds its limit", sale.name);
+  SeatCount last_seat = request.after;
+  for (const SeatRow& row : page.rows) {
+    require(request.is_gaps_only ? row.seat > last_seat : row.seat == last_seat + 1,
+            "a page of {} lists seat {} after {}", sale.name, row.seat, last_seat);
+    require(!request.is_gaps_only || row.delivery != DeliveryState::kAcknowledged,
+            "the gap report of {} lists the acknowledged seat {}", sale.name, row.seat);
+    last_seat = row.seat;
+    check_row(sale, start, row);
+  }
+  if (page.next_after) {
+    require(
+        *page.next_after > request.after &&
+            (request.is_gaps_only ? *page.next_after >= last_seat : *page.next_after == last_seat),
+        "a page of {} ends at seat {} with next_after {}", sale.name, last_seat, *page.next_after);
+  } else {
+    const SeatCount granted = sale.granted_count.get_value_before(start);
+    require(request.is_gaps_only || last_seat >= granted,
+            "the ledger of {} ends at seat {}, expected at least {}", sale.name, last_seat,
+            granted);
+  }
+}
+
+void Checker::check_row(SaleHistory& sale, Step start, const SeatRow& row) {
+  KeyHistory& key = get_key(sale, row.key);
+  record_seat(sale, key, row.seat);
+  require(!key.grant || key.grant->granted_at == row.granted_at,
+          "granted_at of seat {} of {} differs from the reply", row.seat, sale.name);
+  require(row.delivery != DeliveryState::kGap || !key.exposed.is_known_before(start),
+          "seat {} of {} was written and is listed as a gap", row.seat, sale.name);
+  require(row.delivery != DeliveryState::kAcknowledged || key.acknowledged.is_known(),
+          "seat {} of {} was never written and is listed as acknowledged", row.seat, sale.name);
+  require(row.is_voided ? key.void_requested.is_known() : !key.voided.is_known_before(start),
+          "seat {} of {} is listed with is_voided {}", row.seat, sale.name, row.is_voided);
+}
+
+void Checker::check_reading(SaleHistory& sale, Step start, const SaleReading& reading) {
+  record_sale_id(sale, reading.sale_id);
+  require(reading.capacity == sale.settings.capacity &&
+              reading.gaps + reading.unconfirmed <= reading.granted,
+          "a read of {} has capacity {}, granted {}, gaps {} and unconfirmed {}", sale.name,
+          reading.capacity, reading.granted, reading.gaps, reading.unconfirmed);
+  const SeatCount count = reading.granted - reading.gaps;
+  const SeatCount start_count = sale.exposed_count.get_value_before(start);
+  require(count >= start_count, "stale read: count of {} is {}, but {} were acknowledged before it",
+          sale.name, count, start_count);
+  require(count - reading.unconfirmed <= sale.acknowledged_count,
+          "early read: count of {} is {} with {} unconfirmed, but only {} are acknowledged",
+          sale.name, count, reading.unconfirmed, sale.acknowledged_count);
+  require(count >= sale.read_count.get_value_before(start), "count of {} fell from {} to {}",
+          sale.name, sale.read_count.get_value_before(start), count);
+  require(reading.granted >= sale.granted_count.get_value_before(start),
+          "stale read: granted of {} is {}, but seat {} was known before it", sale.name,
+          reading.granted, sale.granted_count.get_value_before(start));
+  require(reading.state != SaleState::kSoldOut || reading.granted == reading.capacity,
+          "{} is sold out with {} of {} granted", sale.name, reading.granted, reading.capacity);
+
+  sale.read_count.raise_value(step_, count);
+  record_granted_count(sale, reading.granted);
+  check_state(sale, start, reading.state);
+  if (reading.state == SaleState::kClosed) {
+    require(reading.granted == sale.granted_count.get_value(),
+            "{} closed with {} granted, but seat {} exists", sale.name, reading.granted,
+            sale.granted_count.get_value());
+    sale.final_granted = reading.granted;
+  }
+  if (reading.gaps > 0) {
+    context_.statistics.record_event("read.with_gaps");
+  }
+  if (reading.unconfirmed > 0) {
+    context_.statistics.record_event("read.with_unconfirmed");
+  }
+}
+
+// Checks that the sale can have had `state` at some step from `start` until now.
+void Checker::check_state(SaleHistory& sale, Step start, SaleState state) {
+  bool is_allowed = !sale.deleted.is_known_before(start);
+  switch (state) {
+    case SaleState::kScheduled:
+      is_allowed &= sale.settings.opens_at && !sale.opened.is_known_before(start) &&
+                    !sale.is_finished_before(start);
+      break;
+    case SaleState::kOpen:
+      is_allowed &= sale.allows_pause_state(false, start) && !sale.is_finished_before(start);
+      record_open(sale);
+      break;
+    case SaleState::kPaused:
+      is_allowed &= sale.allows_pause_state(true, start) && !sale.is_finished_before(start);
+      break;
+    case SaleState::kSealed:
+      is_allowed &= !sale.alarm.is_known_before(start);
+      record_granted_count(sale, sale.settings.capacity);
+      break;
+    case SaleState::kSoldOut:
+      record_granted_count(sale, sale.settings.capacity);
+      sale.alarm.record_step(step_);
+      break;
+    case SaleState::kClosed:
+      record_close(sale);
+      break;
+    case SaleState::kDeleted:
+      is_allowed =
+          sale.delete_requested.is_known() &&
+          (sale.close_requested.is_known() || sale.requested_count >= sale.settings.capacity);
+      sale.deleted.record_step(step_);
+      break;
+    case SaleState::kFailed:
+      is_allowed = false;
+      break;
+  }
+  require(is_allowed, "{} is reported in the stale or impossible state {} ({})", sale.name,
+          format_sale_state(state), static_cast<int>(state));
+}
+
+}  // namespace tallytree::simulation

@@ -1,0 +1,105 @@
+#include "simulation/replica_host.h"
+
+#include <utility>
+
+#include "root/root_node.h"
+#include "shard/shard_node.h"
+
+namespace tallytree::simulation {
+namespace {
+
+constexpr std::size_t kMaxBackupCount = 8;
+
+}  // namespace
+
+ReplicaHost::ReplicaHost(Context& context, const TreeConfig& config)
+    : NodeHost(context, config),
+      compaction_timer_(context.scheduler, [this] { store_.complete_compaction(); }) {}
+
+std::unique_ptr<ProtocolNode> ReplicaHost::create_node() {
+  raft::ReplicaConfig replica_config = get_context().scenario.replica_config;
+  replica_config.id = get_id();
+  raft::LogStore& store = *this;
+  std::unique_ptr<ReplicaNode> replica;
+  if (get_id().role == Role::kRoot) {
+    replica =
+        std::make_unique<RootNode>(get_config(), replica_config, *this, store, get_local_time());
+  } else {
+    replica =
+        std::make_unique<ShardNode>(get_config(), replica_config, *this, store, get_local_time());
+  }
+  replica_ = replica.get();
+  return replica;
+}
+
+void ReplicaHost::handle_exit(bool /*is_drained*/) {
+  replica_ = nullptr;
+  is_syncing_ = false;
+  const std::size_t unsynced_count = store_.get_pending_write_count();
+  const std::size_t kept_count = get_context().random.draw_index(unsynced_count + 1);
+  if (kept_count < unsynced_count) {
+    get_context().statistics.record_event("disk.unsynced_writes_lost");
+  }
+  store_.crash(kept_count);
+}
+
+void ReplicaHost::request_bootstrap() {
+  if (is_running()) {
+    replica_->request_bootstrap(get_local_time());
+    request_flush();
+  }
+}
+
+void ReplicaHost::restore_old_disk() {
+  store_.restore_disk(backups_.empty() ? raft::MemoryLogStore::Disk{}
+                                       : get_context().random.draw_element(backups_));
+}
+
+bool ReplicaHost::is_leader() const {
+  return is_alive() && get_status().replica->state == RaftState::kLeader;
+}
+
+bool ReplicaHost::has_recovered() const {
+  if (!is_alive()) {
+    return false;
+  }
+  const ReplicaStatus status = *get_status().replica;
+  return status.is_initialized && status.is_ready;
+}
+
+raft::WriteNumber ReplicaHost::submit_write(raft::LogWrite write) {
+  if (write.installed_snapshot) {
+    get_context().statistics.record_event("disk.snapshot_installed");
+  }
+  const raft::WriteNumber number = store_.submit_write(std::move(write));
+  start_sync();
+  return number;
+}
+
+void ReplicaHost::start_compaction(raft::Snapshot snapshot) {
+  Context& context = get_context();
+  context.statistics.record_event("disk.compaction");
+  store_.start_compaction(std::move(snapshot));
+  compaction_timer_.set_deadline(context.get_time() + context.random.draw_skewed_duration(200ms));
+}
+
+// One sync covers the writes submitted before it starts.
+void ReplicaHost::start_sync() {
+  if (is_syncing_ || store_.get_pending_write_count() == 0) {
+    return;
+  }
+  is_syncing_ = true;
+  Random& random = get_context().random;
+  const Duration latency = random.draw_duration(20us, get_context().scenario.max_sync_latency) +
+                           random.draw_duration(0ns, extra_sync_latency_);
+  post_action(latency, [this, &random, last_write = store_.get_submitted_write()] {
+    store_.complete_writes(last_write);
+    if (backups_.size() < kMaxBackupCount && random.draw_chance(8)) {
+      backups_.push_back(store_.get_disk());
+    }
+    is_syncing_ = false;
+    start_sync();
+  });
+}
+
+}  // namespace tallytree::simulation

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "simulation/node_host.h"
+#include "support/memory_log_store.h"
+
+namespace tallytree {
+class ReplicaNode;
+}
+
+namespace tallytree::simulation {
+
+// A root or shard replica with its disk. Writes become durable after a random sync latency, and
+// a stop drops a suffix of the unsynced ones.
+class ReplicaHost : public NodeHost, private raft::LogStore {
+ public:
+  ReplicaHost(Context& context, const TreeConfig& config);
+
+  void request_bootstrap();
+  // Both have the precondition !is_alive().
+  void wipe_disk() { store_.wipe_disk(); }
+  void restore_old_disk();
+  // Each sync that starts from now on takes up to `latency` longer.
+  void set_extra_sync_latency(Duration latency) { extra_sync_latency_ = latency; }
+
+  [[nodiscard]] bool is_leader() const;
+  // Returns true once the replica has a log and has caught up since its last start.
+  [[nodiscard]] bool has_recovered() const;
+
+ private:
+  [[nodiscard]] std::unique_ptr<ProtocolNode> create_node() override;
+  void handle_exit(bool is_drained) override;
+
+  void replay(raft::LogVisitor& visitor) override { store_.replay(visitor); }
+  raft::WriteNumber submit_write(raft::LogWrite write) override;
+  [[nodiscard]] raft::WriteNumber get_durable_write() const override {
+    return store_.get_durable_write();
+  }
+  void start_compaction(raft::Snapshot snapshot) override;
+  [[nodiscard]] bool is_compacting() const override { return store_.is_compacting(); }
+  [[nodiscard]] std::uint64_t get_stored_size() const override { return store_.get_stored_size(); }
+
+  void start_sync();
+
+  ReplicaNode* replica_ = nullptr;  // Owned by NodeHost.
+  raft::MemoryLogStore store_;
+  std::vector<raft::MemoryLogStore::Disk> backups_;
+  bool is_syncing_ = false;
+  Duration extra_sync_latency_{};
+  Timer compaction_timer_;
+};
+
+}  // namespace tallytree::simulation

@@ -1,0 +1,145 @@
+#include "simulation/scenario.h"
+
+#include <algorithm>
+
+#include "simulation/formatters.h"
+
+namespace tallytree::simulation {
+namespace {
+
+constexpr std::size_t kMaxParentCount = 3;
+
+Mode draw_mode(Random& random) {
+  const int permille = random.draw_integer(0, 999);
+  if (permille < 5) {
+    return Mode::kPeakLoad;
+  }
+  if (permille < 50) {
+    return Mode::kNoFaults;
+  }
+  if (permille < 120) {
+    return Mode::kDataLoss;
+  }
+  return permille < 240 ? Mode::kSingleFault : Mode::kMixedFaults;
+}
+
+std::vector<TreeConfig> draw_nodes(Random& random, int gateway_count) {
+  const auto shard_count = static_cast<std::uint8_t>(random.draw_integer(1, 3));
+  const Routing routing = random.draw_chance(65) ? Routing::kTree : Routing::kPyramid;
+  std::vector<TreeConfig> nodes;
+  for (std::uint16_t index = 0; index < kReplicaCount; ++index) {
+    nodes.push_back({{Role::kRoot, 0, index}, {}, shard_count, routing});
+    for (std::uint8_t shard = 0; shard < shard_count; ++shard) {
+      nodes.push_back({{Role::kShard, shard, index}, {}, shard_count, routing});
+    }
+  }
+
+  std::vector<NodeId> parent_level;
+  const auto add_level = [&](Role role, std::size_t first_index, std::size_t node_count) {
+    std::vector<NodeId> level;
+    for (std::size_t offset = 0; offset < node_count; ++offset) {
+      level.push_back({role, 0, static_cast<std::uint16_t>(first_index + offset)});
+      std::vector<NodeId> parents;
+      for (std::size_t rank = 0; rank < std::min(kMaxParentCount, parent_level.size()); ++rank) {
+        parents.push_back(parent_level[(offset + rank) % parent_level.size()]);
+      }
+      nodes.push_back({level.back(), parents, shard_count, routing});
+    }
+    parent_level = level;
+  };
+  add_level(Role::kCombiner, 0, random.draw_element({2, 2, 3}));
+  if (random.draw_chance(35)) {
+    add_level(Role::kCombiner, parent_level.size(), random.draw_integer(2, 3));
+  }
+  add_level(Role::kGateway, 0, gateway_count);
+  return nodes;
+}
+
+std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
+  switch (mode) {
+    case Mode::kNoFaults:
+      return {};
+    case Mode::kSingleFault:
+    case Mode::kPeakLoad:
+      return {FaultKind::kCrash, FaultKind::kMachineFailure, FaultKind::kPause,
+              FaultKind::kDrain, FaultKind::kIsolation,      FaultKind::kEmptyDisk};
+    case Mode::kMixedFaults:
+    case Mode::kDataLoss:
+      break;
+  }
+  const int percent = random.draw_element({15, 40, 80});
+  std::vector<FaultKind> kinds;
+  while (kinds.empty()) {
+    for (std::size_t kind = 0; kind < kFaultNames.size(); ++kind) {
+      if (random.draw_chance(percent)) {
+        kinds.push_back(static_cast<FaultKind>(kind));
+      }
+    }
+  }
+  return kinds;
+}
+
+}  // namespace
+
+Scenario draw_scenario(Random& random, std::optional<Mode> mode) {
+  Scenario scenario;
+  scenario.mode = mode.value_or(draw_mode(random));
+  const bool is_peak = scenario.mode == Mode::kPeakLoad;
+  scenario.nodes = draw_nodes(random, is_peak ? 32 : random.draw_integer(2, 4));
+  if (!is_peak && random.draw_chance(50)) {
+    scenario.replica_config.retained_log_size = random.draw_element({1, 200, 2000});
+    scenario.replica_config.compaction_slack_size = random.draw_element({1, 500, 5000});
+    scenario.replica_config.batch_size = random.draw_element({400, 1 << 20});
+    scenario.replica_config.window_size = random.draw_element({4000, 8 << 20});
+  }
+
+  scenario.max_network_latency = random.draw_element<Duration>({100us, 500us, 2ms, 8ms});
+  scenario.max_sync_latency = random.draw_element<Duration>({200us, 2ms, 10ms});
+  scenario.send_buffer_size = is_peak ? 1 << 20 : random.draw_element({64, 1 << 10, 1 << 20});
+
+  scenario.duration = is_peak ? 1300ms : random.draw_duration(1s, 4s);
+  for (int count = random.draw_integer(2, 8); count > 0; --count) {
+    scenario.burst_times.push_back(random.draw_duration(scenario.duration / 10, scenario.duration));
+  }
+  scenario.fault_kinds = draw_fault_kinds(random, scenario.mode);
+  scenario.mean_fault_interval = random.draw_element<Duration>({40ms, 150ms, 400ms});
+  scenario.max_fault_duration = random.draw_element<Duration>({200ms, 800ms, 2500ms});
+
+  scenario.sale_count = random.draw_integer(1, 3);
+  scenario.departure_percent = random.draw_element({0, 0, 10, 30});
+  scenario.stall_percent = random.draw_element({0, 0, 3, 15});
+  scenario.duplicate_percent = random.draw_element({0, 10, 50});
+  scenario.has_reads = random.draw_chance(75);
+  scenario.has_voids = random.draw_chance(35);
+  scenario.has_sale_control = !is_peak && random.draw_chance(45);
+  return scenario;
+}
+
+Duration draw_busy_time(Random& random, const Scenario& scenario) {
+  if (scenario.mode == Mode::kPeakLoad || random.draw_chance(20)) {
+    return random.draw_duration(0ns, scenario.duration);
+  }
+  const Duration burst_time = random.draw_element(scenario.burst_times);
+  return std::min(scenario.duration, burst_time + random.draw_skewed_duration(400ms));
+}
+
+std::string format_scenario(const Scenario& scenario) {
+  const auto count_nodes = [&scenario](Role role) {
+    return std::count_if(scenario.nodes.begin(), scenario.nodes.end(),
+                         [role](const TreeConfig& node) { return node.id.role == role; });
+  };
+  std::vector<std::string_view> fault_names;
+  for (const FaultKind kind : scenario.fault_kinds) {
+    fault_names.push_back(kFaultNames.at(static_cast<std::size_t>(kind)));
+  }
+  return fmt::format(
+      "mode {}, {} shards, {} combiners, {} gateways, {} routing, network latency {}, sync latency "
+      "{}, send buffer {} B, retained log {} B, duration {}, faults [{}]",
+      kModeNames.at(static_cast<std::size_t>(scenario.mode)), scenario.nodes[0].shard_count,
+      count_nodes(Role::kCombiner), count_nodes(Role::kGateway),
+      scenario.nodes[0].routing == Routing::kTree ? "tree" : "pyramid",
+      scenario.max_network_latency, scenario.max_sync_latency, scenario.send_buffer_size,
+      scenario.replica_config.retained_log_size, scenario.duration, fmt::join(fault_names, " "));
+}
+
+}  // namespace tallytree::simulation

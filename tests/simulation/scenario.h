@@ -1,0 +1,92 @@
+// Everything about a run that is drawn from the seed before the run starts.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "raft/replica.h"
+#include "simulation/random.h"
+#include "tree/tree_config.h"
+
+namespace tallytree::simulation {
+
+enum class Mode : std::uint8_t {
+  // Overlapping faults of a random subset of the kinds.
+  kMixedFaults,
+  // One fault of one node. No request through another gateway may fail.
+  kSingleFault,
+  kNoFaults,
+  // Enough gateways and claims to saturate the pacing, with at most one fault.
+  kPeakLoad,
+  // One group loses two or three disks at once. Only uniqueness and the deadline are checked.
+  kDataLoss,
+};
+inline constexpr auto kModeNames =
+    std::to_array<std::string_view>({"mixed", "single", "none", "peak", "loss"});
+
+enum class FaultKind : std::uint8_t {
+  kCrash,
+  kMachineFailure,
+  kPause,
+  kDrain,
+  kIsolation,
+  kPowerLoss,
+  kEmptyDisk,
+  kOldDisk,
+  kSlowDisk,
+  kPartition,
+  kBlackHole,
+  kReset,
+  kUnwritableLink,
+  kPacketLoss,
+  kRaftFrameFaults,
+  kClockJump,
+  kClockRate,
+  kWallClockJump,
+};
+inline constexpr auto kFaultNames = std::to_array<std::string_view>(
+    {"crash", "machine_failure", "pause", "drain", "isolation", "power_loss", "empty_disk",
+     "old_disk", "slow_disk", "partition", "black_hole", "reset", "unwritable_link", "packet_loss",
+     "raft_frame_faults", "clock_jump", "clock_rate", "wall_clock_jump"});
+
+struct Scenario {
+  Mode mode = Mode::kMixedFaults;
+  std::vector<TreeConfig> nodes;
+  raft::ReplicaConfig replica_config;
+
+  Duration max_network_latency{};
+  Duration max_sync_latency{};
+  // A connection is unwritable while more bytes than this are in transit.
+  std::size_t send_buffer_size = 0;
+
+  // The length of the phase with faults and new clients.
+  Duration duration{};
+  // Requests and faults concentrate after these times, so that they meet.
+  std::vector<Duration> burst_times;
+  std::vector<FaultKind> fault_kinds;
+  Duration mean_fault_interval{};
+  Duration max_fault_duration{};
+
+  int sale_count = 1;
+  // The percentages of replies whose client has left, and of replies whose write stalls.
+  int departure_percent = 0;
+  int stall_percent = 0;
+  // The percentage of keys that are sent through two gateways at once.
+  int duplicate_percent = 0;
+  bool has_reads = false;
+  bool has_voids = false;
+  // Enables opens_at, pause, resume, close and delete.
+  bool has_sale_control = false;
+};
+
+// Draws the mode too, unless `mode` is set.
+[[nodiscard]] Scenario draw_scenario(Random& random, std::optional<Mode> mode);
+// Returns a time in the phase with faults, usually soon after one of the burst times.
+[[nodiscard]] Duration draw_busy_time(Random& random, const Scenario& scenario);
+[[nodiscard]] std::string format_scenario(const Scenario& scenario);
+
+}  // namespace tallytree::simulation

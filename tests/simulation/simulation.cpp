@@ -1,0 +1,177 @@
+// The phases of a run: init, clients under faults, recovery, and the final audit.
+#include "simulation/simulation.h"
+
+#include <algorithm>
+
+#include "simulation/fault_injector.h"
+#include "simulation/final_audit.h"
+#include "simulation/workload.h"
+
+namespace tallytree::simulation {
+namespace {
+
+constexpr Duration kAlarmTimeout = 2s;
+constexpr Duration kMonitorInterval = 10ms;
+constexpr Duration kClientTimeout = 10s;
+// Lets a single fault outlast every deadline, so that passing requires a failover.
+constexpr Duration kSingleFaultExtension = 2100ms;
+constexpr Duration kDataLossExtension = 3s;
+
+class Simulation {
+ public:
+  explicit Simulation(Context& context)
+      : context_(context),
+        cluster_(context),
+        faults_(context, cluster_),
+        workload_(context, cluster_, [this] { faults_.handle_last_claim(); }),
+        audit_(context, cluster_) {}
+
+  void run_phases() {
+    cluster_.initialize_groups();
+    run_monitor();
+    run_fault_phase();
+    if (context_.scenario.mode == Mode::kDataLoss) {
+      context_.scheduler.run_for(kDataLossExtension);
+      return;
+    }
+    run_recovery_phase();
+    audit_.check_sales();
+    require(context_.scheduler.run_until([this] { return !find_missing_alarm(); }, kAlarmTimeout),
+            "a gateway has no alarm at the end");
+    record_maxima();
+  }
+
+  [[nodiscard]] std::uint64_t compute_digest() const {
+    std::uint64_t digest = 0;
+    for (const auto& link : cluster_.get_links()) {
+      digest = 31 * digest + link->get_digest();
+    }
+    return digest;
+  }
+
+ private:
+  struct MissingAlarm {
+    const GatewayHost* gateway;
+    const SaleHistory* sale;
+  };
+
+  void run_fault_phase() {
+    const Mode mode = context_.scenario.mode;
+    if (mode != Mode::kMixedFaults && mode != Mode::kDataLoss) {
+      require_availability();
+    }
+    workload_.start_clients();
+    faults_.start_faults();
+    context_.scheduler.run_for(context_.scenario.duration);
+    if (mode == Mode::kSingleFault) {
+      context_.scheduler.run_for(kSingleFaultExtension);
+    }
+    faults_.stop_faults();
+  }
+
+  void run_recovery_phase() {
+    const TrueTime stop_time = context_.get_time();
+    cluster_.wait_until_healthy();
+    // Requests that started under faults may still fail; those that start from now on may not.
+    require_availability();
+    context_.trace_event("the cluster is healthy after {}", context_.get_time() - stop_time);
+    for (GatewayHost* gateway : cluster_.get_gateways()) {
+      gateway->set_client_faults(false);
+    }
+    wait_for_clients([this] { return workload_.has_only_claims(); });
+    cluster_.get_checker().declare_quiescence();
+    audit_.resume_sales();
+    wait_for_clients([this] { return workload_.get_unfinished_count() == 0; });
+  }
+
+  void wait_for_clients(const std::function<bool()>& condition) {
+    const bool is_finished = context_.scheduler.run_until(condition, kClientTimeout);
+    require(is_finished, "no progress: {} clients have no final answer after {} without faults",
+            workload_.get_unfinished_count(), kClientTimeout);
+  }
+
+  void require_availability() {
+    available_time_ = available_time_.value_or(context_.get_time());
+    for (GatewayHost* gateway : cluster_.get_gateways()) {
+      gateway->set_availability_required(true);
+    }
+  }
+
+  // Checks the deadlines of what has not happened yet.
+  void run_monitor() {
+    for (const GatewayHost* gateway : cluster_.get_gateways()) {
+      gateway->check_deadlines();
+    }
+    const std::optional<MissingAlarm> missing = find_missing_alarm();
+    if (missing && available_time_) {
+      const Duration delay =
+          context_.get_time() - std::max(missing->sale->sold_out_time, *available_time_);
+      require(delay <= kAlarmTimeout, "{} has no alarm for {} after {}", missing->gateway->get_id(),
+              missing->sale->name, delay);
+      max_alarm_delay_ = std::max(max_alarm_delay_, delay);
+    }
+    context_.scheduler.schedule_after(kMonitorInterval, [this] { run_monitor(); });
+  }
+
+  // Returns the oldest alarm that a gateway lacks.
+  [[nodiscard]] std::optional<MissingAlarm> find_missing_alarm() {
+    std::optional<MissingAlarm> missing;
+    for (const auto& [name, sale] : cluster_.get_checker().get_sales()) {
+      for (const GatewayHost* gateway : cluster_.get_gateways()) {
+        if (sale.sold_out.is_known() && gateway != faults_.get_single_victim() &&
+            !gateway->has_alarm_fired(name) &&
+            (!missing || sale.sold_out_time < missing->sale->sold_out_time)) {
+          missing = {gateway, &sale};
+        }
+      }
+    }
+    return missing;
+  }
+
+  void record_maxima() {
+    Statistics& statistics = context_.statistics;
+    for (const NodeHost* host : cluster_.get_hosts()) {
+      statistics.record_maximum("messages_per_second", host->get_peak_message_rate());
+    }
+    if (context_.scenario.mode != Mode::kSingleFault) {
+      return;
+    }
+    statistics.record_maximum("single_fault.alarm_delay_ms", max_alarm_delay_ / 1ms);
+    for (const GatewayHost* gateway : cluster_.get_gateways()) {
+      if (gateway != faults_.get_single_victim()) {
+        statistics.record_maximum("single_fault.stall_ms", gateway->get_max_claim_latency() / 1ms);
+      }
+    }
+  }
+
+  Context& context_;
+  Cluster cluster_;
+  FaultInjector faults_;
+  Workload workload_;
+  FinalAudit audit_;
+  // The time from which requests and alarms must meet their deadlines.
+  std::optional<TrueTime> available_time_;
+  Duration max_alarm_delay_{};
+};
+
+}  // namespace
+
+RunResult run_simulation(std::uint64_t seed, std::optional<Mode> mode, TraceLevel trace_level) {
+  Context context(seed, mode, trace_level);
+  context.trace_event("{}", format_scenario(context.scenario));
+  const std::string_view mode_name = kModeNames.at(static_cast<std::size_t>(context.scenario.mode));
+  context.statistics.record_event(fmt::format("mode.{}", mode_name));
+
+  RunResult result;
+  Simulation simulation(context);
+  try {
+    simulation.run_phases();
+  } catch (const std::exception& error) {
+    result.violation = fmt::format("{} at {}: {}", mode_name, context.get_time(), error.what());
+  }
+  result.digest = simulation.compute_digest();
+  result.statistics = std::move(context.statistics);
+  return result;
+}
+
+}  // namespace tallytree::simulation

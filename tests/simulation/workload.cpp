@@ -1,0 +1,179 @@
+#include "simulation/workload.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallytree::simulation {
+namespace {
+
+constexpr int kPeakKeyCount = 24'000;
+constexpr const char* kActor = "operator";
+
+bool is_outcome_unknown(Status status) {
+  return status == Status::kUnavailable || status == Status::kOverloaded;
+}
+
+}  // namespace
+
+Workload::Workload(Context& context, Cluster& cluster, Scheduler::Action handle_last_claim)
+    : context_(context),
+      random_(context.random),
+      cluster_(cluster),
+      handle_last_claim_(std::move(handle_last_claim)) {}
+
+void Workload::start_clients() {
+  for (int index = 0; index < context_.scenario.sale_count; ++index) {
+    add_sale(fmt::format("sale{}", index));
+  }
+  schedule_operation(draw_time(), ListSales{});
+}
+
+void Workload::add_sale(const std::string& sale) {
+  const Scenario& scenario = context_.scenario;
+  const bool is_peak = scenario.mode == Mode::kPeakLoad;
+  SaleSettings settings;
+  settings.max_quantity = random_.draw_element<Quantity>({1, 1, 2, 5});
+
+  std::vector<Claim> claims(is_peak ? kPeakKeyCount / scenario.sale_count
+                                    : random_.draw_element({4, 20, 50}));
+  SeatCount demand = 0;
+  for (std::size_t index = 0; index < claims.size(); ++index) {
+    const auto quantity = static_cast<Quantity>(random_.draw_integer(1, settings.max_quantity));
+    claims[index] = {sale, fmt::format("key{}", index), quantity};
+    demand += quantity;
+  }
+  settings.capacity = random_.draw_element<SeatCount>(
+      {1, 2, demand / 2, 3 * demand / 4, demand - 1, demand, demand + 1, 10 * demand});
+  if (scenario.has_sale_control && random_.draw_chance(40)) {
+    settings.opens_at = get_true_wall_time(context_.get_time() + draw_time());
+  }
+  context_.trace_event("{} has capacity {}, max_quantity {} and demand {}", sale, settings.capacity,
+                       settings.max_quantity, demand);
+  cluster_.get_checker().add_sale(sale, settings);
+
+  const Duration create_time = random_.draw_skewed_duration(is_peak ? 1ms : scenario.duration / 2);
+  schedule_operation(create_time, CreateSale{sale, settings, kActor});
+  schedule_operation(draw_time(), CreateSale{sale, settings, kActor});
+  add_claims(claims, settings.max_quantity);
+  add_queries(claims);
+  if (scenario.has_sale_control) {
+    add_sale_control(sale);
+  }
+}
+
+void Workload::add_claims(const std::vector<Claim>& claims, Quantity max_quantity) {
+  for (const Claim& claim : claims) {
+    const Duration time = draw_time();
+    schedule_claim(time, claim);
+    if (random_.draw_chance(context_.scenario.duplicate_percent)) {
+      Claim duplicate = claim;
+      if (random_.draw_chance(10)) {
+        duplicate.quantity = static_cast<Quantity>(random_.draw_integer(1, max_quantity + 1));
+      }
+      schedule_claim(
+          random_.draw_chance(70) ? time + random_.draw_skewed_duration(200ms) : draw_time(),
+          duplicate);
+    }
+  }
+}
+
+void Workload::add_queries(const std::vector<Claim>& claims) {
+  const Scenario& scenario = context_.scenario;
+  const std::string& sale = claims.front().sale;
+  for (int count = scenario.has_reads ? random_.draw_element({3, 20}) : 0; count > 0; --count) {
+    schedule_operation(draw_time(), ReadSale{sale}, random_.draw_integer(0, 1));
+  }
+  for (int count = scenario.has_voids ? random_.draw_integer(1, 5) : 0; count > 0; --count) {
+    schedule_operation(draw_time(), VoidKey{sale, random_.draw_element(claims).key, kActor});
+  }
+  for (int count = random_.draw_element({0, 2, 8}); count > 0; --count) {
+    schedule_operation(draw_time(), LookUpKey{sale, random_.draw_element(claims).key});
+  }
+  for (int count = random_.draw_element({0, 0, 4}); count > 0; --count) {
+    const auto after = random_.draw_element<SeatCount>({0, 0, 1, 7});
+    const auto limit = random_.draw_element<SeatCount>({1, 5, 1000});
+    schedule_operation(draw_time(), ListSeats{sale, after, limit, random_.draw_chance(30)});
+  }
+  schedule_operation(draw_time(), ResolveSale{sale});
+}
+
+void Workload::add_sale_control(const std::string& sale) {
+  for (int count = random_.draw_integer(0, 3); count > 0; --count) {
+    const Duration time = draw_time();
+    schedule_operation(time, ControlSale{sale, SaleAction::kPause, kActor});
+    schedule_operation(time + random_.draw_skewed_duration(1s),
+                       ControlSale{sale, SaleAction::kResume, kActor});
+  }
+  if (random_.draw_chance(40)) {
+    schedule_operation(std::max(draw_time(), draw_time()),
+                       ControlSale{sale, SaleAction::kClose, kActor});
+  }
+  if (random_.draw_chance(30)) {
+    schedule_operation(std::max(draw_time(), draw_time()),
+                       ControlSale{sale, SaleAction::kDelete, kActor});
+  }
+}
+
+void Workload::schedule_claim(Duration delay, const Claim& claim) {
+  ++unfinished_count_;
+  context_.scheduler.schedule_after(delay, [this, claim] { submit_claim(claim); });
+}
+
+void Workload::submit_claim(const Claim& claim) {
+  const SaleHistory& sale = cluster_.get_checker().get_sales().at(claim.sale);
+  const auto handle_reply = [this, claim, &sale](std::optional<Status> status) {
+    --unfinished_count_;
+    const bool should_retry = status
+                                  ? is_outcome_unknown(*status) || status == Status::kNotOpen ||
+                                        (status == Status::kUnknownSale && !sale.deleted.is_known())
+                                  : random_.draw_chance(50);
+    if (should_retry) {
+      schedule_claim(draw_backoff(), claim);
+    }
+  };
+  GatewayHost* gateway = draw_gateway();
+  if (gateway == nullptr) {
+    handle_reply(Status::kUnavailable);
+    return;
+  }
+  const bool had_unclaimed_seats = sale.requested_count < sale.settings.capacity;
+  gateway->submit_claim(claim, handle_reply);
+  if (had_unclaimed_seats && sale.requested_count >= sale.settings.capacity) {
+    handle_last_claim_();
+  }
+}
+
+void Workload::schedule_operation(Duration delay, const Operation& operation, int repeat_count) {
+  ++unfinished_count_;
+  ++unfinished_operation_count_;
+  context_.scheduler.schedule_after(
+      delay, [this, operation, repeat_count] { submit_operation(operation, repeat_count); });
+}
+
+void Workload::submit_operation(const Operation& operation, int repeat_count) {
+  const auto handle_reply = [this, operation, repeat_count](const OperationResult& result) {
+    --unfinished_count_;
+    --unfinished_operation_count_;
+    if (is_outcome_unknown(result.status)) {
+      schedule_operation(draw_backoff(), operation, repeat_count);
+    } else if (repeat_count > 0) {
+      schedule_operation(0ns, operation, repeat_count - 1);
+    }
+  };
+  // After a data loss, a second creation would start a different sale of the same name.
+  if (cluster_.get_checker().has_lost_data() && std::holds_alternative<CreateSale>(operation)) {
+    handle_reply({Status::kSaleExists});
+  } else if (GatewayHost* gateway = draw_gateway()) {
+    gateway->submit_operation(operation, handle_reply);
+  } else {
+    handle_reply({Status::kUnavailable});
+  }
+}
+
+// Returns nullptr if the drawn gateway refuses the connection.
+GatewayHost* Workload::draw_gateway() {
+  GatewayHost* gateway = random_.draw_element(cluster_.get_gateways());
+  return gateway->accepts_requests() ? gateway : nullptr;
+}
+
+}  // namespace tallytree::simulation

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "simulation/cluster.h"
+
+namespace tallytree::simulation {
+
+// The clients and operators. Each picks a random gateway for every attempt, and retries with the
+// same key until it has a final answer or leaves.
+class Workload {
+ public:
+  // `handle_last_claim` is called when the claims of a sale first cover its capacity.
+  Workload(Context& context, Cluster& cluster, Scheduler::Action handle_last_claim);
+
+  // Schedules the requests of the next scenario.duration.
+  void start_clients();
+  // Returns the number of clients and operators that have no final answer yet.
+  [[nodiscard]] std::size_t get_unfinished_count() const { return unfinished_count_; }
+  // Returns true if every request that is still retried is a claim.
+  [[nodiscard]] bool has_only_claims() const { return unfinished_operation_count_ == 0; }
+
+ private:
+  void add_sale(const std::string& sale);
+  void add_claims(const std::vector<Claim>& claims, Quantity max_quantity);
+  void add_queries(const std::vector<Claim>& claims);
+  void add_sale_control(const std::string& sale);
+
+  void schedule_claim(Duration delay, const Claim& claim);
+  void submit_claim(const Claim& claim);
+  // `repeat_count` more requests follow, each as soon as the previous one completes.
+  void schedule_operation(Duration delay, const Operation& operation, int repeat_count = 0);
+  void submit_operation(const Operation& operation, int repeat_count);
+
+  [[nodiscard]] GatewayHost* draw_gateway();
+  [[nodiscard]] Duration draw_time() { return draw_busy_time(random_, context_.scenario); }
+  [[nodiscard]] Duration draw_backoff() { return 1ms + random_.draw_skewed_duration(1s); }
+
+  Context& context_;
+  Random& random_;
+  Cluster& cluster_;
+  Scheduler::Action handle_last_claim_;
+  std::size_t unfinished_count_ = 0;
+  std::size_t unfinished_operation_count_ = 0;
+};
+
+}  // namespace tallytree::simulation
