@@ -4,6 +4,11 @@
 
 namespace tallytree {
 
+EventHub::EventHub(net::EventLoop& loop)
+    : ordering_task_(loop, [this] { notification_task_.schedule(); }),
+      notification_task_(
+          loop, [this] { notify_subscribers(); }, net::Phase::kWrite) {}
+
 EventHub::Subscription EventHub::subscribe(std::string_view sale, Callback callback) {
   if (!can_subscribe(1)) {
     return nullptr;
@@ -15,7 +20,7 @@ EventHub::Subscription EventHub::subscribe(std::string_view sale, Callback callb
 void EventHub::publish(const SaleRecord& record) {
   if (callbacks_.contains(record.name)) {
     pending_records_.push_back(record);
-    timer_.set_timeout(Duration::zero());
+    ordering_task_.schedule();
   }
 }
 

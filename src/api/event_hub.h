@@ -23,15 +23,14 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
   // The subscription ends when the last copy is destroyed.
   using Subscription = std::shared_ptr<void>;
 
-  explicit EventHub(net::EventLoop& loop) : timer_(loop, [this] { notify_subscribers(); }) {}
+  explicit EventHub(net::EventLoop& loop);
 
   [[nodiscard]] bool can_subscribe(std::size_t count) const {
     return callbacks_.size() + count <= kMaxSubscriptionCount;
   }
   // The sale need not exist. Returns null unless can_subscribe(1).
   [[nodiscard]] Subscription subscribe(std::string_view sale, Callback callback);
-  // Notifies the subscribers in the loop's next iteration, so that the seats completed in this
-  // one are written first.
+  // Notifies the subscribers after the seats completed so far have been written.
   void publish(const SaleRecord& record);
 
  private:
@@ -39,7 +38,10 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
 
   std::multimap<std::string, Callback, std::less<>> callbacks_;
   std::vector<SaleRecord> pending_records_;
-  net::Timer timer_;
+  // Runs in the same phase as the tasks that encode replies, and schedules `notification_task_`.
+  net::DeferredTask ordering_task_;
+  // Runs in the phase that writes those replies, so its events leave in a later one.
+  net::DeferredTask notification_task_;
 };
 
 }  // namespace tallytree

@@ -1,4 +1,9 @@
 // The only file that includes Beast.
+
+// Beast 1.81 asserts that a last chunk has 5 bytes, which valid input violates when it arrives in
+// parts. The code after the assertion handles that case.
+#define BOOST_DISABLE_ASSERTS
+
 #include "http/request_parser.h"
 
 #include <boost/beast/http/basic_parser.hpp>

@@ -1,0 +1,141 @@
+// The CPU cost of the client protocols alone: real sockets in front of a port that completes every
+// claim in the same loop iteration. items_per_second is per CPU second of the server's thread.
+#include <benchmark/benchmark.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+#include <vector>
+
+#include "api/http_replies.h"
+#include "support/api_server.h"
+
+namespace tallytree {
+namespace {
+
+constexpr int kConnectionCount = 8;
+
+enum class Protocol : std::uint8_t { kResp, kHttp };
+
+class ImmediatePort : public ClientPort {
+ public:
+  void submit_claim(RequestToken token, std::string_view, std::string_view, Quantity,
+                    TimePoint) override {
+    tokens_.push_back(token);
+  }
+  void submit_operation(RequestToken, Operation, TimePoint) override { TALLYTREE_ASSERT(false); }
+  void report_delivery(const Delivery&, bool is_written) override {
+    written_count += is_written ? 1 : 0;
+  }
+  [[nodiscard]] const SaleRecord* find_sale(std::string_view) const override { return nullptr; }
+
+  void grant_claims(ClientHandler& handler) {
+    result_.granted_at += 1000;
+    for (const RequestToken token : tokens_) {
+      ++result_.seat;
+      handler.complete_claim(token, result_);
+    }
+    tokens_.clear();
+  }
+
+  std::int64_t written_count = 0;
+
+ private:
+  std::vector<RequestToken> tokens_;
+  ClaimResult result_{Status::kGranted, 1, 1'000'000, 1'800'000'000'000'000};
+};
+
+Bytes encode_claims(Protocol protocol, std::int64_t count, std::int64_t sale_count) {
+  Bytes requests;
+  for (std::int64_t index = 0; index < count; ++index) {
+    const std::string sale = fmt::format("stadium-{}", index * 7 % sale_count);
+    const std::string key = fmt::format("3f2b8c1e-9d4a-4b7e-8a15-{:012x}", index);
+    requests += protocol == Protocol::kResp
+                    ? fmt::format("*3\r\n$10\r\nSALE.CLAIM\r\n${}\r\n{}\r\n$36\r\n{}\r\n",
+                                  sale.size(), sale, key)
+                    : fmt::format(
+                          "POST /v1/sales/{}/claims HTTP/1.1\r\nHost: 127.0.0.1:8080\r\n"
+                          "Authorization: Bearer {}\r\nIdempotency-Key: {}\r\n"
+                          "Content-Length: 0\r\n\r\n",
+                          sale, kClientToken, key);
+  }
+  return requests;
+}
+
+void receive_replies(const net::Socket& socket, char terminator, std::int64_t count) {
+  std::array<char, 65536> buffer;
+  while (count > 0) {
+    const ssize_t size = recv(socket.get_descriptor(), buffer.data(), buffer.size(), 0);
+    TALLYTREE_ASSERT(size > 0);
+    count -= std::count(buffer.begin(), buffer.begin() + size, terminator);
+  }
+}
+
+void run_clients(Protocol protocol, std::uint16_t port, const Bytes& requests, std::int64_t depth,
+                 const std::atomic<bool>& is_stopped) {
+  std::vector<net::Socket> sockets;
+  for (int index = 0; index < kConnectionCount; ++index) {
+    sockets.push_back(connect_to_loopback(port));
+    if (protocol == Protocol::kResp) {
+      const Bytes command = "AUTH " + kClientToken + "\r\n";
+      send(sockets.back().get_descriptor(), command.data(), command.size(), 0);
+      receive_replies(sockets.back(), '\n', 1);
+    }
+  }
+  while (!is_stopped) {
+    for (const net::Socket& socket : sockets) {
+      send(socket.get_descriptor(), requests.data(), requests.size(), 0);
+    }
+    for (const net::Socket& socket : sockets) {
+      receive_replies(socket, protocol == Protocol::kResp ? '\n' : '}', depth);
+    }
+  }
+}
+
+void serve_claims(benchmark::State& state, Protocol protocol) {
+  const std::int64_t depth = state.range(0);
+  ImmediatePort port;
+  ApiServer server(port);
+  const net::BatchHook hook(server.loop, [&] { port.grant_claims(server.service); });
+  const Bytes requests = encode_claims(protocol, depth, state.range(1));
+  std::atomic<bool> is_stopped = false;
+  std::thread client([&] {
+    run_clients(protocol, protocol == Protocol::kResp ? server.resp_port : server.http_port,
+                requests, depth, is_stopped);
+  });
+  for ([[maybe_unused]] const auto iteration : state) {
+    const std::int64_t target_count = port.written_count + 100 * depth;
+    TALLYTREE_ASSERT(server.loop.run_until([&] { return port.written_count >= target_count; }, 9s));
+  }
+  state.SetItemsProcessed(port.written_count);
+  is_stopped = true;
+  server.loop.run_until([&] { return server.clients.get_connection_count() == 0; }, 9s);
+  client.join();
+}
+
+void format_seats(benchmark::State& state) {
+  std::vector<std::string> keys;
+  SeatPage page;
+  keys.reserve(100'000);
+  for (SeatCount index = 0; index < keys.capacity(); ++index) {
+    keys.push_back(fmt::format("3f2b8c1e-9d4a-4b7e-8a15-{:012x}", index));
+    page.rows.push_back({1'000'000 + index, keys.back(), 1'800'000'000'000'000 + index / 100});
+  }
+  for ([[maybe_unused]] const auto iteration : state) {
+    benchmark::DoNotOptimize(http::encode_response({.body = format_seat_page(page)}, {}));
+  }
+  state.SetItemsProcessed(state.iterations() * static_cast<std::int64_t>(page.rows.size()));
+}
+
+void add_arguments(benchmark::internal::Benchmark* benchmark) {
+  benchmark->ArgNames({"depth", "sales"});
+  benchmark->Args({1, 1})->Args({16, 1})->Args({256, 1})->Args({256, 1000});
+}
+
+BENCHMARK_CAPTURE(serve_claims, resp, Protocol::kResp)->Apply(add_arguments);
+BENCHMARK_CAPTURE(serve_claims, http, Protocol::kHttp)->Apply(add_arguments);
+BENCHMARK(format_seats);
+
+}  // namespace
+}  // namespace tallytree

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "gateway/client_port.h"
+
+namespace tallytree {
+
+// Records every call and completes nothing.
+struct RecordingPort : ClientPort {
+  struct Claim {
+    RequestToken token;
+    std::string sale;
+    std::string key;
+    Quantity quantity;
+  };
+  struct SubmittedOperation {
+    RequestToken token;
+    Operation operation;
+  };
+  // Each is a delivery_id with is_written.
+  using Reports = std::vector<std::pair<std::uint64_t, bool>>;
+
+  void submit_claim(RequestToken token, std::string_view sale, std::string_view key,
+                    Quantity quantity, TimePoint /*now*/) override {
+    claims.push_back({token, std::string(sale), std::string(key), quantity});
+  }
+  void submit_operation(RequestToken token, Operation operation, TimePoint /*now*/) override {
+    operations.push_back({token, std::move(operation)});
+  }
+  void report_delivery(const Delivery& delivery, bool is_written) override {
+    reports.emplace_back(delivery.delivery_id, is_written);
+  }
+  [[nodiscard]] const SaleRecord* find_sale(std::string_view name) const override {
+    const auto entry = sales.find(name);
+    return entry == sales.end() ? nullptr : &entry->second;
+  }
+
+  std::vector<Claim> claims;
+  std::vector<SubmittedOperation> operations;
+  Reports reports;
+  std::map<std::string, SaleRecord, std::less<>> sales;
+};
+
+}  // namespace tallytree

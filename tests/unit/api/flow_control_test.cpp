@@ -1,0 +1,161 @@
+#include <fmt/format.h>
+
+#include "api_fixture.h"
+
+namespace tallytree {
+namespace {
+
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+using FlowControlTest = ApiTest;
+
+Bytes repeat_text(ByteView text, std::size_t count) {
+  Bytes result;
+  for (std::size_t index = 0; index < count; ++index) {
+    result += text;
+  }
+  return result;
+}
+
+TEST_F(FlowControlTest, HoldsClaimsBehindEarlierReadsOnly) {
+  TestClient client = connect_resp();
+  client.send_bytes(
+      "SALE.CLAIM show a\nSALE.GET show\nSALE.CLAIM show b\nSALE.GET show\nSALE.CLAIMN other c "
+      "3\n");
+  wait_for_operations(2);
+  EXPECT_EQ(port.claims.size(), 1);
+  complete_operation(0, {Status::kUnknownSale});
+  wait_for_claims(2);
+  run_loop();
+  ASSERT_EQ(port.claims.size(), 2);
+  EXPECT_EQ(port.claims[1].key, "b");
+  complete_operation(1, {Status::kUnknownSale});
+  grant_claim(2, 13);
+  EXPECT_EQ(port.claims[2].sale + port.claims[2].key, "otherc");
+  grant_claim(1, 12);
+  grant_claim(0, 11);
+  EXPECT_EQ(client.receive_until(":3\r\n"),
+            ":11\r\n-NOSALE no sale has this name\r\n:12\r\n-NOSALE no sale has this name\r\n"
+            "*2\r\n:13\r\n:3\r\n");
+}
+
+TEST_F(FlowControlTest, HeldClaimTimesOutFromItsArrival) {
+  start_server({.request_timeout = 200ms});
+  TestClient client = connect_resp();
+  client.send_bytes("SALE.GET show\nSALE.CLAIM show a\n");
+  complete_operation(0, {Status::kUnknownSale});
+  client.receive_until("\n");
+  EXPECT_THAT(client.receive_until("\n"), StartsWith("-TRYAGAIN"));
+  grant_claim(0, 11);
+  EXPECT_EQ(port.reports, (Reports{{11, false}}));
+}
+
+TEST_F(FlowControlTest, ExpiredHeldClaimIsNeverSubmitted) {
+  start_server({.request_timeout = 1ms});
+  TestClient client = connect_resp();
+  client.send_bytes("SALE.GET show\nSALE.CLAIM show a\n");
+  wait_for_operations(1);
+  run_loop();
+  complete_operation(0, {Status::kUnknownSale});
+  EXPECT_THAT(client.receive_until("request\r\n"), HasSubstr("-TRYAGAIN"));
+  client.send_bytes("SALE.CLAIM show b\n");
+  wait_for_claims(1);
+  EXPECT_EQ(port.claims[0].key, "b");
+}
+
+TEST_F(FlowControlTest, StopsReadingAtTheInFlightLimit) {
+  TestClient client = connect_resp();
+  client.send_bytes(repeat_text("SALE.CLAIM show a\n", 16'384 + 2));
+  wait_for_claims(16'384);
+  run_loop();
+  EXPECT_EQ(port.claims.size(), 16'384);
+  refuse_claim(0, Status::kSoldOut);
+  wait_for_claims(16'385);
+  run_loop();
+  EXPECT_EQ(port.claims.size(), 16'385);
+}
+
+TEST_F(FlowControlTest, GreedyConnectionLeavesRoomForOthers) {
+  start_server({.max_total_in_flight_count = 100, .reduced_in_flight_count = 3});
+  TestClient greedy_client = connect_resp();
+  greedy_client.send_bytes(repeat_text("SALE.CLAIM show a\n", 200));
+  wait_for_claims(100);
+  TestClient other_client = connect_resp();
+  other_client.send_bytes(repeat_text("SALE.CLAIM show b\n", 200));
+  wait_for_claims(103);
+  run_loop();
+  EXPECT_EQ(port.claims.size(), 103);
+  EXPECT_EQ(port.claims.back().key, "b");
+}
+
+TEST_F(FlowControlTest, StopsReadingFromClientThatDoesNotReadAndThenResumes) {
+  TestClient client = connect_resp();
+  const Bytes argument(8000, 'x');
+  const Bytes command = "ECHO " + argument + "\n";
+  std::size_t sent_size = 0;
+  for (int blocked_count = 0; blocked_count < 20;) {
+    const std::size_t size =
+        client.send_available(ByteView(command).substr(sent_size % command.size()));
+    sent_size += size;
+    blocked_count = size == 0 ? blocked_count + 1 : 0;
+    ASSERT_LT(sent_size, std::size_t{200} << 20U);
+    run_loop(size == 0 ? 5ms : 1us);
+  }
+  EXPECT_LT(server->clients.get_in_flight_count(), 20);
+  connect_resp();
+  for (std::size_t index = 0; index < sent_size / command.size(); ++index) {
+    ASSERT_EQ(client.receive_until("x\r\n"), "$8000\r\n" + argument + "\r\n");
+  }
+}
+
+TEST_F(FlowControlTest, ServesOneSeatPageAtATime) {
+  TestClient client = connect_http();
+  client.send_bytes(repeat_text(encode_request("GET /v1/sales/show/seats", kAdminToken), 2));
+  wait_for_operations(1);
+  run_loop();
+  EXPECT_EQ(port.operations.size(), 1);
+  complete_operation(0, {Status::kOk, SeatPage{}});
+  wait_for_operations(2);
+}
+
+TEST_F(FlowControlTest, RefusesConnectionsAboveTheLimit) {
+  start_server({.max_connection_count = 1});
+  TestClient client = connect_resp();
+  EXPECT_EQ(TestClient(server->loop, server->resp_port).receive_until_closed(),
+            "-OVERLOADED too many connections\r\n");
+  EXPECT_THAT(connect_http().receive_until_closed(), StartsWith("HTTP/1.1 429 "));
+  client.close();
+  wait_until([&] { return server->clients.get_connection_count() == 0; });
+  connect_resp();
+}
+
+TEST_F(FlowControlTest, ClosesIdleConnectionsButNotWaitingOnes) {
+  start_server(
+      {.authentication_timeout = 300ms, .idle_timeout = 300ms, .timeout_check_interval = 10ms});
+  TestClient subscriber = connect_resp();
+  subscriber.send_bytes("SUBSCRIBE soldout:show\n");
+  TestClient claimant = connect_resp();
+  claimant.send_bytes("SALE.CLAIM show a\n");
+  EXPECT_EQ(connect_resp().receive_until_closed(), "");
+  EXPECT_EQ(connect_http().receive_until_closed(), "");
+  grant_claim(0, 11);
+  change_sale(SaleState::kSoldOut);
+  EXPECT_EQ(claimant.receive_until("\n"), ":11\r\n");
+  EXPECT_THAT(subscriber.receive_until("sold_out"), EndsWith("sold_out"));
+}
+
+TEST_F(FlowControlTest, ClosesConnectionThatNeverCompletesItsRequest) {
+  start_server({.stall_timeout = 100ms, .timeout_check_interval = 10ms});
+  TestClient client = connect_http();
+  client.send_bytes("GET / HTTP/1.1\r\n");
+  run_loop();
+  for (int index = 0; index < 1000 && server->clients.get_connection_count() != 0; ++index) {
+    client.send_available("X: y\r\n");
+    run_loop(10ms);
+  }
+  EXPECT_EQ(server->clients.get_connection_count(), 0);
+}
+
+}  // namespace
+}  // namespace tallytree

@@ -1,0 +1,32 @@
+#include "api/timestamp.h"
+
+#include <gtest/gtest.h>
+
+namespace tallytree {
+namespace {
+
+TEST(TimestampTest, RoundTripsAcrossCacheBoundaries) {
+  for (const char* text :
+       {"1970-01-01T00:00:00.000000Z", "2028-02-29T23:59:59.999999Z", "2028-02-29T23:59:59.000001Z",
+        "2028-03-01T00:00:00.000001Z", "9999-12-31T23:59:59.999999Z"}) {
+    EXPECT_EQ(format_timestamp(parse_timestamp(text).value()), text);
+  }
+}
+
+TEST(TimestampTest, ParsesOffsetsAndFractions) {
+  EXPECT_EQ(parse_timestamp("2027-01-15t08:00:00z"), 1'800'000'000'000'000);
+  EXPECT_EQ(parse_timestamp("2027-01-15T13:30:00.5+05:30"), 1'800'000'000'500'000);
+  EXPECT_EQ(parse_timestamp("2027-01-14T23:00:00.123456789-09:00"), 1'800'000'000'123'456);
+}
+
+TEST(TimestampTest, RefusesInvalidText) {
+  for (const char* text :
+       {"", "2027-01-15", "2027-01-15T08:00:00", "2027-02-29T08:00:00Z", "2027-00-15T08:00:00Z",
+        "2027-01-15T24:00:00Z", "2027-01-15T08:00:00.Z", "2027-1-15T08:00:00Z",
+        "2027-01-15T08:00:00Zx", "2027-01-15T08:00:00+01", "1969-12-31T23:59:59Z"}) {
+    EXPECT_EQ(parse_timestamp(text), std::nullopt) << text;
+  }
+}
+
+}  // namespace
+}  // namespace tallytree

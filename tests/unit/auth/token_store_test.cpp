@@ -1,0 +1,117 @@
+#include "auth/token_store.h"
+
+#include <gmock/gmock.h>
+
+#include "support/temporary_directory.h"
+
+namespace tallytree {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::Not;
+using testing::ThrowsMessage;
+
+const std::string kFirstToken = "first-token-0123456789";
+const std::string kSecondToken = "second-token-012345678";
+
+class TokenStoreTest : public testing::Test {
+ protected:
+  TokenStore load_store() const { return TokenStore(directory.get_path()); }
+
+  TemporaryDirectory directory;
+};
+
+TEST_F(TokenStoreTest, TakesNameAndRoleFromFileName) {
+  directory.write_file("client.token", kFirstToken);
+  directory.write_file("ops.alice.admin.token", kSecondToken);
+  directory.write_file("ca.crt", "not a token");
+  const TokenStore store = load_store();
+  EXPECT_EQ(store.authenticate(kFirstToken)->get_name(), "client");
+  EXPECT_FALSE(store.authenticate(kFirstToken)->has_access(Access::kAdmin));
+  EXPECT_EQ(store.authenticate(kSecondToken)->get_name(), "ops.alice");
+  EXPECT_TRUE(store.authenticate(kSecondToken)->has_access(Access::kAdmin));
+}
+
+TEST_F(TokenStoreTest, IgnoresByteOrderMarkAndLineEnding) {
+  directory.write_file("client.token", "\xEF\xBB\xBF" + kFirstToken + "\r\n\r\n");
+  EXPECT_NE(load_store().authenticate(kFirstToken), nullptr);
+}
+
+TEST_F(TokenStoreTest, RefusesEveryOtherToken) {
+  directory.write_file("client.token", kFirstToken);
+  const TokenStore store = load_store();
+  EXPECT_EQ(store.authenticate(""), nullptr);
+  EXPECT_EQ(store.authenticate(kFirstToken + "0"), nullptr);
+  for (std::size_t index = 0; index < kFirstToken.size(); ++index) {
+    std::string token = kFirstToken;
+    token[index] = '#';
+    EXPECT_EQ(store.authenticate(token), nullptr);
+    EXPECT_EQ(store.authenticate(kFirstToken.substr(0, index)), nullptr);
+  }
+}
+
+TEST_F(TokenStoreTest, NamesInvalidFileWithoutItsContents) {
+  for (const std::string& contents :
+       {std::string(), std::string("secret"), kFirstToken + "\nsecret",
+        "secret" + std::string(2000, 'x')}) {
+    directory.write_file("client.token", contents);
+    EXPECT_THAT([&] { load_store(); }, ThrowsMessage<TokenError>(AllOf(HasSubstr("client.token"),
+                                                                       Not(HasSubstr("secret")))));
+  }
+}
+
+TEST_F(TokenStoreTest, RefusesEmptyDirectoryUnknownRoleAndDuplicate) {
+  EXPECT_THAT([&] { load_store(); }, ThrowsMessage<TokenError>(HasSubstr("no *.token file")));
+  directory.write_file("admin.token", kFirstToken);
+  directory.write_file("client.token", kFirstToken);
+  EXPECT_THAT([&] { load_store(); }, ThrowsMessage<TokenError>(HasSubstr("same token")));
+  directory.write_file("bob.token", kSecondToken);
+  EXPECT_THAT([&] { load_store(); }, ThrowsMessage<TokenError>(HasSubstr("bob.token")));
+}
+
+TEST_F(TokenStoreTest, ReloadRevokesOnlyChangedTokens) {
+  directory.write_file("client.token", kFirstToken);
+  directory.write_file("bob.admin.token", kSecondToken);
+  TokenStore store = load_store();
+  const auto client = store.authenticate(kFirstToken);
+  const auto admin = store.authenticate(kSecondToken);
+  std::filesystem::rename(directory.get_path() / "bob.admin.token",
+                          directory.get_path() / "bob.monitor.token");
+  store.reload();
+  EXPECT_FALSE(client->is_revoked());
+  EXPECT_EQ(store.authenticate(kFirstToken), client);
+  EXPECT_TRUE(admin->is_revoked());
+  EXPECT_FALSE(store.authenticate(kSecondToken)->has_access(Access::kAdmin));
+}
+
+TEST_F(TokenStoreTest, InvalidFileDoesNotPreventRevocation) {
+  directory.write_file("client.token", kFirstToken);
+  directory.write_file("admin.token", kSecondToken);
+  TokenStore store = load_store();
+  std::filesystem::remove(directory.get_path() / "admin.token");
+  directory.write_file("monitor.token", "");
+  EXPECT_THROW(store.reload(), TokenError);
+  EXPECT_EQ(store.authenticate(kSecondToken), nullptr);
+  EXPECT_NE(store.authenticate(kFirstToken), nullptr);
+}
+
+TEST_F(TokenStoreTest, MissingDirectoryKeepsTokens) {
+  directory.write_file("client.token", kFirstToken);
+  TokenStore store = load_store();
+  std::filesystem::remove_all(directory.get_path());
+  EXPECT_THROW(store.reload(), TokenError);
+  EXPECT_NE(store.authenticate(kFirstToken), nullptr);
+}
+
+TEST(CredentialTest, ClientAndMonitorRolesAreDisjoint) {
+  const Credential client("a", TokenRole::kClient, kFirstToken);
+  const Credential monitor("b", TokenRole::kMonitor, kSecondToken);
+  EXPECT_TRUE(client.has_access(Access::kClient) && client.has_access(Access::kAnyToken));
+  EXPECT_FALSE(client.has_access(Access::kMonitor));
+  EXPECT_TRUE(monitor.has_access(Access::kMonitor) && monitor.has_access(Access::kAnyToken));
+  EXPECT_FALSE(monitor.has_access(Access::kClient) || monitor.has_access(Access::kAdmin));
+}
+
+}  // namespace
+}  // namespace tallytree

@@ -1,0 +1,119 @@
+#include "http/request_parser.h"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include <string>
+#include <vector>
+
+namespace tallytree::http {
+namespace {
+
+using Summaries = std::vector<std::string>;
+
+// Passes `input` in parts of `part_size` bytes, and returns one line per request or error.
+Summaries parse_requests(ByteView input, std::size_t part_size) {
+  RequestParser parser;
+  Summaries summaries;
+  Bytes buffer;
+  for (std::size_t offset = 0; offset < input.size(); offset += part_size) {
+    buffer.append(input.substr(offset, part_size));
+    for (ParseResult result{ParseStatus::kComplete};
+         !buffer.empty() && result.status == ParseStatus::kComplete;) {
+      result = parser.parse(buffer);
+      if (result.status == ParseStatus::kError) {
+        summaries.push_back(std::to_string(parser.get_problem().status));
+        return summaries;
+      }
+      if (result.status == ParseStatus::kComplete) {
+        const Request& request = parser.get_request();
+        summaries.push_back(fmt::format("{}|{}|{}|{}|{}", request.path, request.query,
+                                        request.authorization,
+                                        request.idempotency_key.value_or("-"), request.body));
+      }
+      buffer.erase(0, result.consumed_size);
+    }
+  }
+  return summaries;
+}
+
+void expect_requests(ByteView input, const Summaries& expected) {
+  for (const std::size_t part_size : {1, 2, 3, 4, 5, 7, 11, 64, 150, 1 << 30}) {
+    EXPECT_EQ(parse_requests(input, part_size), expected) << "part_size " << part_size;
+  }
+}
+
+const std::string kPost = "POST /a HTTP/1.1\r\nHost: h\r\n";
+const std::string kChunkedPost = kPost + "Transfer-Encoding: Chunked\r\n\r\n";
+
+TEST(RequestParserTest, ParsesPipelinedRequestsWithoutCarryingFieldsOver) {
+  expect_requests(kPost + "aUtHoRiZaTiOn:  t \r\nIDEMPOTENCY-KEY:k\r\ncontent-length: 2\r\n\r\n{}" +
+                      "\r\nGET http://h:1/b?c=d HTTP/1.1\r\nhost: h\r\n\r\nGET / HTTP/1.0\r\n\r\n",
+                  {"/a||t|k|{}", "/b|c=d||-|", "/|||-|"});
+}
+
+TEST(RequestParserTest, DecodesChunksAndIgnoresTrailers) {
+  expect_requests(kChunkedPost + "2;x=y\r\nab\r\n1\r\nc\r\n0\r\nIdempotency-Key: k\r\n\r\n" +
+                      kChunkedPost + "0\r\n\r\n",
+                  {"/a|||-|abc", "/a|||-|"});
+}
+
+TEST(RequestParserTest, RefusesMalformedRequests) {
+  for (const std::string& input :
+       {std::string("*1\r\n$4\r\nPING\r\n\r\n"), std::string("GET / HTTP/2.0\r\n\r\n"),
+        std::string("GET / HTTP/1.1\r\n\r\n"), kPost + "Host: h\r\n\r\n", kPost + "A : b\r\n\r\n",
+        kPost + "Idempotency-Key: a\r\nIdempotency-Key: b\r\n\r\n", kChunkedPost + "x\r\n"}) {
+    SCOPED_TRACE(input);
+    expect_requests(input, {"400"});
+  }
+}
+
+TEST(RequestParserTest, RefusesAmbiguousBodyLengths) {
+  for (const char* headers :
+       {"Content-Length: 1\r\nContent-Length: 2", "Content-Length: -1", "Transfer-Encoding: gzip",
+        "Transfer-Encoding: gzip, chunked", "Content-Length: 1\r\nTransfer-Encoding: chunked",
+        "Transfer-Encoding: chunked\r\nContent-Length: 1"}) {
+    SCOPED_TRACE(headers);
+    expect_requests(kPost + headers + "\r\n\r\n", {"400"});
+  }
+}
+
+TEST(RequestParserTest, EnforcesHeaderLimit) {
+  const Bytes prefix = kPost + "X: ";
+  const Bytes value(kMaxHeaderSize - prefix.size() - 4, 'x');
+  expect_requests(prefix + value + "\r\n\r\n", {"/a|||-|"});
+  expect_requests(prefix + value + "x\r\n\r\n", {"431"});
+  expect_requests("GET /" + Bytes(kMaxHeaderSize, 'x'), {"431"});
+}
+
+TEST(RequestParserTest, EnforcesBodyLimits) {
+  const Bytes body(kMaxBodySize, 'x');
+  expect_requests(kPost + "Content-Length: 4096\r\n\r\n" + body, {"/a|||-|" + body});
+  expect_requests(kPost + "Content-Length: 4097\r\n\r\n", {"413"});
+  expect_requests(kChunkedPost + "1000\r\n" + body + "\r\n1\r\n", {"413"});
+  expect_requests(kChunkedPost + "1;" + Bytes(kMaxEncodedBodySize, 'x'), {"413"});
+}
+
+TEST(RequestParserTest, AsksForContinueOnlyWhileTheBodyIsMissing) {
+  const Bytes header = kPost + "Expect: 100-Continue\r\nContent-Length: 2\r\n\r\n";
+  RequestParser parser;
+  EXPECT_EQ(parser.parse(header).status, ParseStatus::kContinue);
+  EXPECT_EQ(parser.parse("{}").status, ParseStatus::kComplete);
+  EXPECT_EQ(parser.parse(header + "{}").status, ParseStatus::kComplete);
+}
+
+TEST(RequestParserTest, DerivesPersistenceFromVersionAndConnectionHeader) {
+  const auto parse_persistence = [](const Bytes& input) {
+    RequestParser parser;
+    EXPECT_EQ(parser.parse(input + "\r\n").status, ParseStatus::kComplete);
+    return parser.get_request().style.persistence;
+  };
+  EXPECT_EQ(parse_persistence(kPost), Persistence::kImplicit);
+  EXPECT_EQ(parse_persistence(kPost + "Connection: TE, Close\r\n"), Persistence::kClose);
+  EXPECT_EQ(parse_persistence("GET / HTTP/1.0\r\n"), Persistence::kClose);
+  EXPECT_EQ(parse_persistence("GET / HTTP/1.0\r\nConnection: keep-alive\r\n"),
+            Persistence::kKeepAlive);
+}
+
+}  // namespace
+}  // namespace tallytree::http
