@@ -158,15 +158,12 @@ class FileLogStore::Implementation {
     std::unique_lock lock(mutex_);
     LogRecord record{log_.get_hard_state(), log_.get_commit_index()};
     RecordChain chain = log_.get_end().chain;
-    const raft::LogIndex snapshot_index = log_.get_snapshot_index();
-    const raft::LogIndex last_index = log_.get_last_index();
-    lock.unlock();
-
     for (const raft::LogWrite& write : batch) {
       merge_write(write, record);
     }
-    TALLYTREE_ASSERT(record.entries.empty() ||
-                     (record.first_index > snapshot_index && record.first_index <= last_index + 1));
+    TALLYTREE_ASSERT(log_.can_add_record(record));
+    lock.unlock();
+
     payload_.clear();
     append_encoded(payload_, record);
     const ByteView bytes = encoder_.encode_record(payload_, chain);

@@ -12,6 +12,17 @@ LogSummary::LogSummary(const SnapshotHeader& snapshot)
       commit_index_(snapshot.last_index),
       last_index_(snapshot.last_index) {}
 
+bool LogSummary::can_add_record(const LogRecord& record) const {
+  if (record.entries.empty()) {
+    return record.commit_index <= last_index_;
+  }
+  const raft::LogIndex last_index = record.first_index + record.entries.size() - 1;
+  return record.first_index > 0 && record.first_index - 1 <= last_index_ &&
+         std::max(record.first_index - 1, snapshot_index_) >= commit_index_ &&
+         last_index >= std::max(record.first_index, record.commit_index) &&
+         last_index > snapshot_index_;
+}
+
 void LogSummary::add_record(const LogRecord& record, std::uint64_t offset, LogPosition end) {
   if (!record.entries.empty()) {
     while (!locations_.empty() && locations_.back().first_index >= record.first_index) {

@@ -21,6 +21,9 @@ class LogSummary {
   // Describes an empty log after `snapshot`, whose last_index is 0 if there is no snapshot.
   explicit LogSummary(const SnapshotHeader& snapshot);
 
+  // Returns false if `record` leaves a gap, replaces a committed entry or commits a missing one.
+  // Its entries at or below the snapshot index do not count.
+  [[nodiscard]] bool can_add_record(const LogRecord& record) const;
   // `record` occupies [offset, end.offset) of segment end.segment_number.
   void add_record(const LogRecord& record, std::uint64_t offset, LogPosition end);
   // Returns the latest start that yields every entry after `index` and no replaced one, and forgets

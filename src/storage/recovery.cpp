@@ -41,15 +41,6 @@ SnapshotHeader replay_snapshot(const DataDirectory& directory, raft::LogVisitor&
   return *header;
 }
 
-bool can_follow_log(const LogRecord& record, const LogSummary& log) {
-  if (record.entries.empty()) {
-    return true;
-  }
-  const raft::LogIndex last_index = record.first_index + record.entries.size() - 1;
-  return record.first_index > 0 && record.first_index - 1 <= log.get_last_index() &&
-         last_index >= record.first_index && last_index > log.get_snapshot_index();
-}
-
 // Replays records from reader.get_offset() on. Returns false if the segment has data after them.
 bool replay_segment(RecordReader& reader, SegmentNumber segment_number, LogSummary& log,
                     raft::LogVisitor& visitor) {
@@ -60,7 +51,7 @@ bool replay_segment(RecordReader& reader, SegmentNumber segment_number, LogSumma
       return reader.is_remainder_unused();
     }
     const auto record = decode_payload<LogRecord>(payload);
-    if (!record || !can_follow_log(*record, log)) {
+    if (!record || !log.can_add_record(*record)) {
       return false;
     }
     log.add_record(*record, offset, {segment_number, reader.get_offset(), reader.get_chain()});

@@ -19,67 +19,7 @@ SharedBytes create_content(const std::string& label, std::size_t size) {
   return share_bytes(std::move(content));
 }
 
-std::string describe_bytes(const SharedBytes& bytes) {
-  return fmt::format("{}:{:x}", bytes.view.size(), std::hash<ByteView>()(bytes.view));
-}
-
 }  // namespace
-
-void StoreModel::begin_snapshot(raft::LogIndex last_index, raft::Term last_term) {
-  TALLYTREE_ASSERT(get_last_index() == 0 && !is_in_snapshot_);
-  snapshot = {last_index, last_term, {}};
-  is_in_snapshot_ = true;
-}
-
-void StoreModel::visit_snapshot_piece(SharedBytes piece) {
-  TALLYTREE_ASSERT(is_in_snapshot_);
-  snapshot.pieces.push_back(std::move(piece));
-}
-
-void StoreModel::end_snapshot() { TALLYTREE_ASSERT(std::exchange(is_in_snapshot_, false)); }
-
-void StoreModel::visit_write(raft::LogWrite write) {
-  TALLYTREE_ASSERT(!is_in_snapshot_ && !write.installed_snapshot);
-  apply_write(write);
-}
-
-void StoreModel::apply_write(const raft::LogWrite& write) {
-  hard_state = write.hard_state.value_or(hard_state);
-  if (write.installed_snapshot) {
-    snapshot = *write.installed_snapshot;
-    entries.clear();
-  }
-  if (!write.entries.empty()) {
-    const raft::LogIndex first_index = write.entries.front().index;
-    TALLYTREE_ASSERT(first_index > snapshot.last_index && first_index <= get_last_index() + 1);
-    entries.resize(first_index - snapshot.last_index - 1);
-    entries.insert(entries.end(), write.entries.begin(), write.entries.end());
-  }
-  commit_index = std::max({commit_index, write.commit_index, snapshot.last_index});
-  TALLYTREE_ASSERT(commit_index <= get_last_index());
-}
-
-void StoreModel::apply_compaction(const raft::Snapshot& new_snapshot) {
-  snapshot = new_snapshot;
-  commit_index = std::max(commit_index, snapshot.last_index);
-  std::erase_if(entries, [&](const auto& entry) { return entry.index <= snapshot.last_index; });
-}
-
-raft::LogIndex StoreModel::get_last_index() const { return snapshot.last_index + entries.size(); }
-
-std::string StoreModel::describe_state() const {
-  TALLYTREE_ASSERT(!is_in_snapshot_);
-  std::string text = fmt::format("term {} vote {} commit {} snapshot {}/{}", hard_state.term,
-                                 hard_state.voted_for ? int{*hard_state.voted_for} : -1,
-                                 commit_index, snapshot.last_index, snapshot.last_term);
-  for (const SharedBytes& piece : snapshot.pieces) {
-    text += " piece " + describe_bytes(piece);
-  }
-  for (const raft::LogEntry& entry : entries) {
-    text += fmt::format(" entry {}/{} {}", entry.index, entry.term, describe_bytes(entry.command));
-  }
-  return text;
-}
 
 raft::LogWrite create_append(raft::LogIndex first_index, std::size_t count, raft::Term term,
                              std::size_t command_size) {

@@ -1,4 +1,4 @@
-// A reference model of the stored state, and a FileLogStore in a temporary directory.
+// A FileLogStore in a temporary directory, beside its reference model.
 #pragma once
 
 #include <gtest/gtest.h>
@@ -15,35 +15,12 @@
 
 #include "storage/file.h"
 #include "storage/file_log_store.h"
+#include "support/store_model.h"
 
 namespace tallytree::storage {
 
 inline constexpr NodeId kNodeId{Role::kShard, 2, 1};
 inline constexpr SegmentSizes kSmallSegments{2 * kBlockSize, 4 * kBlockSize, 0};
-
-// Applies writes as log_store.h specifies, and checks the order of a replay's calls.
-class StoreModel final : public raft::LogVisitor {
- public:
-  void begin_snapshot(raft::LogIndex last_index, raft::Term last_term) override;
-  void visit_snapshot_piece(SharedBytes piece) override;
-  void end_snapshot() override;
-  void visit_write(raft::LogWrite write) override;
-
-  void apply_write(const raft::LogWrite& write);
-  void apply_compaction(const raft::Snapshot& snapshot);
-
-  [[nodiscard]] raft::LogIndex get_last_index() const;
-  // Equal states have equal descriptions.
-  [[nodiscard]] std::string describe_state() const;
-
-  raft::HardState hard_state;
-  raft::LogIndex commit_index = 0;
-  raft::Snapshot snapshot;
-  std::vector<raft::LogEntry> entries;
-
- private:
-  bool is_in_snapshot_ = false;
-};
 
 // Returns a write of `count` entries with commands of `command_size` bytes that name index and
 // term.

@@ -1,0 +1,18 @@
+option(TALLYTREE_FUZZ "Link the libFuzzer targets; tests/fuzz/run configures such a build" OFF)
+
+# Defines <name>_fuzzer. The remaining arguments are its libraries. Without TALLYTREE_FUZZ it is
+# only compiled, so that every build checks it against the current headers.
+function(add_fuzzer name)
+  if(TALLYTREE_FUZZ)
+    add_executable(${name}_fuzzer ${name}_fuzzer.cpp fuzzer.cpp)
+    target_link_options(${name}_fuzzer PRIVATE -fsanitize=fuzzer)
+  else()
+    add_library(${name}_fuzzer OBJECT ${name}_fuzzer.cpp)
+  endif()
+  target_include_directories(${name}_fuzzer PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
+endfunction()
+
+add_fuzzer(http tallytree_http)
+add_fuzzer(resp tallytree_resp)
+add_fuzzer(storage tallytree_storage)
