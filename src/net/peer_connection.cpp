@@ -68,17 +68,19 @@ bool PeerConnection::is_writable() const {
 }
 
 void PeerConnection::handle_open() {
-  const std::optional<NodeId> certified_id = parse_node_id(stream_.get_peer_name());
-  if (!certified_id) {
-    context_.observer.handle_failure(*this, "the certificate's common name is not a node id", true);
-  } else if (is_dialed_ ? peer_ != certified_id
-                        : !context_.observer.is_inbound_allowed(*certified_id)) {
-    context_.observer.handle_failure(
-        *this, fmt::format("unexpected certificate of {}", format_node_id(*certified_id)), true);
-  } else {
-    peer_ = certified_id;
-    send_frame(encode(PeerHello{kWireVersion, context_.cluster_id, format_node_id(context_.id)}));
+  const std::string name = stream_.get_peer_name();
+  if (!is_dialed_) {
+    peer_ = parse_node_id(name);
   }
+  const std::optional<std::string> refusal =
+      peer_ && format_node_id(*peer_) == name
+          ? context_.observer.check_peer(*this)
+          : fmt::format("the certificate has the unexpected common name {:?}", name);
+  if (refusal) {
+    context_.observer.handle_failure(*this, *refusal, true);
+    return;
+  }
+  send_frame(encode(PeerHello{kWireVersion, context_.cluster_id, format_node_id(context_.id)}));
 }
 
 void PeerConnection::handle_input() {

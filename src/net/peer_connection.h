@@ -25,7 +25,9 @@ class PeerObserver {
  public:
   virtual ~PeerObserver() = default;
 
-  [[nodiscard]] virtual bool is_inbound_allowed(NodeId peer) const = 0;
+  // Returns why the certified peer may not use `connection`, or nullopt if it may.
+  [[nodiscard]] virtual std::optional<std::string> check_peer(
+      const PeerConnection& connection) const = 0;
   // The peer's hello is valid. Must not destroy the connection.
   virtual void handle_authentication(PeerConnection& connection) = 0;
   // May throw DecodeError, which closes the connection.
@@ -59,8 +61,7 @@ class PeerConnection final : private StreamHandler {
   [[nodiscard]] std::optional<NodeId> get_peer() const { return peer_; }
   [[nodiscard]] bool is_dialed() const { return is_dialed_; }
   [[nodiscard]] const std::string& get_address() const { return address_; }
-  // Returns whether the context's current CAs accept the peer's certificate.
-  [[nodiscard]] bool is_trusted() const { return stream_.is_peer_trusted(context_.tls); }
+  [[nodiscard]] const Stream& get_stream() const { return stream_; }
 
  private:
   void handle_open() override;

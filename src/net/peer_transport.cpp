@@ -25,10 +25,8 @@ constexpr std::size_t kMaxHandshakeCount = 1024;
 
 // Has either one connection or a pending timer.
 struct PeerTransport::Dialer {
-  Dialer(EventLoop& loop, Endpoint peer_endpoint, Callback dial)
-      : endpoint(std::move(peer_endpoint)), timer(loop, std::move(dial)) {}
+  Dialer(EventLoop& loop, Callback dial) : timer(loop, std::move(dial)) {}
 
-  Endpoint endpoint;
   Timer timer;
   Duration delay = kMinRedialDelay;
   TimePoint authenticated_at = kNever;
@@ -42,14 +40,15 @@ std::size_t PeerTransport::NodeIdHash::operator()(NodeId id) const {
 
 PeerTransport::PeerTransport(EventLoop& loop, const TransportConfig& config, TlsContext tls)
     : context_{loop, *this, std::move(tls), config.cluster_id, config.id, {}},
-      listen_host_(config.listen_host) {
+      listen_host_(config.listen_host),
+      endpoints_(config.endpoints) {
   if (config.listen_port) {
     listener_ =
         std::make_unique<Listener>(loop, Endpoint{config.listen_host, *config.listen_port},
                                    [this](Socket socket) { accept_connection(std::move(socket)); });
   }
-  for (const auto& [peer, endpoint] : config.dialed_peers) {
-    dialers_[peer] = std::make_unique<Dialer>(loop, endpoint, [this, id = peer] { dial_peer(id); });
+  for (const NodeId peer : config.dialed_peers) {
+    dialers_[peer] = std::make_unique<Dialer>(loop, [this, peer] { dial_peer(peer); });
   }
 }
 
@@ -64,26 +63,30 @@ void PeerTransport::start(ProtocolNode& node) {
 
 void PeerTransport::update_endpoints(const PeerEndpoints& endpoints) {
   for (const auto& [peer, endpoint] : endpoints) {
-    if (const auto entry = dialers_.find(peer); entry != dialers_.end()) {
-      entry->second->endpoint = endpoint;
-    }
+    endpoints_[peer] = endpoint;
   }
+  close_outdated_connections();
 }
 
 void PeerTransport::update_tls(TlsContext tls) {
   context_.tls = std::move(tls);
-  // A handshake in progress would verify against the old CAs.
-  std::vector<PeerConnection*> outdated;
+  close_outdated_connections();
+}
+
+void PeerTransport::close_outdated_connections() {
+  std::vector<std::pair<PeerConnection*, std::string>> outdated;
   for (const auto& [key, connection] : handshakes_) {
-    outdated.push_back(connection.get());
+    outdated.emplace_back(connection.get(), "the handshake began before a reload");
   }
   for (const auto& [peer, connection] : peers_) {
-    if (!connection->is_trusted()) {
-      outdated.push_back(connection.get());
+    if (const std::optional<std::string> refusal = check_peer(*connection)) {
+      outdated.emplace_back(connection.get(), *refusal);
+    } else if (!connection->get_stream().is_peer_trusted(context_.tls)) {
+      outdated.emplace_back(connection.get(), "the current CAs do not accept the certificate");
     }
   }
-  for (PeerConnection* connection : outdated) {
-    handle_failure(*connection, "the reloaded CAs have not verified the certificate", false);
+  for (const auto& [connection, cause] : outdated) {
+    handle_failure(*connection, cause, false);
   }
 }
 
@@ -119,7 +122,7 @@ void PeerTransport::accept_connection(Socket socket) {
 }
 
 void PeerTransport::dial_peer(NodeId peer) {
-  const ConnectOptions options{dialers_.at(peer)->endpoint, listen_host_, kConnectTimeout};
+  const ConnectOptions options{endpoints_.at(peer), listen_host_, kConnectTimeout};
   add_handshake(std::make_unique<PeerConnection>(context_, options, peer));
 }
 
@@ -145,6 +148,20 @@ bool PeerTransport::is_inbound_allowed(NodeId peer) const {
       return self.role == Role::kRoot;
   }
   return false;
+}
+
+std::optional<std::string> PeerTransport::check_peer(const PeerConnection& connection) const {
+  const NodeId peer = connection.get_peer().value();
+  if (!connection.is_dialed() && !is_inbound_allowed(peer)) {
+    return fmt::format("that node may not connect to {}", format_node_id(context_.id));
+  }
+  const auto entry = endpoints_.find(peer);
+  if (is_replica(peer) && entry != endpoints_.end() &&
+      !connection.get_stream().has_peer_host(entry->second.host)) {
+    return fmt::format("the certificate is not valid for the replica's configured host {}",
+                       entry->second.host);
+  }
+  return std::nullopt;
 }
 
 void PeerTransport::handle_authentication(PeerConnection& connection) {

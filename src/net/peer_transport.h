@@ -7,6 +7,7 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "net/listener.h"
 #include "net/log_limiter.h"
@@ -26,7 +27,10 @@ struct TransportConfig {
   std::optional<std::uint16_t> listen_port;
   // The peers to keep a connection open to. Any other node with a valid certificate may connect
   // if its role allows it, so children can be added without changing their parents' configuration.
-  PeerEndpoints dialed_peers;
+  std::vector<NodeId> dialed_peers;
+  // Has an entry for each dialed peer. A replica with an entry needs a certificate for that host,
+  // so that its previous host cannot also act as the replica after a move.
+  PeerEndpoints endpoints;
 };
 
 // Totals since construction.
@@ -47,7 +51,7 @@ class PeerTransport final : public Environment, private PeerObserver {
 
   // Starts dialing. Call once, before the loop runs; `node` must outlive the loop's last iteration.
   void start(ProtocolNode& node);
-  // Applies to later connection attempts. Entries for peers that are not dialed are ignored.
+  // Adds or replaces entries of config.endpoints, and closes the connections of moved replicas.
   void update_endpoints(const PeerEndpoints& endpoints);
   // Also closes the connections whose certificates the CAs of `tls` do not accept.
   void update_tls(TlsContext tls);
@@ -69,7 +73,8 @@ class PeerTransport final : public Environment, private PeerObserver {
     std::size_t operator()(NodeId id) const;
   };
 
-  [[nodiscard]] bool is_inbound_allowed(NodeId peer) const override;
+  [[nodiscard]] std::optional<std::string> check_peer(
+      const PeerConnection& connection) const override;
   void handle_authentication(PeerConnection& connection) override;
   void handle_frame(NodeId peer, ByteView frame) override;
   void handle_failure(PeerConnection& connection, const std::string& cause,
@@ -79,9 +84,12 @@ class PeerTransport final : public Environment, private PeerObserver {
   void dial_peer(NodeId peer);
   void add_handshake(std::unique_ptr<PeerConnection> connection);
   void schedule_redial(Dialer& dialer);
+  void close_outdated_connections();
+  [[nodiscard]] bool is_inbound_allowed(NodeId peer) const;
 
   PeerContext context_;
   std::string listen_host_;
+  PeerEndpoints endpoints_;
   ProtocolNode* node_ = nullptr;
   std::unique_ptr<Listener> listener_;
   std::map<NodeId, std::unique_ptr<Dialer>> dialers_;

@@ -353,6 +353,10 @@ std::string Stream::get_peer_name() const {
   return connection_->tls_ ? connection_->tls_->get_peer_name() : std::string();
 }
 
+bool Stream::has_peer_host(const std::string& host) const {
+  return connection_->tls_ && connection_->tls_->has_peer_host(host);
+}
+
 bool Stream::is_peer_trusted(const TlsContext& tls) const {
   return connection_->tls_ && connection_->tls_->is_peer_trusted(tls);
 }

@@ -72,6 +72,8 @@ class Stream {
 
   // Returns the common name of the peer's verified certificate, or an empty string.
   [[nodiscard]] std::string get_peer_name() const;
+  // Returns whether the peer's certificate is valid for the DNS name or IP address `host`.
+  [[nodiscard]] bool has_peer_host(const std::string& host) const;
   // Returns whether the CAs of `tls` accept the certificate that the peer presented.
   [[nodiscard]] bool is_peer_trusted(const TlsContext& tls) const;
   // Returns "address:port", for logs.

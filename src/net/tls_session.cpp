@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 
 #include <array>
 #include <new>
@@ -130,6 +131,16 @@ std::string TlsSession::get_peer_name() const {
     return {};
   }
   return get_common_name(certificate);
+}
+
+bool TlsSession::has_peer_host(const std::string& host) const {
+  X509* certificate = SSL_get0_peer_certificate(handle_.get());
+  if (certificate == nullptr) {
+    return false;
+  }
+  return 1 == (is_numeric_host(host)
+                   ? X509_check_ip_asc(certificate, host.c_str(), 0)
+                   : X509_check_host(certificate, host.data(), host.size(), 0, nullptr));
 }
 
 bool TlsSession::is_peer_trusted(const TlsContext& context) const {

@@ -45,6 +45,7 @@ class TlsSession {
   // Not empty once the session has failed.
   [[nodiscard]] const std::string& get_error() const { return error_; }
   [[nodiscard]] std::string get_peer_name() const;
+  [[nodiscard]] bool has_peer_host(const std::string& host) const;
   [[nodiscard]] bool is_peer_trusted(const TlsContext& context) const;
 
  private:

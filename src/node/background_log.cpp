@@ -18,13 +18,13 @@ constexpr Duration kFlushTimeout = 1s;
 
 }  // namespace
 
-BackgroundLog::BackgroundLog(const std::string& logger_name)
+BackgroundLog::BackgroundLog()
     : previous_logger_(spdlog::default_logger()),
       writer_(std::make_shared<spdlog::details::thread_pool>(kQueueSize, 1)) {
   auto logger = std::make_shared<spdlog::async_logger>(
-      logger_name, std::make_shared<spdlog::sinks::stderr_sink_st>(), writer_,
+      "node", std::make_shared<spdlog::sinks::stderr_sink_st>(), writer_,
       spdlog::async_overflow_policy::overrun_oldest);
-  logger->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l %n: %v", spdlog::pattern_time_type::utc);
+  logger->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
   spdlog::set_default_logger(std::move(logger));
 }
 

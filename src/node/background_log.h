@@ -3,7 +3,6 @@
 #include <spdlog/fwd.h>
 
 #include <memory>
-#include <string>
 
 namespace spdlog::details {
 class thread_pool;  // NOLINT(readability-identifier-naming)
@@ -15,7 +14,7 @@ namespace tallytree {
 // reader stalls, the oldest queued messages are discarded, so logging never blocks the caller.
 class BackgroundLog {
  public:
-  explicit BackgroundLog(const std::string& logger_name);
+  BackgroundLog();
   BackgroundLog(const BackgroundLog&) = delete;
   BackgroundLog& operator=(const BackgroundLog&) = delete;
   // Waits up to 1 s for the queued messages.

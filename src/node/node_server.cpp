@@ -22,8 +22,14 @@ ClusterConfig copy_settings(ClusterConfig cluster) {
 }
 
 net::PeerEndpoints list_peer_endpoints(const ClusterConfig& cluster, const TreeConfig& tree) {
+  std::vector<NodeId> peers = list_dialed_peers(tree);
+  for (const NodeConfig& node : cluster.nodes) {
+    if (is_replica(node.id)) {
+      peers.push_back(node.id);
+    }
+  }
   net::PeerEndpoints endpoints;
-  for (const NodeId peer : list_dialed_peers(tree)) {
+  for (const NodeId peer : peers) {
     const NodeConfig& config = get_node_config(cluster, peer);
     endpoints[peer] = {config.host, config.peer_port};
   }
@@ -32,8 +38,11 @@ net::PeerEndpoints list_peer_endpoints(const ClusterConfig& cluster, const TreeC
 
 net::TransportConfig create_transport_config(const ClusterConfig& cluster, const NodeConfig& node,
                                              const TreeConfig& tree) {
-  return {node.id, cluster.cluster_id, node.listen,
+  return {node.id,
+          cluster.cluster_id,
+          node.listen,
           node.peer_port == 0 ? std::nullopt : std::optional(node.peer_port),
+          list_dialed_peers(tree),
           list_peer_endpoints(cluster, tree)};
 }
 
@@ -77,7 +86,8 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
   loop.update_now();
   transport_.start(*node_);
   driver_.emplace(loop, *node_);
-  spdlog::info("started in cluster {}; http_port is {}", settings_.cluster_id,
+  spdlog::info("{} of cluster {} serves HTTP on {}", format_node_id(options.id),
+               settings_.cluster_id,
                net::format_endpoint({node_config_.listen, node_config_.http_port}));
 }
 

@@ -23,7 +23,7 @@ void run_node(const NodeOptions& options) {
       server->begin_drain();
     }
   });
-  const BackgroundLog log(format_node_id(options.id));
+  const BackgroundLog log;
   NodeServer node_server(loop, options, [&loop] { loop.stop(); });
   server = &node_server;
   loop.run();

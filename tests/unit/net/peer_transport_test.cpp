@@ -53,12 +53,14 @@ class PeerTransportTest : public testing::Test {
   }
   std::unique_ptr<TestNode> start_parent(const std::string& name, const TlsConfig& tls) {
     return std::make_unique<TestNode>(
-        loop, TransportConfig{parse_id(name), "cluster", "127.0.0.1", 0, {}}, tls);
+        loop, TransportConfig{parse_id(name), "cluster", "127.0.0.1", 0, {}, {}}, tls);
   }
   std::unique_ptr<TestNode> start_child(const std::string& name, const TlsConfig& tls,
                                         const std::string& cluster_id = "cluster") {
     return std::make_unique<TestNode>(
-        loop, TransportConfig{parse_id(name), cluster_id, "127.0.0.1", {}, get_parent_endpoints()},
+        loop,
+        TransportConfig{
+            parse_id(name), cluster_id, "127.0.0.1", {}, {parent->id}, get_parent_endpoints()},
         tls);
   }
   std::unique_ptr<TestNode> connect_child(const std::string& name) {
@@ -218,6 +220,16 @@ TEST_F(PeerTransportTest, RefusesParentWithCertificateOfAnotherNode) {
   ASSERT_TRUE(wait_until(
       [&] { return child->transport.get_connection_counts().protocol_error_count > 0; }));
   EXPECT_THAT(child->events, IsEmpty());
+}
+
+TEST_F(PeerTransportTest, RefusesPreviousHostOfMovedReplica) {
+  const auto child = connect_child("root-1");
+  parent->transport.update_endpoints({{child->id, {"127.0.0.1", 1}}});
+  EXPECT_EQ(parent->transport.get_peer_count(), 1);
+  parent->transport.update_endpoints({{child->id, {"127.0.0.2", 1}}});
+  EXPECT_THAT(parent->events, ElementsAre("connect root-1", "disconnect root-1"));
+  parent->events.clear();
+  expect_refusal();
 }
 
 TEST_F(PeerTransportTest, KeepsConnectionUntilItsAuthorityIsRemoved) {
