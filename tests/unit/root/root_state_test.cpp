@@ -1,0 +1,115 @@
+#include "root/root_state.h"
+
+#include <gmock/gmock.h>
+
+namespace tallytree {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+
+class RootStateTest : public testing::Test, public RootObserver {
+ public:
+  RootStateTest() { state.set_observer(this); }
+
+  [[nodiscard]] raft::Term get_term() const override { return 1; }
+  void handle_block(std::uint8_t shard, const SaleBlock& block) override {
+    blocks.emplace_back(shard, block.block.first_seat, block.block.range.count);
+  }
+  void handle_seal(SaleId /*sale_id*/) override {}
+  void handle_command_result(Status result) override { status = result; }
+
+  Status apply(const RootCommand& command) {
+    state.apply_entry({++index, 1, share_bytes(encode(command))});
+    return status;
+  }
+  Status create_sale(const std::string& name, SaleSettings settings, std::uint64_t version = 0) {
+    return apply(CreateCommand{0, name, settings, version, {}, 2});
+  }
+  Status control_sale(SaleAction action, std::uint64_t version) {
+    return apply(ControlCommand{0, get_sale().id, action, version});
+  }
+  void report_length(std::uint8_t shard, SeatCount length) {
+    apply(CutCommand{0, {{shard, {get_sale().id, length}}}});
+  }
+  [[nodiscard]] const SaleRecord& get_sale(const std::string& name = "tour") const {
+    return *state.get_directory().find_by_name(name);
+  }
+
+  RootState state;
+  raft::LogIndex index = 0;
+  Status status = Status::kUnavailable;
+  // Shard, first seat and count.
+  std::vector<std::tuple<int, SeatCount, SeatCount>> blocks;
+};
+
+TEST_F(RootStateTest, ServesEachLengthOnceAndClipsTheLastBlock) {
+  ASSERT_EQ(create_sale("tour", {10}), Status::kCreated);
+  report_length(0, 4);
+  report_length(0, 4);
+  report_length(0, 3);
+  report_length(1, 9);
+  report_length(0, 8);
+  EXPECT_THAT(blocks, ElementsAre(FieldsAre(0, 1, 4), FieldsAre(1, 5, 6)));
+  EXPECT_EQ(get_sale().state, SaleState::kSealed);
+  EXPECT_THAT(get_sale().final_lengths, ElementsAre(4, 6));
+}
+
+TEST_F(RootStateTest, RaisesTheAlarmOnlyAfterTheSeal) {
+  create_sale("tour", {2});
+  report_length(0, 1);
+  apply(AlarmCommand{get_sale().id});
+  EXPECT_FALSE(get_sale().has_alarm_fired);
+  report_length(1, 1);
+  apply(AlarmCommand{get_sale().id});
+  EXPECT_TRUE(get_sale().has_alarm_fired);
+}
+
+TEST_F(RootStateTest, RefusesADelayedCopyOfAPause) {
+  create_sale("tour", {2});
+  const std::uint64_t open_version = get_sale().version;
+  EXPECT_EQ(control_sale(SaleAction::kPause, open_version), Status::kOk);
+  EXPECT_EQ(control_sale(SaleAction::kResume, get_sale().version), Status::kOk);
+  EXPECT_EQ(control_sale(SaleAction::kPause, open_version), Status::kVersionConflict);
+  EXPECT_EQ(get_sale().state, SaleState::kOpen);
+}
+
+TEST_F(RootStateTest, DeletesOnlyAFinishedSaleAndNeverReusesItsName) {
+  create_sale("tour", {2});
+  EXPECT_EQ(control_sale(SaleAction::kDelete, get_sale().version), Status::kInvalidState);
+  EXPECT_EQ(control_sale(SaleAction::kClose, get_sale().version), Status::kOk);
+  report_length(0, 1);
+  EXPECT_TRUE(blocks.empty());
+  EXPECT_EQ(control_sale(SaleAction::kDelete, get_sale().version), Status::kOk);
+  EXPECT_EQ(create_sale("tour", {2}), Status::kSaleExists);
+}
+
+TEST_F(RootStateTest, OpensSalesWithOneTimeInOneEntry) {
+  create_sale("tour", {2, 1, 50});
+  create_sale("encore", {2, 1, 70});
+  EXPECT_EQ(create_sale("encore", {2, 1, 50}, get_sale("encore").version), Status::kOk);
+  apply(OpenCommand{49});
+  EXPECT_EQ(get_sale().state, SaleState::kScheduled);
+  apply(OpenCommand{50});
+  EXPECT_EQ(get_sale().state, SaleState::kOpen);
+  EXPECT_EQ(get_sale("encore").state, SaleState::kOpen);
+  EXPECT_EQ(create_sale("tour", {2, 1, 90}, get_sale().version), Status::kSaleExists);
+}
+
+TEST_F(RootStateTest, ContinuesFromASnapshot) {
+  create_sale("tour", {10});
+  report_length(0, 4);
+  const std::vector<SharedBytes> pieces = state.create_snapshot();
+  report_length(1, 6);
+  const auto loader = state.create_loader();
+  for (const SharedBytes& piece : pieces) {
+    loader->add_piece(piece.view);
+  }
+  loader->finish();
+  report_length(0, 5);
+  EXPECT_THAT(blocks.back(), FieldsAre(0, 5, 1));
+  EXPECT_EQ(state.get_allocations().at(get_sale().id).shards[0].retained_blocks.size(), 2);
+}
+
+}  // namespace
+}  // namespace tallytree

@@ -1,0 +1,87 @@
+#include "shard/delivery_tracker.h"
+
+#include <gtest/gtest.h>
+
+namespace tallytree {
+namespace {
+
+// A ledger of one seat, logged and served in the tracker's term.
+class DeliveryTrackerTest : public testing::Test {
+ public:
+  static constexpr IndexRange kSeat = {0, 1};
+
+  DeliveryTrackerTest() {
+    ledger.keys.insert_key(0, "key", 1);
+    ledger.add_block({kSeat, 1});
+    tracker.record_served_length(now);
+  }
+
+  // Returns "gaps/unconfirmed", or "waiting".
+  std::string settle(DeliveryTracker& settling_tracker, std::uint64_t start_revival_count = 0) {
+    const auto reply = settling_tracker.settle_prefix(1, start_revival_count, now);
+    return reply ? std::to_string(reply->gaps) + "/" + std::to_string(reply->unconfirmed)
+                 : "waiting";
+  }
+  void apply_gap() {
+    ledger.deliveries.set_state(kSeat, DeliveryState::kGap);
+    tracker.handle_applied_gap(kSeat);
+  }
+
+  TimePoint now{1h};
+  Ledger ledger{{}};
+  EntryBuilder entries;
+  DeliveryTracker tracker{1, ledger, entries, 1, now};
+};
+
+TEST_F(DeliveryTrackerTest, WaitsForTheReceipt) {
+  EXPECT_EQ(settle(tracker), "waiting");
+  tracker.record_written(kSeat);
+  EXPECT_EQ(settle(tracker), "0/0");
+  EXPECT_EQ(tracker.begin_redelivery(kSeat, now), kNoReceiptNeeded);
+}
+
+TEST_F(DeliveryTrackerTest, NeverMakesAGapOfACountedSeat) {
+  now += kDeliveryTimeout;
+  EXPECT_EQ(settle(tracker), "0/1");
+  tracker.record_gone(kSeat, tracker.get_original_delivery_id());
+  EXPECT_EQ(settle(tracker), "0/1");
+}
+
+TEST_F(DeliveryTrackerTest, WaitsForAProposedGapBeyondTheTimeout) {
+  tracker.record_gone(kSeat, tracker.get_original_delivery_id());
+  now += 10 * kDeliveryTimeout;
+  EXPECT_EQ(settle(tracker), "waiting");
+  apply_gap();
+  EXPECT_EQ(settle(tracker), "1/0");
+}
+
+TEST_F(DeliveryTrackerTest, CountsARepeatedGoneReceiptOnce) {
+  ASSERT_TRUE(tracker.begin_redelivery(kSeat, now));
+  tracker.record_gone(kSeat, tracker.get_original_delivery_id());
+  tracker.record_gone(kSeat, tracker.get_original_delivery_id());
+  now += kDeliveryTimeout;
+  EXPECT_EQ(settle(tracker), "0/1");
+}
+
+TEST_F(DeliveryTrackerTest, RevivesAGapBeforeDeliveringIt) {
+  tracker.record_gone(kSeat, tracker.get_original_delivery_id());
+  apply_gap();
+  EXPECT_EQ(settle(tracker), "1/0");
+  EXPECT_FALSE(tracker.begin_redelivery(kSeat, now));
+  ledger.deliveries.set_state(kSeat, DeliveryState::kUnconfirmed);
+  tracker.handle_applied_revival(kSeat, now);
+  EXPECT_TRUE(tracker.begin_redelivery(kSeat, now));
+  EXPECT_EQ(settle(tracker, 0), "1/0");
+  EXPECT_EQ(settle(tracker, 1), "waiting");
+}
+
+TEST_F(DeliveryTrackerTest, DeclaresNoGapForASeatOfAnEarlierTerm) {
+  DeliveryTracker successor(1, ledger, entries, 2, now);
+  successor.record_gone(kSeat, successor.get_original_delivery_id());
+  successor.record_gone(kSeat, successor.begin_redelivery(kSeat, now).value_or(0));
+  now += kDeliveryTimeout;
+  EXPECT_EQ(settle(successor), "0/1");
+}
+
+}  // namespace
+}  // namespace tallytree

@@ -1,0 +1,89 @@
+#include "shard/shard_state.h"
+
+#include <gtest/gtest.h>
+
+namespace tallytree {
+namespace {
+
+constexpr SaleId kSaleId = 7;
+constexpr HashKey kHashKey = {1, 2, 3};
+
+class ShardStateTest : public testing::Test {
+ public:
+  ShardStateTest() { apply(CreateLedger{kSaleId, kHashKey}); }
+
+  void apply(const ShardOperation& operation) {
+    state.apply_entry({1, 1, share_bytes(encode(operation))});
+  }
+  [[nodiscard]] const Ledger& get_ledger() const { return *state.get_ledgers().at(kSaleId); }
+  [[nodiscard]] std::optional<SeatCount> find_index(ByteView key) const {
+    const auto record = get_ledger().keys.find_key(hash_claim_key(kHashKey, key), key);
+    return record ? std::optional(record->first_index) : std::nullopt;
+  }
+  // Returns "seat=key" for each row.
+  [[nodiscard]] std::string list_rows(SeatCount after, SeatCount last, bool is_gaps_only) const {
+    const Bytes page = get_ledger().encode_page({kSaleId, after, last, is_gaps_only});
+    std::string text;
+    for (const SeatRow& row : decode<std::vector<SeatRow>>(page)) {
+      text.append(std::to_string(row.seat)).append("=").append(row.key).append(" ");
+    }
+    return text;
+  }
+
+  ShardState state;
+};
+
+TEST_F(ShardStateTest, DeduplicatesKeysAndSkipsVoidedOnes) {
+  apply(VoidRequest{kSaleId, "voided"});
+  for (const ByteView key : {"a", "voided", "a", "b"}) {
+    apply(ClaimRequest{kSaleId, 3, key});
+  }
+  EXPECT_EQ(find_index("a"), 0);
+  EXPECT_EQ(find_index("b"), 3);
+  EXPECT_FALSE(find_index("voided"));
+}
+
+TEST_F(ShardStateTest, ListsSeatsAcrossBlocksAndClipsTheLastClaim) {
+  apply(ClaimRequest{kSaleId, 2, "a"});
+  apply(ClaimRequest{kSaleId, 3, "b"});
+  apply(SaleBlock{kSaleId, {{0, 2}, 1}});
+  apply(SaleBlock{kSaleId, {{2, 2}, 9}});
+  apply(WrittenReceipt{kSaleId, {0, 2}});
+  EXPECT_EQ(list_rows(0, 10, false), "1=a 2=a 9=b 10=b ");
+  EXPECT_EQ(list_rows(1, 9, false), "2=a 9=b ");
+  EXPECT_EQ(list_rows(0, 10, true), "9=b 10=b ");
+  EXPECT_EQ(list_rows(10, 20, false), "");
+  EXPECT_EQ(get_ledger().create_grant(kSaleId, {2, 3}).quantity, 2);
+}
+
+TEST_F(ShardStateTest, RestoresASnapshotThatLaterWritesDoNotChange) {
+  constexpr SeatCount kKeyCount = 100'000;
+  for (SeatCount index = 0; index < kKeyCount; ++index) {
+    apply(ClaimRequest{kSaleId, 1, "key-" + std::to_string(index)});
+    apply(SaleBlock{kSaleId, {{index, 1}, index * 2 + 1}});
+  }
+  apply(WrittenReceipt{kSaleId, {0, kKeyCount - 1}});
+  apply(DeclareGap{kSaleId, {kKeyCount - 1, 1}});
+  apply(VoidRequest{kSaleId, "key-5"});
+  const std::vector<SharedBytes> pieces = state.create_snapshot();
+  apply(ClaimRequest{kSaleId, 1, "later"});
+  apply(DeleteLedger{kSaleId});
+  while (state.release_deleted_memory()) {
+  }
+
+  const auto loader = state.create_loader();
+  for (const SharedBytes& piece : pieces) {
+    loader->add_piece(piece.view);
+  }
+  loader->finish();
+  for (SeatCount index = 0; index < kKeyCount; ++index) {
+    ASSERT_EQ(find_index("key-" + std::to_string(index)), index);
+  }
+  EXPECT_FALSE(find_index("later"));
+  EXPECT_TRUE(get_ledger().is_voided("key-5"));
+  EXPECT_EQ(get_ledger().deliveries.get_gap_count(), 1);
+  EXPECT_EQ(list_rows(0, kKeyCount * 2, true), "199999=key-99999 ");
+}
+
+}  // namespace
+}  // namespace tallytree

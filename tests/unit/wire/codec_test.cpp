@@ -1,0 +1,58 @@
+#include "wire/codec.h"
+
+#include <gtest/gtest.h>
+
+#include "wire/requests.h"
+
+namespace tallytree {
+namespace {
+
+using namespace std::string_view_literals;
+
+// The example in docs/wire-format.md.
+constexpr ByteView kClaim = "\x00\x07\0\0\0\0\0\0\0\x02\0\x03"sv;
+
+TEST(CodecTest, EncodesTheDocumentedClaim) {
+  EXPECT_EQ(encode(Request(ClaimRequest{7, 2, "fan"})), Bytes(kClaim) + "fan");
+}
+
+TEST(CodecTest, RoundTripsLengthsAroundEachPrefixSize) {
+  for (const std::size_t size : {0, 127, 128, 16'383, 16'384, 3'000'000}) {
+    const Bytes text(size, 'x');
+    EXPECT_EQ(decode<Bytes>(encode(text)), text);
+  }
+}
+
+TEST(CodecTest, RejectsEveryTruncationAndTrailingBytes) {
+  const Bytes encoded = encode(SaleRecord{.name = "tour", .final_lengths = {1, 2}});
+  for (std::size_t size = 0; size < encoded.size(); ++size) {
+    EXPECT_THROW((void)decode<SaleRecord>(ByteView(encoded).substr(0, size)), DecodeError);
+  }
+  EXPECT_THROW((void)decode<SaleRecord>(encoded + "x"), DecodeError);
+}
+
+TEST(CodecTest, RejectsUnknownTagsAndOversizedLengths) {
+  EXPECT_THROW((void)decode<Request>("\x7F"), DecodeError);
+  EXPECT_THROW((void)decode<std::vector<std::uint64_t>>("\xFF\xFF\xFF\xFF\x0F"), DecodeError);
+}
+
+TEST(SaleTest, ValidatesKeysAndNames) {
+  EXPECT_TRUE(is_valid_key(" ~"));
+  EXPECT_TRUE(is_valid_key(std::string(kMaxKeySize, 'k')));
+  for (const ByteView key : {""sv, "."sv, ".."sv, "a\x7F"sv, "a\x1F"sv, "\xC3\xA9"sv}) {
+    EXPECT_FALSE(is_valid_key(key)) << key;
+  }
+  EXPECT_FALSE(is_valid_key(std::string(kMaxKeySize + 1, 'k')));
+  EXPECT_TRUE(is_valid_sale_name("Az09._:-"));
+  EXPECT_FALSE(is_valid_sale_name("a/b"));
+}
+
+// Stored ledgers depend on this function. The value is from the SipHash paper's appendix.
+TEST(SaleTest, HashesKeysWithSipHash24) {
+  const HashKey hash_key = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
+  EXPECT_EQ(hash_claim_key(hash_key, "\0\1\2\3\4\5\6\7\10\11\12\13\14\15\16"sv),
+            0xA129CA6149BE45E5U);
+}
+
+}  // namespace
+}  // namespace tallytree
