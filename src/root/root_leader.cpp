@@ -66,6 +66,7 @@ void RootLeader::handle_shard_messages(std::uint8_t shard, LinkKey link, ByteVie
 
 TimePoint RootLeader::flush(TimePoint now) {
   confirmed_actions_.release_confirmed([](const auto& action) { action(); });
+  settle_rounds_.end_obsolete_rounds();
   start_reads(now);
   for (const SaleId sale_id : std::exchange(sealed_sales_, {})) {
     settle_rounds_.start_alarm(sale_id, now);

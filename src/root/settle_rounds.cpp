@@ -5,14 +5,9 @@
 namespace tallytree {
 
 void SettleRounds::start_read(SaleId sale_id, std::vector<Origin> readers, TimePoint now) {
-  const SaleRecord* record = state_.get_directory().find_by_id(sale_id);
-  if (record != nullptr && record->state < SaleState::kDeleted) {
-    start_round(*record, std::move(readers), now + kRequestTimeout);
-    return;
-  }
-  const bool has_failed = record != nullptr && record->state == SaleState::kFailed;
-  for (const Origin& reader : readers) {
-    combiners_.send_answer(reader, {has_failed ? Status::kDataLoss : Status::kUnknownSale});
+  if (!refuse_readers(sale_id, readers)) {
+    start_round(*state_.get_directory().find_by_id(sale_id), std::move(readers),
+                now + kRequestTimeout);
   }
 }
 
@@ -46,6 +41,19 @@ void SettleRounds::resend_requests(std::uint8_t shard) {
   for (const auto& round : rounds_) {
     if ((round.second.missing_shards & get_group_bit(shard)) != 0) {
       send_request(shard, round);
+    }
+  }
+}
+
+void SettleRounds::end_obsolete_rounds() {
+  const std::uint64_t version = state_.get_directory().get_version();
+  if (std::exchange(checked_version_, version) == version) {
+    return;
+  }
+  for (auto next = rounds_.begin(); next != rounds_.end();) {
+    const auto round = next++;
+    if (refuse_readers(round->second.reading.sale_id, round->second.readers)) {
+      end_round(round);
     }
   }
 }
@@ -85,6 +93,18 @@ void SettleRounds::send_request(std::uint8_t shard, const RoundMap::value_type& 
   sessions_.send_message(shard, SettleRequest{round.first,
                                               {reading.sale_id, round.second.served_lengths[shard]},
                                               reading.state == SaleState::kPaused});
+}
+
+bool SettleRounds::refuse_readers(SaleId sale_id, const std::vector<Origin>& readers) {
+  const SaleRecord* record = state_.get_directory().find_by_id(sale_id);
+  if (record != nullptr && record->state < SaleState::kDeleted) {
+    return false;
+  }
+  const bool has_failed = record != nullptr && record->state == SaleState::kFailed;
+  for (const Origin& reader : readers) {
+    combiners_.send_answer(reader, {has_failed ? Status::kDataLoss : Status::kUnknownSale});
+  }
+  return true;
 }
 
 void SettleRounds::end_round(RoundMap::iterator round) {

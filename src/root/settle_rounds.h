@@ -24,6 +24,8 @@ class SettleRounds {
   // Repeats the open requests to a shard whose session has restarted.
   void resend_requests(std::uint8_t shard);
 
+  // Refuses the reads of sales that were deleted or failed during their round; no shard replies.
+  void end_obsolete_rounds();
   // Ends the rounds that have timed out. Returns the sales whose alarm may now be committed.
   [[nodiscard]] std::vector<SaleId> take_due_alarms(TimePoint now);
   [[nodiscard]] TimePoint get_deadline() const;
@@ -41,6 +43,8 @@ class SettleRounds {
 
   void start_round(const SaleRecord& record, std::vector<Origin> readers, TimePoint deadline);
   void send_request(std::uint8_t shard, const RoundMap::value_type& round);
+  // Returns false, with no effect, if the sale can be read.
+  bool refuse_readers(SaleId sale_id, const std::vector<Origin>& readers);
   void end_round(RoundMap::iterator round);
 
   const RootState& state_;
@@ -48,6 +52,8 @@ class SettleRounds {
   Downlink& combiners_;
   std::uint64_t last_settle_id_ = 0;
   RoundMap rounds_;
+  // The directory version at the last end_obsolete_rounds.
+  std::uint64_t checked_version_ = 0;
   std::set<std::pair<TimePoint, std::uint64_t>> deadlines_;
   std::vector<SaleId> due_alarms_;
 };
