@@ -5,6 +5,7 @@
 
 namespace tallytree {
 
+void add_dashboard_command(Command& program);
 void add_init_command(Command& program);
 void add_node_command(Command& program);
 void add_plan_command(Command& program);

@@ -138,9 +138,9 @@ int run_status(const StatusOptions& options) {
   if (!options.stop_candidate.empty()) {
     return check_safe_to_stop(client, options);
   }
-  ClusterMonitor monitor(client);
+  ClusterMonitor monitor;
   while (true) {
-    const std::vector<NodeReport>& reports = monitor.poll_cluster();
+    const std::vector<NodeReport>& reports = monitor.poll_cluster(client);
     print_status(client.get_cluster(), reports, options);
     if (!options.is_watching || std::fflush(stdout) != 0) {
       return list_problems(reports).empty() ? 0 : 1;

@@ -31,9 +31,19 @@ ClusterClient::ClusterClient(ClusterConfig cluster, std::string token)
 std::vector<HttpResponse> ClusterClient::send_to_nodes(std::span<const NodeId> nodes,
                                                        const HttpRequest& request,
                                                        Duration timeout) const {
-  std::vector<HttpCall> calls;
-  calls.reserve(nodes.size());
+  std::vector<NodeRequest> requests;
+  requests.reserve(nodes.size());
   for (const NodeId id : nodes) {
+    requests.push_back({id, request});
+  }
+  return send_requests(requests, timeout);
+}
+
+std::vector<HttpResponse> ClusterClient::send_requests(std::span<const NodeRequest> requests,
+                                                       Duration timeout) const {
+  std::vector<HttpCall> calls;
+  calls.reserve(requests.size());
+  for (const auto& [id, request] : requests) {
     calls.push_back({get_http_endpoint(cluster_, get_node_config(cluster_, id)), request});
   }
   return http_client_.send_requests(calls, timeout);

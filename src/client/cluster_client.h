@@ -11,6 +11,11 @@
 
 namespace tallytree {
 
+struct NodeRequest {
+  NodeId node;
+  HttpRequest request;
+};
+
 // Sends HTTP requests to the nodes of one cluster. Thread-safe.
 class ClusterClient {
  public:
@@ -23,6 +28,9 @@ class ClusterClient {
   [[nodiscard]] std::vector<HttpResponse> send_to_nodes(std::span<const NodeId> nodes,
                                                         const HttpRequest& request,
                                                         Duration timeout = 2s) const;
+  // Like send_to_nodes, with a request of its own for each node.
+  [[nodiscard]] std::vector<HttpResponse> send_requests(std::span<const NodeRequest> requests,
+                                                        Duration timeout) const;
   // Sends the idempotent `request` to a gateway, and to the next one after a transport error, 429
   // or 503. Returns the first other response, or the last failure once `timeout` has elapsed.
   [[nodiscard]] HttpResponse send_to_gateway(const HttpRequest& request,

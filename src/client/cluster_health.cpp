@@ -147,13 +147,13 @@ boost::json::object describe_cluster(const ClusterConfig& cluster, Reports repor
   return document;
 }
 
-const std::vector<NodeReport>& ClusterMonitor::poll_cluster() {
-  std::vector<NodeReport> reports = poll_nodes(client_, list_nodes(client_.get_cluster()));
-  for (std::size_t index = 0; index < reports_.size(); ++index) {
+const std::vector<NodeReport>& ClusterMonitor::poll_cluster(const ClusterClient& client) {
+  std::vector<NodeReport> reports = poll_nodes(client, list_nodes(client.get_cluster()));
+  for (std::size_t index = 0; index < std::min(reports.size(), reports_.size()); ++index) {
     const NodeReport& previous = reports_[index];
     NodeReport& report = reports[index];
-    if (previous.is_reachable && report.is_reachable && previous.pid == report.pid &&
-        report.message_count >= previous.message_count) {
+    if (previous.id == report.id && previous.is_reachable && report.is_reachable &&
+        previous.pid == report.pid && report.message_count >= previous.message_count) {
       const std::chrono::duration<double> elapsed = report.received_at - previous.received_at;
       report.messages_per_second = std::llround(
           static_cast<double>(report.message_count - previous.message_count) / elapsed.count());

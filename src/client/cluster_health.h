@@ -26,15 +26,11 @@ namespace tallytree {
 // Polls every node of a cluster repeatedly. Not thread-safe.
 class ClusterMonitor {
  public:
-  // `client` must outlive the monitor.
-  explicit ClusterMonitor(const ClusterClient& client) : client_(client) {}
-
   // Returns reports in the order of the configuration. Sets messages_per_second for each node that
   // also answered the previous call and has not restarted since.
-  const std::vector<NodeReport>& poll_cluster();
+  const std::vector<NodeReport>& poll_cluster(const ClusterClient& client);
 
  private:
-  const ClusterClient& client_;
   std::vector<NodeReport> reports_;
 };
 

@@ -51,8 +51,9 @@ LevelLinks count_level_links(const ClusterConfig& cluster, const std::vector<Nod
   return links;
 }
 
-double get_backup_rate(const LinkCounts& counts) {
-  return convert_count(counts.backup_count) * get_link_rate(kBackupInterval);
+double sum_link_rates(const LinkCounts& counts, double active_rate, double backup_rate) {
+  return convert_count(counts.active_count) * active_rate +
+         convert_count(counts.backup_count) * backup_rate;
 }
 
 }  // namespace
@@ -76,29 +77,34 @@ std::vector<RatePrediction> predict_message_rates(const ClusterConfig& cluster, 
     return (kReplicaCount - 1) * predict_link_rate(kRaftInterval, attempt_rate);
   };
 
+  // Each group's followers keep backup links to the nodes below the group.
+  const double follower_rate = (kReplicaCount - 1) * get_link_rate(kBackupInterval);
+
   std::vector<RatePrediction> predictions = {
       {"root", kReplicaCount,
-       predict_replication_rate(peak_rate) + convert_count(shard_count) * report_rate +
+       predict_replication_rate(peak_rate) +
+           convert_count(shard_count) * (report_rate + follower_rate) +
            convert_count(top_count) * root_link_rate},
       {"shard", shard_count * kReplicaCount,
-       predict_replication_rate(shard_attempt_rate) + report_rate +
+       predict_replication_rate(shard_attempt_rate) + report_rate + follower_rate +
            convert_count(top_count) * shard_link_rate}};
-  double upward_rate = root_link_rate + convert_count(shard_count) * shard_link_rate;
+  double upward_rate = root_link_rate + follower_rate +
+                       convert_count(shard_count) * (shard_link_rate + follower_rate);
   for (std::size_t level = levels.size() - 1; level > 0; --level) {
     const std::vector<NodeId>& children = levels[level - 1];
     const LevelLinks links = count_level_links(cluster, children);
-    const double fixed_rate = upward_rate + get_backup_rate(links.of_parent);
-    const Duration interval = std::max(
-        divide_rate(std::max(kMessageBudget - fixed_rate, 1.0), links.of_parent.active_count),
-        get_min_parent_interval(links.of_child.active_count));
+    const LinkShare share = divide_among_children(
+        kMessageBudget - upward_rate, links.of_parent.active_count, links.of_parent.backup_count);
+    const double backup_rate = get_link_rate(share.backup_interval);
+    const Duration interval =
+        std::max(share.active_interval, get_min_parent_interval(links.of_child.active_count));
     const double link_rate = predict_link_rate(
         interval, peak_rate / convert_count(children.size() * links.of_child.active_count));
     predictions.push_back(
         {levels.size() == 2 ? "combiner" : fmt::format("combiner level {}", level),
          levels[level].size(),
-         fixed_rate + convert_count(links.of_parent.active_count) * link_rate});
-    upward_rate =
-        convert_count(links.of_child.active_count) * link_rate + get_backup_rate(links.of_child);
+         upward_rate + sum_link_rates(links.of_parent, link_rate, backup_rate)});
+    upward_rate = sum_link_rates(links.of_child, link_rate, backup_rate);
   }
   predictions.push_back({"gateway", levels.front().size(), upward_rate});
   std::reverse(predictions.begin(), predictions.end());

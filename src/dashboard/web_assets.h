@@ -1,0 +1,17 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+
+namespace tallytree {
+
+struct WebAsset {
+  std::string_view path;
+  std::string_view content_type;
+  std::string_view body;
+};
+
+// Returns the files of web/. They contain no data about the cluster.
+[[nodiscard]] std::array<WebAsset, 3> list_web_assets();
+
+}  // namespace tallytree
