@@ -1,2 +1,1 @@
-find_library(SODIUM_LIBRARY sodium REQUIRED)
-add_tallytree_library(auth tallytree_base ${SODIUM_LIBRARY})
+add_tallytree_library(auth tallytree_base)

@@ -1,12 +1,13 @@
 #include "auth/token_store.h"
 
 #include <fmt/format.h>
-#include <sodium/utils.h>
 
 #include <algorithm>
 #include <array>
 #include <fstream>
 #include <utility>
+
+#include "auth/constant_time.h"
 
 namespace tallytree {
 namespace {
@@ -97,8 +98,7 @@ bool Credential::has_access(Access access) const {
 }
 
 bool Credential::matches_token(std::string_view token) const {
-  return token.size() == token_.size() &&
-         sodium_memcmp(token.data(), token_.data(), token.size()) == 0;
+  return equals_in_constant_time(token, token_);
 }
 
 TokenStore::TokenStore(fs::path secrets_directory)

@@ -26,7 +26,7 @@ ClientConnection::ParseProgress Connection::parse_request(ByteView input) {
   }
   const ParseResult result = parser_.parse(input);
   if (result.status == ParseStatus::kComplete) {
-    Request& request = parser_.get_request();
+    Request request = parser_.get_request();
     server_.dispatch_request(request, *this);
     if (request.style.persistence == Persistence::kClose) {
       finish_unless_subscribed();

@@ -7,9 +7,11 @@
 #include "http/request_parser.h"
 
 #include <boost/beast/http/basic_parser.hpp>
+#include <functional>
 #include <optional>
 #include <string>
 
+#include "http/request_template.h"
 #include "pipeline/text.h"
 
 namespace tallytree::http {
@@ -48,6 +50,12 @@ std::string_view convert_to_origin_form(std::string_view target) {
   return path_begin == std::string::npos ? "/" : target.substr(path_begin);
 }
 
+void set_target(std::string_view target, Request& request) {
+  target = convert_to_origin_form(target);
+  request.path = target.substr(0, target.find('?'));
+  request.query = target.substr(std::min(target.size(), request.path.size() + 1));
+}
+
 // Copies of a request's parts. The strings keep their capacity between requests.
 struct RequestStorage {
   std::string target;
@@ -77,9 +85,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
     } else if (is_http_1_0_) {
       request.style.persistence = Persistence::kKeepAlive;
     }
-    const std::string_view target = convert_to_origin_form(storage_.target);
-    request.path = target.substr(0, target.find('?'));
-    request.query = target.substr(std::min(target.size(), request.path.size() + 1));
+    set_target(storage_.target, request);
     if (authorization_count_ != 0) {
       request.authorization = storage_.authorization;
     }
@@ -90,12 +96,23 @@ class MessageParser final : public beast::http::basic_parser<true> {
     return request;
   }
 
+  // Precondition: `bytes` is the whole request, and was parsed at this address.
+  void store_template(ByteView bytes, RequestTemplate& request_template) const {
+    // Beast passes a folded value from a buffer of its own.
+    const std::less<> is_before;
+    if (!key_in_input_.empty() && is_before(bytes.data(), key_in_input_.data()) &&
+        is_before(key_in_input_.data(), bytes.data() + bytes.size())) {
+      request_template.assign(bytes, target_in_input_, key_in_input_);
+    }
+  }
+
  private:
   void on_request_impl(beast::http::verb verb, Text /*method*/, Text target, int version,
                        error_code& /*error*/) override {
     verb_ = verb;
     is_http_1_0_ = version == 10;
     storage_.target.assign(target.data(), target.size());
+    target_in_input_ = target;
   }
 
   void on_field_impl(beast::http::field field, Text name, Text value,
@@ -119,6 +136,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
     } else if (equals_ignoring_case(name, "idempotency-key")) {
       ++idempotency_key_count_;
       storage_.idempotency_key.assign(value.data(), value.size());
+      key_in_input_ = value;
     }
   }
 
@@ -146,6 +164,8 @@ class MessageParser final : public beast::http::basic_parser<true> {
   void on_finish_impl(error_code&) override {}
 
   RequestStorage& storage_;
+  std::string_view target_in_input_;
+  std::string_view key_in_input_;
   beast::http::verb verb_ = beast::http::verb::unknown;
   bool is_http_1_0_ = false;
   bool expects_continue_ = false;
@@ -160,8 +180,24 @@ class MessageParser final : public beast::http::basic_parser<true> {
 class RequestParser::Implementation {
  public:
   ParseResult parse(ByteView input) {
+    // `request` still holds the other fields of the template's request.
+    if (const auto match = template_.match(input)) {
+      set_target(match->target, request);
+      request.idempotency_key = match->key;
+      return {ParseStatus::kComplete, match->size};
+    }
+    return parse_with_beast(input);
+  }
+
+  Request request;
+  Problem problem;
+
+ private:
+  ParseResult parse_with_beast(ByteView input) {
+    template_.clear();
+    const bool is_new_message = !message_;
     std::size_t offset = 0;
-    if (!message_) {
+    if (is_new_message) {
       // RFC 9112, section 2.2: ignore empty lines before the request line.
       while (input.substr(offset).starts_with("\r\n")) {
         offset += 2;
@@ -175,15 +211,14 @@ class RequestParser::Implementation {
     const ParseStatus status = parse_message(input, offset);
     if (status == ParseStatus::kComplete) {
       request = message_->create_request();
+      if (is_new_message) {
+        message_->store_template(input.substr(0, offset), template_);
+      }
       message_.reset();
     }
     return {status, offset};
   }
 
-  Request request;
-  Problem problem;
-
- private:
   // Beast bounds neither chunk headers nor a header that arrives in parts, so `remaining_size_`
   // limits what it is given.
   ParseStatus parse_message(ByteView input, std::size_t& offset) {
@@ -231,6 +266,7 @@ class RequestParser::Implementation {
 
   RequestStorage storage_;
   std::optional<MessageParser> message_;
+  RequestTemplate template_;
   // The bytes that the header, or later the body, may still take.
   std::size_t remaining_size_ = 0;
   std::string detail_;
@@ -240,7 +276,7 @@ RequestParser::RequestParser() : implementation_(std::make_unique<Implementation
 RequestParser::~RequestParser() = default;
 
 ParseResult RequestParser::parse(ByteView input) { return implementation_->parse(input); }
-Request& RequestParser::get_request() { return implementation_->request; }
+const Request& RequestParser::get_request() const { return implementation_->request; }
 const Problem& RequestParser::get_problem() const { return implementation_->problem; }
 
 }  // namespace tallytree::http

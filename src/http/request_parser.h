@@ -38,7 +38,7 @@ class RequestParser {
   [[nodiscard]] ParseResult parse(ByteView input);
   // After kComplete: valid until the next call to parse, and as long as `input` is. After kError:
   // only `style` is set.
-  [[nodiscard]] Request& get_request();
+  [[nodiscard]] const Request& get_request() const;
   // After kError.
   [[nodiscard]] const Problem& get_problem() const;
 

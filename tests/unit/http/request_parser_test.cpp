@@ -52,6 +52,22 @@ TEST(RequestParserTest, ParsesPipelinedRequestsWithoutCarryingFieldsOver) {
                   {"/a||t|k|{}", "/b|c=d||-|", "/|||-|"});
 }
 
+// Parsing byte by byte never uses the template, so it serves as the reference.
+TEST(RequestParserTest, TemplateAgreesWithParserOnEveryOneByteChange) {
+  const Bytes request =
+      "POST /v1/sales/show/claims?q HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer token\r\n"
+      "Idempotency-Key: 0123456789abcdefghij \r\nContent-Length: 2\r\n\r\n{}";
+  for (std::size_t index = 0; index < request.size(); ++index) {
+    for (const char byte : {'\0', '\t', '\n', '\r', ' ', '!', '?', '~', '\x7F', '\x80', '\xFF'}) {
+      for (const std::size_t replaced_size : {0, 1}) {
+        const Bytes input =
+            request + Bytes(request).replace(index, replaced_size, 1, byte) + request + request;
+        ASSERT_EQ(parse_requests(input, input.size()), parse_requests(input, 1)) << input;
+      }
+    }
+  }
+}
+
 TEST(RequestParserTest, DecodesChunksAndIgnoresTrailers) {
   expect_requests(kChunkedPost + "2;x=y\r\nab\r\n1\r\nc\r\n0\r\nIdempotency-Key: k\r\n\r\n" +
                       kChunkedPost + "0\r\n\r\n",
