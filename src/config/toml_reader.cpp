@@ -64,13 +64,16 @@ struct TomlReader::Table {
 };
 
 TomlReader TomlReader::parse_file(const std::filesystem::path& path) {
-  const std::string text = read_text_file(path);
+  return parse_text(read_text_file(path), path.string());
+}
+
+TomlReader TomlReader::parse_text(std::string_view text, const std::string& source_name) {
   try {
-    const auto document = std::make_shared<Document>(Document{path.string(), toml::parse(text)});
+    const auto document = std::make_shared<Document>(Document{source_name, toml::parse(text)});
     return TomlReader(std::make_shared<Table>(Table{document, &document->root}));
   } catch (const toml::parse_error& error) {
     throw ConfigError(
-        fmt::format("{}:{}: {}", path.string(), error.source().begin.line, error.description()));
+        fmt::format("{}:{}: {}", source_name, error.source().begin.line, error.description()));
   }
 }
 
@@ -119,6 +122,19 @@ std::vector<std::string> TomlReader::get_strings(std::string_view key) const {
     }
   }
   return strings;
+}
+
+std::vector<std::int64_t> TomlReader::get_integers(std::string_view key, std::int64_t min_value,
+                                                   std::int64_t max_value) const {
+  std::vector<std::int64_t> integers;
+  if (const toml::array* array = get_array(*this, table_->values->get(key), key,
+                                           toml::node_type::integer, "an array of integers")) {
+    for (const toml::node& element : *array) {
+      integers.push_back(element.as_integer()->get());
+      check_range(*this, key, integers.back(), min_value, max_value);
+    }
+  }
+  return integers;
 }
 
 std::optional<TomlReader> TomlReader::get_table(std::string_view key) const {

@@ -19,6 +19,8 @@ class TomlReader {
  public:
   // Parses a file of at most 16 MiB and returns its top-level table.
   [[nodiscard]] static TomlReader parse_file(const std::filesystem::path& path);
+  // `source_name` replaces the file name in errors.
+  [[nodiscard]] static TomlReader parse_text(std::string_view text, const std::string& source_name);
 
   // Fails if the table has a key that is not in `known_keys`. Call it first, so that a misspelled
   // key is reported as unknown and not as missing.
@@ -38,6 +40,8 @@ class TomlReader {
                                   std::optional<double> default_value = {}) const;
   // These return an empty result if `key` is absent.
   [[nodiscard]] std::vector<std::string> get_strings(std::string_view key) const;
+  [[nodiscard]] std::vector<std::int64_t> get_integers(std::string_view key, std::int64_t min_value,
+                                                       std::int64_t max_value) const;
   [[nodiscard]] std::optional<TomlReader> get_table(std::string_view key) const;
   [[nodiscard]] std::vector<TomlReader> get_tables(std::string_view key) const;
 
