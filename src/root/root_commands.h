@@ -51,7 +51,8 @@ struct FailSaleCommand {
   SaleId sale_id = 0;
 };
 
-// A shard has seen `seen_version`, which the root has lost. Stops every unfinished sale.
+// The root has lost commits; a shard has seen the directory version `seen_version`. Stops every
+// unfinished sale, and refuses new ones, whose names may belong to lost sales.
 struct FailDirectoryCommand {
   std::uint64_t seen_version = 0;
 };

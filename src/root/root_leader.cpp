@@ -178,21 +178,23 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
 
 // Precondition: a ReadIndex that started after `join` arrived is confirmed.
 void RootLeader::detect_lost_commits(std::uint8_t shard, const Join& join) {
-  std::uint64_t seen_version = join.directory_version;
+  const SaleDirectory& directory = context_.state.get_directory();
   const auto& allocations = context_.state.get_allocations();
+  std::uint64_t seen_version = join.directory_version;
+  bool has_lost_commits = seen_version > directory.get_version();
   for (const ServedLength& served : join.served_lengths) {
     seen_version = std::max(seen_version, served.sale_id);
     const auto entry = allocations.find(served.sale_id);
-    if (entry != allocations.end() && shard < entry->second.shards.size() &&
-        served.length > entry->second.shards[shard].served_length) {
-      spdlog::critical("the root has lost committed cuts of sale_id {}; stopping that sale",
-                       served.sale_id);
-      propose(FailSaleCommand{served.sale_id});
-    }
+    has_lost_commits |= entry == allocations.end()
+                            ? directory.find_by_id(served.sale_id) == nullptr
+                            : shard < entry->second.shards.size() &&
+                                  served.length > entry->second.shards[shard].served_length;
   }
-  if (seen_version > context_.state.get_directory().get_version()) {
-    spdlog::critical("the root has lost directory version {}; stopping every unfinished sale",
-                     seen_version);
+  if (has_lost_commits) {
+    spdlog::critical(
+        "the root has lost commits that shard {} has seen; stopping every unfinished sale and "
+        "refusing new ones",
+        shard);
     propose(FailDirectoryCommand{seen_version});
   }
 }

@@ -15,6 +15,7 @@ constexpr std::uint64_t kLostVersionMargin = std::uint64_t{1} << 32U;
 struct SnapshotHeader {
   std::uint64_t directory_version = 0;
   WallTime last_grant_time = 0;
+  bool has_lost_commits = false;
 };
 
 struct SaleSnapshot {
@@ -55,6 +56,7 @@ class RootState::Loader final : public raft::SnapshotLoader {
       const auto header = decode<SnapshotHeader>(piece);
       data_.directory.advance_version(header.directory_version);
       data_.last_grant_time = header.last_grant_time;
+      data_.has_lost_commits = header.has_lost_commits;
       return;
     }
     for (Decoder decoder(piece); !decoder.is_empty();) {
@@ -99,8 +101,8 @@ void RootState::apply_entry(const raft::LogEntry& entry) {
 }
 
 std::vector<SharedBytes> RootState::create_snapshot() const {
-  std::vector<SharedBytes> pieces = {
-      share_bytes(encode(SnapshotHeader{data_.directory.get_version(), data_.last_grant_time}))};
+  std::vector<SharedBytes> pieces = {share_bytes(encode(SnapshotHeader{
+      data_.directory.get_version(), data_.last_grant_time, data_.has_lost_commits}))};
   Bytes piece;
   for (const auto& [version, record] : data_.directory.get_records()) {
     SaleSnapshot sale{*record};
@@ -169,7 +171,7 @@ void RootState::apply_command(const FailSaleCommand& command) {
 }
 
 void RootState::apply_command(const FailDirectoryCommand& command) {
-  if (command.seen_version <= data_.directory.get_version()) {
+  if (std::exchange(data_.has_lost_commits, true)) {
     return;
   }
   data_.directory.advance_version(command.seen_version + kLostVersionMargin);
@@ -235,6 +237,9 @@ Status RootState::create_sale(const CreateCommand& command) {
     }
     change_state(std::move(edited), get_initial_state(command));
     return Status::kOk;
+  }
+  if (data_.has_lost_commits) {
+    return Status::kDataLoss;
   }
   if (data_.directory.get_live_count() >= kMaxLiveSaleCount ||
       data_.directory.get_records().size() >= kMaxSaleNameCount) {

@@ -59,6 +59,7 @@ class RootState final : public raft::StateMachine {
     std::set<std::pair<WallTime, SaleId>> scheduled_sales;
     // Keeps granted_at from decreasing when a leader's clock is behind its predecessor's.
     WallTime last_grant_time = 0;
+    bool has_lost_commits = false;
   };
   class Loader;
 
