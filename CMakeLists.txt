@@ -18,7 +18,8 @@ if(TALLYTREE_SANITIZERS)
   add_compile_options(-fsanitize=${TALLYTREE_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${TALLYTREE_SANITIZERS})
 else()
-  set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+  # NDEBUG disables the assertions of libraries; TALLYTREE_ASSERT stays.
+  set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 endif()
 
 find_package(Boost 1.81 REQUIRED COMPONENTS json)
