@@ -3,3 +3,17 @@ add_executable(cluster_simulation ${sources})
 target_include_directories(cluster_simulation PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(cluster_simulation PRIVATE tallytree_combiner tallytree_gateway tallytree_root
                       tallytree_shard fmt::fmt spdlog::spdlog Threads::Threads)
+
+# The rare paths that the fixed seeds must execute.
+set(required_events
+    claim.closed claim.data_loss claim.key_reused claim.not_open claim.sold_out claim.unavailable
+    claim.voided delete.ok disk.snapshot_installed disk.unsynced_writes_lost drain.completed
+    mode.peak read.with_gaps read.with_unconfirmed)
+if(TALLYTREE_SANITIZERS)
+  add_test(NAME simulation.seeds COMMAND cluster_simulation --count 400 --jobs 4)
+else()
+  add_test(NAME simulation.seeds
+           COMMAND cluster_simulation --count 5000 --jobs 4 --require ${required_events})
+  add_test(NAME simulation.determinism COMMAND cluster_simulation --count 200 --check-determinism)
+endif()
+set_tests_properties(simulation.seeds PROPERTIES PROCESSORS 4)

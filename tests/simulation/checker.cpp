@@ -51,7 +51,7 @@ void Checker::record_grant(SaleHistory& sale, KeyHistory& key, const ClaimResult
     require(key.grant->seat == result.seat && key.grant->quantity == result.quantity,
             "applied twice: {}/{} got {} seats from {}, then {} seats from {}", sale.name, key.key,
             key.grant->quantity, key.grant->seat, result.quantity, result.seat);
-    require(key.grant->granted_at == result.granted_at || has_lost_data_,
+    require(key.grant->granted_at == result.granted_at || context_.has_lost_data,
             "granted_at of {}/{} changed", sale.name, key.key);
     return;
   }
@@ -71,7 +71,7 @@ void Checker::record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat) {
           owner->key, key.key);
   key.seats.insert(seat);
   key.granted.record_step(step_);
-  if (has_lost_data_) {
+  if (context_.has_lost_data) {
     return;
   }
 

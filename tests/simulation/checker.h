@@ -17,7 +17,7 @@ struct Claim {
 
 // Checks every completion against the product's promises, at the moment it happens. It sees
 // requests where they enter and leave a gateway, which is the tightest interval a client can see.
-// Every method throws Violation.
+// After a data loss it checks only that seats and keys stay paired. Every method throws Violation.
 class Checker {
  public:
   // `get_root_wall_time` returns the highest wall time that any root replica has read.
@@ -26,9 +26,6 @@ class Checker {
   void add_sale(const std::string& name, const SaleSettings& settings);
   [[nodiscard]] const std::map<std::string, SaleHistory>& get_sales() const { return sales_; }
 
-  // From now on, only the uniqueness of seats is checked.
-  void declare_data_loss() { has_lost_data_ = true; }
-  [[nodiscard]] bool has_lost_data() const { return has_lost_data_; }
   // Declares that no earlier pause or resume request can still take effect.
   void declare_quiescence();
 
@@ -65,6 +62,7 @@ class Checker {
   void check_result(const ListSeats& request, Step start, const OperationResult& result);
   void check_reading(SaleHistory& sale, Step start, const SaleReading& reading);
   void check_state(SaleHistory& sale, Step start, SaleState state);
+  void check_winners_informed(const SaleHistory& sale) const;
   void check_row(SaleHistory& sale, Step start, const SeatRow& row);
 
   [[nodiscard]] static KeyHistory& get_key(SaleHistory& sale, std::string_view key);
@@ -73,7 +71,6 @@ class Checker {
   std::function<WallTime()> get_root_wall_time_;
   std::map<std::string, SaleHistory> sales_;
   Step step_ = 0;
-  bool has_lost_data_ = false;
 };
 
 }  // namespace tallytree::simulation

@@ -21,7 +21,7 @@ void Checker::check_claim(const Claim& claim, Step start, const ClaimResult& res
   if (result.status == Status::kGranted) {
     record_grant(sale, key, result);
   }
-  if (has_lost_data_ || check_common_status(sale, start, result.status)) {
+  if (context_.has_lost_data || check_common_status(sale, start, result.status)) {
     return;
   }
   if (claim.quantity > sale.settings.max_quantity || result.status == Status::kInvalidQuantity) {

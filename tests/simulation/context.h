@@ -47,6 +47,8 @@ struct Context {
   const TraceLevel trace_level;
   Scheduler scheduler;
   Statistics statistics;
+  // True once a group has lost more disks than it can survive.
+  bool has_lost_data = false;
 };
 
 }  // namespace tallytree::simulation

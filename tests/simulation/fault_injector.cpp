@@ -8,6 +8,8 @@ namespace {
 
 // A peer learns of a machine failure only from a timeout or from the restarted machine.
 constexpr Duration kMaxSilentCloseDelay = 3s;
+// Covers the way of a block from the root into a quorum of the shard, without faults.
+constexpr Duration kBlockLoggingDelay = 150ms;
 
 }  // namespace
 
@@ -28,8 +30,7 @@ void FaultInjector::start_faults() {
     context_.scheduler.schedule_after(time, [this] { inject_random_fault(); });
   }
   if (scenario.mode == Mode::kDataLoss) {
-    context_.scheduler.schedule_after(draw_busy_time(random_, scenario),
-                                      [this] { inject_data_loss(); });
+    schedule_data_loss();
   }
 }
 
@@ -99,7 +100,7 @@ FaultInjector::LinkFilter FaultInjector::draw_link_filter() {
 }
 
 void FaultInjector::inject_random_fault() {
-  if (!is_active_ || single_victim_ != nullptr) {
+  if (!is_active_ || single_victim_ != nullptr || context_.get_time() < first_fault_time_) {
     return;
   }
   const FaultKind kind = random_.draw_element(context_.scenario.fault_kinds);
@@ -225,17 +226,29 @@ void FaultInjector::inject_reset(Duration duration) {
   }
 }
 
-void FaultInjector::inject_data_loss() {
-  const Cluster::Group group = random_.draw_element(cluster_.get_groups());
+void FaultInjector::schedule_data_loss() {
+  const Duration delay = draw_busy_time(random_, context_.scenario);
+  const bool is_root = random_.draw_chance(50);
+  const auto& groups = cluster_.get_groups();
+  const Cluster::Group& group = groups[is_root ? 0 : 1 + random_.draw_index(groups.size() - 1)];
+  context_.scheduler.schedule_after(delay, [this, &group] { inject_data_loss(group); });
+  // Until a shard has logged a block, only the root and the shard leader's memory hold it. No node
+  // can detect the loss of both, so that combination is excluded; see docs/testing.md.
+  if (is_root) {
+    first_fault_time_ = context_.get_time() + delay + kBlockLoggingDelay;
+  }
+}
+
+void FaultInjector::inject_data_loss(const Cluster::Group& group) {
   const std::size_t spared_index = random_.draw_index(2 * group.size());
-  cluster_.get_checker().declare_data_loss();
+  context_.has_lost_data = true;
   context_.statistics.record_event("fault.data_loss");
   for (std::size_t index = 0; index < group.size(); ++index) {
     ReplicaHost& replica = *group[index];
     if (index == spared_index) {
       continue;
     }
-    replica.kill_process(0ns, random_.draw_skewed_duration(500ms));
+    replica.kill_process(0ns, random_.draw_element<Duration>({1ms, 100ms, 1s}));
     const bool is_empty = random_.draw_chance(30);
     context_.trace_event("data loss: {} gets an {} disk", replica.get_id(),
                          is_empty ? "empty" : "old");

@@ -38,7 +38,8 @@ class FaultInjector {
   void inject_partition(Duration duration);
   void inject_power_loss(Duration duration);
   void inject_reset(Duration duration);
-  void inject_data_loss();
+  void schedule_data_loss();
+  void inject_data_loss(const Cluster::Group& group);
   void add_link_fault(int Link::Faults::*counter, const LinkFilter& filter, Duration duration);
   // Runs `undo` once: after `duration`, or in stop_faults if that is earlier.
   void schedule_undo(Duration duration, Scheduler::Action undo);
@@ -48,6 +49,7 @@ class FaultInjector {
   Random& random_;
   Cluster& cluster_;
   bool is_active_ = false;
+  TrueTime first_fault_time_{};
   std::uint64_t undo_count_ = 0;
   std::map<std::uint64_t, Scheduler::Action> undo_actions_;
   // For each group, the replica that last lost its disk, until it is seen to have recovered.

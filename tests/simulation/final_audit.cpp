@@ -23,6 +23,9 @@ void FinalAudit::check_sales() {
   context_.trace_event("the final audit starts");
   context_.scheduler.run_for(kSettleDuration);
   for (const SaleHistory* sale : list_live_sales()) {
+    SaleSettings other_settings = sale->settings;
+    ++other_settings.capacity;
+    run_operation(CreateSale{sale->name, other_settings, "auditor"}, [](const auto&) {});
     check_ledger(*sale, false);
   }
   retry_claims();

@@ -184,7 +184,7 @@ void GatewayHost::handle_sale_change(const SaleRecord& record) {
   get_context().trace_event("{} sees {} at version {}: {}", get_id(), record.name, record.version,
                             format_sale_state(record.state));
   SaleRecord& known = records_[record.name];
-  require(checker_.has_lost_data() ||
+  require(get_context().has_lost_data ||
               (record.version > known.version && record.has_alarm_fired >= known.has_alarm_fired),
           "{} sees version {} of {} after version {}", get_id(), record.version, record.name,
           known.version);

@@ -96,7 +96,9 @@ struct SaleHistory {
   }
 
   std::string name;
+  // Its opens_at is the earliest that any request has asked for.
   SaleSettings settings;
+  bool has_opening_edit = false;
   SaleId id = 0;
 
   Fact create_requested;

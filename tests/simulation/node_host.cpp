@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "wire/codec.h"
+
 namespace tallytree::simulation {
 namespace {
 
@@ -17,7 +19,8 @@ NodeHost::NodeHost(Context& context, TreeConfig config)
       restart_timer_(context.scheduler, [this] { start_process(); }),
       flush_timer_(context.scheduler, [this] { flush_node(); }) {}
 
-// Adds the node's id to any exception from production code.
+// An exception from production code is a violation, except that after a data loss a replica may
+// stop when it finds that its log is inconsistent.
 template <typename Call>
 void NodeHost::call_node(const Call& call) {
   try {
@@ -25,7 +28,10 @@ void NodeHost::call_node(const Call& call) {
   } catch (const Violation&) {
     throw;
   } catch (const std::exception& error) {
-    throw Violation(fmt::format("{} threw: {}", get_id(), error.what()));
+    require(context_.has_lost_data && is_replica(get_id()), "{} threw: {}", get_id(), error.what());
+    context_.statistics.record_event("data_loss.replica_stopped");
+    downtime_ = 1s;
+    stop_process(0ns, false);
   }
 }
 
@@ -143,8 +149,25 @@ void NodeHost::receive_frame(NodeId peer, ByteView frame) {
                          fmt::join(std::vector<std::uint8_t>(prefix.begin(), prefix.end()), ""));
   }
   count_message();
-  call_node([&] { node_->handle_frame(peer, frame, get_local_time()); });
+  call_node([&] {
+    try {
+      node_->handle_frame(peer, frame, get_local_time());
+    } catch (const DecodeError&) {
+      // Replicas whose group lost data can contradict each other. No other peer is ever invalid.
+      if (!context_.has_lost_data) {
+        throw;
+      }
+      close_connection(peer);
+    }
+  });
   request_flush();
+}
+
+void NodeHost::close_connection(NodeId peer) {
+  const Peer& found = peers_.at(peer);
+  found.link->handle_stop(found.side, 0ns);
+  receive_disconnect(peer);
+  found.link->handle_start(found.side);
 }
 
 void NodeHost::request_flush() {

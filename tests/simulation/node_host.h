@@ -82,6 +82,7 @@ class NodeHost : public Endpoint, public Environment {
   void call_node(const Call& call);
   void flush_node();
   void stop_process(Duration max_close_delay, bool is_drained);
+  void close_connection(NodeId peer);
   void count_message();
 
   Context& context_;

@@ -25,7 +25,10 @@ const Value& get_value(const OperationResult& result, std::string_view operation
 Step Checker::begin_operation(const Operation& operation) {
   ++step_;
   if (const auto* create = std::get_if<CreateSale>(&operation)) {
-    sales_.at(create->sale).create_requested.record_step(step_);
+    SaleHistory& sale = sales_.at(create->sale);
+    sale.create_requested.record_step(step_);
+    sale.has_opening_edit |= create->settings.opens_at != sale.settings.opens_at;
+    sale.settings.opens_at = std::min(sale.settings.opens_at, create->settings.opens_at);
   } else if (const auto* void_key = std::get_if<VoidKey>(&operation)) {
     get_key(sales_.at(void_key->sale), void_key->key).void_requested.record_step(step_);
   } else if (const auto* control = std::get_if<ControlSale>(&operation)) {
@@ -44,14 +47,14 @@ Step Checker::begin_operation(const Operation& operation) {
 void Checker::check_operation(const Operation& operation, Step start,
                               const OperationResult& result) {
   ++step_;
-  if (!has_lost_data_) {
+  if (!context_.has_lost_data) {
     std::visit([&](const auto& request) { check_result(request, start, result); }, operation);
   }
 }
 
 void Checker::check_sale_change(const SaleRecord& record) {
   ++step_;
-  if (has_lost_data_) {
+  if (context_.has_lost_data) {
     return;
   }
   SaleHistory& sale = sales_.at(record.name);
@@ -61,8 +64,25 @@ void Checker::check_sale_change(const SaleRecord& record) {
   check_state(sale, 1, record.state);
   if (record.has_alarm_fired) {
     record_granted_count(sale, sale.settings.capacity);
+    if (!sale.alarm.is_known()) {
+      check_winners_informed(sale);
+    }
     sale.alarm.record_step(step_);
   }
+}
+
+// Unless something delays a reply, every winner's gateway has the seat before the first alarm.
+void Checker::check_winners_informed(const SaleHistory& sale) const {
+  const Scenario& scenario = context_.scenario;
+  if (scenario.mode != Mode::kNoFaults || scenario.stall_percent > 0 || scenario.has_voids) {
+    return;
+  }
+  SeatCount seat_count = 0;
+  for (const auto& [name, key] : sale.keys) {
+    seat_count += key.grant ? key.grant->quantity : 0;
+  }
+  require(seat_count == sale.settings.capacity, "the alarm of {} came after {} of {} seats",
+          sale.name, seat_count, sale.settings.capacity);
 }
 
 void Checker::check_result(const CreateSale& request, Step start, const OperationResult& result) {
@@ -72,12 +92,14 @@ void Checker::check_result(const CreateSale& request, Step start, const Operatio
     return;
   }
   if (result.status == Status::kSaleExists) {
-    require(request.settings != sale.settings || sale.delete_requested.is_known(),
+    require(request.settings != sale.settings || sale.has_opening_edit ||
+                sale.delete_requested.is_known(),
             "create of {} with equal settings got sale_exists", sale.name);
     return;
   }
   const auto& record = get_value<SaleRecord>(result, "create");
-  require(request.settings == sale.settings && record.settings == sale.settings,
+  require(request.settings.capacity == sale.settings.capacity &&
+              record.settings.capacity == sale.settings.capacity,
           "create of {} with other settings succeeded", sale.name);
   require(!sale.deleted.is_known_before(start), "the name {} is reused", sale.name);
   record_sale_id(sale, record.id);

@@ -53,6 +53,9 @@ void Workload::add_sale(const std::string& sale) {
 
   const Duration create_time = random_.draw_skewed_duration(is_peak ? 1ms : scenario.duration / 2);
   schedule_operation(create_time, CreateSale{sale, settings, kActor});
+  if (settings.opens_at && random_.draw_chance(50)) {
+    settings.opens_at = get_true_wall_time(context_.get_time() + draw_time());
+  }
   schedule_operation(draw_time(), CreateSale{sale, settings, kActor});
   add_claims(claims, settings.max_quantity);
   add_queries(claims);
@@ -160,10 +163,7 @@ void Workload::submit_operation(const Operation& operation, int repeat_count) {
       schedule_operation(0ns, operation, repeat_count - 1);
     }
   };
-  // After a data loss, a second creation would start a different sale of the same name.
-  if (cluster_.get_checker().has_lost_data() && std::holds_alternative<CreateSale>(operation)) {
-    handle_reply({Status::kSaleExists});
-  } else if (GatewayHost* gateway = draw_gateway()) {
+  if (GatewayHost* gateway = draw_gateway()) {
     gateway->submit_operation(operation, handle_reply);
   } else {
     handle_reply({Status::kUnavailable});
