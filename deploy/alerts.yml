@@ -1,0 +1,99 @@
+# Prometheus alert rules for one cluster, scraped as the job "tallytree". docs/monitoring.md gives
+# the scrape configuration and the remedy for each alert.
+groups:
+  - name: tallytree-nodes
+    rules:
+      - alert: TallytreeNodeDown
+        expr: up{job="tallytree"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: TallytreeNodeNotReady
+        expr: tallytree_ready == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is running but not ready."
+      - alert: TallytreeMessageRateHigh
+        # Pacing keeps a node below 18,000; the limit is 20,000.
+        expr: sum without (direction) (rate(tallytree_messages_total[1m])) > 19000
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is near the limit of 20,000 messages/s."
+      - alert: TallytreePeerProtocolErrors
+        expr: increase(tallytree_peer_protocol_errors_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refused a peer's identity, version or frame."
+      - alert: TallytreeReloadFailed
+        expr: tallytree_last_reload_successful == 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} could not reload its configuration or secrets."
+      - alert: TallytreeCertificateExpiring
+        expr: tallytree_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The {{ $labels.usage }} certificate of {{ $labels.instance }} expires within 14 days."
+
+  - name: tallytree-replication
+    rules:
+      - alert: TallytreeGroupWithoutLeader
+        # The range keeps a group visible after all of its replicas have stopped answering.
+        expr: |
+          group by (group) (last_over_time(tallytree_raft_term[1d]))
+            unless on (group) (tallytree_raft_state{state="leader"} == 1)
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.group }} has no leader."
+      - alert: TallytreeGroupDegraded
+        expr: |
+          max by (group) (
+            tallytree_raft_healthy_replicas and on (instance) (tallytree_raft_state{state="leader"} == 1)
+          ) < 3
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} has {{ $value }} of 3 healthy replicas."
+      - alert: TallytreeFrequentElections
+        expr: max by (group) (delta(tallytree_raft_term[5m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.group }} held more than 5 elections in 5 minutes."
+
+  - name: tallytree-sales
+    rules:
+      - alert: TallytreeDataLoss
+        expr: sum(increase(tallytree_claims_total{outcome="data_loss"}[5m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A sale has stopped because a Raft group lost committed data."
+      - alert: TallytreeClaimsFailing
+        expr: |
+          sum(rate(tallytree_claims_total{outcome=~"overloaded|unavailable"}[1m]))
+            / sum(rate(tallytree_claims_total[1m])) > 0.01
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of claims end as overloaded or unavailable."
+      - alert: TallytreeClaimLatencyHigh
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(tallytree_claim_duration_seconds_bucket[1m])))
+            > 0.25
+        labels: {severity: warning}
+        annotations:
+          summary: "The 99th percentile of claim latency exceeds 250 ms."
+      - alert: TallytreeAlarmLate
+        expr: |
+          sum(increase(tallytree_alarm_delay_seconds_count[5m]))
+            - sum(increase(tallytree_alarm_delay_seconds_bucket{le="1.048576"}[5m])) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: "A sell-out alarm took more than 1 s to reach a gateway."
+      - alert: TallytreeGaps
+        expr: sum(max by (group) (tallytree_gaps)) > 0
+        for: 5m
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $value }} granted seats have not reached their clients."

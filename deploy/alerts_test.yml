@@ -1,0 +1,98 @@
+# Run with `promtool test rules deploy/alerts_test.yml`. Each case lists every alert that fires.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a healthy cluster at peak raises nothing
+    interval: 15s
+    input_series:
+      - {series: 'up{job="tallytree",instance="a"}', values: 1x40}
+      - {series: 'tallytree_ready{instance="a"}', values: 1x40}
+      - {series: 'tallytree_messages_total{instance="a",direction="sent"}', values: 0+135000x40}
+      - {series: 'tallytree_messages_total{instance="a",direction="received"}', values: 0+135000x40}
+      - {series: 'tallytree_peer_protocol_errors_total{instance="a"}', values: 3x40}
+      - {series: 'tallytree_last_reload_successful{instance="a"}', values: 1x40}
+      - {series: 'tallytree_certificate_expiry_timestamp_seconds{instance="a"}', values: 1300000x40}
+      - {series: 'tallytree_raft_term{instance="a",group="root"}', values: 2x30 3x9}
+      - {series: 'tallytree_raft_state{instance="a",group="root",state="leader"}', values: 1x40}
+      - {series: 'tallytree_raft_state{instance="b",group="root",state="leader"}', values: 0x40}
+      - {series: 'tallytree_raft_healthy_replicas{instance="a",group="root"}', values: 3x40}
+      - {series: 'tallytree_raft_healthy_replicas{instance="b",group="root"}', values: 0x40}
+      - {series: 'tallytree_claims_total{outcome="granted"}', values: 0+1000x40}
+      - {series: 'tallytree_claims_total{outcome="unavailable"}', values: 0+5x40}
+      - {series: 'tallytree_claims_total{outcome="data_loss"}', values: 0x40}
+      - {series: 'tallytree_claim_duration_seconds_bucket{le="0.032768"}', values: 0+1000x40}
+      - {series: 'tallytree_claim_duration_seconds_bucket{le="+Inf"}', values: 0+1005x40}
+      - {series: tallytree_alarm_delay_seconds_count, values: 0+1x40}
+      - {series: 'tallytree_alarm_delay_seconds_bucket{le="1.048576"}', values: 0+1x40}
+      - {series: 'tallytree_gaps{group="shard-0"}', values: 0x35 4x4}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 10m, exp_samples: []}
+
+  - name: node alerts
+    interval: 15s
+    input_series:
+      - {series: 'up{job="tallytree",instance="a"}', values: 0x40}
+      - {series: 'tallytree_ready{instance="b"}', values: 0x40}
+      - {series: 'tallytree_messages_total{instance="b",direction="sent"}', values: 0+146000x40}
+      - {series: 'tallytree_messages_total{instance="b",direction="received"}', values: 0+146000x40}
+      - {series: 'tallytree_peer_protocol_errors_total{instance="b"}', values: 0x35 1x4}
+      - {series: 'tallytree_last_reload_successful{instance="b"}', values: 0x40}
+      - {series: 'tallytree_certificate_expiry_timestamp_seconds{instance="b"}', values: 1200000x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TallytreeNodeDown",instance="a"}', value: 1}
+          - {labels: '{alertname="TallytreeNodeNotReady",instance="b"}', value: 1}
+          - {labels: '{alertname="TallytreeMessageRateHigh",instance="b"}', value: 1}
+          - {labels: '{alertname="TallytreePeerProtocolErrors",instance="b"}', value: 1}
+          - {labels: '{alertname="TallytreeReloadFailed",instance="b"}', value: 1}
+          - {labels: '{alertname="TallytreeCertificateExpiring",instance="b"}', value: 1}
+
+  - name: replication alerts, including a group whose replicas are all down
+    interval: 15s
+    input_series:
+      - {series: 'tallytree_raft_term{instance="a",group="root"}', values: 2x40}
+      - {series: 'tallytree_raft_state{instance="a",group="root",state="leader"}', values: 1x40}
+      - {series: 'tallytree_raft_healthy_replicas{instance="a",group="root"}', values: 2x40}
+      - {series: 'tallytree_raft_term{instance="b",group="shard-0"}', values: 2+1x40}
+      - {series: 'tallytree_raft_state{instance="b",group="shard-0",state="leader"}', values: 0x40}
+      - {series: 'tallytree_raft_term{instance="c",group="shard-1"}', values: 2 stale}
+      - {series: 'tallytree_raft_state{instance="c",group="shard-1",state="leader"}', values: 1 stale}
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TallytreeGroupDegraded",group="root"}', value: 1}
+          - {labels: '{alertname="TallytreeFrequentElections",group="shard-0"}', value: 1}
+          - {labels: '{alertname="TallytreeGroupWithoutLeader",group="shard-0"}', value: 1}
+          - {labels: '{alertname="TallytreeGroupWithoutLeader",group="shard-1"}', value: 1}
+
+  - name: sale alerts
+    interval: 15s
+    input_series:
+      - {series: 'tallytree_claims_total{outcome="granted"}', values: 0+1000x40}
+      - {series: 'tallytree_claims_total{outcome="overloaded"}', values: 0+20x40}
+      - {series: 'tallytree_claims_total{outcome="data_loss"}', values: 0x35 1x4}
+      - {series: 'tallytree_claim_duration_seconds_bucket{le="0.262144"}', values: 0+900x40}
+      - {series: 'tallytree_claim_duration_seconds_bucket{le="+Inf"}', values: 0+1000x40}
+      - {series: tallytree_alarm_delay_seconds_count, values: 0x35 2x4}
+      - {series: 'tallytree_alarm_delay_seconds_bucket{le="1.048576"}', values: 0x35 1x4}
+      - {series: 'tallytree_gaps{instance="a",group="shard-0"}', values: 4x40}
+      - {series: 'tallytree_gaps{instance="b",group="shard-0"}', values: 4x40}
+      - {series: 'tallytree_gaps{instance="c",group="shard-1"}', values: 3x40}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TallytreeDataLoss"}', value: 1}
+          - {labels: '{alertname="TallytreeClaimsFailing"}', value: 1}
+          - {labels: '{alertname="TallytreeClaimLatencyHigh"}', value: 1}
+          - {labels: '{alertname="TallytreeAlarmLate"}', value: 1}
+          - {labels: '{alertname="TallytreeGaps"}', value: 1}
+    alert_rule_test:
+      - alertname: TallytreeGaps
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: info}
+            exp_annotations: {summary: 7 granted seats have not reached their clients.}

@@ -1,0 +1,43 @@
+#include "node/background_log.h"
+
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <array>
+
+namespace tallytree {
+namespace {
+
+void log_to_unread_pipe() {
+  std::array<int, 2> pipe_ends{};
+  if (pipe(pipe_ends.data()) != 0 || dup2(pipe_ends[1], STDERR_FILENO) < 0) {
+    _exit(1);
+  }
+  alarm(60);
+  {
+    const BackgroundLog log;
+    for (int index = 0; index < 100'000; ++index) {
+      spdlog::info("{:200}", index);
+    }
+  }
+  _exit(0);
+}
+
+TEST(BackgroundLogDeathTest, NeitherLoggingNorDestructionWaitsForStalledReader) {
+  EXPECT_EXIT(log_to_unread_pipe(), testing::ExitedWithCode(0), "");
+}
+
+TEST(BackgroundLogDeathTest, DestructionWritesQueuedMessages) {
+  const auto log_and_exit = [] {
+    {
+      const BackgroundLog log;
+      spdlog::warn("last message");
+    }
+    _exit(0);
+  };
+  EXPECT_EXIT(log_and_exit(), testing::ExitedWithCode(0), "Z warning: last message");
+}
+
+}  // namespace
+}  // namespace tallytree
