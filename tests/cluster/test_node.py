@@ -4,13 +4,13 @@ import re
 import shutil
 import signal
 import socket
-import ssl
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from local_cluster import REPOSITORY, wait_until
+from local_cluster import BINARY, REPOSITORY, wait_until
 
 
 def get_status(cluster, node_id):
@@ -160,20 +160,30 @@ def test_gateway_presents_and_reloads_the_operator_certificate(plan_cluster):
                        check=True, capture_output=True)
         return certificate.read_text()
 
-    # A host that is not a loopback address enables TLS; `listen` keeps the ports on loopback.
-    config = cluster.config_path.read_text()
-    config, count = re.subn(r'(id = "gateway-0"\n[^\[]*?)host = "[^"]*"',
-                            rf'\1host = "tickets.example"\nlisten = "{cluster.host}"', config)
-    assert count == 1
+    def list_presented_certificates():
+        return [
+            subprocess.run(
+                ["nsenter", "--target", str(cluster.processes["gateway-0"].pid), "--user", "--net",
+                 "--preserve-credentials", sys.executable, "-c",
+                 f"import ssl; print(ssl.get_server_certificate(('127.0.0.1', {port})), end='')"],
+                check=True, capture_output=True, text=True).stdout
+            for port in (cluster.nodes["gateway-0"][name] for name in ("http_port", "resp_port"))]
+
+    config = cluster.config_path.read_text().replace(
+        'id = "gateway-0"\n', 'id = "gateway-0"\nlisten = "0.0.0.0"\n')
     cluster.config_path.write_text(
         f'client_certificate_file = "{certificate}"\nclient_key_file = "{key}"\n{config}')
     first_certificate = create_certificate()
-    cluster.start_nodes("gateway-0")
+    # Client TLS needs an address other than loopback, so the gateway gets a network namespace.
+    with cluster.get_log_path("gateway-0").open("ab") as log:
+        cluster.processes["gateway-0"] = subprocess.Popen(
+            ["unshare", "--map-root-user", "--net", "sh", "-c", 'ip link set lo up && exec "$@"',
+             "sh", "setpriv", "--pdeathsig", "KILL", BINARY, "node", "--config",
+             cluster.config_path, "--id", "gateway-0"], stderr=log)
     wait_until_logged(cluster, "gateway-0", "serves HTTP")
-    addresses = [cluster.get_address("gateway-0", port) for port in ("http_port", "resp_port")]
-    assert {ssl.get_server_certificate(address) for address in addresses} == {first_certificate}
+    assert list_presented_certificates() == [first_certificate] * 2
 
     second_certificate = create_certificate()
     cluster.send_signal(signal.SIGHUP, "gateway-0")
     wait_until_logged(cluster, "gateway-0", "reloaded the certificates")
-    assert {ssl.get_server_certificate(address) for address in addresses} == {second_certificate}
+    assert list_presented_certificates() == [second_certificate] * 2
