@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <bit>
 #include <vector>
 
 #include "net/system_call.h"
@@ -33,10 +32,6 @@ struct PeerTransport::Dialer {
   // Repeated failures with one cause are logged once.
   std::string last_cause;
 };
-
-std::size_t PeerTransport::NodeIdHash::operator()(NodeId id) const {
-  return std::bit_cast<std::uint32_t>(id);
-}
 
 PeerTransport::PeerTransport(EventLoop& loop, const TransportConfig& config, TlsContext tls)
     : context_{loop, *this, std::move(tls), config.cluster_id, config.id, {}},

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bit>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
@@ -16,7 +17,12 @@
 
 namespace tallytree::net {
 
-using PeerEndpoints = std::map<NodeId, Endpoint>;
+struct NodeIdHash {
+  std::size_t operator()(NodeId id) const { return std::bit_cast<std::uint32_t>(id); }
+};
+template <class T>
+using NodeMap = boost::unordered_flat_map<NodeId, T, NodeIdHash>;
+using PeerEndpoints = NodeMap<Endpoint>;
 
 struct TransportConfig {
   NodeId id;
@@ -69,9 +75,6 @@ class PeerTransport final : public Environment, private PeerObserver {
 
  private:
   struct Dialer;
-  struct NodeIdHash {
-    std::size_t operator()(NodeId id) const;
-  };
 
   [[nodiscard]] std::optional<std::string> check_peer(
       const PeerConnection& connection) const override;
@@ -92,10 +95,10 @@ class PeerTransport final : public Environment, private PeerObserver {
   PeerEndpoints endpoints_;
   ProtocolNode* node_ = nullptr;
   std::unique_ptr<Listener> listener_;
-  std::map<NodeId, std::unique_ptr<Dialer>> dialers_;
+  NodeMap<std::unique_ptr<Dialer>> dialers_;
   // Each connection is in exactly one of these two maps.
   std::map<const PeerConnection*, std::unique_ptr<PeerConnection>> handshakes_;
-  boost::unordered_flat_map<NodeId, std::unique_ptr<PeerConnection>, NodeIdHash> peers_;
+  NodeMap<std::unique_ptr<PeerConnection>> peers_;
   ConnectionCounts counts_;
   // Separate, so that unauthenticated connections cannot suppress the messages about peers.
   LogLimiter peer_log_{300};

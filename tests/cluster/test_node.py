@@ -78,8 +78,9 @@ def test_isolated_node_is_healthy_but_not_ready(plan_cluster, node_id):
 
 
 def test_init_route_needs_the_admin_token(shared_cluster):
-    statuses = [shared_cluster.send_request("POST", "/v1/init", node_id="root-0", token=token).status
-                for token in (None, "client", "monitor", "admin")]
+    statuses = [
+        shared_cluster.send_request("POST", "/v1/init", node_id="root-0", token=token).status
+        for token in (None, "client", "monitor", "admin")]
     assert statuses == [401, 403, 403, 202]
 
 
@@ -107,7 +108,8 @@ def test_metrics_count_claims_and_the_alarm(cluster):
     text = get_metrics(cluster, "gateway-0")
     assert 'tallytree_claims_total{outcome="granted"} 1\n' in text
     assert 'tallytree_claims_total{outcome="sold_out"} 1\n' in text
-    wait_until(lambda: "tallytree_alarm_delay_seconds_count 1\n" in get_metrics(cluster, "gateway-1"),
+    expected_line = "tallytree_alarm_delay_seconds_count 1\n"
+    wait_until(lambda: expected_line in get_metrics(cluster, "gateway-1"),
                "gateway-1 has recorded the alarm")
 
 
