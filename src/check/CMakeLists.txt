@@ -1,1 +1,1 @@
-add_tallytree_library(check tallytree_wire Boost::json)
+add_tallytree_library(check tallytree_client tallytree_wire)

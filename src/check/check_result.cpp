@@ -6,11 +6,12 @@ namespace tallytree {
 
 std::string_view format_violation(Violation violation) {
   static constexpr std::array<std::string_view, kViolationKindCount> kNames = {
-      "lost_seat",      "key_applied_twice", "refused_key_has_seat", "unclaimed_seat",
-      "duplicate_seat", "seat_out_of_range", "wrong_quantity",       "order_inversion",
-      "early_sold_out", "ledger_not_dense",  "false_gap",            "unreported_gap",
-      "early_alarm",    "late_alarm",        "read_too_low",         "read_too_high",
-      "read_decreased", "read_inconsistent"};
+      "lost_seat",        "key_applied_twice", "refused_key_has_seat",
+      "unclaimed_seat",   "duplicate_seat",    "seat_out_of_range",
+      "wrong_quantity",   "order_inversion",   "early_sold_out",
+      "ledger_not_dense", "false_gap",         "unreported_gap",
+      "early_alarm",      "late_alarm",        "read_too_low",
+      "read_too_high",    "read_decreased",    "read_inconsistent"};
   return kNames.at(static_cast<std::size_t>(violation));
 }
 

@@ -176,7 +176,8 @@ class ClaimChecker {
     }
     const auto describe_totals = [&] {
       return fmt::format(
-          "the ledger has {} seats and {} gaps; the final read has granted {}, gaps {}, capacity {}",
+          "the ledger has {} seats and {} gaps; the final read has granted {}, gaps {}, capacity "
+          "{}",
           ledger.rows.size(), gap_count, ledger.granted, ledger.gaps, capacity);
     };
     if (ledger.rows.size() > capacity) {

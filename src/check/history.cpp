@@ -27,6 +27,9 @@ std::vector<bool> find_failed_gateways(const History& history) {
       is_failed[id->index] = true;
     }
   }
+  for (const GatewayIndex gateway : history.declared_failed_gateways) {
+    is_failed[gateway] = true;
+  }
   return is_failed;
 }
 

@@ -156,6 +156,8 @@ struct History {
   std::vector<HistorySale> sales;
   std::vector<GeneratorRecord> generators;
   std::vector<FaultRecord> faults;
+  // Gateways that failed for a reason other than `faults`. Not stored in a history file.
+  std::vector<GatewayIndex> declared_failed_gateways;
 
   Segments<ClaimRecord> claims;
   Segments<ReadRecord> reads;
@@ -167,7 +169,7 @@ struct History {
   return history.has_own_sales && history.generators.size() == history.generator_count;
 }
 
-// Returns the gateways that history.faults names, as flags by GatewayIndex.
+// Returns whether each GatewayIndex is named in `faults` or `declared_failed_gateways`.
 [[nodiscard]] std::vector<bool> find_failed_gateways(const History& history);
 [[nodiscard]] std::string_view format_outcome(Outcome outcome);
 // Moves the records of `source` into `target`. Throws std::runtime_error unless the two come from

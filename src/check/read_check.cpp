@@ -69,8 +69,8 @@ class SaleReadChecker {
         evidence_(context.sales[sale]),
         received_times_(
             select_times(evidence_.seats, [](const SeatTimes& seat) { return seat.received_at; })),
-        deliverable_times_(select_times(
-            evidence_.seats, [](const SeatTimes& seat) { return seat.deliverable_at; })),
+        deliverable_times_(select_times(evidence_.seats,
+                                        [](const SeatTimes& seat) { return seat.deliverable_at; })),
         first_replies_above_(find_first_replies_above(evidence_.seats)),
         last_sends_up_to_(find_last_sends_up_to(evidence_.seats)),
         first_reads_above_(evidence_.seats.size() + 1, kNoTime) {}
@@ -83,7 +83,8 @@ class SaleReadChecker {
       }
     }
     for (std::size_t count = evidence_.seats.size(); count-- > 0;) {
-      first_reads_above_[count] = std::min(first_reads_above_[count], first_reads_above_[count + 1]);
+      first_reads_above_[count] =
+          std::min(first_reads_above_[count], first_reads_above_[count + 1]);
     }
     for (const ReadRecord* read : reads) {
       check_read(*read);
@@ -152,7 +153,8 @@ class SaleReadChecker {
       });
     } else if (is_before(context_, read.completed_at, last_sends_up_to_[read.granted])) {
       report_read(Violation::kReadTooHigh, read, [&] {
-        return fmt::format("it includes a key first sent at {} us", last_sends_up_to_[read.granted]);
+        return fmt::format("it includes a key first sent at {} us",
+                           last_sends_up_to_[read.granted]);
       });
     }
   }

@@ -5,8 +5,12 @@
 
 namespace tallytree {
 
+void add_bench_command(Command& program);
+void add_check_command(Command& program);
 void add_dashboard_command(Command& program);
+void add_demo_command(Command& program);
 void add_init_command(Command& program);
+void add_load_command(Command& program);
 void add_node_command(Command& program);
 void add_plan_command(Command& program);
 void add_sale_command(Command& program);

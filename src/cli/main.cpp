@@ -5,6 +5,7 @@ namespace {
 
 // The help lists the commands in this order.
 void add_commands(Command& program) {
+  add_demo_command(program);
   add_up_command(program);
   add_plan_command(program);
   add_node_command(program);
@@ -13,6 +14,9 @@ void add_commands(Command& program) {
   add_sale_command(program);
   add_dashboard_command(program);
   add_secrets_command(program);
+  add_load_command(program);
+  add_check_command(program);
+  add_bench_command(program);
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+add_tallytree_library(benchmark tallytree_load tallytree_supervisor)

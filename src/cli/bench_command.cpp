@@ -1,0 +1,40 @@
+#include <fmt/core.h>
+
+#include <memory>
+
+#include "benchmark/benchmark.h"
+#include "cli/commands.h"
+#include "cli/load_options.h"
+
+namespace tallytree {
+namespace {
+
+struct BenchOptions {
+  ScenarioOptions scenario;
+  BenchmarkOptions benchmark;
+};
+
+int run_bench(const BenchOptions& options) {
+  const BenchmarkResult result = run_benchmark(
+      load_scenario(options.scenario.path, options.scenario.overrides), options.benchmark);
+  fmt::print("{}{}", format_benchmark_result(result), format_summary_line(result));
+  if (!is_correct(result)) {
+    return kViolationExitCode;
+  }
+  return result.load.is_valid ? 0 : kInvalidRunExitCode;
+}
+
+}  // namespace
+
+void add_bench_command(Command& program) {
+  const auto options = std::make_shared<BenchOptions>();
+  Command command = program.add_subcommand(
+      "bench", "Run and check a scenario, with its faults, on a temporary local cluster");
+  add_scenario_options(command, options->scenario);
+  add_report_options(command, options->benchmark.files);
+  command.add_option("--logs", options->benchmark.log_directory,
+                     "Copy the nodes' logs to this directory");
+  command.set_action([options] { return run_bench(*options); });
+}
+
+}  // namespace tallytree

@@ -1,0 +1,3 @@
+find_package(tomlplusplus REQUIRED)
+add_tallytree_library(load tallytree_check tallytree_net)
+target_link_libraries(tallytree_load PRIVATE tomlplusplus::tomlplusplus)
