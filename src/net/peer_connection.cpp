@@ -18,7 +18,8 @@ constexpr std::size_t kMaxBacklogSize = kMaxFrameSize + 16 * kWritableBacklogSiz
 constexpr Duration kHandshakeTimeout = 10s;
 // Bounds TCP's retransmission backoff after a partition. The kernel of a paused peer still
 // acknowledges, so a pause counts only while the peer's receive buffer is full.
-constexpr Duration kLivenessTimeout = 2s;
+// Above 2 s, an idle connection gets two keepalive probes, so one lost packet does not end it.
+constexpr Duration kLivenessTimeout = 2500ms;
 
 }  // namespace
 
