@@ -1,0 +1,392 @@
+openapi: 3.1.0
+info:
+  title: tallytree
+  version: "1"
+  description: >-
+    The HTTP API of a gateway. api.md gives the semantics and every limit. After status 429 or 503
+    the outcome is unknown, and the same request may be sent again to any gateway.
+security:
+  - token: []
+
+paths:
+  /v1/sales:
+    get:
+      operationId: listSales
+      summary: Lists the sales that are not deleted. Needs the monitor or admin role.
+      responses:
+        "200":
+          description: The sales in order of creation.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [sales]
+                properties:
+                  sales: {type: array, items: {$ref: "#/components/schemas/Sale"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    put:
+      operationId: createSale
+      summary: Creates a sale, or changes opens_at of a scheduled one. Needs the admin role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [capacity]
+              properties:
+                capacity: {$ref: "#/components/schemas/Capacity"}
+                max_quantity: {$ref: "#/components/schemas/Quantity", default: 1}
+                opens_at: {type: [string, "null"], format: date-time}
+      responses:
+        "200": {$ref: "#/components/responses/Sale", description: The sale has these settings.}
+        "201": {$ref: "#/components/responses/Sale", description: The sale is new.}
+        "409": {$ref: "#/components/responses/Problem", description: sale_exists or too_many_sales.}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: readSale
+      summary: Reads the counter. Needs any token.
+      responses:
+        "200": {$ref: "#/components/responses/Reading"}
+        "404": {$ref: "#/components/responses/UnknownSale"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteSale
+      summary: Deletes a finished sale. Its name cannot be reused. Needs the admin role.
+      responses:
+        "200":
+          description: The sale is deleted.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [sale, state]
+                properties:
+                  sale: {$ref: "#/components/schemas/SaleName"}
+                  state: {const: deleted}
+        "404": {$ref: "#/components/responses/UnknownSale"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}/claims:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    post:
+      operationId: claimSeats
+      summary: Claims adjacent seats, once per key. Needs the client or admin role.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          required: true
+          description: The key, either bare or as a quoted string.
+          schema: {type: string}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                quantity: {$ref: "#/components/schemas/Quantity", default: 1}
+      responses:
+        "200": {$ref: "#/components/responses/Claim"}
+        "404": {$ref: "#/components/responses/UnknownSale"}
+        "409": {$ref: "#/components/responses/Problem", description: not_open.}
+        "410":
+          $ref: "#/components/responses/Problem"
+          description: sold_out, closed or voided; final for this key.
+        "422": {$ref: "#/components/responses/Problem", description: key_reused.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}/claims/{key}:
+    parameters: [{$ref: "#/components/parameters/sale"}, {$ref: "#/components/parameters/key"}]
+    get:
+      operationId: lookUpKey
+      summary: Returns a key's seats without claiming any. Needs the client or admin role.
+      responses:
+        "200": {$ref: "#/components/responses/Claim"}
+        "404": {$ref: "#/components/responses/Problem", description: no_seat or unknown_sale.}
+        "410": {$ref: "#/components/responses/Problem", description: voided.}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}/claims/{key}/void:
+    parameters: [{$ref: "#/components/parameters/sale"}, {$ref: "#/components/parameters/key"}]
+    post:
+      operationId: voidKey
+      summary: Cancels a key for good, whether it was seen or not. Needs the admin role.
+      responses:
+        "200":
+          description: The key is voided. The last three fields are null if it holds no seat.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [sale, key, voided, seat, quantity, granted_at]
+                properties:
+                  sale: {$ref: "#/components/schemas/SaleName"}
+                  key: {$ref: "#/components/schemas/Key"}
+                  voided: {const: true}
+                  seat: {type: [integer, "null"], minimum: 1}
+                  quantity: {type: [integer, "null"], minimum: 1}
+                  granted_at: {$ref: "#/components/schemas/OptionalTime"}
+        "404": {$ref: "#/components/responses/UnknownSale"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}/events:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    get:
+      operationId: streamEvents
+      summary: Streams the sale's changes of state, including the alarm. Needs any token.
+      responses:
+        "200":
+          description: Server-sent events, each named after the new state.
+          content:
+            text/event-stream:
+              schema: {type: string}
+        "404": {$ref: "#/components/responses/UnknownSale"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}/seats:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    get:
+      operationId: listSeats
+      summary: Returns a page of the ledger in seat order. Needs the admin role.
+      parameters:
+        - name: after
+          in: query
+          schema: {type: integer, minimum: 0, maximum: 2000000000, default: 0}
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 100000, default: 1000}
+        - name: gaps
+          in: query
+          description: Lists only the seats that are not acknowledged.
+          schema: {type: boolean, default: false}
+      responses:
+        "200":
+          description: next_after is the next page's `after`, or null at the end.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [seats, next_after]
+                properties:
+                  seats: {type: array, items: {$ref: "#/components/schemas/Seat"}}
+                  next_after: {type: [integer, "null"]}
+        "404": {$ref: "#/components/responses/UnknownSale"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}/pause:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    post:
+      operationId: pauseSale
+      summary: Stops granting seats until resume. Needs the admin role.
+      responses:
+        "200": {$ref: "#/components/responses/Reading"}
+        "404": {$ref: "#/components/responses/UnknownSale"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}/resume:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    post:
+      operationId: resumeSale
+      summary: Opens a paused sale. Needs the admin role.
+      responses:
+        "200": {$ref: "#/components/responses/Reading"}
+        "404": {$ref: "#/components/responses/UnknownSale"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}/close:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    post:
+      operationId: closeSale
+      summary: Ends the sale for good, and returns its final `granted`. Needs the admin role.
+      responses:
+        "200": {$ref: "#/components/responses/Reading"}
+        "404": {$ref: "#/components/responses/UnknownSale"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Succeeds while the process runs.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Succeeds while the node should receive traffic.
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        "503": {$ref: "#/components/responses/Problem", description: unavailable.}
+
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Returns this node's state and counters. Needs any token.
+      responses:
+        "200":
+          description: The counters are totals since the process started.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, role, raft_state, term, pending_claims, messages_sent,
+                           messages_received, bytes_sent, bytes_received, peak_messages_per_second]
+                properties:
+                  id: {type: string}
+                  role: {enum: [root, shard, combiner, gateway]}
+                  raft_state: {enum: [leader, follower, candidate, recovering, null]}
+                  term: {type: [integer, "null"]}
+                  pending_claims: {type: integer}
+                  messages_sent: {type: integer}
+                  messages_received: {type: integer}
+                  bytes_sent: {type: integer}
+                  bytes_received: {type: integer}
+                  peak_messages_per_second: {type: integer}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Returns this node's Prometheus metrics. Needs any token.
+      responses:
+        "200":
+          description: The Prometheus text format.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    sale: {name: sale, in: path, required: true, schema: {$ref: "#/components/schemas/SaleName"}}
+    key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
+
+  responses:
+    Object:
+      description: Success.
+      content:
+        application/json:
+          schema: {type: object}
+    Sale:
+      description: A sale's settings and state.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Sale"}
+    Reading:
+      description: The counter.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Reading"}
+    Claim:
+      description: The key's seats. Identical on every retry.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Claim"}
+    UnknownSale:
+      description: unknown_sale.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    InvalidState:
+      description: invalid_state.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Problem:
+      description: >-
+        400 invalid_request, 401 unauthorized, 403 forbidden, 413 or 431 too_large, 429 overloaded,
+        500 data_loss or 503 unavailable.
+      headers:
+        Retry-After:
+          description: Present with status 429 and 503.
+          schema: {type: integer}
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+
+  schemas:
+    SaleName: {type: string, pattern: "^[A-Za-z0-9._:-]{1,64}$", not: {enum: [".", ".."]}}
+    Key: {type: string, pattern: "^[ -~]{1,255}$", not: {enum: [".", ".."]}}
+    Capacity: {type: integer, minimum: 1, maximum: 2000000000}
+    Quantity: {type: integer, minimum: 1, maximum: 1000}
+    Count: {type: integer, minimum: 0, maximum: 2000000000}
+    State: {enum: [scheduled, open, paused, sold_out, closed, failed]}
+    Time: {type: string, format: date-time, pattern: '^[0-9-]{10}T[0-9:]{8}\.[0-9]{6}Z$'}
+    OptionalTime:
+      oneOf: [{$ref: "#/components/schemas/Time"}, {type: "null"}]
+    Sale:
+      type: object
+      additionalProperties: false
+      required: [sale, sale_id, state, capacity, max_quantity, opens_at]
+      properties:
+        sale: {$ref: "#/components/schemas/SaleName"}
+        sale_id: {type: integer}
+        state: {$ref: "#/components/schemas/State"}
+        capacity: {$ref: "#/components/schemas/Capacity"}
+        max_quantity: {$ref: "#/components/schemas/Quantity"}
+        opens_at: {$ref: "#/components/schemas/OptionalTime"}
+    Reading:
+      type: object
+      additionalProperties: false
+      required: [sale, sale_id, state, capacity, count, granted, gaps, unconfirmed, remaining]
+      properties:
+        sale: {$ref: "#/components/schemas/SaleName"}
+        sale_id: {type: integer}
+        state: {$ref: "#/components/schemas/State"}
+        capacity: {$ref: "#/components/schemas/Capacity"}
+        count: {$ref: "#/components/schemas/Count", description: granted - gaps.}
+        granted: {$ref: "#/components/schemas/Count"}
+        gaps: {$ref: "#/components/schemas/Count"}
+        unconfirmed: {$ref: "#/components/schemas/Count"}
+        remaining: {$ref: "#/components/schemas/Count", description: capacity - granted.}
+    Claim:
+      type: object
+      additionalProperties: false
+      required: [sale, seat, quantity, granted_at]
+      properties:
+        sale: {$ref: "#/components/schemas/SaleName"}
+        seat: {type: integer, minimum: 1, description: The first of `quantity` adjacent seats.}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        granted_at: {$ref: "#/components/schemas/Time"}
+    Seat:
+      type: object
+      additionalProperties: false
+      required: [seat, key, granted_at, delivery, voided]
+      properties:
+        seat: {type: integer, minimum: 1}
+        key: {$ref: "#/components/schemas/Key"}
+        granted_at: {$ref: "#/components/schemas/Time"}
+        delivery: {enum: [acknowledged, unconfirmed, gap]}
+        voided: {type: boolean}
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [type, title, status, code, detail]
+      properties:
+        type: {type: string}
+        title: {type: string}
+        status: {type: integer}
+        code:
+          enum: [invalid_request, unauthorized, forbidden, not_found, unknown_sale, no_seat,
+                 method_not_allowed, not_open, sale_exists, invalid_state, too_many_sales, sold_out,
+                 closed, voided, too_large, key_reused, overloaded, data_loss, unavailable]
+        detail: {type: string}
+        final: {type: boolean, description: With no_seat; true if the key can never get a seat.}
+        retry_after_ms: {type: integer, description: With overloaded and unavailable.}

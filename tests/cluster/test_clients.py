@@ -1,0 +1,154 @@
+"""Stock clients, the examples and HAProxy against a real cluster."""
+
+import json
+import os
+import shutil
+import subprocess
+import sys
+from contextlib import contextmanager
+
+import pytest
+
+from api_clients import EventStream, connect_redis, list_seats, read_sale
+from local_cluster import REPOSITORY, TIMEOUT_SECONDS, wait_until
+
+EXAMPLES = REPOSITORY / "examples"
+EXAMPLE_COMMANDS = {"python": [sys.executable, EXAMPLES / "checkout.py"],
+                    "node": ["node", EXAMPLES / "checkout.mjs"]}
+REDIS_CLIENTS = REPOSITORY / "tests/cluster/redis_clients"
+# The clients connect directly, whatever proxy the environment names.
+DIRECT_ENVIRONMENT = {name: value for name, value in os.environ.items()
+                      if not name.lower().endswith("_proxy")}
+
+
+def run_program(*arguments, **options):
+    return subprocess.run(list(map(str, arguments)), capture_output=True, text=True, check=True,
+                          timeout=TIMEOUT_SECONDS, env=DIRECT_ENVIRONMENT, **options)
+
+
+@contextmanager
+def start_program(*arguments, **environment):
+    """The program is killed after two minutes, so that a read of its output cannot block."""
+    with subprocess.Popen(["timeout", "120", *map(str, arguments)], text=True, bufsize=1,
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                          env={**DIRECT_ENVIRONMENT, **environment}) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+def format_address(address):
+    return "{}:{}".format(*address)
+
+
+def list_redis_options(cluster, address=None):
+    host, port = address or cluster.get_address(port="resp_port")
+    return ["-h", host, "-p", port, "-a", cluster.read_token("client")]
+
+
+def run_example_and_kill_gateway(cluster, language, addresses):
+    """Claims more keys than there are seats, and kills gateway-0 after the first replies."""
+    sale = cluster.create_sale(290)
+    keys = [f"order-{index}" for index in range(300)]
+    urls = ",".join(f"http://{format_address(address)}" for address in addresses)
+    with start_program(*EXAMPLE_COMMANDS[language], urls, sale, *keys,
+                       TALLYTREE_TOKEN=cluster.read_token("client")) as process:
+        lines = [process.stdout.readline() for _ in range(20)]
+        cluster.kill_nodes("gateway-0")
+        lines += process.stdout.readlines()
+        assert process.wait() == 0
+    assert lines == [f"{key} {index + 1 if index < 290 else 'sold_out'}\n"
+                     for index, key in enumerate(keys)]
+    reading = read_sale(cluster, sale, "gateway-1")
+    assert (reading["count"], reading["gaps"]) == (290, 0)
+    return sale
+
+
+def test_curl(shared_cluster):
+    url = f"http://{format_address(shared_cluster.get_address())}/v1/sales/curl"
+    curl = ["curl", "-sS", "-H", f"Authorization: Bearer {shared_cluster.read_token('admin')}"]
+    run_program(*curl, "--fail", "-X", "PUT", url, "-d", '{"capacity": 1}')
+    with start_program(*curl, "--no-buffer", f"{url}/events") as events:
+        assert events.stdout.readline() == ": state open\n"
+        claim = run_program(*curl, "-X", "POST", "-H", "Idempotency-Key: a", f"{url}/claims")
+        assert json.loads(claim.stdout)["seat"] == 1
+        assert events.stdout.readline() + events.stdout.readline() == "\nevent: sold_out\n"
+
+
+@pytest.mark.parametrize("options", [[], ["-3"]], ids=["resp2", "resp3"])
+def test_redis_cli(shared_cluster, options):
+    sale = shared_cluster.create_sale(1)
+    command = ["redis-cli", *list_redis_options(shared_cluster), "--no-raw", *options]
+    assert run_program(*command, "SALE.CLAIM", sale, "a").stdout == "(integer) 1\n"
+    assert run_program(*command, input=f"SALE.CLAIM {sale} b\n").stdout == "(nil)\n"
+
+
+def test_redis_cli_pipe(shared_cluster):
+    sale = shared_cluster.create_sale(1000)
+    commands = "".join(f"SALE.CLAIM {sale} k{index}\r\n" for index in range(500))
+    result = run_program("redis-cli", *list_redis_options(shared_cluster), "--pipe", input=commands)
+    assert "errors: 0, replies: 500" in result.stdout
+    assert read_sale(shared_cluster, sale)["count"] == 500
+
+
+def test_redis_benchmark(shared_cluster):
+    sale = shared_cluster.create_sale(5000)
+    result = run_program("redis-benchmark", *list_redis_options(shared_cluster), "-q", "-n", 16000,
+                         "-P", 16, "-r", 100_000_000, "SALE.CLAIM", sale, "key:__rand_int__")
+    assert "requests per second" in result.stdout and result.stderr == ""
+    assert len({seat["key"] for seat in list_seats(shared_cluster, sale)}) == 5000
+
+
+def test_redis_py_reconnects(shared_cluster):
+    sale = shared_cluster.create_sale(5)
+    client = connect_redis(shared_cluster, node_id="gateway-2")
+    assert client.execute_command("SALE.CLAIM", sale, "a") == 1
+    shared_cluster.kill_nodes("gateway-2")
+    shared_cluster.start_nodes("gateway-2")
+    shared_cluster.wait_until_ready("gateway-2")
+    assert [client.execute_command("SALE.CLAIM", sale, key) for key in "ab"] == [1, 2]
+
+
+@pytest.mark.parametrize("library", ["node-redis", "ioredis"])
+def test_node_client_reconnects_and_resubscribes(shared_cluster, library):
+    if not (REDIS_CLIENTS / "node_modules").exists():
+        subprocess.run(["npm", "install", "--no-audit", "--no-fund"], cwd=REDIS_CLIENTS, check=True)
+    sale = shared_cluster.create_sale(2)
+    address = format_address(shared_cluster.get_address("gateway-2", "resp_port"))
+    url = f"redis://:{shared_cluster.read_token('client')}@{address}"
+    with start_program("node", REDIS_CLIENTS / "claim_seats.mjs", library, url, sale) as process:
+        assert process.stdout.readline() == "ready\n"
+        process.stdin.write("a\n")
+        assert process.stdout.readline() == "1\n"
+        shared_cluster.kill_nodes("gateway-2")
+        process.stdin.write("b\na\nc\n")
+        process.stdin.close()
+        shared_cluster.start_nodes("gateway-2")
+        assert process.stdout.read().split() == ["2", "1", "null", "sold_out"]
+
+
+@pytest.mark.parametrize("language", EXAMPLE_COMMANDS)
+def test_example_survives_a_killed_gateway(cluster, language):
+    run_example_and_kill_gateway(
+        cluster, language, [cluster.get_address(node) for node in cluster.list_nodes("gateway")])
+
+
+def test_haproxy_hides_a_killed_gateway(cluster):
+    http_address, resp_address = (cluster.host, 5080), (cluster.host, 5379)
+    environment = {"HTTP_ADDRESS": format_address(http_address),
+                   "RESP_ADDRESS": format_address(resp_address)}
+    for index in range(2):
+        node = cluster.nodes[f"gateway-{index}"]
+        environment |= {f"GATEWAY_{index}_HTTP_ADDRESS": f"{node['host']}:{node['http_port']}",
+                        f"GATEWAY_{index}_RESP_ADDRESS": f"{node['host']}:{node['resp_port']}",
+                        f"GATEWAY_{index}_HTTP_PORT": str(node["http_port"])}
+    redis_cli = ["redis-cli", *list_redis_options(cluster, resp_address)]
+    haproxy = shutil.which("haproxy") or "/usr/sbin/haproxy"
+    with start_program(haproxy, "-db", "-n", 200, "-f", EXAMPLES / "haproxy.cfg", **environment):
+        wait_until(lambda: subprocess.run([*map(str, redis_cli), "PING"],
+                                          capture_output=True).stdout == b"PONG\n",
+                   "HAProxy listens")
+        sale = run_example_and_kill_gateway(cluster, "python", [http_address])
+        assert EventStream(cluster, http_address, sale).read_event() == "sold_out"
+        assert run_program(*redis_cli, "SALE.CLAIM", sale, "order-6").stdout == "7\n"

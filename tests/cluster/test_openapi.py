@@ -1,0 +1,90 @@
+"""Checks docs/openapi.yaml against a real gateway."""
+
+import jsonschema
+import pytest
+import yaml
+
+from api_clients import format_future_time
+from local_cluster import REPOSITORY
+
+SPECIFICATION = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())
+RESOLVER = jsonschema.RefResolver.from_schema(SPECIFICATION)
+METHODS = ("get", "put", "post", "delete")
+OPERATIONS = {operation["operationId"]: (method.upper(), path, operation)
+              for path, item in SPECIFICATION["paths"].items()
+              for method, operation in item.items() if method in METHODS}
+
+
+def create_validator(schema):
+    jsonschema.Draft202012Validator.check_schema(schema)
+    return jsonschema.Draft202012Validator(schema, resolver=RESOLVER)
+
+
+def call_operation(cluster, operation_id, sale, key="a", body=None, token="admin"):
+    """Sends the request, checks the response against the specification, and returns its status."""
+    method, path, operation = OPERATIONS[operation_id]
+    response = cluster.send_with_retries(method, path.format(sale=sale, key=key), body, token=token,
+                                         headers={"Idempotency-Key": key})
+    is_generic_error = response.status in (400, 401, 403)
+    description = operation["responses"]["default" if is_generic_error else str(response.status)]
+    if "$ref" in description:
+        description = RESOLVER.resolve(description["$ref"])[1]
+    schema = description["content"][response.headers.get_content_type()]["schema"]
+    create_validator(schema).validate(response.body)
+    return response.status
+
+
+def test_every_documented_response_occurs_and_matches_its_schema(shared_cluster):
+    seen_responses = set()
+
+    def call(operation_id, sale="show", **options):
+        status = call_operation(shared_cluster, operation_id, sale, **options)
+        seen_responses.add((operation_id, str(status)))
+
+    for operation_id in OPERATIONS:
+        call(operation_id)
+    settings = {"capacity": 3, "max_quantity": 2}
+    call("createSale", body={**settings, "opens_at": format_future_time(3600)})
+    for operation_id in ("listSales", "claimSeats", "pauseSale", "resumeSale", "deleteSale"):
+        call(operation_id)
+    call("createSale", body=settings)
+    call("createSale", body={"capacity": 4})
+    call("claimSeats")
+    call("claimSeats", body={"quantity": 2})
+    call("voidKey", key="unseen")
+    for operation_id in ("lookUpKey", "voidKey", "lookUpKey", "claimSeats", "readSale", "listSeats",
+                         "pauseSale", "resumeSale", "closeSale"):
+        call(operation_id)
+    response = shared_cluster.send_request("HEAD", "/v1/sales/show/events")
+    assert response.headers.get_content_type() == "text/event-stream"
+    seen_responses.add(("streamEvents", str(response.status)))
+    call("deleteSale")
+
+    documented_responses = {(operation_id, status)
+                            for operation_id, (_, _, operation) in OPERATIONS.items()
+                            for status in operation["responses"] if status != "default"}
+    assert documented_responses - seen_responses == {("getReadiness", "503")}
+
+
+def test_security_requirements_match(shared_cluster):
+    for operation_id, (_, _, operation) in OPERATIONS.items():
+        status = call_operation(shared_cluster, operation_id, "missing", token=None)
+        assert status == (200 if operation.get("security") == [] else 401)
+
+
+def test_every_method_of_a_path_is_documented(shared_cluster):
+    for path, item in SPECIFICATION["paths"].items():
+        response = shared_cluster.send_request("PATCH", path.format(sale="a", key="b"))
+        assert set(response.headers["Allow"].lower().split(", ")) - {"head"} == (
+            item.keys() & METHODS)
+
+
+@pytest.mark.parametrize("index, body", enumerate([
+    {}, {"capacity": 0}, {"capacity": 1}, {"capacity": 2_000_000_000}, {"capacity": 2_000_000_001},
+    {"capacity": "1"}, {"capacity": 1, "name": "a"}, {"capacity": 1, "opens_at": None},
+    {"capacity": 1, "opens_at": 1}, {"capacity": 1, "max_quantity": 1000},
+    {"capacity": 1, "max_quantity": 1001}]))
+def test_server_accepts_the_settings_that_the_schema_accepts(shared_cluster, index, body):
+    schema = OPERATIONS["createSale"][2]["requestBody"]["content"]["application/json"]["schema"]
+    status = call_operation(shared_cluster, "createSale", f"settings-{index}", body=body)
+    assert status == (201 if create_validator(schema).is_valid(body) else 400)
