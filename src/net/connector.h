@@ -17,6 +17,8 @@ struct ConnectOptions {
   std::string source_host;
   // The time limit for the TCP handshake with each address of the endpoint.
   Duration timeout = 10s;
+  // For Stream: the name that the server's certificate must be valid for; endpoint.host if empty.
+  std::string tls_name;
 };
 
 // Resolves an endpoint and opens a TCP connection to the first of its addresses that accepts.

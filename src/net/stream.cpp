@@ -307,7 +307,9 @@ Stream::Stream(EventLoop& loop, Socket socket, const TlsContext* tls, StreamHand
 
 Stream::Stream(EventLoop& loop, const ConnectOptions& options, const TlsContext* tls,
                StreamHandler& handler)
-    : connection_(std::make_shared<Connection>(loop, tls, options.endpoint.host, handler)) {
+    : connection_(std::make_shared<Connection>(
+          loop, tls, options.tls_name.empty() ? options.endpoint.host : options.tls_name,
+          handler)) {
   connection_->connect(options);
 }
 

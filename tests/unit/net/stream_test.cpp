@@ -195,6 +195,14 @@ TEST_F(StreamFixture, RefusesServerWithAnotherHostName) {
   EXPECT_THAT(client.close_error, Optional(HasSubstr("hostname mismatch")));
 }
 
+TEST_F(StreamFixture, VerifiesTlsNameInsteadOfHost) {
+  enable_tls();
+  const ConnectOptions options{.endpoint = {"localhost", listener->get_port()},
+                               .tls_name = "127.0.0.1"};
+  client.stream.emplace(loop, options, &*client_tls, client);
+  EXPECT_TRUE(wait_until([&] { return client.is_open; }));
+}
+
 TEST_F(StreamFixture, RefusesPlaintextOnTlsPort) {
   enable_tls();
   client_tls.reset();
