@@ -70,6 +70,7 @@ void FollowerProgress::handle_reply(const AppendReply& reply, TimePoint now) {
   } else if (!sender_ && is_rejected && sent_index_ < context_.log.get_base().index) {
     sender_.emplace(context_.config, context_.log.create_snapshot(context_.state_machine),
                     next_sequence_);
+    snapshot_size_ = sender_->get_size();
     spdlog::info("{}: sending a snapshot at index {} to a follower at index {}",
                  format_node_id(context_.config.id), sender_->get_position().index, sent_index_);
   }

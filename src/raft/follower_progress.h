@@ -21,6 +21,8 @@ class FollowerProgress {
   [[nodiscard]] bool is_healthy(TimePoint now) const;
   // Returns the index after which the follower needs entries, unless it is absent.
   [[nodiscard]] std::optional<LogIndex> get_required_index() const;
+  // Returns the size of the last snapshot for this follower, or 0.
+  [[nodiscard]] std::uint64_t get_snapshot_size() const { return snapshot_size_; }
 
   void handle_connect() { heartbeat_time_ = kImmediately; }
   void handle_disconnect();
@@ -56,6 +58,7 @@ class FollowerProgress {
   std::optional<TimePoint> reply_time_;  // Unset while the follower is absent.
   bool is_electable_ = false;
   std::optional<SnapshotSender> sender_;
+  std::uint64_t snapshot_size_ = 0;
 };
 
 }  // namespace tallytree::raft

@@ -4,6 +4,16 @@
 #include <utility>
 
 namespace tallytree::raft {
+namespace {
+
+// For a present follower that lags, the leader retains this multiple of retained_log_size, plus the
+// size of a snapshot.
+constexpr std::uint64_t kTailFactor = 4;
+// After a snapshot it retains this multiple of the snapshot's size. The follower catches up if it
+// receives and stores snapshots at more than half the rate at which the log grows.
+constexpr std::uint64_t kSnapshotFactor = 2;
+
+}  // namespace
 
 Leader::Leader(const Context& context, ReadNumber last_read, TimePoint now)
     : context_(context),
@@ -17,14 +27,6 @@ Leader::Leader(const Context& context, ReadNumber last_read, TimePoint now)
 bool Leader::is_established() const { return context_.log.get_applied_index() >= barrier_index_; }
 
 const FollowerProgress& Leader::get_follower(PeerIndex peer) const { return followers_.at(peer); }
-
-LogIndex Leader::get_required_index() const {
-  LogIndex index = context_.log.get_last_index();
-  for (const FollowerProgress& follower : followers_) {
-    index = std::min(index, follower.get_required_index().value_or(index));
-  }
-  return index;
-}
 
 std::optional<PeerIndex> Leader::find_successor(TimePoint now) const {
   for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
@@ -79,6 +81,22 @@ void Leader::confirm_reads() {
     confirmed_read_ = pending_reads_.front().number;
     pending_reads_.pop_front();
   }
+}
+
+void Leader::discard_entries(std::uint64_t snapshot_size_estimate) {
+  Log& log = context_.log;
+  LogIndex required_index = log.get_last_index();
+  // More entries than this cost more to send than a snapshot.
+  std::uint64_t catch_up_size = snapshot_size_estimate;
+  for (const FollowerProgress& follower : followers_) {
+    if (const std::optional<LogIndex> index = follower.get_required_index()) {
+      required_index = std::min(required_index, *index);
+      catch_up_size = std::max(catch_up_size, kSnapshotFactor * follower.get_snapshot_size());
+    }
+  }
+  const std::uint64_t tail_size = context_.config.retained_log_size;
+  log.discard_entries(required_index, tail_size);
+  log.discard_entries(log.get_last_index(), kTailFactor * tail_size + catch_up_size);
 }
 
 const char* Leader::poll_failure(TimePoint now) {

@@ -23,8 +23,6 @@ class Leader {
   [[nodiscard]] ReadNumber get_confirmed_read() const { return confirmed_read_; }
   [[nodiscard]] const FollowerProgress& get_follower(PeerIndex peer) const;
   [[nodiscard]] FollowerProgress& get_follower(PeerIndex peer) { return followers_.at(peer); }
-  // Returns the index after which a present follower needs entries.
-  [[nodiscard]] LogIndex get_required_index() const;
   // Returns a healthy follower that has the whole log.
   [[nodiscard]] std::optional<PeerIndex> find_successor(TimePoint now) const;
 
@@ -34,6 +32,8 @@ class Leader {
   void update_commit_index();
   // Called after entries were applied.
   void confirm_reads();
+  // Discards applied entries beyond the tail, except a bounded amount for followers that lag.
+  void discard_entries(std::uint64_t snapshot_size_estimate);
   // Runs the timers. Returns the reason to step down, or nullptr.
   [[nodiscard]] const char* poll_failure(TimePoint now);
   [[nodiscard]] TimePoint get_poll_time() const;

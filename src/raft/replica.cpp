@@ -10,13 +10,6 @@
 #include "wire/codec.h"
 
 namespace tallytree::raft {
-namespace {
-
-// For a present follower that lags, the leader retains up to this multiple of retained_log_size
-// plus the size of a snapshot. Beyond that, a new snapshot is cheaper than the entries.
-constexpr std::uint64_t kCatchUpRetentionFactor = 4;
-
-}  // namespace
 
 Replica::Replica(const ReplicaConfig& config, Environment& environment, LogStore& store,
                  StateMachine& state_machine, TimePoint now)
@@ -223,11 +216,11 @@ void Replica::resign_leadership(std::optional<PeerIndex> successor, const char* 
 
 void Replica::compact_log(TimePoint now) {
   const LogIndex applied_index = log_.get_applied_index();
-  const auto* leader = std::get_if<Leader>(&role_);
-  log_.discard_entries(leader != nullptr ? leader->get_required_index() : applied_index,
-                       config_.retained_log_size);
-  log_.discard_entries(
-      applied_index, kCatchUpRetentionFactor * config_.retained_log_size + snapshot_size_estimate_);
+  if (auto* leader = std::get_if<Leader>(&role_)) {
+    leader->discard_entries(snapshot_size_estimate_);
+  } else {
+    log_.discard_entries(applied_index, config_.retained_log_size);
+  }
 
   if (now < compaction_check_time_) {
     return;

@@ -8,9 +8,9 @@
 namespace tallytree::raft {
 namespace {
 
-// With the default batch_size this is about 260 MB/s: several times a shard's peak log rate, and a
-// minority of the leader's time.
-constexpr Duration kPartInterval = 4ms;
+// The time per batch_size bytes of snapshot. By default that is about 260 MB/s: several times a
+// shard's peak log rate, and a minority of the leader's time.
+constexpr Duration kBatchInterval = 4ms;
 
 }  // namespace
 
@@ -37,7 +37,10 @@ SnapshotPart SnapshotSender::take_part(TimePoint now) {
   do {
     part.pieces.push_back(snapshot_.pieces[sent_count_++].view);
   } while (sent_count_ < snapshot_.pieces.size() && offsets_[sent_count_ + 1] <= end_offset);
-  send_time_ = now + kPartInterval;
+  const std::uint64_t size = offsets_[sent_count_] - offsets_[part.first_piece_index];
+  send_time_ = now + kBatchInterval *
+                         static_cast<Duration::rep>(std::min(size, config_.batch_size)) /
+                         static_cast<Duration::rep>(config_.batch_size);
   return part;
 }
 

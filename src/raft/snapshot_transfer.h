@@ -18,6 +18,7 @@ class SnapshotSender {
   [[nodiscard]] LogPosition get_position() const {
     return {snapshot_.last_term, snapshot_.last_index};
   }
+  [[nodiscard]] std::uint64_t get_size() const { return offsets_.back(); }
   // Returns the time at which more pieces may be sent, or kNever.
   [[nodiscard]] TimePoint get_send_time() const;
   // Returns the next pieces; none before get_send_time().

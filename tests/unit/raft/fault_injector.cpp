@@ -7,28 +7,16 @@ namespace tallytree::raft {
 namespace {
 
 constexpr std::size_t kEarlyFrameCount = 4;
-constexpr std::size_t kOldFrameCount = 4;
+constexpr std::size_t kOldFrameCount = 2;
 
 }  // namespace
 
 FaultInjector::FaultInjector(TestGroup& group, Random& random)
     : group_(group),
       random_(random),
-      max_fault_interval_(random.draw_one_of<Duration>({500ms, 2s, 4s})),
-      max_duration_(random.draw_one_of<Duration>({200ms, 1s, 3s})),
-      max_jitter_(random.draw_one_of<Duration>({0ms, 2ms, 40ms})),
-      loss_percent_(random.draw_one_of<std::uint64_t>({0, 0, 2, 20})),
-      replay_percent_(random.draw_one_of<std::uint64_t>({0, 5, 50})) {
-  while (faults_.empty()) {
-    for (std::uint8_t fault = 0; fault < static_cast<std::uint8_t>(Fault::kCount); ++fault) {
-      if (random_.draw_chance(35)) {
-        faults_.push_back(static_cast<Fault>(fault));
-      }
-    }
-  }
-  for (std::size_t kind = 0; kind + 1 < kFrameKindCount; ++kind) {
-    trigger_percents_.at(kind) = random_.draw_one_of<std::uint64_t>({0, 0, 10, 40});
-  }
+      mix_(draw_fault_mix(random)),
+      last_leader_(random.draw_below(kReplicaCount)) {
+  group_.network_delay = mix_.network_delay;
   group_.frame_router = [this](ReplicaIndex from, ReplicaIndex to, const Bytes& frame) {
     route_frame(from, to, frame);
   };
@@ -48,7 +36,7 @@ void FaultInjector::stop_faults() {
     group_.start_replica(index);
   }
   for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
-    for (const ReplicaIndex peer : {(index + 1) % kReplicaCount, (index + 2) % kReplicaCount}) {
+    for (const ReplicaIndex peer : get_peers(index)) {
       group_.set_connected(index, peer, true);
       group_.set_backlog(index, peer, false);
     }
@@ -64,24 +52,24 @@ void FaultInjector::schedule_action(Duration delay, TestGroup::Action action) {
 }
 
 void FaultInjector::schedule_next_fault() {
-  schedule_action(random_.draw_duration(max_fault_interval_), [this] {
+  schedule_action(random_.draw_duration(mix_.max_fault_interval), [this] {
     const ReplicaIndex index = random_.draw_below(kReplicaCount);
     backups_.at(index).push_back(group_.get_node(index).store.get_disk());
-    group_.get_node(index).sync_delay = random_.draw_duration(100ms);
+    draw_sync_delay(index);
     const ReplicaIndex target =
-        random_.draw_chance(30) ? group_.find_leader().value_or(index) : index;
-    inject_fault(target, (target + 1 + random_.draw_below(2)) % kReplicaCount);
+        random_.draw_chance(60) ? group_.find_leader().value_or(index) : index;
+    inject_fault(mix_.draw_fault(random_), target, get_peers(target).at(random_.draw_below(2)));
     schedule_next_fault();
   });
 }
 
-void FaultInjector::inject_fault(ReplicaIndex target, ReplicaIndex peer) {
-  const Duration duration = draw_fault_duration();
+void FaultInjector::inject_fault(Fault fault, ReplicaIndex target, ReplicaIndex peer) {
+  const Duration duration = random_.draw_duration(mix_.max_fault_duration);
   const auto set_temporarily = [this, duration](const std::function<void(bool)>& set_fault) {
     set_fault(true);
     schedule_action(duration, [set_fault] { set_fault(false); });
   };
-  switch (faults_[random_.draw_below(faults_.size())]) {
+  switch (fault) {
     case Fault::kPowerCut:
       crash_replica(kReplicaCount - target - peer);
       [[fallthrough]];
@@ -107,6 +95,9 @@ void FaultInjector::inject_fault(ReplicaIndex target, ReplicaIndex peer) {
     case Fault::kBacklog:
       return set_temporarily(
           [this, target, peer](bool is_on) { group_.set_backlog(target, peer, is_on); });
+    case Fault::kClosedConnections:
+      inject_fault(Fault::kClosedConnection, target, kReplicaCount - target - peer);
+      [[fallthrough]];
     case Fault::kClosedConnection:
       return set_temporarily([this, target, peer](bool is_on) {
         group_.set_connected(target, peer, !is_on);
@@ -140,7 +131,12 @@ void FaultInjector::crash_replica(ReplicaIndex index) {
   } else {
     group_.cut_power(index, kept_write_count);
   }
-  schedule_action(draw_fault_duration(), [this, index] { group_.start_replica(index); });
+  schedule_action(random_.draw_duration(mix_.max_downtime),
+                  [this, index] { group_.start_replica(index); });
+}
+
+void FaultInjector::draw_sync_delay(ReplicaIndex index) {
+  group_.get_node(index).sync_delay = mix_.sync_delays[random_.draw_below(mix_.sync_delays.size())];
 }
 
 void FaultInjector::lose_disk(ReplicaIndex index) {
@@ -149,16 +145,17 @@ void FaultInjector::lose_disk(ReplicaIndex index) {
     return;
   }
   const std::vector<MemoryLogStore::Disk>& backups = backups_.at(index);
-  if (backups.empty() || random_.draw_chance(30)) {
-    group_.replace_disk(index, {});
-  } else {
-    group_.replace_disk(index, random_.draw_chance(50)
-                                   ? backups.back()
-                                   : backups[random_.draw_below(backups.size())]);
+  const std::deque<MemoryLogStore::Disk>& recent_disks = group_.get_node(index).recent_disks;
+  MemoryLogStore::Disk disk;
+  if (!recent_disks.empty() && random_.draw_chance(70)) {
+    disk = recent_disks[random_.draw_below(recent_disks.size())];
+  } else if (!backups.empty() && random_.draw_chance(50)) {
+    disk = backups[random_.draw_below(backups.size())];
   }
+  group_.replace_disk(index, std::move(disk));
 }
 
-FaultInjector::FrameKind FaultInjector::classify_frame(Link& link, const Frame& frame) {
+FrameKind FaultInjector::classify_frame(Link& link, const Frame& frame) {
   if (std::exchange(link.term, frame.term) != frame.term) {
     link.replication_frame_count = 0;
   }
@@ -174,6 +171,10 @@ FaultInjector::FrameKind FaultInjector::classify_frame(Link& link, const Frame& 
   if ((frame.append || frame.append_reply) && ++link.replication_frame_count <= kEarlyFrameCount) {
     return frame.append ? FrameKind::kEarlyAppend : FrameKind::kEarlyReply;
   }
+  if (frame.append_reply && std::exchange(link.match_index, frame.append_reply->match_index) <
+                                frame.append_reply->match_index) {
+    return FrameKind::kAcknowledgement;
+  }
   return FrameKind::kOther;
 }
 
@@ -184,34 +185,48 @@ void FaultInjector::route_frame(ReplicaIndex from, ReplicaIndex to, const Bytes&
   const Frame frame = decode_frame(bytes);
   Link& link = links_.at(from).at(to);
   const FrameKind kind = classify_frame(link, frame);
-  if (!random_.draw_chance(loss_percent_)) {
+  if (frame.append) {
+    last_leader_ = from;
+  }
+  if (random_.draw_chance(mix_.sync_change_percent)) {
+    draw_sync_delay(from);
+  }
+  const bool is_between_followers = from != last_leader_ && to != last_leader_;
+  const std::uint64_t loss_percent =
+      mix_.loss_percent +
+      (frame.vote_request && is_between_followers ? mix_.vote_loss_percent : 0) +
+      (kind == FrameKind::kVoteGrant ? mix_.grant_loss_percent : 0);
+  if (!random_.draw_chance(loss_percent)) {
     group_.deliver_frame(from, to, bytes,
                          std::max(link.release_time - group_.get_time(), Duration{}) +
-                             group_.network_delay + random_.draw_duration(max_jitter_));
+                             group_.network_delay + random_.draw_duration(mix_.max_jitter));
   }
 
-  std::vector<Bytes>& old_frames = link.old_frames.at(static_cast<std::size_t>(kind));
-  if (old_frames.size() == kOldFrameCount) {
-    old_frames[random_.draw_below(kOldFrameCount)] = bytes;
-  } else {
-    old_frames.push_back(bytes);
-  }
-  if (random_.draw_chance(replay_percent_)) {
-    // An old response does the most harm while a new request of its kind is open.
+  std::deque<Bytes>& old_frames = link.old_frames.at(static_cast<std::size_t>(kind));
+  old_frames.push_front(bytes);
+  old_frames.resize(std::min(old_frames.size(), kOldFrameCount));
+  if (random_.draw_chance(mix_.replay_percent)) {
+    // An old response does the most harm while a new request of its kind is open, and an old vote
+    // request right after a recovery.
     if (frame.recovery_query) {
       replay_frame(to, from, FrameKind::kRecoveryAnswer);
     } else if (kind == FrameKind::kVoteRequest) {
       replay_frame(to, from, FrameKind::kVoteGrant);
+    } else if (kind == FrameKind::kRecoveryAnswer && mix_.replays_vote_requests) {
+      schedule_action(group_.network_delay + mix_.max_jitter,
+                      [this, from, to] { replay_frame(from, to, FrameKind::kVoteRequest); });
     } else if (random_.draw_chance(20)) {
       replay_frame(from, to, static_cast<FrameKind>(random_.draw_below(kFrameKindCount)));
     }
   }
 
-  if (random_.draw_chance(trigger_percents_.at(static_cast<std::size_t>(kind)))) {
-    const ReplicaIndex target = random_.draw_chance(60) ? from : to;
-    const Duration delay = random_.draw_chance(50) ? Duration{} : random_.draw_duration(50ms);
-    schedule_action(delay,
-                    [this, target, peer = from + to - target] { inject_fault(target, peer); });
+  const Trigger& trigger = mix_.get_trigger(kind);
+  if (random_.draw_chance(trigger.percent)) {
+    const ReplicaIndex target = trigger.targets_sender ? from : to;
+    const Duration delay = random_.draw_chance(70) ? Duration{} : random_.draw_duration(50ms);
+    schedule_action(delay, [this, fault = trigger.fault, target, peer = from + to - target] {
+      inject_fault(fault, target, peer);
+    });
   }
 }
 

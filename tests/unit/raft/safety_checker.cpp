@@ -30,12 +30,24 @@ void SafetyChecker::check_leader(Term term, std::uint64_t process_id) {
   }
 }
 
+void SafetyChecker::check_vote(ReplicaIndex voter, Term term, ReplicaIndex candidate) {
+  if (votes_.try_emplace({voter, term}, candidate).first->second != candidate) {
+    throw PropertyViolation(
+        fmt::format("vote uniqueness: replica {} voted twice in term {}", voter, term));
+  }
+}
+
+void SafetyChecker::record_crash(ReplicaIndex replica) {
+  lowest_answers_.at(replica).reset();
+  std::erase_if(votes_, [replica](const auto& vote) { return vote.second == replica; });
+}
+
 void SafetyChecker::check_applied_entry(std::size_t offset, const AppliedEntry& entry) {
   if (offset == history_.size()) {
     history_.push_back(entry);
   } else if (history_.at(offset) != entry) {
     throw PropertyViolation(fmt::format(
-        "state machine safety: applied index {} of term {} in place of index {} of term {}",
+        "state machine safety: applied index {} of term {}, expected index {} of term {}",
         entry.index, entry.term, history_[offset].index, history_[offset].term));
   }
 }
@@ -57,6 +69,20 @@ void SafetyChecker::check_disks(const Disks& disks,
   if (entry_copy_count < kQuorumSize) {
     throw PropertyViolation(fmt::format("commit durability: applied index {} is on {} disks",
                                         history_.back().index, entry_copy_count));
+  }
+  for (ReplicaIndex candidate = 0; candidate < kReplicaCount; ++candidate) {
+    if (is_lost.at(candidate) || history_.empty() ||
+        contains_entry(*disks.at(candidate), history_.back())) {
+      continue;
+    }
+    for (const ReplicaIndex voter : get_peers(candidate)) {
+      if (!is_lost.at(voter) &&
+          get_last_position(*disks.at(candidate)) >= get_last_position(*disks.at(voter))) {
+        throw PropertyViolation(
+            fmt::format("leader completeness: replica {} lacks applied index {} and can be elected",
+                        candidate, history_.back().index));
+      }
+    }
   }
   if (term_copy_count < kQuorumSize) {
     throw PropertyViolation(fmt::format(

@@ -4,6 +4,7 @@
 #include <map>
 #include <optional>
 #include <stdexcept>
+#include <utility>
 #include <vector>
 
 #include "raft/messages.h"
@@ -31,22 +32,27 @@ class SafetyChecker {
 
   // Election safety: at most one process leads a term.
   void check_leader(Term term, std::uint64_t process_id);
+  // Vote uniqueness: a replica, over all its processes, votes for one running candidate in a term.
+  void check_vote(ReplicaIndex voter, Term term, ReplicaIndex candidate);
+  // Forgets the votes for `replica` and the recovery answers that it received.
+  void record_crash(ReplicaIndex replica);
   // State machine safety: all replicas apply the same entries in the same order.
   void check_applied_entry(std::size_t offset, const AppliedEntry& entry);
   // Durability: the last applied entry and the last leader's term are on two disks. A disk that
-  // was lost counts until its replica is ready again.
+  // was lost counts until its replica is ready again. Leader completeness: no disk that lacks
+  // that entry is up to date enough to win a vote.
   void check_disks(const Disks& disks, const std::array<bool, kReplicaCount>& is_lost) const;
   // ReadIndex linearizability: a read sees every entry that was applied anywhere before its start.
   static void check_read(std::size_t entry_count_at_start, std::size_t visible_entry_count);
 
   // Abstention: a replica does not vote while its log is behind both recovery answers.
-  void record_start(ReplicaIndex replica) { lowest_answers_.at(replica).reset(); }
   void record_recovery_answer(ReplicaIndex replica, LogPosition last);
   void check_unready_vote(ReplicaIndex replica, const MemoryLogStore::Disk& disk) const;
 
  private:
   std::vector<AppliedEntry> history_;
   std::map<Term, std::uint64_t> leaders_;
+  std::map<std::pair<ReplicaIndex, Term>, ReplicaIndex> votes_;
   std::array<std::optional<LogPosition>, kReplicaCount> lowest_answers_;
 };
 

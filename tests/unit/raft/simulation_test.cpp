@@ -11,7 +11,7 @@
 namespace tallytree::raft {
 namespace {
 
-constexpr std::uint64_t kDefaultSeedCount = 3000;
+constexpr std::uint64_t kDefaultSeedCount = 5000;
 constexpr std::size_t kMaxFailureCount = 10;
 constexpr Duration kFaultPhaseDuration = 6s;
 
@@ -39,7 +39,6 @@ class Simulation {
         group_(seed, draw_config(random_)),
         injector_(group_, random_),
         max_request_interval_(random_.draw_one_of<Duration>({50ms, 200ms, 1s})) {
-    group_.network_delay = random_.draw_one_of<Duration>({100us, 1ms, 15ms});
     group_.frame_router = [this, route_frame = group_.frame_router](
                               ReplicaIndex from, ReplicaIndex to, const Bytes& frame) {
       const std::optional<Append> append = decode_frame(frame).append;

@@ -17,6 +17,10 @@ using ReplicaIndex = std::size_t;
   return {.role = Role::kRoot, .index = static_cast<std::uint16_t>(index)};
 }
 
+[[nodiscard]] inline std::array<ReplicaIndex, 2> get_peers(ReplicaIndex index) {
+  return {(index + 1) % kReplicaCount, (index + 2) % kReplicaCount};
+}
+
 // Passes frames to a callback. It also turns off the replicas' informational log.
 class TestEnvironment final : public Environment {
  public:

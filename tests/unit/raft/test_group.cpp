@@ -9,6 +9,7 @@ namespace {
 // The simulated duration of a flush that asks to be called again at once.
 constexpr Duration kStepDuration = 10us;
 constexpr Duration kCompactionDelay = 20ms;
+constexpr std::size_t kRecentDiskCount = 3;
 
 }  // namespace
 
@@ -107,7 +108,6 @@ void TestGroup::start_replica(ReplicaIndex index) {
                                                       const AppliedEntry& entry) {
     checker_.check_applied_entry(offset, entry);
   };
-  checker_.record_start(index);
   ReplicaConfig config = config_;
   config.id = make_replica_id(index);
   node.process->replica = std::make_unique<Replica>(config, node.environment, node.store,
@@ -138,6 +138,7 @@ void TestGroup::kill_replica(ReplicaIndex index, std::size_t kept_write_count) {
 
 void TestGroup::cut_power(ReplicaIndex index, std::size_t kept_write_count) {
   get_node(index).process.reset();
+  checker_.record_crash(index);
   get_node(index).store.crash(kept_write_count);
   check_disks();
 }
@@ -237,8 +238,13 @@ void TestGroup::deliver_frame(ReplicaIndex from, ReplicaIndex to, const Bytes& f
 }
 
 void TestGroup::handle_sent_frame(ReplicaIndex from, ReplicaIndex to, ByteView frame) {
-  if (!get_status(from).is_ready) {
-    if (const auto grant = decode_frame(frame).vote_grant; grant && !grant->is_pre_vote) {
+  if (const auto grant = decode_frame(frame).vote_grant; grant && !grant->is_pre_vote) {
+    const ReplicaStatus status = get_status(from);
+    // Otherwise the process that requested the vote has ended.
+    if (is_running(to) && get_status(to).term >= status.term) {
+      checker_.check_vote(from, status.term, to);
+    }
+    if (!status.is_ready) {
       checker_.check_unready_vote(from, get_node(from).store.get_disk());
     }
   }
@@ -292,6 +298,8 @@ void TestGroup::schedule_disk_work(ReplicaIndex index) {
   if (std::exchange(node.process->scheduled_write, write) < write) {
     schedule_input(index, node.sync_delay, [&node, write](Process& /*process*/) {
       if (!node.is_disk_stalled) {
+        node.recent_disks.push_front(node.store.get_disk());
+        node.recent_disks.resize(std::min(node.recent_disks.size(), kRecentDiskCount));
         node.store.complete_writes(write);
       }
     });

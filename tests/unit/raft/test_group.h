@@ -44,6 +44,7 @@ class TestGroup {
     TestEnvironment environment;
     MemoryLogStore store;
     std::unique_ptr<Process> process;
+    std::deque<MemoryLogStore::Disk> recent_disks;  // The disk before each of the last few syncs.
     Duration sync_delay = 1ms;
     bool is_disk_stalled = false;
     // Peers see this node's connections close after these delays when it is killed.

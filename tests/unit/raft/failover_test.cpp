@@ -1,0 +1,187 @@
+// All durations are simulated: 0.1 ms for a frame and 1 ms for a sync, unless a test sets others.
+#include <gtest/gtest.h>
+
+#include "group_fixture.h"
+
+namespace tallytree::raft {
+namespace {
+
+constexpr std::uint64_t kSeedCount = 30;
+
+struct LoadedGroup {
+  explicit LoadedGroup(std::uint64_t seed = 1, Duration network_delay = 100us) : group(seed) {
+    group.network_delay = network_delay;
+    leader = initialize_group(group);
+    followers = get_peers(leader);
+    term = group.get_status(leader).term;
+    start_load(group, 1ms);
+    group.run_for(100ms + seed * 1100us);
+  }
+
+  // Expects that the leader and the term are unchanged after `duration`, and that commits continue.
+  void expect_stable_leader(Duration duration) {
+    group.run_for(duration);
+    const std::size_t commit_count = group.get_commit_count();
+    group.run_for(1s);
+    EXPECT_GT(group.get_commit_count(), commit_count);
+    EXPECT_EQ(group.find_leader(), leader);
+    EXPECT_EQ(group.get_checker().get_election_count(), 1);
+  }
+
+  TestGroup group;
+  ReplicaIndex leader = 0;
+  std::array<ReplicaIndex, 2> followers{};
+  Term term = 0;
+};
+
+TEST(RaftFailover, KillTakesOneElectionWhateverTheOrderOfClosesAndLogs) {
+  for (const Duration skew : {0us, 100us, 1000us, 5000us}) {
+    for (const std::size_t late_follower : {0, 1}) {
+      for (const std::size_t short_follower : {0, 1, 2}) {
+        SCOPED_TRACE(testing::Message() << skew / 1us << " " << late_follower << short_follower);
+        LoadedGroup test;
+        TestGroup::Node& leader = test.group.get_node(test.leader);
+        if (short_follower < test.followers.size()) {
+          leader.is_link_cut.at(test.followers.at(short_follower)) = true;
+          test.group.run_for(5ms);
+        }
+        leader.close_delays.at(test.followers.at(late_follower)) = skew;
+        test.group.kill_replica(test.leader);
+
+        EXPECT_LT(measure_failover(test.group, test.term), skew + 6ms);
+        EXPECT_EQ(test.group.get_status(test.followers[0]).term, test.term + 1);
+      }
+    }
+  }
+}
+
+TEST(RaftFailover, SilentLeaderIsReplacedAfterOneElectionTimeout) {
+  for (const Duration network_delay : {100us, 15000us}) {
+    for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+      LoadedGroup test(seed, network_delay);
+      test.group.pause_replica(test.leader);
+      const Duration stall = measure_failover(test.group, test.term);
+      EXPECT_GT(stall, kMinElectionTimeout - 5ms);
+      EXPECT_LT(stall, kMaxElectionTimeout + 8 * network_delay + 10ms);
+    }
+  }
+}
+
+TEST(RaftFailover, LeaderThatCannotReceiveOrSyncIsReplaced) {
+  for (const bool is_disk_fault : {false, true}) {
+    for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+      LoadedGroup test(seed);
+      test.group.set_disk_stalled(test.leader, is_disk_fault);
+      for (const ReplicaIndex follower : test.followers) {
+        test.group.get_node(follower).is_link_cut.at(test.leader) = !is_disk_fault;
+      }
+      EXPECT_LT(measure_failover(test.group, test.term), kMaxElectionTimeout + 20ms);
+      test.group.run_for(2s);
+      EXPECT_EQ(test.group.get_checker().get_election_count(), 2);
+    }
+  }
+}
+
+TEST(RaftFailover, DrainTransfersLeadership) {
+  LoadedGroup test;
+  test.group.begin_drain(test.leader);
+  const Replica& replica = *test.group.get_node(test.leader).process->replica;
+  EXPECT_FALSE(replica.get_leader_term());
+  EXPECT_FALSE(replica.is_drained());
+
+  EXPECT_LT(measure_failover(test.group, test.term), 10ms);
+  EXPECT_TRUE(test.group.run_until([&] { return replica.is_drained(); }, 5ms));
+}
+
+TEST(RaftFailover, DrainingLeaderVotesForItsOnlyFollower) {
+  LoadedGroup test;
+  test.group.kill_replica(test.followers[0]);
+  test.group.begin_drain(test.leader);
+  EXPECT_LT(measure_failover(test.group, test.term), 10ms);
+  EXPECT_EQ(test.group.find_leader(), test.followers[1]);
+}
+
+TEST(RaftFailover, DrainEndsWithoutASuccessor) {
+  LoadedGroup test;
+  test.group.begin_drain(test.followers[0]);
+  EXPECT_TRUE(test.group.get_node(test.followers[0]).process->replica->is_drained());
+  test.group.kill_replica(test.followers[1]);
+  test.group.run_for(10ms);
+
+  test.group.begin_drain(test.leader);
+  test.group.run_for(kMaxElectionTimeout + 10ms);
+
+  EXPECT_TRUE(test.group.get_node(test.leader).process->replica->is_drained());
+  EXPECT_EQ(test.group.get_status(test.leader).state, RaftState::kFollower);
+}
+
+TEST(RaftStability, OneWayCutOfAnyLinkKeepsTheLeader) {
+  for (ReplicaIndex from = 0; from < kReplicaCount; ++from) {
+    for (const ReplicaIndex to : get_peers(from)) {
+      LoadedGroup test(from, 15ms);
+      test.group.get_node(from).is_link_cut.at(to) = true;
+      test.expect_stable_leader(2s);
+      test.group.get_node(from).is_link_cut.at(to) = false;
+      test.expect_stable_leader(1s);
+    }
+  }
+}
+
+TEST(RaftStability, ClosedConnectionToOneFollowerKeepsTheLeader) {
+  LoadedGroup test;
+  test.group.set_connected(test.followers[0], test.leader, false);
+  test.group.set_connected(test.leader, test.followers[0], false);
+  test.expect_stable_leader(2s);
+}
+
+TEST(RaftStability, PauseOfTheWholeMachineKeepsTheLeader) {
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    LoadedGroup test(seed);
+    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+      test.group.pause_replica(index);
+      test.group.schedule_action(500ms + (index + seed) % kReplicaCount * 20ms,
+                                 [&test, index] { test.group.resume_replica(index); });
+    }
+    test.expect_stable_leader(1s);
+  }
+}
+
+TEST(RaftStability, StallOfAllDisksKeepsTheLeader) {
+  LoadedGroup test;
+  for (const bool is_stalled : {true, false}) {
+    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+      test.group.set_disk_stalled(index, is_stalled);
+    }
+    test.group.run_for(1s);
+  }
+  test.expect_stable_leader(0s);
+}
+
+TEST(RaftStability, ElectsAndCommitsWithSyncsLongerThanTheElectionTimeout) {
+  for (const Duration other_sync_delay : {1ms, 500ms}) {
+    LoadedGroup test;
+    test.group.get_node(test.followers[0]).sync_delay = 500ms;
+    test.group.get_node(test.followers[1]).sync_delay = other_sync_delay;
+    test.group.kill_replica(test.leader);
+    test.group.run_for(10s);
+    const std::size_t commit_count = test.group.get_commit_count();
+    test.group.run_for(2s);
+    EXPECT_GT(test.group.get_commit_count(), commit_count);
+  }
+}
+
+TEST(RaftStability, RestartWaitsForAReplicaThatIsDown) {
+  LoadedGroup test;
+  for (const ReplicaIndex follower : test.followers) {
+    test.group.kill_replica(follower);
+  }
+  test.group.start_replica(test.followers[0]);
+  test.group.run_for(2s);
+  EXPECT_FALSE(test.group.find_leader());
+
+  test.group.start_replica(test.followers[1]);
+  EXPECT_LT(measure_failover(test.group, test.term), 1s);
+}
+
+}  // namespace
+}  // namespace tallytree::raft
