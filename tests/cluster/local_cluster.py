@@ -9,7 +9,10 @@ import subprocess
 import time
 import tomllib
 from collections import namedtuple
+from contextlib import contextmanager
 from pathlib import Path
+
+import redis
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = str(Path(os.environ.get("TALLYTREE_BINARY", REPOSITORY / "build/release/tallytree"))
@@ -103,6 +106,14 @@ class Cluster:
         for node_id in node_ids or self.processes:
             self.processes[node_id].send_signal(signal_number)
 
+    @contextmanager
+    def pause_nodes(self, *node_ids):
+        self.send_signal(signal.SIGSTOP, *node_ids)
+        try:
+            yield
+        finally:
+            self.send_signal(signal.SIGCONT, *node_ids)
+
     def kill_nodes(self, *node_ids):
         """Kills node_ids, or every running node if there are none."""
         self.send_signal(signal.SIGKILL, *node_ids)
@@ -182,3 +193,34 @@ class Cluster:
     def claim_seat(self, sale, key, node_id="gateway-0", body=None):
         return self.send_with_retries("POST", f"/v1/sales/{sale}/claims", body, node_id=node_id,
                                       token="client", headers={"Idempotency-Key": key})
+
+    def export_seats(self, sale):
+        """Returns the seat of each key, for a sale whose claims have quantity 1."""
+        lines = self.run_command("sale", "export", sale, "--json").stdout.splitlines()
+        seats = {row["key"]: row["seat"] for row in map(json.loads, lines)}
+        assert len(seats) == len(lines)
+        return seats
+
+    def connect_redis(self, node_id="gateway-0"):
+        return redis.Redis(*self.get_address(node_id, "resp_port"),
+                           password=self.read_token("client"), socket_timeout=TIMEOUT_SECONDS)
+
+    def claim_seats(self, sale, keys, node_id="gateway-0"):
+        """Pipelines the claims, with retries. Returns each key's seat, or None if sold out."""
+        seats = {}
+
+        def send_pending_claims():
+            pending_keys = [key for key in keys if key not in seats]
+            pipeline = connection.pipeline(transaction=False)
+            for key in pending_keys:
+                pipeline.execute_command("SALE.CLAIM", sale, key)
+            for key, reply in zip(pending_keys, pipeline.execute(raise_on_error=False)):
+                if isinstance(reply, Exception):
+                    assert str(reply).startswith(("TRYAGAIN", "OVERLOADED")), reply
+                else:
+                    seats[key] = reply
+            return len(seats) == len(keys)
+
+        with self.connect_redis(node_id) as connection:
+            wait_until(send_pending_claims, "every claim is answered")
+        return seats

@@ -1,0 +1,24 @@
+# Install rules, and the Debian package that `cpack` writes to dist/.
+set(deploy_directory ${CMAKE_CURRENT_LIST_DIR})
+
+install(TARGETS tallytree DESTINATION bin)
+install(DIRECTORY ${deploy_directory}/systemd/ DESTINATION lib/systemd/system)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/tallytree)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION share/doc/tallytree OPTIONAL)
+install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/tallytree RENAME copyright OPTIONAL)
+
+set(CPACK_GENERATOR DEB)
+set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "distributed exact ticket counter")
+set(CPACK_DEBIAN_PACKAGE_DESCRIPTION
+    "Grants unique, ordered seat numbers over HTTP and RESP through a combining tree.")
+set(CPACK_PACKAGE_CONTACT "tallytree maintainers <maintainers@tallytree.example>")
+set(CPACK_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/dist)
+set(CPACK_STRIP_FILES ON)
+set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
+set(CPACK_DEBIAN_PACKAGE_SECTION database)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${deploy_directory}/debian/postinst
+                                       ${deploy_directory}/debian/prerm)
+set(CPACK_DEBIAN_PACKAGE_CONTROL_STRICT_PERMISSION ON)
+include(CPack)

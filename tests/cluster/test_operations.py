@@ -1,0 +1,118 @@
+"""The procedures of docs/operations.md, each while a sale is running."""
+
+import shutil
+import signal
+
+from claim_load import ClaimLoad
+from local_cluster import generate_loopback_address, wait_until
+
+
+def parse_plan_steps(output):
+    """Returns the node ids of the "Start:" and "Restart one at a time:" lines."""
+    steps = dict(line.split(": ", 1) for line in output.splitlines() if ": " in line)
+    return steps.get("Start", "").split(), steps.get("Restart one at a time", "").split()
+
+
+def get_node_status(cluster, node_id):
+    return cluster.send_request("GET", "/v1/status", node_id=node_id).body
+
+
+def test_rolling_restart_fails_no_client(cluster):
+    with ClaimLoad(cluster) as load:
+        for node_id in cluster.nodes:
+            cluster.restart_node(node_id)
+            load.wait_for_claims()
+    assert cluster.run_command("sale", "gaps", load.sale, "--json").stdout == ""
+
+
+def test_gateways_combiners_and_shards_are_added_during_a_sale(plan_cluster):
+    cluster = plan_cluster("--combiners", "2,2", gateways=4, shards=1)
+    cluster.start_cluster()
+    with ClaimLoad(cluster) as load:
+        result = cluster.run_plan("--extend", "--gateways", 6, "--combiners", "3,3", "--shards", 2)
+        new_nodes, restarted_nodes = parse_plan_steps(result.stdout)
+        assert new_nodes == ["shard-1-0", "shard-1-1", "shard-1-2", "combiner-4", "combiner-5",
+                             "gateway-4", "gateway-5"]
+        cluster.send_signal(signal.SIGHUP)
+        cluster.start_nodes(*new_nodes)
+        assert "Created shard-1;" in cluster.run_command("init").stdout
+        for node_id in restarted_nodes:
+            cluster.restart_node(node_id)
+        cluster.wait_until_healthy()
+
+    for key, seat in list(load.seats.items())[:20]:
+        assert cluster.claim_seat(load.sale, key, "gateway-5").body["seat"] == seat
+    assert get_node_status(cluster, "shard-1-0")["stored_key_count"] == 0
+    with ClaimLoad(cluster):
+        wait_until(lambda: get_node_status(cluster, "shard-1-0")["stored_key_count"] > 0,
+                   "the new shard stores keys of the new sale")
+
+
+def test_dead_replicas_move_to_a_new_host(cluster):
+    new_host = generate_loopback_address()
+    with ClaimLoad(cluster, retried_statuses=(503,)) as load:
+        for index in range(3):
+            moved_nodes = [f"root-{index}", f"shard-0-{index}"]
+            cluster.kill_nodes(*moved_nodes)
+            for node_id in moved_nodes:
+                shutil.rmtree(cluster.get_data_directory(node_id))
+                cluster.run_plan("--move", f"{node_id}={new_host}")
+            cluster.send_signal(signal.SIGHUP)
+            cluster.start_nodes(*moved_nodes)
+            cluster.wait_until_healthy()
+            load.wait_for_claims()
+    assert {cluster.nodes[node_id]["host"] for node_id in cluster.list_nodes("root")} == {new_host}
+
+
+def test_certificate_authority_is_rotated_on_sighup(cluster, tmp_path):
+    old_secrets = shutil.copytree(cluster.secrets_directory, tmp_path / "secrets")
+
+    def reload_nodes():
+        def count_reloads(node_id):
+            return cluster.get_log_path(node_id).read_text().count("reloaded the certificates")
+        counts = {node_id: count_reloads(node_id) for node_id in cluster.nodes}
+        cluster.send_signal(signal.SIGHUP)
+        wait_until(lambda: all(count_reloads(node_id) > count for node_id, count in counts.items()),
+                   "every node has reloaded")
+
+    with ClaimLoad(cluster):
+        for step in ("add-ca", "rotate-certificates", "remove-old-ca"):
+            cluster.run_command("secrets", step)
+            reload_nodes()
+        # A restarted node trusts only the new CA, so it connects only to peers that reloaded.
+        for node_id in ("gateway-0", "combiner-0", "shard-0-1", "root-1"):
+            cluster.restart_node(node_id)
+        cluster.wait_until_healthy()
+
+    cluster.stop_node("gateway-2")
+    for name in ("gateway-2.crt", "gateway-2.key"):
+        shutil.copy(old_secrets / name, cluster.secrets_directory)
+    cluster.get_log_path("gateway-2").unlink()
+    cluster.start_nodes("gateway-2")
+    wait_until(lambda: "unknown ca" in cluster.get_log_path("gateway-2").read_text(),
+               "the old certificate is refused")
+    assert not cluster.is_ready("gateway-2")
+
+
+def test_tokens_are_added_rotated_and_revoked_on_sighup(cluster):
+    sale = cluster.create_sale(10)
+
+    def apply_change(*arguments):
+        cluster.run_command("secrets", *arguments)
+        cluster.send_signal(signal.SIGHUP)
+
+    def wait_for_status(token, expected_status):
+        wait_until(lambda: cluster.send_request(
+            "GET", f"/v1/sales/{sale}", token=None,
+            headers={"Authorization": f"Bearer {token}"}).status == expected_status,
+            f"the token gets status {expected_status}")
+
+    apply_change("add-token", "checkout.client")
+    first_token = cluster.read_token("checkout.client")
+    wait_for_status(first_token, 200)
+    apply_change("rotate-token", "checkout.client")
+    second_token = cluster.read_token("checkout.client")
+    wait_for_status(second_token, 200)
+    wait_for_status(first_token, 401)
+    apply_change("revoke-token", "checkout.client")
+    wait_for_status(second_token, 401)

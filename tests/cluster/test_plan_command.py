@@ -1,0 +1,139 @@
+"""The files that `plan` and `secrets` write. No node runs."""
+
+import stat
+import subprocess
+import tomllib
+
+import pytest
+
+from local_cluster import run_tallytree
+
+HOSTS = "one.example@a,two.example@b,192.0.2.3@c"
+
+
+@pytest.fixture
+def directory(tmp_path):
+    run_tallytree("plan", "--gateways", 5, "--peak-rate", 500_000, "--hosts", HOSTS,
+                  "--out", tmp_path)
+    return tmp_path
+
+
+def read_nodes(directory):
+    config = tomllib.loads((directory / "cluster.toml").read_text())
+    return {node["id"]: node for node in config["node"]}
+
+
+def read_files(directory):
+    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+
+def check_host_directories(directory):
+    tokens = {path.name for path in (directory / "secrets").glob("*.token")}
+    for host_directory in (directory / "hosts").iterdir():
+        names = {f"{node_id}.{suffix}" for node_id, node in read_nodes(directory).items()
+                 for suffix in ("crt", "key") if node["host"] == host_directory.name}
+        assert read_nodes(host_directory) == read_nodes(directory)
+        assert {path.name: path.read_bytes() for path in (host_directory / "secrets").iterdir()} == {
+            name: (directory / "secrets" / name).read_bytes() for name in names | tokens | {"ca.crt"}}
+
+
+def test_full_size_plan_prints_its_shape_and_rates_below_the_limit(tmp_path):
+    output = run_tallytree("plan", "--gateways", 800, "--peak-rate", "3e6", "--out", tmp_path).stdout
+    assert "Gateways: 800, combiners: 40, shards: 8, nodes: 867" in output
+    rates = {row[0]: int(row[2]) for row in map(str.split, output.splitlines()[-4:])}
+    assert set(rates) == {"gateway", "combiner", "shard", "root"}
+    assert all(0 < rate < 20_000 for rate in rates.values())
+    assert max(port for node in read_nodes(tmp_path).values()
+               for key, port in node.items() if key.endswith("_port")) < 16384
+
+
+def test_secrets_are_private_and_each_host_gets_only_its_own_keys(directory):
+    secrets = list(directory.rglob("secrets/*"))
+    assert {stat.S_IMODE(path.stat().st_mode) for path in secrets} == {0o600}
+    assert len(list((directory / "hosts").iterdir())) == 3
+    check_host_directories(directory)
+
+
+def test_certificates_verify_for_their_node_and_host(directory):
+    for node_id, node in read_nodes(directory).items():
+        certificate = directory / "secrets" / f"{node_id}.crt"
+        name_option = "-verify_ip" if node["host"][0].isdigit() else "-verify_hostname"
+        for purpose in ("sslserver", "sslclient"):
+            subprocess.run(["openssl", "verify", "-x509_strict", "-purpose", purpose, name_option,
+                            node["host"], "-CAfile", directory / "secrets/ca.crt", certificate],
+                           check=True)
+        subject = subprocess.check_output(
+            ["openssl", "x509", "-noout", "-subject", "-nameopt", "compat", "-in", certificate])
+        assert subject.decode() == f"subject=/CN={node_id}\n"
+
+
+def test_extension_keeps_existing_nodes_secrets_and_operator_settings(directory):
+    config_path = directory / "cluster.toml"
+    settings = {"client_certificate_file": "/etc/ssl/a.crt", "client_key_file": "keys/a.key",
+                "client_tls_name": "tickets.example"}
+    lines = "".join(f'{key} = "{value}"\n' for key, value in settings.items())
+    config_path.write_text(lines + config_path.read_text())
+    nodes, secrets = read_nodes(directory), read_files(directory / "secrets")
+
+    run_tallytree("plan", "--out", directory, "--extend", "--gateways", 7, "--shards", 3)
+    assert nodes.items() < read_nodes(directory).items()
+    assert secrets.items() < read_files(directory / "secrets").items()
+    assert settings.items() < tomllib.loads(config_path.read_text()).items()
+    check_host_directories(directory)
+
+
+def test_move_and_revocation_update_the_host_directories(directory):
+    run_tallytree("plan", "--out", directory, "--move", "shard-1-2=four.example@c")
+    run_tallytree("secrets", "revoke-token", "client", "--config", directory / "cluster.toml")
+    assert read_nodes(directory)["shard-1-2"]["host"] == "four.example"
+    assert not list(directory.rglob("client.token"))
+    check_host_directories(directory)
+
+
+@pytest.mark.parametrize("arguments, cause", [
+    ("plan --gateways 5", "cluster.toml already exists"),
+    ("plan --extend --gateways 4", "a plan can only grow"),
+    ("plan --extend --combiners 4,2", "--combiners has 2 levels, but the plan has 1"),
+    ("plan --extend --gateways 6 --hosts 127.0.0.1", "only one is a loopback address"),
+    ("plan --move shard-9-0=four.example", "no [[node]] with id 'shard-9-0'"),
+    ("plan --move four.example", "--move must be ID=HOST"),
+    ("plan --move root-0=../escape", "invalid host '../escape'"),
+    ("secrets add-token admin", "already exists"),
+    ("secrets add-token ../escape.admin", "invalid token name"),
+    ("secrets revoke-token admin", "admin.token cannot be removed"),
+    ("secrets rotate-token missing.client", "does not exist"),
+])
+def test_refused_change_modifies_no_file(directory, arguments, cause):
+    files = read_files(directory)
+    location = (["--out", directory] if arguments.startswith("plan")
+                else ["--config", directory / "cluster.toml"])
+    result = run_tallytree(*arguments.split(), *location, check=False)
+    assert (result.returncode, read_files(directory)) == (1, files)
+    assert cause in result.stderr
+
+
+def test_old_ca_stays_trusted_while_a_certificate_needs_it(directory):
+    config = ["--config", directory / "cluster.toml"]
+    run_tallytree("secrets", "add-ca", *config)
+    assert "signed by an old CA" in run_tallytree("secrets", "remove-old-ca", *config,
+                                                  check=False).stderr
+    assert (directory / "secrets/ca.crt").read_text().count("BEGIN CERTIFICATE") == 2
+
+
+@pytest.mark.parametrize("arguments, cause", [
+    ("", "--gateways is required"),
+    ("--gateways 0", "expected a value from 1 to 4000, got 0"),
+    ("--gateways -1", "--gateways"),
+    ("--gateways 2 --peak-rate 3M", "--peak-rate"),
+    ("--gateways 2 --peak-rate nan", "--peak-rate"),
+    ("--gateways 2 --combiners 1", "--combiners must be from 2 to 1000, got 1"),
+    ("--gateways 2 --routing ring", "--routing must be tree or pyramid"),
+    ("--gateways 2 --hosts a,b,a", "duplicate host 'a'"),
+    ("--gateways 2 --hosts 10.0.0.256", "invalid host"),
+    ("--gateways 2 --base-port 65530", "leaves too few ports"),
+])
+def test_invalid_option_writes_nothing(tmp_path, arguments, cause):
+    result = run_tallytree("plan", "--out", tmp_path, *arguments.split(), check=False)
+    assert result.returncode in (1, 2)
+    assert cause in result.stderr
+    assert not list(tmp_path.iterdir())

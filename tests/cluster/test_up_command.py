@@ -1,0 +1,197 @@
+"""`up` as a supervisor, and the commands that it prints."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from local_cluster import (BASE_PORT, BINARY, TIMEOUT_SECONDS, generate_loopback_address,
+                           run_tallytree, wait_until)
+
+# A reserved documentation address. It exists only inside the test's own network namespace.
+NAMESPACE_HOST = "192.0.2.1"
+IN_NEW_NAMESPACE = ["unshare", "--map-root-user", "--net", "sh", "-ec",
+                    f'ip link set lo up; ip address add {NAMESPACE_HOST} dev lo; exec "$@"', "sh"]
+
+
+class UpProcess:
+    def __init__(self, directory, arguments, prefix):
+        self.directory = directory
+        self.log_path = directory.parent / f"up-{os.urandom(4).hex()}.log"
+        with self.log_path.open("w") as log:
+            self.process = subprocess.Popen(
+                [*prefix, "setpriv", "--pdeathsig", "KILL", BINARY, "up", "--dir", directory,
+                 *map(str, arguments)], stdout=log, stderr=log)
+
+    def read_output(self):
+        return self.log_path.read_text()
+
+    def wait_until_started(self):
+        wait_until(lambda: "Ctrl-C" in self.read_output() or self.process.poll() is not None,
+                   "up has started")
+        assert self.process.poll() is None, self.read_output()
+        return self
+
+    def read_pids(self):
+        return {path.stem: int(path.read_text()) for path in self.directory.glob("pids/*.pid")}
+
+    def run_printed_commands(self, prefix=()):
+        """Returns the response to the last command."""
+        commands = [line for line in self.read_output().splitlines() if "curl" in line]
+        outputs = [subprocess.check_output([*prefix, "sh", "-c", command]) for command in commands]
+        return json.loads(outputs[-1])
+
+    def stop_process(self):
+        self.process.terminate()
+        return self.process.wait(TIMEOUT_SECONDS)
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return tmp_path / "it's a cluster"
+
+
+@pytest.fixture
+def start_up(directory):
+    processes = []
+
+    def start_process(*arguments, directory=directory, prefix=()):
+        processes.append(UpProcess(directory, arguments, prefix))
+        return processes[-1]
+
+    yield start_process
+    for up in processes:
+        up.stop_process()
+        shutil.rmtree(up.directory / "data", ignore_errors=True)
+
+
+@pytest.fixture
+def up(start_up):
+    return start_up("--gateways", 2, "--hosts", generate_loopback_address(),
+                    "--base-port", BASE_PORT).wait_until_started()
+
+
+def is_running(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] != "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+def test_printed_commands_claim_a_seat_that_survives_a_restart(up, start_up):
+    grant = up.run_printed_commands()
+    assert grant["seat"] == 1
+    assert (up.directory / "secrets/admin.token").read_text().strip() not in up.read_output()
+    pids = up.read_pids().values()
+    assert len(pids) == 10
+    assert up.stop_process() == 0
+    assert not any(map(is_running, pids)) and not up.read_pids()
+    assert "stopped" in (up.directory / "logs/gateway-0.log").read_text()
+
+    assert start_up().wait_until_started().run_printed_commands() == grant
+
+
+def test_crashed_node_is_restarted(up):
+    pid = up.read_pids()["shard-0-1"]
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: "shard-0-1 was terminated by signal 9" in up.read_output(), "it is reported")
+    wait_until(lambda: run_tallytree("status", "--config", up.directory / "cluster.toml",
+                                     check=False).returncode == 0, "the cluster is healthy")
+    assert up.read_pids()["shard-0-1"] != pid
+
+
+def test_nodes_die_with_the_supervisor(up):
+    pids = up.read_pids().values()
+    assert all(map(is_running, pids))
+    up.process.kill()
+    wait_until(lambda: not any(map(is_running, pids)), "every node has exited")
+
+
+def test_sighup_is_forwarded_and_starts_added_nodes(up):
+    run_tallytree("plan", "--out", up.directory, "--extend", "--gateways", 3)
+    up.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "reloaded" in (up.directory / "logs/root-0.log").read_text(), "it reloads")
+    wait_until(lambda: run_tallytree("status", "--config", up.directory / "cluster.toml",
+                                     check=False).returncode == 0, "the new gateway is ready")
+
+
+@pytest.mark.parametrize("pattern, group", [("*", "root"), ("shard-0-*", "shard-0")])
+def test_lost_data_is_not_initialized_again(up, start_up, pattern, group):
+    up.stop_process()
+    for path in up.directory.glob(f"data/{pattern}"):
+        shutil.rmtree(path)
+    for _ in range(2):
+        refused = start_up()
+        assert refused.process.wait(TIMEOUT_SECONDS) == 1
+        assert f"the group {group} was initialized before" in refused.read_output()
+
+
+@pytest.mark.parametrize("arguments, cause", [
+    ([], "is in use by the process"), (["--gateways", 3], "--gateways differs from the existing")])
+def test_second_supervisor_is_refused(up, start_up, arguments, cause):
+    pids = up.read_pids()
+    refused = start_up(*arguments)
+    assert refused.process.wait(TIMEOUT_SECONDS) == 1
+    assert cause in refused.read_output()
+    assert up.read_pids() == pids
+
+
+def test_used_port_is_reported(start_up):
+    host = generate_loopback_address()
+    with socket.create_server((host, BASE_PORT + 1)):
+        refused = start_up("--hosts", host, "--base-port", BASE_PORT)
+        assert refused.process.wait(TIMEOUT_SECONDS) == 1
+    assert f"{host}:{BASE_PORT + 1}" in refused.read_output()
+    assert "Address already in use" in refused.read_output()
+
+
+def test_each_host_runs_from_its_own_directory(start_up, tmp_path):
+    hosts = [generate_loopback_address() for _ in range(3)]
+    plan = tmp_path / "plan"
+    run_tallytree("plan", "--gateways", 3, "--hosts", ",".join(hosts), "--base-port", BASE_PORT,
+                  "--out", plan)
+    processes = [start_up("--config", plan / "hosts" / host / "cluster.toml", "--host", host,
+                          directory=tmp_path / host).wait_until_started() for host in hosts]
+    config = ["--config", plan / "cluster.toml"]
+    assert "Created root, shard-0;" in run_tallytree("init", *config).stdout
+    wait_until(lambda: run_tallytree("status", *config, check=False).returncode == 0,
+               "the cluster is healthy")
+    assert [up.run_printed_commands()["seat"] for up in processes] == [1, 1, 1]
+    assert sorted(len(up.read_pids()) for up in processes) == [3, 4, 4]
+
+
+@pytest.mark.parametrize("has_own_certificate", [False, True])
+def test_clients_use_verified_tls_off_loopback(start_up, directory, has_own_certificate):
+    if subprocess.run([*IN_NEW_NAMESPACE, "true"]).returncode != 0:
+        pytest.skip("network namespaces are unavailable")
+    run_tallytree("plan", "--gateways", 2, "--hosts", NAMESPACE_HOST, "--out", directory)
+    config_path = directory / "cluster.toml"
+    if has_own_certificate:
+        subprocess.run("openssl req -x509 -newkey ed25519 -noenc -subj /CN=tickets -keyout own.key "
+                       "-out own.crt -addext subjectAltName=DNS:tickets.example".split(),
+                       cwd=directory, check=True)
+        config_path.write_text(
+            'client_certificate_file = "own.crt"\nclient_key_file = "own.key"\n'
+            'client_ca_file = "own.crt"\nclient_tls_name = "tickets.example"\n'
+            + config_path.read_text())
+    up = start_up(prefix=IN_NEW_NAMESPACE).wait_until_started()
+    in_namespace = ["nsenter", f"--target={up.process.pid}", "--user", "--net",
+                    "--preserve-credentials"]
+    assert "https://" in up.read_output()
+    assert up.run_printed_commands(in_namespace)["seat"] == 1
+
+    def run_status():
+        return subprocess.run([*in_namespace, BINARY, "status", "--config", config_path],
+                              capture_output=True, text=True).stdout
+
+    wait_until(lambda: "is healthy" in run_status(), "the cluster is healthy")
+    if has_own_certificate:
+        config_path.write_text(config_path.read_text().replace("tickets.example", "other.example"))
+    else:
+        shutil.copy(directory / "secrets/root-0.crt", directory / "secrets/ca.crt")
+    assert "certificate verify failed" in run_status()

@@ -1,0 +1,64 @@
+#include "client/cluster_health.h"
+
+#include <gmock/gmock.h>
+
+namespace tallytree {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class ClusterHealthTest : public testing::Test {
+ protected:
+  ClusterHealthTest() {
+    for (std::uint16_t index = 0; index < kReplicaCount; ++index) {
+      reports.push_back({.id = {Role::kRoot, 0, index},
+                         .is_reachable = true,
+                         .is_ready = true,
+                         .is_initialized = true,
+                         .is_leader = index == 0,
+                         .term = 2,
+                         .healthy_replica_count = index == 0 ? kReplicaCount : 0});
+    }
+  }
+
+  [[nodiscard]] std::vector<std::string> list_blockers(std::size_t index) const {
+    return list_stop_blockers({}, reports, reports[index].id);
+  }
+
+  std::vector<NodeReport> reports;
+};
+
+TEST_F(ClusterHealthTest, AnyReplicaOfAHealthyGroupMayStop) {
+  EXPECT_THAT(list_problems(reports), IsEmpty());
+  EXPECT_THAT(list_blockers(0), IsEmpty());
+  EXPECT_THAT(list_blockers(1), IsEmpty());
+}
+
+TEST_F(ClusterHealthTest, OnlyTheRecoveringReplicaMayStop) {
+  reports[2].is_ready = false;
+  reports[0].healthy_replica_count = 2;
+  EXPECT_THAT(list_blockers(1), testing::Contains("root-2 is not ready"));
+  EXPECT_THAT(list_blockers(2), IsEmpty());
+}
+
+TEST_F(ClusterHealthTest, ReadyPeerThatLagsBlocksAStop) {
+  reports[0].healthy_replica_count = 2;
+  EXPECT_THAT(list_blockers(0), ElementsAre("the group root has 2 of 3 replicas caught up"));
+}
+
+TEST_F(ClusterHealthTest, IgnoresALeaderOfAnOlderTerm) {
+  reports[1].is_leader = true;
+  reports[1].term = 3;
+  reports[1].healthy_replica_count = 2;
+  EXPECT_THAT(list_problems(reports), ElementsAre("the group root has 2 of 3 replicas caught up"));
+}
+
+TEST_F(ClusterHealthTest, ReportsARateAboveTheLimit) {
+  reports[0].messages_per_second = 20'000;
+  reports[1].messages_per_second = 20'001;
+  EXPECT_THAT(list_problems(reports), ElementsAre("root-1 exceeds 20000 messages/s"));
+}
+
+}  // namespace
+}  // namespace tallytree
