@@ -15,6 +15,22 @@ struct Document {
   toml::table root;
 };
 
+// toml++ limits nested values, but not dotted keys: a long one overflows the stack.
+void check_dot_counts(std::string_view text, const std::string& source_name) {
+  constexpr std::size_t kMaxDotsPerLine = 256;
+  std::size_t line_number = 1;
+  std::size_t dot_count = 0;
+  for (const char character : text) {
+    if (character == '\n') {
+      ++line_number;
+      dot_count = 0;
+    } else if (character == '.' && ++dot_count > kMaxDotsPerLine) {
+      throw ConfigError(fmt::format("{}:{}: more than {} dots in one line", source_name,
+                                    line_number, kMaxDotsPerLine));
+    }
+  }
+}
+
 // Returns the value of `node`, or `default_value` if `node` is null.
 template <typename T>
 T get_value(const TomlReader& reader, const toml::node* node, std::string_view key,
@@ -68,6 +84,7 @@ TomlReader TomlReader::parse_file(const std::filesystem::path& path) {
 }
 
 TomlReader TomlReader::parse_text(std::string_view text, const std::string& source_name) {
+  check_dot_counts(text, source_name);
   try {
     const auto document = std::make_shared<Document>(Document{source_name, toml::parse(text)});
     return TomlReader(std::make_shared<Table>(Table{document, &document->root}));
@@ -122,19 +139,6 @@ std::vector<std::string> TomlReader::get_strings(std::string_view key) const {
     }
   }
   return strings;
-}
-
-std::vector<std::int64_t> TomlReader::get_integers(std::string_view key, std::int64_t min_value,
-                                                   std::int64_t max_value) const {
-  std::vector<std::int64_t> integers;
-  if (const toml::array* array = get_array(*this, table_->values->get(key), key,
-                                           toml::node_type::integer, "an array of integers")) {
-    for (const toml::node& element : *array) {
-      integers.push_back(element.as_integer()->get());
-      check_range(*this, key, integers.back(), min_value, max_value);
-    }
-  }
-  return integers;
 }
 
 std::optional<TomlReader> TomlReader::get_table(std::string_view key) const {

@@ -40,8 +40,6 @@ class TomlReader {
                                   std::optional<double> default_value = {}) const;
   // These return an empty result if `key` is absent.
   [[nodiscard]] std::vector<std::string> get_strings(std::string_view key) const;
-  [[nodiscard]] std::vector<std::int64_t> get_integers(std::string_view key, std::int64_t min_value,
-                                                       std::int64_t max_value) const;
   [[nodiscard]] std::optional<TomlReader> get_table(std::string_view key) const;
   [[nodiscard]] std::vector<TomlReader> get_tables(std::string_view key) const;
 

@@ -1,14 +1,13 @@
 #include "config/cluster_config.h"
 
-#include <fmt/core.h>
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <boost/algorithm/string/replace.hpp>
 #include <fstream>
 
 #include "config/cluster_writer.h"
 #include "config/toml_reader.h"
+#include "support/temporary_directory.h"
 
 namespace tallytree {
 namespace {
@@ -35,8 +34,6 @@ node = [
 
 class ClusterConfigTest : public testing::Test {
  protected:
-  ~ClusterConfigTest() override { std::filesystem::remove(path); }
-
   [[nodiscard]] ClusterConfig load_text(const std::string& text) const {
     std::ofstream(path) << text;
     return load_cluster_config(path);
@@ -46,8 +43,8 @@ class ClusterConfigTest : public testing::Test {
     return format_cluster_config(load_text(text), path.parent_path());
   }
 
-  const std::filesystem::path path =
-      std::filesystem::temp_directory_path() / fmt::format("tallytree-config-{}.toml", getpid());
+  const TemporaryDirectory directory;
+  const std::filesystem::path path = directory.get_path() / "cluster.toml";
 };
 
 TEST_F(ClusterConfigTest, AppliesDefaultsAndSortsNodes) {
@@ -130,6 +127,9 @@ TEST_F(ClusterConfigTest, RefusesOversizedAndDeeplyNestedInput) {
   EXPECT_THAT([&] { return load_text(std::string(17U << 20U, '\n')); },
               ThrowsMessage<ConfigError>(HasSubstr("larger than")));
   EXPECT_THROW(static_cast<void>(load_text("a = " + std::string(100'000, '['))), ConfigError);
+  const std::string dotted_key = replace_all_copy(std::string(200'000, '.'), ".", "a.");
+  EXPECT_THAT([&] { return load_text(dotted_key + "a = 1"); },
+              ThrowsMessage<ConfigError>(HasSubstr(":1: more than 256 dots")));
 }
 
 TEST_F(ClusterConfigTest, TokenErrorOmitsTheContents) {
@@ -142,14 +142,14 @@ TEST_F(ClusterConfigTest, TokenErrorOmitsTheContents) {
 
 TEST(TomlReaderTest, ReadsNumbersAndNestedTables) {
   const TomlReader reader =
-      TomlReader::parse_text("rate = 3\nbad = nan\n[table]\ncounts = [1, 9]", "text");
+      TomlReader::parse_text("rate = 3\nbad = nan\n[table]\ncount = 9", "text");
   EXPECT_EQ(reader.get_number("rate", 0, 5), 3);
   EXPECT_EQ(reader.get_number("absent", 0, 5, 7), 7);
   EXPECT_THROW(static_cast<void>(reader.get_number("bad", 0, 5)), ConfigError);
   EXPECT_THROW(static_cast<void>(reader.get_tables("table")), ConfigError);
-  EXPECT_THAT(reader.get_table("table")->get_integers("counts", 1, 9), ElementsAre(1, 9));
-  EXPECT_THAT([&] { return reader.get_table("table")->get_integers("counts", 1, 8); },
-              ThrowsMessage<ConfigError>(HasSubstr("text:4: 'counts' must be from 1 to 8")));
+  EXPECT_EQ(reader.get_table("table")->get_integer("count", 1, 9), 9);
+  EXPECT_THAT([&] { return reader.get_table("table")->get_integer("count", 1, 8); },
+              ThrowsMessage<ConfigError>(HasSubstr("text:4: 'count' must be from 1 to 8")));
 }
 
 }  // namespace
