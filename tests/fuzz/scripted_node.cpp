@@ -1,0 +1,168 @@
+#include "scripted_node.h"
+
+#include <algorithm>
+
+#include "combiner/combiner.h"
+#include "fuzzer.h"
+#include "root/root_node.h"
+#include "shard/shard_node.h"
+#include "wire/codec.h"
+
+namespace tallytree::fuzz {
+namespace {
+
+bool is_dialing(const TreeConfig& dialer, NodeId peer) {
+  const std::vector<NodeId> peers = list_dialed_peers(dialer);
+  return std::find(peers.begin(), peers.end(), peer) != peers.end();
+}
+
+}  // namespace
+
+const std::vector<TreeConfig>& get_cluster() {
+  static const std::vector<TreeConfig> kCluster = {
+      {{Role::kRoot, 0, 0}},
+      {{Role::kRoot, 0, 1}},
+      {{Role::kRoot, 0, 2}},
+      {{Role::kShard, 0, 0}},
+      {{Role::kShard, 0, 1}},
+      {{Role::kShard, 0, 2}},
+      {{Role::kCombiner, 0, 0}},
+      {{Role::kCombiner, 0, 1}, {{Role::kCombiner, 0, 0}}},
+      {{Role::kGateway, 0, 0}, {{Role::kCombiner, 0, 1}, {Role::kCombiner, 0, 0}}}};
+  return kCluster;
+}
+
+std::uint8_t get_node_index(NodeId id) {
+  std::uint8_t index = 0;
+  while (get_cluster().at(index).id != id) {
+    ++index;
+  }
+  return index;
+}
+
+ScriptedNode::ScriptedNode(const TreeConfig& config)
+    : config_(config),
+      random_state_(get_node_index(config.id)),
+      is_connected_(get_cluster().size()) {
+  // A follower that misses any entry gets a snapshot.
+  const raft::ReplicaConfig replica_config{
+      .id = config.id, .retained_log_size = 1, .compaction_slack_size = 1};
+  Environment& environment = *this;
+  if (config.id.role == Role::kRoot) {
+    node_ = std::make_unique<RootNode>(config, replica_config, environment, store_, now_);
+  } else if (config.id.role == Role::kShard) {
+    node_ = std::make_unique<ShardNode>(config, replica_config, environment, store_, now_);
+  } else if (config.id.role == Role::kCombiner) {
+    node_ = std::make_unique<Combiner>(config, environment);
+  } else {
+    auto gateway = std::make_unique<Gateway>(config, environment);
+    gateway->set_client_handler(*this);
+    node_ = std::move(gateway);
+  }
+}
+
+bool ScriptedNode::apply_event(ByteView event) {
+  if (event.size() < 2) {
+    return true;
+  }
+  const auto kind = static_cast<EventKind>(static_cast<std::uint8_t>(event[0]) %
+                                           static_cast<int>(EventKind::kCount));
+  const auto argument = static_cast<std::uint8_t>(event[1]);
+  if (kind == EventKind::kTick) {
+    now_ += argument * 1ms;
+    store_.complete_all_writes();
+    store_.complete_compaction();
+    try {
+      static_cast<void>(node_->flush(now_));
+    } catch (const DecodeError&) {
+      // A replica stops if its leader commits a malformed entry; no other role defers decoding.
+      TALLYTREE_ASSERT(is_replica(config_.id));
+      return false;
+    }
+    static_cast<void>(node_->get_status());
+  } else if (kind == EventKind::kBootstrap) {
+    if (auto* replica = dynamic_cast<ReplicaNode*>(node_.get())) {
+      replica->request_bootstrap(now_);
+    }
+  } else if (kind == EventKind::kClientRequest) {
+    submit_request(argument % kClientRequestCount);
+  } else {
+    apply_peer_event(kind, argument % get_cluster().size(), event.substr(2));
+  }
+  return true;
+}
+
+void ScriptedNode::apply_peer_event(EventKind kind, std::size_t peer_index, ByteView frame) {
+  const TreeConfig& peer = get_cluster()[peer_index];
+  if (!is_connected_[peer_index]) {
+    if (kind == EventKind::kConnect && (is_dialing(config_, peer.id) || is_dialing(peer, config_.id))) {
+      is_connected_[peer_index] = true;
+      node_->handle_connect(peer.id, now_);
+    }
+    return;
+  }
+  if (kind == EventKind::kFrame) {
+    try {
+      node_->handle_frame(peer.id, copy_exactly(frame).view, now_);
+    } catch (const DecodeError&) {
+      kind = EventKind::kDisconnect;
+    }
+  }
+  if (kind == EventKind::kDisconnect) {
+    is_connected_[peer_index] = false;
+    node_->handle_disconnect(peer.id, now_);
+  }
+}
+
+void ScriptedNode::submit_request(std::uint8_t request_index) {
+  auto* gateway = dynamic_cast<Gateway*>(node_.get());
+  if (gateway == nullptr) {
+    return;
+  }
+  using Claim = std::pair<std::string_view, Quantity>;
+  static const std::array<std::variant<Claim, Operation>, kClientRequestCount> kRequests = {
+      CreateSale{"s", {.capacity = 6, .max_quantity = 2}, "admin"},
+      Claim{"a", 1},
+      Claim{"b", 2},
+      Claim{"a", 1},
+      ReadSale{"s"},
+      ControlSale{"s", SaleAction::kPause, "admin"},
+      ControlSale{"s", SaleAction::kResume, "admin"},
+      LookUpKey{"s", "a"},
+      VoidKey{"s", "b", "admin"},
+      Claim{"c", 2},
+      Claim{"d", 2},
+      Claim{"e", 1},
+      ListSeats{"s", 0, 10, false},
+      ListSales{},
+      ResolveSale{"unknown"},
+      ControlSale{"s", SaleAction::kDelete, "admin"}};
+  const RequestToken token = is_completed_.size();
+  is_completed_.push_back(false);
+  if (const auto* claim = std::get_if<Claim>(&kRequests[request_index])) {
+    gateway->submit_claim(token, "s", claim->first, claim->second, now_);
+  } else {
+    gateway->submit_operation(token, std::get<Operation>(kRequests[request_index]), now_);
+  }
+}
+
+std::uint64_t ScriptedNode::generate_random() {
+  // Knuth's MMIX linear congruential generator.
+  return random_state_ = random_state_ * 6364136223846793005U + 1442695040888963407U;
+}
+
+void ScriptedNode::complete_claim(RequestToken token, const ClaimResult& result) {
+  TALLYTREE_ASSERT(!is_completed_.at(token) && result.status <= Status::kUnavailable);
+  is_completed_[token] = true;
+  if (result.status == Status::kGranted) {
+    const bool is_written = ++grant_count_ % 2 == 1;
+    dynamic_cast<Gateway&>(*node_).report_delivery(result.delivery, is_written);
+  }
+}
+
+void ScriptedNode::complete_operation(RequestToken token, const OperationResult& result) {
+  TALLYTREE_ASSERT(!is_completed_.at(token) && result.status <= Status::kUnavailable);
+  is_completed_[token] = true;
+}
+
+}  // namespace tallytree::fuzz
