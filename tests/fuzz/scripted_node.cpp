@@ -4,6 +4,7 @@
 
 #include "combiner/combiner.h"
 #include "fuzzer.h"
+#include "raft/messages.h"
 #include "root/root_node.h"
 #include "shard/shard_node.h"
 #include "wire/codec.h"
@@ -69,18 +70,9 @@ bool ScriptedNode::apply_event(ByteView event) {
                                            static_cast<int>(EventKind::kCount));
   const auto argument = static_cast<std::uint8_t>(event[1]);
   if (kind == EventKind::kTick) {
-    now_ += argument * 1ms;
-    store_.complete_all_writes();
-    store_.complete_compaction();
-    try {
-      static_cast<void>(node_->flush(now_));
-    } catch (const DecodeError&) {
-      // A replica stops if its leader commits a malformed entry; no other role defers decoding.
-      TALLYTREE_ASSERT(is_replica(config_.id));
-      return false;
-    }
-    static_cast<void>(node_->get_status());
-  } else if (kind == EventKind::kBootstrap) {
+    return advance_time(argument * 1ms);
+  }
+  if (kind == EventKind::kBootstrap) {
     if (auto* replica = dynamic_cast<ReplicaNode*>(node_.get())) {
       replica->request_bootstrap(now_);
     }
@@ -92,10 +84,33 @@ bool ScriptedNode::apply_event(ByteView event) {
   return true;
 }
 
+bool ScriptedNode::advance_time(Duration duration) {
+  now_ += duration;
+  store_.complete_all_writes();
+  store_.complete_compaction();
+  // A replica can only stop if its own group's leader commits an invalid entry.
+  try {
+    static_cast<void>(node_->flush(now_));
+  } catch (const DecodeError&) {
+    if (!has_received_append_) {
+      throw;
+    }
+    return false;
+  } catch (const InvariantViolation&) {
+    if (!has_received_append_) {
+      throw;
+    }
+    return false;
+  }
+  static_cast<void>(node_->get_status());
+  return true;
+}
+
 void ScriptedNode::apply_peer_event(EventKind kind, std::size_t peer_index, ByteView frame) {
   const TreeConfig& peer = get_cluster()[peer_index];
   if (!is_connected_[peer_index]) {
-    if (kind == EventKind::kConnect && (is_dialing(config_, peer.id) || is_dialing(peer, config_.id))) {
+    if (kind == EventKind::kConnect &&
+        (is_dialing(config_, peer.id) || is_dialing(peer, config_.id))) {
       is_connected_[peer_index] = true;
       node_->handle_connect(peer.id, now_);
     }
@@ -103,6 +118,9 @@ void ScriptedNode::apply_peer_event(EventKind kind, std::size_t peer_index, Byte
   }
   if (kind == EventKind::kFrame) {
     try {
+      if (is_same_group(peer.id, config_.id) && raft::decode_frame(frame).append) {
+        has_received_append_ = true;
+      }
       node_->handle_frame(peer.id, copy_exactly(frame).view, now_);
     } catch (const DecodeError&) {
       kind = EventKind::kDisconnect;

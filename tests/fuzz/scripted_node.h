@@ -44,6 +44,8 @@ class ScriptedNode final : private Environment, private ClientHandler {
   [[nodiscard]] std::size_t get_grant_count() const { return grant_count_; }
 
  private:
+  // Returns false if the node has stopped.
+  bool advance_time(Duration duration);
   void apply_peer_event(EventKind kind, std::size_t peer_index, ByteView frame);
   void submit_request(std::uint8_t request_index);
 
@@ -60,6 +62,7 @@ class ScriptedNode final : private Environment, private ClientHandler {
   TimePoint now_{1h};
   std::uint64_t random_state_;
   std::vector<bool> is_connected_;
+  bool has_received_append_ = false;
   // Indexed by token.
   std::vector<bool> is_completed_;
   std::size_t grant_count_ = 0;

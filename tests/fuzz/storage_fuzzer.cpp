@@ -1,13 +1,13 @@
 // Recovery must yield a well-formed state from any files, and the same state when it runs again.
 // Each input field is an operation that builds the data directory. Payloads get valid checksums,
 // so that the code behind the checksum is reached.
-#include <cstdlib>
-#include <filesystem>
+#include <algorithm>
 
 #include "base/invariant.h"
 #include "fuzzer.h"
 #include "storage/recovery.h"
 #include "support/store_model.h"
+#include "support/temporary_directory.h"
 
 namespace tallytree::fuzz {
 namespace {
@@ -32,14 +32,6 @@ enum class Operation : std::uint8_t {
 struct FileOffset {
   std::uint8_t file_index = 0;
   std::uint16_t offset = 0;
-};
-
-// Removed at exit.
-struct TemporaryDirectory {
-  TemporaryDirectory() { TALLYTREE_ASSERT(mkdtemp(path.data()) != nullptr); }
-  ~TemporaryDirectory() { std::filesystem::remove_all(path); }
-
-  std::string path = std::filesystem::temp_directory_path() / "tallytree-fuzz-XXXXXX";
 };
 
 class ImageBuilder {
@@ -114,7 +106,7 @@ std::vector<Bytes> create_seeds() {
 
 void run_input(ByteView input) {
   static const TemporaryDirectory kTemporaryDirectory;
-  static const DataDirectory kDirectory(kTemporaryDirectory.path, "cluster", kNodeId);
+  static const DataDirectory kDirectory(kTemporaryDirectory.get_path(), "cluster", kNodeId);
 
   std::vector<ByteView> fields = split_fields(input);
   fields.resize(std::min(fields.size(), kMaxOperationCount));

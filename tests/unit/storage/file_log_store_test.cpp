@@ -101,7 +101,6 @@ TEST_F(StoreTest, CompactionBelowAnInstalledSnapshotIsIgnored) {
 }
 
 TEST_F(StoreTest, OnlyTheOwnerCanAccessFiles) {
-  fs::remove(directory);
   reopen_store();
   write_durably({.installed_snapshot = create_snapshot(9, 1)});
   store.reset();

@@ -4,7 +4,6 @@
 #include <spdlog/sinks/ostream_sink.h>
 #include <spdlog/spdlog.h>
 
-#include <cstdlib>
 #include <utility>
 
 #include "base/invariant.h"
@@ -40,10 +39,14 @@ raft::Snapshot create_snapshot(raft::LogIndex last_index, raft::Term last_term,
   return snapshot;
 }
 
+Bytes read_file(const std::filesystem::path& path) {
+  const File file = File::open_for_reading(path);
+  Bytes content(file.get_size(), '\0');
+  file.read_at(0, content);
+  return content;
+}
+
 StoreHarness::StoreHarness() : previous_logger_(spdlog::default_logger()) {
-  std::string path = std::filesystem::temp_directory_path() / "tallytree-storage-XXXXXX";
-  TALLYTREE_ASSERT(mkdtemp(path.data()) != nullptr);
-  directory = path;
   spdlog::set_default_logger(std::make_shared<spdlog::logger>(
       "test", std::make_shared<spdlog::sinks::ostream_sink_mt>(log_output_)));
 }
@@ -51,8 +54,6 @@ StoreHarness::StoreHarness() : previous_logger_(spdlog::default_logger()) {
 StoreHarness::~StoreHarness() {
   store.reset();
   spdlog::set_default_logger(previous_logger_);
-  std::error_code error;
-  std::filesystem::remove_all(directory, error);
 }
 
 std::string StoreHarness::reopen_store(SegmentSizes sizes) {
@@ -100,9 +101,7 @@ DirectoryImage StoreHarness::read_image() {
   store.reset();
   DirectoryImage image;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    Bytes& content = image[entry.path().filename()];
-    content.resize(entry.file_size());
-    File::open_for_reading(entry.path()).read_at(0, content);
+    image[entry.path().filename()] = read_file(entry.path());
   }
   return image;
 }

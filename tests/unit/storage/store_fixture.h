@@ -16,6 +16,7 @@
 #include "storage/file.h"
 #include "storage/file_log_store.h"
 #include "support/store_model.h"
+#include "support/temporary_directory.h"
 
 namespace tallytree::storage {
 
@@ -31,6 +32,8 @@ raft::Snapshot create_snapshot(raft::LogIndex last_index, raft::Term last_term,
 
 // File name to content.
 using DirectoryImage = std::map<std::string, Bytes>;
+
+[[nodiscard]] Bytes read_file(const std::filesystem::path& path);
 
 class StoreHarness {
  public:
@@ -56,7 +59,8 @@ class StoreHarness {
 
   [[nodiscard]] std::string take_log_output();
 
-  std::filesystem::path directory;
+  const TemporaryDirectory temporary_directory;
+  const std::filesystem::path directory = temporary_directory.get_path() / "data";
   std::unique_ptr<FileLogStore> store;
   StoreModel model;
 

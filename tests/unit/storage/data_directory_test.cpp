@@ -1,0 +1,115 @@
+#include "storage/data_directory.h"
+
+#include <gmock/gmock.h>
+
+#include "store_fixture.h"
+
+namespace tallytree::storage {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+
+class IdentityTest : public StoreTest {
+ protected:
+  IdentityTest() {
+    reopen_store();
+    write_durably(create_append(1, 3, 1));
+    image = read_image();
+  }
+
+  // Returns the error message, after checking that the directory is unchanged.
+  std::string open_rejected_directory(const std::string& cluster_id, NodeId node_id) {
+    restore_image(image);
+    try {
+      const DataDirectory data_directory(directory, cluster_id, node_id);
+    } catch (const StorageError& error) {
+      EXPECT_EQ(read_image(), image);
+      return error.what();
+    }
+    return "accepted";
+  }
+
+  DirectoryImage image;
+};
+
+TEST_F(IdentityTest, RejectsAnotherNode) {
+  EXPECT_THAT(open_rejected_directory("cluster", {Role::kRoot, 0, 0}),
+              AllOf(HasSubstr(directory), HasSubstr("shard-2-1"), HasSubstr("root-0")));
+}
+
+TEST_F(IdentityTest, RejectsAnotherCluster) {
+  EXPECT_THAT(open_rejected_directory("other", kNodeId),
+              AllOf(HasSubstr("cluster \"cluster\""), HasSubstr("cluster \"other\"")));
+}
+
+TEST_F(IdentityTest, RejectsAnotherFormatVersion) {
+  const std::string identity = "tallytree format 99, cluster \"cluster\", node shard-2-1";
+  image["identity"] = fmt::format("{}\n{:08x}\n", identity, compute_checksum(identity));
+  EXPECT_THAT(open_rejected_directory("cluster", kNodeId), HasSubstr("format 99"));
+}
+
+TEST_F(IdentityTest, RejectsAnotherNodesRecordsWithoutAnIdentityFile) {
+  image.erase("identity");
+  EXPECT_THAT(open_rejected_directory("cluster", {Role::kShard, 2, 0}),
+              HasSubstr("identity is missing or corrupted"));
+}
+
+TEST_F(IdentityTest, RestoresADamagedIdentityFileFromOwnRecords) {
+  const std::string expected = model.describe_state();
+  for (std::size_t offset = 0; offset < image.at("identity").size(); ++offset) {
+    DirectoryImage corrupted_image = image;
+    corrupted_image.at("identity").at(offset) ^= 1;
+    DirectoryImage truncated_image = image;
+    truncated_image.at("identity").resize(offset);
+    for (const DirectoryImage& damaged_image : {corrupted_image, truncated_image}) {
+      restore_image(damaged_image);
+      ASSERT_EQ(reopen_store(), expected) << offset;
+      ASSERT_EQ(read_image().at("identity"), image.at("identity"));
+    }
+  }
+}
+
+TEST_F(IdentityTest, RejectsADirectoryInUse) {
+  reopen_store();
+  EXPECT_THAT([this] { DataDirectory(directory, "cluster", kNodeId).sync_entries(); },
+              testing::ThrowsMessage<StorageError>(HasSubstr("in use by another process")));
+}
+
+TEST_F(IdentityTest, RejectsARegularFile) {
+  EXPECT_THAT([this] { DataDirectory(directory / "identity", "cluster", kNodeId).sync_entries(); },
+              testing::ThrowsMessage<StorageError>(HasSubstr("is not a directory")));
+}
+
+TEST_F(IdentityTest, KeepsUnrelatedFiles) {
+  image["log-1"] = image["log-0000000001.copy"] = image["notes.tmp"] = "text";
+  restore_image(image);
+  reopen_store();
+  const DirectoryImage result = read_image();
+  for (const char* name : {"log-1", "log-0000000001.copy", "notes.tmp"}) {
+    EXPECT_EQ(result.at(name), "text");
+  }
+}
+
+// These bytes are the worked example of docs/formats.md.
+TEST_F(StoreTest, WritesTheDocumentedFormat) {
+  reopen_store();
+  write_durably({.hard_state = raft::HardState{2, 1},
+                 .entries = {{1, 1, {}}, {2, 2, share_bytes("hi")}},
+                 .commit_index = 1});
+  const DirectoryImage image = read_image();
+  EXPECT_EQ(image.at("identity"),
+            "tallytree format 1, cluster \"cluster\", node shard-2-1\nIDSUM\n");
+  const Bytes& segment = image.at("log-0000000001");
+  std::string hex_digits;
+  for (const char byte : segment.substr(0, segment.find_last_not_of('\0') + 1)) {
+    hex_digits += fmt::format("{:02x}", static_cast<std::uint8_t>(byte));
+  }
+  EXPECT_EQ(hex_digits,
+            "RECSUM2f0000000100000000000000"
+            "0200000000000000010101000000000000000100000000000000"
+            "020100000000000000000200000000000000026869");
+}
+
+}  // namespace
+}  // namespace tallytree::storage
