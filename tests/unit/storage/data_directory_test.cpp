@@ -99,14 +99,14 @@ TEST_F(StoreTest, WritesTheDocumentedFormat) {
                  .commit_index = 1});
   const DirectoryImage image = read_image();
   EXPECT_EQ(image.at("identity"),
-            "tallytree format 1, cluster \"cluster\", node shard-2-1\nIDSUM\n");
+            "tallytree format 1, cluster \"cluster\", node shard-2-1\n886c4238\n");
   const Bytes& segment = image.at("log-0000000001");
   std::string hex_digits;
   for (const char byte : segment.substr(0, segment.find_last_not_of('\0') + 1)) {
     hex_digits += fmt::format("{:02x}", static_cast<std::uint8_t>(byte));
   }
   EXPECT_EQ(hex_digits,
-            "RECSUM2f0000000100000000000000"
+            "8a9009d42f0000000100000000000000"
             "0200000000000000010101000000000000000100000000000000"
             "020100000000000000000200000000000000026869");
 }
