@@ -1,3 +1,8 @@
+# A run has one thread, so TSan has nothing to check.
+if(TALLYTREE_SANITIZERS STREQUAL "thread")
+  return()
+endif()
+
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(cluster_simulation ${sources})
 target_include_directories(cluster_simulation PRIVATE ${PROJECT_SOURCE_DIR}/tests)
@@ -9,11 +14,11 @@ set(required_events
     claim.closed claim.data_loss claim.key_reused claim.not_open claim.sold_out claim.unavailable
     claim.voided delete.ok disk.snapshot_installed disk.unsynced_writes_lost drain.completed
     mode.peak read.with_gaps read.with_unconfirmed)
-if(TALLYTREE_SANITIZERS)
-  add_test(NAME simulation.seeds COMMAND cluster_simulation --count 400 --jobs 4)
-else()
+if(NOT TALLYTREE_SANITIZERS)
   add_test(NAME simulation.seeds
            COMMAND cluster_simulation --count 5000 --jobs 4 --require ${required_events})
   add_test(NAME simulation.determinism COMMAND cluster_simulation --count 200 --check-determinism)
+else()
+  add_test(NAME simulation.seeds COMMAND cluster_simulation --count 400 --jobs 4)
 endif()
 set_tests_properties(simulation.seeds PROPERTIES PROCESSORS 4)

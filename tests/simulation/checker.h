@@ -34,6 +34,7 @@ class Checker {
   void check_claim(const Claim& claim, Step start, const ClaimResult& result);
   // Records a reply with seats that `writer` wrote. If `writer` is null, the outcome is unknown.
   void record_write(const Claim& claim, std::shared_ptr<const GatewayProcess> writer);
+  void record_departure(const Claim& claim);
 
   // In operation_checker.cpp.
   [[nodiscard]] Step begin_operation(const Operation& operation);

@@ -8,6 +8,7 @@ Step Checker::begin_claim(const Claim& claim) {
   SaleHistory& sale = sales_.at(claim.sale);
   KeyHistory& key = get_key(sale, claim.key);
   key.claimed.record_step(++step_);
+  key.claim_time = std::min(key.claim_time, context_.get_time());
   sale.requested_count -= key.quantities.empty() ? 0 : *key.quantities.rbegin();
   key.quantities.insert(claim.quantity);
   sale.requested_count += *key.quantities.rbegin();
@@ -75,6 +76,10 @@ void Checker::check_refusal(SaleHistory& sale, KeyHistory& key, Step start, Stat
     require(status == Status::kClosed, "a claim of {}/{} got {}", sale.name, key.key, status);
     record_close(sale);
   }
+}
+
+void Checker::record_departure(const Claim& claim) {
+  get_key(sales_.at(claim.sale), claim.key).abandoned.record_step(++step_);
 }
 
 void Checker::record_write(const Claim& claim, std::shared_ptr<const GatewayProcess> writer) {

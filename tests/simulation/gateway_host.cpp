@@ -166,6 +166,7 @@ void GatewayHost::finish_write(RequestToken token, const Delivery& delivery) {
     checker_.record_write(request.claim, nullptr);
   } else {
     context.trace_event("{} #{} has lost its client", get_id(), token);
+    checker_.record_departure(request.claim);
     port_->report_delivery(delivery, false);
   }
   request.claim_callback(std::nullopt);

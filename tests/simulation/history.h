@@ -54,6 +54,7 @@ struct GatewayProcess {
 struct KeyHistory {
   std::string key;
   Fact claimed;
+  TrueTime claim_time = TrueTime::max();
   std::set<Quantity> quantities;
 
   Fact granted;
@@ -66,6 +67,7 @@ struct KeyHistory {
   // A client may have received the seats: a complete write, or one with an unknown outcome.
   Fact exposed;
   Fact acknowledged;
+  Fact abandoned;  // The client of a reply with seats had left.
   std::vector<std::shared_ptr<const GatewayProcess>> writers;
 };
 

@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "simulation/checker.h"
+#include "wire/root_messages.h"
 
 namespace tallytree::simulation {
 namespace {
@@ -60,8 +61,6 @@ void Checker::check_sale_change(const SaleRecord& record) {
   SaleHistory& sale = sales_.at(record.name);
   record_sale_id(sale, record.id);
   sale.created.record_step(step_);
-  // A gateway's copy may be arbitrarily stale.
-  check_state(sale, 1, record.state);
   if (record.has_alarm_fired) {
     record_granted_count(sale, sale.settings.capacity);
     if (!sale.alarm.is_known()) {
@@ -69,17 +68,21 @@ void Checker::check_sale_change(const SaleRecord& record) {
     }
     sale.alarm.record_step(step_);
   }
+  // A gateway's copy may be arbitrarily stale.
+  check_state(sale, 1, record.state);
 }
 
-// Unless something delays a reply, every winner's gateway has the seat before the first alarm.
+// Without faults, the first alarm waits until each winner's reply has ended or timed out.
 void Checker::check_winners_informed(const SaleHistory& sale) const {
   const Scenario& scenario = context_.scenario;
-  if (scenario.mode != Mode::kNoFaults || scenario.stall_percent > 0 || scenario.has_voids) {
+  if (scenario.mode != Mode::kNoFaults || scenario.has_voids) {
     return;
   }
   SeatCount seat_count = 0;
   for (const auto& [name, key] : sale.keys) {
-    seat_count += key.grant ? key.grant->quantity : 0;
+    const bool has_ended = key.exposed.is_known() || key.abandoned.is_known() ||
+                           context_.get_time() - key.claim_time >= kDeliveryTimeout;
+    seat_count += key.grant && has_ended ? key.grant->quantity : 0;
   }
   require(seat_count == sale.settings.capacity, "the alarm of {} came after {} of {} seats",
           sale.name, seat_count, sale.settings.capacity);
