@@ -74,6 +74,7 @@ void ClientConnection::handle_input() {
   }
   // A finishing connection keeps reading, to notice a client that leaves.
   stream_->consume_input(is_finishing_ ? input.size() : offset);
+  update_buffered_size();
 }
 
 bool ClientConnection::can_accept_request() const {
@@ -207,6 +208,7 @@ void ClientConnection::process_replies() {
     is_paused_ = false;
     stream_->resume_reading();
   }
+  update_buffered_size();
 }
 
 Bytes& ClientConnection::get_output() {
@@ -245,6 +247,7 @@ void ClientConnection::handle_write() {
   if (replies_.is_head_complete()) {
     reply_task_.schedule();
   }
+  update_buffered_size();
 }
 
 // Closing
@@ -309,23 +312,36 @@ void ClientConnection::check_timeouts() {
     close();
   } else if (input_stall_time_ <= now - limits.stall_timeout) {
     finish();
-  } else if (replies_.get_count() == 0 && output_stall_time_ == kNever) {
-    const Duration idle_time = now - activity_time_;
-    const Duration timeout = credential_ ? limits.idle_timeout : limits.authentication_timeout;
-    if (idle_time >= timeout && !is_subscribed()) {
-      close();
-    } else if (idle_time >= kInactivityThreshold) {
-      replies_.release_memory();
-      deliveries_.release_memory();
-      held_claims_.release_memory();
-      held_claim_bytes_.release_memory();
-    }
+  } else if (!is_subscribed() &&
+             is_idle_for(credential_ ? limits.idle_timeout : limits.authentication_timeout)) {
+    close();
+  }
+}
+
+bool ClientConnection::is_idle_for(Duration duration) const {
+  return replies_.get_count() == 0 && output_stall_time_ == kNever &&
+         server_.loop_.get_now() - activity_time_ >= duration;
+}
+
+void ClientConnection::release_memory() {
+  replies_.release_memory();
+  deliveries_.release_memory();
+  held_claims_.release_memory();
+  held_claim_bytes_.release_memory();
+}
+
+void ClientConnection::update_buffered_size() {
+  const std::size_t size = stream_ ? stream_->get_input().size() + stream_->get_unwritten_size() +
+                                         replies_.get_text_size()
+                                   : 0;
+  server_.buffered_size_ += size - std::exchange(buffered_size_, size);
+  if (server_.buffered_size_ > server_.limits_.max_total_buffered_size) {
+    server_.eviction_timer_.set_timeout(Duration::zero());
   }
 }
 
 void ClientConnection::begin_drain() {
-  if (stream_ && replies_.get_count() == 0 && output_stall_time_ == kNever &&
-      server_.loop_.get_now() - activity_time_ >= kInactivityThreshold) {
+  if (stream_ && is_idle_for(kInactivityThreshold)) {
     close();
   } else {
     finish();
@@ -353,6 +369,7 @@ void ClientConnection::close() {
     deliveries_.report_closed(written_size, *server_.port_);
   }
   discard_replies();
+  update_buffered_size();
   server_.closed_connection_ids_.push_back(id_);
   server_.destruction_task_.schedule();
 }

@@ -94,12 +94,15 @@ class ClientConnection : private net::StreamHandler {
   void write_replies();
   void check_probe();
   void check_timeouts();
+  void release_memory();
+  void update_buffered_size();
   void begin_drain();
   void discard_replies();
   // Closes the socket at once and reports every delivery whose outcome is known.
   void close();
 
   [[nodiscard]] bool can_accept_request() const;
+  [[nodiscard]] bool is_idle_for(Duration duration) const;
   [[nodiscard]] RequestToken create_token(ReplyId id) const {
     return (RequestToken{id_} << 32U) | id;
   }
@@ -117,6 +120,8 @@ class ClientConnection : private net::StreamHandler {
   ByteQueue held_claim_bytes_;
   std::optional<ReplyId> exclusive_operation_id_;
 
+  // This connection's share of ClientServer::buffered_size_.
+  std::size_t buffered_size_ = 0;
   bool is_paused_ = false;
   bool is_finish_deferred_ = false;
   bool is_finishing_ = false;

@@ -1,5 +1,6 @@
 #include "pipeline/client_server.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/resource.h>
 
 #include <algorithm>
@@ -24,7 +25,8 @@ ClientServer::ClientServer(net::EventLoop& loop, const ClientLimits& limits)
     : loop_(loop),
       limits_(limits),
       destruction_task_(loop, [this] { destroy_closed_connections(); }),
-      timeout_timer_(loop, [this] { check_connections(); }) {
+      timeout_timer_(loop, [this] { check_connections(); }),
+      eviction_timer_(loop, [this] { evict_connections(); }) {
   limits_.max_connection_count = std::min(limits_.max_connection_count, get_descriptor_budget());
 }
 
@@ -104,10 +106,31 @@ void ClientServer::close_revoked_connections() {
 void ClientServer::check_connections() {
   for (const auto& entry : connections_) {
     entry.second->check_timeouts();
+    entry.second->release_memory();
   }
   if (!connections_.empty()) {
     timeout_timer_.set_timeout(limits_.timeout_check_interval);
   }
+}
+
+void ClientServer::evict_connections() {
+  if (buffered_size_ <= limits_.max_total_buffered_size) {
+    return;
+  }
+  std::vector<ClientConnection*> candidates;
+  for (const auto& entry : connections_) {
+    candidates.push_back(entry.second.get());
+  }
+  std::sort(candidates.begin(), candidates.end(), [](const auto* left, const auto* right) {
+    return left->buffered_size_ > right->buffered_size_;
+  });
+  // Freeing a quarter keeps this sort rare.
+  std::size_t closed_count = 0;
+  while (buffered_size_ > limits_.max_total_buffered_size / 4 * 3) {
+    candidates.at(closed_count++)->close();
+  }
+  spdlog::warn("closed {} client connections because all buffers together exceeded {} bytes",
+               closed_count, limits_.max_total_buffered_size);
 }
 
 void ClientServer::destroy_closed_connections() {

@@ -30,6 +30,9 @@ struct ClientLimits {
   std::size_t reduced_in_flight_count = 16;
   // Bounds one connection's unwritten output, and separately its queued replies.
   std::size_t max_output_size = std::size_t{128} << 10U;
+  // When the unparsed input and unwritten replies of all connections exceed this, the connections
+  // that hold the most are closed.
+  std::size_t max_total_buffered_size = std::size_t{256} << 20U;
   // The idle timeout before the first request with a valid token.
   Duration authentication_timeout = 60s;
   // Without a request in flight or a subscription.
@@ -99,6 +102,7 @@ class ClientServer {
                          const ConnectionFactory& factory);
   [[nodiscard]] ClientConnection* find_connection(RequestToken token) const;
   void check_connections();
+  void evict_connections();
   void destroy_closed_connections();
 
   net::EventLoop& loop_;
@@ -106,12 +110,14 @@ class ClientServer {
   ClientPort* port_ = nullptr;
   ClientStatistics statistics_;
   std::size_t in_flight_count_ = 0;
+  std::size_t buffered_size_ = 0;
   ConnectionId last_connection_id_ = 0;
   std::vector<std::unique_ptr<net::Listener>> listeners_;
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<ClientConnection>> connections_;
   std::vector<ConnectionId> closed_connection_ids_;
   net::DeferredTask destruction_task_;
   net::Timer timeout_timer_;
+  net::Timer eviction_timer_;
 };
 
 }  // namespace tallytree

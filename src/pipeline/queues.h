@@ -20,10 +20,11 @@ class RingQueue : public boost::circular_buffer<T> {
     return this->back();
   }
 
-  // Has no effect unless the queue is empty.
+  // Frees the capacity that an earlier burst left behind.
   void release_memory() {
-    if (this->empty()) {
-      this->set_capacity(0);
+    const std::size_t capacity = std::max<std::size_t>(16, 2 * this->size());
+    if (this->capacity() > 2 * capacity) {
+      this->set_capacity(capacity);
     }
   }
 };
@@ -43,11 +44,11 @@ class ByteQueue {
     return {bytes_.data() + offset_ - size, size};
   }
 
-  // Has no effect unless the queue is empty.
+  // Frees the capacity that an earlier burst left behind.
   void release_memory() {
-    if (offset_ == bytes_.size()) {
-      Bytes().swap(bytes_);
-      offset_ = 0;
+    if (bytes_.capacity() > std::max<std::size_t>(1024, 4 * (bytes_.size() - offset_))) {
+      bytes_.erase(0, std::exchange(offset_, 0));
+      bytes_.shrink_to_fit();
     }
   }
 

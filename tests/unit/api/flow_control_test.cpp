@@ -109,6 +109,18 @@ TEST_F(FlowControlTest, StopsReadingFromClientThatDoesNotReadAndThenResumes) {
   }
 }
 
+TEST_F(FlowControlTest, ClosesTheLargestConnectionWhenAllBuffersExceedTheirLimit) {
+  start_server({.max_total_buffered_size = 100'000, .stall_timeout = 1h});
+  const Bytes header = "*2\r\n$4\r\nECHO\r\n$90000\r\n";
+  TestClient large_client = connect_resp();
+  TestClient small_client = connect_resp();
+  large_client.send_bytes(header + Bytes(80'000, 'x'));
+  small_client.send_bytes(header + Bytes(30'000, 'x'));
+  EXPECT_EQ(large_client.receive_until_closed(), "");
+  small_client.send_bytes(Bytes(60'000, 'x') + "\r\n");
+  EXPECT_EQ(small_client.receive_until("\n"), "$90000\r\n");
+}
+
 TEST_F(FlowControlTest, ServesOneSeatPageAtATime) {
   TestClient client = connect_http();
   client.send_bytes(repeat_text(encode_request("GET /v1/sales/show/seats", kAdminToken), 2));
