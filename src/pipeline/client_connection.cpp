@@ -307,14 +307,12 @@ void ClientConnection::check_timeouts() {
     return;
   }
   const ClientLimits& limits = server_.limits_;
-  const TimePoint now = server_.loop_.get_now();
-  if (output_stall_time_ <= now - limits.stall_timeout) {
+  const TimePoint stall_threshold = server_.loop_.get_now() - limits.stall_timeout;
+  const Duration idle_timeout = credential_ ? limits.idle_timeout : limits.authentication_timeout;
+  if (output_stall_time_ <= stall_threshold || (is_idle_for(idle_timeout) && !is_subscribed())) {
     close();
-  } else if (input_stall_time_ <= now - limits.stall_timeout) {
+  } else if (input_stall_time_ <= stall_threshold) {
     finish();
-  } else if (!is_subscribed() &&
-             is_idle_for(credential_ ? limits.idle_timeout : limits.authentication_timeout)) {
-    close();
   }
 }
 
