@@ -60,8 +60,8 @@ TEST(RequestParserTest, TemplateAgreesWithParserOnEveryOneByteChange) {
   for (std::size_t index = 0; index < request.size(); ++index) {
     for (const char byte : {'\0', '\t', '\n', '\r', ' ', '!', '?', '~', '\x7F', '\x80', '\xFF'}) {
       for (const std::size_t replaced_size : {0, 1}) {
-        const Bytes input =
-            fmt::format("{0}{1}{0}{0}", request, Bytes(request).replace(index, replaced_size, 1, byte));
+        const Bytes input = fmt::format("{0}{1}{0}{0}", request,
+                                        Bytes(request).replace(index, replaced_size, 1, byte));
         ASSERT_EQ(parse_requests(input, input.size()), parse_requests(input, 1)) << input;
       }
     }
