@@ -39,8 +39,8 @@ class Deployment:
                  table.get("resp_port", 0), table.get("shard"))
             for table in config["node"]]
         self.gateways = self.get_nodes("gateway")
-        self._plaintext_clients = bool(config.get("cluster", config).get("plaintext_clients"))
-        self._secrets_directory = config_path.parent / "secrets"
+        self._plaintext_clients = bool(config.get("plaintext_clients"))
+        self._secrets_directory = config_path.parent / config.get("secrets_directory", "secrets")
         self.client_token = (self._secrets_directory / "client.token").read_text().strip()
         self.admin_token = (self._secrets_directory / "admin.token").read_text().strip()
 

@@ -13,7 +13,7 @@ INDETERMINATE_OUTCOMES = frozenset({"unavailable", "overloaded", "lost", "timeou
 # The server may have written a reply that the client did not read.
 UNREAD_OUTCOMES = frozenset({"lost", "timeout", "abandoned"})
 # A claim with one of these outcomes needs no retry.
-FINAL_OUTCOMES = frozenset({"ok", "sold_out", "closed", "voided", "key_reused"})
+FINAL_OUTCOMES = frozenset({"ok", "sold_out", "closed", "voided", "key_reused", "invalid_state"})
 
 
 def get_time() -> float:
@@ -88,7 +88,8 @@ class History:
         """Writes JSON Lines, one operation, fault or ledger per line."""
         with path.open("w") as output:
             for operation in self.operations:
-                print(json.dumps({"operation": asdict(operation)}), file=output)
+                values = {name: getattr(operation, name) for name in Operation.__slots__}
+                print(json.dumps({"operation": values}), file=output)
             for fault in self.faults:
                 print(json.dumps({"fault": asdict(fault)}), file=output)
             for ledger in self.ledgers.values():

@@ -17,10 +17,12 @@ _ADMIN_KINDS = ("void", "pause", "resume", "close")
 _HTTP_STATUS_BY_CODE = {
     "unknown_sale": 404, "no_seat": 404, "not_open": 409, "sold_out": 410, "closed": 410,
     "voided": 410, "key_reused": 422, "overloaded": 429, "unavailable": 503, "data_loss": 500,
+    "invalid_state": 409,
 }
 _RESP_OUTCOME_BY_PREFIX = {
     "TRYAGAIN": "unavailable", "OVERLOADED": "overloaded", "NOSALE": "unknown_sale",
     "NOTOPEN": "not_open", "CLOSED": "closed", "VOIDED": "voided", "KEYREUSED": "key_reused",
+    "DATALOSS": "data_loss",
 }
 
 

@@ -116,16 +116,14 @@ class Experiment:
 
 @contextmanager
 def record_experiment(cluster: Cluster, seed: int) -> Iterator[Experiment]:
-    """After a failure, writes history.jsonl beside the nodes' logs."""
+    """On exit, writes history.jsonl beside the nodes' logs."""
+    print(f"seed {seed}; logs and history.jsonl are in {cluster.directory}")
     experiment = Experiment(cluster, seed)
     try:
         yield experiment
-    except BaseException as error:
+    finally:
         experiment.workload.close_connections()
         experiment.history.write_file(cluster.directory / "history.jsonl")
-        error.add_note(f"seed {seed}; logs and history.jsonl are in {cluster.directory}")
-        raise
-    experiment.workload.close_connections()
 
 
 @contextmanager

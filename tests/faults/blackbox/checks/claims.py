@@ -1,6 +1,6 @@
 """Promise 1: a claim is durable and is applied at most once."""
 
-from ..history import INDETERMINATE_OUTCOMES
+from ..history import INDETERMINATE_OUTCOMES, Operation
 from .sale_history import Findings, SaleHistory
 
 
@@ -39,6 +39,14 @@ def _check_lookups(sale: SaleHistory) -> Findings:
             yield "stale_lookup", f"{rows[0]} was granted before {lookup}"
 
 
+def _may_have_applied(sale: SaleHistory, claim: Operation) -> bool:
+    if claim.outcome == "not_open":
+        # A failover can leave a second copy of the claim in the tree.
+        return not sale.options.has_all_faults or any(
+            fault.start <= claim.end and claim.start <= fault.end for fault in sale.faults)
+    return claim.outcome in ("ok", "voided", *INDETERMINATE_OUTCOMES)
+
+
 def _check_ledger_keys(sale: SaleHistory) -> Findings:
     for key, rows in sale.rows_by_key.items():
         claims = sale.claims_by_key.get(key, [])
@@ -50,6 +58,5 @@ def _check_ledger_keys(sale: SaleHistory) -> Findings:
             yield "partial_quantity", f"quantities {quantities} were requested for {rows}"
         if not claims and sale.options.is_complete:
             yield "unknown_key", f"no client sent the key of {rows[0]}"
-        if claims and not any(claim.outcome in ("ok", "voided", *INDETERMINATE_OUTCOMES)
-                              for claim in claims):
+        if claims and not any(_may_have_applied(sale, claim) for claim in claims):
             yield "refused_claim_applied", f"{rows[0]} exists, but every reply refused: {claims}"

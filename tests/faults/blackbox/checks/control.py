@@ -55,7 +55,8 @@ def _check_close(sale: SaleHistory) -> Findings:
         if operation.kind == "close" and operation.outcome == "ok":
             if operation.reply["granted"] != len(sale.ledger.rows):
                 yield "close_not_final", f"the ledger has {len(sale.ledger.rows)} rows: {operation}"
-        elif "closed" in (operation.outcome, state):
+        elif "closed" in (operation.outcome, state) or (
+                operation.outcome == "invalid_state" and not sale.is_sold_out):
             if operation.end < close_start and sale.options.is_complete:
                 yield "false_close", f"nobody closed the sale before {operation}"
         elif state in ("open", "paused") and operation.start > close_end and not sale.is_sold_out:
