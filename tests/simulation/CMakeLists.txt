@@ -11,7 +11,7 @@ target_link_libraries(cluster_simulation PRIVATE tallytree_combiner tallytree_ga
 
 # The rare paths that the fixed seeds must execute.
 set(required_events
-    claim.closed claim.data_loss claim.key_reused claim.not_open claim.sold_out claim.unavailable
+    claim.closed claim.data_loss claim.key_reused claim.not_open claim.overloaded claim.sold_out claim.unavailable
     claim.voided delete.ok disk.snapshot_installed disk.unsynced_writes_lost drain.completed
     mode.peak read.with_gaps read.with_unconfirmed)
 if(NOT TALLYTREE_SANITIZERS)

@@ -8,6 +8,8 @@ namespace {
 // Longer than the delivery timeout, and than the resending of a receipt.
 constexpr Duration kSettleDuration = 700ms;
 constexpr Duration kCompletionTimeout = 2 * GatewayHost::kRequestTimeout;
+// Small enough not to overload any lane.
+constexpr std::size_t kRetryBatchSize = 8000;
 
 }  // namespace
 
@@ -125,27 +127,30 @@ void FinalAudit::check_row(const SaleHistory& sale, const Row& row, bool is_retr
 }
 
 void FinalAudit::retry_claims() {
-  std::size_t pending_count = 0;
+  std::size_t claim_count = 0;
   for (const SaleHistory* sale : list_live_sales()) {
     for (const auto& [name, key] : sale->keys) {
       for (const Quantity quantity : std::set(key.quantities)) {
-        ++pending_count;
+        if (++claim_count % kRetryBatchSize == 0) {
+          wait_until_idle();
+        }
         context_.random.draw_element(cluster_.get_gateways())
-            ->submit_claim({sale->name, name, quantity}, [&](std::optional<Status> status) {
+            ->submit_claim({sale->name, name, quantity}, [](std::optional<Status> status) {
               require(status != Status::kNotOpen, "no progress: a sale is still not open");
-              --pending_count;
             });
       }
     }
   }
-  const auto is_complete = [&] {
-    const auto& gateways = cluster_.get_gateways();
-    return pending_count == 0 &&
-           std::all_of(gateways.begin(), gateways.end(), std::mem_fn(&GatewayHost::is_idle));
-  };
-  require(context_.scheduler.run_until(is_complete, kCompletionTimeout),
-          "a claim of the final audit did not complete");
+  wait_until_idle();
   context_.scheduler.run_for(kSettleDuration / 4);
+}
+
+void FinalAudit::wait_until_idle() {
+  const auto is_idle = [&gateways = cluster_.get_gateways()] {
+    return std::all_of(gateways.begin(), gateways.end(), std::mem_fn(&GatewayHost::is_idle));
+  };
+  require(context_.scheduler.run_until(is_idle, kCompletionTimeout),
+          "a claim of the final audit did not complete");
 }
 
 }  // namespace tallytree::simulation

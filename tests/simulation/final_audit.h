@@ -30,6 +30,7 @@ class FinalAudit {
   void check_ledger(const SaleHistory& sale, bool is_retried);
   void check_row(const SaleHistory& sale, const Row& row, bool is_retried) const;
   void retry_claims();
+  void wait_until_idle();
 
   Context& context_;
   Cluster& cluster_;

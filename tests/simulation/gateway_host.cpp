@@ -121,8 +121,10 @@ GatewayHost::Request GatewayHost::take_request(RequestToken token, Status status
   check_deadlines();
   auto entry = pending_requests_.extract(token);
   require(!entry.empty(), "{} completed request #{} twice", get_id(), token);
-  require(token <= last_fallible_token_.value_or(token) ||
-              (status != Status::kUnavailable && status != Status::kOverloaded),
+  const bool has_failed =
+      status == Status::kUnavailable ||
+      (status == Status::kOverloaded && get_context().scenario.mode != Mode::kOverload);
+  require(token <= last_fallible_token_.value_or(token) || !has_failed,
           "no progress: request #{} at {} got {}", token, get_id(), status);
   return std::move(entry.mapped());
 }

@@ -29,7 +29,7 @@ class GatewayHost : public NodeHost, public ClientHandler {
 
   // While true, clients leave and stall as the scenario says.
   void set_client_faults(bool has_client_faults) { has_client_faults_ = has_client_faults; }
-  // If true, kUnavailable or kOverloaded for a request that starts from now on is a violation.
+  // If true, a request that starts from now on must not fail, except by overload in that mode.
   void set_availability_required(bool is_required);
   // Throws Violation if a pending request is past its deadline.
   void check_deadlines() const;

@@ -11,7 +11,10 @@ constexpr std::size_t kMaxParentCount = 3;
 
 Mode draw_mode(Random& random) {
   const int permille = random.draw_integer(0, 999);
-  if (permille < 5) {
+  if (permille < 1) {
+    return Mode::kOverload;
+  }
+  if (permille < 6) {
     return Mode::kPeakLoad;
   }
   if (permille < 50) {
@@ -64,6 +67,7 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
       return {FaultKind::kCrash, FaultKind::kMachineFailure, FaultKind::kPause,
               FaultKind::kDrain, FaultKind::kIsolation,      FaultKind::kEmptyDisk};
     case Mode::kMixedFaults:
+    case Mode::kOverload:
     case Mode::kDataLoss:
       break;
   }
@@ -85,8 +89,13 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode) {
   Scenario scenario;
   scenario.mode = mode.value_or(draw_mode(random));
   const bool is_peak = scenario.mode == Mode::kPeakLoad;
+  const bool is_overload = scenario.mode == Mode::kOverload;
+  const bool is_large = is_peak || is_overload;
   scenario.nodes = draw_nodes(random, is_peak ? 32 : random.draw_integer(2, 4));
-  if (!is_peak && random.draw_chance(50)) {
+  if (is_overload) {
+    scenario.replica_config.retained_log_size = 1 << 18;
+    scenario.replica_config.compaction_slack_size = 1 << 18;
+  } else if (!is_peak && random.draw_chance(50)) {
     scenario.replica_config.retained_log_size = random.draw_element({1, 200, 2000});
     scenario.replica_config.compaction_slack_size = random.draw_element({1, 500, 5000});
     scenario.replica_config.batch_size = random.draw_element({400, 1 << 20});
@@ -95,9 +104,9 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode) {
 
   scenario.max_network_latency = random.draw_element<Duration>({100us, 500us, 2ms, 8ms});
   scenario.max_sync_latency = random.draw_element<Duration>({200us, 2ms, 10ms});
-  scenario.send_buffer_size = is_peak ? 1 << 20 : random.draw_element({64, 1 << 10, 1 << 20});
+  scenario.send_buffer_size = is_large ? 1 << 20 : random.draw_element({64, 1 << 10, 1 << 20});
 
-  scenario.duration = is_peak ? 1300ms : random.draw_duration(1s, 4s);
+  scenario.duration = is_large ? 1300ms : random.draw_duration(1s, 4s);
   for (int count = random.draw_integer(2, 8); count > 0; --count) {
     scenario.burst_times.push_back(random.draw_duration(scenario.duration / 10, scenario.duration));
   }
@@ -105,13 +114,14 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode) {
   scenario.mean_fault_interval = random.draw_element<Duration>({40ms, 150ms, 400ms});
   scenario.max_fault_duration = random.draw_element<Duration>({200ms, 800ms, 2500ms});
 
-  scenario.sale_count = random.draw_integer(1, 3);
+  scenario.sale_count = is_overload ? 1 : random.draw_integer(1, 3);
+  scenario.min_key_size = is_large ? 36 : random.draw_element<std::size_t>({0, 0, 36, kMaxKeySize});
   scenario.departure_percent = random.draw_element({0, 0, 10, 30});
   scenario.stall_percent = random.draw_element({0, 0, 3, 15});
   scenario.duplicate_percent = random.draw_element({0, 10, 50});
   scenario.has_reads = random.draw_chance(75);
   scenario.has_voids = random.draw_chance(35);
-  scenario.has_sale_control = !is_peak && random.draw_chance(45);
+  scenario.has_sale_control = !is_large && random.draw_chance(45);
   return scenario;
 }
 

@@ -22,11 +22,13 @@ enum class Mode : std::uint8_t {
   kNoFaults,
   // Enough gateways and claims to saturate the pacing, with at most one fault.
   kPeakLoad,
+  // Enough claims in bursts to fill queues, frames, pages and snapshot pieces, with mixed faults.
+  kOverload,
   // One group loses two or three disks at once. Only uniqueness and the deadline are checked.
   kDataLoss,
 };
 inline constexpr auto kModeNames =
-    std::to_array<std::string_view>({"mixed", "single", "none", "peak", "loss"});
+    std::to_array<std::string_view>({"mixed", "single", "none", "peak", "overload", "loss"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,
@@ -72,6 +74,8 @@ struct Scenario {
   Duration max_fault_duration{};
 
   int sale_count = 1;
+  // Keys are padded to this size.
+  std::size_t min_key_size = 0;
   // The percentages of replies whose client has left, and of replies whose write stalls.
   int departure_percent = 0;
   int stall_percent = 0;

@@ -57,7 +57,7 @@ class Simulation {
 
   void run_fault_phase() {
     const Mode mode = context_.scenario.mode;
-    if (mode != Mode::kMixedFaults && mode != Mode::kDataLoss) {
+    if (mode == Mode::kNoFaults || mode == Mode::kSingleFault || mode == Mode::kPeakLoad) {
       require_availability();
     }
     workload_.start_clients();

@@ -7,6 +7,7 @@ namespace tallytree::simulation {
 namespace {
 
 constexpr int kPeakKeyCount = 24'000;
+constexpr int kOverloadKeyCount = 160'000;
 constexpr const char* kActor = "operator";
 
 bool is_outcome_unknown(Status status) {
@@ -30,16 +31,18 @@ void Workload::start_clients() {
 
 void Workload::add_sale(const std::string& sale) {
   const Scenario& scenario = context_.scenario;
-  const bool is_peak = scenario.mode == Mode::kPeakLoad;
+  const bool is_large = scenario.mode == Mode::kPeakLoad || scenario.mode == Mode::kOverload;
+  const int total_key_count = scenario.mode == Mode::kPeakLoad ? kPeakKeyCount : kOverloadKeyCount;
   SaleSettings settings;
   settings.max_quantity = random_.draw_element<Quantity>({1, 1, 2, 5});
 
-  std::vector<Claim> claims(is_peak ? kPeakKeyCount / scenario.sale_count
-                                    : random_.draw_element({4, 20, 50}));
+  std::vector<Claim> claims(is_large ? total_key_count / scenario.sale_count
+                                     : random_.draw_element({4, 20, 50}));
   SeatCount demand = 0;
   for (std::size_t index = 0; index < claims.size(); ++index) {
     const auto quantity = static_cast<Quantity>(random_.draw_integer(1, settings.max_quantity));
-    claims[index] = {sale, fmt::format("key{}", index), quantity};
+    claims[index] = {
+        sale, fmt::format("{:.<{}}", fmt::format("key{}", index), scenario.min_key_size), quantity};
     demand += quantity;
   }
   settings.capacity = random_.draw_element<SeatCount>(
@@ -51,7 +54,7 @@ void Workload::add_sale(const std::string& sale) {
                        settings.max_quantity, demand);
   cluster_.get_checker().add_sale(sale, settings);
 
-  const Duration create_time = random_.draw_skewed_duration(is_peak ? 1ms : scenario.duration / 2);
+  const Duration create_time = random_.draw_skewed_duration(is_large ? 1ms : scenario.duration / 2);
   schedule_operation(create_time, CreateSale{sale, settings, kActor});
   if (settings.opens_at && random_.draw_chance(50)) {
     settings.opens_at = get_true_wall_time(context_.get_time() + draw_time());
