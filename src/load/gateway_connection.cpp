@@ -16,7 +16,9 @@ void open_stream(std::optional<net::Stream>& stream, ThreadContext& thread,
                  const GatewayTarget& gateway, ClientProtocol protocol,
                  net::StreamHandler& handler) {
   const bool is_resp = protocol == ClientProtocol::kResp;
-  const net::ConnectOptions options{is_resp ? gateway.resp_endpoint : gateway.http_endpoint};
+  const net::ConnectOptions options{
+      .endpoint = is_resp ? gateway.resp_endpoint : gateway.http_endpoint,
+      .tls_name = gateway.tls_name};
   stream.emplace(thread.loop, options, gateway.tls.get(), handler);
   if (is_resp) {
     stream->get_output() += encode_resp_command({"AUTH", thread.run.token});

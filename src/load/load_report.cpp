@@ -62,27 +62,26 @@ std::vector<std::int64_t> compute_backlog(const History& history) {
   return backlog;
 }
 
-// The backlog has cleared when, after its maximum in the second after the fault, it is back within
-// 1.5 times its maximum in the second before.
+// The backlog is normal up to 1.5 times its maximum in the second before the fault. It has cleared
+// at the start of the first 100 ms after the fault throughout which it is normal.
 RunTime find_backlog_clear_delay(const std::vector<std::int64_t>& backlog, RunTime fault_at) {
-  const auto get_iterator = [&](std::size_t index) {
-    return backlog.begin() + static_cast<std::ptrdiff_t>(std::min(index, backlog.size()));
-  };
-  const std::size_t fault_index = fault_at / kTimelineInterval;
-  const std::int64_t normal_backlog =
-      std::accumulate(get_iterator(fault_index - std::min(fault_index, kIntervalsPerSecond)),
-                      get_iterator(fault_index), std::int64_t{1},
-                      [](std::int64_t left, std::int64_t right) { return std::max(left, right); });
-  const auto is_normal = [&](std::int64_t value) { return 2 * value <= 3 * normal_backlog; };
-  const auto peak =
-      std::max_element(get_iterator(fault_index), get_iterator(fault_index + kIntervalsPerSecond));
-  const auto cleared = std::find_if(peak, backlog.end(), is_normal);
-  if (cleared == peak) {
-    return 0;
+  constexpr std::size_t kNormalIntervalCount = 10;
+  const std::size_t fault_index =
+      std::min<std::size_t>(fault_at / kTimelineInterval, backlog.size());
+  std::int64_t earlier_maximum = 1;
+  for (std::size_t age = 1; age <= std::min(fault_index, kIntervalsPerSecond); ++age) {
+    earlier_maximum = std::max(earlier_maximum, backlog[fault_index - age]);
   }
-  return cleared == backlog.end()
-             ? kNoTime
-             : static_cast<RunTime>(cleared - backlog.begin() + 1) * kTimelineInterval - fault_at;
+  std::size_t clear_index = fault_index;
+  for (std::size_t index = fault_index;
+       index < std::min(backlog.size(), clear_index + kNormalIntervalCount); ++index) {
+    if (2 * backlog[index] > 3 * earlier_maximum) {
+      clear_index = index + 1;
+    }
+  }
+  return clear_index == fault_index
+             ? 0
+             : static_cast<RunTime>(clear_index + 1) * kTimelineInterval - fault_at;
 }
 
 class ReportBuilder {

@@ -27,7 +27,6 @@ struct FaultReport {
   std::string action;
   std::string node;
   double at_ms = 0;
-  // Infinity if the backlog did not return to its earlier level.
   double backlog_clear_ms = 0;
 };
 

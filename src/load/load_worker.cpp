@@ -296,7 +296,8 @@ void LoadWorker::handle_completion(ClaimRecord& claim, GatewayIndex gateway) {
   ++progress_.error_count;
   const bool is_transient = claim.outcome >= Outcome::kOverloaded &&  //
                             claim.outcome != Outcome::kRejected;
-  if (is_transient && claim.retry_count + 1U < scenario_.retry.max_attempts) {
+  if (is_transient && claim.retry_count + 1U < scenario_.retry.max_attempts &&
+      claim.completed_at - claim.scheduled_at < to_run_time(scenario_.retry.deadline)) {
     retry_claim(claim, gateway);
   }
 }

@@ -1,16 +1,13 @@
 #include "load/scenario.h"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "config/cluster_config.h"
 #include "config/text_file.h"
 #include "config/toml_reader.h"
 #include "load/scenario_override.h"
-#include "net/system_call.h"
 
 namespace tallytree {
 namespace {
@@ -95,10 +92,11 @@ void read_traffic(const TomlReader& table, TrafficOptions& traffic) {
 }
 
 void read_retry(const TomlReader& table, RetryOptions& retry) {
-  table.check_keys({"max_attempts", "backoff_ms", "timeout_ms"});
+  table.check_keys({"max_attempts", "backoff_ms", "timeout_ms", "deadline_ms"});
   read_integer(table, "max_attempts", 1, 32, retry.max_attempts);
   read_milliseconds(table, "backoff_ms", 0, 1000, retry.backoff);
   read_milliseconds(table, "timeout_ms", 1, 10'000, retry.timeout);
+  read_milliseconds(table, "deadline_ms", 0, 120'000, retry.deadline);
 }
 
 void read_generator(const TomlReader& table, GeneratorOptions& generator) {
@@ -134,10 +132,11 @@ std::vector<LoadPhase> read_phases(const TomlReader& root) {
   return phases;
 }
 
-ScheduledFault read_fault(const TomlReader& table) {
+ScheduledFault read_fault(const TomlReader& table, Duration load_duration) {
   table.check_keys({"at_seconds", "action", "target", "duration_seconds"});
   ScheduledFault fault;
-  fault.start = std::chrono::round<Duration>(table.get_number("at_seconds", 0, kMaxSeconds) * 1.0s);
+  fault.start =
+      std::chrono::round<Duration>(table.get_number("at_seconds", 0, load_duration / 1.0s) * 1.0s);
   fault.action = static_cast<FaultAction>(read_choice(table, "action", {"kill", "pause"}));
   fault.target = table.get_string("target");
   if (!parse_node_id(fault.target)) {
@@ -169,21 +168,9 @@ Scenario read_scenario(const TomlReader& root) {
   read_table("retry", read_retry, scenario.retry);
   read_table("generator", read_generator, scenario.generator);
   for (const TomlReader& table : root.get_tables("fault")) {
-    scenario.faults.push_back(read_fault(table));
+    scenario.faults.push_back(read_fault(table, get_duration(scenario.phases)));
   }
   return scenario;
-}
-
-// TomlReader parses only files, so `text` goes through an anonymous one.
-Scenario read_scenario_text(const std::string& text, const std::string& source_name) {
-  const net::Socket file(net::check_result(memfd_create("scenario", MFD_CLOEXEC), "memfd_create"));
-  const std::string path = fmt::format("/proc/self/fd/{}", file.get_descriptor());
-  std::ofstream(path) << text;
-  try {
-    return read_scenario(TomlReader::parse_file(path));
-  } catch (const ConfigError& error) {
-    throw ConfigError(source_name + std::string(error.what()).substr(path.size()));
-  }
 }
 
 }  // namespace
@@ -191,11 +178,12 @@ Scenario read_scenario_text(const std::string& text, const std::string& source_n
 Scenario parse_scenario(const std::string& text, const std::string& source_name,
                         const std::vector<std::string>& overrides) {
   // The original text goes first, so that its errors have its line numbers.
-  Scenario scenario = read_scenario_text(text, source_name);
+  Scenario scenario = read_scenario(TomlReader::parse_text(text, source_name));
   if (overrides.empty()) {
     return scenario;
   }
-  return read_scenario_text(apply_overrides(text, overrides), source_name + " after --set");
+  return read_scenario(
+      TomlReader::parse_text(apply_overrides(text, overrides), source_name + " after --set"));
 }
 
 Scenario load_scenario(const std::filesystem::path& path,

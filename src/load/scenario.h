@@ -44,6 +44,8 @@ struct RetryOptions {
   std::uint32_t max_attempts = 8;
   Duration backoff = 5ms;
   Duration timeout = 2500ms;
+  // An attempt that fails this long after its request was scheduled is not retried.
+  Duration deadline = 5s;
 };
 
 struct GeneratorOptions {

@@ -1,0 +1,73 @@
+#include <gtest/gtest.h>
+
+#include <array>
+
+#include "load/record_log.h"
+#include "load/request_encoder.h"
+#include "load/traffic_model.h"
+
+namespace tallytree {
+namespace {
+
+TEST(ArrivalProcessTest, FollowsRampsPausesAndConstantRates) {
+  const std::vector<LoadPhase> phases = {{2, 0, 4e5}, {1, 0, 0}, {1, 2e5, 2e5}, {2, 4e5, 0}};
+  const std::array<double, 6> expected_counts = {5e4, 15e4, 0, 1e5, 15e4, 5e4};
+  std::array<double, 6> counts{};
+  FastRandom random(1);
+  RunTime previous_time = 0;
+  for (ArrivalProcess arrivals(phases, 0.5, random); arrivals.get_next_time() != kNoTime;
+       arrivals.advance(random)) {
+    ASSERT_GE(arrivals.get_next_time(), previous_time);
+    previous_time = arrivals.get_next_time();
+    ++counts.at(previous_time / kRunTimePerSecond);
+  }
+  for (std::size_t second = 0; second < counts.size(); ++second) {
+    EXPECT_NEAR(counts.at(second), expected_counts.at(second), 0.02 * expected_counts.at(second));
+  }
+}
+
+TEST(TrafficModelTest, GivesEachKeyOneSaleAndOneQuantity) {
+  Scenario scenario;
+  scenario.sales = {.count = 2, .skew = 1, .max_quantity = 3};
+  scenario.traffic.hot_key_fraction = 0.25;
+  TrafficModel model(scenario, 7);
+  FastRandom random(1);
+  std::uint32_t new_key_count = 0;
+  double first_sale_count = 0;
+  for (int index = 0; index < 100'000; ++index) {
+    const ClaimRecord claim = model.draw_claim(random);
+    first_sale_count += claim.sale == 0 ? 1 : 0;
+    ASSERT_EQ(claim.quantity, 1 + claim.key_index % 3);
+    if (claim.key_source == kHotKeySource) {
+      ASSERT_EQ(claim.key_index / scenario.traffic.hot_key_count, claim.sale);
+    } else {
+      ASSERT_EQ(get_key_id(claim), (KeyId{new_key_count++, 7}));
+    }
+  }
+  EXPECT_NEAR(new_key_count, 75'000, 1000);
+  EXPECT_NEAR(first_sale_count, 66'667, 1000);
+}
+
+TEST(RequestEncoderTest, InsertsKeyIntoTemplate) {
+  const RequestEncoder encoder(ClientProtocol::kResp, "token", 1, {{"a", 1}, {"b", 1}}, 2);
+  Bytes output;
+  encoder.append_request(ClaimRecord{.key_index = 9, .key_source = 3, .sale = 1, .quantity = 2},
+                         output);
+  EXPECT_EQ(output, encode_resp_command({"SALE.CLAIMN", "b", format_key(1, {9, 3}), "2"}));
+}
+
+TEST(RecordLogTest, KeepsAddressesBeyondExpectedCount) {
+  RecordLog<int> log(1);
+  const int* first = &log.append(0);
+  for (int value = 1; value < 10'000; ++value) {
+    log.append(value);
+  }
+  const Segments<int> segments = log.take_segments();
+  EXPECT_EQ(first, segments.front().data());
+  int expected_value = 0;
+  visit_records(segments, [&](int value) { EXPECT_EQ(value, expected_value++); });
+  EXPECT_EQ(expected_value, 10'000);
+}
+
+}  // namespace
+}  // namespace tallytree
