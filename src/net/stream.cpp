@@ -18,9 +18,8 @@ namespace tallytree::net {
 namespace {
 
 constexpr std::size_t kReadSize = std::size_t{128} << 10U;
-// Full reads per event. A client yields to other clients after one. A peer may empty the socket's
-// buffer, so that its frames arrive before a timeout concludes that it is silent.
-constexpr int kMaxPeerReadCount = 64;
+// See Stream::Connection::read_message.
+constexpr int kMaxReadCount = 64;
 constexpr Duration kLingerTimeout = 1s;
 
 // Every stream of a thread receives into these buffers. Only unconsumed input is copied out.
@@ -44,8 +43,6 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
              StreamHandler& handler)
       : loop_(loop),
         handler_(&handler),
-        max_read_count_(tls != nullptr && tls->get_role() == TlsRole::kPeer ? kMaxPeerReadCount
-                                                                            : 1),
         watcher_(loop, [this](std::uint32_t events) { shared_from_this()->handle_events(events); }),
         notify_task_(loop, [this] { shared_from_this()->notify_handler(); }),
         write_task_(
@@ -124,11 +121,22 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
       write_task_.schedule();
     }
     if (is_reading() && (events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) {
-      for (int count = 0; count < max_read_count_ && is_reading() && read_input(); ++count) {
-      }
+      read_message();
     } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
       const int error_number = get_pending_error(socket_);
       close(describe_error(error_number == 0 ? ECONNRESET : error_number));
+    }
+  }
+
+  // Reads once, and again only while the handler waits for the rest of a large message. A backlog
+  // on one connection then delays neither the others nor timers, and after a pause each peer still
+  // delivers a message before a timeout can conclude that it is silent.
+  void read_message() {
+    const std::uint64_t previous_size = consumed_size_;
+    for (int count = 0; count < kMaxReadCount; ++count) {
+      if (!read_input() || consumed_size_ != previous_size || !is_reading() || !is_delivering()) {
+        return;
+      }
     }
   }
 
@@ -279,7 +287,6 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
 
   EventLoop& loop_;
   StreamHandler* handler_;
-  int max_read_count_;
   State state_ = State::kOpening;
   bool is_paused_ = false;
   bool has_input_ended_ = false;
@@ -287,6 +294,7 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   bool is_write_blocked_ = false;
   bool has_write_notification_ = true;
   Duration liveness_timeout_{};
+  std::uint64_t consumed_size_ = 0;
   // A suffix of `stored_input_`, or during handle_input possibly of the thread's ReadBuffers.
   ByteView input_;
   Bytes stored_input_;
@@ -320,6 +328,7 @@ ByteView Stream::get_input() const { return connection_->input_; }
 void Stream::consume_input(std::size_t size) {
   TALLYTREE_ASSERT(size <= connection_->input_.size());
   connection_->input_.remove_prefix(size);
+  connection_->consumed_size_ += size;
 }
 
 void Stream::pause_reading() {
