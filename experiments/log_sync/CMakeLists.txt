@@ -1,2 +1,4 @@
-add_executable(log_sync_experiment log_sync_experiment.cpp)
-target_link_libraries(log_sync_experiment PRIVATE tallytree_storage)
+foreach(name log_store_experiment log_sync_experiment)
+  add_executable(${name} ${name}.cpp)
+  target_link_libraries(${name} PRIVATE tallytree_storage)
+endforeach()

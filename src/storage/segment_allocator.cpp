@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/invariant.h"
-#include "base/time.h"
 
 namespace tallytree::storage {
 namespace {
@@ -11,6 +10,10 @@ namespace {
 constexpr std::uint64_t kFillSize = std::uint64_t{256} << 10U;
 // The pause between two fills above the low watermark: 4 MiB/s.
 constexpr Duration kIdleFillInterval = 62500us;
+// Every fill is followed by a pause of this many times its duration. On a congested disk,
+// zero-filling therefore yields its bandwidth, and records extend the current segment instead.
+constexpr int kFillPauseFactor = 24;
+constexpr Duration kMaxFillPause = 250ms;
 
 }  // namespace
 
@@ -24,16 +27,20 @@ SegmentAllocator::SegmentAllocator(const DataDirectory& directory, SegmentSizes 
 void SegmentAllocator::prepare_segments(const std::stop_token& stop_token) {
   const AlignedBuffer zeros(kFillSize, '\0');
   std::uint64_t size = sizes_.initial_size;
-  for (SegmentNumber number = first_number_; wait_for_demand(stop_token); ++number) {
+  Duration pause{};
+  for (SegmentNumber number = first_number_; wait_for_demand(pause, stop_token); ++number) {
     File file = File::create_empty(directory_.get_segment_path(number));
     file.enable_direct_io();
     file.allocate_space(size);
     for (std::uint64_t offset = 0; offset < size; offset += kFillSize) {
-      if (offset > 0 && !wait_for_demand(stop_token)) {
+      if (offset > 0 && !wait_for_demand(pause, stop_token)) {
         return;
       }
       const ByteView chunk(zeros.data(), std::min(kFillSize, size - offset));
+      const TimePoint start_time = std::chrono::steady_clock::now();
       file.write_at(offset, chunk);
+      pause = std::min(kFillPauseFactor * (std::chrono::steady_clock::now() - start_time),
+                       kMaxFillPause);
       const std::scoped_lock lock(mutex_);
       filled_size_ += chunk.size();
     }
@@ -71,8 +78,9 @@ std::optional<SegmentAllocator::Allocation> SegmentAllocator::allocate_record(
 }
 
 // Below the low watermark, zero-filling follows the writer's rate instead of running in bursts.
-bool SegmentAllocator::wait_for_demand(const std::stop_token& stop_token) {
+bool SegmentAllocator::wait_for_demand(Duration min_pause, const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
+  condition_.wait_for(lock, stop_token, min_pause, [this] { return segments_.empty(); });
   condition_.wait(lock, stop_token, [this] {
     return is_below_low_watermark() || get_unused_size() < sizes_.reserve_size;
   });

@@ -6,6 +6,7 @@
 #include <optional>
 #include <stop_token>
 
+#include "base/time.h"
 #include "storage/data_directory.h"
 #include "storage/segment_sizes.h"
 
@@ -39,7 +40,7 @@ class SegmentAllocator {
   };
 
   // Returns false if `stop_token` is set.
-  [[nodiscard]] bool wait_for_demand(const std::stop_token& stop_token);
+  [[nodiscard]] bool wait_for_demand(Duration min_pause, const std::stop_token& stop_token);
   // Both require mutex_.
   [[nodiscard]] std::uint64_t get_unused_size() const;
   [[nodiscard]] bool is_below_low_watermark() const;
