@@ -17,7 +17,7 @@ struct Claim {
 
 // Checks every completion against the product's promises, at the moment it happens. It sees
 // requests where they enter and leave a gateway, which is the tightest interval a client can see.
-// After a data loss it checks only that seats and keys stay paired. Every method throws Violation.
+// After a data loss it checks only seats, refusals and `granted`. Every method throws Violation.
 class Checker {
  public:
   // `get_root_wall_time` returns the highest wall time that any root replica has read.

@@ -22,6 +22,9 @@ void Checker::check_claim(const Claim& claim, Step start, const ClaimResult& res
   if (result.status == Status::kGranted) {
     record_grant(sale, key, result);
   }
+  const bool is_refusal = result.status == Status::kSoldOut || result.status == Status::kClosed;
+  require(!is_refusal || !key.granted.is_known(),
+          "a winner is refused: {}/{} holds a seat and got {}", sale.name, key.key, result.status);
   if (context_.has_lost_data || check_common_status(sale, start, result.status)) {
     return;
   }
@@ -67,8 +70,6 @@ void Checker::check_refusal(SaleHistory& sale, KeyHistory& key, Step start, Stat
             "stale not_open for {}/{}", sale.name, key.key);
     return;
   }
-  require(!key.granted.is_known(), "a winner is refused: {}/{} holds a seat and got {}", sale.name,
-          key.key, status);
   key.refused.record_step(step_);
   if (status == Status::kSoldOut) {
     record_granted_count(sale, sale.settings.capacity);

@@ -23,7 +23,7 @@ void FaultInjector::start_faults() {
   const Scenario& scenario = context_.scenario;
   is_active_ = !scenario.fault_kinds.empty();
   const std::int64_t fault_count =
-      is_single_fault_mode() ? 1 : scenario.duration / scenario.mean_fault_interval;
+      scenario.has_single_fault() ? 1 : scenario.duration / scenario.mean_fault_interval;
   for (std::int64_t index = 0; index < fault_count; ++index) {
     const Duration time = random_.draw_chance(50) ? draw_busy_time(random_, scenario)
                                                   : random_.draw_duration(0ns, scenario.duration);
@@ -52,10 +52,6 @@ void FaultInjector::stop_faults() {
   }
 }
 
-bool FaultInjector::is_single_fault_mode() const {
-  return context_.scenario.mode == Mode::kSingleFault || context_.scenario.mode == Mode::kPeakLoad;
-}
-
 NodeHost& FaultInjector::draw_host() {
   if (random_.draw_chance(60)) {
     return draw_replica(random_.draw_element(cluster_.get_groups()));
@@ -81,7 +77,9 @@ ReplicaHost& FaultInjector::draw_replica(const Cluster::Group& group) {
 
 // Selects what one node sends, what it receives, or both; on all its links or on some.
 FaultInjector::LinkFilter FaultInjector::draw_link_filter() {
-  const NodeId victim = draw_host().get_id();
+  NodeHost& victim_host = draw_host();
+  record_victim(victim_host);
+  const NodeId victim = victim_host.get_id();
   const int percent = random_.draw_element({30, 60, 100});
   std::set<NodeId> peers;
   for (const NodeHost* host : cluster_.get_hosts()) {
@@ -91,8 +89,8 @@ FaultInjector::LinkFilter FaultInjector::draw_link_filter() {
   }
   const bool is_outgoing = random_.draw_chance(60);
   const bool is_incoming = !is_outgoing || random_.draw_chance(40);
-  context_.trace_event("  at {}, outgoing {}, incoming {}, peers {}", victim, is_outgoing,
-                       is_incoming, fmt::join(peers, " "));
+  context_.trace_event("  outgoing {}, incoming {}, peers {}", is_outgoing, is_incoming,
+                       fmt::join(peers, " "));
   return [=](NodeId sender, NodeId receiver) {
     return (is_outgoing && sender == victim && peers.contains(receiver)) ||
            (is_incoming && receiver == victim && peers.contains(sender));
@@ -104,7 +102,8 @@ void FaultInjector::inject_random_fault() {
     return;
   }
   const FaultKind kind = random_.draw_element(context_.scenario.fault_kinds);
-  const Duration max_duration = is_single_fault_mode() ? 5s : context_.scenario.max_fault_duration;
+  const Duration max_duration =
+      context_.scenario.has_single_fault() ? 5s : context_.scenario.max_fault_duration;
   const Duration duration = random_.draw_chance(50) ? random_.draw_duration(0ns, max_duration)
                                                     : random_.draw_skewed_duration(max_duration);
   const std::string_view name = kFaultNames.at(static_cast<std::size_t>(kind));
@@ -290,7 +289,7 @@ void FaultInjector::schedule_undo(Duration duration, Scheduler::Action undo) {
 
 void FaultInjector::record_victim(NodeHost& host) {
   context_.trace_event("  at {}", host.get_id());
-  if (!is_single_fault_mode()) {
+  if (!context_.scenario.has_single_fault()) {
     return;
   }
   single_victim_ = &host;

@@ -27,7 +27,6 @@ class FaultInjector {
  private:
   using LinkFilter = std::function<bool(NodeId sender, NodeId receiver)>;
 
-  [[nodiscard]] bool is_single_fault_mode() const;
   [[nodiscard]] NodeHost& draw_host();
   [[nodiscard]] ReplicaHost& draw_replica(const Cluster::Group& group);
   [[nodiscard]] LinkFilter draw_link_filter();

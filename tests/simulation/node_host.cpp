@@ -8,7 +8,7 @@
 namespace tallytree::simulation {
 namespace {
 
-constexpr int kMaxSpinCount = 20;
+constexpr std::uint64_t kMaxSpinCount = 20;
 constexpr std::size_t kTracedByteCount = 48;
 
 }  // namespace
@@ -198,12 +198,19 @@ void NodeHost::flush_node() {
   }
 
   spin_count_ = wakeup_time <= now + 1us ? spin_count_ + 1 : 0;
-  require(spin_count_ <= kMaxSpinCount, "{} spins: {} flushes without input returned a past time",
-          get_id(), spin_count_);
+  require(spin_count_ <= kMaxSpinCount || spin_count_ <= kMaxSpinCount + get_max_apply_count(),
+          "{} spins: {} flushes without input returned a past time", get_id(), spin_count_);
   if (wakeup_time < now + 24h) {
     flush_timer_.advance_deadline(clock_.get_true_time(std::max(wakeup_time, now)) +
                                   context_.random.draw_duration(0ns, kMaxFlushDelay));
   }
+}
+
+// A replica that catches up asks for one immediate flush for each batch of entries that it applies.
+std::uint64_t NodeHost::get_max_apply_count() const {
+  const bool has_small_batches =
+      context_.scenario.replica_config.batch_size < raft::ReplicaConfig().batch_size;
+  return has_small_batches && is_replica(get_id()) ? get_status().replica->commit_index : 0;
 }
 
 void NodeHost::send_frame(NodeId peer, ByteView frame) {

@@ -81,6 +81,7 @@ class NodeHost : public Endpoint, public Environment {
   template <typename Call>
   void call_node(const Call& call);
   void flush_node();
+  [[nodiscard]] std::uint64_t get_max_apply_count() const;
   void stop_process(Duration max_close_delay, bool is_drained);
   void close_connection(NodeId peer);
   void count_message();
@@ -106,7 +107,7 @@ class NodeHost : public Endpoint, public Environment {
 
   Timer flush_timer_;
   // Consecutive flushes that had no input and asked for an immediate flush.
-  int spin_count_ = 0;
+  std::uint64_t spin_count_ = 0;
   std::deque<TrueTime> message_times_;  // Of the last second.
   std::size_t peak_message_rate_ = 0;
 };

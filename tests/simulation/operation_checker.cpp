@@ -10,6 +10,12 @@ bool is_toggle(SaleAction action) {
   return action == SaleAction::kPause || action == SaleAction::kResume;
 }
 
+void check_granted_count(const SaleHistory& sale, Step start, const SaleReading& reading) {
+  require(reading.granted >= sale.granted_count.get_value_before(start),
+          "stale read: granted of {} is {}, but seat {} was known before it", sale.name,
+          reading.granted, sale.granted_count.get_value_before(start));
+}
+
 // Returns the value of a successful operation.
 template <typename Value>
 const Value& get_value(const OperationResult& result, std::string_view operation_name) {
@@ -50,6 +56,9 @@ void Checker::check_operation(const Operation& operation, Step start,
   ++step_;
   if (!context_.has_lost_data) {
     std::visit([&](const auto& request) { check_result(request, start, result); }, operation);
+  } else if (const auto* read = std::get_if<ReadSale>(&operation);
+             read != nullptr && result.status == Status::kOk) {
+    check_granted_count(sales_.at(read->sale), start, std::get<SaleReading>(result.value));
   }
 }
 
@@ -267,9 +276,7 @@ void Checker::check_reading(SaleHistory& sale, Step start, const SaleReading& re
           sale.name, count, reading.unconfirmed, sale.acknowledged_count);
   require(count >= sale.read_count.get_value_before(start), "count of {} fell from {} to {}",
           sale.name, sale.read_count.get_value_before(start), count);
-  require(reading.granted >= sale.granted_count.get_value_before(start),
-          "stale read: granted of {} is {}, but seat {} was known before it", sale.name,
-          reading.granted, sale.granted_count.get_value_before(start));
+  check_granted_count(sale, start, reading);
   require(reading.state != SaleState::kSoldOut || reading.granted == reading.capacity,
           "{} is sold out with {} of {} granted", sale.name, reading.granted, reading.capacity);
 

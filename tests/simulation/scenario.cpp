@@ -64,8 +64,11 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
       return {};
     case Mode::kSingleFault:
     case Mode::kPeakLoad:
-      return {FaultKind::kCrash, FaultKind::kMachineFailure, FaultKind::kPause,
-              FaultKind::kDrain, FaultKind::kIsolation,      FaultKind::kEmptyDisk};
+      return {FaultKind::kCrash,   FaultKind::kMachineFailure, FaultKind::kPause,
+              FaultKind::kDrain,   FaultKind::kIsolation,      FaultKind::kEmptyDisk,
+              FaultKind::kOldDisk, FaultKind::kSlowDisk};
+    case Mode::kPartialCut:
+      return {FaultKind::kBlackHole, FaultKind::kReset};
     case Mode::kMixedFaults:
     case Mode::kOverload:
     case Mode::kDataLoss:

@@ -19,16 +19,18 @@ enum class Mode : std::uint8_t {
   kMixedFaults,
   // One fault of one node. No request through another gateway may fail.
   kSingleFault,
+  // The same, where the fault cuts or resets some links of one node, in one or both directions.
+  kPartialCut,
   kNoFaults,
   // Enough gateways and claims to saturate the pacing, with at most one fault.
   kPeakLoad,
   // Enough claims in bursts to fill queues, frames, pages and snapshot pieces, with mixed faults.
   kOverload,
-  // One group loses two or three disks at once. Only uniqueness and the deadline are checked.
+  // One group loses two or three disks at once. Sales may stop, but not give wrong seats.
   kDataLoss,
 };
 inline constexpr auto kModeNames =
-    std::to_array<std::string_view>({"mixed", "single", "none", "peak", "overload", "loss"});
+    std::to_array<std::string_view>({"mixed", "single", "cut", "none", "peak", "overload", "loss"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,
@@ -56,6 +58,10 @@ inline constexpr auto kFaultNames = std::to_array<std::string_view>(
      "raft_frame_faults", "clock_jump", "clock_rate", "wall_clock_jump"});
 
 struct Scenario {
+  [[nodiscard]] bool has_single_fault() const {
+    return mode == Mode::kSingleFault || mode == Mode::kPartialCut || mode == Mode::kPeakLoad;
+  }
+
   Mode mode = Mode::kMixedFaults;
   std::vector<TreeConfig> nodes;
   raft::ReplicaConfig replica_config;

@@ -57,13 +57,13 @@ class Simulation {
 
   void run_fault_phase() {
     const Mode mode = context_.scenario.mode;
-    if (mode == Mode::kNoFaults || mode == Mode::kSingleFault || mode == Mode::kPeakLoad) {
+    if (mode == Mode::kNoFaults || context_.scenario.has_single_fault()) {
       require_availability();
     }
     workload_.start_clients();
     faults_.start_faults();
     context_.scheduler.run_for(context_.scenario.duration);
-    if (mode == Mode::kSingleFault) {
+    if (context_.scenario.has_single_fault()) {
       context_.scheduler.run_for(kSingleFaultExtension);
     }
     faults_.stop_faults();
@@ -133,7 +133,7 @@ class Simulation {
     for (const NodeHost* host : cluster_.get_hosts()) {
       statistics.record_maximum("messages_per_second", host->get_peak_message_rate());
     }
-    if (context_.scenario.mode != Mode::kSingleFault) {
+    if (!context_.scenario.has_single_fault()) {
       return;
     }
     statistics.record_maximum("single_fault.alarm_delay_ms", max_alarm_delay_ / 1ms);
