@@ -196,6 +196,7 @@ void RootLeader::detect_lost_commits(std::uint8_t shard, const Join& join) {
         "refusing new ones",
         shard);
     propose(FailDirectoryCommand{seen_version});
+    settle_rounds_.declare_lost_commits();
   }
 }
 

@@ -45,6 +45,11 @@ void SettleRounds::resend_requests(std::uint8_t shard) {
   }
 }
 
+void SettleRounds::declare_lost_commits() {
+  has_lost_commits_ = true;
+  checked_version_.reset();
+}
+
 void SettleRounds::end_obsolete_rounds() {
   const std::uint64_t version = state_.get_directory().get_version();
   if (std::exchange(checked_version_, version) == version) {
@@ -97,10 +102,12 @@ void SettleRounds::send_request(std::uint8_t shard, const RoundMap::value_type& 
 
 bool SettleRounds::refuse_readers(SaleId sale_id, const std::vector<Origin>& readers) {
   const SaleRecord* record = state_.get_directory().find_by_id(sale_id);
-  if (record != nullptr && record->state < SaleState::kDeleted) {
+  const bool has_failed =
+      record != nullptr && (record->state == SaleState::kFailed ||
+                            (has_lost_commits_ && record->state < SaleState::kSealed));
+  if (record != nullptr && record->state != SaleState::kDeleted && !has_failed) {
     return false;
   }
-  const bool has_failed = record != nullptr && record->state == SaleState::kFailed;
   for (const Origin& reader : readers) {
     combiners_.send_answer(reader, {has_failed ? Status::kDataLoss : Status::kUnknownSale});
   }

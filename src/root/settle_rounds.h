@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -24,6 +25,8 @@ class SettleRounds {
   // Repeats the open requests to a shard whose session has restarted.
   void resend_requests(std::uint8_t shard);
 
+  // From now on, treats every unfinished sale as failed, ahead of the commit that makes it so.
+  void declare_lost_commits();
   // Refuses the reads of sales that were deleted or failed during their round; no shard replies.
   void end_obsolete_rounds();
   // Ends the rounds that have timed out. Returns the sales whose alarm may now be committed.
@@ -53,7 +56,8 @@ class SettleRounds {
   std::uint64_t last_settle_id_ = 0;
   RoundMap rounds_;
   // The directory version at the last end_obsolete_rounds.
-  std::uint64_t checked_version_ = 0;
+  std::optional<std::uint64_t> checked_version_;
+  bool has_lost_commits_ = false;
   std::set<std::pair<TimePoint, std::uint64_t>> deadlines_;
   std::vector<SaleId> due_alarms_;
 };
