@@ -1,0 +1,73 @@
+# Client protocols
+
+Figures are from a 32-core AMD EPYC virtual machine that other builds kept at a load average of 40 to 70, so
+they are provisional. The ratios within one run are more reliable than the rates.
+
+## One reply pipeline
+
+HTTP and RESP differ in parsing and encoding only. Reply order, holding claims behind reads, flow control,
+timeouts and delivery reports are written once, in `src/pipeline`. A completed claim stays a small struct in a ring
+and is encoded when it reaches the head, so it allocates nothing.
+
+The simplest way to hold a claim behind a read is to stop parsing at the claim. That also delays the reads after it,
+so a connection that alternates the two would make one read round per pair. Held claims are copied aside instead,
+and later reads leave at once. The 2 s deadline of a held claim runs from its arrival.
+
+## HTTP at half of RESP's rate
+
+`client_api_bench --benchmark_filter=depth:256/sales:1000` measures the protocol layer alone, in million claims per
+CPU second of the server thread, system calls included. Three alternating runs:
+
+| HTTP path | HTTP | RESP in the same runs |
+|-|-|-|
+| Beast's `basic_parser` for every request | 1.08, 1.19, 0.98 | 4.81, 4.30, 4.19 |
+| With a request template, and libsodium's `crypto_verify_32` | 2.21, 1.87, 2.13 | 4.53, 4.35, 3.87 |
+| With the template, and comparing 8 bytes at a time | 2.98, 2.36, 2.34 | 5.26, 4.52, 4.15 |
+
+- Debian ships picohttpparser only inside libh2o, without its header, so it was not tried. Nor was http-parser 2.9.
+- One client's claims differ only in the path and the key. `RequestTemplate` compares the remaining bytes with the
+  last request that Beast accepted, and anything else goes to Beast. A client that varies another header on every
+  request, such as a trace id, stays at about the first row's rate.
+- The template contains the token, and a proxy shares connections between clients, so the comparison must take
+  constant time. libsodium's two functions took 14% of all samples, a fifth of the server thread's. This is the one
+  place where our own loop replaces a library's.
+
+A whole gateway (2 shards, 200 connections, every claim granted), in thousand claims per CPU second, three
+alternating runs:
+
+| Pipeline depth | `redis-benchmark` | `wrk` |
+|-|-|-|
+| 1 | 57, 51, 57 | 56, 54, 58 |
+| 64 | 1,054, 1,086, 1,201 | 781, 825, 817 |
+
+The keys were 36 bytes for RESP and about 25 for HTTP. A page of 100,000 seats is encoded at 7 to 12 million rows/s.
+10,000 idle HTTP connections, each after one claim, raised the resident size from 14 to 44 MB.
+
+## The end of a client's input
+
+A client that has left should produce a gap, and an HTTP client that has only half-closed must get its reply. Both
+send the same FIN.
+
+| Option | Result |
+|-|-|
+| Treat it as a close | Loses the replies of half-closed clients. Chosen for RESP, where Redis does the same |
+| Write the reply anyway | The kernel accepts it, so every HTTP client that timed out counts as acknowledged |
+| Probe with a 1xx response | Legal, but simple clients take the first status line for the final one |
+| Probe with `H`, the first byte of every response | Chosen for HTTP. Invisible to a half-closed client; a closed socket answers with a reset |
+
+The gateway holds the seats until `SIOCOUTQ` shows that the byte was acknowledged, because on a real network the reset
+takes a round trip. The byte says nothing about the seat, so reporting the reply as not written stays true.
+
+## Bugs and near misses
+
+- Parsing every test input in parts of several sizes found that Beast 1.81 asserts `n >= 5` when the last chunk of a
+  body arrives in pieces. The release build keeps assertions, so one unauthenticated request would have aborted any
+  node. The code after the assertion handles the case; Boost's assertions are disabled in that one file.
+- Reading Beast showed that it treats `Transfer-Encoding: gzip` as no body, passes trailers as header fields, and bounds
+  neither chunk headers nor the sum of a header that arrives in parts. `request_parser.cpp` checks all four.
+- Events were first deferred with a zero timeout, to follow the seats. A test showed the alarm leaving in the same
+  iteration when the loop's clock was updated in between. They now follow by task order.
+- redis-py's `pipeline()` wraps its commands in `MULTI` by default. Refusing only `MULTI` would run the claims and
+  make the client raise an exception over acknowledged seats, so the whole transaction is refused.
+- The per-connection limits alone allowed about 400 KiB for each of 20,000 clients that do not read. A limit on the
+  total now closes the largest first.
