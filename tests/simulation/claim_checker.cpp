@@ -19,6 +19,10 @@ void Checker::check_claim(const Claim& claim, Step start, const ClaimResult& res
   ++step_;
   SaleHistory& sale = sales_.at(claim.sale);
   KeyHistory& key = get_key(sale, claim.key);
+  // A deleted sale leaves no record below the root, so a root that loses data can reuse its name.
+  if (context_.has_lost_data && sale.delete_requested.is_known()) {
+    return;
+  }
   if (result.status == Status::kGranted) {
     record_grant(sale, key, result);
   }
@@ -87,6 +91,9 @@ void Checker::record_write(const Claim& claim, std::shared_ptr<const GatewayProc
   ++step_;
   SaleHistory& sale = sales_.at(claim.sale);
   KeyHistory& key = get_key(sale, claim.key);
+  if (context_.has_lost_data) {
+    return;
+  }
   if (!key.exposed.is_known()) {
     key.exposed.record_step(step_);
     sale.exposed_count.raise_value(step_, sale.exposed_count.get_value() + key.grant->quantity);

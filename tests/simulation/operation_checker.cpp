@@ -57,7 +57,8 @@ void Checker::check_operation(const Operation& operation, Step start,
   if (!context_.has_lost_data) {
     std::visit([&](const auto& request) { check_result(request, start, result); }, operation);
   } else if (const auto* read = std::get_if<ReadSale>(&operation);
-             read != nullptr && result.status == Status::kOk) {
+             read != nullptr && result.status == Status::kOk &&
+             !sales_.at(read->sale).delete_requested.is_known()) {
     check_granted_count(sales_.at(read->sale), start, std::get<SaleReading>(result.value));
   }
 }
