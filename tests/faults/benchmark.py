@@ -20,7 +20,7 @@ from harness.scenarios import run_single_fault
 
 def measure_fault(name: str, target: str, seed: int, arguments: argparse.Namespace) -> list[float]:
     """Returns the stall at the fault, the stall at its repair and the longest alarm delay."""
-    shape = Shape(arguments.gateways, arguments.combiners, arguments.shards)
+    shape = Shape(arguments.gateways, (arguments.combiners,), arguments.shards)
     with TemporaryDirectory() as directory:
         with run_experiment(Path(directory) / "cluster", seed, shape) as experiment:
             experiment.create_sale("steady", traffic=Traffic(claim_rate=arguments.rate,
@@ -41,7 +41,7 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3, help="runs for each fault")
     parser.add_argument("--rate", type=float, default=2000, help="recorded claims per second")
     parser.add_argument("--gateways", type=int, default=Shape.gateway_count, help="count")
-    parser.add_argument("--combiners", type=int, default=Shape.combiner_count, help="count")
+    parser.add_argument("--combiners", type=int, default=Shape.combiner_counts[0], help="count")
     parser.add_argument("--shards", type=int, default=Shape.shard_count, help="count")
     arguments = parser.parse_args()
     if reason := find_missing_requirement():

@@ -113,6 +113,7 @@ MUTATIONS = [
     ("read_too_high", add_operations(make_read(15, 2))),
     ("read_too_high", add_operations(make_operation("read", 20, reply=make_summary(3),
                                                     duration=0.05))),
+    ("read_too_high", add_operations(make_read(37, 4))),
     ("count_decreased", add_operations(make_read(32, 4))),
     ("stale_read", add_operations(make_read(37, 3))),
     ("grant_while_paused", change_operation(12, start=45.0, earliest_end=45.1, end=45.1)),

@@ -2,9 +2,11 @@
 
 import subprocess
 import time
+from contextlib import suppress
 
 import pytest
 
+from blackbox.deployment import REQUEST_ERRORS
 from blackbox.history import get_time
 from blackbox.workload import Traffic
 from harness import disks
@@ -12,6 +14,36 @@ from harness.cluster import BINARY
 from harness.faults import back_up_replica
 
 OBSERVATION_SECONDS = 4
+PROBE_TRAFFIC = Traffic(claim_rate=100, replay_rate=200, read_rate=200, lookup_rate=100)
+
+
+def run_init(experiment):
+    """An operator's likely reaction to the outage. Returns after OBSERVATION_SECONDS."""
+    with subprocess.Popen([BINARY, "init", "--config", experiment.deployment.config_path],
+                          stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as init:
+        time.sleep(OBSERVATION_SECONDS)
+        init.kill()
+
+
+def damage_group(cluster, group, backups, restarts_all_nodes):
+    """Restores `backups`, or clears the disks if there are none. Returns the time of the damage."""
+    stopped = cluster.nodes if restarts_all_nodes else group
+    cluster.kill_nodes(stopped)
+    for node in group:
+        if backups:
+            disks.copy_directory(backups[node], cluster.get_data_directory(node))
+        else:
+            disks.clear_directory(cluster.get_data_directory(node))
+    damage_time = get_time()
+    for node in stopped:
+        cluster.start_node(node)
+    return damage_time
+
+
+def sell_seats(experiment, capacity, sold_count):
+    experiment.create_sale("sale", capacity, sold_count=sold_count)
+    experiment.wait_for_clients()
+    return {row.key: row.seat for row in experiment.deployment.fetch_rows("sale")}
 
 
 def assert_no_wrong_answer(experiment, seat_by_key, damage_time):
@@ -22,7 +54,10 @@ def assert_no_wrong_answer(experiment, seat_by_key, damage_time):
     for operation in experiment.history.operations:
         if operation.start < damage_time:
             continue
-        assert operation.outcome not in ("sold_out", "closed", "unknown_sale", "malformed")
+        assert operation.outcome not in ("closed", "unknown_sale", "malformed"), operation
+        if operation.outcome == "sold_out":
+            assert operation.key not in seat_by_key, operation
+            assert granted_count == experiment.capacities["sale"], operation
         if operation.kind == "read" and operation.outcome == "ok":
             assert operation.reply["count"] >= granted_count, operation
         if operation.outcome == "no_seat":
@@ -58,13 +93,8 @@ def test_group_never_reissues_a_seat(experiment, role, damage, disk_count, resta
     damage_time = get_time()
     for node in (*stopped, lagging_replica):
         cluster.start_node(node)
-    workload.start_traffic("sale", Traffic(claim_rate=100, replay_rate=200, read_rate=50,
-                                           lookup_rate=100))
-    # An operator's likely reaction; it must not create the group a second time.
-    with subprocess.Popen([BINARY, "init", "--config", experiment.deployment.config_path],
-                          stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as init:
-        time.sleep(OBSERVATION_SECONDS)
-        init.kill()
+    workload.start_traffic("sale", PROBE_TRAFFIC)
+    run_init(experiment)
     workload.close_connections()
 
     assert_no_wrong_answer(experiment, seat_by_key, damage_time)
@@ -75,3 +105,38 @@ def test_group_never_reissues_a_seat(experiment, role, damage, disk_count, resta
         assert outcomes & {"data_loss", "unavailable"}
     else:
         assert "data_loss" in outcomes
+
+
+@pytest.mark.parametrize("restarts_all_nodes", [False, True], ids=["group_restart", "full_restart"])
+@pytest.mark.parametrize("damage", ["empty", "old"])
+@pytest.mark.parametrize("role", ["root", "shard"])
+def test_group_forgets_a_sold_out_sale(experiment, role, damage, restarts_all_nodes):
+    """The sale's creator repeats its idempotent PUT, which must not sell the seats again."""
+    cluster, deployment = experiment.cluster, experiment.deployment
+    group = cluster.get_group(cluster.find_replica(role, "leader"))
+    backups = {node: back_up_replica(cluster, node) for node in group if damage == "old"}
+    seat_by_key = sell_seats(experiment, 200, 200)
+    experiment.wait_for_alarms("sale")
+    damage_time = damage_group(cluster, group, backups, restarts_all_nodes)
+    experiment.workload.start_traffic("sale", PROBE_TRAFFIC)
+    run_init(experiment)
+    for gateway in deployment.gateways:
+        with suppress(*REQUEST_ERRORS):
+            status, _ = deployment.send_request(gateway, "PUT", "/v1/sales/sale", {"capacity": 200})
+            assert status != 201, "the sale was created a second time"
+    time.sleep(0.5)
+    experiment.workload.close_connections()
+    assert_no_wrong_answer(experiment, seat_by_key, damage_time)
+
+
+def test_empty_disks_form_no_cluster_without_init(experiment):
+    cluster = experiment.cluster
+    sell_seats(experiment, 1000, 200)
+    replicas = [node for node in cluster.nodes if node.role in ("root", "shard")]
+    damage_time = damage_group(cluster, replicas, {}, restarts_all_nodes=True)
+    experiment.workload.start_traffic("sale", PROBE_TRAFFIC)
+    time.sleep(OBSERVATION_SECONDS)
+    experiment.workload.close_connections()
+    outcomes = {operation.outcome for operation in experiment.history.operations
+                if operation.start > damage_time}
+    assert outcomes - {"not_sent", "abandoned"} == {"unavailable"}

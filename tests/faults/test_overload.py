@@ -10,10 +10,10 @@ import pytest
 from blackbox.checks import CheckOptions
 from blackbox.history import get_time
 from harness.cluster import wait_until
-from harness.experiment import MIXED_TRAFFIC, UNLIMITED_CAPACITY
+from harness.experiment import MIXED_TRAFFIC, READ_TRAFFIC, UNLIMITED_CAPACITY
 from harness.faults import FAULTS
 from harness.flood import run_flood
-from harness.scenarios import prepare_sell_outs, start_sell_outs
+from harness.scenarios import prepare_sell_outs, run_random_faults, start_sell_outs
 
 MAX_RESIDENT_BYTES = 512 << 20
 
@@ -122,3 +122,33 @@ def test_failover_and_catch_up_at_saturation(experiment, name, target):
         interval.end = get_time()
         experiment.wait_for_progress("steady")
     experiment.verify_history()
+
+
+@pytest.mark.parametrize("target", ["combiner", "shard_leader", "root_leader"])
+def test_sell_out_at_saturation(experiment, target):
+    cluster, deployment = experiment.cluster, experiment.deployment
+    experiment.create_sale("shared", 300_000, READ_TRAFFIC)
+    fault = FAULTS["kill"][0](cluster, cluster.find_target(target), experiment.generator)
+    with run_flood(deployment, deployment.gateways, "shared") as flood:
+        wait_until(lambda: flood.count_replies("granted") > 200_000, "the sale nears its capacity")
+        experiment.inject_fault("kill", fault)
+        experiment.wait_for_alarms("shared")
+    experiment.verify_history(CheckOptions(is_complete=False))
+
+
+@pytest.mark.parametrize("seed_index", range(2))
+def test_random_faults_during_snapshots(experiment, seed_index):
+    """Long keys grow the shards' logs enough for compaction and snapshot transfer."""
+    deployment = experiment.deployment
+    for round_index in range(3):
+        sale = f"bulk-{round_index}"
+        deployment.create_sale(sale, 1_000_000)
+        sales = prepare_sell_outs(experiment, f"round-{round_index}")
+        with run_flood(deployment, deployment.gateways[2:], sale, key_length=255) as flood:
+            wait_until(lambda: flood.count_replies("granted") > 700_000, "the log is large", 120)
+        deployment.call_api("POST", f"/v1/sales/{sale}/close")
+        deployment.call_api("DELETE", f"/v1/sales/{sale}")
+        run_random_faults(experiment, sales)
+    experiment.wait_for_progress("steady")
+    experiment.verify_history()
+    assert list((experiment.cluster.directory / "data").glob("shard-*/*snapshot*"))

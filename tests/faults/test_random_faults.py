@@ -8,17 +8,20 @@ import pytest
 
 from blackbox.history import Operation, get_time
 from blackbox.workload import Traffic
-from harness.cluster import wait_until
-from harness.experiment import MIXED_TRAFFIC
+from harness.cluster import Shape, wait_until
+from harness.experiment import MIXED_TRAFFIC, READ_TRAFFIC, run_experiment
 from harness.scenarios import prepare_sell_outs, run_random_faults, start_sell_outs
 
 ROUND_COUNT = 4
+SHAPES = {"tree": Shape(), "pyramid": Shape(routing="pyramid"),
+          "two_levels": Shape(combiner_counts=(3, 2), shard_count=3)}
 
 
 def start_sales(experiment):
     experiment.create_sale("steady", traffic=MIXED_TRAFFIC)
     experiment.create_sale("controlled", traffic=replace(MIXED_TRAFFIC, claim_rate=100,
                                                          pause_rate=2, void_rate=20))
+    experiment.create_sale("counted", traffic=READ_TRAFFIC)
     experiment.create_sale("held", 50, Traffic(replay_rate=30, read_rate=20), sold_count=49)
 
 
@@ -32,12 +35,14 @@ def finish_sales(experiment):
     assert ledgers["controlled"].summary["state"] == "closed"
 
 
-@pytest.mark.parametrize("seed_index", range(6))
-def test_faults_within_quorum(experiment, seed_index):
-    start_sales(experiment)
-    for round_index in range(ROUND_COUNT):
-        run_random_faults(experiment, prepare_sell_outs(experiment, f"round-{round_index}"))
-    finish_sales(experiment)
+@pytest.mark.parametrize("seed_index", range(3))
+@pytest.mark.parametrize("shape_name", SHAPES)
+def test_faults_within_quorum(cluster_directory, seed, shape_name, seed_index):
+    with run_experiment(cluster_directory, seed, SHAPES[shape_name]) as experiment:
+        start_sales(experiment)
+        for round_index in range(ROUND_COUNT):
+            run_random_faults(experiment, prepare_sell_outs(experiment, f"round-{round_index}"))
+        finish_sales(experiment)
 
 
 @pytest.mark.parametrize("seed_index", range(4))

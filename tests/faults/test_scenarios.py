@@ -3,6 +3,7 @@
 import signal
 import time
 from dataclasses import replace
+from datetime import datetime, timezone
 
 import pytest
 
@@ -11,7 +12,8 @@ from blackbox.history import Operation, get_time
 from blackbox.workload import Traffic
 from harness.cluster import wait_until
 from harness.experiment import MIXED_TRAFFIC
-from harness.faults import Kill, Terminate
+from harness.faults import FAULTS, Kill, Terminate, back_up_replica
+from harness.scenarios import prepare_sell_outs, start_sell_outs
 
 SINGLE_ATTEMPT = Traffic(duplicate_fraction=0)
 
@@ -187,3 +189,81 @@ def test_seats_and_alarm_survive_a_crash_of_every_node(experiment):
         experiment.workload.replay_claims(sale)
     experiment.wait_for_progress("steady")
     assert experiment.verify_history().ledgers["held"].summary["remaining"] == 1
+
+
+@pytest.mark.parametrize("kills_root_leader", [False, True], ids=["alone", "with_root_leader"])
+def test_alarm_does_not_wait_for_a_failed_shard(experiment, kills_root_leader):
+    cluster = experiment.cluster
+    experiment.create_sale("sale", 20, sold_count=10)
+    experiment.wait_for_clients()
+    root_leader = cluster.find_replica("root", "leader")
+    stopped = experiment.deployment.get_nodes("shard", 0)
+    experiment.record_fault("kill shard 0")
+    cluster.kill_nodes(stopped)
+    experiment.workload.schedule_claims([("sale", get_time())] * 100)
+    wait_until(lambda: experiment.select_operations("claim", "sale", "sold_out"),
+               "shard 1 has sold the remaining seats")
+    if kills_root_leader:
+        cluster.kill_nodes([root_leader])
+    experiment.wait_for_alarms("sale")
+    for node in stopped:
+        cluster.start_node(node)
+    experiment.verify_history()
+
+
+@pytest.mark.parametrize("name", ["restart", "empty_disk", "old_disk"])
+@pytest.mark.parametrize("role", ["root", "shard"])
+def test_each_replica_fails_as_soon_as_the_previous_is_ready(experiment, role, name):
+    cluster = experiment.cluster
+    experiment.create_sale("sale", traffic=MIXED_TRAFFIC)
+    group = cluster.get_group(cluster.find_replica(role, "leader"))
+    for node in group:
+        back_up_replica(cluster, node)
+    sales = prepare_sell_outs(experiment)
+    start_sell_outs(experiment, sales)
+    for node in group * 3:
+        fault = FAULTS[name][0](cluster, node, experiment.generator)
+        experiment.repair_fault(fault, experiment.inject_fault(name, fault))
+        cluster.wait_until_ready([node])
+    experiment.wait_for_progress("sale")
+    experiment.verify_history()
+
+
+def test_scheduled_sale_opens_across_a_root_failover(experiment):
+    opening_time = get_time() + 1.5
+    experiment.deployment.call_api("PUT", "/v1/sales/scheduled", {
+        "capacity": 100_000,
+        "opens_at": datetime.fromtimestamp(opening_time, timezone.utc).isoformat()})
+    experiment.workload.start_traffic("scheduled", Traffic(claim_rate=200))
+    leader = experiment.cluster.find_replica("root", "leader")
+    time.sleep(max(0, opening_time - get_time() - 0.005))
+    experiment.cluster.kill_nodes([leader])
+    experiment.wait_for_progress("scheduled")
+    experiment.workload.close_connections()
+    assert experiment.select_operations("claim", "scheduled", "not_open")
+    assert min(parse_timestamp(row.granted_at)
+               for row in experiment.deployment.fetch_rows("scheduled")) >= opening_time - 0.001
+
+
+def test_deletion_survives_a_partition_and_a_crash(experiment):
+    cluster, deployment = experiment.cluster, experiment.deployment
+    experiment.create_sale("sale", 10, sold_count=10)
+    experiment.wait_for_alarms("sale")
+    winner = deployment.fetch_rows("sale")[0].key
+    gateway = deployment.gateways[-1]
+
+    def get_outcomes():
+        return {experiment.workload.execute_operation(
+            Operation(kind, "sale", gateway.id, key=winner)).outcome for kind in ("claim", "read")}
+
+    partition = FAULTS["partition"][0](cluster, gateway, experiment.generator)
+    partition.inject_fault()
+    deployment.call_api("DELETE", "/v1/sales/sale")
+    assert get_outcomes() == {"unavailable"}
+    partition.repair_fault()
+    cluster.kill_nodes(cluster.nodes)
+    for node in cluster.nodes:
+        cluster.start_node(node)
+    cluster.wait_until_ready()
+    assert get_outcomes() == {"unknown_sale"}
+    assert deployment.send_request(gateway, "PUT", "/v1/sales/sale", {"capacity": 10})[0] == 409

@@ -5,7 +5,7 @@ import pytest
 from blackbox.history import get_time
 from blackbox.measurements import get_claim_latencies
 from blackbox.workload import Traffic
-from harness.experiment import MIXED_TRAFFIC
+from harness.experiment import MIXED_TRAFFIC, READ_TRAFFIC
 from harness.faults import FAULT_CASES
 from harness.scenarios import run_single_fault
 
@@ -16,6 +16,7 @@ HELD_CAPACITY = 50
 def test_single_fault(experiment, name, target):
     cluster = experiment.cluster
     experiment.create_sale("steady", traffic=MIXED_TRAFFIC)
+    experiment.create_sale("counted", traffic=READ_TRAFFIC)
     experiment.create_sale("held", HELD_CAPACITY, Traffic(replay_rate=30, read_rate=20),
                            sold_count=HELD_CAPACITY - 1)
 
@@ -36,7 +37,7 @@ def test_single_fault(experiment, name, target):
     history = experiment.verify_history()
 
     assert all(ledger.summary["remaining"] == 0
-               for sale, ledger in history.ledgers.items() if sale != "steady")
+               for sale, ledger in history.ledgers.items() if sale not in ("steady", "counted"))
     # Failover, not the repair, must have answered the claims that met the fault.
     latencies = get_claim_latencies(history, interval.start, interval.start + 0.5, [node.id])
     assert latencies

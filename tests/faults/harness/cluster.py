@@ -36,8 +36,10 @@ def wait_until(get_value: Callable[[], Value | None], description: str,
 @dataclass(frozen=True)
 class Shape:
     gateway_count: int = 4
-    combiner_count: int = 3
+    combiner_counts: tuple[int, ...] = (3,)  # For each level, lowest first.
     shard_count: int = 2
+    routing: str = "tree"
+    uses_client_tls: bool = False
 
 
 class Cluster:
@@ -49,10 +51,15 @@ class Cluster:
         self.exit_stack = ExitStack()  # Unwinds after the nodes have stopped.
         self.processes: dict[Node, subprocess.Popen[bytes]] = {}
         self.message_peaks: dict[str, int] = {}
-        node_count = shape.gateway_count + shape.combiner_count + 3 * (shape.shard_count + 1)
-        hosts = [f"127.1.{index // 250}.{index % 250 + 1}" for index in range(node_count)]
+        node_count = shape.gateway_count + sum(shape.combiner_counts) + 3 * (shape.shard_count + 1)
+        # Client ports use TLS on any address outside 127.0.0.0/8.
+        prefix = "10.1" if shape.uses_client_tls else "127.1"
+        if shape.uses_client_tls:
+            run_command("ip", "address", "add", f"{prefix}.255.254/16", "dev", "lo")
+        hosts = [f"{prefix}.{index // 250}.{index % 250 + 1}" for index in range(node_count)]
         run_command(BINARY, "plan", "--gateways", shape.gateway_count, "--peak-rate", 100_000,
-                    "--combiners", shape.combiner_count, "--shards", shape.shard_count,
+                    "--combiners", ",".join(map(str, shape.combiner_counts)),
+                    "--shards", shape.shard_count, "--routing", shape.routing,
                     "--hosts", ",".join(hosts), "--out", directory)
         self.deployment = Deployment(directory / "cluster.toml")
         self.nodes = self.deployment.nodes

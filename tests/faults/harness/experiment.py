@@ -16,6 +16,8 @@ from .faults import Fault
 
 MIXED_TRAFFIC = Traffic(claim_rate=400, replay_rate=60, read_rate=60, lookup_rate=30, void_rate=5,
                         max_quantity=3, leave_fraction=0.03)
+# No client leaves, so the checker knows the acknowledged count exactly.
+READ_TRAFFIC = Traffic(claim_rate=100, read_rate=100)
 UNLIMITED_CAPACITY = 10_000_000
 # Longer than the 500 ms after which a seat without a receipt is unconfirmed.
 _RECEIPT_WAIT_SECONDS = 0.8

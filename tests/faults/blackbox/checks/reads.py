@@ -6,8 +6,9 @@ from .sale_history import Findings, SaleHistory, Timeline
 def check_reads(sale: SaleHistory) -> Findings:
     reads = sale.select_operations("read", "ok")
     received = Timeline((grant.end, grant.reply["quantity"]) for grant in sale.first_grant.values())
-    possibly_written = Timeline((time, len(sale.rows_by_key.get(key, [])))
-                                for key, time in sale.possible_delivery_time.items())
+    possibly_written = Timeline(
+        (time, sum(row.delivery != "gap" for row in sale.rows_by_key.get(key, [])))
+        for key, time in sale.possible_delivery_time.items())
     earlier_count = Timeline(((read.end, read.reply["count"]) for read in reads), max)
     final = sale.ledger.summary
     for read in reads:
