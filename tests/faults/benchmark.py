@@ -3,19 +3,42 @@
 
 import argparse
 import re
+import subprocess
 import sys
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from blackbox.history import get_time
 from blackbox.measurements import get_alarm_delays, get_claim_latencies
 from blackbox.workload import Traffic
-from harness.cluster import Shape
+from harness.cluster import BINARY, Cluster, Shape, wait_until
 from harness.experiment import run_experiment
 from harness.faults import FAULT_CASES
 from harness.namespace import find_missing_requirement
 from harness.scenarios import run_single_fault
+
+
+@contextmanager
+def run_background_load(cluster: Cluster, rate: int) -> Iterator[None]:
+    """Runs `tallytree load` on a sale of its own, from its first grant to the block's end."""
+    scenario = cluster.directory / "background.toml"
+    scenario.write_text(
+        f"[sales]\ncapacity = {rate * 30}\n[[phase]]\nseconds = 20\nrate = {rate}\n")
+    sale = "background"
+    cluster.deployment.create_sale(sale, rate * 30)
+    command = [BINARY, "load", scenario, "--config", cluster.deployment.config_path, "--sale", sale]
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL,
+                          stderr=subprocess.DEVNULL) as load:
+        try:
+            wait_until(lambda: cluster.deployment.call_api("GET", f"/v1/sales/{sale}")["granted"],
+                       f"{command} has claimed a seat")
+            yield
+            assert load.poll() is None, f"{command} exited early with code {load.returncode}"
+        finally:
+            load.kill()
 
 
 def measure_fault(name: str, target: str, seed: int, arguments: argparse.Namespace) -> list[float]:
@@ -25,9 +48,10 @@ def measure_fault(name: str, target: str, seed: int, arguments: argparse.Namespa
         with run_experiment(Path(directory) / "cluster", seed, shape) as experiment:
             experiment.create_sale("steady", traffic=Traffic(claim_rate=arguments.rate,
                                                              read_rate=20))
-            node, interval = run_single_fault(experiment, name, target)
-            time.sleep(1)
-            end = get_time()
+            with run_background_load(experiment.cluster, arguments.background_rate):
+                node, interval = run_single_fault(experiment, name, target)
+                time.sleep(1)
+                end = get_time()
             history = experiment.verify_history()
     stalls = [max(entry.seconds for entry in get_claim_latencies(history, *window, [node.id]))
               for window in ((interval.start, interval.end - 0.1), (interval.end - 0.1, end))]
@@ -40,6 +64,8 @@ def main() -> None:
     parser.add_argument("pattern", nargs="?", default="", help="selects by FAULT-TARGET")
     parser.add_argument("--runs", type=int, default=3, help="runs for each fault")
     parser.add_argument("--rate", type=float, default=2000, help="recorded claims per second")
+    parser.add_argument("--background-rate", type=int, default=100_000,
+                        help="claims per second from `tallytree load`")
     parser.add_argument("--gateways", type=int, default=Shape.gateway_count, help="count")
     parser.add_argument("--combiners", type=int, default=Shape.combiner_counts[0], help="count")
     parser.add_argument("--shards", type=int, default=Shape.shard_count, help="count")

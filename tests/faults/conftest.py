@@ -19,6 +19,7 @@ def pytest_xdist_auto_num_workers():
 def cluster_directory(tmp_path):
     if reason := find_missing_requirement():
         pytest.skip(reason)
+    print(f"logs and history.jsonl are in {tmp_path / 'cluster'}")
     assert BINARY.is_file(), f"{BINARY} does not exist; build it or set TALLYTREE_BINARY"
     return tmp_path / "cluster"
 

@@ -119,7 +119,6 @@ class Experiment:
 @contextmanager
 def record_experiment(cluster: Cluster, seed: int) -> Iterator[Experiment]:
     """On exit, writes history.jsonl beside the nodes' logs."""
-    print(f"seed {seed}; logs and history.jsonl are in {cluster.directory}")
     experiment = Experiment(cluster, seed)
     try:
         yield experiment
