@@ -6,8 +6,8 @@
  * 2t-3 (the leader's empty entry) and 2t-2 (a command). While no term has two leaders, which is
  * asserted, a log's highest bit identifies it, so integer order is the order of log positions.
  *
- * A message is delivered at once, never, or after any delay. At most SLOT_COUNT messages are delayed
- * at the same time. Delayed messages survive restarts of both ends.
+ * A message is delivered at once, never, or after any delay. At most SLOT_COUNT messages, of the
+ * DELAYED_KINDS, are delayed at the same time. Delayed messages survive restarts of both ends.
  */
 
 #ifndef MAX_TERM
@@ -181,7 +181,8 @@ inline check_invariants() {
 inline update_readiness(index) {
   if
   :: !replica[index].is_ready && replica[index].role != RECOVERING &&
-     (has_clause(DURABLE_FLOOR) -> replica[index].disk_log : replica[index].log) >= replica[index].lowest_floor &&
+     (has_clause(DURABLE_FLOOR) -> replica[index].disk_log : replica[index].log) >=
+       replica[index].lowest_floor &&
      (!replica[index].is_hard_state_dirty || !has_clause(DURABLE_TERM)) ->
     replica[index].is_ready = true; replica[index].is_damaged = false;
     replica[index].floor = 0; replica[index].lowest_floor = 0; replica[index].lower_answer = 0
@@ -190,26 +191,31 @@ inline update_readiness(index) {
 }
 
 inline sync_disk(index) {
-  replica[index].disk_log = replica[index].log; replica[index].disk_base = replica[index].base; replica[index].disk_term = replica[index].term; replica[index].is_hard_state_dirty = false;
+  replica[index].disk_log = replica[index].log; replica[index].disk_base = replica[index].base;
+  replica[index].disk_term = replica[index].term; replica[index].is_hard_state_dirty = false;
   update_readiness(index)
 }
 
 inline adopt_term(index, new_term) {
   if
   :: new_term > replica[index].term ->
-    replica[index].term = new_term; replica[index].voted_for = NOBODY; replica[index].role = FOLLOWER; replica[index].match = 0; replica[index].is_hard_state_dirty = true
+    replica[index].term = new_term; replica[index].voted_for = NOBODY;
+    replica[index].role = FOLLOWER; replica[index].match = 0;
+    replica[index].is_hard_state_dirty = true
   :: else
   fi
 }
 
 inline free_slot(slot_index) {
-  slot[slot_index].kind = FREE; slot[slot_index].from = 0; slot[slot_index].to = 0; slot[slot_index].term = 0; slot[slot_index].log = 0;
+  slot[slot_index].kind = FREE; slot[slot_index].from = 0; slot[slot_index].to = 0;
+  slot[slot_index].term = 0; slot[slot_index].log = 0;
   slot[slot_index].is_stale = false
 }
 
 inline delay_message(new_kind, sender, receiver, new_term, new_log) {
   i = (slot[0].kind == FREE -> 0 : 1);
-  slot[i].kind = new_kind; slot[i].from = sender; slot[i].to = receiver; slot[i].term = new_term; slot[i].log = new_log
+  slot[i].kind = new_kind; slot[i].from = sender; slot[i].to = receiver; slot[i].term = new_term;
+  slot[i].log = new_log
 }
 
 /* Recovery::set_floor on B. */
@@ -230,7 +236,8 @@ inline set_floor(first_term, first_log, second_term, second_log) {
 
 /* Election::handle_request on B. The grant waits for the sync. */
 #define can_grant(t, l) \
-  (can_vote_for(b, l) && (t > b.term || (t == b.term && (b.voted_for == NOBODY || b.voted_for == A))))
+  (can_vote_for(b, l) && \
+   (t > b.term || (t == b.term && (b.voted_for == NOBODY || b.voted_for == A))))
 inline grant_vote(new_term) {
   adopt_term(B, new_term); b.voted_for = A; sync_disk(B)
 }
@@ -241,7 +248,9 @@ inline handle_grant(index, new_term) {
   :: replica[index].role == CANDIDATE && replica[index].term == new_term ->
     sync_disk(index);
     check_property(leader_log[new_term] == 0, has_two_leaders);
-    replica[index].role = LEADER; replica[index].log = replica[index].log | get_empty_entry(new_term); leader_log[new_term] = replica[index].log
+    replica[index].role = LEADER;
+    replica[index].log = replica[index].log | get_empty_entry(new_term);
+    leader_log[new_term] = replica[index].log
   :: else
   fi
 }
@@ -254,7 +263,8 @@ inline handle_append(new_kind, new_term, new_log) {
   /* Log::contains assumes that the leader agrees with the snapshot. */
   check_property(is_prefix(new_log, b.base) || is_prefix(b.base, new_log), has_lost_commit);
   if
-  :: !is_prefix(new_log, b.log) -> b.log = new_log; b.base = (new_kind == SNAPSHOT -> new_log : b.base)
+  :: !is_prefix(new_log, b.log) ->
+    b.log = new_log; b.base = (new_kind == SNAPSHOT -> new_log : b.base)
   :: else
   fi;
   update_readiness(B)
@@ -388,8 +398,8 @@ inline receive_message() {
 }
 
 /*
- * Only a restart can reveal that a write was unsynced, so no more replicas need unsynced writes than
- * there are restarts left.
+ * Only a restart can reveal that a write was unsynced, so no more replicas need unsynced writes
+ * than there are restarts left.
  */
 inline limit_unsynced_replicas() {
   if
@@ -404,7 +414,7 @@ inline limit_unsynced_replicas() {
   fi
 }
 
-/* Symmetry reduction: the replicas are interchangeable, so each state is stored with them sorted. */
+/* Symmetry reduction: the replicas are interchangeable, so every step ends by sorting them. */
 c_code {
   static int swap_index(int index, int left) {
     return index == left ? left + 1 : index == left + 1 ? left : index;
@@ -428,6 +438,16 @@ c_code {
   }
 }
 
+/* Prints only when a counterexample is replayed. Each x/y is memory/disk. */
+inline print_state() {
+  for (i : 0 .. 2) {
+    printf("[role %d term %d/%d log %d/%d ready %d floor %d] ", replica[i].role, replica[i].term,
+           replica[i].disk_term, replica[i].log, replica[i].disk_log, replica[i].is_ready,
+           replica[i].floor)
+  }
+  printf("delayed %d restarts %d committed %d\n", slot[0].kind, restart_count, committed)
+}
+
 active [6] proctype link() {
 end:
   do
@@ -440,7 +460,7 @@ end:
        limit_unsynced_replicas();
        d_step {
          bit_count = 0; s = 0;
-         check_invariants();
+         print_state(); check_invariants();
          c_code { order_replicas(0); order_replicas(1); order_replicas(0); }
        }
      }
