@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "benchmark/benchmark.h"
+#include "benchmark/benchmark_run.h"
 #include "cli/commands.h"
 #include "cli/load_options.h"
 

@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include "benchmark/benchmark.h"
+#include "benchmark/benchmark_run.h"
 #include "cli/commands.h"
 
 namespace tallytree {

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <cmath>
 #include <thread>
@@ -107,6 +108,9 @@ std::vector<std::string> LoadWorker::connect_all(Duration timeout) {
 
 void LoadWorker::run_schedule(RunClock clock) {
   prctl(PR_SET_TIMERSLACK, 1000UL);  // The default, 50 us, would delay every poll.
+  // Affects only this thread on Linux. Otherwise it gets the same CPU share as one of the hundreds
+  // of gateways that it drives. Without the privilege, the schedule lag shows the consequence.
+  std::ignore = nice(scenario_.generator.nice_increment);
   thread_.clock = clock;
   thread_.loop.run_until([this] { return thread_.run.is_cancelled.load(); },
                          clock.start - thread_.loop.update_now());

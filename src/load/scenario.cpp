@@ -101,7 +101,7 @@ void read_retry(const TomlReader& table, RetryOptions& retry) {
 
 void read_generator(const TomlReader& table, GeneratorOptions& generator) {
   table.check_keys({"protocol", "threads", "connections_per_gateway", "flush_interval_ms",
-                    "poll_interval_ms", "max_lag_ms"});
+                    "poll_interval_ms", "max_lag_ms", "nice"});
   if (table.has_key("protocol")) {
     generator.protocol =
         static_cast<ClientProtocol>(read_choice(table, "protocol", {"resp", "http"}));
@@ -111,6 +111,7 @@ void read_generator(const TomlReader& table, GeneratorOptions& generator) {
   read_milliseconds(table, "flush_interval_ms", 0, 100, generator.flush_interval);
   read_milliseconds(table, "poll_interval_ms", 0, 10, generator.poll_interval);
   read_milliseconds(table, "max_lag_ms", 0, 60'000, generator.max_lag);
+  read_integer(table, "nice", -20, 19, generator.nice_increment);
 }
 
 std::vector<LoadPhase> read_phases(const TomlReader& root) {

@@ -56,6 +56,8 @@ struct GeneratorOptions {
   Duration flush_interval = 2ms;
   Duration poll_interval = 250us;
   Duration max_lag = 5ms;
+  // Added to the nice value of the threads, if the process may do so.
+  int nice_increment = -10;
 };
 
 enum class FaultAction : std::uint8_t { kKill, kPause };

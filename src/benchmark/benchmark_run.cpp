@@ -1,4 +1,4 @@
-#include "benchmark/benchmark.h"
+#include "benchmark/benchmark_run.h"
 
 #include <fmt/format.h>
 
