@@ -22,6 +22,7 @@ struct LogPosition {
   LogIndex index = 0;
 
   friend bool operator==(const LogPosition&, const LogPosition&) = default;
+  // NOLINTNEXTLINE(modernize-use-nullptr): clang-tidy 14 reports the generated comparison with 0.
   friend std::strong_ordering operator<=>(const LogPosition&, const LogPosition&) = default;
 };
 
