@@ -150,6 +150,7 @@ void Replica::update_role(TimePoint now) {
   if (election_.is_won()) {
     election_.reset_campaign(now);
     election_.clear_term_state();
+    transfer_deadline_.reset();
     role_.emplace<Leader>(context_, last_read_, now);
     spdlog::info("{}: leader in term {}", format_node_id(config_.id), writer_.get_term());
   } else if (std::get<Follower>(role_).get_term() != writer_.get_term()) {
@@ -191,7 +192,7 @@ void Replica::advance_leader(Leader& leader, TimePoint now) {
   } else if (transfer_deadline_) {
     const std::optional<PeerIndex> successor = leader.find_successor(now);
     if (successor || now >= *transfer_deadline_) {
-      resign_leadership(successor, "draining", now);
+      resign_leadership(successor, "leadership transfer", now);
     }
   }
 }
@@ -306,7 +307,7 @@ void Replica::send_frame(PeerIndex peer, TimePoint now) {
 
 std::optional<Term> Replica::get_leader_term() const {
   const auto* leader = std::get_if<Leader>(&role_);
-  if (leader == nullptr || !leader->is_established() || is_draining_) {
+  if (leader == nullptr || !leader->is_established() || transfer_deadline_) {
     return std::nullopt;
   }
   return writer_.get_term();
@@ -328,14 +329,26 @@ ReadNumber Replica::get_confirmed_read() const {
   return leader != nullptr ? leader->get_confirmed_read() : 0;
 }
 
+bool Replica::transfer_leadership(TimePoint now) {
+  if (!get_leader_term() || get_status().healthy_replica_count == 1) {
+    return false;
+  }
+  start_transfer(std::get<Leader>(role_), now);
+  return true;
+}
+
+void Replica::start_transfer(Leader& leader, TimePoint now) {
+  transfer_deadline_ = now + kMaxElectionTimeout;
+  advance_leader(leader, now);
+}
+
 void Replica::begin_drain(TimePoint now) {
   if (std::exchange(is_draining_, true)) {
     return;
   }
   election_.disable_campaigns(now);
   if (auto* leader = std::get_if<Leader>(&role_)) {
-    transfer_deadline_ = now + kMaxElectionTimeout;
-    advance_leader(*leader, now);
+    start_transfer(*leader, now);
   }
 }
 

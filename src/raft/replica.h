@@ -53,6 +53,10 @@ class Replica {
   // everything committed before the request is applied. Valid while get_leader_term() is unchanged.
   [[nodiscard]] ReadNumber get_confirmed_read() const;
 
+  // Starts a transfer of leadership, after which this replica may be elected again. Returns false,
+  // with no effect, unless get_leader_term() and a follower is healthy. Otherwise get_leader_term()
+  // ends at once.
+  bool transfer_leadership(TimePoint now);
   // Transfers leadership, if held, and stops campaigning.
   void begin_drain(TimePoint now);
   [[nodiscard]] bool is_drained() const;
@@ -76,6 +80,7 @@ class Replica {
   // Follows the term changes and the outcome of election_.
   void update_role(TimePoint now);
   void advance_leader(Leader& leader, TimePoint now);
+  void start_transfer(Leader& leader, TimePoint now);
   void resign_leadership(std::optional<PeerIndex> successor, const char* reason, TimePoint now);
   void compact_log(TimePoint now);
   // Returns the time of the next frame to `peer`, pacing included, or kNever.
@@ -95,7 +100,7 @@ class Replica {
   std::array<Link, kPeerCount> links_;
   ReadNumber last_read_ = 0;
   bool is_draining_ = false;
-  // Set while a draining leader looks for a successor, and then until the successor leads.
+  // Set while a leader looks for a successor, and then until the successor leads.
   std::optional<TimePoint> transfer_deadline_;
   std::uint64_t snapshot_size_estimate_ = 0;
   TimePoint compaction_check_time_;

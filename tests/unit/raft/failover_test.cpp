@@ -93,6 +93,28 @@ TEST(RaftFailover, DrainTransfersLeadership) {
   EXPECT_TRUE(test.group.run_until([&] { return replica.is_drained(); }, 5ms));
 }
 
+TEST(RaftFailover, TransferredLeadershipCanReturn) {
+  LoadedGroup test;
+  test.group.kill_replica(test.followers[0]);
+  for (const ReplicaIndex successor : {test.followers[1], test.leader}) {
+    const ReplicaIndex leader = test.group.find_leader().value();
+    const Term term = test.group.get_status(leader).term;
+    test.group.transfer_leadership(leader);
+    EXPECT_LT(measure_failover(test.group, term), 15ms);
+    EXPECT_EQ(test.group.find_leader(), successor);
+    test.group.run_for(20ms);
+  }
+}
+
+TEST(RaftFailover, TransferWithoutAHealthyFollowerHasNoEffect) {
+  LoadedGroup test;
+  test.group.kill_replica(test.followers[0]);
+  test.group.begin_drain(test.followers[1]);
+  test.group.run_for(10ms);
+  test.group.transfer_leadership(test.leader);
+  test.expect_stable_leader(1s);
+}
+
 TEST(RaftFailover, DrainingLeaderVotesForItsOnlyFollower) {
   LoadedGroup test;
   test.group.kill_replica(test.followers[0]);

@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t kEarlyFrameCount = 4;
 constexpr std::size_t kOldFrameCount = 2;
+constexpr std::size_t kRecentDiskCount = 3;
 
 }  // namespace
 
@@ -17,6 +18,9 @@ FaultInjector::FaultInjector(TestGroup& group, Random& random)
       mix_(draw_fault_mix(random)),
       last_leader_(random.draw_below(kReplicaCount)) {
   group_.network_delay = mix_.network_delay;
+  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    group_.get_node(index).recent_disk_count = kRecentDiskCount;
+  }
   group_.frame_router = [this](ReplicaIndex from, ReplicaIndex to, const Bytes& frame) {
     route_frame(from, to, frame);
   };
@@ -112,6 +116,8 @@ void FaultInjector::inject_fault(Fault fault, ReplicaIndex target, ReplicaIndex 
     case Fault::kDrain:
       group_.begin_drain(target);
       return schedule_action(duration, [this, target] { crash_replica(target); });
+    case Fault::kTransfer:
+      return group_.transfer_leadership(target);
     case Fault::kBootstrap:
     case Fault::kCount:
       return group_.request_bootstrap(target);

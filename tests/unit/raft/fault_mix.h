@@ -47,6 +47,7 @@ enum class Fault : std::uint8_t {
   kPause,
   kDiskStall,
   kDrain,
+  kTransfer,
   kBootstrap,
   kCount,
 };

@@ -11,7 +11,12 @@
 namespace tallytree::raft {
 namespace {
 
-constexpr std::uint64_t kDefaultSeedCount = 5000;
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+constexpr std::uint64_t kDefaultSeedCount = 300;
+#else
+// The rarest patch in tests/mutations fails about one seed in 1,500.
+constexpr std::uint64_t kDefaultSeedCount = 8000;
+#endif
 constexpr std::size_t kMaxFailureCount = 10;
 constexpr Duration kFaultPhaseDuration = 6s;
 

@@ -82,7 +82,6 @@ TEST_F(RaftSnapshot, AbsentFollowerPinsNoEntries) {
   const std::weak_ptr<const void> command =
       group.get_node(leader).store.get_disk().entries.back().command.owner;
   group.run_for(1s);
-  group.get_node(leader).recent_disks.clear();
   EXPECT_TRUE(command.expired());
 }
 

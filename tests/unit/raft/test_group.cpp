@@ -9,7 +9,6 @@ namespace {
 // The simulated duration of a flush that asks to be called again at once.
 constexpr Duration kStepDuration = 10us;
 constexpr Duration kCompactionDelay = 20ms;
-constexpr std::size_t kRecentDiskCount = 3;
 
 }  // namespace
 
@@ -207,6 +206,10 @@ void TestGroup::begin_drain(ReplicaIndex index) {
   });
 }
 
+void TestGroup::transfer_leadership(ReplicaIndex index) {
+  send_input(index, [this](Process& process) { process.replica->transfer_leadership(now_); });
+}
+
 void TestGroup::propose_command(ReplicaIndex index, Bytes command) {
   send_input(index, [command = std::move(command)](Process& process) {
     if (process.replica->get_leader_term()) {
@@ -297,11 +300,14 @@ void TestGroup::schedule_disk_work(ReplicaIndex index) {
   const WriteNumber write = node.store.get_submitted_write();
   if (std::exchange(node.process->scheduled_write, write) < write) {
     schedule_input(index, node.sync_delay, [&node, write](Process& /*process*/) {
-      if (!node.is_disk_stalled) {
-        node.recent_disks.push_front(node.store.get_disk());
-        node.recent_disks.resize(std::min(node.recent_disks.size(), kRecentDiskCount));
-        node.store.complete_writes(write);
+      if (node.is_disk_stalled) {
+        return;
       }
+      if (node.recent_disk_count > 0) {
+        node.recent_disks.push_front(node.store.get_disk());
+        node.recent_disks.resize(std::min(node.recent_disks.size(), node.recent_disk_count));
+      }
+      node.store.complete_writes(write);
     });
   }
   if (node.store.is_compacting() && !std::exchange(node.process->is_compaction_scheduled, true)) {

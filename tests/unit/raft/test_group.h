@@ -44,7 +44,8 @@ class TestGroup {
     TestEnvironment environment;
     MemoryLogStore store;
     std::unique_ptr<Process> process;
-    std::deque<MemoryLogStore::Disk> recent_disks;  // The disk before each of the last few syncs.
+    std::deque<MemoryLogStore::Disk> recent_disks;  // The disk before each of the last syncs.
+    std::size_t recent_disk_count = 0;
     Duration sync_delay = 1ms;
     bool is_disk_stalled = false;
     // Peers see this node's connections close after these delays when it is killed.
@@ -92,6 +93,7 @@ class TestGroup {
   void set_connected(ReplicaIndex index, ReplicaIndex peer, bool is_connected);
   void request_bootstrap(ReplicaIndex index);
   void begin_drain(ReplicaIndex index);
+  void transfer_leadership(ReplicaIndex index);
   void propose_command(ReplicaIndex index, Bytes command);
   void request_read(ReplicaIndex index);
   void deliver_frame(ReplicaIndex from, ReplicaIndex to, const Bytes& frame, Duration delay);
