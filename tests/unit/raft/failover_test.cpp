@@ -106,6 +106,16 @@ TEST(RaftFailover, TransferredLeadershipCanReturn) {
   }
 }
 
+TEST(RaftFailover, RepeatedTransfersReachEveryReplica) {
+  TestGroup group(1);
+  const ReplicaIndex first_leader = initialize_group(group);
+  for (ReplicaIndex count = 1; count <= kReplicaCount; ++count) {
+    group.transfer_leadership(group.find_leader().value());
+    group.run_for(100ms);
+    EXPECT_EQ(group.find_leader(), (first_leader + count) % kReplicaCount);
+  }
+}
+
 TEST(RaftFailover, TransferWithoutAHealthyFollowerHasNoEffect) {
   LoadedGroup test;
   test.group.kill_replica(test.followers[0]);
