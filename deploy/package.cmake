@@ -3,9 +3,10 @@ set(deploy_directory ${CMAKE_CURRENT_LIST_DIR})
 
 install(TARGETS tallytree DESTINATION bin)
 install(DIRECTORY ${deploy_directory}/systemd/ DESTINATION lib/systemd/system)
+install(FILES ${deploy_directory}/alerts.yml DESTINATION share/doc/tallytree/deploy)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/tallytree)
-install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION share/doc/tallytree OPTIONAL)
-install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/tallytree RENAME copyright OPTIONAL)
+install(FILES ${PROJECT_SOURCE_DIR}/README.md DESTINATION share/doc/tallytree)
+install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/tallytree RENAME copyright)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "distributed exact ticket counter")
