@@ -14,6 +14,8 @@
 namespace tallytree {
 namespace {
 
+constexpr int kDataLossExitCode = 3;
+
 struct ExportCommandOptions {
   ConnectionOptions connection;
   ExportOptions selection;
@@ -29,7 +31,8 @@ class ExportProgress {
     const TimePoint now = std::chrono::steady_clock::now();
     if (now - last_update_ >= (is_terminal_ ? 200ms : 5s)) {
       last_update_ = now;
-      fmt::print(stderr, "{} of {} seats{}", last_seat, granted, is_terminal_ ? "\r" : "\n");
+      fmt::print(stderr, "{} of {} seats{}", last_seat, granted > 0 ? std::to_string(granted) : "?",
+                 is_terminal_ ? "\r" : "\n");
     }
   }
 
@@ -56,6 +59,7 @@ int run_export(const ExportCommandOptions& options) {
     throw ConfigError(fmt::format("--format must be csv or jsonl, got '{}'", options.format));
   }
   ExportOptions selection = options.selection;
+  selection.accepts_data_loss = true;
   selection.format =
       options.is_json || options.format == "jsonl" ? SeatFormat::kJsonLines : SeatFormat::kCsv;
   const ClusterClient client = create_client(options.connection);
@@ -65,7 +69,7 @@ int run_export(const ExportCommandOptions& options) {
     file.emplace(options.output_path, FileAccess::kOwnerOnly);
   }
   ExportProgress progress;
-  const std::uint64_t row_count =
+  const ExportResult result =
       export_ledger(client, selection,
                     [&](std::string_view text, std::uint64_t last_seat, std::uint64_t granted) {
                       file ? file->append_text(text) : write_standard_output(text);
@@ -74,7 +78,14 @@ int run_export(const ExportCommandOptions& options) {
   if (file) {
     file->commit_file(FileSync::kDurable);
   }
-  progress.print_summary(row_count);
+  progress.print_summary(result.row_count);
+  if (result.has_data_loss) {
+    fmt::print(
+        stderr,
+        "tallytree: {} stopped with data_loss; the output has only the seats that survived\n",
+        selection.sale);
+    return kDataLossExitCode;
+  }
   return 0;
 }
 

@@ -92,20 +92,21 @@ void check_success(const HttpRequest& request, const HttpResponse& response) {
   }
 }
 
+std::string get_problem_field(const HttpResponse& response, const std::string& key) {
+  boost::system::error_code error;
+  const boost::json::value problem = boost::json::parse(response.body, error);
+  const boost::json::value* field = problem.find_pointer("/" + key, error);
+  return field != nullptr && field->is_string() ? std::string(field->get_string()) : "";
+}
+
 std::string describe_failure(const HttpResponse& response) {
   if (response.status == 0) {
     return response.body;
   }
-  std::string description = fmt::format("HTTP {}", response.status);
-  boost::system::error_code error;
-  const boost::json::value problem = boost::json::parse(response.body, error);
-  for (const auto& [pointer, separator] : {std::pair("/code", " "), std::pair("/detail", ": ")}) {
-    const boost::json::value* field = problem.find_pointer(pointer, error);
-    if (field != nullptr && field->is_string()) {
-      description.append(separator).append(field->get_string());
-    }
-  }
-  return description;
+  const std::string code = get_problem_field(response, "code");
+  return code.empty() ? fmt::format("HTTP {}", response.status)
+                      : fmt::format("HTTP {} {}: {}", response.status, code,
+                                    get_problem_field(response, "detail"));
 }
 
 }  // namespace tallytree

@@ -51,6 +51,8 @@ class ClusterClient {
 [[nodiscard]] bool is_success(const HttpResponse& response);
 // Throws std::runtime_error, naming `request` and the cause, unless the status is 2xx.
 void check_success(const HttpRequest& request, const HttpResponse& response);
+// Returns a string member of an RFC 9457 problem document, or an empty string.
+[[nodiscard]] std::string get_problem_field(const HttpResponse& response, const std::string& key);
 // Returns a one-line description of a failed response.
 [[nodiscard]] std::string describe_failure(const HttpResponse& response);
 

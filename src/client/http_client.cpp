@@ -53,6 +53,7 @@ Request create_request(const HttpCall& call, const std::string& token) {
 
 template <typename Stream>
 asio::awaitable<HttpResponse> exchange_messages(Stream& stream, const Request& request) {
+  // NOLINTNEXTLINE(clang-analyzer-core.NullDereference): the analyzer misreads coroutine frames.
   co_await http::async_write(stream, request, use_awaitable);
   beast::flat_buffer buffer;
   buffer.reserve(kReadBufferSize);

@@ -7,6 +7,7 @@
 #include <boost/json/parse.hpp>
 #include <deque>
 #include <future>
+#include <optional>
 #include <thread>
 
 #include "wire/sale.h"
@@ -22,6 +23,8 @@ constexpr Duration kPageTimeout = 30s;
 struct SeatRange {
   std::uint64_t after = 0;
   std::uint64_t last_seat = 0;
+  // True if some of these seats may have no row.
+  bool is_sparse = false;
 };
 
 struct RangeOutput {
@@ -65,7 +68,7 @@ RangeOutput fetch_page(const ClusterClient& client, const ExportOptions& options
                          ? range.last_seat
                          : std::min(range.last_seat, next_after.to_number<std::uint64_t>());
   const bool is_complete = is_contiguous && output.last_seat == range.after + output.row_count;
-  if (output.last_seat <= range.after || (!options.is_gap_report && !is_complete)) {
+  if (output.last_seat <= range.after || (!range.is_sparse && !is_complete)) {
     throw std::runtime_error(
         fmt::format("GET {} returned an incomplete page: {} rows up to seat {}", request.target,
                     output.row_count, output.last_seat));
@@ -85,33 +88,44 @@ RangeOutput fetch_range(const ClusterClient& client, const ExportOptions& option
   return output;
 }
 
+// Returns nullopt if the sale stopped with data_loss.
+std::optional<std::uint64_t> read_granted_count(const ClusterClient& client,
+                                                const ExportOptions& options) {
+  const HttpRequest request{.target = format_sale_path(options.sale)};
+  const HttpResponse response = client.send_to_gateway(request);
+  if (options.accepts_data_loss && get_problem_field(response, "code") == "data_loss") {
+    return std::nullopt;
+  }
+  check_success(request, response);
+  return boost::json::parse(response.body).at("granted").to_number<std::uint64_t>();
+}
+
 }  // namespace
 
-std::uint64_t export_ledger(const ClusterClient& client, const ExportOptions& options,
-                            const ExportSink& write_output) {
-  const auto granted = client.call_api({.target = format_sale_path(options.sale)})
-                           .at("granted")
-                           .to_number<std::uint64_t>();
-  write_output(get_seat_header(options.format), 0, granted);
-  std::uint64_t row_count = 0;
+ExportResult export_ledger(const ClusterClient& client, const ExportOptions& options,
+                           const ExportSink& write_output) {
+  const std::optional<std::uint64_t> granted = read_granted_count(client, options);
+  const std::uint64_t last_seat = granted.value_or(kMaxCapacity);
+  write_output(get_seat_header(options.format), 0, granted.value_or(0));
+  ExportResult result{.has_data_loss = !granted};
   const auto write_range = [&](const RangeOutput& output) {
-    write_output(output.text, output.last_seat, granted);
-    row_count += output.row_count;
+    write_output(output.text, output.last_seat, granted.value_or(0));
+    result.row_count += output.row_count;
     return output.last_seat;
   };
-  if (options.is_gap_report) {
-    // A page of gaps can span any number of seats, so ranges would scan them repeatedly.
-    for (std::uint64_t after = 0; after < granted;) {
-      after = write_range(fetch_page(client, options, {after, granted}));
+  if (options.is_gap_report || result.has_data_loss) {
+    // A sparse page can span any number of seats, so concurrent ranges would scan them repeatedly.
+    for (std::uint64_t after = 0; after < last_seat;) {
+      after = write_range(fetch_page(client, options, {after, last_seat, true}));
     }
-    return row_count;
+    return result;
   }
   const std::size_t concurrency =
       std::clamp(std::thread::hardware_concurrency(), 2U, kMaxConcurrentRangeCount);
   std::deque<std::future<RangeOutput>> pending_ranges;
-  for (std::uint64_t after = 0; after < granted || !pending_ranges.empty();) {
-    if (after < granted && pending_ranges.size() < concurrency) {
-      const SeatRange range{after, std::min(after + kRangeSize, granted)};
+  for (std::uint64_t after = 0; after < last_seat || !pending_ranges.empty();) {
+    if (after < last_seat && pending_ranges.size() < concurrency) {
+      const SeatRange range{after, std::min(after + kRangeSize, last_seat)};
       pending_ranges.push_back(std::async(std::launch::async, fetch_range, std::cref(client),
                                           std::cref(options), range));
       after = range.last_seat;
@@ -120,7 +134,7 @@ std::uint64_t export_ledger(const ClusterClient& client, const ExportOptions& op
       pending_ranges.pop_front();
     }
   }
-  return row_count;
+  return result;
 }
 
 std::string format_sale_path(const std::string& sale) {

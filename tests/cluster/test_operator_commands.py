@@ -135,6 +135,26 @@ def test_gap_report_lists_a_seat_whose_client_left(cluster):
     assert (json.loads(output)["seat"], json.loads(output)["key"]) == (2, "departed")
 
 
+def test_surviving_seats_are_exported_after_a_shard_is_lost(cluster):
+    sale = cluster.create_sale(1000)
+    seats = cluster.claim_seats(sale, [f"key-{index}" for index in range(200)])
+    lost_nodes = ["shard-0-0", "shard-0-1", "shard-0-2"]
+    cluster.kill_nodes(*lost_nodes)
+    for node_id in lost_nodes:
+        shutil.rmtree(cluster.get_data_directory(node_id))
+    cluster.start_nodes(*lost_nodes)
+    assert "Created shard-0;" in cluster.run_command("init").stdout
+    wait_until(lambda: "data_loss" in cluster.run_command("sale", "show", sale, check=False).stderr,
+               "the loss is detected")
+
+    result = cluster.run_command("sale", "export", sale, "--json", check=False)
+    assert result.returncode == 3 and "only the seats that survived" in result.stderr
+    exported = {row["key"]: row["seat"] for row in map(json.loads, result.stdout.splitlines())}
+    assert exported and exported.items() < seats.items()
+    assert cluster.claim_seat(sale, "new").body["code"] == "data_loss"
+    assert cluster.claim_seat(cluster.create_sale(1), "new").body["seat"] == 1
+
+
 def test_failed_export_keeps_the_previous_file(shared_cluster, tmp_path):
     output_path = tmp_path / "seats.csv"
     output_path.write_text("previous")

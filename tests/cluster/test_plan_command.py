@@ -33,12 +33,14 @@ def check_host_directories(directory):
         names = {f"{node_id}.{suffix}" for node_id, node in read_nodes(directory).items()
                  for suffix in ("crt", "key") if node["host"] == host_directory.name}
         assert read_nodes(host_directory) == read_nodes(directory)
-        assert {path.name: path.read_bytes() for path in (host_directory / "secrets").iterdir()} == {
-            name: (directory / "secrets" / name).read_bytes() for name in names | tokens | {"ca.crt"}}
+        assert read_files(host_directory / "secrets") == {
+            host_directory / "secrets" / name: (directory / "secrets" / name).read_bytes()
+            for name in names | tokens | {"ca.crt"}}
 
 
 def test_full_size_plan_prints_its_shape_and_rates_below_the_limit(tmp_path):
-    output = run_tallytree("plan", "--gateways", 800, "--peak-rate", "3e6", "--out", tmp_path).stdout
+    output = run_tallytree("plan", "--gateways", 800, "--peak-rate", "3e6",
+                           "--out", tmp_path).stdout
     assert "Gateways: 800, combiners: 40, shards: 8, nodes: 867" in output
     rates = {row[0]: int(row[2]) for row in map(str.split, output.splitlines()[-4:])}
     assert set(rates) == {"gateway", "combiner", "shard", "root"}
