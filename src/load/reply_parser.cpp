@@ -93,6 +93,33 @@ Outcome classify_error(ByteView text, ByteView ErrorCode::*prefix) {
   return Outcome::kRejected;
 }
 
+// Parses the two replies that make up nearly all traffic, in one pass. Returns false for others.
+bool parse_common_resp_claim(ByteView& input, ClaimRecord& claim) {
+  constexpr ByteView kNullReply = "$-1\r\n";
+  constexpr std::size_t kMaxDigitCount = 9;  // Cannot overflow a SeatCount.
+  if (input.starts_with(kNullReply)) {
+    claim.outcome = Outcome::kSoldOut;
+    input.remove_prefix(kNullReply.size());
+    return true;
+  }
+  if (input.size() < kMaxDigitCount + 3 || input[0] != ':') {
+    return false;
+  }
+  SeatCount seat = 0;
+  std::size_t index = 1;
+  for (; index <= kMaxDigitCount && input[index] >= '0' && input[index] <= '9'; ++index) {
+    seat = 10 * seat + static_cast<SeatCount>(input[index] - '0');
+  }
+  if (index == 1 || input[index] != '\r') {
+    return false;
+  }
+  claim.seat = seat;
+  claim.granted_quantity = 1;
+  claim.outcome = Outcome::kGranted;
+  input.remove_prefix(index + 2);
+  return true;
+}
+
 bool parse_resp_claim(ByteView& input, ClaimRecord& claim) {
   ByteView remainder = input;
   RespToken head;
@@ -257,8 +284,9 @@ bool parse_resp_reply(ByteView& input, RespReply& reply) {
 }
 
 bool parse_reply(ClientProtocol protocol, ByteView& input, ClaimRecord& claim) {
-  return protocol == ClientProtocol::kResp ? parse_resp_claim(input, claim)
-                                           : parse_http_record(input, claim);
+  return protocol == ClientProtocol::kResp
+             ? parse_common_resp_claim(input, claim) || parse_resp_claim(input, claim)
+             : parse_http_record(input, claim);
 }
 
 bool parse_reply(ClientProtocol protocol, ByteView& input, ReadRecord& read) {

@@ -37,6 +37,8 @@ ClaimRecord parse_http_claim(int status, std::string_view body) {
 
 TEST(ReplyParserTest, ParsesRespClaims) {
   EXPECT_EQ(parse_resp_claim(":2000000000\r\n").seat, 2'000'000'000);
+  EXPECT_EQ(parse_resp_claim(":123456789\r\n").seat, 123'456'789);
+  EXPECT_EQ(parse_resp_claim(":1000\r\n").seat, 1000);
   EXPECT_EQ(parse_resp_claim("*2\r\n:7\r\n:3\r\n").granted_quantity, 3);
   EXPECT_EQ(parse_resp_claim("$-1\r\n").outcome, Outcome::kSoldOut);
   EXPECT_EQ(parse_resp_claim("*-1\r\n").outcome, Outcome::kSoldOut);

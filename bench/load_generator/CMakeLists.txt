@@ -1,0 +1,2 @@
+add_executable(load_generator_benchmark load_generator_benchmark.cpp)
+target_link_libraries(load_generator_benchmark PRIVATE tallytree_load)
