@@ -38,7 +38,7 @@ void raise_maximum(Number& maximum, Number value) {
 
 // A shorter interval counts as a whole one, so that it cannot magnify a burst.
 double get_elapsed_seconds(TimePoint previous_time, TimePoint now) {
-  return std::max(now - previous_time, kSampleInterval) / 1.0s;
+  return std::chrono::duration<double>(std::max(now - previous_time, kSampleInterval)).count();
 }
 
 }  // namespace

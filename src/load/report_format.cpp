@@ -113,7 +113,8 @@ void write_report_files(const ReportFiles& files, boost::json::object report,
 }
 
 ProgressDisplay::ProgressDisplay(Duration duration)
-    : duration_seconds_(duration / 1.0s), is_terminal_(isatty(STDERR_FILENO) == 1) {}
+    : duration_seconds_(std::chrono::duration<double>(duration).count()),
+      is_terminal_(isatty(STDERR_FILENO) == 1) {}
 
 ProgressDisplay::~ProgressDisplay() {
   static_cast<void>(std::fputs(is_terminal_ && previous_time_ != 0 ? "\n" : "", stderr));

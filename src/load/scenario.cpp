@@ -136,8 +136,9 @@ std::vector<LoadPhase> read_phases(const TomlReader& root) {
 ScheduledFault read_fault(const TomlReader& table, Duration load_duration) {
   table.check_keys({"at_seconds", "action", "target", "duration_seconds"});
   ScheduledFault fault;
-  fault.start =
-      std::chrono::round<Duration>(table.get_number("at_seconds", 0, load_duration / 1.0s) * 1.0s);
+  fault.start = std::chrono::round<Duration>(
+      table.get_number("at_seconds", 0, std::chrono::duration<double>(load_duration).count()) *
+      1.0s);
   fault.action = static_cast<FaultAction>(read_choice(table, "action", {"kill", "pause"}));
   fault.target = table.get_string("target");
   if (!parse_node_id(fault.target)) {
