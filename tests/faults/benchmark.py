@@ -27,13 +27,13 @@ def run_background_load(cluster: Cluster, rate: int) -> Iterator[None]:
     scenario = cluster.directory / "background.toml"
     scenario.write_text(
         f"[sales]\ncapacity = {rate * 30}\n[[phase]]\nseconds = 20\nrate = {rate}\n")
-    sale = "background"
-    cluster.deployment.create_sale(sale, rate * 30)
-    command = [BINARY, "load", scenario, "--config", cluster.deployment.config_path, "--sale", sale]
+    sale, deployment = "background", cluster.deployment
+    deployment.create_sale(sale, rate * 30)
+    command = [BINARY, "load", scenario, "--config", deployment.config_path, "--sale", sale]
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL,
                           stderr=subprocess.DEVNULL) as load:
         try:
-            wait_until(lambda: cluster.deployment.call_api("GET", f"/v1/sales/{sale}")["granted"],
+            wait_until(lambda: int(deployment.call_api("GET", f"/v1/sales/{sale}")["granted"]),
                        f"{command} has claimed a seat")
             yield
             assert load.poll() is None, f"{command} exited early with code {load.returncode}"

@@ -2,7 +2,7 @@
 
 import json
 import time
-from dataclasses import asdict, dataclass, field, replace
+from dataclasses import asdict, dataclass, field, fields, replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -86,9 +86,10 @@ class History:
 
     def write_file(self, path: Path) -> None:
         """Writes JSON Lines, one operation, fault or ledger per line."""
+        names = [entry.name for entry in fields(Operation)]  # Avoids the deep copy of asdict.
         with path.open("w") as output:
             for operation in self.operations:
-                values = {name: getattr(operation, name) for name in Operation.__slots__}
+                values = {name: getattr(operation, name) for name in names}
                 print(json.dumps({"operation": values}), file=output)
             for fault in self.faults:
                 print(json.dumps({"fault": asdict(fault)}), file=output)
