@@ -173,6 +173,15 @@ def test_alarm_bound_starts_when_the_gateway_is_reachable(gateway, fault_end, ex
     assert get_rules(history) == expected_rules
 
 
+@pytest.mark.parametrize("fault_start, expected_rules", [
+    (29.5, set()), (28, set()), (20, {"refused_claim_applied"}), (31, {"refused_claim_applied"})])
+def test_not_open_claim_takes_a_seat_only_near_a_fault(fault_start, expected_rules):
+    history = make_history()
+    history.operations[2].outcome = "not_open"
+    history.faults.append(FaultInterval("partition", fault_start, fault_start + 1))
+    assert get_rules(history) - {"false_pause"} == expected_rules
+
+
 def test_shared_sale_permits_unrecorded_keys():
     history = make_history()
     del history.operations[1]

@@ -41,9 +41,11 @@ def _check_lookups(sale: SaleHistory) -> Findings:
 
 def _may_have_applied(sale: SaleHistory, claim: Operation) -> bool:
     if claim.outcome == "not_open":
-        # A failover can leave a second copy of the claim in the tree.
+        # A failover can leave a second copy of the claim in the tree. TCP's retransmission
+        # backoff keeps a link down, and so causes failovers, for some time after a partition.
         return not sale.options.has_all_faults or any(
-            fault.start <= claim.end and claim.start <= fault.end for fault in sale.faults)
+            fault.start <= claim.end and claim.start <= 2 * fault.end - fault.start + 1
+            for fault in sale.faults)
     return claim.outcome in ("ok", "voided", *INDETERMINATE_OUTCOMES)
 
 
