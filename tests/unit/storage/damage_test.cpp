@@ -115,6 +115,14 @@ TEST_F(LogDamageTest, RecordsAfterTheDamageNeverReappear) {
   }
 }
 
+// Otherwise a record that was misread once could later supersede the acknowledged ones after it.
+TEST_F(LogDamageTest, DiscardedRecordIsRemovedFromItsSegment) {
+  DirectoryImage image = intact_image;
+  image.at(get_segment_name(1)).at(get_record_offset(1)) ^= 1;
+  ASSERT_EQ(replay_image(image), states[1]);
+  EXPECT_EQ(read_image().at(get_segment_name(1)).size(), get_record_offset(1));
+}
+
 TEST_F(LogDamageTest, SegmentFromAnotherHistoryIsRejected) {
   DirectoryImage image = intact_image;
   image.erase(get_segment_name(2));
