@@ -29,10 +29,12 @@ BackgroundLog::BackgroundLog()
 }
 
 BackgroundLog::~BackgroundLog() {
+  std::shared_ptr<spdlog::logger> logger = spdlog::default_logger();
   spdlog::set_default_logger(previous_logger_);
-  // The pool's destructor waits for its queue without a timeout.
+  // The pool's destructor waits for its queue without a timeout. The logger outlives the pool's
+  // thread, because ThreadSanitizer cannot see the reference counting inside libspdlog.
   std::packaged_task<void()> stop_writer(
-      [writer = std::move(writer_)]() mutable { writer.reset(); });
+      [writer = std::move(writer_), logger = std::move(logger)]() mutable { writer.reset(); });
   const std::future<void> result = stop_writer.get_future();
   std::thread(std::move(stop_writer)).detach();
   result.wait_for(kFlushTimeout);
