@@ -32,13 +32,19 @@ void Combiner::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
 }
 
 TimePoint Combiner::flush(TimePoint now) {
-  const TimePoint uplink_deadline = uplink_.flush(now);
+  // Answers leave first: the children that get them are expected in the next round.
+  (void)flush_downlink(now);
+  const TimePoint uplink_deadline = uplink_.flush(now, downlink_.get_gather_time());
+  // The uplink's flush can expire requests and change the reachable groups.
+  return std::min(uplink_deadline, flush_downlink(now));
+}
+
+TimePoint Combiner::flush_downlink(TimePoint now) {
   const SaleDirectory& directory = uplink_.get_directory();
   // A combiner that offers no group is left by its children at once.
   const Service service{.groups = is_draining_ ? 0 : uplink_.get_reachable_groups()};
-  return std::min(uplink_deadline,
-                  downlink_.flush(service, directory.is_synchronized() ? &directory : nullptr,
-                                  kMessageBudget - uplink_.get_message_rate(), now));
+  return downlink_.flush(service, directory.is_synchronized() ? &directory : nullptr,
+                         kMessageBudget - uplink_.get_message_rate(), now);
 }
 
 void Combiner::begin_drain(TimePoint /*now*/) { is_draining_ = true; }

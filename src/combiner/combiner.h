@@ -20,6 +20,7 @@ class Combiner final : public ProtocolNode, private DownlinkHandler, private Upl
   [[nodiscard]] NodeStatus get_status() const override;
 
  private:
+  [[nodiscard]] TimePoint flush_downlink(TimePoint now);
   void handle_request(const Origin& origin, ByteView request, TimePoint now) override;
   void handle_answer(const Origin& origin, ByteView request, const Answer& answer) override;
 

@@ -73,7 +73,8 @@ void Gateway::submit_claim(RequestToken token, std::string_view sale, std::strin
   const LaneIndex lane = get_request_lane(select_key_group(*record, key));
   request_.clear();
   append_alternative<Request>(request_, ClaimRequest{record->id, quantity, key});
-  uplink_.submit_request(lane, {kClaimSource, lane, token}, request_, now);
+  uplink_.submit_request(lane, {.link = kClaimSource, .lane = lane, .sequence = token}, request_,
+                         now);
 }
 
 void Gateway::submit_operation(RequestToken token, Operation operation, TimePoint now) {

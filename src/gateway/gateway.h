@@ -20,6 +20,7 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   void handle_disconnect(NodeId peer, TimePoint now) override;
   void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
   [[nodiscard]] TimePoint flush(TimePoint now) override;
+  [[nodiscard]] bool can_defer_clients() const override { return uplink_.is_holding_claims(); }
   void begin_drain(TimePoint now) override;
   [[nodiscard]] bool is_drained() const override;
   [[nodiscard]] NodeStatus get_status() const override;

@@ -25,7 +25,8 @@ void TaskRunner::finish_task(Task& task, const OperationResult& result) {
 
 void TaskRunner::send_request(const TaskPointer& task, GroupIndex group, const Request& request,
                               AnswerStep step) {
-  const Origin origin{kTaskSource, get_request_lane(group), next_request_number_++};
+  const Origin origin{
+      .link = kTaskSource, .lane = get_request_lane(group), .sequence = next_request_number_++};
   answer_steps_.emplace(origin.sequence, std::pair(task, std::move(step)));
   uplink_.submit_request(origin.lane, origin, encode(request), now_);
 }

@@ -25,17 +25,24 @@ TimePoint read_clock() { return std::chrono::steady_clock::now(); }
 
 // The epoll instance, its timer and the events that are not yet dispatched.
 struct EventLoop::Poller {
-  Poller() { control(EPOLL_CTL_ADD, timer.get_descriptor(), EPOLLIN | EPOLLET, nullptr); }
-
-  void control(int operation, int descriptor, std::uint32_t mask, Watcher* watcher) const {
-    epoll_event event{.events = mask, .data = {.ptr = watcher}};
-    check_result(epoll_ctl(epoll.get_descriptor(), operation, descriptor, &event), "epoll_ctl");
+  Poller() {
+    control(EPOLL_CTL_ADD, timer.get_descriptor(), EPOLLIN | EPOLLET, nullptr, Urgency::kUrgent);
   }
 
-  // Leaves an earlier expiry armed: one early wakeup costs less than a system call for each
-  // postponement. The timerfd is edge-triggered, so it never has to be read.
+  void control(int operation, int descriptor, std::uint32_t mask, Watcher* watcher,
+               Urgency urgency) const {
+    epoll_event event{.events = mask, .data = {.ptr = watcher}};
+    check_result(epoll_ctl(epoll.get_descriptor(), operation, descriptor, &event), "epoll_ctl");
+    if (urgency == Urgency::kUrgent) {
+      check_result(epoll_ctl(urgent_epoll.get_descriptor(), operation, descriptor, &event),
+                   "epoll_ctl");
+    }
+  }
+
+  // The timerfd is edge-triggered, so it never has to be read. A wakeup costs far more than this
+  // system call, so a postponed deadline is armed again.
   void arm_timer(TimePoint deadline, TimePoint now) {
-    if (deadline == kNever || (armed_deadline > now && armed_deadline <= deadline)) {
+    if (deadline == kNever || (armed_deadline > now && armed_deadline == deadline)) {
       return;
     }
     const Duration time = deadline.time_since_epoch();
@@ -43,6 +50,10 @@ struct EventLoop::Poller {
     check_result(timerfd_settime(timer.get_descriptor(), TFD_TIMER_ABSTIME, &setting, nullptr),
                  "timerfd_settime");
     armed_deadline = deadline;
+  }
+
+  void wait_for_urgent_event() {
+    epoll_wait(urgent_epoll.get_descriptor(), events.data(), kMaxEventCount, -1);
   }
 
   void collect_events(bool is_blocking) {
@@ -53,6 +64,7 @@ struct EventLoop::Poller {
   }
 
   Socket epoll{check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
+  Socket urgent_epoll{check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
   Socket timer{check_result(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")};
   TimePoint armed_deadline = kNever;
   std::array<epoll_event, kMaxEventCount> events{};
@@ -86,9 +98,9 @@ BatchHook::BatchHook(EventLoop& loop, Callback callback) : callback_(std::move(c
 void Watcher::watch(int descriptor, std::uint32_t events) {
   if (descriptor != descriptor_) {
     stop();
-    loop_.poller_->control(EPOLL_CTL_ADD, descriptor, events, this);
+    loop_.poller_->control(EPOLL_CTL_ADD, descriptor, events, this, urgency_);
   } else if (events != events_) {
-    loop_.poller_->control(EPOLL_CTL_MOD, descriptor, events, this);
+    loop_.poller_->control(EPOLL_CTL_MOD, descriptor, events, this, urgency_);
   }
   descriptor_ = descriptor;
   events_ = events;
@@ -99,6 +111,9 @@ void Watcher::stop() {
     return;
   }
   EventLoop::Poller& poller = *loop_.poller_;
+  if (urgency_ == Urgency::kUrgent) {
+    epoll_ctl(poller.urgent_epoll.get_descriptor(), EPOLL_CTL_DEL, descriptor_, nullptr);
+  }
   epoll_ctl(poller.epoll.get_descriptor(), EPOLL_CTL_DEL, std::exchange(descriptor_, -1), nullptr);
   for (int index = poller.next_index; index < poller.event_count; ++index) {
     if (poller.events[index].data.ptr == this) {
@@ -110,7 +125,8 @@ void Watcher::stop() {
 EventLoop::EventLoop()
     : poller_(std::make_unique<Poller>()),
       mailbox_(std::make_shared<Mailbox>()),
-      mailbox_watcher_(*this, [this](std::uint32_t /*events*/) { mailbox_->run_callbacks(); }),
+      mailbox_watcher_(
+          *this, [this](std::uint32_t /*events*/) { mailbox_->run_callbacks(); }, Urgency::kUrgent),
       now_(read_clock()) {
   mailbox_watcher_.watch(mailbox_->get_descriptor(), EPOLLIN | EPOLLET);
 }
@@ -148,7 +164,12 @@ void EventLoop::run_iteration(TimePoint deadline) {
   if (is_blocking) {
     poller_->arm_timer(deadline, now_);
   }
-  poller_->collect_events(is_blocking);
+  const bool is_deferring = !std::exchange(has_unread_input_, false) && is_deferring_;
+  if (is_blocking && is_deferring) {
+    poller_->wait_for_urgent_event();
+  }
+  poller_->collect_events(is_blocking && !is_deferring);
+  has_unread_input_ = poller_->event_count == kMaxEventCount;
   update_now();
   dispatch_events();
   // A timeout may conclude that a peer is silent, so input that arrived before `now_` goes first.

@@ -82,12 +82,16 @@ class BatchHook : public boost::intrusive::list_base_hook<UnlinkMode> {
   Callback callback_;
 };
 
+// Whether a descriptor's events wake a loop that is deferring; see EventLoop::set_deferring.
+enum class Urgency : std::uint8_t { kDeferrable, kUrgent };
+
 // Reports the readiness of one descriptor, level-triggered. Does not own the descriptor. The
 // callback receives epoll event bits and may destroy the watcher as its last action.
 class Watcher {
  public:
-  Watcher(EventLoop& loop, std::function<void(std::uint32_t)> callback)
-      : loop_(loop), callback_(std::move(callback)) {}
+  Watcher(EventLoop& loop, std::function<void(std::uint32_t)> callback,
+          Urgency urgency = Urgency::kDeferrable)
+      : loop_(loop), callback_(std::move(callback)), urgency_(urgency) {}
   Watcher(const Watcher&) = delete;
   Watcher& operator=(const Watcher&) = delete;
   ~Watcher() { stop(); }
@@ -101,6 +105,7 @@ class Watcher {
 
   EventLoop& loop_;
   std::function<void(std::uint32_t)> callback_;
+  Urgency urgency_;
   int descriptor_ = -1;
   std::uint32_t events_ = 0;
 };
@@ -134,6 +139,11 @@ class EventLoop {
   TimePoint update_now();
   // Makes steps 3 and 4 run once more in the current iteration.
   void request_batch_hooks() { has_hook_request_ = true; }
+  // While set, only timers, posted callbacks and urgent descriptors end a wait. Each iteration
+  // still handles every event, so the others share a wakeup instead of causing one each.
+  void set_deferring(bool is_deferring) { is_deferring_ = is_deferring; }
+  // Makes the next iteration start without deferring, because a descriptor has more input.
+  void skip_deferral() { has_unread_input_ = true; }
   // For threads that may outlive the loop.
   [[nodiscard]] std::shared_ptr<Mailbox> get_mailbox() const { return mailbox_; }
 
@@ -164,6 +174,8 @@ class EventLoop {
   List<BatchHook> batch_hooks_;
   TimePoint now_;
   bool is_stopped_ = false;
+  bool is_deferring_ = false;
+  bool has_unread_input_ = false;
   bool has_hook_request_ = false;
 };
 

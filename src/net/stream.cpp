@@ -43,7 +43,10 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
              StreamHandler& handler)
       : loop_(loop),
         handler_(&handler),
-        watcher_(loop, [this](std::uint32_t events) { shared_from_this()->handle_events(events); }),
+        watcher_(
+            loop, [this](std::uint32_t events) { shared_from_this()->handle_events(events); },
+            tls != nullptr && tls->get_role() == TlsRole::kPeer ? Urgency::kUrgent
+                                                                : Urgency::kDeferrable),
         notify_task_(loop, [this] { shared_from_this()->notify_handler(); }),
         write_task_(
             loop, [this] { shared_from_this()->write_output(); }, Phase::kWrite),
@@ -175,7 +178,11 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
     if (has_input_ended_) {
       handle_input_end();
     }
-    return static_cast<std::size_t>(size) == kReadSize;
+    const bool is_full = static_cast<std::size_t>(size) == kReadSize;
+    if (is_full) {
+      loop_.skip_deferral();
+    }
+    return is_full;
   }
 
   void report_open() {

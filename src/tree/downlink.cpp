@@ -11,6 +11,13 @@ namespace {
 
 // An echo waits this long for a frame that carries answers.
 constexpr Duration kMaxEchoDelay = 30ms;
+// The first answer to a round waits this long for the last, which bounds the delay that a slow
+// shard causes to the others.
+constexpr Duration kMaxRoundAnswerDelay = 6ms;
+// Answers that can share a later frame wait this long for it.
+constexpr Duration kMaxAnswerDelay = 20ms;
+// A combiner waits this long for a child's next round before it starts its own.
+constexpr Duration kMaxGatherDelay = 4ms;
 constexpr std::size_t kAnswerFrameSize = std::size_t{1} << 20U;
 
 bool can_extend_run(const AnswerRun& run, const Origin& origin, const Answer& answer) {
@@ -49,6 +56,12 @@ void Downlink::handle_frame(NodeId child, ByteView frame, TimePoint now) {
   state.directory_cursor = std::max(state.directory_cursor, header.directory_version);
   state.min_interval = std::chrono::microseconds(header.min_interval_us);
   state.is_active = header.is_active;
+  state.reply_deadline = TimePoint::min();
+  if (header.is_in_round) {
+    state.is_in_round = true;
+    ++state.round;
+    state.unanswered_round_count = 0;
+  }
   if (child.role == Role::kShard ? !decoder.is_empty() : !header.messages.empty()) {
     throw DecodeError("a shard sends messages only, and every other child requests only");
   }
@@ -57,12 +70,13 @@ void Downlink::handle_frame(NodeId child, ByteView frame, TimePoint now) {
   }
   while (!decoder.is_empty()) {
     const auto run = decoder.read<RequestRun>();
-    Origin origin{state.key, run.lane, run.first_sequence};
+    Origin origin{state.key, run.lane, state.round, run.first_sequence};
     for (Decoder requests(run.requests); !requests.is_empty(); ++origin.sequence) {
       const auto request = requests.read<ByteView>();
       if (run.lane >= kLaneCount || request.size() > kMaxRequestSize) {
         throw DecodeError("request has an invalid lane or size");
       }
+      state.unanswered_round_count += is_claim_lane(run.lane) ? 1 : 0;
       handler_.handle_request(origin, request, now);
     }
   }
@@ -78,7 +92,13 @@ TimePoint Downlink::flush(const Service& service, const SaleDirectory* directory
   }
   const LinkShare share = divide_among_children(message_rate, active_count, backup_count);
   TimePoint deadline = kNever;
+  gather_time_ = TimePoint::min();
   for (Child& child : children_) {
+    if (has_answers(child)) {
+      child.answer_deadline =
+          std::min(child.answer_deadline,
+                   now + (child.has_claim_answers ? kMaxRoundAnswerDelay : kMaxAnswerDelay));
+    }
     TimePoint frame_time = get_frame_time(child, service, directory);
     while (frame_time <= now && environment_.is_writable(child.id)) {
       const Duration interval = std::max(share.active_interval, child.min_interval);
@@ -87,10 +107,11 @@ TimePoint Downlink::flush(const Service& service, const SaleDirectory* directory
                  {.service = service,
                   .interval_us = static_cast<std::uint32_t>(interval / 1us),
                   .max_pending_count = share.max_pending_count},
-                 directory);
+                 directory, now);
       frame_time = get_frame_time(child, service, directory);
     }
     deadline = std::min(deadline, frame_time > now ? frame_time : kNever);
+    gather_time_ = std::max(gather_time_, child.reply_deadline);
   }
   return deadline;
 }
@@ -100,6 +121,13 @@ void Downlink::send_answer(const Origin& origin, const Answer& answer) {
     return;
   }
   Child& child = children_[origin.link % kMaxChildCount];
+  child.has_request_answers |= !is_receipt_lane(origin.lane);
+  if (is_claim_lane(origin.lane)) {
+    child.has_claim_answers = true;
+    if (origin.round == child.round && child.unanswered_round_count > 0) {
+      --child.unanswered_round_count;
+    }
+  }
   if (child.open_run && can_extend_run(*child.open_run, origin, answer)) {
     ++child.open_run->count;
     return;
@@ -146,13 +174,17 @@ TimePoint Downlink::get_frame_time(const Child& child, const Service& service,
   if (child.received_frame_number == 0) {
     return kNever;
   }
-  const bool has_news = has_answers(child) || !child.messages.empty() ||
+  const bool is_round_open = child.is_in_round && child.unanswered_round_count > 0;
+  const bool has_news = (child.has_request_answers && !is_round_open) ||
+                        !child.full_answer_frames.empty() || !child.messages.empty() ||
                         child.announced_service != service || needs_update(child, directory);
   return has_news ? child.pacer.get_send_time()
-                  : std::max(child.echo_time, child.pacer.get_send_time());
+                  : std::max(std::min(child.echo_time, child.answer_deadline),
+                             child.pacer.get_send_time());
 }
 
-void Downlink::send_frame(Child& child, DownHeader header, const SaleDirectory* directory) {
+void Downlink::send_frame(Child& child, DownHeader header, const SaleDirectory* directory,
+                          TimePoint now) {
   header.echoed_frame_number = child.echoed_frame_number = child.received_frame_number;
   child.echo_time = kNever;
   child.announced_service = header.service;
@@ -171,6 +203,11 @@ void Downlink::send_frame(Child& child, DownHeader header, const SaleDirectory* 
   if (child.full_answer_frames.empty()) {
     frame_ += child.answers;
     child.answers.clear();
+    if (std::exchange(child.has_claim_answers, false) && std::exchange(child.is_in_round, false)) {
+      child.reply_deadline = now + kMaxGatherDelay;
+    }
+    child.has_request_answers = false;
+    child.answer_deadline = kNever;
   } else {
     frame_ += child.full_answer_frames.front();
     child.full_answer_frames.pop_front();

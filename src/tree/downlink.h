@@ -47,6 +47,8 @@ class Downlink {
   // Precondition: is_connected(link).
   [[nodiscard]] Bytes& get_outgoing_messages(LinkKey link);
   [[nodiscard]] bool has_unsent_answers() const;
+  // Returns until when, as of the last flush, a child's reply to its round's answers is expected.
+  [[nodiscard]] TimePoint get_gather_time() const { return gather_time_; }
 
  private:
   static constexpr LinkKey kMaxChildCount = 1U << 16U;
@@ -62,6 +64,17 @@ class Downlink {
     std::uint64_t received_frame_number = 0;
     std::uint64_t echoed_frame_number = 0;
     TimePoint echo_time = kNever;
+    // The child's last frame with claims. A child that is in a round gets one frame that answers
+    // all.
+    bool is_in_round = false;
+    std::uint8_t round = 0;
+    std::size_t unanswered_round_count = 0;
+    TimePoint reply_deadline = TimePoint::min();
+    // Whether an unsent answer is from a claim lane, or from any request lane.
+    bool has_claim_answers = false;
+    bool has_request_answers = false;
+    // When the unsent answers leave even if they could share a later frame.
+    TimePoint answer_deadline = kNever;
     std::optional<Service> announced_service;
     std::uint64_t directory_cursor = 0;
     bool has_directory = false;
@@ -77,12 +90,13 @@ class Downlink {
   [[nodiscard]] static bool needs_update(const Child& child, const SaleDirectory* directory);
   [[nodiscard]] static TimePoint get_frame_time(const Child& child, const Service& service,
                                                 const SaleDirectory* directory);
-  void send_frame(Child& child, DownHeader header, const SaleDirectory* directory);
+  void send_frame(Child& child, DownHeader header, const SaleDirectory* directory, TimePoint now);
 
   Environment& environment_;
   DownlinkHandler& handler_;
   std::vector<Child> children_;
   boost::container::flat_map<NodeId, std::size_t> child_indexes_;
+  TimePoint gather_time_ = TimePoint::min();
   Bytes frame_;
 };
 

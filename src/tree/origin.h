@@ -13,6 +13,8 @@ using LinkKey = std::uint32_t;
 struct Origin {
   LinkKey link = 0;
   LaneIndex lane = 0;
+  // Numbers the child's rounds, modulo 256.
+  std::uint8_t round = 0;
   SequenceNumber sequence = 0;
 };
 

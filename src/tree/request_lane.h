@@ -29,6 +29,7 @@ class RequestLane {
 
   explicit RequestLane(LaneIndex index) : index_(index) {}
 
+  [[nodiscard]] LaneIndex get_index() const { return index_; }
   [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
   [[nodiscard]] std::size_t get_pending_claim_count() const { return pending_claim_count_; }
   // Returns when the oldest request that awaits sending was submitted, or kNever.

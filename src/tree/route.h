@@ -20,6 +20,10 @@ class Route {
     bool is_active = false;
     // The parent may hold unanswered requests.
     bool has_requests = false;
+    // The last frame carried claims, and none has been answered since.
+    bool is_awaited = false;
+    // The parent has answered a round and waits for a frame, even an empty one.
+    bool expects_reply = false;
     TimePoint eligible_since = kNever;
     TimePoint outranked_since = kNever;
   };

@@ -14,6 +14,13 @@ enum class Routing : std::uint8_t {
   kPyramid,
 };
 
+enum class Pacing : std::uint8_t {
+  // A busy node sends its claims in rounds; see RoundClock.
+  kRounds,
+  // Every link sends whenever its interval allows.
+  kIntervals,
+};
+
 // What a node needs to know about its position in the cluster.
 struct TreeConfig {
   NodeId id;
@@ -22,6 +29,7 @@ struct TreeConfig {
   std::vector<NodeId> parents;
   std::uint8_t shard_count = 1;
   Routing routing = Routing::kTree;
+  Pacing pacing = Pacing::kRounds;
 };
 
 // Returns the peers to which the node opens connections; every other peer connects to it.

@@ -1,6 +1,7 @@
 #include "tree/uplink.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/invariant.h"
 
@@ -17,7 +18,7 @@ GroupIndex get_replica_group(NodeId id) {
 }  // namespace
 
 Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler& handler)
-    : environment_(environment), handler_(handler) {
+    : environment_(environment), handler_(handler), uses_rounds_(config.pacing == Pacing::kRounds) {
   for (const NodeId peer : list_dialed_peers(config)) {
     if (is_same_group(peer, config.id)) {
       continue;
@@ -58,6 +59,9 @@ void Uplink::handle_frame(NodeId parent, ByteView frame) {
         run.answer.status > Status::kUnavailable) {
       throw DecodeError("answer has an invalid lane, count or status");
     }
+    if (is_claim_lane(run.lane) && std::exchange(candidate.is_awaited, false)) {
+      candidate.expects_reply = round_clock_.is_busy() && !is_replica(parent);
+    }
     lanes_[run.lane].complete_run(run, handler_);
   }
   if (header.directory_update) {
@@ -68,7 +72,7 @@ void Uplink::handle_frame(NodeId parent, ByteView frame) {
   }
 }
 
-TimePoint Uplink::flush(TimePoint now) {
+TimePoint Uplink::flush(TimePoint now, TimePoint gather_time) {
   for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {  // NOLINT(modernize-loop-convert)
     if (lanes_[lane].get_expiry_time() <= now) {
       lanes_[lane].expire_requests(now, handler_);
@@ -79,8 +83,17 @@ TimePoint Uplink::flush(TimePoint now) {
   TimePoint deadline = kNever;
   for (Route& route : routes_) {
     deadline = std::min(deadline, update_route(route, now));
-    deadline = std::min(deadline, flush_route(route, now));
   }
+  const TimePoint round_time = round_clock_.get_start_time(awaits_answers(), gather_time);
+  has_started_round_ = false;
+  for (Route& route : routes_) {
+    const bool carries_claims = route.get_end_lane() > get_request_lane(get_shard_group(0));
+    deadline =
+        std::min(deadline, flush_route(route, carries_claims ? round_time : TimePoint::min(), now));
+  }
+  const TimePoint round_timeout = round_clock_.get_start_time(true, TimePoint::min());
+  is_holding_claims_ = now < round_timeout && awaits_answers();
+  deadline = std::min(deadline, is_holding_claims_ ? round_timeout : kNever);
   for (const RequestLane& lane : lanes_) {
     deadline = std::min(deadline, lane.get_expiry_time());
   }
@@ -163,7 +176,7 @@ void Uplink::abandon_parent(Route& route, RequestLane::ParentIndex parent) {
   if (!candidate.has_requests) {
     return;
   }
-  candidate.has_requests = false;
+  candidate.has_requests = candidate.is_awaited = candidate.expects_reply = false;
   for (RequestLane& lane : get_lanes(route)) {
     lane.rewind(parent);
   }
@@ -211,7 +224,18 @@ TimePoint Uplink::update_route(Route& route, TimePoint now) {
   return deadline;
 }
 
-TimePoint Uplink::flush_route(Route& route, TimePoint now) {
+bool Uplink::awaits_answers() const {
+  for (const Route& route : routes_) {
+    for (const Route::Candidate& candidate : route.get_candidates()) {
+      if (candidate.is_awaited && candidate.is_eligible) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
+TimePoint Uplink::flush_route(Route& route, TimePoint round_time, TimePoint now) {
   auto& candidates = route.get_candidates();
   const auto lanes = get_lanes(route);
   const bool is_waiting = std::any_of(
@@ -230,7 +254,8 @@ TimePoint Uplink::flush_route(Route& route, TimePoint now) {
       TimePoint time = link.get_heartbeat_time(candidate.is_active && is_enabled_,
                                                candidate.has_requests && is_waiting);
       if (candidate.is_active) {
-        time = std::min(time, get_data_time(route, link));
+        const TimePoint data_time = candidate.expects_reply ? now : get_data_time(route, link);
+        time = std::min(time, std::max(data_time, round_time));
       }
       return std::max(time, link.get_send_time());
     };
@@ -250,7 +275,7 @@ TimePoint Uplink::get_data_time(const Route& route, const ParentLink& link) {
   TimePoint time = outgoing_messages_.empty() ? kNever : TimePoint();
   for (const RequestLane& lane : get_lanes(route)) {
     TimePoint lane_time = lane.get_oldest_unsent_time();
-    if (lane_time != kNever && is_receipt_lane(static_cast<LaneIndex>(&lane - lanes_.data()))) {
+    if (lane_time != kNever && is_receipt_lane(lane.get_index())) {
       lane_time += std::min(kMaxReceiptDelay, 2 * get_interval(link));
     }
     time = std::min(time, lane_time);
@@ -261,18 +286,29 @@ TimePoint Uplink::get_data_time(const Route& route, const ParentLink& link) {
 void Uplink::send_frame(Route& route, RequestLane::ParentIndex parent, TimePoint now) {
   Route::Candidate& candidate = route.get_candidates()[parent];
   const bool is_active = candidate.is_active && is_enabled_;
+  const auto lanes = get_lanes(route);
+  const bool has_claims =
+      candidate.is_active && std::any_of(lanes.begin(), lanes.end(), [](const RequestLane& lane) {
+        return is_claim_lane(lane.get_index()) && lane.get_oldest_unsent_time() != kNever;
+      });
+  if (has_claims && uses_rounds_ && !std::exchange(has_started_round_, true)) {
+    round_clock_.start_round(now);
+  }
+  candidate.is_awaited = candidate.is_awaited || has_claims;
+  candidate.expects_reply = false;
   const UpHeader header{
       .frame_number = candidate.link.record_send(is_active, get_interval(candidate.link), now),
       .directory_version = directory_.get_version(),
       .min_interval_us = static_cast<std::uint32_t>(min_interval_ / 1us),
       .is_active = is_active,
+      .is_in_round = has_claims && round_clock_.is_busy(),
       .messages = candidate.is_active ? ByteView(outgoing_messages_) : ByteView()};
   frame_.clear();
   append_encoded(frame_, header);
   if (candidate.is_active) {
     candidate.has_requests = true;
     outgoing_messages_.clear();
-    for (RequestLane& lane : get_lanes(route)) {
+    for (RequestLane& lane : lanes) {
       lane.append_unsent(frame_, parent);
     }
   }

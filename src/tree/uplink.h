@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "tree/request_lane.h"
+#include "tree/round_clock.h"
 #include "tree/route.h"
 #include "tree/sale_directory.h"
 #include "tree/tree_config.h"
@@ -29,7 +30,10 @@ class Uplink {
   void handle_connect(NodeId parent) { reset_connection(parent, true); }
   void handle_disconnect(NodeId parent) { reset_connection(parent, false); }
   void handle_frame(NodeId parent, ByteView frame);
-  [[nodiscard]] TimePoint flush(TimePoint now);
+  // A busy node starts no round before `gather_time`.
+  [[nodiscard]] TimePoint flush(TimePoint now, TimePoint gather_time = TimePoint::min());
+  // Returns true while new claims wait for a parent's frame or for the deadline of the last flush.
+  [[nodiscard]] bool is_holding_claims() const { return is_holding_claims_; }
 
   // Calls the handler with exactly one answer, which is kOverloaded, at once, if the lane is full.
   void submit_request(LaneIndex lane, const Origin& origin, ByteView request, TimePoint now);
@@ -63,7 +67,8 @@ class Uplink {
   void start_session();
   void apply_directory_update(ParentLink& link, DirectoryUpdate& update);
   TimePoint update_route(Route& route, TimePoint now);
-  TimePoint flush_route(Route& route, TimePoint now);
+  [[nodiscard]] bool awaits_answers() const;
+  TimePoint flush_route(Route& route, TimePoint round_time, TimePoint now);
   [[nodiscard]] TimePoint get_data_time(const Route& route, const ParentLink& link);
   void send_frame(Route& route, RequestLane::ParentIndex parent, TimePoint now);
 
@@ -76,6 +81,11 @@ class Uplink {
   std::vector<RequestLane> lanes_;
   std::vector<std::size_t> max_pending_counts_;
   Duration min_interval_{};
+  bool uses_rounds_;
+  RoundClock round_clock_;
+  // Whether the current flush has sent claims.
+  bool has_started_round_ = false;
+  bool is_holding_claims_ = false;
   bool is_enabled_ = true;
   Bytes outgoing_messages_;
   std::uint64_t session_number_ = 0;

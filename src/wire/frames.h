@@ -27,6 +27,7 @@ inline constexpr LaneIndex kLaneCount = 128;
 [[nodiscard]] inline LaneIndex get_request_lane(GroupIndex group) { return group * 2; }
 [[nodiscard]] inline LaneIndex get_receipt_lane(GroupIndex group) { return group * 2 + 1; }
 [[nodiscard]] inline bool is_receipt_lane(LaneIndex lane) { return lane % 2 == 1; }
+[[nodiscard]] inline bool is_claim_lane(LaneIndex lane) { return lane >= 2 && lane % 2 == 0; }
 [[nodiscard]] inline GroupIndex get_lane_group(LaneIndex lane) { return lane / 2; }
 
 // An upward frame is an UpHeader followed by RequestRuns.
@@ -37,6 +38,8 @@ struct UpHeader {
   std::uint32_t min_interval_us = 0;
   // False on a backup link.
   bool is_active = false;
+  // The child sends its next claims when those of this frame are answered; see RoundClock.
+  bool is_in_round = false;
   // Consecutive ShardMessages; empty on other links.
   ByteView messages;
 };

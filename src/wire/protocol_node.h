@@ -75,6 +75,10 @@ class ProtocolNode {
   // Runs expired timers and sends what pacing allows. Returns the time of the next required call.
   [[nodiscard]] virtual TimePoint flush(TimePoint now) = 0;
 
+  // Returns true if client input could not leave before the next frame or deadline anyway. The
+  // driver may then leave it unread until it wakes for one of those.
+  [[nodiscard]] virtual bool can_defer_clients() const { return false; }
+
   // Starts a graceful stop. The driver exits once is_drained returns true, or after a timeout.
   virtual void begin_drain(TimePoint now) = 0;
   [[nodiscard]] virtual bool is_drained() const = 0;
