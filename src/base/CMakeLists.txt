@@ -1,1 +1,1 @@
-add_tallytree_library(base Boost::headers fmt::fmt spdlog::spdlog)
+add_tallytree_library(base Boost::headers fmt::fmt spdlog::spdlog Threads::Threads)

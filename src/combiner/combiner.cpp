@@ -25,7 +25,7 @@ void Combiner::handle_disconnect(NodeId peer, TimePoint /*now*/) {
 
 void Combiner::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
   if (uplink_.is_parent(peer)) {
-    uplink_.handle_frame(peer, frame);
+    uplink_.handle_frame(peer, frame, now);
   } else {
     downlink_.handle_frame(peer, frame, now);
   }
@@ -60,9 +60,12 @@ NodeStatus Combiner::get_status() const {
   return status;
 }
 
-void Combiner::handle_request(const Origin& origin, ByteView request, TimePoint now) {
-  claims_received_ += is_request_of_type<ClaimRequest>(request) ? 1 : 0;
-  uplink_.submit_request(origin.lane, origin, request, now);
+void Combiner::handle_requests(Origin origin, std::span<const ByteView> requests, TimePoint now) {
+  for (const ByteView request : requests) {
+    claims_received_ += is_request_of_type<ClaimRequest>(request) ? 1 : 0;
+    uplink_.submit_request(origin.lane, origin, request, now);
+    ++origin.sequence;
+  }
 }
 
 void Combiner::handle_answer(const Origin& origin, ByteView /*request*/, const Answer& answer) {

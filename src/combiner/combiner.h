@@ -21,7 +21,7 @@ class Combiner final : public ProtocolNode, private DownlinkHandler, private Upl
 
  private:
   [[nodiscard]] TimePoint flush_downlink(TimePoint now);
-  void handle_request(const Origin& origin, ByteView request, TimePoint now) override;
+  void handle_requests(Origin origin, std::span<const ByteView> requests, TimePoint now) override;
   void handle_answer(const Origin& origin, ByteView request, const Answer& answer) override;
 
   Uplink uplink_;

@@ -31,7 +31,7 @@ void Gateway::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
     throw DecodeError("a gateway accepts frames from its parents only");
   }
   tasks_.set_time(now);
-  uplink_.handle_frame(peer, frame);
+  uplink_.handle_frame(peer, frame, now);
 }
 
 TimePoint Gateway::flush(TimePoint now) {

@@ -1,12 +1,20 @@
 #include "node/run_node.h"
 
 #include <csignal>
+#include <optional>
 
+#include "base/block_pool.h"
 #include "net/signal_watcher.h"
 #include "node/background_log.h"
 #include "node/node_server.h"
 
 namespace tallytree {
+namespace {
+
+// Holds the keys of about one second at a shard's planned peak.
+constexpr std::size_t kShardMemoryReserve = std::size_t{24} << 20U;
+
+}  // namespace
 
 void run_node(const NodeOptions& options) {
   std::ignore = std::signal(SIGPIPE, SIG_IGN);
@@ -24,6 +32,10 @@ void run_node(const NodeOptions& options) {
     }
   });
   const BackgroundLog log;
+  std::optional<BlockPoolKeeper> pool_keeper;
+  if (options.id.role == Role::kShard) {
+    pool_keeper.emplace(kShardMemoryReserve);
+  }
   NodeServer node_server(loop, options, [&loop] { loop.stop(); });
   server = &node_server;
   loop.run();

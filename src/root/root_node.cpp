@@ -63,9 +63,13 @@ TimePoint RootNode::flush_role(TimePoint now) {
 }
 
 // A child sends its requests again when it learns of the next leader.
-void RootNode::handle_request(const Origin& origin, ByteView request, TimePoint now) {
-  if (leader_) {
+void RootNode::handle_requests(Origin origin, std::span<const ByteView> requests, TimePoint now) {
+  if (!leader_) {
+    return;
+  }
+  for (const ByteView request : requests) {
     leader_->handle_request(origin, request, now);
+    ++origin.sequence;
   }
 }
 

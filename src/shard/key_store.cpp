@@ -1,32 +1,13 @@
 #include "shard/key_store.h"
 
+#include <algorithm>
+
 namespace tallytree {
-namespace {
-
-constexpr unsigned kLocationBits = 40;
-constexpr std::uint64_t kLocationMask = (std::uint64_t{1} << kLocationBits) - 1;
-constexpr std::size_t kReleasedChunkCount = 16;
-
-// Bits 0 to 23 of the key's hash go into the entry, and bits 24 to 31 select the table.
-std::uint64_t get_hash_bits(std::uint64_t key_hash) { return key_hash << kLocationBits; }
-std::uint8_t get_table_index(std::uint64_t key_hash) { return key_hash >> 24U; }
-
-}  // namespace
-
-// The table takes its position from the highest bits and its tag from the lowest 8.
-std::size_t KeyStore::EntryHash::operator()(Entry entry) const {
-  return (entry & ~kLocationMask) | (entry >> kLocationBits);
-}
-
-bool KeyStore::EntryEqual::operator()(const Probe& probe, Entry entry) const {
-  return (entry & ~kLocationMask) == probe.hash_bits &&
-         probe.store->read_record(entry).key == probe.key;
-}
 
 std::optional<KeyRecord> KeyStore::find_key(std::uint64_t key_hash, ByteView key) const {
-  const Table& table = tables_[get_table_index(key_hash)];
-  const auto position = table.find(Probe{get_hash_bits(key_hash), key, this});
-  return position == table.end() ? std::nullopt : std::optional(read_record(*position));
+  const auto location = index_.find(
+      key_hash, [this, key](KeyIndex::Location other) { return read_record(other).key == key; });
+  return location ? std::optional(read_record(*location)) : std::nullopt;
 }
 
 std::pair<KeyRecord, bool> KeyStore::insert_key(std::uint64_t key_hash, ByteView key,
@@ -34,22 +15,23 @@ std::pair<KeyRecord, bool> KeyStore::insert_key(std::uint64_t key_hash, ByteView
   if (const auto existing = find_key(key_hash, key)) {
     return {*existing, false};
   }
-  const KeyRecord record{length_, quantity, key};
+  KeyRecord record{length_, quantity, key};
   const std::size_t size = get_encoded_size(record);
-  if (chunks_.empty() || chunks_.back().size + size > kChunkSize) {
-    // Not zeroed, so that a small sale touches few pages.
-    chunks_.push_back({std::make_unique_for_overwrite<std::array<char, kChunkSize>>(), 0, length_});
+  if (chunks_.empty() || chunks_.back().size + size > kMemoryBlockSize) {
+    // A small sale touches only the start of its one chunk.
+    chunks_.push_back(
+        {chunks_.empty() ? allocate_heap_block(kMemoryBlockSize) : allocate_pooled_block(), 0,
+         length_});
   }
   Chunk& chunk = chunks_.back();
-  const Entry entry =
-      get_hash_bits(key_hash) | ((chunks_.size() - 1) << kChunkSizeBits) | chunk.size;
-  write_encoded(chunk.data->data() + chunk.size, record);
+  index_.insert(key_hash, ((chunks_.size() - 1) << kMemoryBlockSizeBits) | chunk.size);
+  write_encoded(chunk.get_data() + chunk.size, record);
   chunk.size += size;
-  tables_[get_table_index(key_hash)].insert(entry);
   length_ += quantity;
   ++key_count_;
   record_size_ += size;
-  return {read_record(entry), true};
+  record.key = {chunk.get_data() + chunk.size - key.size(), key.size()};
+  return {record, true};
 }
 
 const KeyRecord& KeyStore::Cursor::seek_index(SeatCount index) {
@@ -60,7 +42,7 @@ const KeyRecord& KeyStore::Cursor::seek_index(SeatCount index) {
     const Chunk& chunk = *(next_chunk - 1);
     chunk_end_index_ =
         next_chunk == store_.chunks_.end() ? store_.length_ : next_chunk->first_index;
-    decoder_ = Decoder({chunk.data->data(), chunk.size});
+    decoder_ = Decoder({chunk.get_data(), chunk.size});
   }
   while (record_.first_index + record_.quantity <= index) {
     record_ = decoder_.read<KeyRecord>();
@@ -72,21 +54,15 @@ std::vector<SharedBytes> KeyStore::share_chunks() const {
   std::vector<SharedBytes> pieces;
   pieces.reserve(chunks_.size());
   for (const Chunk& chunk : chunks_) {
-    pieces.push_back({chunk.data, {chunk.data->data(), chunk.size}});
+    pieces.push_back({chunk.memory, {chunk.get_data(), chunk.size}});
   }
   return pieces;
 }
 
-bool KeyStore::release_some_memory() {
-  chunks_.resize(chunks_.size() - std::min(chunks_.size(), kReleasedChunkCount));
-  tables_.resize(std::min(tables_.size(), chunks_.size()));
-  return chunks_.empty();
-}
-
-KeyRecord KeyStore::read_record(Entry entry) const {
-  const Chunk& chunk = chunks_[(entry & kLocationMask) >> kChunkSizeBits];
-  const std::size_t offset = entry % kChunkSize;
-  return Decoder({chunk.data->data() + offset, chunk.size - offset}).read<KeyRecord>();
+KeyRecord KeyStore::read_record(KeyIndex::Location location) const {
+  const Chunk& chunk = chunks_[location >> kMemoryBlockSizeBits];
+  const std::size_t offset = location % kMemoryBlockSize;
+  return Decoder({chunk.get_data() + offset, chunk.size - offset}).read<KeyRecord>();
 }
 
 }  // namespace tallytree

@@ -25,8 +25,7 @@ bool SaleServer::is_drained() const {
 }
 
 bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
-                              bool is_state_confirmed) {
-  const std::uint64_t key_hash = hash_claim_key(record_.hash_key, claim.key);
+                              std::uint64_t key_hash, bool is_state_confirmed) {
   if (!is_valid_key(claim.key) || select_shard(key_hash, record_.shard_count) != context_.shard ||
       claim.quantity == 0 || claim.quantity > record_.settings.max_quantity) {
     throw DecodeError("claim has an invalid key or quantity, or belongs to another shard");

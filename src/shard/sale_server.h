@@ -48,7 +48,8 @@ class SaleServer {
   void mark_suspect() { is_suspect_ = true; }
 
   // Returns false, with no effect, if the answer is kNotOpen and `is_state_confirmed` is false.
-  bool handle_claim(const Origin& origin, const ClaimRequest& claim, bool is_state_confirmed);
+  bool handle_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash,
+                    bool is_state_confirmed);
   void handle_applied_claim(const Origin& origin, const ClaimRequest& claim,
                             const std::optional<KeyRecord>& record, bool is_new);
   // Answers a claim whose key is in the ledger, now or once it has a block.

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 namespace tallytree {
@@ -43,11 +44,35 @@ ShardLeader::ShardLeader(const Dependencies& dependencies, std::uint8_t shard, r
   state_.set_observer(this);
 }
 
-void ShardLeader::handle_request(const Origin& origin, ByteView request,
+void ShardLeader::handle_requests(Origin origin, std::span<const ByteView> requests) {
+  while (!requests.empty()) {
+    boost::container::static_vector<DecodedRequest, kPrefetchCount> batch;
+    for (const ByteView request : requests.first(std::min(requests.size(), kPrefetchCount))) {
+      batch.push_back(decode_request(request));
+    }
+    for (const DecodedRequest& decoded : batch) {
+      handle_request(origin, decoded, false);
+      ++origin.sequence;
+    }
+    requests = requests.subspan(batch.size());
+  }
+}
+
+ShardLeader::DecodedRequest ShardLeader::decode_request(ByteView request) {
+  DecodedRequest decoded{request, decode<Request>(request)};
+  decoded.sale_id = get_request_sale_id(decoded.request);
+  decoded.sale = find_sale(decoded.sale_id);
+  if (const auto* claim = std::get_if<ClaimRequest>(&decoded.request);
+      claim != nullptr && decoded.sale != nullptr) {
+    decoded.key_hash = hash_claim_key(decoded.sale->get_record().hash_key, claim->key);
+    decoded.sale->get_ledger().keys.prefetch_key(decoded.key_hash);
+  }
+  return decoded;
+}
+
+void ShardLeader::handle_request(const Origin& origin, const DecodedRequest& decoded_request,
                                  bool is_directory_confirmed) {
-  const auto decoded = decode<Request>(request);
-  const SaleId sale_id = get_request_sale_id(decoded);
-  SaleServer* sale = find_sale(sale_id);
+  const auto& [request, decoded, sale_id, sale, key_hash] = decoded_request;
   if (sale == nullptr) {
     if (is_directory_confirmed || directory_.find_by_id(sale_id) != nullptr) {
       context_.combiners.send_answer(origin, {Status::kUnknownSale});
@@ -58,7 +83,7 @@ void ShardLeader::handle_request(const Origin& origin, ByteView request,
              has_failed ? !std::holds_alternative<PageRequest>(decoded) : sale->is_suspect()) {
     context_.combiners.send_answer(origin, {has_failed ? Status::kDataLoss : Status::kUnavailable});
   } else if (const auto* claim = std::get_if<ClaimRequest>(&decoded)) {
-    if (!sale->handle_claim(origin, *claim, is_directory_confirmed)) {
+    if (!sale->handle_claim(origin, *claim, key_hash, is_directory_confirmed)) {
       defer_request(origin, request);
     }
   } else if (std::holds_alternative<LookupRequest>(decoded) && !is_directory_confirmed) {
@@ -249,7 +274,7 @@ void ShardLeader::handle_root_message(const SaleBlock& block) {
 
 void ShardLeader::handle_root_message(const Barrier& barrier) {
   for (const auto& deferred : root_.take_confirmed_requests(barrier)) {
-    handle_request(deferred.origin, deferred.request, true);
+    handle_request(deferred.origin, decode_request(deferred.request), true);
   }
 }
 
@@ -285,7 +310,7 @@ void ShardLeader::release_confirmed_reads() {
 void ShardLeader::release_held_claims(SaleId sale_id) {
   SaleServer& sale = *sales_.at(sale_id);
   while (const auto held = sale.take_unblocked_claim()) {
-    handle_request(held->first, held->second, false);
+    handle_request(held->first, decode_request(held->second), false);
   }
 }
 

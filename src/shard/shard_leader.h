@@ -33,13 +33,20 @@ class ShardLeader final : private ShardObserver {
 
   // Sets the time of the calls that follow.
   void set_time(TimePoint now) { context_.now = now; }
-  // `is_directory_confirmed` means that the directory has every change made before the request.
-  void handle_request(const Origin& origin, ByteView request, bool is_directory_confirmed);
+  void handle_requests(Origin origin, std::span<const ByteView> requests);
   void handle_sale_change(const SaleRecord& record);
   void handle_root_messages(ByteView messages);
   [[nodiscard]] TimePoint flush();
 
  private:
+  struct DecodedRequest {
+    ByteView bytes;
+    Request request;
+    SaleId sale_id = 0;
+    SaleServer* sale = nullptr;
+    // Set for a claim whose sale is known.
+    std::uint64_t key_hash = 0;
+  };
   struct Settle {
     SettleRequest request;
     raft::ReadNumber read_number = 0;
@@ -53,6 +60,11 @@ class ShardLeader final : private ShardObserver {
 
   // Returns nullptr if the directory has no such sale in this shard, or it is deleted.
   [[nodiscard]] SaleServer* find_sale(SaleId sale_id);
+  // Also prefetches a claim's entry of the key index.
+  [[nodiscard]] DecodedRequest decode_request(ByteView request);
+  // `is_directory_confirmed` means that the directory has every change made before the request.
+  void handle_request(const Origin& origin, const DecodedRequest& decoded,
+                      bool is_directory_confirmed);
   void defer_request(const Origin& origin, ByteView request);
   void handle_sale_request(SaleServer& sale, const Origin& origin, const Request& request);
   // Calls `answer` after a ReadIndex, or answers kUnknownSale if the sale is deleted by then.

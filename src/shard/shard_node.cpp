@@ -5,11 +5,6 @@
 #include "tree/message_budget.h"
 
 namespace tallytree {
-namespace {
-
-constexpr Duration kMemoryReleaseInterval = 2ms;
-
-}  // namespace
 
 ShardNode::ShardNode(const TreeConfig& config, const raft::ReplicaConfig& replica_config,
                      Environment& environment, raft::LogStore& store, TimePoint now)
@@ -42,7 +37,7 @@ void ShardNode::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
     leader_->set_time(now);
   }
   if (root_.is_parent(peer)) {
-    root_.handle_frame(peer, frame);
+    root_.handle_frame(peer, frame, now);
   } else {
     ReplicaNode::handle_frame(peer, frame, now);
   }
@@ -73,7 +68,7 @@ void ShardNode::change_leadership(std::optional<raft::Term> term, TimePoint now)
 }
 
 TimePoint ShardNode::flush_role(TimePoint now) {
-  TimePoint deadline = state_.release_deleted_memory() ? now + kMemoryReleaseInterval : kNever;
+  TimePoint deadline = kNever;
   // The uplink's flush can end the session, and the leader then has a Join to send.
   for (std::optional<std::uint64_t> session; session != root_.get_session_number();) {
     session = root_.get_session_number();
@@ -92,10 +87,12 @@ TimePoint ShardNode::flush_role(TimePoint now) {
 }
 
 // A combiner sends its requests again when it learns of the next leader.
-void ShardNode::handle_request(const Origin& origin, ByteView request, TimePoint /*now*/) {
+void ShardNode::handle_requests(Origin origin, std::span<const ByteView> requests,
+                                TimePoint /*now*/) {
   if (leader_ && leader_->is_serving()) {
-    claims_received_ += is_request_of_type<ClaimRequest>(request) ? 1 : 0;
-    leader_->handle_request(origin, request, false);
+    claims_received_ +=
+        std::count_if(requests.begin(), requests.end(), is_request_of_type<ClaimRequest>);
+    leader_->handle_requests(origin, requests);
   }
 }
 

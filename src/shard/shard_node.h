@@ -24,7 +24,7 @@ class ShardNode final : private boost::base_from_member<ShardState>,
  private:
   void change_leadership(std::optional<raft::Term> term, TimePoint now) override;
   [[nodiscard]] TimePoint flush_role(TimePoint now) override;
-  void handle_request(const Origin& origin, ByteView request, TimePoint now) override;
+  void handle_requests(Origin origin, std::span<const ByteView> requests, TimePoint now) override;
   // A shard submits no requests to its uplink.
   void handle_answer(const Origin& /*origin*/, ByteView /*request*/,
                      const Answer& /*answer*/) override {}

@@ -1,6 +1,7 @@
 #include "shard/shard_state.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
 #include "base/invariant.h"
 #include "shard/ledger_snapshot.h"
@@ -15,27 +16,35 @@ Ledger& ShardState::create_ledger(SaleId sale_id, const HashKey& hash_key) {
   return *ledger;
 }
 
-bool ShardState::release_deleted_memory() {
-  if (!deleted_ledgers_.empty() && deleted_ledgers_.back()->keys.release_some_memory()) {
-    deleted_ledgers_.pop_back();
-  }
-  return !deleted_ledgers_.empty();
-}
-
 void ShardState::apply_entry(const raft::LogEntry& entry) {
   ShardObserver* observer =
       observer_ != nullptr && observer_->get_term() == entry.term ? observer_ : nullptr;
+  // Consecutive claims are applied in batches, so that their cache misses overlap.
+  boost::container::static_vector<HashedClaim, kPrefetchCount> claims;
   for (Decoder decoder(entry.command.view); !decoder.is_empty();) {
-    const auto operation = decoder.read<ShardOperation>();
-    if (const auto* claim = std::get_if<ClaimRequest>(&operation)) {
-      apply_claim(*claim, observer);
+    const bool is_claim =
+        decoder.get_remainder().front() == kVariantTag<ShardOperation, ClaimRequest>;
+    if (!is_claim || claims.size() == claims.capacity()) {
+      apply_claims({claims.data(), claims.size()}, observer);
+      claims.clear();
+    }
+    if (is_claim) {
+      decoder.read_bytes(1);
+      HashedClaim& hashed = claims.emplace_back(HashedClaim{decoder.read<ClaimRequest>()});
+      hashed.ledger = find_ledger(hashed.claim.sale_id);
+      if (hashed.ledger != nullptr) {
+        hashed.key_hash = hash_claim_key(hashed.ledger->hash_key, hashed.claim.key);
+        hashed.ledger->keys.prefetch_key(hashed.key_hash);
+      }
       continue;
     }
+    const auto operation = decoder.read<ShardOperation>();
     apply_operation(operation);
     if (observer != nullptr) {
       observer->handle_applied_operation(operation);
     }
   }
+  apply_claims({claims.data(), claims.size()}, observer);
 }
 
 std::vector<SharedBytes> ShardState::create_snapshot() const {
@@ -51,12 +60,7 @@ std::uint64_t ShardState::estimate_snapshot_size() const {
 }
 
 std::unique_ptr<raft::SnapshotLoader> ShardState::create_loader() {
-  return create_ledger_loader([this](LedgerMap ledgers) {
-    for (auto& [sale_id, ledger] : ledgers_) {
-      deleted_ledgers_.push_back(std::move(ledger));
-    }
-    ledgers_ = std::move(ledgers);
-  });
+  return create_ledger_loader([this](LedgerMap ledgers) { ledgers_ = std::move(ledgers); });
 }
 
 Ledger* ShardState::find_ledger(SaleId sale_id) const {
@@ -64,15 +68,15 @@ Ledger* ShardState::find_ledger(SaleId sale_id) const {
   return entry == ledgers_.end() ? nullptr : entry->second.get();
 }
 
-void ShardState::apply_claim(const ClaimRequest& claim, ShardObserver* observer) {
-  std::pair<std::optional<KeyRecord>, bool> result;
-  Ledger* ledger = find_ledger(claim.sale_id);
-  if (ledger != nullptr && !ledger->is_voided(claim.key)) {
-    result = ledger->keys.insert_key(hash_claim_key(ledger->hash_key, claim.key), claim.key,
-                                     claim.quantity);
-  }
-  if (observer != nullptr) {
-    observer->handle_applied_claim(claim, result.first, result.second);
+void ShardState::apply_claims(std::span<const HashedClaim> claims, ShardObserver* observer) {
+  for (const auto& [claim, ledger, key_hash] : claims) {
+    std::pair<std::optional<KeyRecord>, bool> result;
+    if (ledger != nullptr && !ledger->is_voided(claim.key)) {
+      result = ledger->keys.insert_key(key_hash, claim.key, claim.quantity);
+    }
+    if (observer != nullptr) {
+      observer->handle_applied_claim(claim, result.first, result.second);
+    }
   }
 }
 
@@ -99,7 +103,6 @@ void ShardState::apply_operation(const ShardOperation& operation) {
   } else if (const auto* request = std::get_if<VoidRequest>(&operation)) {
     ledger->voided_keys.emplace(request->key);
   } else if (std::holds_alternative<DeleteLedger>(operation)) {
-    deleted_ledgers_.push_back(std::move(ledgers_.at(sale_id)));
     ledgers_.erase(sale_id);
   }
 }

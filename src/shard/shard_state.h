@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "raft/state_machine.h"
@@ -30,8 +31,6 @@ class ShardState final : public raft::StateMachine {
   [[nodiscard]] const LedgerMap& get_ledgers() const { return ledgers_; }
   // An empty ledger is equivalent to none, so a leader may call this ahead of its CreateLedger.
   Ledger& create_ledger(SaleId sale_id, const HashKey& hash_key);
-  // Frees a bounded part of the deleted ledgers. Returns true if more remains.
-  bool release_deleted_memory();
 
   void apply_entry(const raft::LogEntry& entry) override;
   [[nodiscard]] std::vector<SharedBytes> create_snapshot() const override;
@@ -39,12 +38,18 @@ class ShardState final : public raft::StateMachine {
   [[nodiscard]] std::unique_ptr<raft::SnapshotLoader> create_loader() override;
 
  private:
+  struct HashedClaim {
+    ClaimRequest claim;
+    Ledger* ledger = nullptr;
+    std::uint64_t key_hash = 0;
+  };
+
   [[nodiscard]] Ledger* find_ledger(SaleId sale_id) const;
-  void apply_claim(const ClaimRequest& claim, ShardObserver* observer);
+  void apply_claims(std::span<const HashedClaim> claims, ShardObserver* observer);
   void apply_operation(const ShardOperation& operation);
 
   LedgerMap ledgers_;
-  std::vector<std::unique_ptr<Ledger>> deleted_ledgers_;
+
   ShardObserver* observer_ = nullptr;
 };
 

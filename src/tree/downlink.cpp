@@ -70,15 +70,16 @@ void Downlink::handle_frame(NodeId child, ByteView frame, TimePoint now) {
   }
   while (!decoder.is_empty()) {
     const auto run = decoder.read<RequestRun>();
-    Origin origin{state.key, run.lane, state.round, run.first_sequence};
-    for (Decoder requests(run.requests); !requests.is_empty(); ++origin.sequence) {
-      const auto request = requests.read<ByteView>();
-      if (run.lane >= kLaneCount || request.size() > kMaxRequestSize) {
+    requests_.clear();
+    for (Decoder requests(run.requests); !requests.is_empty();) {
+      if (requests_.emplace_back(requests.read<ByteView>()).size() > kMaxRequestSize ||
+          run.lane >= kLaneCount) {
         throw DecodeError("request has an invalid lane or size");
       }
-      state.unanswered_round_count += is_claim_lane(run.lane) ? 1 : 0;
-      handler_.handle_request(origin, request, now);
     }
+    state.unanswered_round_count += is_claim_lane(run.lane) ? requests_.size() : 0;
+    handler_.handle_requests({state.key, run.lane, state.round, run.first_sequence}, requests_,
+                             now);
   }
 }
 

@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <deque>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "base/pacer.h"
@@ -17,7 +18,9 @@ class DownlinkHandler {
   virtual ~DownlinkHandler() = default;
 
   // The arguments are valid only during the call.
-  virtual void handle_request(const Origin& origin, ByteView request, TimePoint now) = 0;
+  // `origin` is that of the first request, and the others have the following sequence numbers.
+  virtual void handle_requests(Origin origin, std::span<const ByteView> requests,
+                               TimePoint now) = 0;
   virtual void handle_messages(NodeId /*child*/, LinkKey /*link*/, ByteView /*messages*/,
                                TimePoint /*now*/) {}
 };
@@ -97,6 +100,7 @@ class Downlink {
   std::vector<Child> children_;
   boost::container::flat_map<NodeId, std::size_t> child_indexes_;
   TimePoint gather_time_ = TimePoint::min();
+  std::vector<ByteView> requests_;
   Bytes frame_;
 };
 

@@ -34,12 +34,13 @@ std::uint64_t ParentLink::record_send(bool is_active, Duration interval, TimePoi
   return ++sent_frame_count_;
 }
 
-void ParentLink::record_header(const DownHeader& header) {
+void ParentLink::record_header(const DownHeader& header, TimePoint now) {
   if (header.echoed_frame_number > sent_frame_count_) {
     throw DecodeError("echoed_frame_number exceeds the number of frames sent");
   }
   while (unechoed_send_times_.size() > sent_frame_count_ - header.echoed_frame_number) {
     unechoed_send_times_.pop_front();
+    last_echo_time_ = now;
   }
   service_ = header.service;
   granted_interval_ = std::chrono::microseconds(header.interval_us);

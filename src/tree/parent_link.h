@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/circular_buffer.hpp>
 #include <cstdint>
 #include <vector>
@@ -15,7 +16,8 @@ namespace tallytree {
 // when the next frame may leave.
 class ParentLink {
  public:
-  // A parent that has not echoed a frame for this long is unresponsive.
+  // A parent that owes an echo and gives none for this long is unresponsive. One that is merely
+  // behind is not: resending its requests elsewhere would add to the load.
   static constexpr Duration kEchoTimeout = 200ms;
 
   explicit ParentLink(NodeId id) : id_(id) {}
@@ -27,7 +29,9 @@ class ParentLink {
 
   // Returns the time at which the parent is, or will be, unresponsive; kNever if it owes no echo.
   [[nodiscard]] TimePoint get_echo_deadline() const {
-    return unechoed_send_times_.empty() ? kNever : unechoed_send_times_.front() + kEchoTimeout;
+    return unechoed_send_times_.empty()
+               ? kNever
+               : std::max(unechoed_send_times_.front(), last_echo_time_) + kEchoTimeout;
   }
   [[nodiscard]] bool is_usable(TimePoint now) const {
     return service_.groups != 0 && now < get_echo_deadline();
@@ -43,7 +47,7 @@ class ParentLink {
   void reset_connection(bool is_connected);
   // Returns the number of the frame.
   std::uint64_t record_send(bool is_active, Duration interval, TimePoint now);
-  void record_header(const DownHeader& header);
+  void record_header(const DownHeader& header, TimePoint now);
   // Returns the records of `update` and of the partial updates before it, once it is complete.
   [[nodiscard]] std::vector<SaleRecord> assemble_update(DirectoryUpdate& update);
 
@@ -56,6 +60,7 @@ class ParentLink {
   Pacer pacer_;
   std::uint64_t sent_frame_count_ = 0;
   TimePoint last_send_time_;
+  TimePoint last_echo_time_;
   bool was_active_ = false;
   boost::circular_buffer<TimePoint> unechoed_send_times_{kMaxUnechoedFrameCount};
   std::vector<SaleRecord> partial_records_;

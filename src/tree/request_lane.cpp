@@ -62,7 +62,8 @@ void RequestLane::rewind(ParentIndex parent, TimePoint before) {
   }
 }
 
-void RequestLane::complete_run(const AnswerRun& run, AnswerHandler& handler) {
+void RequestLane::complete_run(const AnswerRun& run, AnswerHandler& handler, TimePoint now) {
+  const std::size_t previous_pending_count = pending_count_;
   Answer answer = run.answer;
   for (std::uint32_t offset = 0; offset < run.count; ++offset) {
     if (run.answer.grant) {
@@ -76,6 +77,10 @@ void RequestLane::complete_run(const AnswerRun& run, AnswerHandler& handler) {
     }
   }
   release_answered();
+  const bool is_served = run.answer.status < Status::kOverloaded;
+  admission_limit_.record_answers(
+      is_served ? previous_pending_count - std::min(previous_pending_count, pending_count_) : 0,
+      now);
 }
 
 void RequestLane::expire_requests(TimePoint now, AnswerHandler& handler) {

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "tree/admission_limit.h"
 #include "tree/origin.h"
 
 namespace tallytree {
@@ -40,6 +41,11 @@ class RequestLane {
     return head_ < slots_.size() ? slots_[head_].submitted_at + kRequestTimeout : kNever;
   }
 
+  [[nodiscard]] bool is_overloaded(TimePoint now) const {
+    return head_ < slots_.size() &&
+           admission_limit_.is_overloaded(pending_count_, slots_[head_].submitted_at, now);
+  }
+
   // A read shares the slot of an equal read that has not been sent yet. It never shares one that
   // has, because that read may observe a state from before this one started.
   void submit_request(const Origin& origin, ByteView request, TimePoint now);
@@ -49,7 +55,7 @@ class RequestLane {
   // `parent`.
   void rewind(ParentIndex parent, TimePoint before = kNever);
 
-  void complete_run(const AnswerRun& run, AnswerHandler& handler);
+  void complete_run(const AnswerRun& run, AnswerHandler& handler, TimePoint now);
   void expire_requests(TimePoint now, AnswerHandler& handler);
 
  private:
@@ -83,6 +89,7 @@ class RequestLane {
   std::uint64_t first_stream_offset_ = 0;
   std::size_t pending_count_ = 0;
   std::size_t pending_claim_count_ = 0;
+  AdmissionLimit admission_limit_;
   boost::unordered_flat_map<Bytes, SequenceNumber> unsent_reads_;
   boost::unordered_flat_map<SequenceNumber, std::vector<Origin>> merged_origins_;
 };

@@ -41,7 +41,7 @@ Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler
 
 bool Uplink::is_parent(NodeId peer) const { return find_parent(peer).has_value(); }
 
-void Uplink::handle_frame(NodeId parent, ByteView frame) {
+void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
   const auto position = find_parent(parent);
   TALLYTREE_ASSERT(position);
   Route& route = routes_[position->route];
@@ -49,7 +49,7 @@ void Uplink::handle_frame(NodeId parent, ByteView frame) {
   Decoder decoder(frame);
   auto header = decoder.read<DownHeader>();
   const bool is_new_term = header.service.term != candidate.link.get_service().term;
-  candidate.link.record_header(header);
+  candidate.link.record_header(header, now);
   if (is_new_term) {
     abandon_parent(route, position->candidate);
   }
@@ -62,7 +62,7 @@ void Uplink::handle_frame(NodeId parent, ByteView frame) {
     if (is_claim_lane(run.lane) && std::exchange(candidate.is_awaited, false)) {
       candidate.expects_reply = round_clock_.is_busy() && !is_replica(parent);
     }
-    lanes_[run.lane].complete_run(run, handler_);
+    lanes_[run.lane].complete_run(run, handler_, now);
   }
   if (header.directory_update) {
     apply_directory_update(candidate.link, *header.directory_update);
@@ -109,7 +109,8 @@ void Uplink::submit_request(LaneIndex lane, const Origin& origin, ByteView reque
   while (lanes_.size() <= lane) {
     lanes_.emplace_back(static_cast<LaneIndex>(lanes_.size()));
   }
-  if (lanes_[lane].get_pending_count() >= max_pending_counts_[route]) {
+  if (lanes_[lane].get_pending_count() >= max_pending_counts_[route] ||
+      (is_claim_lane(lane) && lanes_[lane].is_overloaded(now))) {
     handler_.handle_answer(origin, request, {Status::kOverloaded});
     return;
   }

@@ -29,7 +29,7 @@ class Uplink {
   [[nodiscard]] bool is_parent(NodeId peer) const;
   void handle_connect(NodeId parent) { reset_connection(parent, true); }
   void handle_disconnect(NodeId parent) { reset_connection(parent, false); }
-  void handle_frame(NodeId parent, ByteView frame);
+  void handle_frame(NodeId parent, ByteView frame, TimePoint now);
   // A busy node starts no round before `gather_time`.
   [[nodiscard]] TimePoint flush(TimePoint now, TimePoint gather_time = TimePoint::min());
   // Returns true while new claims wait for a parent's frame or for the deadline of the last flush.

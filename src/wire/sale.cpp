@@ -22,7 +22,8 @@ bool is_name_character(char character) {
 
 bool is_valid_sale_name(std::string_view name) {
   return !name.empty() && name.size() <= kMaxSaleNameSize && !is_dot_segment(name) &&
-         std::all_of(name.begin(), name.end(), is_name_character);
+         std::all_of(name.begin(), name.end(),
+                     [](char character) { return is_name_character(character); });
 }
 
 bool is_valid_key(std::string_view key) {

@@ -68,8 +68,6 @@ TEST_F(ShardStateTest, RestoresASnapshotThatLaterWritesDoNotChange) {
   const std::vector<SharedBytes> pieces = state.create_snapshot();
   apply(ClaimRequest{kSaleId, 1, "later"});
   apply(DeleteLedger{kSaleId});
-  while (state.release_deleted_memory()) {
-  }
 
   const auto loader = state.create_loader();
   for (const SharedBytes& piece : pieces) {

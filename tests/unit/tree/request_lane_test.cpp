@@ -28,7 +28,7 @@ class RequestLaneTest : public testing::Test, public AnswerHandler {
   }
   void grant_block(SequenceNumber first_sequence, std::uint32_t count, SeatCount first_seat) {
     const Grant grant{.first_seat = first_seat, .quantity = 1};
-    lane.complete_run({2, first_sequence, count, {Status::kGranted, grant}}, *this);
+    lane.complete_run({2, first_sequence, count, {Status::kGranted, grant}}, *this, {});
   }
 
   // Returns the first sequence number and the request count of each run in the next frame.
@@ -86,7 +86,7 @@ TEST_F(RequestLaneTest, MergesAReadOnlyWithAnUnsentRead) {
   EXPECT_THAT(send_frame(0), ElementsAre(Pair(0, 2)));
   lane.rewind(0);
   submit(13, ReadRequest{1});
-  lane.complete_run({2, 0, 1, {Status::kOk}}, *this);
+  lane.complete_run({2, 0, 1, {Status::kOk}}, *this, {});
   EXPECT_THAT(seats, ElementsAre(Pair(10, 0), Pair(11, 0)));
   EXPECT_EQ(lane.get_pending_count(), 2);
 }

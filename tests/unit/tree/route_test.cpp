@@ -11,7 +11,7 @@ class RouteTest : public testing::Test {
     for (const std::uint16_t index : {0, 1}) {
       route.add_candidate({Role::kCombiner, 0, index});
       get_link(index).reset_connection(true);
-      get_link(index).record_header({.service = {.groups = 0b111}});
+      get_link(index).record_header({.service = {.groups = 0b111}}, now);
     }
   }
 
@@ -33,30 +33,30 @@ TEST_F(RouteTest, LeavesASilentParentAndReturnsOnceItIsStable) {
   get_link(0).record_send(true, 1ms, now);
   EXPECT_EQ(select_after(ParentLink::kEchoTimeout - 1ms), 0);
   EXPECT_EQ(select_after(1ms), 1);
-  get_link(0).record_header({.echoed_frame_number = 1, .service = {.groups = 0b111}});
+  get_link(0).record_header({.echoed_frame_number = 1, .service = {.groups = 0b111}}, now);
   EXPECT_EQ(select_after(1ms), 1);
   EXPECT_EQ(select_after(1s), 0);
 }
 
 TEST_F(RouteTest, LeavesAParentThatAloneHasLostAGroup) {
   EXPECT_EQ(select_after(0s), 0);
-  get_link(0).record_header({.service = {.groups = 0b101}});
+  get_link(0).record_header({.service = {.groups = 0b101}}, now);
   EXPECT_EQ(select_after(1ms), 0);
   EXPECT_EQ(select_after(100ms), 1);
 }
 
 TEST_F(RouteTest, StaysWhenEveryParentHasLostTheSameGroup) {
-  get_link(0).record_header({.service = {.groups = 0b101}});
-  get_link(1).record_header({.service = {.groups = 0b101}});
+  get_link(0).record_header({.service = {.groups = 0b101}}, now);
+  get_link(1).record_header({.service = {.groups = 0b101}}, now);
   EXPECT_EQ(select_after(0s), 0);
   EXPECT_EQ(select_after(10s), 0);
 }
 
 TEST_F(RouteTest, FollowsTheHighestTermAtOnce) {
-  get_link(0).record_header({.service = {1, 5}});
-  get_link(1).record_header({});
+  get_link(0).record_header({.service = {1, 5}}, now);
+  get_link(1).record_header({}, now);
   EXPECT_EQ(select_after(0s), 0);
-  get_link(1).record_header({.service = {1, 6}});
+  get_link(1).record_header({.service = {1, 6}}, now);
   EXPECT_EQ(select_after(0s), 1);
 }
 

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+namespace tallytree {
+
+inline constexpr unsigned kMemoryBlockSizeBits = 16;
+inline constexpr std::size_t kMemoryBlockSize = std::size_t{1} << kMemoryBlockSizeBits;
+
+// Uninitialized memory. The last owner may be on any thread.
+using MemoryBlock = std::shared_ptr<void>;
+
+// Returns kMemoryBlockSize bytes from a process-wide pool on transparent huge pages. A first touch
+// of ordinary pages costs a shard more than the rest of a claim; see journal/key-index.md.
+[[nodiscard]] MemoryBlock allocate_pooled_block();
+// Returns `size` bytes from the heap, of which only the touched pages become resident.
+[[nodiscard]] MemoryBlock allocate_heap_block(std::size_t size);
+
+// While it exists, a thread keeps about `reserve_size` bytes of the pool's free blocks resident, so
+// that allocating takes no page fault, and returns the other free blocks to the system.
+class BlockPoolKeeper {
+ public:
+  explicit BlockPoolKeeper(std::size_t reserve_size);
+  BlockPoolKeeper(const BlockPoolKeeper&) = delete;
+  BlockPoolKeeper& operator=(const BlockPoolKeeper&) = delete;
+  ~BlockPoolKeeper();
+
+ private:
+  struct Thread;
+  std::unique_ptr<Thread> thread_;
+};
+
+}  // namespace tallytree
