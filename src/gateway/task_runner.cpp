@@ -50,8 +50,15 @@ bool TaskRunner::handle_answer(const Origin& origin, const Answer& answer) {
   }
   if (answer.status == Status::kOverloaded || answer.status == Status::kUnavailable) {
     finish_task(*task, {answer.status});
-  } else {
+    return true;
+  }
+  try {
     step(answer);
+  } catch (const DecodeError&) {
+    // An exception would leave the lane that calls this with a half-completed slot.
+    if (!task->is_finished) {
+      finish_task(*task, {Status::kUnavailable});
+    }
   }
   return true;
 }
