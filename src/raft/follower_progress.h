@@ -15,6 +15,7 @@ class FollowerProgress {
  public:
   explicit FollowerProgress(const Context& context);
 
+  [[nodiscard]] std::uint8_t get_flags() const { return flags_; }
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
   [[nodiscard]] ReadNumber get_acknowledged_read() const { return acknowledged_read_; }
   // Returns true if the follower is responsive, electable and has been sent every committed entry.
@@ -57,6 +58,7 @@ class FollowerProgress {
   TimePoint heartbeat_time_ = kImmediately;
   std::optional<TimePoint> reply_time_;  // Unset while the follower is absent.
   bool is_electable_ = false;
+  std::uint8_t flags_ = 0;
   std::optional<SnapshotSender> sender_;
   std::uint64_t snapshot_size_ = 0;
 };

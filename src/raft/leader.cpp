@@ -28,11 +28,12 @@ bool Leader::is_established() const { return context_.log.get_applied_index() >=
 
 const FollowerProgress& Leader::get_follower(PeerIndex peer) const { return followers_.at(peer); }
 
-std::optional<PeerIndex> Leader::find_successor(TimePoint now) const {
+std::optional<PeerIndex> Leader::find_successor(std::optional<PeerIndex> required_peer,
+                                                TimePoint now) const {
   // The next replica index comes first, so that repeated transfers reach every replica.
   const PeerIndex next_peer = context_.config.id.index % kPeerCount;
   for (const PeerIndex peer : {next_peer, 1 - next_peer}) {
-    if (followers_[peer].is_healthy(now) &&
+    if (peer == required_peer.value_or(peer) && followers_[peer].is_healthy(now) &&
         followers_[peer].get_match_index() == context_.log.get_last_index()) {
       return peer;
     }

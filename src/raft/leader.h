@@ -24,7 +24,8 @@ class Leader {
   [[nodiscard]] const FollowerProgress& get_follower(PeerIndex peer) const;
   [[nodiscard]] FollowerProgress& get_follower(PeerIndex peer) { return followers_.at(peer); }
   // Returns a healthy follower that has the whole log.
-  [[nodiscard]] std::optional<PeerIndex> find_successor(TimePoint now) const;
+  [[nodiscard]] std::optional<PeerIndex> find_successor(std::optional<PeerIndex> required_peer,
+                                                        TimePoint now) const;
 
   LogIndex append_command(Bytes command);
   [[nodiscard]] ReadNumber request_read();

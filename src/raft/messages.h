@@ -89,6 +89,8 @@ struct AppendReply {
   ReadNumber read_number = 0;
   // The follower has reached its vote floor and is not draining.
   bool is_electable = false;
+  // Opaque to Raft; see Replica::set_own_flags.
+  std::uint8_t flags = 0;
   std::optional<Rejection> rejection;
   std::optional<SnapshotProgress> snapshot;
 };

@@ -190,7 +190,7 @@ void Replica::advance_leader(Leader& leader, TimePoint now) {
   if (const char* reason = leader.poll_failure(now)) {
     resign_leadership(std::nullopt, reason, now);
   } else if (transfer_deadline_) {
-    const std::optional<PeerIndex> successor = leader.find_successor(now);
+    const std::optional<PeerIndex> successor = leader.find_successor(required_successor_, now);
     if (successor || now >= *transfer_deadline_) {
       resign_leadership(successor, "leadership transfer", now);
     }
@@ -299,6 +299,7 @@ void Replica::send_frame(PeerIndex peer, TimePoint now) {
              follower != nullptr && follower->get_send_time(peer) != kNever) {
     frame.append_reply = follower->take_reply();
     frame.append_reply->is_electable = recovery_.is_ready() && !is_draining_;
+    frame.append_reply->flags = own_flags_;
   }
   frame_buffer_.clear();
   append_encoded(frame_buffer_, frame);
@@ -329,15 +330,24 @@ ReadNumber Replica::get_confirmed_read() const {
   return leader != nullptr ? leader->get_confirmed_read() : 0;
 }
 
-bool Replica::transfer_leadership(TimePoint now) {
+std::uint8_t Replica::get_follower_flags(PeerIndex peer, TimePoint now) const {
+  if (!get_leader_term()) {
+    return 0;
+  }
+  const FollowerProgress& follower = std::get<Leader>(role_).get_follower(peer);
+  return follower.is_healthy(now) ? follower.get_flags() : 0;
+}
+
+bool Replica::transfer_leadership(TimePoint now, std::optional<PeerIndex> successor) {
   if (!get_leader_term() || get_status().healthy_replica_count == 1) {
     return false;
   }
-  start_transfer(std::get<Leader>(role_), now);
+  start_transfer(std::get<Leader>(role_), successor, now);
   return true;
 }
 
-void Replica::start_transfer(Leader& leader, TimePoint now) {
+void Replica::start_transfer(Leader& leader, std::optional<PeerIndex> successor, TimePoint now) {
+  required_successor_ = successor;
   transfer_deadline_ = now + kMaxElectionTimeout;
   advance_leader(leader, now);
 }
@@ -348,7 +358,7 @@ void Replica::begin_drain(TimePoint now) {
   }
   election_.disable_campaigns(now);
   if (auto* leader = std::get_if<Leader>(&role_)) {
-    start_transfer(*leader, now);
+    start_transfer(*leader, std::nullopt, now);
   }
 }
 

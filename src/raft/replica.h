@@ -53,10 +53,15 @@ class Replica {
   // everything committed before the request is applied. Valid while get_leader_term() is unchanged.
   [[nodiscard]] ReadNumber get_confirmed_read() const;
 
+  // A follower sends its flags to the leader with every reply. Raft does not interpret them.
+  void set_own_flags(std::uint8_t flags) { own_flags_ = flags; }
+  // Returns 0 unless get_leader_term() and the follower is healthy.
+  [[nodiscard]] std::uint8_t get_follower_flags(PeerIndex peer, TimePoint now) const;
+
   // Starts a transfer of leadership, after which this replica may be elected again. Returns false,
   // with no effect, unless get_leader_term() and a follower is healthy. Otherwise get_leader_term()
   // ends at once.
-  bool transfer_leadership(TimePoint now);
+  bool transfer_leadership(TimePoint now, std::optional<PeerIndex> successor = std::nullopt);
   // Transfers leadership, if held, and stops campaigning.
   void begin_drain(TimePoint now);
   [[nodiscard]] bool is_drained() const;
@@ -80,7 +85,7 @@ class Replica {
   // Follows the term changes and the outcome of election_.
   void update_role(TimePoint now);
   void advance_leader(Leader& leader, TimePoint now);
-  void start_transfer(Leader& leader, TimePoint now);
+  void start_transfer(Leader& leader, std::optional<PeerIndex> successor, TimePoint now);
   void resign_leadership(std::optional<PeerIndex> successor, const char* reason, TimePoint now);
   void compact_log(TimePoint now);
   // Returns the time of the next frame to `peer`, pacing included, or kNever.
@@ -102,6 +107,8 @@ class Replica {
   bool is_draining_ = false;
   // Set while a leader looks for a successor, and then until the successor leads.
   std::optional<TimePoint> transfer_deadline_;
+  std::optional<PeerIndex> required_successor_;
+  std::uint8_t own_flags_ = 0;
   std::uint64_t snapshot_size_estimate_ = 0;
   TimePoint compaction_check_time_;
   LogIndex compacted_index_ = 0;

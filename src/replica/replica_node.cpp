@@ -48,10 +48,12 @@ TimePoint ReplicaNode::flush(TimePoint now) {
   replica_.advance(now);
   observe_leadership(now);
   const TimePoint role_deadline = flush_role(now);
+  const TimePoint handover_deadline = flush_handover(now);
   const TimePoint raft_deadline = replica_.flush(now);
-  // A change of leadership inside Replica::flush is announced by the next call.
-  return replica_.get_leader_term() == leader_term_ ? std::min(role_deadline, raft_deadline)
-                                                    : flush(now);
+  // A change of leadership since flush_role is announced by the next call.
+  return replica_.get_leader_term() == leader_term_
+             ? std::min({role_deadline, handover_deadline, raft_deadline})
+             : flush(now);
 }
 
 void ReplicaNode::begin_drain(TimePoint now) {
@@ -62,6 +64,14 @@ void ReplicaNode::begin_drain(TimePoint now) {
 NodeStatus ReplicaNode::get_status() const {
   const ReplicaStatus replica = replica_.get_status();
   return {.is_ready = replica.is_ready, .replica = replica};
+}
+
+TimePoint ReplicaNode::flush_handover(TimePoint now) {
+  const Downlink::ChildCounts counts = combiners_.count_children(now);
+  NeighborStatus status{.hears_combiners = 2 * counts.heard > counts.known,
+                        .is_sought_by_combiners = 2 * counts.seeking > counts.connected};
+  describe_neighbors(status, now);
+  return handover_.flush(status, now);
 }
 
 void ReplicaNode::observe_leadership(TimePoint now) {

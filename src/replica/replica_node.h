@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "raft/replica.h"
+#include "replica/handover.h"
 #include "tree/downlink.h"
 
 namespace tallytree {
@@ -32,14 +33,18 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   virtual void change_leadership(std::optional<raft::Term> term, TimePoint now) = 0;
   // Proposes entries and sends to everything but the Raft peers.
   [[nodiscard]] virtual TimePoint flush_role(TimePoint now) = 0;
+  // Adds the links to the root or to the shards.
+  virtual void describe_neighbors(NeighborStatus& status, TimePoint now) const = 0;
 
  private:
   // Follows every call that can change the Raft state.
   void observe_leadership(TimePoint now);
+  [[nodiscard]] TimePoint flush_handover(TimePoint now);
 
   NodeId id_;
   raft::Replica replica_;
   Downlink combiners_;
+  Handover handover_{replica_};
   std::optional<raft::Term> leader_term_;
 };
 

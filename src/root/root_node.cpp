@@ -62,6 +62,10 @@ TimePoint RootNode::flush_role(TimePoint now) {
        get_combiners().flush(service, directory, get_root_child_rate(shard_count_), now)});
 }
 
+void RootNode::describe_neighbors(NeighborStatus& status, TimePoint now) const {
+  status.is_sought_by_shard = shards_.count_children(now).seeking > 0;
+}
+
 // A child sends its requests again when it learns of the next leader.
 void RootNode::handle_request(const Origin& origin, ByteView request, TimePoint now) {
   if (leader_) {

@@ -91,6 +91,11 @@ TimePoint ShardNode::flush_role(TimePoint now) {
                   get_combiners().flush(service, nullptr, get_shard_child_rate(shard_count_), now));
 }
 
+void ShardNode::describe_neighbors(NeighborStatus& status, TimePoint now) const {
+  status.reaches_root = root_.has_responsive_parent(now);
+  status.has_lost_root = root_.get_reachable_groups() == 0;
+}
+
 // A combiner sends its requests again when it learns of the next leader.
 void ShardNode::handle_request(const Origin& origin, ByteView request, TimePoint /*now*/) {
   if (leader_ && leader_->is_serving()) {

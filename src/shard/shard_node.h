@@ -24,6 +24,7 @@ class ShardNode final : private boost::base_from_member<ShardState>,
  private:
   void change_leadership(std::optional<raft::Term> term, TimePoint now) override;
   [[nodiscard]] TimePoint flush_role(TimePoint now) override;
+  void describe_neighbors(NeighborStatus& status, TimePoint now) const override;
   void handle_request(const Origin& origin, ByteView request, TimePoint now) override;
   // A shard submits no requests to its uplink.
   void handle_answer(const Origin& /*origin*/, ByteView /*request*/,

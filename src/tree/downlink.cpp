@@ -11,6 +11,8 @@ namespace {
 
 // An echo waits this long for a frame that carries answers.
 constexpr Duration kMaxEchoDelay = 30ms;
+// Longer than the interval between the probes of a child that seeks a leader.
+constexpr Duration kRecentFrameAge = 100ms;
 constexpr std::size_t kAnswerFrameSize = std::size_t{1} << 20U;
 
 bool can_extend_run(const AnswerRun& run, const Origin& origin, const Answer& answer) {
@@ -49,6 +51,8 @@ void Downlink::handle_frame(NodeId child, ByteView frame, TimePoint now) {
   state.directory_cursor = std::max(state.directory_cursor, header.directory_version);
   state.min_interval = std::chrono::microseconds(header.min_interval_us);
   state.is_active = header.is_active;
+  state.is_seeking_leader = header.is_seeking_leader;
+  state.receive_time = now;
   if (child.role == Role::kShard ? !decoder.is_empty() : !header.messages.empty()) {
     throw DecodeError("a shard sends messages only, and every other child requests only");
   }
@@ -118,6 +122,17 @@ Bytes& Downlink::get_outgoing_messages(LinkKey link) {
 
 bool Downlink::has_unsent_answers() const {
   return std::any_of(children_.begin(), children_.end(), has_answers);
+}
+
+Downlink::ChildCounts Downlink::count_children(TimePoint now) const {
+  ChildCounts counts{.known = children_.size()};
+  for (const Child& child : children_) {
+    const bool is_heard = child.receive_time > now - kRecentFrameAge;
+    counts.connected += child.is_connected ? 1 : 0;
+    counts.heard += is_heard ? 1 : 0;
+    counts.seeking += is_heard && child.is_seeking_leader ? 1 : 0;
+  }
+  return counts;
 }
 
 void Downlink::close_run(Child& child) {

@@ -48,6 +48,15 @@ class Downlink {
   [[nodiscard]] Bytes& get_outgoing_messages(LinkKey link);
   [[nodiscard]] bool has_unsent_answers() const;
 
+  struct ChildCounts {
+    std::size_t known = 0;  // Includes the children that have disconnected.
+    std::size_t connected = 0;
+    // The children whose last frame is recent, and those of them that seek a leader.
+    std::size_t heard = 0;
+    std::size_t seeking = 0;
+  };
+  [[nodiscard]] ChildCounts count_children(TimePoint now) const;
+
  private:
   static constexpr LinkKey kMaxChildCount = 1U << 16U;
 
@@ -57,6 +66,8 @@ class Downlink {
     LinkKey key = 0;
     bool is_connected = false;
     bool is_active = false;
+    bool is_seeking_leader = false;
+    TimePoint receive_time = TimePoint::min();
     Duration min_interval{};
     Pacer pacer;
     std::uint64_t received_frame_number = 0;

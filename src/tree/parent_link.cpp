@@ -21,6 +21,10 @@ TimePoint ParentLink::get_heartbeat_time(bool is_active, bool has_requests) cons
   return last_send_time_ + (has_requests ? kBusyHeartbeatInterval : kIdleHeartbeatInterval);
 }
 
+TimePoint ParentLink::get_probe_time() const {
+  return unechoed_send_times_.empty() ? last_send_time_ + kBusyHeartbeatInterval : kNever;
+}
+
 void ParentLink::reset_connection(bool is_connected) {
   *this = ParentLink(id_);
   is_connected_ = is_connected;

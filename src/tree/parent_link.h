@@ -39,6 +39,8 @@ class ParentLink {
   }
   // Returns when a frame is due even if there is nothing to carry.
   [[nodiscard]] TimePoint get_heartbeat_time(bool is_active, bool has_requests) const;
+  // Returns when the next frame of a child that seeks a leader is due.
+  [[nodiscard]] TimePoint get_probe_time() const;
 
   void reset_connection(bool is_connected);
   // Returns the number of the frame.

@@ -18,6 +18,11 @@ bool is_outranked_by(const Service& service, const Service& other) {
 
 }  // namespace
 
+bool Route::has_eligible_parent() const {
+  return std::any_of(candidates_.begin(), candidates_.end(),
+                     [](const Candidate& candidate) { return candidate.is_eligible; });
+}
+
 TimePoint Route::select_parents(bool has_pending_requests, TimePoint now) {
   TimePoint deadline = kNever;
   Candidate* current = nullptr;

@@ -35,6 +35,8 @@ class Route {
   [[nodiscard]] LaneIndex get_first_lane() const { return first_lane_; }
   [[nodiscard]] LaneIndex get_end_lane() const { return end_lane_; }
 
+  [[nodiscard]] bool has_eligible_parent() const;
+
   // Updates is_eligible and is_active. Returns when the result can next change without input.
   TimePoint select_parents(bool has_pending_requests, TimePoint now);
 

@@ -17,7 +17,7 @@ GroupIndex get_replica_group(NodeId id) {
 }  // namespace
 
 Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler& handler)
-    : environment_(environment), handler_(handler) {
+    : environment_(environment), handler_(handler), is_shard_replica_(is_replica(config.id)) {
   for (const NodeId peer : list_dialed_peers(config)) {
     if (is_same_group(peer, config.id)) {
       continue;
@@ -103,6 +103,13 @@ void Uplink::submit_request(LaneIndex lane, const Origin& origin, ByteView reque
   lanes_[lane].submit_request(origin, request, now);
 }
 
+bool Uplink::has_responsive_parent(TimePoint now) const {
+  const auto& candidates = routes_.front().get_candidates();
+  return std::any_of(candidates.begin(), candidates.end(), [now](const auto& candidate) {
+    return candidate.is_active && candidate.link.is_usable(now + ParentLink::kEchoTimeout / 2);
+  });
+}
+
 NodeStatus Uplink::get_status() const {
   NodeStatus status{.sale_count = directory_.get_live_count()};
   for (const Route& route : routes_) {
@@ -148,6 +155,11 @@ std::span<RequestLane> Uplink::get_lanes(const Route& route) {
 
 Duration Uplink::get_interval(const ParentLink& link) const {
   return std::max(min_interval_, link.get_granted_interval());
+}
+
+bool Uplink::is_seeking_leader(const Route& route) const {
+  return is_enabled_ && is_replica(route.get_candidates().front().link.get_id()) &&
+         !route.has_eligible_parent();
 }
 
 void Uplink::reset_connection(NodeId parent, bool is_connected) {
@@ -196,8 +208,7 @@ TimePoint Uplink::update_route(Route& route, TimePoint now) {
       lanes.begin(), lanes.end(), [](const auto& lane) { return lane.get_pending_count() > 0; });
   const TimePoint deadline = route.select_parents(has_pending_requests, now);
   auto& candidates = route.get_candidates();
-  const bool has_eligible_parent = std::any_of(candidates.begin(), candidates.end(),
-                                               [](const auto& other) { return other.is_eligible; });
+  const bool has_eligible_parent = route.has_eligible_parent();
   for (std::size_t index = 0; index < candidates.size(); ++index) {
     const Route::Candidate& candidate = candidates[index];
     if (candidate.is_active) {
@@ -227,10 +238,13 @@ TimePoint Uplink::flush_route(Route& route, TimePoint now) {
     const Route::Candidate& candidate = candidates[index];
     const ParentLink& link = candidate.link;
     const auto get_frame_time = [&] {
-      TimePoint time = link.get_heartbeat_time(candidate.is_active && is_enabled_,
-                                               candidate.has_requests && is_waiting);
+      TimePoint time =
+          link.get_heartbeat_time(candidate.is_active && is_enabled_,
+                                  is_shard_replica_ || (candidate.has_requests && is_waiting));
       if (candidate.is_active) {
         time = std::min(time, get_data_time(route, link));
+      } else if (is_seeking_leader(route)) {
+        time = std::min(time, link.get_probe_time());
       }
       return std::max(time, link.get_send_time());
     };
@@ -266,6 +280,7 @@ void Uplink::send_frame(Route& route, RequestLane::ParentIndex parent, TimePoint
       .directory_version = directory_.get_version(),
       .min_interval_us = static_cast<std::uint32_t>(min_interval_ / 1us),
       .is_active = is_active,
+      .is_seeking_leader = is_seeking_leader(route),
       .messages = candidate.is_active ? ByteView(outgoing_messages_) : ByteView()};
   frame_.clear();
   append_encoded(frame_, header);

@@ -42,6 +42,8 @@ class Uplink {
   [[nodiscard]] std::uint64_t get_session_number() const { return session_number_; }
 
   [[nodiscard]] const SaleDirectory& get_directory() const { return directory_; }
+  // Returns true if an active parent owes no echo that is older than half of its timeout.
+  [[nodiscard]] bool has_responsive_parent(TimePoint now) const;
   // These three describe the routes as of the last flush.
   [[nodiscard]] GroupMask get_reachable_groups() const { return reachable_groups_; }
   [[nodiscard]] double get_message_rate() const { return message_rate_; }
@@ -58,6 +60,7 @@ class Uplink {
   [[nodiscard]] std::optional<ParentPosition> find_parent(NodeId peer) const;
   [[nodiscard]] std::span<RequestLane> get_lanes(const Route& route);
   [[nodiscard]] Duration get_interval(const ParentLink& link) const;
+  [[nodiscard]] bool is_seeking_leader(const Route& route) const;
   void reset_connection(NodeId parent, bool is_connected);
   void abandon_parent(Route& route, RequestLane::ParentIndex parent);
   void start_session();
@@ -77,6 +80,8 @@ class Uplink {
   std::vector<std::size_t> max_pending_counts_;
   Duration min_interval_{};
   bool is_enabled_ = true;
+  // A shard replica keeps checking the root while idle, so that Handover has a current view.
+  bool is_shard_replica_;
   Bytes outgoing_messages_;
   std::uint64_t session_number_ = 0;
   GroupMask reachable_groups_ = 0;

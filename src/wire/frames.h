@@ -37,6 +37,8 @@ struct UpHeader {
   std::uint32_t min_interval_us = 0;
   // False on a backup link.
   bool is_active = false;
+  // Towards a replica: the child reaches no leader of that replica's group.
+  bool is_seeking_leader = false;
   // Consecutive ShardMessages; empty on other links.
   ByteView messages;
 };

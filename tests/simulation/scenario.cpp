@@ -23,7 +23,10 @@ Mode draw_mode(Random& random) {
   if (permille < 120) {
     return Mode::kDataLoss;
   }
-  return permille < 240 ? Mode::kSingleFault : Mode::kMixedFaults;
+  if (permille < 180) {
+    return Mode::kPartialCut;
+  }
+  return permille < 300 ? Mode::kSingleFault : Mode::kMixedFaults;
 }
 
 std::vector<TreeConfig> draw_nodes(Random& random, int gateway_count) {
