@@ -14,7 +14,9 @@ using RecordStep = std::function<void(const SaleRecord&)>;
 void use_record(TaskRunner& runner, const TaskPointer& task, const std::string& sale,
                 const RecordStep& step) {
   const SaleRecord* record = runner.get_directory().find_by_name(sale);
-  if (record == nullptr || record->state == SaleState::kDeleted) {
+  if (record == nullptr && task->is_directory_incomplete) {
+    runner.finish_task(*task, {Status::kDataLoss});
+  } else if (record == nullptr || record->state == SaleState::kDeleted) {
     runner.finish_task(*task, {Status::kUnknownSale});
   } else {
     step(*record);

@@ -37,6 +37,7 @@ void TaskRunner::wait_for_directory(const TaskPointer& task, const Answer& answe
 void TaskRunner::synchronize_directory(const TaskPointer& task, Step step) {
   send_request(task, kRootGroup, SyncRequest{},
                [this, task, next_step = std::move(step)](const Answer& answer) {
+                 task->is_directory_incomplete = answer.status == Status::kDataLoss;
                  wait_for_directory(task, answer, next_step);
                });
 }

@@ -17,6 +17,8 @@ struct Task {
   bool is_claim = false;
   TimePoint deadline;
   bool is_finished = false;
+  // Set by synchronize_directory if the root may have lost the record of a sale.
+  bool is_directory_incomplete = false;
 };
 using TaskPointer = std::shared_ptr<Task>;
 

@@ -25,6 +25,7 @@ RootLeader::RootLeader(const Context& context, raft::Term term)
       settle_rounds_(context.state, sessions_, context.combiners),
       unchecked_shards_(get_group_bit(context.shard_count) - 1),
       reads_(context.replica),
+      sync_requests_(context.replica),
       confirmed_actions_(context.replica) {
   context_.state.set_observer(this);
   for (const auto& [version, record] : context_.state.get_directory().get_records()) {
@@ -42,7 +43,7 @@ void RootLeader::handle_request(const Origin& origin, ByteView request, TimePoin
   if (const auto* read = std::get_if<ReadRequest>(&decoded)) {
     reads_.add_item({read->sale_id, origin});
   } else if (std::holds_alternative<SyncRequest>(decoded)) {
-    confirmed_actions_.add_item([this, origin] { answer_with_version(origin, Status::kOk); });
+    sync_requests_.add_item(origin);
   } else if (const auto* creation = std::get_if<CreateRequest>(&decoded)) {
     queue_creation(origin, *creation, now);
   } else if (const auto* control = std::get_if<ControlRequest>(&decoded)) {
@@ -80,6 +81,9 @@ TimePoint RootLeader::flush(TimePoint now) {
   if (unchecked_shards_ != 0) {
     return settle_rounds_.get_deadline();
   }
+  sync_requests_.release_confirmed([this](const Origin& origin) {
+    answer_with_version(origin, has_lost_commits_ ? Status::kDataLoss : Status::kOk);
+  });
   propose_cut();
   for (; !queued_commands_.empty(); queued_commands_.pop_front()) {
     propose(queued_commands_.front().command);
@@ -196,6 +200,7 @@ void RootLeader::detect_lost_commits(std::uint8_t shard, const Join& join) {
         "refusing new ones",
         shard);
     propose(FailDirectoryCommand{seen_version});
+    has_lost_commits_ = true;
     settle_rounds_.declare_lost_commits();
   }
 }

@@ -61,13 +61,15 @@ class RootLeader final : private RootObserver {
   raft::Term term_;
   ShardSessions sessions_;
   SettleRounds settle_rounds_;
-  // If the root has lost commits, only a shard can know. No seat is granted and no sale is changed
-  // until every shard has joined in this term.
+  // If the root has lost commits, only a shard can know. No seat is granted, and no sale is
+  // changed or called unknown, until every shard has joined in this term.
   GroupMask unchecked_shards_ = 0;
+  bool has_lost_commits_ = context_.state.has_lost_commits();
   boost::container::flat_map<std::pair<SaleId, std::uint8_t>, Report> reports_;
   std::uint32_t cut_count_ = 0;
   std::vector<SaleId> sealed_sales_;
   ReadQueue<std::pair<SaleId, Origin>> reads_;
+  ReadQueue<Origin> sync_requests_;
   ReadQueue<std::function<void()>> confirmed_actions_;
   std::deque<AdminCommand> queued_commands_;
   std::deque<AdminCommand> proposed_commands_;

@@ -42,6 +42,7 @@ class RootState final : public raft::StateMachine {
   [[nodiscard]] const SaleDirectory& get_directory() const { return data_.directory; }
   // Has every sale that is not deleted.
   [[nodiscard]] const auto& get_allocations() const { return data_.allocations; }
+  [[nodiscard]] bool has_lost_commits() const { return data_.has_lost_commits; }
   [[nodiscard]] std::optional<WallTime> get_next_opening_time() const;
 
   void apply_entry(const raft::LogEntry& entry) override;

@@ -102,10 +102,10 @@ void SettleRounds::send_request(std::uint8_t shard, const RoundMap::value_type& 
 
 bool SettleRounds::refuse_readers(SaleId sale_id, const std::vector<Origin>& readers) {
   const SaleRecord* record = state_.get_directory().find_by_id(sale_id);
-  const bool has_failed =
-      record != nullptr && (record->state == SaleState::kFailed ||
-                            (has_lost_commits_ && record->state < SaleState::kSealed));
-  if (record != nullptr && record->state != SaleState::kDeleted && !has_failed) {
+  // A gateway has seen this id committed, and a deleted sale keeps its record.
+  const bool has_failed = record == nullptr || record->state == SaleState::kFailed ||
+                          (has_lost_commits_ && record->state < SaleState::kSealed);
+  if (!has_failed && record->state != SaleState::kDeleted) {
     return false;
   }
   for (const Origin& reader : readers) {

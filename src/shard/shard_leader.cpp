@@ -49,8 +49,11 @@ void ShardLeader::handle_request(const Origin& origin, ByteView request,
   const SaleId sale_id = get_request_sale_id(decoded);
   SaleServer* sale = find_sale(sale_id);
   if (sale == nullptr) {
-    if (is_directory_confirmed || directory_.find_by_id(sale_id) != nullptr) {
+    if (directory_.find_by_id(sale_id) != nullptr) {
       context_.combiners.send_answer(origin, {Status::kUnknownSale});
+    } else if (is_directory_confirmed) {
+      // A gateway has seen this id committed, so the root has lost it.
+      context_.combiners.send_answer(origin, {Status::kDataLoss});
     } else {
       defer_request(origin, request);
     }

@@ -21,7 +21,10 @@ TimePoint ParentLink::get_heartbeat_time(bool is_active, bool has_requests) cons
   return last_send_time_ + (has_requests ? kBusyHeartbeatInterval : kIdleHeartbeatInterval);
 }
 
-TimePoint ParentLink::get_probe_time() const {
+TimePoint ParentLink::get_probe_time(bool is_seeking_leader) const {
+  if (!is_seeking_leader) {
+    return was_seeking_leader_ ? last_send_time_ : kNever;
+  }
   return unechoed_send_times_.empty() ? last_send_time_ + kBusyHeartbeatInterval : kNever;
 }
 

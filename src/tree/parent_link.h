@@ -39,12 +39,13 @@ class ParentLink {
   }
   // Returns when a frame is due even if there is nothing to carry.
   [[nodiscard]] TimePoint get_heartbeat_time(bool is_active, bool has_requests) const;
-  // Returns when the next frame of a child that seeks a leader is due.
-  [[nodiscard]] TimePoint get_probe_time() const;
+  // Returns when a frame is due that repeats or withdraws UpHeader::is_seeking_leader.
+  [[nodiscard]] TimePoint get_probe_time(bool is_seeking_leader) const;
 
   void reset_connection(bool is_connected);
   // Returns the number of the frame.
   std::uint64_t record_send(bool is_active, Duration interval, TimePoint now);
+  void record_probe(bool is_seeking_leader) { was_seeking_leader_ = is_seeking_leader; }
   void record_header(const DownHeader& header);
   // Returns the records of `update` and of the partial updates before it, once it is complete.
   [[nodiscard]] std::vector<SaleRecord> assemble_update(DirectoryUpdate& update);
@@ -59,6 +60,7 @@ class ParentLink {
   std::uint64_t sent_frame_count_ = 0;
   TimePoint last_send_time_;
   bool was_active_ = false;
+  bool was_seeking_leader_ = false;
   boost::circular_buffer<TimePoint> unechoed_send_times_{kMaxUnechoedFrameCount};
   std::vector<SaleRecord> partial_records_;
 };

@@ -232,6 +232,7 @@ TimePoint Uplink::flush_route(Route& route, TimePoint now) {
   const bool has_choice =
       is_waiting && std::count_if(candidates.begin(), candidates.end(), is_active) > 1;
   const std::size_t start = has_choice ? environment_.generate_random() % candidates.size() : 0;
+  const bool is_seeking = is_seeking_leader(route);
   TimePoint deadline = kNever;
   for (std::size_t offset = 0; offset < candidates.size(); ++offset) {
     const auto index = static_cast<RequestLane::ParentIndex>((start + offset) % candidates.size());
@@ -243,9 +244,8 @@ TimePoint Uplink::flush_route(Route& route, TimePoint now) {
                                   is_shard_replica_ || (candidate.has_requests && is_waiting));
       if (candidate.is_active) {
         time = std::min(time, get_data_time(route, link));
-      } else if (is_seeking_leader(route)) {
-        time = std::min(time, link.get_probe_time());
       }
+      time = std::min(time, link.get_probe_time(is_seeking));
       return std::max(time, link.get_send_time());
     };
     TimePoint frame_time = get_frame_time();
@@ -282,6 +282,7 @@ void Uplink::send_frame(Route& route, RequestLane::ParentIndex parent, TimePoint
       .is_active = is_active,
       .is_seeking_leader = is_seeking_leader(route),
       .messages = candidate.is_active ? ByteView(outgoing_messages_) : ByteView()};
+  candidate.link.record_probe(header.is_seeking_leader);
   frame_.clear();
   append_encoded(frame_, header);
   if (candidate.is_active) {

@@ -65,7 +65,8 @@ struct ReadRequest {
   SaleId sale_id = 0;
 };
 
-// Answered with the directory version, like the two requests below.
+// Answered with the directory version, like the two requests below. The status is kDataLoss if the
+// root has lost commits.
 struct SyncRequest {};
 
 // `expected_version` is the sale's version, or 0 for a new sale. It keeps a delayed copy of a

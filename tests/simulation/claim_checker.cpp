@@ -29,6 +29,9 @@ void Checker::check_claim(const Claim& claim, Step start, const ClaimResult& res
   const bool is_refusal = result.status == Status::kSoldOut || result.status == Status::kClosed;
   require(!is_refusal || !key.granted.is_known(),
           "a winner is refused: {}/{} holds a seat and got {}", sale.name, key.key, result.status);
+  require(result.status != Status::kUnknownSale || !key.granted.is_known_before(start) ||
+              sale.delete_requested.is_known(),
+          "{}/{} holds a seat and got unknown_sale", sale.name, key.key);
   if (context_.has_lost_data || check_common_status(sale, start, result.status)) {
     return;
   }

@@ -28,6 +28,7 @@ class Simulation {
 
   void run_phases() {
     cluster_.initialize_groups();
+    const std::uint64_t first_term_sum = sum_terms();
     run_monitor();
     run_fault_phase();
     if (context_.scenario.mode == Mode::kDataLoss) {
@@ -38,6 +39,8 @@ class Simulation {
     audit_.check_sales();
     require(context_.scheduler.run_until([this] { return !find_missing_alarm(); }, kAlarmTimeout),
             "a gateway has no alarm at the end");
+    require(context_.scenario.mode != Mode::kNoFaults || sum_terms() == first_term_sum,
+            "a leader changed without a fault");
     record_maxima();
   }
 
@@ -126,6 +129,14 @@ class Simulation {
       }
     }
     return missing;
+  }
+
+  [[nodiscard]] std::uint64_t sum_terms() const {
+    std::uint64_t sum = 0;
+    for (const Cluster::Group& group : cluster_.get_groups()) {
+      sum += group.front()->get_status().replica->term;
+    }
+    return sum;
   }
 
   void record_maxima() {
