@@ -38,6 +38,7 @@ void TaskRunner::wait_for_directory(const TaskPointer& task, const Answer& answe
 void TaskRunner::synchronize_directory(const TaskPointer& task, Step step) {
   send_request(task, kRootGroup, SyncRequest{},
                [this, task, next_step = std::move(step)](const Answer& answer) {
+                 task->is_directory_incomplete = answer.status == Status::kDataLoss;
                  wait_for_directory(task, answer, next_step);
                });
 }
@@ -51,8 +52,15 @@ bool TaskRunner::handle_answer(const Origin& origin, const Answer& answer) {
   }
   if (answer.status == Status::kOverloaded || answer.status == Status::kUnavailable) {
     finish_task(*task, {answer.status});
-  } else {
+    return true;
+  }
+  try {
     step(answer);
+  } catch (const DecodeError&) {
+    // An exception would leave the lane that calls this with a half-completed slot.
+    if (!task->is_finished) {
+      finish_task(*task, {Status::kUnavailable});
+    }
   }
   return true;
 }

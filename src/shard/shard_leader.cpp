@@ -74,8 +74,11 @@ void ShardLeader::handle_request(const Origin& origin, const DecodedRequest& dec
                                  bool is_directory_confirmed) {
   const auto& [request, decoded, sale_id, sale, key_hash] = decoded_request;
   if (sale == nullptr) {
-    if (is_directory_confirmed || directory_.find_by_id(sale_id) != nullptr) {
+    if (directory_.find_by_id(sale_id) != nullptr) {
       context_.combiners.send_answer(origin, {Status::kUnknownSale});
+    } else if (is_directory_confirmed) {
+      // A gateway has seen this id committed, so the root has lost it.
+      context_.combiners.send_answer(origin, {Status::kDataLoss});
     } else {
       defer_request(origin, request);
     }

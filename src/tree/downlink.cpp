@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "base/knob.h"
 #include "tree/message_budget.h"
 
 namespace tallytree {
@@ -11,13 +12,16 @@ namespace {
 
 // An echo waits this long for a frame that carries answers.
 constexpr Duration kMaxEchoDelay = 30ms;
-// The first answer to a round waits this long for the last, which bounds the delay that a slow
-// shard causes to the others.
-constexpr Duration kMaxRoundAnswerDelay = 6ms;
+// The first answer to a round waits this part of the child's round timeout for the last, which
+// bounds the delay that a slow shard causes to the others. A combiner waits a shorter part of it
+// for that child's next round before it starts its own.
+constexpr int kAnswerDelayDivisor = 2;
+constexpr int kGatherDelayDivisor = 4;
 // Answers that can share a later frame wait this long for it.
 constexpr Duration kMaxAnswerDelay = 20ms;
-// A combiner waits this long for a child's next round before it starts its own.
-constexpr Duration kMaxGatherDelay = 4ms;
+
+// Longer than the interval between the probes of a child that seeks a leader.
+constexpr Duration kRecentFrameAge = 100ms;
 constexpr std::size_t kAnswerFrameSize = std::size_t{1} << 20U;
 
 bool can_extend_run(const AnswerRun& run, const Origin& origin, const Answer& answer) {
@@ -57,11 +61,14 @@ void Downlink::handle_frame(NodeId child, ByteView frame, TimePoint now) {
   state.min_interval = std::chrono::microseconds(header.min_interval_us);
   state.is_active = header.is_active;
   state.reply_deadline = TimePoint::min();
-  if (header.is_in_round) {
+  if (header.round_timeout_us > 0) {
     state.is_in_round = true;
+    state.round_timeout = std::chrono::microseconds(header.round_timeout_us);
     ++state.round;
     state.unanswered_round_count = 0;
   }
+  state.is_seeking_leader = header.is_seeking_leader;
+  state.receive_time = now;
   if (child.role == Role::kShard ? !decoder.is_empty() : !header.messages.empty()) {
     throw DecodeError("a shard sends messages only, and every other child requests only");
   }
@@ -70,14 +77,20 @@ void Downlink::handle_frame(NodeId child, ByteView frame, TimePoint now) {
   }
   while (!decoder.is_empty()) {
     const auto run = decoder.read<RequestRun>();
+    if (run.lane >= kLaneCount) {
+      throw DecodeError("request run has an invalid lane");
+    }
     requests_.clear();
     for (Decoder requests(run.requests); !requests.is_empty();) {
-      if (requests_.emplace_back(requests.read<ByteView>()).size() > kMaxRequestSize ||
-          run.lane >= kLaneCount) {
-        throw DecodeError("request has an invalid lane or size");
+      if (requests_.emplace_back(requests.read<ByteView>()).size() > kMaxRequestSize) {
+        throw DecodeError("request exceeds kMaxRequestSize");
       }
     }
-    state.unanswered_round_count += is_claim_lane(run.lane) ? requests_.size() : 0;
+    // A round does not wait for a group that has no leader.
+    const bool is_awaited =
+        is_claim_lane(run.lane) && (state.announced_service.value_or(Service()).groups &
+                                    get_group_bit(get_lane_group(run.lane))) != 0;
+    state.unanswered_round_count += is_awaited ? requests_.size() : 0;
     handler_.handle_requests({state.key, run.lane, state.round, run.first_sequence}, requests_,
                              now);
   }
@@ -98,7 +111,9 @@ TimePoint Downlink::flush(const Service& service, const SaleDirectory* directory
     if (has_answers(child)) {
       child.answer_deadline =
           std::min(child.answer_deadline,
-                   now + (child.has_claim_answers ? kMaxRoundAnswerDelay : kMaxAnswerDelay));
+                   now + (child.has_claim_answers
+                              ? child.round_timeout / kAnswerDelayDivisor
+                              : kMaxAnswerDelay + child.round_timeout / kAnswerDelayDivisor));
     }
     TimePoint frame_time = get_frame_time(child, service, directory);
     while (frame_time <= now && environment_.is_writable(child.id)) {
@@ -147,6 +162,17 @@ Bytes& Downlink::get_outgoing_messages(LinkKey link) {
 
 bool Downlink::has_unsent_answers() const {
   return std::any_of(children_.begin(), children_.end(), has_answers);
+}
+
+Downlink::ChildCounts Downlink::count_children(TimePoint now) const {
+  ChildCounts counts{.known = children_.size()};
+  for (const Child& child : children_) {
+    const bool is_heard = child.receive_time > now - kRecentFrameAge;
+    counts.connected += child.is_connected ? 1 : 0;
+    counts.heard += is_heard ? 1 : 0;
+    counts.seeking += is_heard && child.is_seeking_leader ? 1 : 0;
+  }
+  return counts;
 }
 
 void Downlink::close_run(Child& child) {
@@ -205,7 +231,7 @@ void Downlink::send_frame(Child& child, DownHeader header, const SaleDirectory* 
     frame_ += child.answers;
     child.answers.clear();
     if (std::exchange(child.has_claim_answers, false) && std::exchange(child.is_in_round, false)) {
-      child.reply_deadline = now + kMaxGatherDelay;
+      child.reply_deadline = now + child.round_timeout / KNOB("TT_G", 4);
     }
     child.has_request_answers = false;
     child.answer_deadline = kNever;

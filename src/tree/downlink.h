@@ -53,6 +53,15 @@ class Downlink {
   // Returns until when, as of the last flush, a child's reply to its round's answers is expected.
   [[nodiscard]] TimePoint get_gather_time() const { return gather_time_; }
 
+  struct ChildCounts {
+    std::size_t known = 0;  // Includes the children that have disconnected.
+    std::size_t connected = 0;
+    // The children whose last frame is recent, and those of them that seek a leader.
+    std::size_t heard = 0;
+    std::size_t seeking = 0;
+  };
+  [[nodiscard]] ChildCounts count_children(TimePoint now) const;
+
  private:
   static constexpr LinkKey kMaxChildCount = 1U << 16U;
 
@@ -62,6 +71,8 @@ class Downlink {
     LinkKey key = 0;
     bool is_connected = false;
     bool is_active = false;
+    bool is_seeking_leader = false;
+    TimePoint receive_time = TimePoint::min();
     Duration min_interval{};
     Pacer pacer;
     std::uint64_t received_frame_number = 0;
@@ -70,6 +81,7 @@ class Downlink {
     // The child's last frame with claims. A child that is in a round gets one frame that answers
     // all.
     bool is_in_round = false;
+    Duration round_timeout{};
     std::uint8_t round = 0;
     std::size_t unanswered_round_count = 0;
     TimePoint reply_deadline = TimePoint::min();

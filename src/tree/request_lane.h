@@ -33,6 +33,8 @@ class RequestLane {
   [[nodiscard]] LaneIndex get_index() const { return index_; }
   [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
   [[nodiscard]] std::size_t get_pending_claim_count() const { return pending_claim_count_; }
+  // Exact, except that after a rewind it can include requests that are sent or answered.
+  [[nodiscard]] std::size_t estimate_unsent_count() const { return slots_.size() - send_position_; }
   // Returns when the oldest request that awaits sending was submitted, or kNever.
   [[nodiscard]] TimePoint get_oldest_unsent_time() const {
     return send_position_ < slots_.size() ? slots_[send_position_].submitted_at : kNever;

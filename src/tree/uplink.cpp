@@ -18,7 +18,10 @@ GroupIndex get_replica_group(NodeId id) {
 }  // namespace
 
 Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler& handler)
-    : environment_(environment), handler_(handler), uses_rounds_(config.pacing == Pacing::kRounds) {
+    : environment_(environment),
+      handler_(handler),
+      is_shard_replica_(is_replica(config.id)),
+      uses_rounds_(config.pacing == Pacing::kRounds) {
   for (const NodeId peer : list_dialed_peers(config)) {
     if (is_same_group(peer, config.id)) {
       continue;
@@ -84,7 +87,11 @@ TimePoint Uplink::flush(TimePoint now, TimePoint gather_time) {
   for (Route& route : routes_) {
     deadline = std::min(deadline, update_route(route, now));
   }
-  const TimePoint round_time = round_clock_.get_start_time(awaits_answers(), gather_time);
+  const bool is_round_open = awaits_answers();
+  if (!is_round_open) {
+    round_clock_.end_round(now);
+  }
+  const TimePoint round_time = round_clock_.get_start_time(is_round_open, gather_time);
   has_started_round_ = false;
   for (Route& route : routes_) {
     const bool carries_claims = route.get_end_lane() > get_request_lane(get_shard_group(0));
@@ -115,6 +122,13 @@ void Uplink::submit_request(LaneIndex lane, const Origin& origin, ByteView reque
     return;
   }
   lanes_[lane].submit_request(origin, request, now);
+}
+
+bool Uplink::has_responsive_parent(TimePoint now) const {
+  const auto& candidates = routes_.front().get_candidates();
+  return std::any_of(candidates.begin(), candidates.end(), [now](const auto& candidate) {
+    return candidate.is_active && candidate.link.is_usable(now + ParentLink::kEchoTimeout / 2);
+  });
 }
 
 NodeStatus Uplink::get_status() const {
@@ -164,6 +178,11 @@ Duration Uplink::get_interval(const ParentLink& link) const {
   return std::max(min_interval_, link.get_granted_interval());
 }
 
+bool Uplink::is_seeking_leader(const Route& route) const {
+  return is_enabled_ && is_replica(route.get_candidates().front().link.get_id()) &&
+         !route.has_eligible_parent();
+}
+
 void Uplink::reset_connection(NodeId parent, bool is_connected) {
   const auto position = find_parent(parent);
   TALLYTREE_ASSERT(position);
@@ -210,8 +229,7 @@ TimePoint Uplink::update_route(Route& route, TimePoint now) {
       lanes.begin(), lanes.end(), [](const auto& lane) { return lane.get_pending_count() > 0; });
   const TimePoint deadline = route.select_parents(has_pending_requests, now);
   auto& candidates = route.get_candidates();
-  const bool has_eligible_parent = std::any_of(candidates.begin(), candidates.end(),
-                                               [](const auto& other) { return other.is_eligible; });
+  const bool has_eligible_parent = route.has_eligible_parent();
   for (std::size_t index = 0; index < candidates.size(); ++index) {
     const Route::Candidate& candidate = candidates[index];
     if (candidate.is_active) {
@@ -223,6 +241,14 @@ TimePoint Uplink::update_route(Route& route, TimePoint now) {
     }
   }
   return deadline;
+}
+
+std::size_t Uplink::count_unsent_claims() const {
+  std::size_t count = 0;
+  for (const RequestLane& lane : lanes_) {
+    count += is_claim_lane(lane.get_index()) ? lane.estimate_unsent_count() : 0;
+  }
+  return count;
 }
 
 bool Uplink::awaits_answers() const {
@@ -246,18 +272,21 @@ TimePoint Uplink::flush_route(Route& route, TimePoint round_time, TimePoint now)
   const bool has_choice =
       is_waiting && std::count_if(candidates.begin(), candidates.end(), is_active) > 1;
   const std::size_t start = has_choice ? environment_.generate_random() % candidates.size() : 0;
+  const bool is_seeking = is_seeking_leader(route);
   TimePoint deadline = kNever;
   for (std::size_t offset = 0; offset < candidates.size(); ++offset) {
     const auto index = static_cast<RequestLane::ParentIndex>((start + offset) % candidates.size());
     const Route::Candidate& candidate = candidates[index];
     const ParentLink& link = candidate.link;
     const auto get_frame_time = [&] {
-      TimePoint time = link.get_heartbeat_time(candidate.is_active && is_enabled_,
-                                               candidate.has_requests && is_waiting);
+      TimePoint time =
+          link.get_heartbeat_time(candidate.is_active && is_enabled_,
+                                  is_shard_replica_ || (candidate.has_requests && is_waiting));
       if (candidate.is_active) {
         const TimePoint data_time = candidate.expects_reply ? now : get_data_time(route, link);
         time = std::min(time, std::max(data_time, round_time));
       }
+      time = std::min(time, link.get_probe_time(is_seeking));
       return std::max(time, link.get_send_time());
     };
     TimePoint frame_time = get_frame_time();
@@ -293,7 +322,7 @@ void Uplink::send_frame(Route& route, RequestLane::ParentIndex parent, TimePoint
         return is_claim_lane(lane.get_index()) && lane.get_oldest_unsent_time() != kNever;
       });
   if (has_claims && uses_rounds_ && !std::exchange(has_started_round_, true)) {
-    round_clock_.start_round(now);
+    round_clock_.start_round(count_unsent_claims(), now);
   }
   candidate.is_awaited = candidate.is_awaited || has_claims;
   candidate.expects_reply = false;
@@ -302,8 +331,12 @@ void Uplink::send_frame(Route& route, RequestLane::ParentIndex parent, TimePoint
       .directory_version = directory_.get_version(),
       .min_interval_us = static_cast<std::uint32_t>(min_interval_ / 1us),
       .is_active = is_active,
-      .is_in_round = has_claims && round_clock_.is_busy(),
+      .round_timeout_us = has_claims && round_clock_.is_busy()
+                              ? static_cast<std::uint32_t>(round_clock_.get_timeout() / 1us)
+                              : 0,
+      .is_seeking_leader = is_seeking_leader(route),
       .messages = candidate.is_active ? ByteView(outgoing_messages_) : ByteView()};
+  candidate.link.record_probe(header.is_seeking_leader);
   frame_.clear();
   append_encoded(frame_, header);
   if (candidate.is_active) {

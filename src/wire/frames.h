@@ -38,8 +38,11 @@ struct UpHeader {
   std::uint32_t min_interval_us = 0;
   // False on a backup link.
   bool is_active = false;
-  // The child sends its next claims when those of this frame are answered; see RoundClock.
-  bool is_in_round = false;
+  // Unless 0, the child sends its next claims when those of this frame are answered, or after this
+  // time; see RoundClock.
+  std::uint32_t round_timeout_us = 0;
+  // Towards a replica: the child reaches no leader of that replica's group.
+  bool is_seeking_leader = false;
   // Consecutive ShardMessages; empty on other links.
   ByteView messages;
 };
