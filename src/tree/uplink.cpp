@@ -20,8 +20,8 @@ GroupIndex get_replica_group(NodeId id) {
 Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler& handler)
     : environment_(environment),
       handler_(handler),
-      is_shard_replica_(is_replica(config.id)),
-      uses_rounds_(config.pacing == Pacing::kRounds) {
+      uses_rounds_(config.pacing == Pacing::kRounds),
+      is_shard_replica_(is_replica(config.id)) {
   for (const NodeId peer : list_dialed_peers(config)) {
     if (is_same_group(peer, config.id)) {
       continue;
