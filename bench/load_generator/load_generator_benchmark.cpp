@@ -87,8 +87,8 @@ class MockGateway {
   std::thread thread_;
 };
 
-Ledger create_ledger(const History& history, SeatCount seat_count) {
-  Ledger ledger{.rows = std::vector<LedgerRow>(seat_count), .granted = seat_count};
+ExportedLedger create_ledger(const History& history, SeatCount seat_count) {
+  ExportedLedger ledger{.rows = std::vector<LedgerRow>(seat_count), .granted = seat_count};
   visit_records(history.claims, [&ledger](const ClaimRecord& claim) {
     if (claim.outcome == Outcome::kGranted) {
       ledger.rows[claim.seat - 1] = {claim.seat, get_key_id(claim)};
@@ -111,7 +111,7 @@ void run_benchmark(const std::vector<std::string>& overrides) {
                              .share = 1.0 / scenario.cluster.gateway_count});
   }
   const History history = generate_load(scenario, plan, {});
-  std::vector<Ledger> ledgers;
+  std::vector<ExportedLedger> ledgers;
   ledgers.push_back(create_ledger(history, seat_count));
 
   const TimePoint started_at = std::chrono::steady_clock::now();

@@ -34,7 +34,7 @@ struct SaleEvidence {
 
 struct CheckContext {
   const History& history;
-  const std::vector<Ledger>& ledgers;
+  const std::vector<ExportedLedger>& ledgers;
   RunTime clock_uncertainty;
   std::vector<SaleEvidence> sales;
   CheckResult result;

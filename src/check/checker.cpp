@@ -5,7 +5,7 @@
 
 namespace tallytree {
 
-CheckResult check_history(const History& history, const std::vector<Ledger>& ledgers,
+CheckResult check_history(const History& history, const std::vector<ExportedLedger>& ledgers,
                           RunTime clock_uncertainty) {
   TALLYTREE_ASSERT(ledgers.size() == history.sales.size());
   CheckContext context{history, ledgers, clock_uncertainty,

@@ -160,7 +160,7 @@ class ClaimChecker {
   }
 
   void check_ledger_totals(SaleIndex sale) {
-    const Ledger& ledger = context_.ledgers[sale];
+    const ExportedLedger& ledger = context_.ledgers[sale];
     const SeatCount capacity = context_.history.sales[sale].capacity;
     std::uint64_t gap_count = 0;
     SeatCount previous_seat = 0;

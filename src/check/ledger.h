@@ -16,7 +16,7 @@ struct LedgerRow {
 };
 
 // A sale's seat list, exported after the run, and the read that was current throughout the export.
-struct Ledger {
+struct ExportedLedger {
   std::vector<LedgerRow> rows;
   SeatCount granted = 0;
   SeatCount gaps = 0;

@@ -40,17 +40,17 @@ LedgerRow parse_row(std::string_view line, const KeyParser& key_parser) {
   return row;
 }
 
-Ledger read_totals(const ClusterClient& client, const std::string& sale) {
+ExportedLedger read_totals(const ClusterClient& client, const std::string& sale) {
   const boost::json::value reading = client.call_api({.target = format_sale_path(sale)});
   return {.granted = reading.at("granted").to_number<SeatCount>(),
           .gaps = reading.at("gaps").to_number<SeatCount>()};
 }
 
 // A claim of a client that left can still be in flight, so the export needs equal reads around it.
-Ledger fetch_ledger(const ClusterClient& client, const std::string& sale,
-                    const KeyParser& key_parser) {
+ExportedLedger fetch_ledger(const ClusterClient& client, const std::string& sale,
+                            const KeyParser& key_parser) {
   for (int export_count = 0; export_count < kMaxExportCount; ++export_count) {
-    Ledger ledger = read_totals(client, sale);
+    ExportedLedger ledger = read_totals(client, sale);
     ledger.rows.reserve(ledger.granted);
     export_ledger(client, {.sale = sale},
                   [&](std::string_view text, std::uint64_t last_seat, std::uint64_t /*granted*/) {
@@ -61,7 +61,7 @@ Ledger fetch_ledger(const ClusterClient& client, const std::string& sale,
                       text.remove_prefix(line_size + 1);
                     }
                   });
-    const Ledger totals = read_totals(client, sale);
+    const ExportedLedger totals = read_totals(client, sale);
     if (totals.granted == ledger.granted && totals.gaps == ledger.gaps) {
       return ledger;
     }
@@ -73,9 +73,9 @@ Ledger fetch_ledger(const ClusterClient& client, const std::string& sale,
 
 }  // namespace
 
-std::vector<Ledger> fetch_ledgers(const ClusterClient& client, const History& history) {
+std::vector<ExportedLedger> fetch_ledgers(const ClusterClient& client, const History& history) {
   const KeyParser key_parser(history.run_id);
-  std::vector<Ledger> ledgers(history.sales.size());
+  std::vector<ExportedLedger> ledgers(history.sales.size());
   std::atomic<std::size_t> next_sale = 0;
   std::vector<std::future<void>> tasks;
   while (tasks.size() < std::min(kMaxConcurrentSaleCount, ledgers.size())) {

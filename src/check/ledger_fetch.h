@@ -10,7 +10,7 @@ namespace tallytree {
 
 // Exports the ledger of each sale of `history`. `client` needs the admin token. Throws
 // std::runtime_error if a request keeps failing, a page lacks a seat, or a sale keeps changing.
-[[nodiscard]] std::vector<Ledger> fetch_ledgers(const ClusterClient& client,
-                                                const History& history);
+[[nodiscard]] std::vector<ExportedLedger> fetch_ledgers(const ClusterClient& client,
+                                                        const History& history);
 
 }  // namespace tallytree

@@ -8,7 +8,7 @@
 #include "auth/token_store.h"
 #include "net/stream.h"
 #include "pipeline/client_server.h"
-#include "pipeline/delivery_tracker.h"
+#include "pipeline/delivery_reporter.h"
 #include "pipeline/reply_queue.h"
 
 namespace tallytree {
@@ -115,7 +115,7 @@ class ClientConnection : private net::StreamHandler {
   std::shared_ptr<const Credential> credential_;
 
   ReplyQueue replies_;
-  DeliveryTracker deliveries_;
+  DeliveryReporter deliveries_;
   RingQueue<HeldClaim> held_claims_;
   ByteQueue held_claim_bytes_;
   std::optional<ReplyId> exclusive_operation_id_;

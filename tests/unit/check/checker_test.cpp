@@ -72,7 +72,7 @@ class CheckerTest : public testing::Test {
   }
 
   History history;
-  Ledger ledger;
+  ExportedLedger ledger;
 };
 
 TEST_F(CheckerTest, AcceptsValidHistory) {

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "pipeline/delivery_tracker.h"
+#include "pipeline/delivery_reporter.h"
 #include "pipeline/reply_queue.h"
 #include "support/recording_port.h"
 
@@ -70,15 +70,15 @@ TEST(ReplyQueueTest, DoesNotReuseIdsAfterClear) {
 
 RecordingPort::Reports report_close_at(std::uint64_t written_size) {
   RecordingPort port;
-  DeliveryTracker tracker;
-  tracker.add_delivery({.delivery_id = 1}, 0, 10);
-  tracker.add_delivery({.delivery_id = 2}, 10, 20);
-  tracker.report_written(written_size, port);
-  tracker.report_closed(written_size, port);
+  DeliveryReporter reporter;
+  reporter.add_delivery({.delivery_id = 1}, 0, 10);
+  reporter.add_delivery({.delivery_id = 2}, 10, 20);
+  reporter.report_written(written_size, port);
+  reporter.report_closed(written_size, port);
   return port.reports;
 }
 
-TEST(DeliveryTrackerTest, ReportsEveryReplyExceptAPartlyWrittenOne) {
+TEST(DeliveryReporterTest, ReportsEveryReplyExceptAPartlyWrittenOne) {
   using Reports = RecordingPort::Reports;
   EXPECT_EQ(report_close_at(0), (Reports{{1, false}, {2, false}}));
   EXPECT_EQ(report_close_at(1), (Reports{{2, false}}));

@@ -9,7 +9,7 @@ namespace tallytree {
 
 // Turns the progress of one connection's output into delivery reports. Offsets count the bytes
 // since the connection opened. Performs no I/O.
-class DeliveryTracker {
+class DeliveryReporter {
  public:
   // The reply occupies [begin_offset, end_offset). Offsets must not decrease between calls.
   void add_delivery(const Delivery& delivery, std::uint64_t begin_offset,
