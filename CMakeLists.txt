@@ -11,6 +11,9 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 
 option(TALLYTREE_BUILD_TESTS "Build the tests, benchmarks and experiments" ON)
+# Turning this off gives a position-independent executable that uses the system's OpenSSL and
+# libsodium, so their updates need no rebuild. See journal/runtime-cpu.md for the cost.
+option(TALLYTREE_STATIC_LINK "Link OpenSSL and libsodium statically, at a fixed address" ON)
 set(TALLYTREE_SANITIZERS "" CACHE STRING "The value of -fsanitize, such as address,undefined")
 
 if(TALLYTREE_SANITIZERS)
@@ -20,6 +23,19 @@ if(TALLYTREE_SANITIZERS)
 else()
   # NDEBUG disables the assertions of libraries; TALLYTREE_ASSERT stays.
   set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+  if(TALLYTREE_STATIC_LINK)
+    set(OPENSSL_USE_STATIC_LIBS ON)
+    set(Boost_USE_STATIC_LIBS ON)
+    find_library(SODIUM_LIBRARY libsodium.a REQUIRED)
+    add_compile_options(-fno-pie)
+    add_link_options(-no-pie)
+  endif()
+  add_compile_options(-fno-plt)
+  add_link_options(-Wl,--gc-sections -Wl,-z,now)
+  if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+    set(lto_option -flto=auto)
+    add_link_options(${lto_option} -Werror=odr)
+  endif()
 endif()
 
 find_package(Boost 1.81 REQUIRED COMPONENTS json)
@@ -35,6 +51,7 @@ include_directories(src)
 function(add_tallytree_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_library(tallytree_${name} STATIC ${sources})
+  target_compile_options(tallytree_${name} PRIVATE ${lto_option})
   target_link_libraries(tallytree_${name} PUBLIC ${ARGN})
 endfunction()
 
