@@ -101,6 +101,8 @@ TEST_F(DeliveryTest, StalledReaderReceivesExactlyTheRepliesReportedAsWritten) {
     requests += encode_http_claim(std::to_string(index));
   }
   client.send_bytes(requests);
+  // Once replies back up, the server stops reading, so every request must arrive first.
+  wait_for_claims(kClaimCount);
   for (SeatCount index = 0; index < kClaimCount; ++index) {
     grant_claim(index, index + 1);
   }
