@@ -1,0 +1,66 @@
+# The whole-cluster simulation
+
+**Problem.** The protocol has four roles, two of them replicated, whose failovers overlap. A real cluster runs a
+few fault schedules a minute and cannot repeat one. The simulation runs the production code of a whole
+cluster from a seed; [docs/testing.md](../docs/testing.md) describes it. Times below were taken on a
+32-core machine that other jobs were loading, so they are provisional.
+
+## Choices
+
+| Question | Choice | Why |
+|-|-|-|
+| Where to observe | At the gateway's `ClientPort` and at each write to a client, never inside a replica | The checks survive changes of the protocol, and the intervals are the tightest that a client can see. Replica state is checked by the simulation of one Raft group |
+| Network model | TCP connections, not datagrams | The tree relies on order within a connection. Free reordering would report bugs that cannot happen and hide the ones around half-open connections |
+| When to flush | Only after input and at the returned time | Periodic flushing would hide missed wakeups |
+| Size of a run | About 20 nodes, under 150 keys, requests and faults clustered around a few burst times | 13 ms of CPU a seed. Rare large modes reach what small runs cannot: `peak` (about 0.7 s) saturates the pacing, and `overload` (about 7 s) fills the queues |
+| Liveness | Separate modes with one fault, in which no request may fail | Under overlapping faults `unavailable` is always allowed, so a missing failover passes |
+
+The first 200 seeds passed, which said little. Mutations were the useful measure of the checker, and they
+found a bug in it (below).
+
+## Bugs found in the system
+
+| Bug | Found by | Fix |
+|-|-|-|
+| A read that raced a `delete` of its sale waited for its deadline and got `unavailable`: shards do not answer a settle round of a deleted sale | 18 of the first 10,000 seeds, 4 of them without any fault | The root refuses the round's readers when the sale is deleted or fails |
+| After the root lost three disks, a repeated `PUT` created a forgotten sale again and sold seat 1 twice | `loss` mode, 9 of 10,000 seeds of all modes | A root that has lost commits refuses new sales for good |
+| That fix alone left 14 of 10,000 `loss` seeds. The command that stopped one sale raised the directory version, and the command that stops the others then saw no loss | The same | Any sign of loss stops every unfinished sale. A ledger of an unknown sale is such a sign |
+| After a root rollback, a read could finish between the detection and its commit, with a count below the acknowledged one | The real-cluster fault tests first; then 12 of 439 `loss` seeds, once they checked reads | The leader refuses reads from the detection on |
+| A rolled-back root answered `unknown_sale` to a winner's retry | The real-cluster fault tests | `data_loss` for every name or id that it does not know |
+| A leader that kept its quorum but lost the root, a shard or all combiners stalled claims for as long as the cut lasted | The real-cluster fault tests, and 12 of 476 `cut` seeds | The handover below |
+
+No seed has broken a safety promise while each group lost at most one disk at a time.
+
+Two failures in `loss` mode have no fix short of another quorum write for each claim, or of durable
+records of deleted sales in the shards; [docs/guarantees.md](../docs/guarantees.md) lists them as limits,
+and the simulation excludes them. With shard faults allowed at the moment of a root loss, 1 of 10,000
+`loss` seeds issued a number twice. The name of a deleted sale was reused in 1 of 20,000.
+
+## The handover
+
+A shard leader that has lost the root cannot tell whether the root is down or the link is cut.
+Transferring blindly would add a shard failover to every root failover, so followers report what they
+reach in a flag byte of `AppendReply`, and the leader hands over only to one that reaches more.
+
+| Version | Result |
+|-|-|
+| None | 2.5% of `cut` seeds stall until the cut ends |
+| A child's search for a leader expires 100 ms after its last probe | No `cut` seed fails, but 78 of 526 single faults other than drains come with a transfer. The flag outlived an election by 100 ms plus a 40 ms heartbeat, against a delay of 150 ms, and root leaders passed the role back and forth |
+| The child also withdraws the search at once (chosen) | 15 of 874. In 12 the fault is an isolation (in the one traced, the isolated leader itself tries the transfer); the other 3 follow a silent failure of the root leader, which shard replicas notice at different times |
+
+Over 3,000 `cut` seeds the longest stall is 589 ms of simulated time, and 3 exceed 500 ms. Over 3,000
+`single` seeds it is 142 ms after a crash, 321 ms after a pause or isolation, and 785 ms with a slow disk.
+These runs have hops of up to 8 ms and syncs of up to 10 ms.
+
+## Bugs found in the simulation
+
+- The check that winners hear before the alarm never ran: another check recorded the alarm first. The
+  mutation `alarm_before_winners` survived 3,000 seeds, and now fails within ten.
+- The busy-loop check (20 immediate flushes without input) failed 5 of 100,000 seeds. In the one traced, a replica
+  was applying a backlog in the tiny batches that the scenario had set, and advanced with each flush. With
+  such batches the limit now grows by the replica's commit index; otherwise it is unchanged.
+- After a loss of two or three disks, replicas can hold different histories. A rejected frame or a failed
+  assertion is then the intended way to stop, so that mode closes the connection or stops the replica.
+
+A mutation that skips the shard leader's ReadIndex in a settle round survived 3,000 seeds and is not kept.
+The root accepts replies only from the latest shard leader that has joined it, which hides most effects.
