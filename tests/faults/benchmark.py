@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -63,6 +64,7 @@ def main() -> None:
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("pattern", nargs="?", default="", help="selects by FAULT-TARGET")
     parser.add_argument("--runs", type=int, default=3, help="runs for each fault")
+    parser.add_argument("--jobs", type=int, default=1, help="concurrent clusters")
     parser.add_argument("--rate", type=float, default=2000, help="recorded claims per second")
     parser.add_argument("--background-rate", type=int, default=100_000,
                         help="claims per second from `tallytree load`")
@@ -72,12 +74,22 @@ def main() -> None:
     arguments = parser.parse_args()
     if reason := find_missing_requirement():
         sys.exit(reason)
+    failure_count = 0
     print("| Fault | Target | Stall, ms | Stall at repair, ms | Alarm delay, ms |\n|-|-|-|-|-|")
-    for name, target in FAULT_CASES:
-        if re.search(arguments.pattern, f"{name}-{target}"):
-            runs = [measure_fault(name, target, seed, arguments) for seed in range(arguments.runs)]
+    with ProcessPoolExecutor(arguments.jobs) as executor:
+        futures_by_case = {
+            (name, target): [executor.submit(measure_fault, name, target, seed, arguments)
+                             for seed in range(arguments.runs)]
+            for name, target in FAULT_CASES if re.search(arguments.pattern, f"{name}-{target}")}
+        for (name, target), futures in futures_by_case.items():
+            if errors := [error for future in futures if (error := future.exception())]:
+                print(f"{name}-{target} failed: {errors[0]!r}", file=sys.stderr)
+                failure_count += 1
+                continue
+            runs = [future.result() for future in futures]
             cells = [f"{min(column) * 1000:.0f}-{max(column) * 1000:.0f}" for column in zip(*runs)]
             print(f"| {name} | {target} | {' | '.join(cells)} |", flush=True)
+    sys.exit(1 if failure_count else 0)
 
 
 if __name__ == "__main__":

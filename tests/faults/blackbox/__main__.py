@@ -49,7 +49,9 @@ def print_statistics(history: History) -> None:
     failed_gateways = {gateway for fault in history.faults for gateway in fault.failed_gateways}
     latencies = [entry.seconds for entry in get_claim_latencies(
         history, excluded_gateways=failed_gateways)]
-    for name, values in (("claim latency", latencies),
+    lags = [operation.latest_start - operation.scheduled for operation in history.operations
+            if operation.kind == "read" and operation.latest_start]
+    for name, values in (("claim latency", latencies), ("recorder's schedule lag", lags),
                          ("alarm delay", get_alarm_delays(history, failed_gateways))):
         if values:
             values.sort()

@@ -6,6 +6,7 @@ import ssl
 import struct
 from collections import deque
 from collections.abc import Callable
+from itertools import takewhile
 
 from .deployment import Deployment, Node
 from .event_loop import EventLoop
@@ -98,6 +99,10 @@ class Connection:
         del self._output[:self._socket.send(self._output)]
         self._has_sent = True
         if not self._output:
+            now = get_time()
+            for operation, _ in takewhile(lambda entry: not entry[0].latest_start,
+                                          reversed(self.pending)):
+                operation.latest_start = now
             self._loop.selector.modify(self._descriptor, selectors.EVENT_READ, self._handle_events)
 
     def _read_replies(self) -> None:

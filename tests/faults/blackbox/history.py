@@ -27,8 +27,9 @@ class Operation:
 
     `kind` is claim, read, lookup, void, pause, resume, close or subscribe. `outcome` is ok, an
     error code of the API, not_sent, one of UNREAD_OUTCOMES or malformed. For a subscription, ok
-    means that the alarm arrived. The reply reached the client's socket between `earliest_end`
-    and `end`, so a check can use whichever bound a descheduled client cannot invalidate.
+    means that the alarm arrived. The request was written between `start` and `latest_start`, and
+    the reply reached the client's socket between `earliest_end` and `end`, so each check can use
+    the bound that a descheduled client cannot invalidate.
     """
 
     kind: str
@@ -43,6 +44,8 @@ class Operation:
     end: float = 0.0
     outcome: str = ""
     reply: dict[str, Any] = field(default_factory=dict)
+    latest_start: float = 0.0
+    disconnects: bool = False  # The client does not wait for the reply.
 
 
 @dataclass(slots=True)
@@ -119,6 +122,7 @@ def merge_histories(histories: list[History], clock_error: float) -> History:
     for history in histories:
         merged.operations += [
             replace(operation, start=operation.start - clock_error,
+                    latest_start=operation.latest_start - clock_error,
                     earliest_end=operation.earliest_end - clock_error,
                     end=operation.end + clock_error)
             for operation in history.operations]

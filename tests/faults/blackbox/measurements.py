@@ -30,9 +30,9 @@ def get_claim_latencies(history: History, start: float = -math.inf, end: float =
         final_time = min((attempt.end for attempt in attempts if attempt.outcome in FINAL_OUTCOMES),
                          default=math.inf)
         is_omitted = any(
-            attempt.start < final_time and (attempt.gateway in excluded_gateways
-                                            or attempt.outcome in ("abandoned", "not_open"))
-            for attempt in attempts)
+            attempt.gateway in excluded_gateways or attempt.disconnects
+            or attempt.outcome == "not_open"
+            for attempt in attempts if attempt.start < final_time)
         scheduled = first.scheduled or first.start
         if not is_omitted and scheduled <= end and final_time >= start:
             latencies.append(ClaimLatency(first, final_time - scheduled))

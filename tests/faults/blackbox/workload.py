@@ -212,6 +212,7 @@ class Workload:
         self._send_dedicated(Operation("subscribe", sale, gateway, protocol), handle_outcome)
 
     def _send_and_leave(self, operation: Operation, delay: float, reset: bool) -> None:
+        operation.disconnects = True
         if connection := self._send_dedicated(operation, None):
             self._schedule_client(get_time() + delay,
                                   partial(connection.close_socket, "abandoned", reset))
@@ -251,6 +252,7 @@ class Workload:
     def _expire_connections(self) -> None:
         oldest_start = self._loop.previous_poll_time - _CLIENT_TIMEOUT_SECONDS
         for connection in list(self._pool.values()):
-            if connection.pending and connection.pending[0][0].start < oldest_start:
+            oldest = connection.pending[0][0] if connection.pending else None
+            if oldest and max(oldest.start, oldest.latest_start) < oldest_start:
                 connection.close_socket("timeout")
         self._loop.schedule_call(get_time() + 0.25, self._expire_connections)

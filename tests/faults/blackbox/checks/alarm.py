@@ -50,7 +50,7 @@ def _check_grants_precede_alarm(sale: SaleHistory) -> Findings:
 
 def _get_bound_start(sale: SaleHistory, subscription: Operation, last_grant_time: float) -> float:
     """Returns the time from which the gateway was live and the alarm was due."""
-    start = max(last_grant_time, subscription.start)
+    start = max(last_grant_time, subscription.start, subscription.latest_start)
     for fault in sorted(sale.faults, key=lambda fault: fault.start):
         exempt_gateways = (*fault.failed_gateways, *fault.unreachable_gateways,
                            *fault.isolated_gateways)

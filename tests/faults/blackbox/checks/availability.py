@@ -15,8 +15,8 @@ def check_availability(sale: SaleHistory) -> Findings:
             yield "false_data_loss", str(operation)
         elif operation.outcome == "ok" and _is_answered_by_minority(sale, operation):
             yield "minority_answered", str(operation)
-        is_late = (operation.kind != "subscribe"
-                   and operation.earliest_end - operation.start > reply_bound)
+        latency = operation.earliest_end - max(operation.start, operation.latest_start)
+        is_late = operation.kind != "subscribe" and latency > reply_bound
         is_dropped = operation.outcome in UNREAD_OUTCOMES and operation.outcome != "abandoned"
         if ((is_late or is_dropped) and sale.options.has_all_faults
                 and not sale.has_gateway_failed(operation.gateway, operation.start, operation.end)):
