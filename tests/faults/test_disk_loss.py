@@ -129,6 +129,25 @@ def test_group_forgets_a_sold_out_sale(experiment, role, damage, restarts_all_no
     assert_no_wrong_answer(experiment, seat_by_key, damage_time)
 
 
+@pytest.mark.xfail(raises=AssertionError, reason="a shard replies before it has logged the block")
+def test_root_rollback_with_a_crash_right_after_replies(experiment):
+    cluster, workload = experiment.cluster, experiment.workload
+    group = experiment.deployment.get_nodes("root")
+    sell_seats(experiment, 1000, 10)
+    backups = {node: back_up_replica(cluster, node) for node in group}
+    time.sleep(0.5)
+    workload.schedule_claims([("sale", get_time())] * 20, Traffic(duplicate_fraction=0))
+    while len(grants := {grant.key: grant.reply["seat"] for grant
+                         in experiment.select_operations("claim", "sale", "ok")}) < 30:
+        cluster.assert_nodes_running()
+        time.sleep(0.0002)
+    damage_time = damage_group(cluster, group, backups, restarts_all_nodes=True)
+    workload.replay_claims("sale")
+    time.sleep(OBSERVATION_SECONDS)
+    workload.close_connections()
+    assert_no_wrong_answer(experiment, grants, damage_time)
+
+
 def test_empty_disks_form_no_cluster_without_init(experiment):
     cluster = experiment.cluster
     sell_seats(experiment, 1000, 200)
