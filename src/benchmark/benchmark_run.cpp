@@ -119,7 +119,9 @@ BenchmarkResult run_benchmark(const Scenario& scenario, const BenchmarkOptions& 
   BenchmarkResult result{.load = create_load_report(history), .roles = monitor.get_usage()};
   fmt::print(stderr, "Checking the history against the ledger\n");
   try {
-    result.check = check_history(history, fetch_ledgers(cluster.get_client(), history), 0);
+    result.check = options.check_run
+                       ? options.check_run(cluster.get_client(), history)
+                       : check_history(history, fetch_ledgers(cluster.get_client(), history), 0);
   } catch (const std::exception&) {
     fmt::print(stderr, "{}{}{}\n", format_load_report(result.load), format_roles(result.roles),
                fmt::join(cluster.get_supervisor().take_exit_reports(), "\n"));

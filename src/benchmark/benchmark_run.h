@@ -1,11 +1,14 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
 #include "benchmark/node_monitor.h"
 #include "check/check_result.h"
+#include "check/history.h"
+#include "client/cluster_client.h"
 #include "load/load_report.h"
 #include "load/report_format.h"
 #include "load/scenario.h"
@@ -16,6 +19,8 @@ struct BenchmarkOptions {
   ReportFiles files;
   // Receives a copy of the nodes' logs unless it is empty.
   std::filesystem::path log_directory;
+  // If set, replaces the check against the ledger.
+  std::function<CheckResult(const ClusterClient&, const History&)> check_run;
 };
 
 struct BenchmarkResult {

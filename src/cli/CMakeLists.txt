@@ -1,8 +1,12 @@
 find_package(CLI11 REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(tallytree ${sources})
-target_compile_definitions(tallytree PRIVATE TALLYTREE_VERSION="${PROJECT_VERSION}")
-target_link_libraries(tallytree PRIVATE CLI11::CLI11 tallytree_benchmark tallytree_node tallytree_dashboard tallytree_supervisor)
+list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+add_library(tallytree_cli STATIC ${sources})
+target_compile_definitions(tallytree_cli PRIVATE TALLYTREE_VERSION="${PROJECT_VERSION}")
+target_link_libraries(tallytree_cli PUBLIC CLI11::CLI11 tallytree_benchmark tallytree_node tallytree_dashboard tallytree_supervisor)
+
+add_executable(tallytree main.cpp)
+target_link_libraries(tallytree PRIVATE tallytree_cli)
 
 include(${PROJECT_SOURCE_DIR}/deploy/package.cmake)

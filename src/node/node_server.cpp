@@ -2,11 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "combiner/combiner.h"
-#include "gateway/gateway.h"
 #include "metrics/exposition.h"
-#include "root/root_node.h"
-#include "shard/shard_node.h"
 #include "storage/file_log_store.h"
 #include "tree/message_budget.h"
 
@@ -37,12 +33,12 @@ net::PeerEndpoints list_peer_endpoints(const ClusterConfig& cluster, const TreeC
 }
 
 net::TransportConfig create_transport_config(const ClusterConfig& cluster, const NodeConfig& node,
-                                             const TreeConfig& tree) {
-  return {node.id,
+                                             const TreeConfig& tree, const NodeFactory& factory) {
+  return {factory.get_peer_identity(cluster, node.id),
           cluster.cluster_id,
           node.listen,
           node.peer_port == 0 ? std::nullopt : std::optional(node.peer_port),
-          list_dialed_peers(tree),
+          factory.list_peers_to_dial(tree),
           list_peer_endpoints(cluster, tree)};
 }
 
@@ -61,14 +57,15 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
                        const ClusterConfig& cluster, net::Callback handle_drained)
     : loop_(loop),
       options_(options),
+      factory_(options.factory ? options.factory : std::make_shared<NodeFactory>()),
+      peer_identity_(factory_->get_peer_identity(cluster, options.id)),
       settings_(copy_settings(cluster)),
       node_config_(get_node_config(cluster, options.id)),
       tree_config_(create_tree_config(cluster, options.id)),
       handle_drained_(std::move(handle_drained)),
-      certificates_(
-          load_node_certificates(cluster, options.id, uses_client_tls(cluster, node_config_))),
+      certificates_(load_certificates(uses_client_tls(cluster, node_config_))),
       tokens_(cluster.secrets_directory),
-      transport_(loop, create_transport_config(cluster, node_config_, tree_config_),
+      transport_(loop, create_transport_config(cluster, node_config_, tree_config_, *factory_),
                  certificates_.peer),
       started_at_(transport_.get_wall_time()),
       clients_(loop),
@@ -78,7 +75,7 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
   if (options.id.role == Role::kGateway) {
     create_gateway();
   } else if (options.id.role == Role::kCombiner) {
-    node_ = std::make_unique<Combiner>(tree_config_, transport_);
+    node_ = factory_->create_combiner(tree_config_, transport_);
   } else {
     create_replica();
   }
@@ -91,15 +88,23 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
                net::format_endpoint({node_config_.listen, node_config_.http_port}));
 }
 
+NodeCertificates NodeServer::load_certificates(bool has_client_tls) const {
+  NodeCertificates certificates = load_node_certificates(settings_, options_.id, has_client_tls);
+  if (peer_identity_ != options_.id) {
+    certificates.peer = load_node_certificates(settings_, peer_identity_, false).peer;
+  }
+  return certificates;
+}
+
 void NodeServer::create_gateway() {
-  auto gateway = std::make_unique<Gateway>(tree_config_, transport_);
+  auto [node, gateway] = factory_->create_gateway(tree_config_, transport_);
   GatewayService& service = gateway_service_.emplace(clients_, http_server_, tokens_);
   if (node_config_.resp_port != 0) {
     service.listen_resp({node_config_.listen, node_config_.resp_port}, get_client_tls());
   }
-  gateway->set_client_handler(alarm_meter_.emplace(service, transport_));
-  clients_.set_port(*gateway);
-  node_ = std::move(gateway);
+  gateway.set_client_handler(alarm_meter_.emplace(service, transport_));
+  clients_.set_port(gateway);
+  node_ = std::move(node);
 }
 
 void NodeServer::create_replica() {
@@ -110,13 +115,8 @@ void NodeServer::create_replica() {
   store_ = std::make_unique<storage::FileLogStore>(options_.data_directory, settings_.cluster_id,
                                                    options_.id, [this] { loop_.post({}); });
   const raft::ReplicaConfig config{.id = options_.id, .frame_interval = kRaftInterval};
-  const TimePoint now = loop_.update_now();
-  std::unique_ptr<ReplicaNode> replica;
-  if (options_.id.role == Role::kRoot) {
-    replica = std::make_unique<RootNode>(tree_config_, config, transport_, *store_, now);
-  } else {
-    replica = std::make_unique<ShardNode>(tree_config_, config, transport_, *store_, now);
-  }
+  auto replica =
+      factory_->create_replica(tree_config_, config, transport_, *store_, loop_.update_now());
   http_server_.add_route(http::Method::kPost, "/v1/init", Access::kAdmin,
                          [this, node = replica.get()](const http::Request& /*request*/) {
                            node->request_bootstrap(loop_.get_now());
@@ -274,7 +274,7 @@ void NodeServer::reload_cluster_config() {
 }
 
 void NodeServer::reload_certificates() {
-  certificates_ = load_node_certificates(settings_, options_.id, certificates_.client.has_value());
+  certificates_ = load_certificates(certificates_.client.has_value());
   transport_.update_tls(certificates_.peer);
 }
 

@@ -13,6 +13,7 @@
 #include "node/alarm_meter.h"
 #include "node/node_certificates.h"
 #include "node/node_driver.h"
+#include "node/node_factory.h"
 #include "node/node_snapshot.h"
 #include "node/run_node.h"
 #include "pipeline/client_server.h"
@@ -42,6 +43,7 @@ class NodeServer {
   NodeServer(net::EventLoop& loop, const NodeOptions& options, const ClusterConfig& cluster,
              net::Callback handle_drained);
 
+  [[nodiscard]] NodeCertificates load_certificates(bool has_client_tls) const;
   void create_gateway();
   void create_replica();
   void add_operational_routes();
@@ -54,6 +56,8 @@ class NodeServer {
 
   net::EventLoop& loop_;
   NodeOptions options_;
+  std::shared_ptr<const NodeFactory> factory_;
+  NodeId peer_identity_;
   // Without `nodes`, which a gateway should not keep in memory.
   ClusterConfig settings_;
   NodeConfig node_config_;

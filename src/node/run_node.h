@@ -1,16 +1,21 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 
 #include "base/node_id.h"
 
 namespace tallytree {
+
+class NodeFactory;
 
 struct NodeOptions {
   std::filesystem::path config_path;
   NodeId id;
   // Used only by replicas.
   std::filesystem::path data_directory;
+  // Null selects the production roles.
+  std::shared_ptr<const NodeFactory> factory;
 };
 
 // Runs one node as this process: sets up logging, signals and limits, and returns once the node

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "check/check_result.h"
+#include "check/history.h"
+#include "client/cluster_client.h"
+
+namespace tallytree::experiments {
+
+// Compares the clients' replies with each sale's granted count, since there is no ledger of keys.
+// gap_count is the granted seats that no client received. kKeyAppliedTwice counts the grants that a
+// key received in addition to its first.
+[[nodiscard]] CheckResult audit_seats(const ClusterClient& client, const History& history);
+
+}  // namespace tallytree::experiments
