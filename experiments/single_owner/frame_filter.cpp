@@ -18,7 +18,7 @@ std::vector<NodeId> list_replicas(Role role) {
 }
 
 FilteredEnvironment::FilteredEnvironment(Environment& environment, FrameFilter filter,
-                                         std::optional<TreeConfig> config, Role owner_role)
+                                         const std::optional<TreeConfig>& config, Role owner_role)
     : environment_(environment),
       filter_(std::move(filter)),
       config_(config.value_or(TreeConfig())),

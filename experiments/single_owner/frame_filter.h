@@ -29,7 +29,7 @@ class FilteredEnvironment final : public Environment {
  public:
   // `config` is nullopt on a replica. If it has no parents, the replicas of `owner_role` are.
   FilteredEnvironment(Environment& environment, FrameFilter filter,
-                      std::optional<TreeConfig> config, Role owner_role = Role::kShard);
+                      const std::optional<TreeConfig>& config, Role owner_role = Role::kShard);
 
   // An Uplink sends every lane to one parent only if its parents are combiners, so the node knows
   // the owner's replicas under the ids of combiners that no cluster has.

@@ -16,7 +16,7 @@ constexpr double kUnlimitedMessageRate = 1e12;
 
 OwnerNode::OwnerNode(const OwnerOptions& options, const raft::ReplicaConfig& config,
                      Environment& environment, raft::LogStore& store, TimePoint now)
-    : EnvironmentBase(environment, options.filter, std::nullopt),
+    : EnvironmentBase(std::ref(environment), options.filter, std::nullopt),
       ReplicaNode(config, EnvironmentBase::member, store, StateBase::member, now),
       child_message_rate_(options.paces_children ? get_shard_child_rate(1)
                                                  : kUnlimitedMessageRate) {

@@ -44,5 +44,5 @@ def test_single_owner_sells_exactly_across_a_leader_kill(tmp_path, name):
 
 def test_count_only_gives_a_repeated_key_a_second_seat(tmp_path):
     _, report = run_benchmark(tmp_path, "count_only")
-    violations = report["check"]["violations"]
-    assert {kind for kind, count in violations.items() if count} == {"key_applied_twice"}
+    violation_kinds = {example.split(":")[0] for example in report["check"]["examples"]}
+    assert violation_kinds == {"key_applied_twice"}
