@@ -30,7 +30,8 @@ Answer answer_known_key(const Ledger& ledger, const ClaimRequest& claim, const K
 class OwnerState::Loader final : public raft::SnapshotLoader {
  public:
   explicit Loader(OwnerState& state)
-      : state_(state), ledger_loader_(create_ledger_loader([&state](LedgerMap ledgers) {
+      : state_(state),
+        ledger_loader_(create_ledger_loader([&state](LedgerMap ledgers, RootTick /*root_tick*/) {
           state.ledgers_ = std::move(ledgers);
         })) {}
 
@@ -87,7 +88,7 @@ std::vector<SharedBytes> OwnerState::create_snapshot() const {
   for (const auto& [version, record] : directory_.get_records()) {
     sales.push_back({*record, granted_counts_.at(record->id)});
   }
-  std::vector<SharedBytes> pieces = create_ledger_snapshot(ledgers_);
+  std::vector<SharedBytes> pieces = create_ledger_snapshot(ledgers_, {});
   pieces.insert(pieces.begin(), share_bytes(encode(sales)));
   return pieces;
 }

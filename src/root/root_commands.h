@@ -57,7 +57,10 @@ struct FailDirectoryCommand {
   std::uint64_t seen_version = 0;
 };
 
+// Increments the tick count.
+struct TickCommand {};
+
 using RootCommand = std::variant<CutCommand, CreateCommand, ControlCommand, OpenCommand,
-                                 AlarmCommand, FailSaleCommand, FailDirectoryCommand>;
+                                 AlarmCommand, FailSaleCommand, FailDirectoryCommand, TickCommand>;
 
 }  // namespace tallytree

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kOpeningCheckInterval = 10ms;
 // Bounds the delay of an opening after the wall clock jumps.
 constexpr Duration kMaxOpeningWait = 250ms;
+// Bounds the age of a copy of the root's disks whose restoration can go undetected.
+constexpr Duration kTickInterval = 200ms;
 constexpr std::array<std::string_view, 4> kActionNames = {"pause", "resume", "close", "delete"};
 
 }  // namespace
@@ -67,6 +69,7 @@ void RootLeader::handle_shard_messages(std::uint8_t shard, LinkKey link, ByteVie
 
 TimePoint RootLeader::flush(TimePoint now) {
   confirmed_actions_.release_confirmed([](const auto& action) { action(); });
+  publish_tick();
   settle_rounds_.end_obsolete_rounds();
   start_reads(now);
   for (const SaleId sale_id : std::exchange(sealed_sales_, {})) {
@@ -89,7 +92,7 @@ TimePoint RootLeader::flush(TimePoint now) {
     propose(queued_commands_.front().command);
     proposed_commands_.push_back(std::move(queued_commands_.front()));
   }
-  return std::min(settle_rounds_.get_deadline(), propose_opening(now));
+  return std::min({settle_rounds_.get_deadline(), propose_opening(now), propose_tick(now)});
 }
 
 void RootLeader::handle_block(std::uint8_t shard, const SaleBlock& block) {
@@ -177,6 +180,7 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
     }
   }
   sessions_.send_message(shard, welcome);
+  sessions_.send_message(shard, context_.state.get_tick());
   settle_rounds_.resend_requests(shard);
 }
 
@@ -185,7 +189,8 @@ void RootLeader::detect_lost_commits(std::uint8_t shard, const Join& join) {
   const SaleDirectory& directory = context_.state.get_directory();
   const auto& allocations = context_.state.get_allocations();
   std::uint64_t seen_version = join.directory_version;
-  bool has_lost_commits = seen_version > directory.get_version();
+  bool has_lost_commits = seen_version > directory.get_version() ||
+                          join.logged_tick.count > context_.state.get_tick().count;
   for (const ServedLength& served : join.served_lengths) {
     seen_version = std::max(seen_version, served.sale_id);
     const auto entry = allocations.find(served.sale_id);
@@ -245,6 +250,24 @@ TimePoint RootLeader::propose_opening(TimePoint now) {
     next_opening_check_ = now + kOpeningCheckInterval;
   }
   return next_opening_check_;
+}
+
+TimePoint RootLeader::propose_tick(TimePoint now) {
+  if (!context_.state.has_open_sale()) {
+    return kNever;
+  }
+  if (now >= next_tick_time_) {
+    propose(TickCommand{});
+    next_tick_time_ = now + kTickInterval;
+  }
+  return next_tick_time_;
+}
+
+void RootLeader::publish_tick() {
+  const RootTick tick = context_.state.get_tick();
+  if (std::exchange(published_tick_, tick).count != tick.count) {
+    sessions_.broadcast_message(tick);
+  }
 }
 
 }  // namespace tallytree

@@ -55,14 +55,16 @@ class RootLeader final : private RootObserver {
   void start_reads(TimePoint now);
   void propose_cut();
   [[nodiscard]] TimePoint propose_opening(TimePoint now);
+  [[nodiscard]] TimePoint propose_tick(TimePoint now);
+  void publish_tick();
   void propose(const RootCommand& command) { context_.replica.propose(encode(command)); }
 
   Context context_;
   raft::Term term_;
   ShardSessions sessions_;
   SettleRounds settle_rounds_;
-  // If the root has lost commits, only a shard can know. No seat is granted, and no sale is
-  // changed or called unknown, until every shard has joined in this term.
+  // If the root has lost commits, only a shard can know. No seat is granted, no tick is proposed,
+  // and no sale is changed or called unknown, until every shard has joined in this term.
   GroupMask unchecked_shards_ = 0;
   bool has_lost_commits_ = context_.state.has_lost_commits();
   boost::container::flat_map<std::pair<SaleId, std::uint8_t>, Report> reports_;
@@ -74,6 +76,8 @@ class RootLeader final : private RootObserver {
   std::deque<AdminCommand> queued_commands_;
   std::deque<AdminCommand> proposed_commands_;
   TimePoint next_opening_check_;
+  TimePoint next_tick_time_;
+  RootTick published_tick_;
 };
 
 }  // namespace tallytree

@@ -16,6 +16,7 @@ struct SnapshotHeader {
   std::uint64_t directory_version = 0;
   WallTime last_grant_time = 0;
   bool has_lost_commits = false;
+  RootTick tick;
 };
 
 struct SaleSnapshot {
@@ -57,6 +58,7 @@ class RootState::Loader final : public raft::SnapshotLoader {
       data_.directory.advance_version(header.directory_version);
       data_.last_grant_time = header.last_grant_time;
       data_.has_lost_commits = header.has_lost_commits;
+      data_.tick = header.tick;
       return;
     }
     for (Decoder decoder(piece); !decoder.is_empty();) {
@@ -79,7 +81,9 @@ class RootState::Loader final : public raft::SnapshotLoader {
 void RootState::Data::store_record(SaleRecord record) {
   if (const SaleRecord* previous = directory.find_by_id(record.id)) {
     scheduled_sales.erase({previous->settings.opens_at.value_or(0), record.id});
+    open_sale_count -= previous->state == SaleState::kOpen ? 1 : 0;
   }
+  open_sale_count += record.state == SaleState::kOpen ? 1 : 0;
   if (record.state == SaleState::kScheduled) {
     scheduled_sales.emplace(record.settings.opens_at.value_or(0), record.id);
   }
@@ -102,7 +106,7 @@ void RootState::apply_entry(const raft::LogEntry& entry) {
 
 std::vector<SharedBytes> RootState::create_snapshot() const {
   std::vector<SharedBytes> pieces = {share_bytes(encode(SnapshotHeader{
-      data_.directory.get_version(), data_.last_grant_time, data_.has_lost_commits}))};
+      data_.directory.get_version(), data_.last_grant_time, data_.has_lost_commits, data_.tick}))};
   Bytes piece;
   for (const auto& [version, record] : data_.directory.get_records()) {
     SaleSnapshot sale{*record};
@@ -287,6 +291,11 @@ void RootState::change_state(SaleRecord record, SaleState state, WallTime time) 
   }
   if (state == SaleState::kDeleted) {
     data_.allocations.erase(record.id);
+  }
+  // No TickCommand need precede a sale's first keys, or the deletion of the ledgers that Join
+  // lists.
+  if (state == SaleState::kOpen || state == SaleState::kDeleted) {
+    ++data_.tick.count;
   }
   record.has_alarm_fired = record.has_alarm_fired || state == SaleState::kSoldOut;
   record.state = state;

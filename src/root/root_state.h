@@ -43,6 +43,9 @@ class RootState final : public raft::StateMachine {
   // Has every sale that is not deleted.
   [[nodiscard]] const auto& get_allocations() const { return data_.allocations; }
   [[nodiscard]] bool has_lost_commits() const { return data_.has_lost_commits; }
+  [[nodiscard]] bool has_open_sale() const { return data_.open_sale_count > 0; }
+  // Counts the TickCommands and the changes of a sale to kOpen or kDeleted.
+  [[nodiscard]] RootTick get_tick() const { return data_.tick; }
   [[nodiscard]] std::optional<WallTime> get_next_opening_time() const;
 
   void apply_entry(const raft::LogEntry& entry) override;
@@ -58,6 +61,8 @@ class RootState final : public raft::StateMachine {
     SaleDirectory directory;
     boost::unordered_flat_map<SaleId, Allocation> allocations;
     std::set<std::pair<WallTime, SaleId>> scheduled_sales;
+    std::size_t open_sale_count = 0;
+    RootTick tick;
     // Keeps granted_at from decreasing when a leader's clock is behind its predecessor's.
     WallTime last_grant_time = 0;
     bool has_lost_commits = false;
@@ -71,6 +76,7 @@ class RootState final : public raft::StateMachine {
   void apply_command(const AlarmCommand& command);
   void apply_command(const FailSaleCommand& command);
   void apply_command(const FailDirectoryCommand& command);
+  void apply_command(const TickCommand& /*command*/) { ++data_.tick.count; }
 
   void serve_report(const ShardReport& shard_report);
   [[nodiscard]] Status create_sale(const CreateCommand& command);

@@ -37,6 +37,13 @@ class ShardSessions {
     }
   }
 
+  template <class Message>
+  void broadcast_message(const Message& message) {
+    for (std::size_t shard = 0; shard < sessions_.size(); ++shard) {
+      send_message(static_cast<std::uint8_t>(shard), message);
+    }
+  }
+
  private:
   struct Session {
     LinkKey link = 0;

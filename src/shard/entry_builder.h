@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <utility>
 
 #include "raft/replica.h"
@@ -12,7 +13,7 @@ namespace tallytree {
 // Collects a shard leader's operations into the next log entry.
 class EntryBuilder {
  public:
-  // A client waits for `operation`.
+  // A client waits for `operation`, or it must be logged together with the root's tick.
   template <class Operation>
   void append_urgent(const Operation& operation) {
     append_alternative<ShardOperation>(entry_, operation);
@@ -24,6 +25,9 @@ class EntryBuilder {
   void append_deferrable(const Operation& operation) {
     append_alternative<ShardOperation>(entry_, operation);
   }
+
+  // The next urgent entry includes `tick`, so an idle shard writes nothing.
+  void set_root_tick(RootTick tick) { unlogged_tick_ = tick; }
 
   // Operations are applied in the order in which they were appended, so one queue holds the origin
   // of each that has one.
@@ -41,6 +45,10 @@ class EntryBuilder {
     }
     deadline_ = std::min(deadline_, now + kMaxDeferral);
     if (is_urgent_ || now >= deadline_) {
+      if (is_urgent_ && unlogged_tick_) {
+        append_deferrable(*unlogged_tick_);
+        unlogged_tick_.reset();
+      }
       // The copy has no spare capacity, and entry_ keeps its buffer.
       replica.propose(entry_);
       entry_.clear();
@@ -55,6 +63,7 @@ class EntryBuilder {
 
   Bytes entry_;
   bool is_urgent_ = false;
+  std::optional<RootTick> unlogged_tick_;
   TimePoint deadline_ = kNever;
   std::deque<Origin> origins_;
 };

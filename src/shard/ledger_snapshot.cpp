@@ -19,7 +19,7 @@ struct LedgerHeader {
 
 // The vectors extend the blocks, the delivery map and the voided keys of the current ledger.
 using Piece = std::variant<LedgerHeader, std::vector<Block>, std::vector<DeliveryMap::Word>,
-                           std::vector<std::string>>;
+                           std::vector<std::string>, RootTick>;
 
 template <class Container>
 void append_element_pieces(std::vector<SharedBytes>& pieces, const Container& container) {
@@ -34,7 +34,8 @@ void append_element_pieces(std::vector<SharedBytes>& pieces, const Container& co
 
 class LedgerLoader final : public raft::SnapshotLoader {
  public:
-  explicit LedgerLoader(std::function<void(LedgerMap)> install) : install_(std::move(install)) {}
+  explicit LedgerLoader(std::function<void(LedgerMap, RootTick)> install)
+      : install_(std::move(install)) {}
 
   void add_piece(ByteView piece) override {
     if (remaining_chunk_count_ > 0) {
@@ -45,13 +46,14 @@ class LedgerLoader final : public raft::SnapshotLoader {
       return;
     }
     const auto decoded = decode<Piece>(piece);
-    if (ledger_ == nullptr && !std::holds_alternative<LedgerHeader>(decoded)) {
-      throw DecodeError("shard snapshot does not start with a ledger header");
+    if (ledger_ == nullptr && !std::holds_alternative<LedgerHeader>(decoded) &&
+        !std::holds_alternative<RootTick>(decoded)) {
+      throw DecodeError("shard snapshot has ledger content before a ledger header");
     }
     std::visit([this](const auto& content) { add_content(content); }, decoded);
   }
 
-  void finish() override { install_(std::move(ledgers_)); }
+  void finish() override { install_(std::move(ledgers_), root_tick_); }
 
  private:
   void add_record(const KeyRecord& record) {
@@ -87,16 +89,19 @@ class LedgerLoader final : public raft::SnapshotLoader {
     ledger_->voided_keys.insert(keys.begin(), keys.end());
   }
 
-  std::function<void(LedgerMap)> install_;
+  void add_content(const RootTick& tick) { root_tick_ = tick; }
+
+  std::function<void(LedgerMap, RootTick)> install_;
   LedgerMap ledgers_;
+  RootTick root_tick_;
   Ledger* ledger_ = nullptr;
   std::uint32_t remaining_chunk_count_ = 0;
 };
 
 }  // namespace
 
-std::vector<SharedBytes> create_ledger_snapshot(const LedgerMap& ledgers) {
-  std::vector<SharedBytes> pieces;
+std::vector<SharedBytes> create_ledger_snapshot(const LedgerMap& ledgers, RootTick root_tick) {
+  std::vector<SharedBytes> pieces = {share_bytes(encode(Piece(root_tick)))};
   for (const auto& [sale_id, ledger] : ledgers) {
     const std::vector<SharedBytes> chunks = ledger->keys.share_chunks();
     pieces.push_back(share_bytes(
@@ -116,7 +121,8 @@ std::uint64_t estimate_ledger_size(const Ledger& ledger) {
          ledger.voided_keys.size() * kEstimatedVoidedKeySize;
 }
 
-std::unique_ptr<raft::SnapshotLoader> create_ledger_loader(std::function<void(LedgerMap)> install) {
+std::unique_ptr<raft::SnapshotLoader> create_ledger_loader(
+    std::function<void(LedgerMap, RootTick)> install) {
   return std::make_unique<LedgerLoader>(std::move(install));
 }
 

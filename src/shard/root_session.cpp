@@ -37,7 +37,7 @@ std::vector<RootSession::DeferredRequest> RootSession::take_confirmed_requests(
   return requests;
 }
 
-void RootSession::flush(const LedgerMap& ledgers, TimePoint now) {
+void RootSession::flush(const ShardState& state, TimePoint now) {
   while (!deferred_requests_.empty() &&
          deferred_requests_.front().start_time + kRequestTimeout <= now) {
     deferred_requests_.pop_front();
@@ -46,8 +46,8 @@ void RootSession::flush(const LedgerMap& ledgers, TimePoint now) {
     session_number_ = uplink_.get_session_number();
     join_id_ = environment_.generate_random();
     is_welcomed_ = false;
-    Join join{join_id_, term_, uplink_.get_directory().get_version()};
-    for (const auto& [sale_id, ledger] : ledgers) {
+    Join join{join_id_, term_, uplink_.get_directory().get_version(), state.get_root_tick()};
+    for (const auto& [sale_id, ledger] : state.get_ledgers()) {
       join.served_lengths.push_back({sale_id, ledger->get_served_length()});
     }
     uplink_.get_outgoing_messages().clear();

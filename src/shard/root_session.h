@@ -42,7 +42,7 @@ class RootSession {
   [[nodiscard]] std::vector<DeferredRequest> take_confirmed_requests(const Barrier& barrier);
 
   // Sends a Join if the session has ended, and a Barrier if a request waits for one.
-  void flush(const LedgerMap& ledgers, TimePoint now);
+  void flush(const ShardState& state, TimePoint now);
 
  private:
   Uplink& uplink_;

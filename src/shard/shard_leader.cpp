@@ -104,7 +104,7 @@ void ShardLeader::handle_sale_change(const SaleRecord& record) {
   }
   if (record.state == SaleState::kDeleted && state_.get_ledgers().contains(record.id)) {
     sales_.erase(record.id);
-    context_.entries.append_deferrable(DeleteLedger{record.id});
+    context_.entries.append_urgent(DeleteLedger{record.id});
   }
 }
 
@@ -133,7 +133,7 @@ TimePoint ShardLeader::flush() {
     }
   }
   const TimePoint settle_deadline = flush_settles();
-  root_.flush(state_.get_ledgers(), context_.now);
+  root_.flush(state_, context_.now);
   return std::min(settle_deadline, context_.entries.flush(replica_, context_.now));
 }
 
@@ -261,7 +261,7 @@ void ShardLeader::handle_root_message(const Welcome& welcome) {
   for (const auto& [sale_id, ledger] : state_.get_ledgers()) {
     const SaleRecord* record = directory_.find_by_id(sale_id);
     if (record != nullptr && record->state == SaleState::kDeleted) {
-      context_.entries.append_deferrable(DeleteLedger{sale_id});
+      context_.entries.append_urgent(DeleteLedger{sale_id});
     } else if (ledger->get_served_length() < ledger->keys.get_length()) {
       unreported_sales_.insert(sale_id);
     }

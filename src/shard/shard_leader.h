@@ -74,6 +74,7 @@ class ShardLeader final : private ShardObserver {
   void handle_root_message(const SaleBlock& block);
   void handle_root_message(const Barrier& barrier);
   void handle_root_message(const SettleRequest& request);
+  void handle_root_message(const RootTick& tick) { context_.entries.set_root_tick(tick); }
   void suspect_loss(SaleServer& sale);
   void release_confirmed_reads();
   void release_held_claims(SaleId sale_id);

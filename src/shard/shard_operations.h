@@ -30,10 +30,19 @@ struct ReviveGap {
 };
 
 using ShardOperation = std::variant<ClaimRequest, WrittenReceipt, SaleBlock, DeclareGap, ReviveGap,
-                                    VoidRequest, CreateLedger, DeleteLedger>;
+                                    VoidRequest, CreateLedger, DeleteLedger, RootTick>;
 
+// Returns 0, which is no sale's id, for a RootTick.
 [[nodiscard]] inline SaleId get_sale_id(const ShardOperation& operation) {
-  return std::visit([](const auto& alternative) { return alternative.sale_id; }, operation);
+  return std::visit(
+      [](const auto& alternative) -> SaleId {
+        if constexpr (requires { alternative.sale_id; }) {
+          return alternative.sale_id;
+        } else {
+          return 0;
+        }
+      },
+      operation);
 }
 
 }  // namespace tallytree

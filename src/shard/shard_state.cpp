@@ -48,7 +48,7 @@ void ShardState::apply_entry(const raft::LogEntry& entry) {
 }
 
 std::vector<SharedBytes> ShardState::create_snapshot() const {
-  return create_ledger_snapshot(ledgers_);
+  return create_ledger_snapshot(ledgers_, root_tick_);
 }
 
 std::uint64_t ShardState::estimate_snapshot_size() const {
@@ -60,7 +60,10 @@ std::uint64_t ShardState::estimate_snapshot_size() const {
 }
 
 std::unique_ptr<raft::SnapshotLoader> ShardState::create_loader() {
-  return create_ledger_loader([this](LedgerMap ledgers) { ledgers_ = std::move(ledgers); });
+  return create_ledger_loader([this](LedgerMap ledgers, RootTick root_tick) {
+    ledgers_ = std::move(ledgers);
+    root_tick_ = root_tick;
+  });
 }
 
 Ledger* ShardState::find_ledger(SaleId sale_id) const {
@@ -83,6 +86,10 @@ void ShardState::apply_claims(std::span<const HashedClaim> claims, ShardObserver
 void ShardState::apply_operation(const ShardOperation& operation) {
   if (const auto* creation = std::get_if<CreateLedger>(&operation)) {
     create_ledger(creation->sale_id, creation->hash_key);
+    return;
+  }
+  if (const auto* tick = std::get_if<RootTick>(&operation)) {
+    root_tick_.count = std::max(root_tick_.count, tick->count);
     return;
   }
   const SaleId sale_id = get_sale_id(operation);

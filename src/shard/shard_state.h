@@ -29,6 +29,7 @@ class ShardState final : public raft::StateMachine {
   void set_observer(ShardObserver* observer) { observer_ = observer; }
 
   [[nodiscard]] const LedgerMap& get_ledgers() const { return ledgers_; }
+  [[nodiscard]] RootTick get_root_tick() const { return root_tick_; }
   // An empty ledger is equivalent to none, so a leader may call this ahead of its CreateLedger.
   Ledger& create_ledger(SaleId sale_id, const HashKey& hash_key);
 
@@ -49,6 +50,8 @@ class ShardState final : public raft::StateMachine {
   void apply_operation(const ShardOperation& operation);
 
   LedgerMap ledgers_;
+  // The highest that is logged.
+  RootTick root_tick_;
 
   ShardObserver* observer_ = nullptr;
 };

@@ -26,6 +26,12 @@ struct ServedLength {
   SeatCount length = 0;
 };
 
+// The root's committed tick count. A shard logs it with new keys, so a root that is restored from a
+// copy with a lower count is detected even if no shard has logged a later block.
+struct RootTick {
+  std::uint64_t count = 0;
+};
+
 // From the shard.
 
 // Starts a session; sent whenever either leader or their connection changes. Both sides ignore
@@ -34,6 +40,7 @@ struct Join {
   std::uint64_t join_id = 0;
   std::uint64_t shard_term = 0;
   std::uint64_t directory_version = 0;
+  RootTick logged_tick;
   std::vector<ServedLength> served_lengths;
 };
 
@@ -80,7 +87,7 @@ struct SettleRequest {
   bool is_draining = false;
 };
 
-using RootMessage = std::variant<Welcome, SaleBlock, Barrier, SettleRequest>;
+using RootMessage = std::variant<Welcome, SaleBlock, Barrier, SettleRequest, RootTick>;
 
 // A delivery without a receipt after this time is unconfirmed.
 inline constexpr Duration kDeliveryTimeout = 500ms;

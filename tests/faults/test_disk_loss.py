@@ -10,7 +10,7 @@ from blackbox.deployment import REQUEST_ERRORS
 from blackbox.history import get_time
 from blackbox.workload import Traffic
 from harness import disks
-from harness.cluster import BINARY
+from harness.cluster import BINARY, wait_until
 from harness.faults import back_up_replica
 
 OBSERVATION_SECONDS = 4
@@ -129,7 +129,6 @@ def test_group_forgets_a_sold_out_sale(experiment, role, damage, restarts_all_no
     assert_no_wrong_answer(experiment, seat_by_key, damage_time)
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="a shard replies before it has logged the block")
 def test_root_rollback_with_a_crash_right_after_replies(experiment):
     cluster, workload = experiment.cluster, experiment.workload
     group = experiment.deployment.get_nodes("root")
@@ -146,6 +145,25 @@ def test_root_rollback_with_a_crash_right_after_replies(experiment):
     time.sleep(OBSERVATION_SECONDS)
     workload.close_connections()
     assert_no_wrong_answer(experiment, grants, damage_time)
+
+
+def test_root_rollback_does_not_reuse_the_name_of_a_deleted_sale(experiment):
+    cluster, deployment = experiment.cluster, experiment.deployment
+    group = deployment.get_nodes("root")
+    backups = {node: back_up_replica(cluster, node) for node in group}
+    sell_seats(experiment, 20, 20)
+    experiment.wait_for_alarms("sale")
+    deployment.call_api("DELETE", "/v1/sales/sale")
+    time.sleep(0.5)
+    damage_group(cluster, group, backups, restarts_all_nodes=True)
+
+    def find_final_status():
+        with suppress(*REQUEST_ERRORS):
+            status, _ = deployment.send_request(deployment.gateways[0], "PUT", "/v1/sales/sale",
+                                                {"capacity": 20})
+            return None if status in (429, 503) else status
+
+    assert wait_until(find_final_status, "PUT has a final status", 30) == 500
 
 
 def test_empty_disks_form_no_cluster_without_init(experiment):

@@ -19,10 +19,6 @@ void Checker::check_claim(const Claim& claim, Step start, const ClaimResult& res
   ++step_;
   SaleHistory& sale = sales_.at(claim.sale);
   KeyHistory& key = get_key(sale, claim.key);
-  // A deleted sale leaves no record below the root, so a root that loses data can reuse its name.
-  if (context_.has_lost_data && sale.delete_requested.is_known()) {
-    return;
-  }
   if (result.status == Status::kGranted) {
     record_grant(sale, key, result);
   }

@@ -1,5 +1,6 @@
 #include "simulation/fault_injector.h"
 
+#include <algorithm>
 #include <set>
 #include <utility>
 
@@ -10,6 +11,8 @@ namespace {
 constexpr Duration kMaxSilentCloseDelay = 3s;
 // Covers the way of a block from the root into a quorum of the shard, without faults.
 constexpr Duration kBlockLoggingDelay = 150ms;
+// Covers the root's tick interval, a tick's way to the shards and one claim, without faults.
+constexpr Duration kDetectableBackupAge = 400ms;
 
 }  // namespace
 
@@ -228,13 +231,46 @@ void FaultInjector::inject_reset(Duration duration) {
 void FaultInjector::schedule_data_loss() {
   const Duration delay = draw_busy_time(random_, context_.scenario);
   const bool is_root = random_.draw_chance(50);
+  if (is_root && random_.draw_chance(40)) {
+    return schedule_root_rollback();
+  }
   const auto& groups = cluster_.get_groups();
   const Cluster::Group& group = groups[is_root ? 0 : 1 + random_.draw_index(groups.size() - 1)];
   context_.scheduler.schedule_after(delay, [this, &group] { inject_data_loss(group); });
-  // Until a shard has logged a block, only the root and the shard leader's memory hold it. No node
-  // can detect the loss of both, so that combination is excluded; see docs/testing.md.
+  // A restored disk can have the root's latest tick. Only a shard leader's memory then reveals the
+  // loss, until its blocks are logged, so no other fault may occur; see docs/guarantees.md.
   if (is_root) {
     first_fault_time_ = context_.get_time() + delay + kBlockLoggingDelay;
+  }
+}
+
+// Kills every node during a burst and restores all root disks from a backup that lacks a tick.
+void FaultInjector::schedule_root_rollback() {
+  const Scenario& scenario = context_.scenario;
+  const Duration claim_latency = 8 * scenario.max_network_latency + 3 * scenario.max_sync_latency;
+  const Duration delay =
+      std::max(kDetectableBackupAge, random_.draw_element(scenario.burst_times) +
+                                         random_.draw_duration(0ns, claim_latency));
+  first_fault_time_ = context_.get_time() + delay;
+  context_.scheduler.schedule_after(delay - kDetectableBackupAge, [this] {
+    std::vector<raft::MemoryLogStore::Disk> backups;
+    for (const ReplicaHost* replica : cluster_.get_groups().front()) {
+      backups.push_back(replica->get_disk());
+    }
+    context_.scheduler.schedule_after(kDetectableBackupAge,
+                                      [this, backups] { inject_root_rollback(backups); });
+  });
+}
+
+void FaultInjector::inject_root_rollback(const std::vector<raft::MemoryLogStore::Disk>& backups) {
+  context_.has_lost_data = true;
+  context_.statistics.record_event("fault.root_rollback");
+  context_.trace_event("data loss: every node stops, and the root gets three old disks");
+  for (NodeHost* host : cluster_.get_hosts()) {
+    host->kill_process(0ns, random_.draw_element<Duration>({1ms, 100ms}));
+  }
+  for (std::size_t index = 0; index < backups.size(); ++index) {
+    cluster_.get_groups().front()[index]->restore_disk(backups[index]);
   }
 }
 

@@ -38,6 +38,8 @@ class FaultInjector {
   void inject_power_loss(Duration duration);
   void inject_reset(Duration duration);
   void schedule_data_loss();
+  void schedule_root_rollback();
+  void inject_root_rollback(const std::vector<raft::MemoryLogStore::Disk>& backups);
   void inject_data_loss(const Cluster::Group& group);
   void add_link_fault(int Link::Faults::*counter, const LinkFilter& filter, Duration duration);
   // Runs `undo` once: after `duration`, or in stop_faults if that is earlier.

@@ -19,8 +19,10 @@ class ReplicaHost : public NodeHost, private raft::LogStore {
   ReplicaHost(Context& context, const TreeConfig& config);
 
   void request_bootstrap();
-  // Both have the precondition !is_alive().
+  [[nodiscard]] raft::MemoryLogStore::Disk get_disk() const { return store_.get_disk(); }
+  // These three have the precondition !is_alive().
   void wipe_disk() { store_.wipe_disk(); }
+  void restore_disk(const raft::MemoryLogStore::Disk& disk) { store_.restore_disk(disk); }
   void restore_old_disk();
   // Each sync that starts from now on takes up to `latency` longer.
   void set_extra_sync_latency(Duration latency) { extra_sync_latency_ = latency; }

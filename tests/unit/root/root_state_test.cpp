@@ -96,6 +96,27 @@ TEST_F(RootStateTest, OpensSalesWithOneTimeInOneEntry) {
   EXPECT_EQ(create_sale("tour", {2, 1, 90}, get_sale().version), Status::kSaleExists);
 }
 
+TEST_F(RootStateTest, CountsTicksOpeningsAndDeletions) {
+  create_sale("tour", {2, 1, 50});
+  EXPECT_FALSE(state.has_open_sale());
+  EXPECT_EQ(state.get_tick().count, 0);
+  apply(OpenCommand{50});
+  EXPECT_TRUE(state.has_open_sale());
+  const std::uint64_t version = state.get_directory().get_version();
+  apply(TickCommand{});
+  EXPECT_EQ(state.get_tick().count, 2);
+  EXPECT_EQ(state.get_directory().get_version(), version);
+  control_sale(SaleAction::kPause, get_sale().version);
+  EXPECT_FALSE(state.has_open_sale());
+  control_sale(SaleAction::kResume, get_sale().version);
+  EXPECT_EQ(state.get_tick().count, 3);
+  report_length(0, 2);
+  apply(AlarmCommand{get_sale().id});
+  EXPECT_FALSE(state.has_open_sale());
+  control_sale(SaleAction::kDelete, get_sale().version);
+  EXPECT_EQ(state.get_tick().count, 4);
+}
+
 TEST_F(RootStateTest, ContinuesFromASnapshot) {
   create_sale("tour", {10});
   report_length(0, 4);
@@ -106,6 +127,8 @@ TEST_F(RootStateTest, ContinuesFromASnapshot) {
     loader->add_piece(piece.view);
   }
   loader->finish();
+  EXPECT_EQ(state.get_tick().count, 1);
+  EXPECT_TRUE(state.has_open_sale());
   report_length(0, 5);
   EXPECT_THAT(blocks.back(), FieldsAre(0, 5, 1));
   EXPECT_EQ(state.get_allocations().at(get_sale().id).shards[0].retained_blocks.size(), 2);

@@ -65,7 +65,10 @@ TEST_F(ShardStateTest, RestoresASnapshotThatLaterWritesDoNotChange) {
   apply(WrittenReceipt{kSaleId, {0, kKeyCount - 1}});
   apply(DeclareGap{kSaleId, {kKeyCount - 1, 1}});
   apply(VoidRequest{kSaleId, "key-5"});
+  apply(RootTick{5});
+  apply(RootTick{4});
   const std::vector<SharedBytes> pieces = state.create_snapshot();
+  apply(RootTick{6});
   apply(ClaimRequest{kSaleId, 1, "later"});
   apply(DeleteLedger{kSaleId});
 
@@ -77,6 +80,7 @@ TEST_F(ShardStateTest, RestoresASnapshotThatLaterWritesDoNotChange) {
   for (SeatCount index = 0; index < kKeyCount; ++index) {
     ASSERT_EQ(find_index("key-" + std::to_string(index)), index);
   }
+  EXPECT_EQ(state.get_root_tick().count, 5);
   EXPECT_FALSE(find_index("later"));
   EXPECT_TRUE(get_ledger().is_voided("key-5"));
   EXPECT_EQ(get_ledger().deliveries.get_gap_count(), 1);
