@@ -92,7 +92,7 @@ class DirectFactory final : public OwnerFactory {
                                            Environment& environment) const override {
     TreeConfig direct_config = config;
     direct_config.parents.clear();
-    direct_config.pacing = Pacing::kIntervals;
+    direct_config.tuning.pacing = Pacing::kIntervals;
     return OwnerFactory::create_gateway(direct_config, environment);
   }
 

@@ -24,7 +24,8 @@ TreeConfig create_tree_config(const ClusterConfig& cluster, NodeId id) {
   return {.id = id,
           .parents = get_node_config(cluster, id).parents,
           .shard_count = count_shards(cluster),
-          .routing = cluster.routing};
+          .routing = cluster.routing,
+          .tuning = cluster.tuning};
 }
 
 bool uses_client_tls(const ClusterConfig& cluster, const NodeConfig& node) {

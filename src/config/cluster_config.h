@@ -13,6 +13,8 @@
 
 namespace tallytree {
 
+class TomlReader;
+
 inline constexpr std::size_t kMaxCombinerLevelCount = 4;
 
 // One [[node]] table. A port that does not apply to the role is 0.
@@ -43,6 +45,7 @@ struct ClusterConfig {
   std::string client_tls_name;
   std::filesystem::path client_ca_file;
   Routing routing = Routing::kTree;
+  TreeTuning tuning;
   // Sorted by id.
   std::vector<NodeConfig> nodes;
 };
@@ -65,5 +68,7 @@ struct ClusterConfig {
 [[nodiscard]] std::string format_group(NodeId replica);
 [[nodiscard]] std::string_view format_routing(Routing routing);
 [[nodiscard]] std::optional<Routing> parse_routing(std::string_view text);
+// Reads the optional keys `pacing` and `hedge_delay_ms`. Throws ConfigError.
+[[nodiscard]] TreeTuning read_tree_tuning(const TomlReader& table);
 
 }  // namespace tallytree

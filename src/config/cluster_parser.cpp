@@ -200,9 +200,9 @@ std::vector<NodeConfig> read_nodes(const TomlReader& document) {
 
 ClusterConfig read_cluster(const std::filesystem::path& path) {
   const TomlReader document = TomlReader::parse_file(path);
-  document.check_keys({"cluster_id", "secrets_directory", "plaintext_clients", "routing",
-                       "client_certificate_file", "client_key_file", "client_tls_name",
-                       "client_ca_file", "node"});
+  document.check_keys({"cluster_id", "secrets_directory", "plaintext_clients", "routing", "pacing",
+                       "hedge_delay_ms", "client_certificate_file", "client_key_file",
+                       "client_tls_name", "client_ca_file", "node"});
   const auto read_path = [&](std::string_view key, const char* default_value) {
     const std::string text = document.get_string(key, default_value);
     const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
@@ -227,6 +227,7 @@ ClusterConfig read_cluster(const std::filesystem::path& path) {
         "routing", fmt::format("'routing' must be 'tree' or 'pyramid', got '{}'", routing_name));
   }
   cluster.routing = *routing;
+  cluster.tuning = read_tree_tuning(document);
   cluster.client_certificate_file = read_path("client_certificate_file", "");
   cluster.client_key_file = read_path("client_key_file", "");
   if (cluster.client_certificate_file.empty() != cluster.client_key_file.empty()) {
@@ -241,6 +242,16 @@ ClusterConfig read_cluster(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+TreeTuning read_tree_tuning(const TomlReader& table) {
+  const std::string pacing = table.get_string("pacing", "rounds");
+  if (pacing != "rounds" && pacing != "intervals") {
+    table.throw_error("pacing",
+                      fmt::format("'pacing' must be 'rounds' or 'intervals', got '{}'", pacing));
+  }
+  return {pacing == "rounds" ? Pacing::kRounds : Pacing::kIntervals,
+          table.get_integer("hedge_delay_ms", 0, 1000, 0) * 1ms};
+}
 
 ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   ClusterConfig cluster = read_cluster(path);

@@ -72,6 +72,10 @@ std::string format_cluster_config(const ClusterConfig& cluster,
   writer.write_string("secrets_directory", format_path(cluster.secrets_directory, directory));
   output << fmt::format("plaintext_clients = {}\n", cluster.plaintext_clients);
   writer.write_string("routing", format_routing(cluster.routing));
+  writer.write_string("pacing", cluster.tuning.pacing == Pacing::kRounds ? "" : "intervals");
+  if (cluster.tuning.hedge_delay > 0s) {
+    output << fmt::format("hedge_delay_ms = {}\n", cluster.tuning.hedge_delay / 1ms);
+  }
   writer.write_string("client_certificate_file",
                       format_path(cluster.client_certificate_file, directory));
   writer.write_string("client_key_file", format_path(cluster.client_key_file, directory));

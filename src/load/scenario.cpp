@@ -46,8 +46,9 @@ std::size_t read_choice(const TomlReader& table, std::string_view key,
 }
 
 void read_cluster(const TomlReader& table, PlanOptions& plan) {
-  table.check_keys(
-      {"gateways", "peak_rate", "shards", "combiners", "upper_combiners", "routing", "parents"});
+  table.check_keys({"gateways", "peak_rate", "shards", "combiners", "upper_combiners", "routing",
+                    "parents", "pacing", "hedge_delay_ms"});
+  plan.tuning = read_tree_tuning(table);
   read_integer(table, "gateways", 1, 10'000, plan.gateway_count);
   read_number(table, "peak_rate", kMaxRate, plan.peak_rate);
   read_integer(table, "shards", 0, kMaxShardCount, plan.shard_count);

@@ -21,6 +21,7 @@ struct PlanOptions {
   // The size of each combiner level, from the gateways' parents upwards. Derived if empty.
   std::vector<std::uint32_t> combiner_counts;
   Routing routing = Routing::kTree;
+  TreeTuning tuning;
   // The length of each `parents` list. 0 means 2 with tree routing and 3 with pyramid routing.
   std::uint32_t parent_count = 0;
   // Each entry is "host" or "host@zone".

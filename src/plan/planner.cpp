@@ -105,7 +105,8 @@ void check_reachability(const ClusterConfig& cluster) {
 ClusterConfig create_plan(const PlanOptions& options) {
   ClusterConfig cluster{.cluster_id = generate_random_hex(kClusterIdByteCount),
                         .plaintext_clients = options.plaintext_clients,
-                        .routing = options.routing};
+                        .routing = options.routing,
+                        .tuning = options.tuning};
   extend_plan(cluster, options);
   return cluster;
 }

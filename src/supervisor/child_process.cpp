@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -75,6 +77,12 @@ pid_t spawn_child(std::vector<std::string> arguments, const std::filesystem::pat
     throw std::system_error(fork_error, std::generic_category(), "cannot create a process");
   }
   return pid;
+}
+
+void lower_priority(pid_t pid) {
+  const sched_param parameters{};
+  sched_setscheduler(pid, SCHED_BATCH, &parameters);
+  setpriority(PRIO_PROCESS, pid, PRIO_MAX - 1);
 }
 
 std::string describe_exit(int wait_status, const std::filesystem::path& log_path) {

@@ -46,6 +46,19 @@ TimePoint Route::select_parents(bool has_pending_requests, TimePoint now) {
   return deadline;
 }
 
+bool Route::activate_other_parent(Candidate& slow, TimePoint now) {
+  const auto other = std::find_if(
+      candidates_.begin(), candidates_.end(),
+      [&slow](const Candidate& candidate) { return &candidate != &slow && candidate.is_eligible; });
+  if (other == candidates_.end()) {
+    return false;
+  }
+  slow.is_active = false;
+  slow.eligible_since = now;
+  other->is_active = true;
+  return true;
+}
+
 TimePoint Route::update_eligibility(Candidate& candidate, TimePoint now) {
   const Service& service = candidate.link.get_service();
   if (!candidate.link.is_usable(now)) {

@@ -22,6 +22,7 @@ class Route {
     bool has_requests = false;
     // The last frame carried claims, and none has been answered since.
     bool is_awaited = false;
+    TimePoint awaited_since;
     // The parent has answered a round and waits for a frame, even an empty one.
     bool expects_reply = false;
     TimePoint eligible_since = kNever;
@@ -43,6 +44,9 @@ class Route {
 
   // Updates is_eligible and is_active. Returns when the result can next change without input.
   TimePoint select_parents(bool has_pending_requests, TimePoint now);
+
+  // Makes an eligible parent active instead of `slow`. Returns false if there is none.
+  bool activate_other_parent(Candidate& slow, TimePoint now);
 
  private:
   TimePoint update_eligibility(Candidate& candidate, TimePoint now);

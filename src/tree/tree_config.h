@@ -4,21 +4,35 @@
 #include <vector>
 
 #include "base/node_id.h"
+#include "base/time.h"
 
 namespace tallytree {
 
 enum class Routing : std::uint8_t {
   // One parent at a time; the others are backups.
   kTree,
-  // A random parent for each frame.
+  // A random parent for each frame. This evens out uneven gateways, but breaks up rounds, so it is
+  // off: use it when a few gateways saturate their combiner. See journal/routing-and-levels.md.
   kPyramid,
 };
 
 enum class Pacing : std::uint8_t {
   // A busy node sends its claims in rounds; see RoundClock.
   kRounds,
-  // Every link sends whenever its interval allows.
+  // Every link sends whenever its interval allows. This saves up to one round trip, but costs
+  // several
+  // times the wakeups, so it is off: use it when round trips are long and every node has a core to
+  // itself. See journal/rounds.md.
   kIntervals,
+};
+
+struct TreeTuning {
+  Pacing pacing = Pacing::kRounds;
+  // Unless 0, a child whose claims have no answer after this time sends them to another combiner
+  // too. This shortens the stall of a paused combiner, but doubles the claims when the delay is in
+  // a shard or the cluster is overloaded, so it is off: use it when combiners pause often and there
+  // is spare capacity. See journal/routing-and-levels.md.
+  Duration hedge_delay{};
 };
 
 // What a node needs to know about its position in the cluster.
@@ -29,7 +43,7 @@ struct TreeConfig {
   std::vector<NodeId> parents;
   std::uint8_t shard_count = 1;
   Routing routing = Routing::kTree;
-  Pacing pacing = Pacing::kRounds;
+  TreeTuning tuning;
 };
 
 // Returns the peers to which the node opens connections; every other peer connects to it.

@@ -20,7 +20,8 @@ GroupIndex get_replica_group(NodeId id) {
 Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler& handler)
     : environment_(environment),
       handler_(handler),
-      uses_rounds_(config.pacing == Pacing::kRounds),
+      uses_rounds_(config.tuning.pacing == Pacing::kRounds),
+      hedge_delay_(config.parents.empty() ? Duration() : config.tuning.hedge_delay),
       is_shard_replica_(is_replica(config.id)) {
   for (const NodeId peer : list_dialed_peers(config)) {
     if (is_same_group(peer, config.id)) {
@@ -86,6 +87,7 @@ TimePoint Uplink::flush(TimePoint now, TimePoint gather_time) {
   TimePoint deadline = kNever;
   for (Route& route : routes_) {
     deadline = std::min(deadline, update_route(route, now));
+    hedge_requests(route, now);
   }
   const bool is_round_open = awaits_answers();
   if (!is_round_open) {
@@ -223,6 +225,21 @@ void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
   }
 }
 
+void Uplink::hedge_requests(Route& route, TimePoint now) {
+  auto& candidates = route.get_candidates();
+  for (std::size_t index = 0; index < candidates.size(); ++index) {
+    if (now >= get_hedge_time(candidates[index]) &&
+        route.activate_other_parent(candidates[index], now)) {
+      abandon_parent(route, static_cast<RequestLane::ParentIndex>(index));
+    }
+  }
+}
+
+TimePoint Uplink::get_hedge_time(const Route::Candidate& candidate) const {
+  return hedge_delay_ > 0s && candidate.is_awaited ? candidate.awaited_since + hedge_delay_
+                                                   : kNever;
+}
+
 TimePoint Uplink::update_route(Route& route, TimePoint now) {
   const auto lanes = get_lanes(route);
   const bool has_pending_requests = std::any_of(
@@ -294,7 +311,7 @@ TimePoint Uplink::flush_route(Route& route, TimePoint round_time, TimePoint now)
       send_frame(route, index, now);
       frame_time = get_frame_time();
     }
-    for (const TimePoint time : {frame_time, link.get_echo_deadline()}) {
+    for (const TimePoint time : {frame_time, link.get_echo_deadline(), get_hedge_time(candidate)}) {
       deadline = std::min(deadline, time > now ? time : kNever);
     }
   }
@@ -324,7 +341,9 @@ void Uplink::send_frame(Route& route, RequestLane::ParentIndex parent, TimePoint
   if (has_claims && uses_rounds_ && !std::exchange(has_started_round_, true)) {
     round_clock_.start_round(count_unsent_claims(), now);
   }
-  candidate.is_awaited = candidate.is_awaited || has_claims;
+  if (has_claims && !std::exchange(candidate.is_awaited, true)) {
+    candidate.awaited_since = now;
+  }
   candidate.expects_reply = false;
   const UpHeader header{
       .frame_number = candidate.link.record_send(is_active, get_interval(candidate.link), now),

@@ -69,6 +69,8 @@ class Uplink {
   void abandon_parent(Route& route, RequestLane::ParentIndex parent);
   void start_session();
   void apply_directory_update(ParentLink& link, DirectoryUpdate& update);
+  void hedge_requests(Route& route, TimePoint now);
+  [[nodiscard]] TimePoint get_hedge_time(const Route::Candidate& candidate) const;
   TimePoint update_route(Route& route, TimePoint now);
   [[nodiscard]] std::size_t count_unsent_claims() const;
   [[nodiscard]] bool awaits_answers() const;
@@ -86,6 +88,7 @@ class Uplink {
   std::vector<std::size_t> max_pending_counts_;
   Duration min_interval_{};
   bool uses_rounds_;
+  Duration hedge_delay_;
   RoundClock round_clock_;
   // Whether the current flush has sent claims.
   bool has_started_round_ = false;

@@ -32,11 +32,14 @@ Mode draw_mode(Random& random) {
 std::vector<TreeConfig> draw_nodes(Random& random, int gateway_count) {
   const auto shard_count = static_cast<std::uint8_t>(random.draw_integer(1, 3));
   const Routing routing = random.draw_chance(65) ? Routing::kTree : Routing::kPyramid;
+  Random tuning_random = random;
+  const TreeTuning tuning{tuning_random.draw_chance(75) ? Pacing::kRounds : Pacing::kIntervals,
+                          tuning_random.draw_chance(15) ? 30ms : 0ms};
   std::vector<TreeConfig> nodes;
   for (std::uint16_t index = 0; index < kReplicaCount; ++index) {
-    nodes.push_back({{Role::kRoot, 0, index}, {}, shard_count, routing});
+    nodes.push_back({{Role::kRoot, 0, index}, {}, shard_count, routing, tuning});
     for (std::uint8_t shard = 0; shard < shard_count; ++shard) {
-      nodes.push_back({{Role::kShard, shard, index}, {}, shard_count, routing});
+      nodes.push_back({{Role::kShard, shard, index}, {}, shard_count, routing, tuning});
     }
   }
 
@@ -49,7 +52,7 @@ std::vector<TreeConfig> draw_nodes(Random& random, int gateway_count) {
       for (std::size_t rank = 0; rank < std::min(kMaxParentCount, parent_level.size()); ++rank) {
         parents.push_back(parent_level[(offset + rank) % parent_level.size()]);
       }
-      nodes.push_back({level.back(), parents, shard_count, routing});
+      nodes.push_back({level.back(), parents, shard_count, routing, tuning});
     }
     parent_level = level;
   };
