@@ -6,6 +6,7 @@
 #include "base/block_pool.h"
 #include "net/signal_watcher.h"
 #include "node/background_log.h"
+#include "node/heap_reserve.h"
 #include "node/node_server.h"
 
 namespace tallytree {
@@ -13,6 +14,21 @@ namespace {
 
 // Holds the keys of about one second at a shard's planned peak.
 constexpr std::size_t kShardMemoryReserve = std::size_t{24} << 20U;
+
+// Returns how much the heap of `role` grows between idle and its share of the planned peak.
+std::size_t get_heap_reserve_size(Role role) {
+  switch (role) {
+    case Role::kGateway:
+      return std::size_t{1} << 20U;
+    case Role::kCombiner:
+      return std::size_t{6} << 20U;
+    case Role::kShard:
+      return std::size_t{28} << 20U;
+    case Role::kRoot:
+      break;
+  }
+  return std::size_t{2} << 20U;
+}
 
 }  // namespace
 
@@ -22,6 +38,7 @@ void run_node(const NodeOptions& options) {
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   net::raise_descriptor_limit();
 
+  const HeapReserve heap;
   net::EventLoop loop;
   NodeServer* server = nullptr;
   const net::SignalWatcher signals(loop, {SIGTERM, SIGINT, SIGHUP}, [&server](int signal_number) {
@@ -38,6 +55,7 @@ void run_node(const NodeOptions& options) {
   }
   NodeServer node_server(loop, options, [&loop] { loop.stop(); });
   server = &node_server;
+  heap.populate_heap(get_heap_reserve_size(options.id.role));
   loop.run();
 }
 

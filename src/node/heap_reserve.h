@@ -1,0 +1,26 @@
+#pragma once
+
+#include <cstddef>
+#include <vector>
+
+namespace tallytree {
+
+// Places the main thread's heap on transparent huge pages, if the system has them, and keeps part
+// of its free memory resident, so that the first burst after an idle period takes few page faults.
+// See journal/runtime-cpu.md. Has no effect unless malloc is glibc's. Used by the main thread only.
+class HeapReserve {
+ public:
+  // Aligns the heap's free space to a huge page. Construct it before any other thread starts.
+  HeapReserve();
+
+  // Makes the heap resident, with at least `free_size` free bytes that malloc does not release.
+  void populate_heap(std::size_t free_size) const;
+
+ private:
+  // The first huge page boundary of the heap, or null if the allocator does not support this.
+  char* begin_ = nullptr;
+  // Occupies the addresses below `begin_`, and is never written.
+  std::vector<char> padding_;
+};
+
+}  // namespace tallytree
