@@ -267,3 +267,63 @@ def test_deletion_survives_a_partition_and_a_crash(experiment):
     cluster.wait_until_ready()
     assert get_outcomes() == {"unknown_sale"}
     assert deployment.send_request(gateway, "PUT", "/v1/sales/sale", {"capacity": 10})[0] == 409
+
+
+def test_pause_and_resume_take_effect_at_every_gateway(experiment):
+    execute_operation = experiment.workload.execute_operation
+    experiment.create_sale("sale", traffic=Traffic(claim_rate=1000, read_rate=200))
+    isolated = experiment.deployment.gateways[-1]
+    for index in range(40):
+        for kind, expected_outcome in (("pause", "not_open"), ("resume", "ok")):
+            assert execute_operation(Operation(kind, "sale", isolated.id)).outcome == "ok"
+            claim = Operation("claim", "sale", experiment.gateway_ids[index % 3], key=f"k{index}")
+            assert execute_operation(claim).outcome == expected_outcome
+
+    assert execute_operation(Operation("pause", "sale", isolated.id)).outcome == "ok"
+    partition = FAULTS["partition"][0](experiment.cluster, isolated, experiment.generator)
+    interval = experiment.inject_fault("partition", partition)
+    assert execute_operation(Operation("resume", "sale", experiment.gateway_ids[0])).outcome == "ok"
+    assert execute_operation(
+        Operation("claim", "sale", isolated.id, key="isolated")).outcome == "unavailable"
+    experiment.repair_fault(partition, interval)
+    experiment.verify_history()
+
+
+def test_counted_seat_never_becomes_a_gap(experiment):
+    """Reads count the seats of a paused gateway, which then finds that their clients have left."""
+    cluster, gateway = experiment.cluster, experiment.deployment.gateways[-1]
+    experiment.create_sale("sale", traffic=Traffic(read_rate=50))
+    experiment.wait_for_progress("sale")
+    with experiment.record_outage("pause the root, then a gateway", [gateway.id]):
+        signal_root(cluster, signal.SIGSTOP)
+        experiment.workload.send_operations(
+            [Operation("claim", "sale", gateway.id, key=f"left-{index}") for index in range(20)],
+            leave_after=0.2, reset=True)
+        time.sleep(0.1)
+        cluster.signal_node(gateway, signal.SIGSTOP)
+        signal_root(cluster, signal.SIGCONT)
+        wait_until(lambda: any(read.reply["unconfirmed"] for read in
+                               experiment.select_operations("read", "sale", "ok")),
+                   "a read has counted an unconfirmed seat")
+        cluster.signal_node(gateway, signal.SIGCONT)
+    time.sleep(0.5)
+    experiment.verify_history()
+
+
+def test_shard_cut_off_from_the_root_does_not_guess_that_a_sale_is_paused(experiment):
+    deployment, gateway = experiment.deployment, experiment.gateway_ids[0]
+    experiment.create_sale("sale", sold_count=20)
+    experiment.wait_for_clients()
+    pause = experiment.workload.execute_operation(Operation("pause", "sale", gateway))
+    assert pause.outcome == "ok"
+    with experiment.record_outage("partition the root from shard 0"):
+        table = experiment.cluster.firewall.drop_packets(
+            [(root.host, replica.host) for root in deployment.get_nodes("root")
+             for replica in deployment.get_nodes("shard", 0)])
+        resume = experiment.workload.execute_operation(Operation("resume", "sale", gateway))
+        assert resume.outcome == "ok"
+        experiment.workload.schedule_claims([("sale", get_time())] * 20)
+        time.sleep(1)
+        experiment.cluster.firewall.delete_table(table)
+    experiment.verify_history()
+    assert not experiment.select_operations("claim", "sale", "not_open")

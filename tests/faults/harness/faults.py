@@ -10,7 +10,7 @@ from pathlib import Path
 from blackbox.deployment import Node
 
 from . import disks
-from .cluster import Cluster
+from .cluster import Cluster, wait_until
 
 REPLICA_TARGETS = ("root_leader", "root_follower", "shard_leader", "shard_follower")
 TARGETS = (*REPLICA_TARGETS, "combiner", "gateway")
@@ -82,6 +82,24 @@ class DiskDamage(Restart):
         self.cluster.kill_nodes([self.node])
         self._damage(self.cluster.get_data_directory(self.node), self.generator)
         self.cluster.start_node(self.node)
+
+
+class TotalCorruption(DiskDamage):
+    """A replica that cannot prove the directory to be its own must refuse it and say so."""
+
+    def __init__(self, cluster: Cluster, node: Node, generator: random.Random) -> None:
+        super().__init__(disks.corrupt_all_files, cluster, node, generator)
+
+    def repair_fault(self) -> None:
+        cluster, node = self.cluster, self.node
+        process = cluster.processes[node]
+        wait_until(lambda: process.poll() is not None or cluster.deployment.is_ready(node),
+                   f"{node.id} is ready or has exited")
+        if process.poll() is not None:
+            last_line = cluster.get_log_path(node).read_text().splitlines()[-1]
+            assert cluster.wait_for_exit(node) > 0 and "identity is missing" in last_line, last_line
+            disks.clear_directory(cluster.get_data_directory(node))
+            cluster.start_node(node)
 
 
 def back_up_replica(cluster: Cluster, node: Node) -> Path:
@@ -158,6 +176,6 @@ FAULTS: dict[str, tuple[FaultFactory, tuple[str, ...]]] = {
     "torn_log": (partial(DiskDamage, disks.zero_log_tail), REPLICA_TARGETS),
     "truncated_log": (partial(DiskDamage, disks.truncate_log), REPLICA_TARGETS),
     "corrupt_log": (partial(DiskDamage, disks.corrupt_log), REPLICA_TARGETS),
-    "corrupt_all_files": (partial(DiskDamage, disks.corrupt_all_files), REPLICA_TARGETS),
+    "corrupt_all_files": (TotalCorruption, REPLICA_TARGETS),
 }
 FAULT_CASES = [(name, target) for name, (_, targets) in FAULTS.items() for target in targets]
