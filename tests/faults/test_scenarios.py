@@ -320,10 +320,12 @@ def test_shard_cut_off_from_the_root_does_not_guess_that_a_sale_is_paused(experi
         table = experiment.cluster.firewall.drop_packets(
             [(root.host, replica.host) for root in deployment.get_nodes("root")
              for replica in deployment.get_nodes("shard", 0)])
-        resume = experiment.workload.execute_operation(Operation("resume", "sale", gateway))
-        assert resume.outcome == "ok"
-        experiment.workload.schedule_claims([("sale", get_time())] * 20)
+        # The reply to a resume needs every shard, so a grant by shard 1 is the evidence for it.
+        experiment.workload.send_operations([Operation("resume", "sale", gateway)])
+        experiment.workload.start_traffic("sale", Traffic(claim_rate=200, duplicate_fraction=0))
+        grants = wait_until(lambda: experiment.select_operations("claim", "sale", "ok", pause.end),
+                            "shard 1 grants a seat")
         time.sleep(1)
         experiment.cluster.firewall.delete_table(table)
     experiment.verify_history()
-    assert not experiment.select_operations("claim", "sale", "not_open")
+    assert not experiment.select_operations("claim", "sale", "not_open", grants[0].end)
