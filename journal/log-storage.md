@@ -54,16 +54,24 @@ Not filling at all is as good or better on this congested disk, while even filli
 approaches the former under congestion and still keeps up with a single busy log. With the reserve complete (stores 10 s
 old, K = 0, which the burst does not reach) the burst took 1.8 / 7.9 and 1.4 / 7.6 ms at load 55.
 
-Three later runs of the final code, at load 50 to 74, show mostly the other jobs. p99 in ms: burst with the reserve 7.6,
-63 and 30; 4.5 s without it 120, 81 and 24; the same beside a 600 MiB compaction 252, 36 and 50. The cost of a compaction
-to other logs is therefore not yet measured. It writes 1 MiB at a time and then pauses for as long as that took.
+Six later runs of the final code, at load 18 to 91, show mostly the other jobs. p99 in ms:
+
+| Case | Runs |
+|-|-|
+| Burst with the reserve | 7.6, 63, 30, 11, 20, 19 |
+| 4.5 s without it | 120, 81, 24, 28, 19, 48 |
+| The same beside a 600 MiB compaction | 252, 36, 50, 23, 25, 22 |
+| For comparison, plain writes into prewritten files | 14, 12, 20, 27, 20, not run |
+
+The cost of a compaction to other logs is therefore not yet known. It writes 1 MiB at a time and then pauses for as long
+as that took.
 
 One store alone at 71 MB/s (K = 0, load 55): p50 0.65 ms, p99 2.66 ms.
 
 ## Replay
 
-Reading and verifying, from the disk, without the state machine's own work, at load 55 to 74: 601 MB of log in 0.94 s; a
-629 MB snapshot plus 57 to 86 MB of log in 1.4 to 2.2 s (five runs). The snapshot is read twice, first only to verify it,
+Reading and verifying, from the disk, without the state machine's own work, at load 20 to 91: 601 MB of log in 0.94 s; a
+629 MB snapshot plus 57 to 86 MB of log in 1.4 to 2.2 s (eight runs). The snapshot is read twice, first only to verify it,
 because a state machine cannot take pieces back.
 
 ## Format choices

@@ -53,6 +53,7 @@ The defaults are terms up to 3 (two elections), two restarts of which one loses 
 | Terms up to 4, 3 restarts, 2 lost disks | 8,372,481 | no |
 | `init`, a compaction, 3 restarts, 2 lost disks, `MAX_UNSYNCED=1` | 12,237,822 | no |
 | A delayed message of any kind, 3 restarts, 2 lost disks, `MAX_UNSYNCED=1` | 21,440,936 | no |
+| A compaction, a command, a delayed append or snapshot, `MAX_UNSYNCED=1` | 49,541,035 | no |
 
 The CI set takes 57 to 67 s with two jobs.
 
