@@ -24,6 +24,8 @@ class EntryBuilder {
   void append_deferrable(const Operation& operation) {
     append_alternative<ShardOperation>(entry_, operation);
   }
+  // A client now waits for the operations appended so far.
+  void mark_urgent() { is_urgent_ = !entry_.empty(); }
 
   // Operations are applied in the order in which they were appended, so one queue holds the origin
   // of each that has one.

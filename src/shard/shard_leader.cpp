@@ -258,6 +258,9 @@ void ShardLeader::handle_root_message(const Barrier& barrier) {
 
 void ShardLeader::handle_root_message(const SettleRequest& request) {
   SaleServer* sale = find_sale(request.prefix.sale_id);
+  if (sale != nullptr && sale->get_ledger().logged_block_length < request.prefix.length) {
+    context_.entries.mark_urgent();
+  }
   settles_.push_back({request, replica_.request_read(),
                       sale == nullptr ? 0 : sale->get_deliveries().get_revival_count(),
                       context_.now + kRequestTimeout});
@@ -304,6 +307,11 @@ bool ShardLeader::try_settle(const Settle& settle) {
   }
   const SeatCount length =
       is_draining ? sale->get_ledger().get_served_length() : settle.request.prefix.length;
+  // What a read, a seat page or the alarm has shown is then durable at both levels, so a root that
+  // loses it is detected.
+  if (sale->get_ledger().logged_block_length < length) {
+    return false;
+  }
   auto reply =
       sale->get_deliveries().settle_prefix(length, settle.start_revival_count, context_.now);
   if (reply) {
