@@ -22,7 +22,12 @@ DeliveryState DeliveryMap::get_state(SeatCount index) const {
   return (word.gaps & bit) != 0 ? DeliveryState::kGap : DeliveryState::kUnconfirmed;
 }
 
-void DeliveryMap::set_state(IndexRange range, DeliveryState state) {
+bool DeliveryMap::has_committed_acknowledgement(SeatCount index) const {
+  return index / kWordBits < words_.size() &&
+         ((words_[index / kWordBits].committed >> (index % kWordBits)) & 1U) != 0;
+}
+
+void DeliveryMap::update_words(IndexRange range, DeliveryState state, bool is_committed) {
   for (SeatCount index = range.first_index; index < range.get_end();) {
     const SeatCount count = std::min(range.get_end() - index, kWordBits - index % kWordBits);
     const std::uint64_t mask = (kAllBits >> (kWordBits - count)) << (index % kWordBits);
@@ -33,7 +38,8 @@ void DeliveryMap::set_state(IndexRange range, DeliveryState state) {
     const std::uint64_t acknowledged =
         word.acknowledged | (state == DeliveryState::kAcknowledged ? mask : 0);
     const std::uint64_t gaps = state == DeliveryState::kGap ? word.gaps | mask : word.gaps & ~mask;
-    replace_word(word, {acknowledged, gaps & ~acknowledged});
+    replace_word(word,
+                 {acknowledged, gaps & ~acknowledged, word.committed | (is_committed ? mask : 0)});
     index += count;
   }
 }

@@ -7,7 +7,7 @@
 
 namespace tallytree {
 
-// The DeliveryState of each ledger index, two bits each. Every index starts as kUnconfirmed, and
+// The DeliveryState of each ledger index, three bits each. Every index starts as kUnconfirmed, and
 // kAcknowledged is final.
 class DeliveryMap {
  public:
@@ -15,6 +15,8 @@ class DeliveryMap {
   struct Word {
     std::uint64_t acknowledged = 0;
     std::uint64_t gaps = 0;
+    // The acknowledgements that are committed; a leader records them earlier.
+    std::uint64_t committed = 0;
   };
   struct Counts {
     SeatCount acknowledged = 0;
@@ -22,7 +24,11 @@ class DeliveryMap {
   };
 
   [[nodiscard]] DeliveryState get_state(SeatCount index) const;
-  void set_state(IndexRange range, DeliveryState state);
+  void set_state(IndexRange range, DeliveryState state) { update_words(range, state, false); }
+  void commit_acknowledgement(IndexRange range) {
+    update_words(range, DeliveryState::kAcknowledged, true);
+  }
+  [[nodiscard]] bool has_committed_acknowledgement(SeatCount index) const;
 
   // Returns the counts of the indexes below `end`. Takes time in proportion to the indexes above.
   [[nodiscard]] Counts count_prefix(SeatCount end) const;
@@ -36,6 +42,7 @@ class DeliveryMap {
 
  private:
   [[nodiscard]] SeatCount find(SeatCount begin, bool skips_gaps) const;
+  void update_words(IndexRange range, DeliveryState state, bool is_committed);
   void replace_word(Word& word, Word value);
 
   std::deque<Word> words_;

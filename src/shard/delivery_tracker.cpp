@@ -30,7 +30,10 @@ void DeliveryTracker::record_served_length(TimePoint now) {
 std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range, TimePoint now) {
   const DeliveryState state = ledger_.deliveries.get_state(range.first_index);
   if (state == DeliveryState::kAcknowledged) {
-    return kNoReceiptNeeded;
+    // An uncommitted receipt is lost if both this leader and its gateway fail.
+    return ledger_.deliveries.has_committed_acknowledgement(range.first_index)
+               ? kNoReceiptNeeded
+               : ++last_delivery_id_;
   }
   auto entry = trackings_.find(range.first_index);
   if (entry == trackings_.end() && state == DeliveryState::kGap) {

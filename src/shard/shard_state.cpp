@@ -87,7 +87,7 @@ void ShardState::apply_operation(const ShardOperation& operation) {
     return;
   }
   if (const auto* receipt = std::get_if<WrittenReceipt>(&operation)) {
-    ledger->deliveries.set_state(receipt->range, DeliveryState::kAcknowledged);
+    ledger->deliveries.commit_acknowledgement(receipt->range);
   } else if (const auto* block = std::get_if<SaleBlock>(&operation)) {
     TALLYTREE_ASSERT(ledger->add_block(block->block));
     ledger->logged_block_length =

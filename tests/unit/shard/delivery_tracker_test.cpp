@@ -37,6 +37,12 @@ TEST_F(DeliveryTrackerTest, WaitsForTheReceipt) {
   EXPECT_EQ(settle(tracker), "waiting");
   tracker.record_written(kSeat);
   EXPECT_EQ(settle(tracker), "0/0");
+}
+
+TEST_F(DeliveryTrackerTest, AsksForReceiptsUntilOneIsCommitted) {
+  tracker.record_written(kSeat);
+  EXPECT_NE(tracker.begin_redelivery(kSeat, now).value_or(kNoReceiptNeeded), kNoReceiptNeeded);
+  ledger.deliveries.commit_acknowledgement(kSeat);
   EXPECT_EQ(tracker.begin_redelivery(kSeat, now), kNoReceiptNeeded);
 }
 
