@@ -28,8 +28,10 @@ found a bug in it (below).
 | After a root rollback, a read could finish between the detection and its commit, with a count below the acknowledged one | The real-cluster fault tests first; then 12 of 439 `loss` seeds, once they checked reads | The leader refuses reads from the detection on |
 | A rolled-back root answered `unknown_sale` to a winner's retry | The real-cluster fault tests | `data_loss` for every name or id that it does not know |
 | A leader that kept its quorum but lost the root, a shard or all combiners stalled claims for as long as the cut lasted | The real-cluster fault tests, and 12 of 476 `cut` seeds | The handover below |
+| A retry of a seat whose receipt the leader had not committed yet got no receipt of its own. After the first gateway and the leader failed, the seat stayed unconfirmed although the retry had delivered it | 1 of 100,000 seeds | A third bit for each seat says whether its acknowledgement is committed |
+| After a root rollback and a crash of every node, seats that the ledger export had shown were renumbered: the shards had not logged their blocks yet | The real-cluster fault tests | A settle round waits until its prefix's blocks are logged |
 
-No seed has broken a safety promise while each group lost at most one disk at a time.
+No seed has broken one of the five promises while each group lost at most one disk at a time.
 
 Two failures in `loss` mode have no fix short of another quorum write for each claim, or of durable
 records of deleted sales in the shards; [docs/guarantees.md](../docs/guarantees.md) lists them as limits,
@@ -59,6 +61,8 @@ These runs have hops of up to 8 ms and syncs of up to 10 ms.
 - The busy-loop check (20 immediate flushes without input) failed 5 of 100,000 seeds. In the one traced, a replica
   was applying a backlog in the tiny batches that the scenario had set, and advanced with each flush. With
   such batches the limit now grows by the replica's commit index; otherwise it is unchanged.
+- The check that no leader changes without a fault read the term of one replica, which could lag after
+  `init` (1 of 100,000 seeds). It now reads the highest term of each group.
 - After a loss of two or three disks, replicas can hold different histories. A rejected frame or a failed
   assertion is then the intended way to stop, so that mode closes the connection or stops the replica.
 

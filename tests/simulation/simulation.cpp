@@ -134,7 +134,10 @@ class Simulation {
   [[nodiscard]] std::uint64_t sum_terms() const {
     std::uint64_t sum = 0;
     for (const Cluster::Group& group : cluster_.get_groups()) {
-      sum += group.front()->get_status().replica->term;
+      const auto get_term = [&group](std::size_t index) {
+        return group[index]->get_status().replica->term;
+      };
+      sum += std::max({get_term(0), get_term(1), get_term(2)});
     }
     return sum;
   }
