@@ -25,6 +25,8 @@ class EntryBuilder {
   void append_deferrable(const Operation& operation) {
     append_alternative<ShardOperation>(entry_, operation);
   }
+  // A client now waits for the operations appended so far.
+  void mark_urgent() { is_urgent_ = !entry_.empty(); }
 
   // The next urgent entry includes `tick`, so an idle shard writes nothing.
   void set_root_tick(RootTick tick) { unlogged_tick_ = tick; }
