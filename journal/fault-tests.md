@@ -1,0 +1,69 @@
+# Fault tests with an independent checker
+
+## Problem
+
+The simulator and `tallytree check` were written with knowledge of the server, so they can share its
+mistakes, and the simulator has no real sockets, disks or signals. `tests/faults` was written from the
+promises, the documents and the binary's behaviour, without reading `src/`.
+
+## Decisions
+
+| Question | Options | Choice |
+|-|-|-|
+| Isolation | A namespace per node with veth pairs; one per cluster with an address per node | One per cluster. Nodes connect from their own address, so nftables can cut any pair. A cluster is ready in about 0.25 s, and an unnamed namespace needs no cleanup |
+| Hitting the sell-out | Trigger on an observed seat; many small sales | 20 sales that sell out 2 ms apart. A trigger arrives after the moment it aims at, and reaches one phase at most |
+| Client I/O | asyncio; a selector loop | A selector loop, which knows the last poll at which a reply had *not* arrived. Without that bound a descheduled client makes a correct read look too high |
+| Power loss | Kill only; ext4's shutdown ioctl on a loop device | The ioctl, which drops unsynced writes and also produces EIO. `fsfreeze` gives a stalled disk |
+| Network delay | netem | Not tested: the development kernel lacks it |
+
+## Bugs found in the server
+
+| Bug | Evidence | Outcome |
+|-|-|-|
+| A rolled-back root answered reads before comparing itself with the shards | After two or three old root disks, a read returned `count` 200 with 400 seats acknowledged | Fixed |
+| A leader that kept its Raft quorum but lost the root, one shard or all combiners never handed over | Claims stalled for the whole 3 s partition; in random mixes the alarm came after 2.2 to 2.9 s | Fixed; the stall is now 300 to 389 ms |
+| A root that had forgotten a sale answered `unknown_sale` to its winners | All root disks restored to before the sale's creation | Fixed: `data_loss` |
+| Seats were issued again without an error | Three old root disks, and every node killed within about 60 ms of the last replies: 106 of 400 keys got another key's seat. The shards had logged the keys but not their blocks | **Open** for seats that no read or export has shown; stated in `docs/guarantees.md`. Closing it costs a third quorum write before each reply. `test_root_rollback_with_a_crash_right_after_replies` reproduced it in 2 of 6 runs and is an expected failure |
+| A claim refused with `not_open` took a seat up to 2.6 s later, after a partition | The documents blamed only a failed combiner | Documents corrected |
+| Memory grows with deleted sales | 14 minutes without faults, about 6,700 sales created and deleted: a root replica grew linearly from 15 to 42 MB, shards by about 2.7 KB per sale. Disk and descriptors levelled off | **Open**; cause not isolated. The retained Raft log explains part of it |
+
+No violation of promises 1, 2, 4 or 5 appeared while each group lost at most one disk.
+
+## Does the checker detect real bugs?
+
+Six patches from `tests/mutations` were built into real binaries.
+
+| Mutation | Detected by |
+|-|-|
+| `prefetched_block` | `order` and eight other rules |
+| `sold_out_from_alarm` | `refusal_not_final` |
+| `read_joins_started_round` | `stale_read`, `read_too_low` |
+| `read_without_settling` | `read_too_high` |
+| `gap_after_read` | Missed by seven general tests. `test_counted_seat_never_becomes_a_gap` was added and reports `count_decreased` |
+| `stale_not_open` | Missed by the same seven, and by a test that cuts off a gateway. A test that cuts a shard off from the root detects it |
+
+## Mistakes in the tests
+
+- The read's upper bound counted every client that had left as possibly served, a margin of 20 to 65 seats.
+  It now omits final gaps, and each fault also runs a sale that no client leaves.
+- `refused_claim_applied` first allowed no seat after `not_open`, then one only during a fault. TCP's backoff
+  keeps a link down after a partition, so the exemption now lasts for the fault's duration again plus 1 s.
+- Deadlines ran from a request's queueing. At 800 gateways on an oversubscribed machine the recorder ran 4 s
+  behind its schedule and reported 170 missed deadlines, which could not be attributed. They now run from the
+  write to the socket.
+- Corrupting every file expected an unattended recovery. When both `identity` and the first record are
+  damaged, the replica refuses the directory, as documented; the test now requires that error and empties it.
+
+## Stall measurements
+
+No quiet machine was available. The ranges of three runs, in ms, for the same faults:
+
+| Concurrent clusters, load average | Kill root leader | Kill shard leader | Kill gateway | SIGTERM shard leader | Pause shard leader |
+|-|-|-|-|-|-|
+| 8, 115 to 121 | 90-158 | 76-91 | 118-248 | 173-496 | 606-1302 |
+| 6, 85 to 131 | 27-70 | 62-80 | 98-144 | 92-163 | 184-248 |
+| 4, 44 to 94 | 22-23 | 44-254 | 79-1603 | 233-501 | |
+| 3, 60 to 78 | | | | 172-523 | |
+
+SIGTERM of a leader was slower than a kill in every series, although a transfer should be faster than an
+election. Repeat this on a quiet machine before drawing a conclusion.
