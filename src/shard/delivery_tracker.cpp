@@ -118,6 +118,16 @@ std::optional<SettleReply> DeliveryTracker::settle_prefix(SeatCount length,
       return std::nullopt;
     }
   }
+  const auto is_blocking = [&](const auto& entry) {
+    const Tracking& tracking = entry.second;
+    return entry.first < length && tracking.revival_number <= start_revival_count &&
+           (tracking.is_gap_proposed || now < tracking.expiry_time) &&
+           ledger_.deliveries.get_state(entry.first) == DeliveryState::kUnconfirmed;
+  };
+  if (const auto entry = trackings_.find(last_blocking_index_);
+      entry != trackings_.end() && is_blocking(*entry)) {
+    return std::nullopt;
+  }
   SeatCount revived_count = 0;
   for (auto entry = trackings_.begin(); entry != trackings_.end() && entry->first < length;) {
     const Tracking& tracking = entry->second;
@@ -126,7 +136,8 @@ std::optional<SettleReply> DeliveryTracker::settle_prefix(SeatCount length,
     } else if (tracking.revival_number > start_revival_count) {
       revived_count += tracking.count;
       ++entry;
-    } else if (tracking.is_gap_proposed || now < tracking.expiry_time) {
+    } else if (is_blocking(*entry)) {
+      last_blocking_index_ = entry->first;
       return std::nullopt;
     } else {
       entry = trackings_.erase(entry);

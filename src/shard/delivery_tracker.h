@@ -72,6 +72,8 @@ class DeliveryTracker {
   std::uint64_t revival_count_ = 0;
   // By first ledger index.
   std::map<SeatCount, Tracking> trackings_;
+  // The tracking that last made a settle wait. Checking it first avoids most scans.
+  SeatCount last_blocking_index_ = 0;
 };
 
 }  // namespace tallytree

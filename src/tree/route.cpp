@@ -47,9 +47,11 @@ TimePoint Route::select_parents(bool has_pending_requests, TimePoint now) {
 }
 
 bool Route::activate_other_parent(Candidate& slow, TimePoint now) {
-  const auto other = std::find_if(
-      candidates_.begin(), candidates_.end(),
-      [&slow](const Candidate& candidate) { return &candidate != &slow && candidate.is_eligible; });
+  const auto other = std::find_if(candidates_.begin(), candidates_.end(),
+                                  [&slow, now](const Candidate& candidate) {
+                                    return &candidate != &slow && candidate.is_eligible &&
+                                           now >= candidate.eligible_since + kReturnDelay;
+                                  });
   if (other == candidates_.end()) {
     return false;
   }

@@ -45,7 +45,8 @@ class Route {
   // Updates is_eligible and is_active. Returns when the result can next change without input.
   TimePoint select_parents(bool has_pending_requests, TimePoint now);
 
-  // Makes an eligible parent active instead of `slow`. Returns false if there is none.
+  // Makes a parent that has not been slow recently active instead of `slow`. Returns false if there
+  // is none.
   bool activate_other_parent(Candidate& slow, TimePoint now);
 
  private:
