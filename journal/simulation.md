@@ -33,10 +33,9 @@ found a bug in it (below).
 
 No seed has broken one of the five promises while each group lost at most one disk at a time.
 
-Two failures in `loss` mode have no fix short of another quorum write for each claim, or of durable
-records of deleted sales in the shards; [docs/guarantees.md](../docs/guarantees.md) lists them as limits,
-and the simulation excludes them. With shard faults allowed at the moment of a root loss, 1 of 10,000
-`loss` seeds issued a number twice. The name of a deleted sale was reused in 1 of 20,000.
+Two failures in `loss` mode were first excluded. With shard faults allowed at the moment of a root loss, 1 of
+10,000 `loss` seeds issued a number twice. The name of a deleted sale was reused in 1 of 20,000.
+[root-ticks.md](root-ticks.md) describes their fix and the exclusion that remains.
 
 ## The handover
 

@@ -1,0 +1,57 @@
+# Detecting a restored root
+
+## The problem
+
+A shard replies as soon as the root has committed a block, and copies the block into its own log up to
+20 ms later. A new root leader looked for lost commits only by comparing served lengths and directory
+versions with the shards. The real-cluster fault tests restored all three root disks from an old copy and
+killed every node right after some replies. The shards had the keys but not the blocks, the comparison
+passed, and the root cut again in another order: in one run 106 of 400 acknowledged keys got another key's
+seat, with no `data_loss`. `test_root_rollback_with_a_crash_right_after_replies` failed in 2 of 6 runs.
+
+The shards' disks were identical to those after a harmless crash just before the cut. Only something logged
+*with the keys* can tell the two apart.
+
+## Options
+
+| Option | Detects | Cost |
+|-|-|-|
+| Log the block before replying | Every rollback | A third quorum write in every claim's latency. Not built |
+| Log blocks without the 20 ms deferral | The same as before, with a shorter window | More shard writes. Not built |
+| Wait for a fresh root commit before a burst's first key | Also a copy from the last 200 ms of an idle period, but none from within the burst | A third quorum write for every claim at low load. Not built |
+| Log the root's log index with keys | Less than it seems: elections after the restoration raise the index before the comparison | Not built |
+| Log a tick count with keys (chosen) | Every copy that lacks a tick that a shard has logged | Below |
+
+The root proposes a tick only after every shard has joined its term, so a restored root cannot catch up with
+the count before the comparison. Opening and deleting a sale count as ticks, which lets a cluster with only
+scheduled, paused or finished sales write nothing. The alarm does not count, because a new leader proposes it
+before the shards have joined. Counting cuts would add nothing: a shard that has received a block logs it no
+later than its next key.
+
+A shard reports its logged tick, not the latest that it has received. A root that loses only idle ticks
+therefore stops no sale. Within one lost disk per group the comparison cannot fire: the shard's tick was
+committed before its `Join`, and the root compares after a ReadIndex.
+
+## Results
+
+| Test | Without the comparison | With it |
+|-|-|-|
+| The real-cluster test above | 2 of 6 runs fail | 0 of 11 |
+| `loss` seeds, of which a fifth restore a 400 ms old root and crash every node during a burst | 8 of 3,000 fail | 0 of 10,000 |
+| `PUT` of a deleted sale's name after a rollback and a crash of every node | The test fails | `data_loss` |
+
+The mutation `ignored_root_tick` keeps the left column reproducible. The simulation no longer excludes deleted
+sales from the claim checks after a loss. For root disks of any age, it still delays other faults until the
+blocks are logged: that is the limit in [docs/guarantees.md](../docs/guarantees.md#beyond-one-lost-disk-per-group).
+
+An idle cluster of one shard, for 20 s each, on a busy machine (one run):
+
+| | No sale | One open sale |
+|-|-|-|
+| CPU of the root leader; of a root follower | 200 ms; 30-35 ms | 248 ms; 58-59 ms |
+| CPU of the shard leader; of a gateway | 142 ms; 11-12 ms | 147 ms; 11-12 ms |
+| Root log | No write | 100 records, 410 KB per replica |
+| Shard log | No write | No write |
+
+Ticks cost about 0.5% of a core in the whole cluster. They change no directory version, so they reach no
+combiner or gateway. Compaction counts the records' padding, so it bounds the disk usage as for any other entry.
