@@ -6,6 +6,16 @@
 #include "base/invariant.h"
 
 namespace tallytree::raft {
+namespace {
+
+// The shared_ptr control block with its string, and malloc's overhead for the command.
+constexpr std::uint64_t kEntryAllocationSize = 88;
+
+std::uint64_t estimate_memory_size(const LogEntry& entry) {
+  return get_entry_size(entry) + kEntryAllocationSize;
+}
+
+}  // namespace
 
 LogPosition Log::get_position(LogIndex index) const {
   return index == base_.index ? base_ : LogPosition{get_entry(index).term, index};
@@ -50,7 +60,7 @@ void Log::apply_entries(StateMachine& state_machine, LogIndex max_index, std::ui
       state_machine.apply_entry(entry);
     }
     ++applied_index_;
-    applied_size_ += get_entry_size(entry);
+    applied_size_ += estimate_memory_size(entry);
   }
 }
 
@@ -58,7 +68,7 @@ void Log::discard_entries(LogIndex max_index, std::uint64_t retained_size) {
   while (applied_size_ > retained_size && base_.index < max_index) {
     const LogEntry& entry = entries_.front();
     base_ = {entry.term, entry.index};
-    applied_size_ -= get_entry_size(entry);
+    applied_size_ -= estimate_memory_size(entry);
     entries_.pop_front();
   }
 }
