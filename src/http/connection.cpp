@@ -9,6 +9,7 @@ namespace {
 
 // Keeps proxies from timing out an event stream, and detects a client that has left.
 constexpr Duration kHeartbeatInterval = 15s;
+constexpr ByteView kContinueReply = "HTTP/1.1 100 Continue\r\n\r\n";
 
 }  // namespace
 
@@ -32,7 +33,7 @@ ClientConnection::ParseProgress Connection::parse_request(ByteView input) {
       finish_unless_subscribed();
     }
   } else if (result.status == ParseStatus::kContinue) {
-    add_reply("HTTP/1.1 100 Continue\r\n\r\n");
+    add_reply(Bytes(kContinueReply));
   } else if (result.status == ParseStatus::kError) {
     add_response(create_problem_response(parser_.get_problem()), parser_.get_request().style);
     finish();
@@ -52,6 +53,12 @@ void Connection::handle_input_end() {
 Bytes Connection::encode_refusal() const {
   return encode_response(create_problem_response({429, "overloaded", "too many connections"}),
                          {.persistence = Persistence::kClose});
+}
+
+void Connection::mark_last_reply(Bytes& output, std::size_t begin_index) const {
+  if (!is_subscribed() && !ByteView(output).substr(begin_index).starts_with(kContinueReply)) {
+    set_connection_close(output, begin_index);
+  }
 }
 
 Bytes Connection::begin_event_stream(bool is_http_1_0, std::shared_ptr<void> subscription) {

@@ -10,6 +10,7 @@
 namespace tallytree::http {
 namespace {
 
+constexpr ByteView kCloseHeader = "Connection: close\r\n";
 constexpr int kRetryAfterMilliseconds = 50;
 
 std::string_view get_reason_phrase(int status) {
@@ -95,7 +96,18 @@ void append_response_start(int status, Persistence persistence, Bytes& output) {
   if (persistence == Persistence::kKeepAlive) {
     output.append("Connection: keep-alive\r\n");
   } else if (persistence == Persistence::kClose) {
-    output.append("Connection: close\r\n");
+    output.append(kCloseHeader);
+  }
+}
+
+void set_connection_close(Bytes& output, std::size_t begin_index) {
+  const std::size_t header_end = output.find("\r\n\r\n", begin_index) + 2;
+  const ByteView header = ByteView(output).substr(0, header_end);
+  if (const std::size_t index = header.find("\nConnection: ", begin_index);
+      index != ByteView::npos) {
+    output.replace(index + 1, header.find('\n', index + 1) - index, kCloseHeader);
+  } else {
+    output.insert(header_end, kCloseHeader);
   }
 }
 

@@ -62,6 +62,8 @@ struct Problem {
 
 // Appends the status line, and the Date and Connection headers.
 void append_response_start(int status, Persistence persistence, Bytes& output);
+// Adds or replaces the Connection header of the complete response at `output[begin_index]`.
+void set_connection_close(Bytes& output, std::size_t begin_index);
 // Returns what follows append_response_start, for a response that is not to a HEAD request.
 [[nodiscard]] Bytes encode_response_end(const Response& response);
 [[nodiscard]] Bytes encode_response(const Response& response, ResponseStyle style);

@@ -229,6 +229,9 @@ void ClientConnection::write_replies() {
     const std::size_t begin_index = output.size();
     replies_.move_head(output);
     --server_.in_flight_count_;
+    if (is_finishing_ && replies_.get_count() == 0) {
+      mark_last_reply(output, begin_index);
+    }
     if (probe_size_ != 0) {
       output.erase(begin_index, std::exchange(probe_size_, 0));
     }

@@ -50,6 +50,8 @@ class ClientConnection : private net::StreamHandler {
   [[nodiscard]] virtual Bytes encode_refusal() const = 0;
   // Returns what to write after the last reply of a finished connection.
   [[nodiscard]] virtual Bytes encode_last_bytes() const { return {}; }
+  // May edit the last reply of a finished connection, which starts at `output[begin_index]`.
+  virtual void mark_last_reply(Bytes& /*output*/, std::size_t /*begin_index*/) const {}
   // Returns true if the connection ends when its token is revoked.
   [[nodiscard]] virtual bool is_bound_to_token() const = 0;
   // Returns true if the connection waits for events, and so has no idle timeout.

@@ -10,6 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from api_clients import connect_socket, encode_http_claim, receive_until_closed
 from local_cluster import BINARY, REPOSITORY, wait_until
 
 
@@ -126,9 +127,25 @@ def test_draining_gateway_answers_pending_claim_and_commits_its_receipt(cluster)
         wait_until(lambda: not cluster.is_ready("gateway-0"), "gateway-0 is not ready")
         cluster.send_signal(signal.SIGCONT, *combiners)
         assert claim.result().body["seat"] == 2
+        assert claim.result().headers.get_all("Connection") == ["close"]
     cluster.stop_node("gateway-0")
     reading = cluster.send_with_retries("GET", f"/v1/sales/{sale}", node_id="gateway-1").body
     assert (reading["count"], reading["unconfirmed"]) == (2, 0)
+
+
+def test_draining_gateway_announces_the_close_in_its_last_pipelined_reply(cluster):
+    sale = cluster.create_sale(10)
+    with connect_socket(cluster) as connection:
+        with cluster.pause_nodes(*cluster.list_nodes("combiner")):
+            connection.sendall(encode_http_claim(cluster, sale, "a") + encode_http_claim(
+                cluster, sale, "b").replace(b"HTTP/1.1", b"HTTP/1.0\r\nConnection: keep-alive"))
+            wait_until(lambda: get_status(cluster, "gateway-0")["pending_claims"] == 2,
+                       "both claims are pending")
+            cluster.send_signal(signal.SIGTERM, "gateway-0")
+            wait_until(lambda: not cluster.is_ready("gateway-0"), "gateway-0 is not ready")
+        replies = receive_until_closed(connection).split(b"HTTP/1.1 ")[1:]
+    cluster.stop_node("gateway-0")
+    assert [re.findall(rb"Connection: (.*)\r", reply) for reply in replies] == [[], [b"close"]]
 
 
 def test_failed_reload_keeps_the_previous_certificates_and_configuration(cluster):
