@@ -26,7 +26,7 @@ ClusterClient::ClusterClient(ClusterConfig cluster, std::string token)
     : cluster_(std::move(cluster)),
       http_client_(std::move(token)),
       gateways_(list_nodes(cluster_, Role::kGateway)),
-      next_gateway_index_(std::random_device()()) {}
+      gateway_index_(std::random_device()()) {}
 
 std::vector<HttpResponse> ClusterClient::send_to_nodes(std::span<const NodeId> nodes,
                                                        const HttpRequest& request,
@@ -51,11 +51,13 @@ std::vector<HttpResponse> ClusterClient::send_requests(std::span<const NodeReque
 
 HttpResponse ClusterClient::send_to_gateway(const HttpRequest& request, Duration timeout) const {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
-  for (std::size_t attempt_count = 1;; ++attempt_count) {
-    const std::array gateway = {gateways_[next_gateway_index_++ % gateways_.size()]};
+  std::size_t index = gateway_index_;
+  for (std::size_t attempt_count = 1;; ++attempt_count, ++index) {
+    const std::array gateway = {gateways_[index % gateways_.size()]};
     HttpResponse response =
         std::move(send_to_nodes(gateway, request, std::min(timeout, kAttemptTimeout)).front());
     if (!is_retryable(response) || std::chrono::steady_clock::now() >= deadline) {
+      gateway_index_ = is_retryable(response) ? index + 1 : index;
       return response;
     }
     if (response.status != 0 ||

@@ -31,8 +31,9 @@ class ClusterClient {
   // Like send_to_nodes, with a request of its own for each node.
   [[nodiscard]] std::vector<HttpResponse> send_requests(std::span<const NodeRequest> requests,
                                                         Duration timeout) const;
-  // Sends the idempotent `request` to a gateway, and to the next one after a transport error, 429
-  // or 503. Returns the first other response, or the last failure once `timeout` has elapsed.
+  // Sends the idempotent `request` to the gateway that last answered, at first a random one, and to
+  // the next one after a transport error, 429 or 503. Returns the first other response, or the last
+  // failure once `timeout` has elapsed.
   [[nodiscard]] HttpResponse send_to_gateway(const HttpRequest& request,
                                              Duration timeout = 15s) const;
   // Like send_to_gateway, but returns the parsed body (null if empty). Throws std::runtime_error
@@ -43,7 +44,7 @@ class ClusterClient {
   ClusterConfig cluster_;
   HttpClient http_client_;
   std::vector<NodeId> gateways_;
-  mutable std::atomic<std::size_t> next_gateway_index_;
+  mutable std::atomic<std::size_t> gateway_index_;
 };
 
 [[nodiscard]] HttpEndpoint get_http_endpoint(const ClusterConfig& cluster, const NodeConfig& node);

@@ -16,6 +16,13 @@ bool has_member_with(Group group, bool NodeReport::*flag) {
                      [flag](const NodeReport& report) { return report.*flag; });
 }
 
+// A follower is healthy once it stores an entry of the leader, so the group has then committed.
+bool has_quorum(Group group) {
+  return std::any_of(group.begin(), group.end(), [](const NodeReport& report) {
+    return report.is_leader && report.healthy_replica_count > kReplicaCount / 2;
+  });
+}
+
 // Returns an empty string if every replica is reachable.
 std::string describe_unreachable(Group group) {
   for (const NodeReport& report : group) {
@@ -50,7 +57,7 @@ class Initializer {
     check_no_data_loss(groups, reports);
     // Shards are created only after the root, so an empty root beside an initialized shard always
     // means data loss. Every shard replica must answer to rule that out.
-    if (!has_member_with(groups.front(), &NodeReport::is_leader)) {
+    if (!has_quorum(groups.front())) {
       const std::string unreachable = describe_unreachable(reports);
       const bool is_blocked = is_empty(groups.front()) && !unreachable.empty();
       return is_blocked ? unreachable : advance_group(groups.front());
@@ -87,7 +94,7 @@ class Initializer {
   }
 
   std::string advance_group(Group group) {
-    if (has_member_with(group, &NodeReport::is_leader)) {
+    if (has_quorum(group)) {
       return {};
     }
     if (std::string unreachable = describe_unreachable(group); !unreachable.empty()) {
@@ -107,7 +114,9 @@ class Initializer {
       }
       created_groups_.insert(name);
     }
-    return fmt::format("the group {} has no leader", name);
+    return fmt::format(
+        "the group {} has no {}", name,
+        has_member_with(group, &NodeReport::is_leader) ? "healthy follower" : "leader");
   }
 
   const ClusterClient& client_;

@@ -17,8 +17,9 @@ struct InitOptions {
 };
 
 // Creates each Raft group whose three replicas are all empty, and returns the names of these groups
-// once every group has a leader. Needs the admin token. Throws std::runtime_error after the
-// timeout, and without creating anything if the root or an existing group has lost its data.
+// once every group has a leader with a healthy follower. Needs the admin token. Throws
+// std::runtime_error after the timeout, and without creating anything if the root or an existing
+// group has lost its data.
 std::vector<std::string> initialize_cluster(const ClusterClient& client,
                                             const InitOptions& options);
 

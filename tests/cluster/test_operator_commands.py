@@ -5,6 +5,10 @@ import json
 import shutil
 import socket
 import subprocess
+import tomllib
+from contextlib import ExitStack
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from threading import Thread
 
 import pytest
 
@@ -29,6 +33,33 @@ def test_init_waits_for_every_replica_and_is_repeatable(plan_cluster):
     grant = cluster.claim_seat(sale, "key").body
     assert "Already initialized" in cluster.run_command("init").stdout
     assert cluster.claim_seat(sale, "key").body == grant
+
+
+def test_init_waits_for_a_healthy_follower(plan_cluster):
+    cluster = plan_cluster(shards=1)
+    cluster_id = tomllib.loads(cluster.config_path.read_text())["cluster_id"]
+    healthy_counts = {"root": 2, "shard": 1}
+
+    class StatusHandler(BaseHTTPRequestHandler):
+        def do_GET(self):
+            node = self.server.node
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps({
+                "id": node["id"], "cluster_id": cluster_id, "initialized": True,
+                "raft_state": "leader" if node["id"].endswith("-0") else "follower",
+                "healthy_replicas": healthy_counts[node["role"]]}).encode())
+
+    with ExitStack() as stack:
+        for node_id in cluster.list_nodes("root") + cluster.list_nodes("shard"):
+            server = stack.enter_context(HTTPServer(cluster.get_address(node_id), StatusHandler))
+            server.node = cluster.nodes[node_id]
+            Thread(target=server.serve_forever, args=[0.01]).start()
+            stack.callback(server.shutdown)
+        result = cluster.run_command("init", "--timeout", 0.3, check=False)
+        assert result.returncode == 1 and "shard-0 has no healthy follower" in result.stderr
+        healthy_counts["shard"] = 2
+        assert "Already initialized" in cluster.run_command("init").stdout
 
 
 def test_init_refuses_an_empty_root_beside_initialized_shards(cluster):
@@ -119,6 +150,18 @@ def test_csv_export_spans_pages_and_keeps_keys_as_text(shared_cluster, tmp_path)
     assert [int(row["seat"]) for row in rows] == list(range(1, len(keys) + 1))
     assert {row["key"]: int(row["seat"]) for row in rows} == {
         "'" + key if key in escaped_keys else key: seat for key, seat in seats.items()}
+
+
+def test_export_tries_a_silent_gateway_at_most_once(cluster):
+    sale = cluster.create_sale(120_000)
+    cluster.claim_seats(sale, [f"key-{index}" for index in range(120_000)], "gateway-1")
+    cluster.kill_nodes("gateway-0")
+    with socket.create_server(cluster.get_address("gateway-0")) as listener:
+        assert len(cluster.export_seats(sale)) == 120_000
+        listener.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            for _ in range(2):
+                listener.accept()[0].close()
 
 
 def test_gap_report_lists_a_seat_whose_client_left(cluster):
