@@ -98,9 +98,14 @@ void supervise_nodes(Supervisor& supervisor, const UpOptions& options,
   fmt::print("{} {} nodes. Logs are in {}. Stop with Ctrl-C.\n",
              options.host.empty() ? "Ready:" : "Started", nodes.size(),
              (options.directory / "logs").string());
-  const auto gateway = std::lower_bound(nodes.begin(), nodes.end(), NodeId{Role::kGateway});
-  if (gateway != nodes.end()) {
-    print_example(cluster, *gateway);
+  if (options.host.empty()) {
+    print_example(cluster, list_nodes(cluster, Role::kGateway).front());
+  } else {
+    fmt::print(
+        "\nA new cluster serves no request until every host has started and you have run this "
+        "once:\n"
+        "  tallytree init --config {}\n",
+        quote_path(options.config_path));
   }
   static_cast<void>(std::fflush(stdout));
 

@@ -2,13 +2,16 @@
 
 import json
 import os
+import shlex
 import shutil
 import signal
 import socket
 import subprocess
+import tomllib
 from pathlib import Path
 
 import pytest
+import redis
 
 from local_cluster import (BASE_PORT, BINARY, TIMEOUT_SECONDS, generate_loopback_address,
                            run_tallytree, wait_until)
@@ -158,10 +161,19 @@ def test_each_host_runs_from_its_own_directory(start_up, tmp_path):
     processes = [start_up("--config", plan / "hosts" / host / "cluster.toml", "--host", host,
                           directory=tmp_path / host).wait_until_started() for host in hosts]
     config = ["--config", plan / "cluster.toml"]
-    assert "Created root, shard-0;" in run_tallytree("init", *config).stdout
+    wait_until(lambda: all("tallytree init" in up.read_output() for up in processes),
+               "every host names init")
+    assert not any("curl" in up.read_output() for up in processes)
+    arguments = shlex.split(processes[0].read_output().splitlines()[-1])[1:]
+    assert "Created root, shard-0;" in run_tallytree(*arguments).stdout
     wait_until(lambda: run_tallytree("status", *config, check=False).returncode == 0,
                "the cluster is healthy")
-    assert [up.run_printed_commands()["seat"] for up in processes] == [1, 1, 1]
+    run_tallytree("sale", "create", "concert", "--capacity", 5, *config)
+    token = (plan / "secrets/client.token").read_text().strip()
+    for node in tomllib.loads((plan / "cluster.toml").read_text())["node"]:
+        if node["role"] == "gateway":
+            with redis.Redis(node["host"], node["resp_port"], password=token) as client:
+                assert client.execute_command("SALE.CLAIM", "concert", "order-1") == 1
     assert sorted(len(up.read_pids()) for up in processes) == [3, 4, 4]
 
 
