@@ -1,5 +1,6 @@
 """Scheduling, pause, close, delete, lookup and void, on a real cluster."""
 
+import re
 from urllib.parse import quote
 
 from api_clients import EventStream, format_future_time, get_error, list_seats, read_sale
@@ -119,15 +120,19 @@ def test_voided_seats_are_resold_through_a_new_sale(shared_cluster):
     assert owners == dict(zip(range(1, 6), "afcge"))
 
 
-def test_admin_actions_are_logged_with_the_token_name(shared_cluster):
-    sale = shared_cluster.create_sale(5)
-    control_sale(shared_cluster, sale, "claims/a/void")
-    control_sale(shared_cluster, sale, "pause")
+def test_admin_actions_are_logged_with_the_token_name(plan_cluster):
+    cluster = plan_cluster()
+    cluster.run_command("secrets", "add-token", "alice.admin")
+    cluster.start_cluster()
+    requests = {"create": ("PUT", ""), "void": ("POST", "/claims/a/void"),
+                "pause": ("POST", "/pause"), "resume": ("POST", "/resume"),
+                "close": ("POST", "/close"), "delete": ("DELETE", "")}
 
-    def list_log_lines():
-        return [line for node_id in shared_cluster.nodes
-                for line in shared_cluster.get_log_path(node_id).read_text().splitlines()
-                if sale in line and "admin" in line]
+    def read_logs():
+        return "".join(cluster.get_log_path(node_id).read_text() for node_id in cluster.nodes)
 
-    for action in ("creat", "void", "pause"):
-        wait_until(lambda: any(action in line for line in list_log_lines()), f"{action} is logged")
+    for action, (method, suffix) in requests.items():
+        body = {"capacity": 5} if action == "create" else None
+        cluster.send_with_retries(method, f"/v1/sales/tour{suffix}", body, token="alice.admin")
+        pattern = f'admin action accepted: action={action} sale=tour .*token="alice"'
+        wait_until(lambda: re.search(pattern, read_logs()), f"{action} is logged")
