@@ -38,11 +38,7 @@ std::size_t select_thread_count(const Scenario& scenario, const LoadPlan& plan) 
   sched_getaffinity(0, sizeof(cores), &cores);
   const double rate = get_peak_rate(scenario.phases) * sum_shares(plan);
   const double max_count = std::clamp<double>(CPU_COUNT(&cores) / 2.0, 1, kMaxThreadCount);
-  // Writes are half of a thread's CPU time at a flush interval of 2 ms, and each thread's polls
-  // cost the same whatever its rate.
-  const double thread_rate =
-      kRatePerThread * std::clamp<double>(scenario.generator.flush_interval / 2.0ms, 1.0, 2.0);
-  return static_cast<std::size_t>(std::clamp(std::ceil(rate / thread_rate), 1.0, max_count));
+  return static_cast<std::size_t>(std::clamp(std::ceil(rate / kRatePerThread), 1.0, max_count));
 }
 
 // Gives each thread connections to consecutive gateways, at least two so that it can retry through
