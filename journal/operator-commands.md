@@ -45,6 +45,9 @@ No other range size or concurrency was tried, since the target of 1 million seat
 | A dotted TOML key with 200,000 parts overflowed the stack: toml++ 3.3 limits only nested values | Trying oversized input | At most 256 dots in a line |
 | `sale export` began with a read, which a sale refuses after data loss, so its surviving seats could not be exported | Reading the guarantees against the code | Page sequentially in that case, and exit with code 3 |
 | `ExecReload` needs `/bin/kill`, which a minimal Debian lacks | `systemd-analyze verify` in a fresh root file system | The package depends on procps |
+| Requests rotated among the gateways, so each page waited 4 s for a silent host again: 8.3 s for an export of 150,000 seats | A destroyed host on separate machines | Keep the gateway that last answered. A command's first request can still wait |
+| `up --host` printed requests that could not succeed before `init` | Following the runbook on separate machines | It prints the `init` command instead |
+| `init` returned once each group had a leader, which may not have replicated anything | Review | It also waits for a healthy follower |
 
 Of 28 re-saved variants of a `cluster.toml`, 19 gave the same result. The other 9, such as bare CR line ends, a
 port in quotes or a changed directory name, were refused with the file and the cause. None was misread.
