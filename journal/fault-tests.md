@@ -24,7 +24,7 @@ promises, the documents and the binary's behaviour, without reading `src/`.
 | A leader that kept its Raft quorum but lost the root, one shard or all combiners never handed over | Claims stalled for the whole 3 s partition; in random mixes the alarm came after 2.2 to 2.9 s | Fixed; the stall is now 300 to 389 ms |
 | A root that had forgotten a sale answered `unknown_sale` to its winners | All root disks restored to before the sale's creation | Fixed: `data_loss` |
 | Seats were issued again without an error | Three old root disks, and every node killed within about 60 ms of the last replies: 106 of 400 keys got another key's seat. The shards had logged the keys but not their blocks | **Open** for seats that no read or export has shown; stated in `docs/guarantees.md`. Closing it costs a third quorum write before each reply. `test_root_rollback_with_a_crash_right_after_replies` reproduced it in 2 of 6 runs and is an expected failure |
-| A claim refused with `not_open` took a seat up to 2.6 s later, after a partition | The documents blamed only a failed combiner | Documents corrected |
+| A claim refused with `not_open` took a seat 1.7 s later, after a partition | The documents blamed only a failed combiner | Documents corrected |
 | Memory grows with deleted sales | 14 minutes without faults, about 6,700 sales created and deleted: a root replica grew linearly from 15 to 42 MB, shards by about 2.7 KB per sale. Disk and descriptors levelled off | **Open**; cause not isolated. The retained Raft log explains part of it |
 
 No violation of promises 1, 2, 4 or 5 appeared while each group lost at most one disk.
