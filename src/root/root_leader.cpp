@@ -167,7 +167,7 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
   }
   detect_lost_commits(shard, join);
   unchecked_shards_ &= ~get_group_bit(shard);
-  Welcome welcome{.join_id = join.join_id};
+  Welcome welcome{.join_id = join.join_id, .highest_shard_term = sessions_.get_highest_term(shard)};
   for (const auto& [sale_id, allocation] : context_.state.get_allocations()) {
     if (shard < allocation.shards.size() && allocation.shards[shard].served_length > 0) {
       welcome.served_lengths.push_back({sale_id, allocation.shards[shard].served_length});

@@ -222,10 +222,14 @@ void ShardLeader::handle_root_message(const Welcome& welcome) {
   if (!root_.accept_welcome(welcome)) {
     return;
   }
+  // If a later leader has existed, its blocks may be for other keys than this one has logged since.
+  const bool may_have_diverged = is_serving_ && welcome.highest_shard_term > context_.term;
   is_serving_ = true;
   settles_.clear();
-  for (const SaleBlock& block : welcome.retained_blocks) {
-    handle_root_message(block);
+  if (!may_have_diverged) {
+    for (const SaleBlock& block : welcome.retained_blocks) {
+      handle_root_message(block);
+    }
   }
   for (const ServedLength& served : welcome.served_lengths) {
     SaleServer* sale = find_sale(served.sale_id);

@@ -70,6 +70,8 @@ struct Welcome {
   std::uint64_t join_id = 0;
   std::vector<SaleBlock> retained_blocks;
   std::vector<ServedLength> served_lengths;
+  // The highest term in which a leader of this shard has joined this root leader.
+  std::uint64_t highest_shard_term = 0;
 };
 
 // Asks for the delivery counts of a ledger prefix. For a paused sale, `is_draining` extends the
