@@ -29,6 +29,7 @@ found a bug in it (below).
 | A rolled-back root answered `unknown_sale` to a winner's retry | The real-cluster fault tests | `data_loss` for every name or id that it does not know |
 | A leader that kept its quorum but lost the root, a shard or all combiners stalled claims for as long as the cut lasted | The real-cluster fault tests, and 12 of 476 `cut` seeds | The handover below |
 | A retry of a seat whose receipt the leader had not committed yet got no receipt of its own. After the first gateway and the leader failed, the seat stayed unconfirmed although the retry had delivered it | 1 of 100,000 seeds | A third bit for each seat says whether its acknowledgement is committed |
+| A deposed shard leader regained its quorum when both peers lost their disks. It had logged another key at an index that its successor had served, so the lengths matched and a seat was issued twice | 1 of 100,000 seeds (`loss` mode) | The root's `Welcome` names the highest term that has joined it, and an earlier leader then takes no new blocks |
 | After a root rollback and a crash of every node, seats that the ledger export had shown were renumbered: the shards had not logged their blocks yet | The real-cluster fault tests | A settle round waits until its prefix's blocks are logged |
 
 No seed has broken one of the five promises while each group lost at most one disk at a time.
@@ -37,6 +38,18 @@ Two failures in `loss` mode have no fix short of another quorum write for each c
 records of deleted sales in the shards; [docs/guarantees.md](../docs/guarantees.md) lists them as limits,
 and the simulation excludes them. With shard faults allowed at the moment of a root loss, 1 of 10,000
 `loss` seeds issued a number twice. The name of a deleted sale was reused in 1 of 20,000.
+
+## Runs of 100,000 seeds
+
+| Run | Failed seeds |
+|-|-|
+| 1 | 5, all by the busy-loop check |
+| 2, after the handover and the `cut` mode | 2: the uncommitted receipt, and the check of terms |
+| 3 | 1: the deposed shard leader |
+| 4 | 0 |
+
+Each change of the protocol or the scenario changes the runs that it affects, so these are not four
+passes over the same schedules. The last bugs appeared once in 100,000 seeds; more seeds may find more.
 
 ## The handover
 
