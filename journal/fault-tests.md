@@ -25,7 +25,7 @@ promises, the documents and the binary's behaviour, without reading `src/`.
 | A root that had forgotten a sale answered `unknown_sale` to its winners | All root disks restored to before the sale's creation | Fixed: `data_loss` |
 | Seats were issued again without an error | Three old root disks, and every node killed within about 60 ms of the last replies: 106 of 400 keys got another key's seat. The shards had logged the keys but not their blocks | Fixed unless the copy lacks no tick that a shard has logged: [root-ticks.md](root-ticks.md) |
 | A claim refused with `not_open` took a seat 1.7 s later, after a partition | The documents blamed only a failed combiner | Documents corrected |
-| Memory grows with deleted sales | 14 minutes without faults, about 6,700 sales created and deleted: a root replica grew linearly from 15 to 42 MB, shards by about 2.7 KB per sale. Disk and descriptors levelled off | **Open**; cause not isolated. The retained Raft log explains part of it |
+| Memory grows with deleted sales | 14 minutes without faults, about 6,700 sales created and deleted: a root replica grew linearly from 15 to 42 MB, shards by about 2.7 KB per sale. Disk and descriptors levelled off | No leak: [memory-of-deleted-sales.md](memory-of-deleted-sales.md) |
 
 No violation of promises 1, 2, 4 or 5 appeared while each group lost at most one disk.
 
