@@ -1,8 +1,15 @@
 #include "combiner/combiner.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tallytree {
+namespace {
+
+// The origin of a combiner's own requests.
+constexpr LinkKey kOwnLink = ~LinkKey{0};
+
+}  // namespace
 
 Combiner::Combiner(const TreeConfig& config, Environment& environment)
     : uplink_(config, environment, *this), downlink_(environment, *this) {}
@@ -32,6 +39,9 @@ void Combiner::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
 }
 
 TimePoint Combiner::flush(TimePoint now) {
+  for (const auto& [lane, receipt] : std::exchange(gone_receipts_, {})) {
+    uplink_.submit_request(lane, {kOwnLink, lane}, encode(Request(receipt)), now);
+  }
   // Answers leave first: the children that get them are expected in the next round.
   (void)flush_downlink(now);
   const TimePoint uplink_deadline = uplink_.flush(now, downlink_.get_gather_time());
@@ -69,7 +79,22 @@ void Combiner::handle_requests(Origin origin, std::span<const ByteView> requests
 }
 
 void Combiner::handle_answer(const Origin& origin, ByteView /*request*/, const Answer& answer) {
-  downlink_.send_answer(origin, answer);
+  if (origin.link == kOwnLink) {
+    return;
+  }
+  if (downlink_.is_connected(origin.link)) {
+    downlink_.send_answer(origin, answer);
+  } else if (answer.grant) {
+    handle_unmatched_grant(get_lane_group(origin.lane), *answer.grant);
+  }
+}
+
+void Combiner::handle_unmatched_grant(GroupIndex group, const Grant& grant) {
+  if (grant.delivery_id != kNoReceiptNeeded) {
+    gone_receipts_.emplace_back(
+        get_receipt_lane(group),
+        GoneReceipt{grant.sale_id, {grant.first_index, grant.quantity}, grant.delivery_id});
+  }
 }
 
 }  // namespace tallytree

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <utility>
+#include <vector>
+
 #include "tree/downlink.h"
 #include "tree/uplink.h"
 
@@ -23,9 +26,12 @@ class Combiner final : public ProtocolNode, private DownlinkHandler, private Upl
   [[nodiscard]] TimePoint flush_downlink(TimePoint now);
   void handle_requests(Origin origin, std::span<const ByteView> requests, TimePoint now) override;
   void handle_answer(const Origin& origin, ByteView request, const Answer& answer) override;
+  void handle_unmatched_grant(GroupIndex group, const Grant& grant) override;
 
   Uplink uplink_;
   Downlink downlink_;
+  // For the grants that no child gets.
+  std::vector<std::pair<LaneIndex, GoneReceipt>> gone_receipts_;
   bool is_draining_ = false;
   std::uint64_t claims_received_ = 0;
 };

@@ -23,21 +23,26 @@ class AdmissionLimit {
     last_answer_time_ = now;
   }
 
+  // The time until `now` does not count as queueing delay.
+  void record_failover(TimePoint now) { failover_time_ = now; }
+
   // A lane that gets no answers is not overloaded but unavailable, and waits for its failover.
   [[nodiscard]] bool is_overloaded(std::size_t pending_count, TimePoint oldest_request_time,
                                    TimePoint now) const {
     return pending_count > kMinPendingCount + std::max(previous_count_, current_count_) &&
-           oldest_request_time < now - kMinQueueDelay && now < last_answer_time_ + kMaxQueueDelay;
+           std::max(oldest_request_time, failover_time_) < now - kMinQueueDelay &&
+           now < last_answer_time_ + kMaxQueueDelay;
   }
 
  private:
   // A lane may hold what it answers in this time, which covers the longest failover.
   static constexpr Duration kMaxQueueDelay = 500ms;
-  // A burst after idle time is admitted until the lane's rate is known.
-  static constexpr Duration kMinQueueDelay = 100ms;
+  // Longer than the detection of a failure. A burst after idle time is admitted for this long.
+  static constexpr Duration kMinQueueDelay = 350ms;
   static constexpr std::size_t kMinPendingCount = 128;
 
   TimePoint period_start_;
+  TimePoint failover_time_ = TimePoint::min();
   TimePoint last_answer_time_ = TimePoint::min();
   std::size_t previous_count_ = 0;
   std::size_t current_count_ = 0;

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/invariant.h"
-#include "base/knob.h"
 #include "tree/message_budget.h"
 
 namespace tallytree {
@@ -231,7 +230,7 @@ void Downlink::send_frame(Child& child, DownHeader header, const SaleDirectory* 
     frame_ += child.answers;
     child.answers.clear();
     if (std::exchange(child.has_claim_answers, false) && std::exchange(child.is_in_round, false)) {
-      child.reply_deadline = now + child.round_timeout / KNOB("TT_G", 4);
+      child.reply_deadline = now + child.round_timeout / kGatherDelayDivisor;
     }
     child.has_request_answers = false;
     child.answer_deadline = kNever;

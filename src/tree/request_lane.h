@@ -48,6 +48,8 @@ class RequestLane {
            admission_limit_.is_overloaded(pending_count_, slots_[head_].submitted_at, now);
   }
 
+  void record_failover(TimePoint now) { admission_limit_.record_failover(now); }
+
   // A read shares the slot of an equal read that has not been sent yet. It never shares one that
   // has, because that read may observe a state from before this one started.
   void submit_request(const Origin& origin, ByteView request, TimePoint now);

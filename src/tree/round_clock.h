@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cstddef>
 
-#include "base/knob.h"
 #include "base/pacer.h"
 
 namespace tallytree {
@@ -17,7 +16,7 @@ class RoundClock {
   [[nodiscard]] bool is_busy() const { return is_busy_; }
   // A round ends after this time even without its answers.
   [[nodiscard]] Duration get_timeout() const {
-    return std::clamp<Duration>(3 * mean_duration_, kBusyInterval, KNOB("TT_H", 48) * 1ms);
+    return std::clamp(3 * mean_duration_, kBusyInterval, kMaxTimeout);
   }
 
   // Returns the earliest time of the next round. `gather_time` is when the node stops waiting for
@@ -53,6 +52,8 @@ class RoundClock {
   // each claim at once.
   static constexpr Duration kBusyInterval = 12ms;
   static constexpr std::size_t kBusyClaimCount = 8;
+  // Beyond this round trip, rounds overlap.
+  static constexpr Duration kMaxTimeout = 48ms;
 
   TimePoint start_time_;
   TimePoint idle_time_ = TimePoint::min();

@@ -82,7 +82,7 @@ TimePoint Uplink::flush(TimePoint now, TimePoint gather_time) {
       lanes_[lane].expire_requests(now, handler_);
     }
   }
-  reachable_groups_ = 0;
+  const GroupMask previous_groups = std::exchange(reachable_groups_, 0);
   message_rate_ = 0;
   TimePoint deadline = kNever;
   for (Route& route : routes_) {
@@ -103,7 +103,16 @@ TimePoint Uplink::flush(TimePoint now, TimePoint gather_time) {
   const TimePoint round_timeout = round_clock_.get_start_time(true, TimePoint::min());
   is_holding_claims_ = now < round_timeout && awaits_answers();
   deadline = std::min(deadline, is_holding_claims_ ? round_timeout : kNever);
-  for (const RequestLane& lane : lanes_) {
+  // The groups whose requests were delayed by a failure since the last flush.
+  const bool has_new_parent =
+      std::exchange(flushed_session_number_, session_number_) != session_number_;
+  const GroupMask failed_groups =
+      has_new_parent ? ~GroupMask{0} : ~(reachable_groups_ & previous_groups);
+  for (RequestLane& lane : lanes_) {
+    if ((failed_groups &
+         (get_group_bit(kRootGroup) | get_group_bit(get_lane_group(lane.get_index())))) != 0) {
+      lane.record_failover(now);
+    }
     deadline = std::min(deadline, lane.get_expiry_time());
   }
   return deadline;

@@ -98,6 +98,7 @@ class Uplink {
   bool is_shard_replica_;
   Bytes outgoing_messages_;
   std::uint64_t session_number_ = 0;
+  std::uint64_t flushed_session_number_ = 0;
   GroupMask reachable_groups_ = 0;
   double message_rate_ = 0;
   Bytes frame_;
