@@ -1,6 +1,6 @@
 # The baseline
 
-The baseline is the first commit with the whole system: every role, both client protocols, the load
+The baseline, `c45913c`, is the first commit with the whole system: every role, both client protocols, the load
 generator, the checker and the tests. Its links run on free-running intervals and it has no tuning.
 Later versions are measured against it with `bench/run`.
 

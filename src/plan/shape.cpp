@@ -12,6 +12,10 @@ namespace {
 constexpr double kAttemptsPerShard = 375'000;
 constexpr double kAttemptsPerCombiner = 750'000;
 constexpr double kGatewaysPerCombiner = 20;
+// Nodes on one host share its cores and its disk, so fewer and larger ones are faster; see
+// journal/rounds.md.
+constexpr double kAttemptsPerLocalShard = 750'000;
+constexpr double kGatewaysPerLocalCombiner = 50;
 constexpr double kCombinersPerCombiner = 8;
 constexpr std::uint32_t kMaxTopLevelSize = 50;
 constexpr std::uint32_t kMinLevelSize = 2;
@@ -29,7 +33,9 @@ std::vector<std::uint32_t> derive_combiner_counts(const PlanOptions& options,
       divide_rounding_up(options.peak_rate, kAttemptsPerCombiner, kMinLevelSize,
                          std::clamp(options.gateway_count, kMinLevelSize, kMaxTopLevelSize));
   std::vector<std::uint32_t> counts = {divide_rounding_up(
-      options.gateway_count, kGatewaysPerCombiner, count_for_rate, kMaxLevelSize)};
+      options.gateway_count,
+      options.hosts.size() == 1 ? kGatewaysPerLocalCombiner : kGatewaysPerCombiner, count_for_rate,
+      kMaxLevelSize)};
   while (existing.empty() ? counts.back() > kMaxTopLevelSize : counts.size() < existing.size()) {
     counts.push_back(
         divide_rounding_up(counts.back(), kCombinersPerCombiner, count_for_rate, kMaxLevelSize));
@@ -67,8 +73,9 @@ Shape derive_shape(const PlanOptions& options, const Shape& existing) {
   Shape shape{options.gateway_count, options.combiner_counts, options.shard_count};
   check_count("--gateways", shape.gateway_count, existing.gateway_count, 1, kMaxGatewayCount);
   if (shape.shard_count == 0) {
-    shape.shard_count = divide_rounding_up(options.peak_rate, kAttemptsPerShard,
-                                           std::max(existing.shard_count, 1U), kMaxShardCount);
+    shape.shard_count = divide_rounding_up(
+        options.peak_rate, options.hosts.size() == 1 ? kAttemptsPerLocalShard : kAttemptsPerShard,
+        std::max(existing.shard_count, 1U), kMaxShardCount);
   }
   check_count("--shards", shape.shard_count, existing.shard_count, 1, kMaxShardCount);
   if (shape.combiner_counts.empty()) {

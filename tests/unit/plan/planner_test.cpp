@@ -42,13 +42,18 @@ std::map<NodeId, int> count_gateway_parents(const ClusterConfig& cluster, std::s
 }
 
 TEST(ShapeTest, DerivesCountsFromGatewaysAndRate) {
-  const Shape full = derive_shape({.gateway_count = 800, .peak_rate = 3e6});
+  const Shape full =
+      derive_shape({.gateway_count = 800, .peak_rate = 3e6, .hosts = create_hosts(3, 1)});
   EXPECT_EQ(full.shard_count, 8);
   EXPECT_THAT(full.combiner_counts, ElementsAre(40));
+  const Shape local = derive_shape({.gateway_count = 800, .peak_rate = 3e6});
+  EXPECT_EQ(local.shard_count, 4);
+  EXPECT_THAT(local.combiner_counts, ElementsAre(16));
   const Shape smallest = derive_shape({.gateway_count = 1, .peak_rate = 1});
   EXPECT_EQ(smallest.shard_count, 1);
   EXPECT_THAT(smallest.combiner_counts, ElementsAre(2));
-  EXPECT_THAT(derive_shape({.gateway_count = 2000}).combiner_counts, ElementsAre(100, 13));
+  EXPECT_THAT(derive_shape({.gateway_count = 2000, .hosts = create_hosts(3, 1)}).combiner_counts,
+              ElementsAre(100, 13));
 }
 
 TEST(PlannerTest, SpreadsBackupsOverCombinersInOtherZones) {
