@@ -78,6 +78,17 @@ void Gateway::submit_claim(RequestToken token, std::string_view sale, std::strin
 }
 
 void Gateway::submit_operation(RequestToken token, Operation operation, TimePoint now) {
+  // Reads can be as frequent as claims, and one of a known sale has a single step.
+  const auto* read = std::get_if<ReadSale>(&operation);
+  const SaleRecord* record = read == nullptr ? nullptr : find_sale(read->sale);
+  if (record != nullptr && record->state != SaleState::kDeleted) {
+    const LaneIndex lane = get_request_lane(kRootGroup);
+    request_.clear();
+    append_alternative<Request>(request_, ReadRequest{record->id});
+    uplink_.submit_request(lane, {.link = kReadSource, .lane = lane, .sequence = token}, request_,
+                           now);
+    return;
+  }
   tasks_.set_time(now);
   start_operation(tasks_, token, operation);
 }
@@ -94,6 +105,8 @@ void Gateway::handle_answer(const Origin& origin, ByteView request, const Answer
   const GroupIndex group = get_lane_group(origin.lane);
   if (origin.link == kClaimSource) {
     client_handler_->complete_claim(origin.sequence, create_claim_result(group, answer));
+  } else if (origin.link == kReadSource) {
+    client_handler_->complete_operation(origin.sequence, create_read_result(answer));
   } else if (origin.link == kReceiptSource) {
     receipts_.handle_answer(origin, request, answer);
   } else if (!tasks_.handle_answer(origin, answer) && answer.grant) {

@@ -39,15 +39,7 @@ void use_any_record(TaskRunner& runner, const TaskPointer& task, const std::stri
 void read_sale(TaskRunner& runner, const TaskPointer& task, SaleId sale_id) {
   runner.send_request(task, kRootGroup, ReadRequest{sale_id},
                       [&runner, task](const Answer& answer) {
-                        if (answer.status != Status::kOk) {
-                          runner.finish_task(*task, {answer.status});
-                          return;
-                        }
-                        const auto reading = decode<SaleReading>(answer.body);
-                        if (reading.state > SaleState::kFailed) {
-                          throw DecodeError("sale reading has an invalid state");
-                        }
-                        runner.finish_task(*task, {Status::kOk, reading});
+                        runner.finish_task(*task, create_read_result(answer));
                       });
 }
 
@@ -179,6 +171,18 @@ std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quan
 
 GroupIndex select_key_group(const SaleRecord& record, std::string_view key) {
   return get_shard_group(select_shard(hash_claim_key(record.hash_key, key), record.shard_count));
+}
+
+OperationResult create_read_result(const Answer& answer) {
+  if (answer.status != Status::kOk) {
+    return {answer.status};
+  }
+  if (answer.body.size() != get_encoded_size(SaleReading())) {
+    return {Status::kUnavailable};
+  }
+  const auto reading = decode<SaleReading>(answer.body);
+  return reading.state > SaleState::kFailed ? OperationResult{Status::kUnavailable}
+                                            : OperationResult{Status::kOk, reading};
 }
 
 ClaimResult create_claim_result(GroupIndex group, const Answer& answer) {

@@ -15,6 +15,8 @@ void start_unresolved_claim(TaskRunner& runner, RequestToken token, const std::s
 // Returns the reason for which every claim of `quantity` on `record` fails, if there is one.
 [[nodiscard]] std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quantity);
 [[nodiscard]] GroupIndex select_key_group(const SaleRecord& record, std::string_view key);
+// Returns kUnavailable for a malformed answer.
+[[nodiscard]] OperationResult create_read_result(const Answer& answer);
 // `group` is the shard group that sent `answer`.
 [[nodiscard]] ClaimResult create_claim_result(GroupIndex group, const Answer& answer);
 

@@ -16,8 +16,8 @@ void KeyIndex::insert(std::uint64_t key_hash, Location location) {
   Table& table = tables_[table_index];
   // The tables fill at the same rate. Load limits from 9/16 to 13/16 keep them from all growing,
   // and allocating, at the same time.
-  if (std::size_t{table.entry_count} * 16 * kTableCount >=
-      table.slot_count * (9 * kTableCount + 4 * table_index)) {
+  if (std::size_t{table.entry_count} * 16 * kLargeTableCount >=
+      table.slot_count * (9 * kLargeTableCount + 4 * table_index)) {
     table.grow();
   }
   table.add_entry(create_entry(key_hash, location));

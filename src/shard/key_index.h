@@ -1,6 +1,6 @@
 #pragma once
 
-#include <array>
+#include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
 #include <vector>
@@ -11,11 +11,17 @@ namespace tallytree {
 
 // Maps key hashes to record locations. A lookup reads one cache line, whose address is known in
 // advance, so a batch of lookups can overlap its cache misses; the packaged hash tables offer no
-// such prefetch. The index is many small tables, so that growing one is a short pause.
+// such prefetch. A large index is many tables, so that growing one is a short pause; a small one is
+// a single table, whose header stays in the cache even with 1,000 sales.
 class KeyIndex {
  public:
   using Location = std::uint64_t;
   static constexpr unsigned kLocationBits = 40;
+
+  static constexpr std::size_t kLargeTableCount = 128;
+
+  // `table_count` is a power of two, at most kLargeTableCount.
+  explicit KeyIndex(std::size_t table_count) : tables_(table_count) {}
 
   void prefetch(std::uint64_t key_hash) const {
     const Table& table = tables_[get_table_index(key_hash)];
@@ -49,12 +55,12 @@ class KeyIndex {
   // 24 bits of the key's hash, so that growing reads no key, then the location plus 1. 0 is empty.
   using Entry = std::uint64_t;
   static constexpr Entry kLocationMask = (Entry{1} << kLocationBits) - 1;
-  static constexpr std::size_t kTableCount = 128;
+
   static constexpr std::size_t kPageSlotCount = kMemoryBlockSize / sizeof(Entry);
 
   // Linear probing over a power of two of slots.
   struct Table {
-    std::vector<MemoryBlock> pages;
+    boost::container::small_vector<MemoryBlock, 1> pages;
     std::uint32_t slot_count = 0;
     std::uint32_t entry_count = 0;
 
@@ -69,14 +75,14 @@ class KeyIndex {
     void grow();
   };
 
-  [[nodiscard]] static std::size_t get_table_index(std::uint64_t key_hash) {
-    return (key_hash >> (64 - kLocationBits)) % kTableCount;
+  [[nodiscard]] std::size_t get_table_index(std::uint64_t key_hash) const {
+    return (key_hash >> (64 - kLocationBits)) & (tables_.size() - 1);
   }
   [[nodiscard]] static Entry create_entry(std::uint64_t key_hash, Location location) {
     return (key_hash << kLocationBits) | (location + 1);
   }
 
-  std::array<Table, kTableCount> tables_;
+  boost::container::small_vector<Table, 1> tables_;
 };
 
 }  // namespace tallytree

@@ -3,6 +3,12 @@
 #include <algorithm>
 
 namespace tallytree {
+namespace {
+
+// Hashing this many keys again takes under a millisecond.
+constexpr std::size_t kMaxSmallKeyCount = 16'384;
+
+}  // namespace
 
 std::optional<KeyRecord> KeyStore::find_key(std::uint64_t key_hash, ByteView key) const {
   const auto location = index_.find(
@@ -14,6 +20,9 @@ std::pair<KeyRecord, bool> KeyStore::insert_key(std::uint64_t key_hash, ByteView
                                                 Quantity quantity) {
   if (const auto existing = find_key(key_hash, key)) {
     return {*existing, false};
+  }
+  if (key_count_ == kMaxSmallKeyCount) {
+    split_index();
   }
   KeyRecord record{length_, quantity, key};
   const std::size_t size = get_encoded_size(record);
@@ -57,6 +66,18 @@ std::vector<SharedBytes> KeyStore::share_chunks() const {
     pieces.push_back({chunk.memory, {chunk.get_data(), chunk.size}});
   }
   return pieces;
+}
+
+void KeyStore::split_index() {
+  index_ = KeyIndex(KeyIndex::kLargeTableCount);
+  KeyIndex::Location chunk_start = 0;
+  for (const Chunk& chunk : chunks_) {
+    for (Decoder decoder({chunk.get_data(), chunk.size}); !decoder.is_empty();) {
+      const KeyIndex::Location location = chunk_start + chunk.size - decoder.get_remainder().size();
+      index_.insert(hash_claim_key(hash_key_, decoder.read<KeyRecord>().key), location);
+    }
+    chunk_start += kMemoryBlockSize;
+  }
 }
 
 KeyRecord KeyStore::read_record(KeyIndex::Location location) const {

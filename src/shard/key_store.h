@@ -22,7 +22,7 @@ struct KeyRecord {
 // KeyRecord stays valid as long as the store, and a snapshot shares their memory.
 class KeyStore {
  public:
-  KeyStore() = default;
+  explicit KeyStore(const HashKey& hash_key) : hash_key_(hash_key) {}
   KeyStore(const KeyStore&) = delete;
   KeyStore& operator=(const KeyStore&) = delete;
 
@@ -31,6 +31,7 @@ class KeyStore {
   [[nodiscard]] std::size_t get_key_count() const { return key_count_; }
   [[nodiscard]] std::size_t get_record_size() const { return record_size_; }
 
+  // Each `key_hash` below is hash_claim_key of the store's hash key and the key.
   void prefetch_key(std::uint64_t key_hash) const { index_.prefetch(key_hash); }
   [[nodiscard]] std::optional<KeyRecord> find_key(std::uint64_t key_hash, ByteView key) const;
   // Appends a record unless the key has one. Returns the key's record, and whether it is new.
@@ -64,8 +65,11 @@ class KeyStore {
 
   [[nodiscard]] KeyRecord read_record(KeyIndex::Location location) const;
 
+  void split_index();
+
+  HashKey hash_key_;
   std::vector<Chunk> chunks_;
-  KeyIndex index_;
+  KeyIndex index_{1};
   SeatCount length_ = 0;
   std::size_t key_count_ = 0;
   std::size_t record_size_ = 0;

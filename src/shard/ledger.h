@@ -16,7 +16,7 @@ namespace tallytree {
 // A leader adds blocks and acknowledgements before it has committed them. Both are facts that were
 // established elsewhere, so they hold whatever becomes of its log.
 struct Ledger {
-  explicit Ledger(const HashKey& sale_hash_key) : hash_key(sale_hash_key) {}
+  explicit Ledger(const HashKey& sale_hash_key) : hash_key(sale_hash_key), keys(sale_hash_key) {}
 
   // Returns the length of the prefix that has blocks.
   [[nodiscard]] SeatCount get_served_length() const {
