@@ -60,16 +60,22 @@ function(add_tallytree_library name)
   target_link_libraries(tallytree_${name} PUBLIC ${ARGN})
 endfunction()
 
-# Adds each direct subdirectory of `parent` that has a CMakeLists.txt.
+# Adds each direct subdirectory of `parent` that has a CMakeLists.txt. The remaining arguments
+# are options of add_subdirectory.
 function(add_subdirectories parent)
   file(GLOB list_files CONFIGURE_DEPENDS ${parent}/*/CMakeLists.txt)
   foreach(list_file ${list_files})
     cmake_path(GET list_file PARENT_PATH directory)
-    add_subdirectory(${directory})
+    add_subdirectory(${directory} ${ARGN})
   endforeach()
 endfunction()
 
-add_subdirectories(src)
+if(TALLYTREE_SANITIZERS)
+  # The default target builds only the libraries that the tests link.
+  add_subdirectories(src EXCLUDE_FROM_ALL)
+else()
+  add_subdirectories(src)
+endif()
 
 if(TALLYTREE_BUILD_TESTS)
   enable_testing()

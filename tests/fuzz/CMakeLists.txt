@@ -1,7 +1,10 @@
 option(TALLYTREE_FUZZ "Link the libFuzzer targets; tests/fuzz/run configures such a build" OFF)
+if(TALLYTREE_SANITIZERS AND NOT TALLYTREE_FUZZ)
+  return()
+endif()
 
 # Defines <name>_fuzzer. The remaining arguments are its libraries. Without TALLYTREE_FUZZ it is
-# only compiled, so that every build checks it against the current headers.
+# only compiled, so that the release build checks it against the current headers.
 function(add_fuzzer name)
   if(TALLYTREE_FUZZ)
     add_executable(${name}_fuzzer ${name}_fuzzer.cpp fuzzer.cpp)

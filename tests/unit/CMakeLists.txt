@@ -1,5 +1,9 @@
 # Each subdirectory <name> becomes the executable <name>_test, linked against tallytree_<name>.
 file(GLOB entries CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
+if(TALLYTREE_SANITIZERS STREQUAL "thread")
+  # These tests and their libraries start no thread, so TSan has nothing to check.
+  list(REMOVE_ITEM entries auth config plan raft resp root tree wire)
+endif()
 foreach(name ${entries})
   if(IS_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/${name})
     file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cpp)
