@@ -37,12 +37,17 @@ committed before its `Join`, and the root compares after a ReadIndex.
 | Test | Without the comparison | With it |
 |-|-|-|
 | The real-cluster test above | 2 of 6 runs fail | 0 of 11 |
-| `loss` seeds, of which a fifth restore a 400 ms old root and crash every node during a burst | 8 of 3,000 fail | 0 of 10,000 |
+| `loss` seeds, of which a sixth restore a 400 ms old root and crash every node right after a grant | 89 of 3,000 fail | 0 of 30,000 |
 | `PUT` of a deleted sale's name after a rollback and a crash of every node | The test fails | `data_loss` |
 
 The mutation `ignored_root_tick` keeps the left column reproducible. The simulation no longer excludes deleted
 sales from the claim checks after a loss. For root disks of any age, it still delays other faults until the
 blocks are logged: that is the limit in [docs/guarantees.md](../docs/guarantees.md#beyond-one-lost-disk-per-group).
+
+A crash at a random time in a burst exposed the bug in only 8 of 3,000 seeds, because an earlier block of the burst
+is usually logged; it now follows the first grant after 400 ms without one. That version failed 3 of 20,000 seeds with
+the comparison: a later fault gave one root replica a copy from just before the grant, which is the documented limit.
+A rollback now discards the simulator's other copies.
 
 An idle cluster of one shard, for 20 s each, on a busy machine (one run):
 

@@ -1,6 +1,6 @@
 #include "simulation/fault_injector.h"
 
-#include <algorithm>
+#include <iterator>
 #include <set>
 #include <utility>
 
@@ -13,6 +13,7 @@ constexpr Duration kMaxSilentCloseDelay = 3s;
 constexpr Duration kBlockLoggingDelay = 150ms;
 // Covers the root's tick interval, a tick's way to the shards and one claim, without faults.
 constexpr Duration kDetectableBackupAge = 400ms;
+constexpr Duration kBackupInterval = 50ms;
 
 }  // namespace
 
@@ -231,8 +232,9 @@ void FaultInjector::inject_reset(Duration duration) {
 void FaultInjector::schedule_data_loss() {
   const Duration delay = draw_busy_time(random_, context_.scenario);
   const bool is_root = random_.draw_chance(50);
-  if (is_root && random_.draw_chance(40)) {
-    return schedule_root_rollback();
+  if (is_root && random_.draw_chance(50)) {
+    first_fault_time_ = TrueTime::max();
+    return poll_root_rollback(0);
   }
   const auto& groups = cluster_.get_groups();
   const Cluster::Group& group = groups[is_root ? 0 : 1 + random_.draw_index(groups.size() - 1)];
@@ -244,26 +246,33 @@ void FaultInjector::schedule_data_loss() {
   }
 }
 
-// Kills every node during a burst and restores all root disks from a backup that lacks a tick.
-void FaultInjector::schedule_root_rollback() {
-  const Scenario& scenario = context_.scenario;
-  const Duration claim_latency = 8 * scenario.max_network_latency + 3 * scenario.max_sync_latency;
-  const Duration delay =
-      std::max(kDetectableBackupAge, random_.draw_element(scenario.burst_times) +
-                                         random_.draw_duration(0ns, claim_latency));
-  first_fault_time_ = context_.get_time() + delay;
-  context_.scheduler.schedule_after(delay - kDetectableBackupAge, [this] {
-    std::vector<raft::MemoryLogStore::Disk> backups;
-    for (const ReplicaHost* replica : cluster_.get_groups().front()) {
-      backups.push_back(replica->get_disk());
+// Restores the root right after the first grant that ends a period without any, because only a tick
+// can reveal that loss.
+void FaultInjector::poll_root_rollback(std::uint64_t previous_grant_count) {
+  const TrueTime now = context_.get_time();
+  const auto entry = context_.statistics.counts.find("claim.granted");
+  const std::uint64_t grant_count = entry == context_.statistics.counts.end() ? 0 : entry->second;
+  if (grant_count != previous_grant_count) {
+    const auto end = root_backups_.upper_bound(now - kDetectableBackupAge);
+    if (end != root_backups_.begin()) {
+      return inject_root_rollback(std::prev(end)->second);
     }
-    context_.scheduler.schedule_after(kDetectableBackupAge,
-                                      [this, backups] { inject_root_rollback(backups); });
-  });
+    root_backups_.clear();
+  }
+  if (root_backups_.empty() || now >= root_backups_.rbegin()->first + kBackupInterval) {
+    for (const ReplicaHost* replica : cluster_.get_groups().front()) {
+      root_backups_[now].push_back(replica->get_disk());
+    }
+  }
+  if (is_active_) {
+    context_.scheduler.schedule_after(1ms,
+                                      [this, grant_count] { poll_root_rollback(grant_count); });
+  }
 }
 
 void FaultInjector::inject_root_rollback(const std::vector<raft::MemoryLogStore::Disk>& backups) {
   context_.has_lost_data = true;
+  first_fault_time_ = context_.get_time();
   context_.statistics.record_event("fault.root_rollback");
   context_.trace_event("data loss: every node stops, and the root gets three old disks");
   for (NodeHost* host : cluster_.get_hosts()) {

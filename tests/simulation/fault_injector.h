@@ -38,7 +38,7 @@ class FaultInjector {
   void inject_power_loss(Duration duration);
   void inject_reset(Duration duration);
   void schedule_data_loss();
-  void schedule_root_rollback();
+  void poll_root_rollback(std::uint64_t previous_grant_count);
   void inject_root_rollback(const std::vector<raft::MemoryLogStore::Disk>& backups);
   void inject_data_loss(const Cluster::Group& group);
   void add_link_fault(int Link::Faults::*counter, const LinkFilter& filter, Duration duration);
@@ -51,6 +51,8 @@ class FaultInjector {
   Cluster& cluster_;
   bool is_active_ = false;
   TrueTime first_fault_time_{};
+  // The root's disks at times since the last grant.
+  std::map<TrueTime, std::vector<raft::MemoryLogStore::Disk>> root_backups_;
   std::uint64_t undo_count_ = 0;
   std::map<std::uint64_t, Scheduler::Action> undo_actions_;
   // For each group, the replica that last lost its disk, until it is seen to have recovered.

@@ -50,6 +50,12 @@ void ReplicaHost::request_bootstrap() {
   }
 }
 
+void ReplicaHost::restore_disk(const raft::MemoryLogStore::Disk& disk) {
+  store_.restore_disk(disk);
+  // Otherwise restore_old_disk could install a copy that is newer than `disk`.
+  backups_.clear();
+}
+
 void ReplicaHost::restore_old_disk() {
   store_.restore_disk(backups_.empty() ? raft::MemoryLogStore::Disk{}
                                        : get_context().random.draw_element(backups_));

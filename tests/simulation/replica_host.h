@@ -22,7 +22,7 @@ class ReplicaHost : public NodeHost, private raft::LogStore {
   [[nodiscard]] raft::MemoryLogStore::Disk get_disk() const { return store_.get_disk(); }
   // These three have the precondition !is_alive().
   void wipe_disk() { store_.wipe_disk(); }
-  void restore_disk(const raft::MemoryLogStore::Disk& disk) { store_.restore_disk(disk); }
+  void restore_disk(const raft::MemoryLogStore::Disk& disk);
   void restore_old_disk();
   // Each sync that starts from now on takes up to `latency` longer.
   void set_extra_sync_latency(Duration latency) { extra_sync_latency_ = latency; }
