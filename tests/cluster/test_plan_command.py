@@ -41,7 +41,7 @@ def check_host_directories(directory):
 def test_full_size_plan_prints_its_shape_and_rates_below_the_limit(tmp_path):
     output = run_tallytree("plan", "--gateways", 800, "--peak-rate", "3e6",
                            "--out", tmp_path).stdout
-    assert "Gateways: 800, combiners: 40, shards: 8, nodes: 867" in output
+    assert "Gateways: 800, combiners: 16, shards: 4, nodes: 831" in output
     rates = {row[0]: int(row[2]) for row in map(str.split, output.splitlines()[-4:])}
     assert set(rates) == {"gateway", "combiner", "shard", "root"}
     assert all(0 < rate < 20_000 for rate in rates.values())
