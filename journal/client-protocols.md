@@ -71,3 +71,8 @@ takes a round trip. The byte says nothing about the seat, so reporting the reply
   make the client raise an exception over acknowledged seats, so the whole transaction is refused.
 - The per-connection limits alone allowed about 400 KiB for each of 20,000 clients that do not read. A limit on the
   total now closes the largest first.
+- Pipelined admin requests overtook each other. Of 20 tries each on a local cluster, `close` then `DELETE` answered the
+  `close` with 404 in 19, losing the final count; `PUT` then `GET` answered 404 in 5; and a `pause` followed by `resume`
+  reported `open` in 13. Requests now wait for an earlier change of their sale (0 of 20 each). Not reading further
+  requests would have been simpler, but would break their 2 s deadline while the root is down. Claims and voids stay
+  concurrent, so a void can still overtake a pipelined claim of its key.

@@ -12,7 +12,7 @@ constexpr Duration kProbePollInterval = 2ms;
 // Above Linux's longest delayed acknowledgement (200 ms), and below the shards' delivery timeout.
 constexpr Duration kProbeTimeout = 250ms;
 constexpr Duration kLivenessTimeout = 60s;
-// Bounds how often expire_held_claims scans the reply queue.
+// Bounds how often expire_held_requests scans the reply queue.
 constexpr Duration kMinExpiryInterval = 10ms;
 // A connection that was inactive for this long has no reply in transit.
 constexpr Duration kInactivityThreshold = 1s;
@@ -30,7 +30,7 @@ ClientConnection::ClientConnection(AcceptedConnection accepted)
       descriptor_(accepted.socket.get_descriptor()),
       activity_time_(server_.loop_.get_now()),
       reply_task_(server_.loop_, [this] { process_replies(); }),
-      held_claim_timer_(server_.loop_, [this] { expire_held_claims(); }),
+      hold_timer_(server_.loop_, [this] { expire_held_requests(); }),
       probe_timer_(server_.loop_, [this] { check_probe(); }) {
   net::StreamHandler& handler = *this;
   stream_.emplace(server_.loop_, std::move(accepted.socket), accepted.tls, handler);
@@ -104,25 +104,36 @@ void ClientConnection::submit_claim(std::string_view sale, std::string_view key,
     server_.port_->submit_claim(create_token(id), sale, key, quantity, now);
     return;
   }
-  replies_.find_pending(id)->was_held = true;
+  start_hold_timeout(id);
   held_claims_.append({id, quantity, static_cast<std::uint8_t>(sale.size()),
                        static_cast<std::uint8_t>(key.size())});
   held_claim_bytes_.append(sale);
   held_claim_bytes_.append(key);
-  if (held_claim_timer_.get_deadline() == kNever) {
-    held_claim_timer_.set_deadline(now + server_.limits_.request_timeout);
-  }
 }
 
 void ClientConnection::submit_operation(Operation operation, OperationEncoder encoder) {
   const ReplyId id = replies_.add_operation(std::move(encoder));
   ++server_.in_flight_count_;
-  server_.port_->submit_operation(create_token(id), std::move(operation), server_.loop_.get_now());
+  if (auto admitted = operation_order_.admit_operation(id, std::move(operation))) {
+    server_.port_->submit_operation(create_token(id), *std::move(admitted),
+                                    server_.loop_.get_now());
+  } else {
+    start_hold_timeout(id);
+  }
 }
 
 void ClientConnection::submit_exclusive_operation(Operation operation, OperationEncoder encoder) {
   exclusive_operation_id_ = replies_.get_next_id();
   submit_operation(std::move(operation), std::move(encoder));
+}
+
+void ClientConnection::start_hold_timeout(ReplyId id) {
+  ReplyQueue::Reply& reply = *replies_.find_pending(id);
+  reply.was_held = true;
+  reply.arrival_time = server_.loop_.get_now();
+  if (hold_timer_.get_deadline() == kNever) {
+    hold_timer_.set_deadline(reply.arrival_time + server_.limits_.request_timeout);
+  }
 }
 
 void ClientConnection::release_held_claims() {
@@ -143,16 +154,22 @@ void ClientConnection::release_held_claims() {
 }
 
 // The port's timeout starts only at the release, so the timeout from arrival is enforced here.
-void ClientConnection::expire_held_claims() {
+void ClientConnection::expire_held_requests() {
   const TimePoint now = server_.loop_.get_now();
-  for (ReplyQueue::Reply& reply : replies_) {
-    if (reply.was_held && !reply.is_complete) {
-      const TimePoint deadline = reply.arrival_time + server_.limits_.request_timeout;
-      if (deadline > now) {
-        held_claim_timer_.set_deadline(std::max(deadline, now + kMinExpiryInterval));
-        return;
-      }
-      record_claim_result(reply, {.status = Status::kUnavailable});
+  for (ReplyId id = replies_.get_first_id(); id != replies_.get_next_id(); ++id) {
+    ReplyQueue::Reply* reply = replies_.find_pending(id);
+    if (reply == nullptr || !reply->was_held) {
+      continue;
+    }
+    const TimePoint deadline = reply->arrival_time + server_.limits_.request_timeout;
+    if (deadline > now) {
+      hold_timer_.set_deadline(std::max(deadline, now + kMinExpiryInterval));
+      return;
+    }
+    if (reply->text == nullptr) {
+      record_claim_result(*reply, {.status = Status::kUnavailable});
+    } else {
+      complete_operation(id, {Status::kUnavailable});
     }
   }
 }
@@ -193,6 +210,10 @@ void ClientConnection::complete_operation(ReplyId id, const OperationResult& res
 void ClientConnection::process_replies() {
   if (!stream_ || is_output_ended_) {
     return;
+  }
+  while (auto ready = operation_order_.take_ready_operation()) {
+    server_.port_->submit_operation(create_token(ready->id), std::move(ready->operation),
+                                    server_.loop_.get_now());
   }
   release_held_claims();
   if (replies_.is_head_complete() && probe_deadline_ == kNever) {
@@ -329,6 +350,7 @@ void ClientConnection::release_memory() {
   deliveries_.release_memory();
   held_claims_.release_memory();
   held_claim_bytes_.release_memory();
+  operation_order_.release_memory();
 }
 
 void ClientConnection::update_buffered_size() {

@@ -9,6 +9,7 @@
 #include "net/stream.h"
 #include "pipeline/client_server.h"
 #include "pipeline/delivery_reporter.h"
+#include "pipeline/operation_order.h"
 #include "pipeline/reply_queue.h"
 
 namespace tallytree {
@@ -26,6 +27,7 @@ class ClientConnection : private net::StreamHandler {
   // operation's reply, and a read would wait for the claim's delivery report.
   void submit_claim(std::string_view sale, std::string_view key, Quantity quantity,
                     const ClaimEncoding& encoding);
+  // Holds the operation while an earlier creation or control of its sale is pending.
   void submit_operation(Operation operation, OperationEncoder encoder);
   // Parses no further request until `operation` completes. For a reply that can be large.
   void submit_exclusive_operation(Operation operation, OperationEncoder encoder);
@@ -89,8 +91,9 @@ class ClientConnection : private net::StreamHandler {
   void record_claim_result(ReplyQueue::Reply& reply, const ClaimResult& result);
 
   void process_replies();
+  void start_hold_timeout(ReplyId id);
   void release_held_claims();
-  void expire_held_claims();
+  void expire_held_requests();
   // The caller must append at least one byte.
   [[nodiscard]] Bytes& get_output();
   void write_replies();
@@ -120,6 +123,7 @@ class ClientConnection : private net::StreamHandler {
   DeliveryReporter deliveries_;
   RingQueue<HeldClaim> held_claims_;
   ByteQueue held_claim_bytes_;
+  OperationOrder operation_order_{replies_};
   std::optional<ReplyId> exclusive_operation_id_;
 
   // This connection's share of ClientServer::buffered_size_.
@@ -139,7 +143,7 @@ class ClientConnection : private net::StreamHandler {
   TimePoint output_stall_time_ = kNever;
 
   net::DeferredTask reply_task_;
-  net::Timer held_claim_timer_;
+  net::Timer hold_timer_;
   net::Timer probe_timer_;
 };
 

@@ -37,7 +37,7 @@ class ReplyQueue {
     bool is_complete = false;
     bool was_held = false;
     std::uint8_t sale_size = 0;
-    // Null for a claim, which uses the remaining fields.
+    // Null for a claim, which uses the remaining fields. A held operation uses arrival_time too.
     std::unique_ptr<Text> text;
     ClaimEncoding encoding;
     TimePoint arrival_time;
@@ -69,6 +69,7 @@ class ReplyQueue {
   // Appends the first reply to `output` and removes it. Precondition: is_head_complete.
   void move_head(Bytes& output);
 
+  [[nodiscard]] ReplyId get_first_id() const { return first_id_; }
   [[nodiscard]] ReplyId get_next_id() const {
     return first_id_ + static_cast<ReplyId>(replies_.size());
   }

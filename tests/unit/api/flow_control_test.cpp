@@ -64,6 +64,37 @@ TEST_F(FlowControlTest, ExpiredHeldClaimIsNeverSubmitted) {
   EXPECT_EQ(port.claims[0].key, "b");
 }
 
+TEST_F(FlowControlTest, HoldsOperationsBehindAnEarlierChangeOfTheirSaleOnly) {
+  TestClient client = connect_http();
+  client.send_bytes(encode_request("POST /v1/sales/show/close", kAdminToken) +
+                    encode_request("DELETE /v1/sales/show", kAdminToken) +
+                    encode_request("GET /v1/sales/show", kAdminToken) +
+                    encode_request("GET /v1/sales/other", kAdminToken));
+  wait_for_operations(2);
+  run_loop();
+  ASSERT_EQ(port.operations.size(), 2);
+  EXPECT_EQ(std::get<ReadSale>(port.operations[1].operation).sale, "other");
+  complete_operation(0, {Status::kOk, SaleReading{}});
+  wait_for_operations(3);
+  run_loop();
+  ASSERT_EQ(port.operations.size(), 3);
+  EXPECT_EQ(std::get<ControlSale>(port.operations[2].operation).action, SaleAction::kDelete);
+  complete_operation(2, {Status::kOk});
+  wait_for_operations(4);
+  EXPECT_EQ(std::get<ReadSale>(port.operations[3].operation).sale, "show");
+}
+
+TEST_F(FlowControlTest, HeldOperationTimesOutFromItsArrivalAndIsNeverSubmitted) {
+  start_server({.request_timeout = 1ms});
+  TestClient client = connect_resp(kAdminToken);
+  client.send_bytes("SALE.CREATE show 5\nSALE.GET show\n");
+  wait_for_operations(1);
+  run_loop();
+  complete_operation(0, {Status::kCreated});
+  EXPECT_THAT(client.receive_until("request\r\n"), StartsWith("+OK\r\n-TRYAGAIN"));
+  EXPECT_EQ(port.operations.size(), 1);
+}
+
 TEST_F(FlowControlTest, StopsReadingAtTheInFlightLimit) {
   TestClient client = connect_resp();
   client.send_bytes(repeat_text("SALE.CLAIM show a\n", 16'384 + 2));
