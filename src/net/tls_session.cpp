@@ -12,6 +12,16 @@
 #include "net/system_call.h"
 
 namespace tallytree::net {
+namespace {
+
+// SSL_get_error is reliable only if the thread's error queue was empty before the call.
+void clear_stale_errors() {
+  if (ERR_peek_error() != 0) {
+    ERR_clear_error();
+  }
+}
+
+}  // namespace
 
 std::string take_tls_error() {
   const auto code = ERR_peek_error();
@@ -96,6 +106,7 @@ std::size_t TlsSession::decrypt(ByteView ciphertext, std::span<char> plaintext) 
   if (!is_established_) {
     continue_handshake();
   }
+  clear_stale_errors();
   std::size_t total_size = 0;
   while (is_established_ && (!incoming_.empty() || SSL_has_pending(handle_.get()) == 1)) {
     const std::span<char> space = plaintext.subspan(total_size);
@@ -157,8 +168,7 @@ bool TlsSession::is_peer_trusted(const TlsContext& context) const {
 }
 
 void TlsSession::continue_handshake() {
-  // SSL_get_error is reliable only if the queue was empty. Every failure in this file clears it.
-  ERR_clear_error();
+  clear_stale_errors();
   const int result = SSL_do_handshake(handle_.get());
   is_established_ = result == 1;
   if (!is_established_) {

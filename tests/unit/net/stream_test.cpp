@@ -1,6 +1,7 @@
 #include "net/stream.h"
 
 #include <gmock/gmock.h>
+#include <openssl/err.h>
 
 #include "certificate_authority.h"
 #include "net/listener.h"
@@ -201,6 +202,19 @@ TEST_F(StreamFixture, VerifiesTlsNameInsteadOfHost) {
                                .tls_name = "127.0.0.1"};
   client.stream.emplace(loop, options, &*client_tls, client);
   EXPECT_TRUE(wait_until([&] { return client.is_open; }));
+}
+
+// Reading an incomplete record fails, and only the error queue tells that from a fatal error.
+TEST_F(StreamFixture, IgnoresUnrelatedErrorInOpenSslQueue) {
+  enable_tls();
+  open_connection();
+  client.stream->get_output() += create_pattern(kLargeSize);
+  ASSERT_TRUE(wait_until([&] {
+    ERR_raise(ERR_LIB_X509, ERR_R_PASSED_INVALID_ARGUMENT);
+    return server.close_error || server.received.size() == kLargeSize;
+  }));
+  ERR_clear_error();
+  EXPECT_EQ(server.close_error, std::nullopt);
 }
 
 TEST_F(StreamFixture, RefusesPlaintextOnTlsPort) {
