@@ -4,6 +4,7 @@
 
 #include "cli/commands.h"
 #include "cli/connection_options.h"
+#include "config/text_file.h"
 #include "plan/plan_directory.h"
 #include "plan/secrets.h"
 
@@ -45,7 +46,7 @@ std::string revoke_token(const ClusterConfig& cluster, const SecretsOptions& opt
     throw ConfigError("admin.token cannot be removed; use rotate-token to invalidate its value");
   }
   const std::filesystem::path path = check_token_exists(cluster, options.token_name, true);
-  std::filesystem::remove(path);
+  remove_file_durably(path);
   return "Removed " + path.string();
 }
 

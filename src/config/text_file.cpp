@@ -26,6 +26,11 @@ void check_write(bool is_success, const std::filesystem::path& path) {
   }
 }
 
+void sync_directory(const std::filesystem::path& path) {
+  const FileHandle directory(std::fopen(path.c_str(), "re"), std::fclose);
+  check_write(directory && fsync(fileno(directory.get())) == 0, path);
+}
+
 }  // namespace
 
 std::string read_text_file(const std::filesystem::path& path) {
@@ -80,8 +85,7 @@ void AtomicFile::commit_file(FileSync sync) {
   std::filesystem::rename(temporary_path_, path_);
   temporary_path_.clear();
   if (sync == FileSync::kDurable) {
-    const FileHandle directory(std::fopen(path_.parent_path().c_str(), "re"), std::fclose);
-    check_write(directory && fsync(fileno(directory.get())) == 0, path_.parent_path());
+    sync_directory(path_.parent_path());
   }
 }
 
@@ -90,6 +94,11 @@ void write_text_file(const std::filesystem::path& path, std::string_view text, F
   AtomicFile file(path, access);
   file.append_text(text);
   file.commit_file(sync);
+}
+
+void remove_file_durably(const std::filesystem::path& path) {
+  std::filesystem::remove(path);
+  sync_directory(std::filesystem::absolute(path).parent_path());
 }
 
 }  // namespace tallytree

@@ -41,4 +41,7 @@ class AtomicFile {
 void write_text_file(const std::filesystem::path& path, std::string_view text, FileAccess access,
                      FileSync sync);
 
+// Removes `path` and syncs its directory. Throws std::system_error.
+void remove_file_durably(const std::filesystem::path& path);
+
 }  // namespace tallytree

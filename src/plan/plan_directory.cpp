@@ -32,12 +32,17 @@ void copy_secrets(const fs::path& source, const fs::path& destination, const Fil
   fs::permissions(destination, fs::perms::owner_all);
   for (const fs::directory_entry& entry : fs::directory_iterator(destination)) {
     if (is_generated_secret(entry.path()) && !names.contains(entry.path().filename())) {
-      fs::remove(entry.path());
+      remove_file_durably(entry.path());
     }
   }
   for (const std::string& name : names) {
-    write_text_file(destination / name, read_text_file(source / name), FileAccess::kOwnerOnly,
-                    FileSync::kBuffered);
+    // A power loss must not restore a replaced token or CA.
+    const fs::path path = destination / name;
+    const std::string text = read_text_file(source / name);
+    const bool is_trust_changed = (name.ends_with(".token") || name == "ca.crt") &&
+                                  fs::exists(path) && read_text_file(path) != text;
+    write_text_file(path, text, FileAccess::kOwnerOnly,
+                    is_trust_changed ? FileSync::kDurable : FileSync::kBuffered);
   }
 }
 

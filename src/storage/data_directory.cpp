@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -25,22 +26,42 @@ void check_error(const std::error_code& error, const fs::path& path, std::string
 }
 
 // `path` is absolute.
-void create_durable_directory(const fs::path& path) {
+void create_private_directory(const fs::path& path) {
   if (is_file_present(path)) {
     return;
   }
-  create_durable_directory(path.parent_path());
+  create_private_directory(path.parent_path());
   if (mkdir(path.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     check_error({errno, std::generic_category()}, path, "mkdir");
   }
-  File::open_for_reading(path.parent_path()).sync_all();
+}
+
+// Makes the path to `directory` durable, whoever created it. Skips unreadable ancestors, and stops
+// at the root of the file system that holds `directory`.
+void sync_ancestors(const fs::path& directory) {
+  const auto get_device = [](const fs::path& path) {
+    struct stat status {};
+    if (stat(path.c_str(), &status) != 0) {
+      check_error({errno, std::generic_category()}, path, "stat");
+    }
+    return status.st_dev;
+  };
+  std::error_code error;
+  fs::path path = fs::canonical(directory, error);
+  check_error(error, directory, "resolving the data directory");
+  while (path.has_relative_path() && get_device(path.parent_path()) == get_device(path)) {
+    path = path.parent_path();
+    if (access(path.c_str(), R_OK) == 0) {
+      File::open_for_reading(path).sync_all();
+    }
+  }
 }
 
 File lock_directory(const fs::path& path) {
   std::error_code error;
   const fs::path absolute_path = fs::absolute(path, error);
   check_error(error, path, "resolving the data directory");
-  create_durable_directory(absolute_path);
+  create_private_directory(absolute_path);
   if (!fs::is_directory(absolute_path, error)) {
     throw StorageError(fmt::format("data directory {} is not a directory", path.string()));
   }
@@ -98,6 +119,7 @@ void DataDirectory::check_identity(const std::string& expected_identity) const {
   if (is_file_present(path) || !list_segments().empty()) {
     spdlog::warn("{} is missing or corrupted; rewriting it", path.string());
   }
+  sync_ancestors(get_path());
   const File file = File::create_empty(get_path() / kTemporaryIdentityName);
   file.write_at(0, format_identity_file(expected_identity));
   file.sync_all();

@@ -44,7 +44,6 @@ class RecordReader {
   // Returns whether every byte from the offset on is zero.
   [[nodiscard]] bool is_remainder_unused() const;
 
-  [[nodiscard]] const File& get_file() const { return file_; }
   [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
   [[nodiscard]] RecordChain get_chain() const { return chain_; }
 

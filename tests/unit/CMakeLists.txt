@@ -14,3 +14,7 @@ foreach(name ${entries})
     add_test(NAME unit.${name} COMMAND ${name}_test)
   endif()
 endforeach()
+
+foreach(name plan storage)
+  target_sources(${name}_test PRIVATE ../support/system_call_hook.cpp)
+endforeach()

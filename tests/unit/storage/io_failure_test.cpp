@@ -4,9 +4,11 @@
 #include <atomic>
 #include <cerrno>
 #include <optional>
+#include <vector>
 
+#include "storage/data_directory.h"
 #include "store_fixture.h"
-#include "system_call_hook.h"
+#include "support/system_call_hook.h"
 
 namespace tallytree::storage {
 namespace {
@@ -61,6 +63,21 @@ class IoFailureTest : public StoreTest {
   SystemCallHook hook_{
       [this](SystemCall call, const auto& path) { return handle_call(call, path); }};
 };
+
+TEST(DataDirectoryTest, SyncsThePathToADirectoryThatAnotherProcessCreated) {
+  const TemporaryDirectory directory;
+  const auto root = std::filesystem::canonical(directory.get_path());
+  std::filesystem::create_directories(root / "data" / "node");
+  std::vector<std::filesystem::path> synced_paths;
+  const SystemCallHook hook([&](SystemCall call, const auto& path) {
+    if (call == SystemCall::kSync) {
+      synced_paths.push_back(path);
+    }
+    return 0;
+  });
+  const DataDirectory data_directory(root / "data" / "node", "cluster", kNodeId);
+  EXPECT_THAT(synced_paths, testing::IsSupersetOf({root, root / "data", root / "data" / "node"}));
+}
 
 TEST_F(IoFailureTest, FailedSyncIsNeitherAcknowledgedNorRetried) {
   reopen_store(kOneSegment);

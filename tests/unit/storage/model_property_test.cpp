@@ -6,7 +6,7 @@
 #include <set>
 
 #include "store_fixture.h"
-#include "system_call_hook.h"
+#include "support/system_call_hook.h"
 
 namespace tallytree::storage {
 namespace {
@@ -88,7 +88,7 @@ class PowerLossRecorder {
 
   int handle_call(SystemCall call, const fs::path& path) {
     const std::scoped_lock lock(mutex_);
-    if (call != SystemCall::kSync || path == directory_.parent_path()) {
+    if (call != SystemCall::kSync || (path != directory_ && fs::is_directory(path))) {
       return 0;
     }
     const Entries entries = list_entries();

@@ -1,4 +1,4 @@
-// This test executable defines pwrite, fallocate, fdatasync and fsync itself, so that tests can
+// system_call_hook.cpp replaces pwrite, fallocate, fdatasync and fsync, so that tests can
 // observe, delay and fail them without a hook in the production code.
 #pragma once
 
@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <functional>
 
-namespace tallytree::storage {
+namespace tallytree {
 
 enum class SystemCall : std::uint8_t { kWrite, kAllocate, kSync };
 
@@ -26,4 +26,4 @@ class SystemCallHook {
   Handler handler_;
 };
 
-}  // namespace tallytree::storage
+}  // namespace tallytree

@@ -1,4 +1,4 @@
-#include "system_call_hook.h"
+#include "support/system_call_hook.h"
 
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -8,7 +8,7 @@
 #include <string>
 #include <utility>
 
-namespace tallytree::storage {
+namespace tallytree {
 namespace {
 
 std::atomic<const SystemCallHook::Handler*> current_handler = nullptr;
@@ -53,4 +53,4 @@ extern "C" int fsync(int descriptor) {
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
 
-}  // namespace tallytree::storage
+}  // namespace tallytree
