@@ -17,6 +17,14 @@ bool is_dialing(const TreeConfig& dialer, NodeId peer) {
   return std::find(peers.begin(), peers.end(), peer) != peers.end();
 }
 
+// Returns true if the Raft frame carries a command or a part of a snapshot.
+bool has_state_machine_input(ByteView frame) {
+  const std::optional<raft::Append> append = raft::decode_frame(frame).append;
+  return append && (append->snapshot ||
+                    std::any_of(append->entries.begin(), append->entries.end(),
+                                [](const auto& entry) { return !entry.command.empty(); }));
+}
+
 }  // namespace
 
 const std::vector<TreeConfig>& get_cluster() {
@@ -92,12 +100,12 @@ bool ScriptedNode::advance_time(Duration duration) {
   try {
     static_cast<void>(node_->flush(now_));
   } catch (const DecodeError&) {
-    if (!has_received_append_) {
+    if (!has_received_state_machine_input_) {
       throw;
     }
     return false;
   } catch (const InvariantViolation&) {
-    if (!has_received_append_) {
+    if (!has_received_state_machine_input_) {
       throw;
     }
     return false;
@@ -118,10 +126,10 @@ void ScriptedNode::apply_peer_event(EventKind kind, std::size_t peer_index, Byte
   }
   if (kind == EventKind::kFrame) {
     try {
-      if (is_same_group(peer.id, config_.id) && raft::decode_frame(frame).append) {
-        has_received_append_ = true;
-      }
       node_->handle_frame(peer.id, copy_exactly(frame).view, now_);
+      if (is_same_group(peer.id, config_.id) && has_state_machine_input(frame)) {
+        has_received_state_machine_input_ = true;
+      }
     } catch (const DecodeError&) {
       kind = EventKind::kDisconnect;
     }

@@ -62,7 +62,7 @@ class ScriptedNode final : private Environment, private ClientHandler {
   TimePoint now_{1h};
   std::uint64_t random_state_;
   std::vector<bool> is_connected_;
-  bool has_received_append_ = false;
+  bool has_received_state_machine_input_ = false;
   // Indexed by token.
   std::vector<bool> is_completed_;
   std::size_t grant_count_ = 0;

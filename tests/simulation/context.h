@@ -49,6 +49,8 @@ struct Context {
   Statistics statistics;
   // True once a group has lost more disks than it can survive.
   bool has_lost_data = false;
+  // A member of that group.
+  NodeId damaged_replica;
 };
 
 }  // namespace tallytree::simulation

@@ -273,6 +273,7 @@ void FaultInjector::poll_root_rollback(std::uint64_t previous_grant_count) {
 void FaultInjector::inject_root_rollback(const std::vector<raft::MemoryLogStore::Disk>& backups) {
   context_.has_lost_data = true;
   first_fault_time_ = context_.get_time();
+  context_.damaged_replica = {Role::kRoot};
   context_.statistics.record_event("fault.root_rollback");
   context_.trace_event("data loss: every node stops, and the root gets three old disks");
   for (NodeHost* host : cluster_.get_hosts()) {
@@ -286,6 +287,7 @@ void FaultInjector::inject_root_rollback(const std::vector<raft::MemoryLogStore:
 void FaultInjector::inject_data_loss(const Cluster::Group& group) {
   const std::size_t spared_index = random_.draw_index(2 * group.size());
   context_.has_lost_data = true;
+  context_.damaged_replica = group.front()->get_id();
   context_.statistics.record_event("fault.data_loss");
   for (std::size_t index = 0; index < group.size(); ++index) {
     ReplicaHost& replica = *group[index];

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/invariant.h"
 #include "wire/codec.h"
 
 namespace tallytree::simulation {
@@ -19,8 +20,8 @@ NodeHost::NodeHost(Context& context, TreeConfig config)
       restart_timer_(context.scheduler, [this] { start_process(); }),
       flush_timer_(context.scheduler, [this] { flush_node(); }) {}
 
-// An exception from production code is a violation, except that after a data loss a replica may
-// stop when it finds that its log is inconsistent.
+// An exception from production code is a violation, except that a replica whose group lost data may
+// stop on an assertion when it finds that its log is inconsistent.
 template <typename Call>
 void NodeHost::call_node(const Call& call) {
   try {
@@ -28,11 +29,16 @@ void NodeHost::call_node(const Call& call) {
   } catch (const Violation&) {
     throw;
   } catch (const std::exception& error) {
-    require(context_.has_lost_data && is_replica(get_id()), "{} threw: {}", get_id(), error.what());
+    require(dynamic_cast<const InvariantViolation*>(&error) != nullptr && is_in_damaged_group(),
+            "{} threw: {}", get_id(), error.what());
     context_.statistics.record_event("data_loss.replica_stopped");
     downtime_ = 1s;
     stop_process(0ns, false);
   }
+}
+
+bool NodeHost::is_in_damaged_group() const {
+  return context_.has_lost_data && is_same_group(get_id(), context_.damaged_replica);
 }
 
 void NodeHost::attach_link(NodeId peer, Link& link, Link::Side side) {
@@ -65,6 +71,7 @@ void NodeHost::stop_process(Duration max_close_delay, bool is_drained) {
   context_.trace_event("{} {}", get_id(), is_drained ? "has drained" : "is killed");
   node_.reset();
   ++stop_count_;
+  excess_spin_count_ = 0;
   is_paused_ = false;
   is_draining_ = false;
   has_node_drain_begun_ = false;
@@ -154,7 +161,7 @@ void NodeHost::receive_frame(NodeId peer, ByteView frame) {
       node_->handle_frame(peer, frame, get_local_time());
     } catch (const DecodeError&) {
       // Replicas whose group lost data can contradict each other. No other peer is ever invalid.
-      if (!context_.has_lost_data) {
+      if (!is_in_damaged_group() || !is_same_group(peer, get_id())) {
         throw;
       }
       close_connection(peer);
@@ -198,7 +205,7 @@ void NodeHost::flush_node() {
   }
 
   spin_count_ = wakeup_time <= now + 1us ? spin_count_ + 1 : 0;
-  require(spin_count_ <= kMaxSpinCount || spin_count_ <= kMaxSpinCount + get_max_apply_count(),
+  require(spin_count_ <= kMaxSpinCount || ++excess_spin_count_ <= get_max_apply_count(),
           "{} spins: {} flushes without input returned a past time", get_id(), spin_count_);
   if (wakeup_time < now + 24h) {
     flush_timer_.advance_deadline(clock_.get_true_time(std::max(wakeup_time, now)) +
@@ -206,7 +213,8 @@ void NodeHost::flush_node() {
   }
 }
 
-// A replica that catches up asks for one immediate flush for each batch of entries that it applies.
+// A replica that catches up asks for one immediate flush for each batch of entries that it applies,
+// and a process applies each entry once.
 std::uint64_t NodeHost::get_max_apply_count() const {
   const bool has_small_batches =
       context_.scenario.replica_config.batch_size < raft::ReplicaConfig().batch_size;

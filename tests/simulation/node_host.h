@@ -80,6 +80,7 @@ class NodeHost : public Endpoint, public Environment {
 
   template <typename Call>
   void call_node(const Call& call);
+  [[nodiscard]] bool is_in_damaged_group() const;
   void flush_node();
   [[nodiscard]] std::uint64_t get_max_apply_count() const;
   void stop_process(Duration max_close_delay, bool is_drained);
@@ -108,6 +109,8 @@ class NodeHost : public Endpoint, public Environment {
   Timer flush_timer_;
   // Consecutive flushes that had no input and asked for an immediate flush.
   std::uint64_t spin_count_ = 0;
+  // This process's total of such flushes beyond the limit.
+  std::uint64_t excess_spin_count_ = 0;
   std::deque<TrueTime> message_times_;  // Of the last second.
   std::size_t peak_message_rate_ = 0;
 };

@@ -66,6 +66,9 @@ class Simulation {
     injector_.stop_faults();
     // Until the first commit, one lost disk can leave the group empty, and `init` must be repeated.
     if (are_all_disks_empty()) {
+      if (group_.get_commit_count() != 0) {
+        throw PropertyViolation("durability: every disk is empty after a commit");
+      }
       group_.request_bootstrap(random_.draw_below(kReplicaCount));
     }
     wait_until([this] { return group_.is_converged(); }, 30s, "convergence after the faults");
