@@ -46,8 +46,9 @@ void Connection::handle_input_end() {
   if (is_subscribed()) {
     send_heartbeat();
   } else {
-    finish_after_probe("H");
+    finish();
   }
+  probe_client("H");
 }
 
 Bytes Connection::encode_refusal() const {

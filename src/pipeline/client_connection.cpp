@@ -302,8 +302,7 @@ void ClientConnection::abandon_replies() {
   finish();
 }
 
-void ClientConnection::finish_after_probe(ByteView reply_prefix) {
-  finish();
+void ClientConnection::probe_client(ByteView reply_prefix) {
   if (std::any_of(replies_.begin(), replies_.end(),
                   [](const ReplyQueue::Reply& reply) { return reply.text == nullptr; })) {
     get_output().append(reply_prefix);

@@ -63,10 +63,10 @@ class ClientConnection : private net::StreamHandler {
   void finish_unless_subscribed();
   // For handle_input_end: treats the client as gone, and writes no further seat.
   void abandon_replies();
-  // For handle_input_end: writes the queued replies unless the client has closed both directions.
-  // To find out, writes `reply_prefix`, with which every reply must start, and waits for the
+  // For handle_input_end: holds queued claims' replies if the client has closed both directions.
+  // To find out, writes `reply_prefix`, with which the next reply must start, and waits for the
   // client's kernel to acknowledge it or to reset the connection.
-  void finish_after_probe(ByteView reply_prefix);
+  void probe_client(ByteView reply_prefix);
   // Makes the kernel detect a client that vanishes while it waits for events.
   void enable_liveness_check();
   [[nodiscard]] net::EventLoop& get_loop() const { return server_.get_loop(); }

@@ -76,6 +76,19 @@ TEST_F(DeliveryTest, HttpClientThatClosesOrResetsLeavesGap) {
   }
 }
 
+TEST_F(DeliveryTest, HttpClientThatSubscribesAndClosesLeavesGap) {
+  change_sale(SaleState::kOpen);
+  TestClient client = connect_http();
+  client.send_bytes(encode_http_claim("a") +
+                    encode_request("GET /v1/sales/show/events", kClientToken));
+  wait_for_claims(1);
+  client.close();
+  run_loop();
+  grant_claim(0, 11);
+  wait_for_close();
+  EXPECT_EQ(port.reports, (Reports{{11, false}}));
+}
+
 TEST_F(DeliveryTest, HalfClosedHttpClientGetsEveryReply) {
   TestClient client = connect_http();
   client.send_bytes(encode_http_claim("a") + encode_http_claim("b"));
