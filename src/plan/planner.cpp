@@ -14,6 +14,8 @@
 namespace tallytree {
 namespace {
 
+constexpr std::size_t kMaxIntervalGatewaysPerHost = 20;
+
 constexpr std::size_t kClusterIdByteCount = 8;
 
 NodeConfig& get_mutable_node(ClusterConfig& cluster, NodeId id) {
@@ -107,6 +109,11 @@ ClusterConfig create_plan(const PlanOptions& options) {
                         .plaintext_clients = options.plaintext_clients,
                         .routing = options.routing,
                         .tuning = options.tuning};
+  // Rounds save CPU time where hundreds of gateways share it; elsewhere they only add a round trip.
+  if (options.hosts.size() > 1 &&
+      options.gateway_count <= kMaxIntervalGatewaysPerHost * options.hosts.size()) {
+    cluster.tuning.pacing = Pacing::kIntervals;
+  }
   extend_plan(cluster, options);
   return cluster;
 }

@@ -9,7 +9,7 @@ namespace tallytree {
 namespace {
 
 // journal/planner.md explains these constants.
-constexpr double kAttemptsPerShard = 375'000;
+constexpr double kAttemptsPerShard = 250'000;
 constexpr double kAttemptsPerCombiner = 750'000;
 constexpr double kGatewaysPerCombiner = 20;
 // Nodes on one host share its cores and its disk, so fewer and larger ones are faster; see

@@ -19,10 +19,9 @@ enum class Routing : std::uint8_t {
 enum class Pacing : std::uint8_t {
   // A busy node sends its claims in rounds; see RoundClock.
   kRounds,
-  // Every link sends whenever its interval allows. This saves up to one round trip, but costs
-  // several
-  // times the wakeups, so it is off: use it when round trips are long and every node has a core to
-  // itself. See journal/rounds.md.
+  // Every link sends whenever its interval allows. This saves up to one round trip but costs several
+  // times the wakeups, so `plan` selects it only where few gateways share a host. See
+  // journal/rounds.md.
   kIntervals,
 };
 

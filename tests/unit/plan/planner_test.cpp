@@ -44,7 +44,7 @@ std::map<NodeId, int> count_gateway_parents(const ClusterConfig& cluster, std::s
 TEST(ShapeTest, DerivesCountsFromGatewaysAndRate) {
   const Shape full =
       derive_shape({.gateway_count = 800, .peak_rate = 3e6, .hosts = create_hosts(3, 1)});
-  EXPECT_EQ(full.shard_count, 8);
+  EXPECT_EQ(full.shard_count, 12);
   EXPECT_THAT(full.combiner_counts, ElementsAre(40));
   const Shape local = derive_shape({.gateway_count = 800, .peak_rate = 3e6});
   EXPECT_EQ(local.shard_count, 4);
@@ -54,6 +54,15 @@ TEST(ShapeTest, DerivesCountsFromGatewaysAndRate) {
   EXPECT_THAT(smallest.combiner_counts, ElementsAre(2));
   EXPECT_THAT(derive_shape({.gateway_count = 2000, .hosts = create_hosts(3, 1)}).combiner_counts,
               ElementsAre(100, 13));
+}
+
+TEST(PlannerTest, UsesRoundsOnlyWhereManyGatewaysShareAHost) {
+  const auto get_pacing = [](int host_count) {
+    return create_plan({.gateway_count = 100, .hosts = create_hosts(host_count, 1)}).tuning.pacing;
+  };
+  EXPECT_EQ(get_pacing(1), Pacing::kRounds);
+  EXPECT_EQ(get_pacing(3), Pacing::kRounds);
+  EXPECT_EQ(get_pacing(30), Pacing::kIntervals);
 }
 
 TEST(PlannerTest, SpreadsBackupsOverCombinersInOtherZones) {
