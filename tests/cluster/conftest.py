@@ -1,6 +1,7 @@
 """Fixtures that provide real clusters. local_cluster.Cluster has the operations."""
 
 import shutil
+import subprocess
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -20,6 +21,12 @@ def manage_cluster(directory, *plan_arguments, **shape):
     finally:
         cluster.kill_nodes()
         shutil.rmtree(directory / "data", ignore_errors=True)
+
+
+@pytest.fixture(scope="session")
+def require_namespaces():
+    if subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode != 0:
+        pytest.skip("user and network namespaces are unavailable")
 
 
 @pytest.fixture

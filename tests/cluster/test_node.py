@@ -169,6 +169,7 @@ def test_failed_reload_keeps_the_previous_certificates_and_configuration(cluster
                "the reload has succeeded")
 
 
+@pytest.mark.usefixtures("require_namespaces")
 def test_gateway_presents_and_reloads_the_operator_certificate(plan_cluster):
     cluster = plan_cluster()
     certificate, key = cluster.directory / "operator.crt", cluster.directory / "operator.key"

@@ -177,10 +177,9 @@ def test_each_host_runs_from_its_own_directory(start_up, tmp_path):
     assert sorted(len(up.read_pids()) for up in processes) == [3, 4, 4]
 
 
+@pytest.mark.usefixtures("require_namespaces")
 @pytest.mark.parametrize("has_own_certificate", [False, True])
 def test_clients_use_verified_tls_off_loopback(start_up, directory, has_own_certificate):
-    if subprocess.run([*IN_NEW_NAMESPACE, "true"]).returncode != 0:
-        pytest.skip("network namespaces are unavailable")
     run_tallytree("plan", "--gateways", 2, "--hosts", NAMESPACE_HOST, "--out", directory)
     config_path = directory / "cluster.toml"
     if has_own_certificate:
