@@ -29,16 +29,17 @@ void NodeHost::call_node(const Call& call) {
   } catch (const Violation&) {
     throw;
   } catch (const std::exception& error) {
-    require(dynamic_cast<const InvariantViolation*>(&error) != nullptr && is_in_damaged_group(),
-            "{} threw: {}", get_id(), error.what());
+    require(
+        dynamic_cast<const InvariantViolation*>(&error) != nullptr && is_in_damaged_group(get_id()),
+        "{} threw: {}", get_id(), error.what());
     context_.statistics.record_event("data_loss.replica_stopped");
     downtime_ = 1s;
     stop_process(0ns, false);
   }
 }
 
-bool NodeHost::is_in_damaged_group() const {
-  return context_.has_lost_data && is_same_group(get_id(), context_.damaged_replica);
+bool NodeHost::is_in_damaged_group(NodeId id) const {
+  return context_.has_lost_data && is_same_group(id, context_.damaged_replica);
 }
 
 void NodeHost::attach_link(NodeId peer, Link& link, Link::Side side) {
@@ -160,8 +161,11 @@ void NodeHost::receive_frame(NodeId peer, ByteView frame) {
     try {
       node_->handle_frame(peer, frame, get_local_time());
     } catch (const DecodeError&) {
-      // Replicas whose group lost data can contradict each other. No other peer is ever invalid.
-      if (!is_in_damaged_group() || !is_same_group(peer, get_id())) {
+      // Replicas whose group lost data can contradict each other. A root that forgot a sale reuses
+      // its id, so a shard can receive a claim for the earlier sale. No other peer is ever invalid.
+      const bool may_have_reused_id =
+          is_in_damaged_group({Role::kRoot}) && get_id().role == Role::kShard && !is_replica(peer);
+      if (!may_have_reused_id && !(is_in_damaged_group(get_id()) && is_in_damaged_group(peer))) {
         throw;
       }
       close_connection(peer);

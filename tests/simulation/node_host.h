@@ -80,7 +80,7 @@ class NodeHost : public Endpoint, public Environment {
 
   template <typename Call>
   void call_node(const Call& call);
-  [[nodiscard]] bool is_in_damaged_group() const;
+  [[nodiscard]] bool is_in_damaged_group(NodeId id) const;
   void flush_node();
   [[nodiscard]] std::uint64_t get_max_apply_count() const;
   void stop_process(Duration max_close_delay, bool is_drained);
