@@ -15,6 +15,7 @@ from .protocols import HttpCodec, IncompleteReply, RespCodec, Result
 
 Callback = Callable[[Operation], object]
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
+_KEEPALIVE_SECONDS = 1
 _READ_WRITE = selectors.EVENT_READ | selectors.EVENT_WRITE
 
 
@@ -40,6 +41,10 @@ class Connection:
         self._socket = socket.socket(family)
         self._socket.setblocking(False)
         self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # A host that loses power sends no RST, so an idle subscription would never reconnect.
+        self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, _KEEPALIVE_SECONDS)
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, _KEEPALIVE_SECONDS)
         self._socket.connect_ex(address)
         self._descriptor = self._socket.fileno()
         loop.selector.register(self._descriptor, _READ_WRITE, self._handle_events)
