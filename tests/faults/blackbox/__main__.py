@@ -29,6 +29,7 @@ def record_history(arguments: argparse.Namespace) -> int:
     gateways = deployment.gateways[arguments.recorder_index::arguments.recorder_count]
     workload = Workload(deployment, arguments.seed + arguments.recorder_index, gateways)
     workload.subscribe_to_alarm(arguments.sale)
+    time.sleep(max(0.0, arguments.start_at - time.time()))
     workload.start_traffic(arguments.sale, Traffic(
         **{field.name: getattr(arguments, field.name) for field in fields(Traffic)}))
     time.sleep(arguments.seconds)
@@ -105,6 +106,8 @@ def build_parser() -> argparse.ArgumentParser:
     record.add_argument("--capacity", type=int, help="create the sale; omit to use an existing one")
     record.add_argument("--out", type=Path, required=True, help="history file to write")
     record.add_argument("--seconds", type=float, default=10, help="duration of the traffic")
+    record.add_argument("--start-at", type=float, default=0,
+                        help="Unix time at which the traffic starts; 0 is at once")
     record.add_argument("--seed", type=int, default=0, help="seed of the arrival process")
     record.add_argument("--recorder-index", type=int, default=0, help="first gateway to use")
     record.add_argument("--recorder-count", type=int, default=1, help="stride between gateways")
