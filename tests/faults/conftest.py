@@ -3,7 +3,7 @@ import zlib
 
 import pytest
 
-from harness.cluster import BINARY
+from harness.cluster import BINARY, PACINGS, Shape
 from harness.experiment import run_experiment
 from harness.namespace import find_missing_requirement
 
@@ -32,5 +32,7 @@ def seed(request):
 
 @pytest.fixture
 def experiment(cluster_directory, seed):
-    with run_experiment(cluster_directory, seed) as running_experiment:
+    """The seed selects the pacing, so that each runs in about half of the tests."""
+    shape = Shape(pacing=PACINGS[seed % len(PACINGS)])
+    with run_experiment(cluster_directory, seed, shape) as running_experiment:
         yield running_experiment

@@ -1,6 +1,7 @@
 """Plans a cluster with one loopback address per node and controls its processes."""
 
 import os
+import re
 import resource
 import shutil
 import signal
@@ -19,6 +20,7 @@ from .namespace import Firewall, enter_network_namespace, run_command
 BINARY = Path(os.environ.get("TALLYTREE_BINARY")
               or Path(__file__).parents[3] / "build/release/tallytree").resolve()
 PROGRESS_TIMEOUT_SECONDS = 30.0
+PACINGS = ("rounds", "intervals")
 Value = TypeVar("Value")
 
 
@@ -40,6 +42,7 @@ class Shape:
     shard_count: int = 2
     routing: str = "tree"
     uses_client_tls: bool = False
+    pacing: str = "rounds"
 
 
 class Cluster:
@@ -61,7 +64,12 @@ class Cluster:
                     "--combiners", ",".join(map(str, shape.combiner_counts)),
                     "--shards", shape.shard_count, "--routing", shape.routing,
                     "--hosts", ",".join(hosts), "--out", directory)
-        self.deployment = Deployment(directory / "cluster.toml")
+        config_path = directory / "cluster.toml"
+        config, match_count = re.subn(r"(?m)^pacing = .*$", f'pacing = "{shape.pacing}"',
+                                      config_path.read_text())
+        assert match_count == 1, f"{config_path} has no pacing key"
+        config_path.write_text(config)
+        self.deployment = Deployment(config_path)
         self.nodes = self.deployment.nodes
         assert len({node.host for node in self.nodes}) == node_count, "nodes share an address"
 
