@@ -9,8 +9,8 @@ from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
 
-from harness.cluster import Cluster, run_cluster
-from harness.experiment import MIXED_TRAFFIC, UNLIMITED_CAPACITY, record_experiment
+from harness.cluster import PACINGS, Cluster, Shape, run_cluster
+from harness.experiment import MIXED_TRAFFIC, UNLIMITED_CAPACITY, ViolationError, record_experiment
 from harness.flood import run_flood
 from harness.namespace import find_missing_requirement
 from harness.scenarios import prepare_sell_outs, run_random_faults
@@ -19,8 +19,8 @@ Sample = dict[str, int]
 RESOURCE_NAMES = ("resident_bytes", "disk_bytes", "descriptor_count")
 
 
-def run_round(cluster: Cluster, seed: int, has_faults: bool) -> int:
-    """Returns the number of operations that were checked. Deletes every sale that it created."""
+def run_round(cluster: Cluster, seed: int, has_faults: bool) -> tuple[int, bool]:
+    """Returns the count of checked operations and whether they passed. Deletes its sales."""
     prefix, deployment = f"round-{seed}", cluster.deployment
     with record_experiment(cluster, seed) as experiment:
         experiment.create_sale(f"{prefix}-steady", traffic=MIXED_TRAFFIC)
@@ -34,11 +34,17 @@ def run_round(cluster: Cluster, seed: int, has_faults: bool) -> int:
         if has_faults:
             run_random_faults(experiment, sales)
         experiment.wait_for_progress(f"{prefix}-steady")
-        operation_count = len(experiment.verify_history().operations)
+        has_passed = True
+        try:
+            experiment.verify_history()
+        except ViolationError as error:
+            has_passed = False
+            print(f"seed {seed}: {error}", flush=True)
+            experiment.history.write_file(cluster.directory / f"history-{seed}.jsonl")
     for sale in (*experiment.capacities, f"{prefix}-bulk"):
         deployment.call_api("POST", f"/v1/sales/{sale}/close")
         deployment.call_api("DELETE", f"/v1/sales/{sale}")
-    return operation_count
+    return len(experiment.history.operations), has_passed
 
 
 def print_growth(samples_by_role: dict[str, list[Sample]]) -> None:
@@ -57,6 +63,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0, help="seed of the first round")
     parser.add_argument("--out", type=Path, required=True,
                         help="new directory for the logs and resources.csv")
+    parser.add_argument("--pacing", choices=PACINGS, default=Shape.pacing)
     parser.add_argument("--no-faults", action="store_true",
                         help="never restart a node, because a restart hides a memory leak")
     arguments = parser.parse_args()
@@ -64,22 +71,27 @@ def main() -> None:
         sys.exit(reason)
     samples_by_role: dict[str, list[Sample]] = defaultdict(list)
     start, seed, operation_count = time.monotonic(), arguments.seed, 0
-    with (run_cluster(arguments.out) as cluster,
+    failure_count = 0
+    with (run_cluster(arguments.out, Shape(pacing=arguments.pacing)) as cluster,
           (arguments.out / "resources.csv").open("w", buffering=1) as output):
         writer = csv.DictWriter(output, ("seconds", "node", *RESOURCE_NAMES))
         writer.writeheader()
         while time.monotonic() - start < arguments.minutes * 60:
-            operation_count += run_round(cluster, seed, not arguments.no_faults)
+            round_operation_count, has_passed = run_round(cluster, seed, not arguments.no_faults)
+            operation_count += round_operation_count
+            failure_count += not has_passed
             seconds = round(time.monotonic() - start)
             for node in cluster.nodes:
                 sample = cluster.measure_resources(node)
                 samples_by_role[node.role].append(sample)
                 writer.writerow({"seconds": seconds, "node": node.id, **sample})
-            print(f"{seconds} s: seed {seed} passed, {operation_count} operations so far",
-                  flush=True)
+            print(f"{seconds} s: seed {seed} {'passed' if has_passed else 'FAILED'}, "
+                  f"{operation_count} operations so far", flush=True)
             seed += 1
         print(f"peak messages/s: {max(cluster.message_peaks.values())}")
     print_growth(samples_by_role)
+    if failure_count:
+        sys.exit(f"{failure_count} rounds violated a promise")
 
 
 if __name__ == "__main__":

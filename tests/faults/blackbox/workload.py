@@ -24,6 +24,7 @@ class Traffic:
 
     claim_rate: float = 0.0  # New keys.
     replay_rate: float = 0.0  # Earlier keys, through any gateway.
+    reuse_rate: float = 0.0  # Earlier keys, with a random quantity.
     read_rate: float = 0.0
     lookup_rate: float = 0.0
     void_rate: float = 0.0
@@ -58,6 +59,7 @@ class Workload:
         actions: list[tuple[float, Callable[[float], None]]] = [
             (traffic.claim_rate, partial(self._start_claim, sale, traffic, "")),
             (traffic.replay_rate, partial(self._send_for_earlier_key, "claim", sale)),
+            (traffic.reuse_rate, partial(self._send_random_quantity, sale, traffic)),
             (traffic.lookup_rate, partial(self._send_for_earlier_key, "lookup", sale)),
             (traffic.void_rate, partial(self._send_for_earlier_key, "void", sale)),
             (traffic.read_rate, partial(self._send_read, sale)),
@@ -185,13 +187,18 @@ class Workload:
                             min(2 * backoff, _MAX_BACKOFF_SECONDS)))
         self._send_pooled(operation, handle_outcome, is_primary=True)
 
-    def _send_for_earlier_key(self, kind: str, sale: str, due_time: float) -> None:
+    def _send_random_quantity(self, sale: str, traffic: Traffic, due_time: float) -> None:
+        self._send_for_earlier_key("claim", sale, due_time,
+                                   self._random.randint(1, traffic.max_quantity))
+
+    def _send_for_earlier_key(self, kind: str, sale: str, due_time: float,
+                              quantity: int | None = None) -> None:
         claims = self._claims[sale]
         if claims:
             # Half of the choices race with the most recent claims.
             claim = self._random.choice(claims[-5:] if self._random.random() < 0.5 else claims)
-            self._send_pooled(
-                self._reroute_operation(replace(claim, kind=kind, scheduled=due_time)))
+            self._send_pooled(self._reroute_operation(replace(
+                claim, kind=kind, scheduled=due_time, quantity=quantity or claim.quantity)))
 
     def _send_read(self, sale: str, due_time: float) -> None:
         self._send_pooled(self._reroute_operation(Operation("read", sale, scheduled=due_time)))

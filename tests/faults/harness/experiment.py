@@ -15,12 +15,16 @@ from .cluster import PROGRESS_TIMEOUT_SECONDS, Cluster, Shape, run_cluster, wait
 from .faults import Fault
 
 MIXED_TRAFFIC = Traffic(claim_rate=400, replay_rate=60, read_rate=60, lookup_rate=30, void_rate=5,
-                        max_quantity=3, leave_fraction=0.03)
+                        reuse_rate=10, max_quantity=3, leave_fraction=0.03)
 # No client leaves, so the checker knows the acknowledged count exactly.
 READ_TRAFFIC = Traffic(claim_rate=100, read_rate=100)
 UNLIMITED_CAPACITY = 10_000_000
 # Longer than the 500 ms after which a seat without a receipt is unconfirmed.
 _RECEIPT_WAIT_SECONDS = 0.8
+
+
+class ViolationError(AssertionError):
+    """The history violates a promise. The cluster is still running and ready."""
 
 
 class Experiment:
@@ -109,8 +113,8 @@ class Experiment:
         self.workload.close_connections()
         self.cluster.assert_nodes_running()
         self.cluster.record_message_peaks()
-        violations = check_history(self.history, options)
-        assert not violations, format_violations(violations)
+        if violations := check_history(self.history, options):
+            raise ViolationError(format_violations(violations))
         peaks = self.cluster.message_peaks
         assert 0 < max(peaks.values()) <= MESSAGE_BOUND_PER_SECOND, f"peak messages/s: {peaks}"
         return self.history

@@ -6,6 +6,7 @@ from .sale_history import Findings, SaleHistory
 
 def check_claims(sale: SaleHistory) -> Findings:
     yield from _check_replies(sale)
+    yield from _check_quantities(sale)
     yield from _check_lookups(sale)
     yield from _check_ledger_keys(sale)
 
@@ -28,6 +29,13 @@ def _check_replies(sale: SaleHistory) -> Findings:
             if all(claim.quantity == operation.quantity or claim.start > operation.end
                    for claim in sale.claims_by_key[operation.key]):
                 yield "false_key_reuse", f"no other quantity was sent before {operation}"
+
+
+def _check_quantities(sale: SaleHistory) -> Findings:
+    for grant in sale.select_operations("claim", "ok"):
+        first_grant = sale.first_grant[grant.key]
+        if grant.quantity != first_grant.quantity:
+            yield "missed_key_reuse", f"both {first_grant} and {grant} were granted"
 
 
 def _check_lookups(sale: SaleHistory) -> Findings:

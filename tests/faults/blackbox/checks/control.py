@@ -4,13 +4,14 @@ import math
 from collections import defaultdict
 
 from ..history import Operation
-from .sale_history import Findings, SaleHistory
+from .sale_history import Findings, SaleHistory, parse_timestamp
 
 
 def check_control(sale: SaleHistory) -> Findings:
     yield from _check_pauses(sale)
     yield from _check_close(sale)
     yield from _check_voids(sale)
+    yield from _check_void_replies(sale)
 
 
 def _get_latest_effect_time(operation: Operation) -> float:
@@ -37,6 +38,12 @@ def _check_pauses(sale: SaleHistory) -> Findings:
     for key, grant in sale.first_grant.items():
         if _is_certainly_in_effect(pauses, resumes, sale.first_start[key], grant.end):
             yield "grant_while_paused", str(grant)
+    # A key that was in flight during the pause must be granted before the pause returns.
+    margin = sale.options.clock_error + 0.001
+    for row in sale.ledger.rows if pauses else ():
+        time = parse_timestamp(row.granted_at)
+        if _is_certainly_in_effect(pauses, resumes, time - margin, time + margin):
+            yield "grant_while_paused", f"the sale was paused at the time of {row}"
     for operation in sale.operations:
         state = operation.reply.get("state") if operation.kind == "read" else None
         interval = (operation.start, operation.end)
@@ -67,17 +74,37 @@ def _check_voids(sale: SaleHistory) -> Findings:
     voids_by_key: dict[str, list[Operation]] = defaultdict(list)
     for void in sale.select_operations("void"):
         voids_by_key[void.key].append(void)
+    lookups_by_key: dict[str, list[Operation]] = defaultdict(list)
+    for lookup in sale.select_operations("lookup"):
+        lookups_by_key[lookup.key].append(lookup)
     for key, claims in sale.claims_by_key.items():
         voids = voids_by_key.get(key, [])
         void_start = min((void.start for void in voids), default=math.inf)
         void_end = min(map(_get_latest_effect_time, voids), default=math.inf)
-        for claim in claims:
-            if claim.start > void_end and claim.outcome in ("ok", "sold_out", "closed"):
-                yield "void_not_durable", f"the key was voided at {void_end:.6f}: {claim}"
-            if claim.outcome == "voided" and claim.end < void_start:
-                yield "false_void", f"nobody voided the key before {claim}"
+        for request in (*claims, *lookups_by_key.get(key, [])):
+            if request.start > void_end and request.outcome in (
+                    "ok", "sold_out", "closed", "no_seat", "key_reused"):
+                yield "void_not_durable", f"the key was voided at {void_end:.6f}: {request}"
+            if request.outcome == "voided" and request.end < void_start:
+                yield "false_void", f"nobody voided the key before {request}"
         for row in sale.rows_by_key.get(key, []):
             if void_end < math.inf and not row.voided:
                 yield "void_not_durable", f"the key of {row} was voided at {void_end:.6f}"
             if row.voided and not voids:
                 yield "false_void", f"nobody voided the key of {row}"
+
+
+def _check_void_replies(sale: SaleHistory) -> Findings:
+    """A void also stops an attempt in flight, so its reply names the key's final seats."""
+    for void in sale.select_operations("void", "ok"):
+        rows = sale.rows_by_key.get(void.key, [])
+        expected = (rows[0].seat, len(rows), rows[0].granted_at) if rows else (None, None, None)
+        actual = tuple(void.reply.get(name) for name in ("seat", "quantity", "granted_at"))
+        if actual == expected:
+            continue
+        was_in_flight = (actual == (None, None, None) and void.key not in sale.first_grant
+                         and sale.observed_granted.get_value_before(void.start) < rows[0].seat)
+        if was_in_flight:
+            yield "void_missed_seat", f"the ledger has {rows} for {void}"
+        else:
+            yield "void_reply_mismatch", f"the ledger has {rows} for {void}"
