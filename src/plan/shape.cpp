@@ -16,6 +16,7 @@ constexpr double kGatewaysPerCombiner = 20;
 // journal/rounds.md.
 constexpr double kAttemptsPerLocalShard = 750'000;
 constexpr double kGatewaysPerLocalCombiner = 50;
+constexpr double kLocalCombinerCount = 16;
 constexpr double kCombinersPerCombiner = 8;
 constexpr std::uint32_t kMaxTopLevelSize = 50;
 constexpr std::uint32_t kMinLevelSize = 2;
@@ -32,10 +33,13 @@ std::vector<std::uint32_t> derive_combiner_counts(const PlanOptions& options,
   const std::uint32_t count_for_rate =
       divide_rounding_up(options.peak_rate, kAttemptsPerCombiner, kMinLevelSize,
                          std::clamp(options.gateway_count, kMinLevelSize, kMaxTopLevelSize));
+  double gateways_per_combiner = kGatewaysPerCombiner;
+  if (options.hosts.size() == 1) {
+    gateways_per_combiner = std::clamp(options.gateway_count / kLocalCombinerCount,
+                                       kGatewaysPerCombiner, kGatewaysPerLocalCombiner);
+  }
   std::vector<std::uint32_t> counts = {divide_rounding_up(
-      options.gateway_count,
-      options.hosts.size() == 1 ? kGatewaysPerLocalCombiner : kGatewaysPerCombiner, count_for_rate,
-      kMaxLevelSize)};
+      options.gateway_count, gateways_per_combiner, count_for_rate, kMaxLevelSize)};
   while (existing.empty() ? counts.back() > kMaxTopLevelSize : counts.size() < existing.size()) {
     counts.push_back(
         divide_rounding_up(counts.back(), kCombinersPerCombiner, count_for_rate, kMaxLevelSize));

@@ -99,6 +99,17 @@ void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record)
   duplicates_.emplace(record.first_index, Waiter{origin, record, context_.now});
 }
 
+void SaleServer::answer_void(const Origin& origin, ByteView key) {
+  const auto known = ledger_.keys.find_key(hash_claim_key(record_.hash_key, key), key);
+  if (known && known->first_index >= ledger_.get_served_length() &&
+      !find_final_refusal(known->first_index)) {
+    ++context_.waiting_claim_count;
+    duplicates_.emplace(known->first_index, Waiter{origin, *known, context_.now, true});
+  } else {
+    context_.combiners.send_answer(origin, {Status::kOk, find_grant(key)});
+  }
+}
+
 void SaleServer::handle_applied_revival(IndexRange range) {
   deliveries_.handle_applied_revival(range, context_.now);
   // The revival counts as a delivery of its own, so that the seats become a gap again if no claim
@@ -226,7 +237,11 @@ void SaleServer::retry_duplicates(SeatCount first_index, SeatCount end_index) {
   duplicates_.erase(begin, end);
   context_.waiting_claim_count -= waiters.size();
   for (const auto& [index, waiter] : waiters) {
-    answer_known_key(waiter.origin, waiter.record);
+    if (waiter.is_void) {
+      answer_void(waiter.origin, waiter.record.key);
+    } else {
+      answer_known_key(waiter.origin, waiter.record);
+    }
   }
 }
 

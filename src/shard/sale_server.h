@@ -54,6 +54,9 @@ class SaleServer {
                             const std::optional<KeyRecord>& record, bool is_new);
   // Answers a claim whose key is in the ledger, now or once it has a block.
   void answer_known_key(const Origin& origin, const KeyRecord& record);
+  // Answers an applied void with the key's seats, once a logged key has its block or never gets
+  // one.
+  void answer_void(const Origin& origin, ByteView key);
   void handle_applied_revival(IndexRange range);
   // Returns false if `block` does not continue the ledger.
   [[nodiscard]] bool handle_block(const Block& block);
@@ -73,6 +76,7 @@ class SaleServer {
     Origin origin;
     KeyRecord record;
     TimePoint start_time;
+    bool is_void = false;
   };
   struct HeldClaim {
     Origin origin;
@@ -98,7 +102,7 @@ class SaleServer {
   SeatCount proposed_block_length_;
   // The claims that added a key, in ledger order.
   std::deque<Waiter> originals_;
-  // Other claims of known keys that wait for a block or a revival, by first ledger index.
+  // Voids and other claims of known keys that wait for a block or a revival, by first ledger index.
   std::multimap<SeatCount, Waiter> duplicates_;
   // Claims of new keys that wait for the seal.
   std::deque<HeldClaim> held_claims_;

@@ -163,7 +163,7 @@ void ShardLeader::handle_applied_operation(const ShardOperation& operation) {
     }
     spdlog::info("admin action accepted: action=void sale={} key={:?} token={:?}",
                  sale->get_record().name, request->key, request->actor);
-    context_.combiners.send_answer(origin, {Status::kOk, sale->find_grant(request->key)});
+    sale->answer_void(origin, request->key);
   } else if (sale == nullptr) {
     return;
   } else if (const auto* gap = std::get_if<DeclareGap>(&operation)) {

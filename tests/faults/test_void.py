@@ -2,16 +2,11 @@
 
 import time
 
-import pytest
-
-from blackbox.checks import check_history, format_violations
 from blackbox.workload import Traffic
 
 
 def test_void_reply_names_the_seat_of_a_claim_in_flight(experiment):
     experiment.create_sale("sale", traffic=Traffic(claim_rate=1000, void_rate=300, lookup_rate=100))
     time.sleep(2)
-    history = experiment.verify_history()
+    experiment.verify_history()
     assert experiment.select_operations("claim", "sale", "voided")
-    if violations := check_history(history):
-        pytest.xfail(format_violations(violations, examples_per_rule=0))

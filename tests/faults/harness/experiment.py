@@ -21,8 +21,6 @@ READ_TRAFFIC = Traffic(claim_rate=100, read_rate=100)
 UNLIMITED_CAPACITY = 10_000_000
 # Longer than the 500 ms after which a seat without a receipt is unconfirmed.
 _RECEIPT_WAIT_SECONDS = 0.8
-# The server violates this rule even without a fault. Only test_void.py applies it.
-KNOWN_FAILING_RULE = "void_missed_seat"
 
 
 class ViolationError(AssertionError):
@@ -115,8 +113,7 @@ class Experiment:
         self.workload.close_connections()
         self.cluster.assert_nodes_running()
         self.cluster.record_message_peaks()
-        violations = [violation for violation in check_history(self.history, options)
-                      if violation.rule != KNOWN_FAILING_RULE]
+        violations = check_history(self.history, options)
         if violations:
             raise ViolationError(format_violations(violations))
         peaks = self.cluster.message_peaks
