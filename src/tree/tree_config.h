@@ -20,8 +20,7 @@ enum class Pacing : std::uint8_t {
   // A busy node sends its claims in rounds; see RoundClock.
   kRounds,
   // Every link sends whenever its interval allows. This saves up to one round trip but costs
-  // several
-  // times the wakeups, so `plan` selects it only where few gateways share a host. See
+  // several times the wakeups, so `plan` selects it only where few gateways share a host. See
   // journal/rounds.md.
   kIntervals,
 };
