@@ -82,3 +82,158 @@ The black-box checker reported violations in three runs, none of them the produc
 | `late_alarm` at the two destroyed gateways in the runbook run | The history had no fault record for them |
 | `late_alarm` at every gateway after all hosts lost power | An idle subscriber is never told that its peer lost power. With TCP keepalive on the recorder's sockets it reconnects; the second all-host run passed. Real subscribers need keepalive too |
 | `minority_answered` during the zone isolation | The fault record ended 0.4 s after the partition had healed. The same history passes with the times at which the partition was set and removed |
+
+## The on-sale on 100 machines
+
+| Machines | Cores each | Run |
+|-|-|-|
+| 3 | 4 | One root replica each |
+| 36 | 4 | One shard replica each |
+| 60 | 6 | 13 or 14 gateways and one generator each; 40 of them also a combiner |
+| 1 | 8 | `init`, `status` and `check` |
+
+The scenarios omit the leading idle phase of those in `bench/scenarios`; clusters idled about 10 s after `init`.
+Each generator runs `load --host` with one thread, RESP over TLS and a flush interval of 2 ms, and
+retries only through its own machine's gateways. `check` merges the 60 histories with a clock
+uncertainty of 5 ms. From the 8-shard runs on, clocks were set before each run, to within about 1 ms.
+Bytes and cores are a role's busiest node between status samples at 0.1, 0.65, 1.65 and 2.65 s. Bytes and
+messages are sent plus received. The hypervisor withheld up to 3 of a machine's 6 cores (steal time), so
+equal runs differ widely.
+
+Every run below was valid and had no violation. Unless stated, it sold exactly its capacity with no gap,
+no unconfirmed seat and no retry, and achieved the offered rate within 2%. Times are in ms.
+
+### Pacing and shard count (091da29)
+
+The on-sale's first 3 s: 3 million attempts/s and 2 million seats.
+
+| Shards | Pacing | Granted p50 | p99 | Last alarm | Peak messages/s | Shard leader: MB/s, cores | Combiner cores |
+|-|-|-|-|-|-|-|-|
+| 8 | rounds | 58, 70, 142 | 148, 113, 233 | 66, 74, 158 | 10,815 | 58, 0.75 | 0.22 |
+| 8 | intervals | 44, 48, 48 | 80, 123, 94 | 47, 53, 53 | 17,973 | 68, 0.87 | 0.56 |
+| 12 | rounds | 40, 75 | 79, 126 | 79, 74 | 11,928 | 40, 0.57 | 0.22 |
+| 12 | **intervals** | 32, 34 | **45, 51** | 55, 51 | 18,070 | 46, 0.75 | 0.56 |
+| 18, on the same 36 machines | intervals | 54, 55, 63 | 90, 104, 106 | 65, 58, 57 | 18,053 | 33, 0.76 | 0.56 |
+
+With 12 shards and 3 million grants/s for 4 s, p50 and p99 were 62 and 104 with rounds, and 42 and 97 with
+intervals, in one run each.
+
+Rounds more than halve a combiner's CPU, which pays on one machine. Here combiners have CPU to spare, and rounds
+were slower, presumably because each waits for the slowest shard. `plan` therefore writes `pacing = "intervals"` and one
+shard per 250,000 attempts/s for separate machines. The 18 shards were slower than 12; half of their machines
+had two replicas, which was not separated from the effect of the count. The series ran one after
+another, not alternately.
+
+### The full on-sale with the defaults (f483238)
+
+`plan --gateways 800 --peak-rate 3000000` gave 40 combiners, 12 shards and intervals: 879 nodes. Each run is 40.4
+million attempts in 120 s, on one cluster.
+
+| Granted p50 | p99 | p99.9 | Sold-out p99 | Stall | Last alarm | Achieved/s at peak | Peak messages/s |
+|-|-|-|-|-|-|-|-|
+| 36 | **98** | 106 | 32 | 117 | 43 | 3,008,000 | 18,062 |
+| 109 | **161** | 169 | 70 | 424 | 182 | 3,006,000 | 18,062 |
+| 46 | **75** | 89 | 37 | 262 | 63 | 3,007,000 | 18,062 |
+
+All three miss the aim of 60 ms, so the 45 and 51 ms that chose the defaults did not repeat. The seats
+last 0.67 s, and one slow machine in that time sets the p99. No process was saturated, and none was
+profiled. The likely cause is steal time: in the 800-gateway runs below, the slowest run was also the one
+with the most steal at the shard leaders (up to 0.66 core, against 0.34 and 0.43).
+
+### Scaling (f483238)
+
+3,750 attempts/s per gateway: 2 s of grants, then 1 s of sold-out replies. The shape is `plan`'s.
+
+| Gateways, combiners, shards | Machines | Achieved/s | Granted p50 | p99 | Last alarm |
+|-|-|-|-|-|-|
+| 100, 5, 2 | 17 | 377,000 | 24, 23, 24 | 36, 35, 37 | 28, 24, 21 |
+| 200, 10, 3 | 27 | 753,000 | 29, 28, 26 | 52, 42, 82 | 48, 31, 40 |
+| 400, 20, 6 | 51 | 1,505,000 | 28, 29, 29 | 46, 42, 47 | 39, 43, 39 |
+| 800, 40, 12 | 99 | 3,009,000 | 44, 173, 46 | 112, 369, 118 | 146, 47, 61 |
+
+The second 800-gateway run retried 8,436 claims after `overloaded`. The busiest nodes are in
+[the manual](../docs/separate-machines.md#scaling).
+
+### A machine destroyed at peak (f483238)
+
+3 million attempts/s for 3.5 s on 7.5 million seats; the machine is destroyed at about 1.3 s and not replaced.
+
+| Machine of | Granted p50 | p99 | Stall | Last alarm | Peak messages/s | Note |
+|-|-|-|-|-|-|-|
+| A shard leader | 45 | 389 | 451 | 61 | 18,114 | |
+| The root leader | 41 | 359 | 407 | 64 | 18,114 | 303 retries after `overloaded` |
+| A shard leader | 43 | 381 | 436 | 75 | 18,114 | |
+| A shard leader | 43 | 483 | **558** | 66 | 18,114 | |
+| A combiner, 13 gateways and their generator | 42 | 75 | 314 | 104 | 18,133 | 4,968 unconfirmed seats; that generator's history is lost |
+
+### Power loss at peak (4b1b6a0, 12 shards, intervals)
+
+3 million attempts/s for 6 s on 15 million seats. The machine loses power at about 2 s.
+
+| Machine of | Granted p50 | p99 | Stall | Peak messages/s |
+|-|-|-|-|-|
+| A shard leader | 84 | 200 | 255 | 18,130 |
+| The root leader | 45 | 299 | 361 | 18,155 |
+| A shard leader | 50 | 301 | 379 | 18,155 |
+| A shard leader | 81 | 351 | 438 | 18,155 |
+
+The export for `check` was slower than planned, about 400,000 seats/s, so it overlapped the last three runs. In
+the first and the last, latency had already climbed to about 200 ms before the fault: 3 million grants/s for
+seconds is close to what these machines sustain.
+
+### A single owner (091da29)
+
+The [single-owner experiments](../experiments/single_owner/README.md) ran with the same 800 gateways and the owner on
+three 4-core machines. Each row is 4 s of grants without retries. The sales did not sell out, and the
+overloaded runs refused claims. The combiners used intervals.
+
+| Design | Offered/s | Achieved/s | p50 | p99 | Owner: messages/s, MB/s, cores |
+|-|-|-|-|-|-|
+| Behind the tree | 253,000 | 251,000 | 19 | 43 | 16,383, 48, 0.66 |
+| | 404,000 | 401,000 | 24 | 44 | 16,383, 74, 0.80 |
+| | 555,000 | 547,000 | 40 | 169 | 16,383, 98, 0.98 |
+| | 758,000 | 740,000 | 49 | 103 | 16,383, 132, 0.98 |
+| | 1,515,000 | 30,000 | ∞ | ∞ | 16,383, 165, 1.14 |
+| Behind the tree, a new cluster | 758,000 | 750,000 | 39 | 67 | 13,921, 129, 0.94 |
+| | 909,000 | 757,000 | 314 | ∞ | 13,921, 154, 1.01 |
+| | 1,112,000 | 826,000 | 405 | ∞ | 13,921, 131, 0.93 |
+| No combining | 25,000 | 25,000 | 62 | 225 | 104,056, 10, 0.83 |
+| | 51,000 | 44,000 | 443 | ∞ | 218,617, 20, 0.84 |
+| | 101,000 | 16,000 | ∞ | ∞ | 484,822, 18, 0.93 |
+| | 202,000 | 16,000 | ∞ | ∞ | 733,810, 30, 0.86 |
+| | 404,000 | 68,000 | ∞ | ∞ | 1,311,237, 60, 0.89 |
+
+- Behind the tree, the owner's core saturates at about 800,000 claims/s, a quarter of the on-sale. At
+  1.5 million/s it collapsed, with six new terms and 1.3 million unconfirmed seats.
+- Without combining it saturates at about 45,000/s, and is five times over the message limit at 25,000/s.
+  The tunnel's cost per packet is part of this: the owner's machine used 3 of its 4 cores. The last
+  three runs left 116,000 to 619,000 unconfirmed seats.
+
+Two earlier runs tried the scripts on 7 machines with 40 gateways (eb665e4): one shard at 150,000/s had a p99 of
+31 ms, and the owner without combining at 50,000/s had 20 ms and 140,815 messages/s.
+
+## Faults again (743e0dc)
+
+The layout and load of the first fault runs, now with `pacing = "intervals"`. Both checkers passed every run,
+and every run was valid.
+
+| Run | Granted p50 | p99 | Stall | Peak messages/s |
+|-|-|-|-|-|
+| No fault | 15.5 | 24.0 | 34 | 8,816 |
+| Power loss of all replica hosts at once, then twice of all six hosts | 20.7 | 2,585 | 2,043; 3,543; 3,876 | ≤ 8,816 |
+| Power loss of each replica host for 2 s | 14.1 | 1,161 | The root leader 257; both shard leaders **2,570**; two leaders 285 | 9,304 |
+| Each replica host isolated for 3 s | 14.0 | 299 | One leader 212; two 242; all 363 | 9,368 |
+| The same run: a host cut from the combiners only | | | Two leaders 343 and 346 | |
+| The same run: one-way cuts | | | A shard leader cannot send 225; two leaders cannot receive **649** | |
+| A zone isolated with its gateways for 4 s; another for 8 s, across the sell-out | 16.7 | 2,480 | 192 at the two gateways that were never isolated | ≤ 9,368 |
+| Four more power losses of a host with leaders | 16.7 | 247 | 331, 397, 306, 305 | ≤ 9,368 |
+
+The all-host run left 588 unconfirmed seats. The zone run left 10, and 1,247 claims first sent to an isolated zone
+used up their retry deadline.
+
+**The 2,570 ms stall is unexplained.** From the moment of the power loss, one generator connection to a healthy gateway
+received no reply until its 2.5 s timeout; its 48,728 claims then got their seats on retry. The other
+connections recovered in about 300 ms, as did the black-box recorder (328 ms). The gateway kept reading that
+connection and had under 400 pending claims, and the seats were granted on time. No read of the sale took over 307 ms,
+although a read waits 500 ms for a missing receipt, so the gateway appears to have written the replies. That
+leaves the tunnel and the generator. The last row was an attempt to reproduce it.
