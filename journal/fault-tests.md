@@ -67,3 +67,12 @@ No quiet machine was available. The ranges of three runs, in ms, for the same fa
 
 SIGTERM of a leader was slower than a kill in every series, although a transfer should be faster than an
 election. Repeat this on a quiet machine before drawing a conclusion.
+
+## A refused claim under packet loss
+
+`test_packet_loss_on_every_link` failed once with `refused_claim_applied`. A claim started during a pause, its
+`not_open` arrived 112 ms later and 88 ms after the resume, and the key got a seat, reported as a gap, 1 ms after
+that. This matches a resend to a second parent just before the delayed answer; nodes do not log such failovers, so the
+cause is inferred. `docs/guarantees.md` permits the seat, and the checker permits it near a fault, but this test
+did not record its packet loss as one. It now does, which affects no other rule. Making `not_open` final would need
+the shard to store refused attempts, and was not tried.
