@@ -63,7 +63,8 @@ More shards were the wrong guess: each adds three writers to one disk, and a rou
 | Cluster | Rounds | Intervals |
 |-|-|-|
 | One machine, 800 gateways, three runs | 51, 42, 45 | 1,176, 704, 535, at half the rate |
-| 100 machines, 12 shards, two runs ([separate-machines.md](separate-machines.md)) | 79, 126 | 45, 51 |
+| 100 machines, 12 shards, two short runs ([separate-machines.md](separate-machines.md)) | 79, 126 | 45, 51; later full runs gave 98, 161, 75 |
+| One machine, 8 gateways at 3.5 million/s, separate sittings | 144, 173, 141 | 91, 163, 44, at 1.8 times the CPU |
 
 A real trade-off: a claim waits for up to one round and then takes one, which is cheap only when the
 alternative is a saturated CPU. Both are kept, and `plan` chooses by the gateways per host.
@@ -78,3 +79,12 @@ shard then served 1.73 million/s of 4.5 million offered, and 1.48 of 1.5.
 The first limit started at 100 ms of delay. The simulation showed that it refused claims during a single
 failover at the start of a burst, when the lane's rate was not yet known. It now starts at 350 ms and
 restarts at every failover.
+
+This is not enough under CPU starvation. With other work on about 6 cores, 800 gateways and clients that
+retry fell to 0.5 to 0.7 million/s and stayed there; starved shard leaders were replaced repeatedly.
+
+## A regression
+
+Fifty gateways per combiner was first applied to every single-host plan. With 100 gateways that left two
+combiners whose message budget forced 8 ms rounds: p99 26, 24, 24 against the baseline's 17, 17, 16. Plans
+now keep 20 per combiner until there are 16 combiners, which gave 13.
