@@ -26,6 +26,8 @@ promises, the documents and the binary's behaviour, without reading `src/`.
 | Seats were issued again without an error | Three old root disks, and every node killed within about 60 ms of the last replies: 106 of 400 keys got another key's seat. The shards had logged the keys but not their blocks | Fixed unless the copy lacks no tick that a shard has logged: [root-ticks.md](root-ticks.md) |
 | A claim refused with `not_open` took a seat 1.7 s later, after a partition | The documents blamed only a failed combiner | Documents corrected |
 | Memory grows with deleted sales | 14 minutes without faults, about 6,700 sales created and deleted: a root replica grew linearly from 15 to 42 MB, shards by about 2.7 KB per sale. Disk and descriptors levelled off | No leak: [memory-of-deleted-sales.md](memory-of-deleted-sales.md) |
+| A void that raced with its claim replied with a null seat, although the key then had seats in the ledger | Found by a rule added from a fresh list of the documented promises: 62 of 1,366 voids, and it needs no fault. No client got those seats | Fixed: the reply waits for the block. 88 soak rounds then passed the rule |
+| Without spare CPU, the full-size cluster collapses and misses its time bounds | See [below](#the-final-check) | Open |
 
 No violation of promises 1, 2, 4 or 5 appeared while each group lost at most one disk.
 
@@ -56,7 +58,7 @@ Six patches from `tests/mutations` were built into real binaries.
 
 ## Stall measurements
 
-No quiet machine was available. The ranges of three runs, in ms, for the same faults:
+At first no quiet machine was available. The ranges of three runs, in ms, for the same faults:
 
 | Concurrent clusters, load average | Kill root leader | Kill shard leader | Kill gateway | SIGTERM shard leader | Pause shard leader |
 |-|-|-|-|-|-|
@@ -64,9 +66,43 @@ No quiet machine was available. The ranges of three runs, in ms, for the same fa
 | 6, 85 to 131 | 27-70 | 62-80 | 98-144 | 92-163 | 184-248 |
 | 4, 44 to 94 | 22-23 | 44-254 | 79-1603 | 233-501 | |
 | 3, 60 to 78 | | | | 172-523 | |
+| 6, no other job | 26-30 | 44-83 | 48-55 | 60-87 | 192-282 |
 
 SIGTERM of a leader was slower than a kill in every series, although a transfer should be faster than an
-election. Repeat this on a quiet machine before drawing a conclusion.
+election. Without other jobs the difference shrank but remained: 43-72 against 26-30 ms for the root leader.
+
+## The final check
+
+The promises were listed again from the documents before `PROMISES.md` was read. Unchecked were: a void's reply,
+lookups after a void, a key sent with another quantity, a claim in flight that is granted during a pause, service
+without the root or one shard, and that the alarm is sent once. Only the void's reply failed. The recorder also got
+TCP keepalive, because a subscription to a host without power never reconnected and gave a false `late_alarm`.
+
+Rounds of `peak.py` at 800 gateways, 4 shards and 16 combiners, in order:
+
+| Round | Beside | Offered, achieved per second | Retries | Result |
+|-|-|-|-|-|
+| Combiner killed, 6 million seats; invalid schedule | 3 soak runs | 3.0, 0.93 million | 34 million | Alarm after up to 5.7 s: 69 `late_alarm` from `tallytree check`; 180, and 1,906 `missed_deadline`, from the recorders |
+| Combiner paused, 6 million seats | 3 soak runs | 3.0, 1.40 million | 26 million | 3,064 `missed_deadline`; alarm within 1.53 s |
+| 3 kills; 3 pauses, 4.2 million seats | 4 soak runs | 3.0, 1.05 and 1.24 million | 11 million each | No violation; 31 elections that no fault caused; 102,000 and 237,000 claims failed while seats remained |
+| 3 kills; 3 pauses, 1.4 million seats | 3 soak runs | 1.0, 1.0 million | 0 | No violation, no such election |
+| 3 kills; 3 pauses, 4.2 million seats | Nothing | 3.0, 3.01 million | 0; 925 | No violation, no such election |
+
+In the first round, shard leaders were replaced from 30 ms into the load, before any fault. Competition for CPU is the
+likely cause, but the soak runs also shared the disk, and the collapse was not profiled. The first two rounds
+preceded the void fix, and their black-box checks of the shared sale timed out. They triggered each fault on a read of
+`granted`; those reads failed under overload, so the leaders failed only after the load. The later rounds used fixed times.
+
+The three 20-minute soak runs also preceded the void fix, and skipped its rule. Maximum resident MB in each quarter:
+
+| Run | Deleted sales | Root | Shard | Combiner | Gateway |
+|-|-|-|-|-|-|
+| Faults, rounds | 5,796 | 25, 25, 27, 27 | 105, 101, 102, 103 | 23, 25, 24, 29 | 26, 28, 29, 29 |
+| Faults, intervals | 5,957 | 24, 31, 26, 40 | 102, 98, 102, 102 | 25, 29, 33, 36 | 24, 24, 27, 27 |
+| No faults | 10,258 | 25, 35, 37, 40 | 80, 82, 88, 93 | 24, 26, 27, 28 | 26, 28, 31, 32 |
+
+That is more than the 400 bytes of a tombstone. [memory-of-deleted-sales.md](memory-of-deleted-sales.md) explains the
+root's share; the rest, such as a combiner's 11 MB under intervals, was not traced.
 
 ## A refused claim under packet loss
 
