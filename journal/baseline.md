@@ -17,3 +17,9 @@ baseline's pacing and data structures but not its last failure-handling fixes.
 
 No run had a violation. At 800 gateways the machine is saturated: gateways take 14 to 16 cores, combiners
 6 to 10 and shards 6 to 7, and the shard leaders starve among the gateways.
+
+## An earlier comparison
+
+Before the last two small changes, three alternating runs of `on-sale-peak` gave 82, 49 and 49 ms against
+an infinite p99 for the baseline. One of those baseline runs reported 2 violations, whose kind was not
+recorded; its alarm took 2.5 s. The current comparison is in [docs/performance.md](../docs/performance.md).

@@ -27,12 +27,15 @@ from harness.scenarios import FAULT_SECONDS
 ROUNDS = (("kill", ("combiner", "shard", "root")), ("pause", ("combiner", "shard", "root")),
           ("kill", ("root", "combiner", "shard")), ("pause", ("root", "combiner", "shard")),
           ("kill", ("shard", "root", "combiner")), ("pause", ("shard", "root", "combiner")))
-SOLD_FRACTIONS = (0.15, 0.5, 0.92)  # The share of the capacity that triggers each fault.
-SELL_OUT_SECONDS = 2
-LOAD_SECONDS = 5
+# Fixed times from the load's start, because a read of the progress can fail under overload.
+FAULT_OFFSET_SECONDS = (0.3, 0.8, 1.3)
+SELL_OUT_SECONDS = 1.4
+LOAD_SECONDS = 3
+PLANNED_RATE = 3_000_000
 RECORDERS_PER_SALE = 2
 RECORDER_CLAIM_RATE = 500
 _STARTUP_SECONDS = 3
+_PREWRITE_SECONDS = 5  # Replicas prewrite their log segments while they are idle.
 _INVALID_SCHEDULE_EXIT_CODE = 3
 _BLACKBOX = (sys.executable, "-m", "blackbox")
 
@@ -48,9 +51,10 @@ def run_supervisor(arguments: argparse.Namespace) -> Iterator[Deployment]:
     directory = arguments.out / "cluster"
     log_path = arguments.out / "up.log"
     supervisor = start_command(log_path, BINARY, "up", "--gateways", arguments.gateways,
-                               "--peak-rate", arguments.rate, "--dir", directory)
+                               "--peak-rate", PLANNED_RATE, "--dir", directory)
     try:
         wait_until(lambda: "curl" in log_path.read_text(), f"{log_path} reports readiness", 120)
+        time.sleep(_PREWRITE_SECONDS)
         yield Deployment(directory / "cluster.toml")
     finally:
         supervisor.terminate()
@@ -71,19 +75,16 @@ def find_target(deployment: Deployment, role: str) -> tuple[Node, int]:
     return wait_until(find_once, f"a {role} can be targeted")
 
 
-def inject_faults(deployment: Deployment, sale: str, capacity: int, action: str,
+def inject_faults(deployment: Deployment, sale: str, start: float, action: str,
                   roles: tuple[str, ...]) -> list[FaultInterval]:
     """The supervisor restarts a killed node. A paused one resumes after FAULT_SECONDS."""
     faults, timers = [], []
-    granted = 0
-    for role, fraction in zip(roles, SOLD_FRACTIONS):
+    for role, offset in zip(roles, FAULT_OFFSET_SECONDS):
         node, pid = find_target(deployment, role)
-        deadline = get_time() + 2 * LOAD_SECONDS + _STARTUP_SECONDS
-        while granted < fraction * capacity and get_time() < deadline:
-            granted = deployment.call_api("GET", f"/v1/sales/{sale}")["granted"]
+        time.sleep(max(0.0, start + offset - get_time()))
         faults.append(FaultInterval(f"{action} {node.id}", get_time(), get_time() + FAULT_SECONDS))
         os.kill(pid, signal.SIGKILL if action == "kill" else signal.SIGSTOP)
-        print(f"{sale}: {action} {node.id} at {get_time():.3f}, {granted} granted", flush=True)
+        print(f"{sale}: {action} {node.id} at {get_time() - start:.3f} s", flush=True)
         if action == "pause":
             timers.append(threading.Timer(FAULT_SECONDS, os.kill, (pid, signal.SIGCONT)))
             timers[-1].start()
@@ -97,7 +98,7 @@ def run_round(deployment: Deployment, directory: Path, rate: int, round_index: i
     directory.mkdir()
     config, name = deployment.config_path, directory.name
     scenario = directory / "scenario.toml"
-    capacity = rate * SELL_OUT_SECONDS
+    capacity = round(rate * SELL_OUT_SECONDS)
     scenario.write_text(
         f"[sales]\ncapacity = {capacity}\n"
         "[traffic]\ndouble_click_fraction = 0.01\nread_fraction = 0.0001\n"
@@ -105,7 +106,7 @@ def run_round(deployment: Deployment, directory: Path, rate: int, round_index: i
         f"[[phase]]\nseconds = {LOAD_SECONDS}\nrate = {rate}\n")
     deployment.create_sale(f"{name}-shared", capacity)
     deployment.create_sale(f"{name}-own",
-                           RECORDERS_PER_SALE * RECORDER_CLAIM_RATE * SELL_OUT_SECONDS)
+                           round(RECORDERS_PER_SALE * RECORDER_CLAIM_RATE * SELL_OUT_SECONDS))
     start = int(time.time()) + 1 + _STARTUP_SECONDS
     recorders = [
         start_command(directory / f"record-{kind}-{index}.log", "nice", "-n", -19, *_BLACKBOX,
@@ -118,7 +119,7 @@ def run_round(deployment: Deployment, directory: Path, rate: int, round_index: i
                          "--sale", f"{name}-shared", "--start-at", start,
                          "--history", directory / "load.history")
     time.sleep(start - time.time())
-    faults = inject_faults(deployment, f"{name}-shared", capacity, *ROUNDS[round_index])
+    faults = inject_faults(deployment, f"{name}-shared", start, *ROUNDS[round_index])
     History(faults=faults).write_file(directory / "faults.jsonl")
     recorder_codes = [recorder.wait() for recorder in recorders]
     print(f"{name}: load exited with {load.wait()}, recorders with {recorder_codes}", flush=True)
@@ -141,7 +142,7 @@ def check_history_files(deployment: Deployment, directory: Path, kind: str) -> b
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--gateways", type=int, default=800, help="count")
-    parser.add_argument("--rate", type=int, default=3_000_000, help="attempts per second")
+    parser.add_argument("--rate", type=int, default=PLANNED_RATE, help="attempts per second")
     parser.add_argument("--rounds", type=int, default=len(ROUNDS), help="count",
                         choices=range(1, len(ROUNDS) + 1))
     parser.add_argument("--out", type=lambda text: Path(text).resolve(), required=True,

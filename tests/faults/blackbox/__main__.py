@@ -1,6 +1,7 @@
 """Records and checks histories of a running cluster: `python3 -m blackbox --help`."""
 
 import argparse
+import gc
 import resource
 import sys
 import time
@@ -69,6 +70,7 @@ def check_message_bound(deployment: Deployment) -> bool:
 
 
 def check_files(arguments: argparse.Namespace) -> int:
+    gc.disable()  # Ledger rows have no cycles, and each collection would scan millions of them.
     histories = [read_history(path) for path in arguments.histories]
     exact = merge_histories(histories, 0.0)
     if not exact.operations:
