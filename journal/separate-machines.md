@@ -103,7 +103,7 @@ equal runs differ widely.
 Every run below was valid and had no violation. Unless stated, it sold exactly its capacity with no gap,
 no unconfirmed seat and no retry, and achieved the offered rate within 2%. Times are in ms.
 
-### Pacing and shard count (091da29)
+### Pacing and shard count (49549fa)
 
 The on-sale's first 3 s: 3 million attempts/s and 2 million seats.
 
@@ -124,7 +124,7 @@ shard per 250,000 attempts/s for separate machines. The 18 shards were slower th
 had two replicas, which was not separated from the effect of the count. The series ran one after
 another, not alternately.
 
-### The full on-sale with the defaults (f483238)
+### The full on-sale with the defaults (fb8d9c5)
 
 `plan --gateways 800 --peak-rate 3000000` gave 40 combiners, 12 shards and intervals: 879 nodes. Each run is 40.4
 million attempts in 120 s, on one cluster.
@@ -140,7 +140,7 @@ last 0.67 s, and one slow machine in that time sets the p99. No process was satu
 profiled. The likely cause is steal time: in the 800-gateway runs below, the slowest run was also the one
 with the most steal at the shard leaders (up to 0.66 core, against 0.34 and 0.43).
 
-### Scaling (f483238)
+### Scaling (fb8d9c5)
 
 3,750 attempts/s per gateway: 2 s of grants, then 1 s of sold-out replies. The shape is `plan`'s.
 
@@ -154,7 +154,7 @@ with the most steal at the shard leaders (up to 0.66 core, against 0.34 and 0.43
 The second 800-gateway run retried 8,436 claims after `overloaded`. The busiest nodes are in
 [the manual](../docs/separate-machines.md#scaling).
 
-### A machine destroyed at peak (f483238)
+### A machine destroyed at peak (fb8d9c5)
 
 3 million attempts/s for 3.5 s on 7.5 million seats; the machine is destroyed at about 1.3 s and not replaced.
 
@@ -166,7 +166,7 @@ The second 800-gateway run retried 8,436 claims after `overloaded`. The busiest 
 | A shard leader | 43 | 483 | **558** | 66 | 18,114 | |
 | A combiner, 13 gateways and their generator | 42 | 75 | 314 | 104 | 18,133 | 4,968 unconfirmed seats; that generator's history is lost |
 
-### Power loss at peak (4b1b6a0, 12 shards, intervals)
+### Power loss at peak (37d256f, 12 shards, intervals)
 
 3 million attempts/s for 6 s on 15 million seats. The machine loses power at about 2 s.
 
@@ -181,7 +181,7 @@ The export for `check` was slower than planned, about 400,000 seats/s, so it ove
 the first and the last, latency had already climbed to about 200 ms before the fault: 3 million grants/s for
 seconds is close to what these machines sustain.
 
-### A single owner (091da29)
+### A single owner (49549fa)
 
 The [single-owner experiments](../experiments/single_owner/README.md) ran with the same 800 gateways and the owner on
 three 4-core machines. Each row is 4 s of grants without retries. The sales did not sell out, and the
@@ -212,7 +212,7 @@ overloaded runs refused claims. The combiners used intervals.
 Two earlier runs tried the scripts on 7 machines with 40 gateways (eb665e4): one shard at 150,000/s had a p99 of
 31 ms, and the owner without combining at 50,000/s had 20 ms and 140,815 messages/s.
 
-## Faults again (743e0dc)
+## Faults again (6352ef4)
 
 The layout and load of the first fault runs, now with `pacing = "intervals"`. Both checkers passed every run,
 and every run was valid.
