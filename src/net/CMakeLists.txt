@@ -1,2 +1,2 @@
 find_package(OpenSSL 3.0 REQUIRED)
-add_tallytree_library(net tallytree_tree OpenSSL::SSL Threads::Threads)
+add_tallytree_library(net tallytree_wire OpenSSL::SSL Threads::Threads)

@@ -1,8 +1,10 @@
 #include "net/stream.h"
 
+#include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/epoll.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <optional>
@@ -358,6 +360,12 @@ Bytes& Stream::get_output() {
 std::uint64_t Stream::get_appended_size() const { return connection_->output_.get_appended_size(); }
 
 std::uint64_t Stream::get_written_size() const { return connection_->output_.get_written_size(); }
+
+bool Stream::has_unacknowledged_output() const {
+  int size = 0;
+  return get_unwritten_size() != 0 ||
+         (ioctl(connection_->socket_.get_descriptor(), SIOCOUTQ, &size) == 0 && size > 0);
+}
 
 void Stream::close_after_output() {
   if (connection_->state_ < Connection::State::kFinishing) {

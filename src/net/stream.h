@@ -65,6 +65,8 @@ class Stream {
   [[nodiscard]] std::size_t get_unwritten_size() const {
     return get_appended_size() - get_written_size();
   }
+  // Returns whether the peer's kernel has yet to acknowledge an appended byte.
+  [[nodiscard]] bool has_unacknowledged_output() const;
   // Stops delivering input, writes the remaining output, closes the sending direction, and calls
   // handle_close once the peer has closed too or after 1 s. Input is discarded meanwhile, because
   // closing with unread input would reset the connection and could destroy the last reply.

@@ -8,26 +8,27 @@
 #include "auth/token_store.h"
 #include "net/stream.h"
 #include "pipeline/client_server.h"
-#include "pipeline/delivery_reporter.h"
-#include "pipeline/operation_order.h"
+#include "pipeline/connection_activity.h"
 #include "pipeline/reply_queue.h"
+#include "pipeline/reply_sender.h"
+#include "pipeline/request_dispatcher.h"
 
 namespace tallytree {
 
-// The protocol-independent part of a client connection: reply order, flow control, delivery
-// reports and timeouts. A subclass parses requests and adds one reply for each. Owned by
-// ClientServer. Not thread-safe.
+// The protocol-independent part of a client connection: flow control and closing. A subclass parses
+// requests and adds one reply for each. RequestDispatcher fills the ReplyQueue, and ReplySender
+// empties it. Owned by ClientServer. Not thread-safe.
 class ClientConnection : private net::StreamHandler {
  public:
   explicit ClientConnection(AcceptedConnection accepted);
 
   // Has no effect after finish.
   void add_reply(Bytes reply);
-  // Holds the claim while an earlier operation is pending. Otherwise its reply would wait for the
-  // operation's reply, and a read would wait for the claim's delivery report.
+  // RequestDispatcher states when these two hold a request.
   void submit_claim(std::string_view sale, std::string_view key, Quantity quantity,
-                    const ClaimEncoding& encoding);
-  // Holds the operation while an earlier creation or control of its sale is pending.
+                    const ClaimEncoding& encoding) {
+    dispatcher_.submit_claim(sale, key, quantity, encoding);
+  }
   void submit_operation(Operation operation, OperationEncoder encoder);
   // Parses no further request until `operation` completes. For a reply that can be large.
   void submit_exclusive_operation(Operation operation, OperationEncoder encoder);
@@ -63,88 +64,54 @@ class ClientConnection : private net::StreamHandler {
   void finish_unless_subscribed();
   // For handle_input_end: treats the client as gone, and writes no further seat.
   void abandon_replies();
-  // For handle_input_end: holds queued claims' replies if the client has closed both directions.
-  // To find out, writes `reply_prefix`, with which the next reply must start, and waits for the
-  // client's kernel to acknowledge it or to reset the connection.
+  // For handle_input_end: see ReplySender::probe_client.
   void probe_client(ByteView reply_prefix);
   // Makes the kernel detect a client that vanishes while it waits for events.
   void enable_liveness_check();
-  [[nodiscard]] net::EventLoop& get_loop() const { return server_.get_loop(); }
+  [[nodiscard]] net::EventLoop& get_loop() const { return context_.loop; }
 
  private:
   friend class ClientServer;
-
-  struct HeldClaim {
-    ReplyId id;
-    Quantity quantity;
-    std::uint8_t sale_size;
-    std::uint8_t key_size;
-  };
 
   void handle_input() override;
   void handle_write() override;
   void handle_close(const std::string& error) override;
 
-  // Returns false if the claim's reply is no longer pending.
-  bool complete_claim(ReplyId id, const ClaimResult& result);
-  void complete_operation(ReplyId id, const OperationResult& result);
-  void record_claim_result(ReplyQueue::Reply& reply, const ClaimResult& result);
-
+  [[nodiscard]] bool can_accept_request() const;
   void process_replies();
-  void start_hold_timeout(ReplyId id);
-  void release_held_claims();
-  void expire_held_requests();
-  // The caller must append at least one byte.
-  [[nodiscard]] Bytes& get_output();
-  void write_replies();
-  void check_probe();
+  void update_buffered_size();
+
+  // For ClientServer.
   void check_timeouts();
   void release_memory();
-  void update_buffered_size();
   void begin_drain();
-  void discard_replies();
   // Closes the socket at once and reports every delivery whose outcome is known.
   void close();
 
-  [[nodiscard]] bool can_accept_request() const;
   [[nodiscard]] bool is_idle_for(Duration duration) const;
-  [[nodiscard]] RequestToken create_token(ReplyId id) const {
-    return (RequestToken{id_} << 32U) | id;
-  }
 
   ClientServer& server_;
+  ClientContext& context_;
   ConnectionId id_;
-  int descriptor_;
   // Empty once the connection is closed.
   std::optional<net::Stream> stream_;
   std::shared_ptr<const Credential> credential_;
 
+  // Runs process_replies.
+  net::DeferredTask reply_task_;
   ReplyQueue replies_;
-  DeliveryReporter deliveries_;
-  RingQueue<HeldClaim> held_claims_;
-  ByteQueue held_claim_bytes_;
-  OperationOrder operation_order_{replies_};
-  std::optional<ReplyId> exclusive_operation_id_;
+  RequestDispatcher dispatcher_;
+  ReplySender sender_;
+  ConnectionActivity activity_;
 
+  // Reset by process_replies once the operation is complete.
+  std::optional<ReplyId> exclusive_operation_id_;
   // This connection's share of ClientServer::buffered_size_.
   std::size_t buffered_size_ = 0;
   bool is_paused_ = false;
   bool is_finish_deferred_ = false;
   bool is_finishing_ = false;
   bool is_output_ended_ = false;
-  // The size of the prefix of the next reply that was written as a probe.
-  std::size_t probe_size_ = 0;
-  // kNever unless a probe is unanswered.
-  TimePoint probe_deadline_ = kNever;
-  // The last complete request or write.
-  TimePoint activity_time_;
-  // Each is kNever unless the connection waits for the client.
-  TimePoint input_stall_time_ = kNever;
-  TimePoint output_stall_time_ = kNever;
-
-  net::DeferredTask reply_task_;
-  net::Timer hold_timer_;
-  net::Timer probe_timer_;
 };
 
 }  // namespace tallytree

@@ -22,12 +22,12 @@ std::size_t get_descriptor_budget() {
 }  // namespace
 
 ClientServer::ClientServer(net::EventLoop& loop, const ClientLimits& limits)
-    : loop_(loop),
-      limits_(limits),
+    : context_{.loop = loop, .limits = limits},
       destruction_task_(loop, [this] { destroy_closed_connections(); }),
       timeout_timer_(loop, [this] { check_connections(); }),
       eviction_timer_(loop, [this] { evict_connections(); }) {
-  limits_.max_connection_count = std::min(limits_.max_connection_count, get_descriptor_budget());
+  context_.limits.max_connection_count =
+      std::min(context_.limits.max_connection_count, get_descriptor_budget());
 }
 
 ClientServer::~ClientServer() = default;
@@ -35,7 +35,7 @@ ClientServer::~ClientServer() = default;
 std::uint16_t ClientServer::listen(const net::Endpoint& endpoint, const net::TlsContext* tls,
                                    ConnectionFactory factory) {
   listeners_.push_back(std::make_unique<net::Listener>(
-      loop_, endpoint, [this, tls, factory = std::move(factory)](net::Socket socket) {
+      context_.loop, endpoint, [this, tls, factory = std::move(factory)](net::Socket socket) {
         accept_connection(std::move(socket), tls, factory);
       }));
   return listeners_.back()->get_port();
@@ -43,9 +43,10 @@ std::uint16_t ClientServer::listen(const net::Endpoint& endpoint, const net::Tls
 
 void ClientServer::accept_connection(net::Socket socket, const net::TlsContext* tls,
                                      const ConnectionFactory& factory) {
-  const bool is_refused = connections_.size() >= limits_.max_connection_count;
-  ++(is_refused ? statistics_.refused_connection_count : statistics_.accepted_connection_count);
-  if (connections_.size() >= limits_.max_connection_count + kMaxRefusedConnectionCount) {
+  const bool is_refused = connections_.size() >= context_.limits.max_connection_count;
+  ++(is_refused ? context_.statistics.refused_connection_count
+                : context_.statistics.accepted_connection_count);
+  if (connections_.size() >= context_.limits.max_connection_count + kMaxRefusedConnectionCount) {
     return;
   }
   do {
@@ -59,28 +60,29 @@ void ClientServer::accept_connection(net::Socket socket, const net::TlsContext* 
   }
   connections_.emplace(last_connection_id_, std::move(connection));
   if (timeout_timer_.get_deadline() == kNever) {
-    timeout_timer_.set_timeout(limits_.timeout_check_interval);
+    timeout_timer_.set_timeout(context_.limits.timeout_check_interval);
   }
 }
 
 ClientConnection* ClientServer::find_connection(RequestToken token) const {
-  const auto entry = connections_.find(static_cast<ConnectionId>(token >> 32U));
+  const auto entry = connections_.find(get_connection_id(token));
   return entry == connections_.end() ? nullptr : entry->second.get();
 }
 
 void ClientServer::complete_claim(RequestToken token, const ClaimResult& result) {
   ClientConnection* connection = find_connection(token);
-  if (connection != nullptr && connection->complete_claim(static_cast<ReplyId>(token), result)) {
+  if (connection != nullptr &&
+      connection->dispatcher_.complete_claim(get_reply_id(token), result)) {
     return;
   }
   if (result.status == Status::kGranted) {
-    port_->report_delivery(result.delivery, false);
+    context_.port->report_delivery(result.delivery, false);
   }
 }
 
 void ClientServer::complete_operation(RequestToken token, const OperationResult& result) {
   if (ClientConnection* connection = find_connection(token)) {
-    connection->complete_operation(static_cast<ReplyId>(token), result);
+    connection->dispatcher_.complete_operation(get_reply_id(token), result);
   }
 }
 
@@ -109,12 +111,19 @@ void ClientServer::check_connections() {
     entry.second->release_memory();
   }
   if (!connections_.empty()) {
-    timeout_timer_.set_timeout(limits_.timeout_check_interval);
+    timeout_timer_.set_timeout(context_.limits.timeout_check_interval);
+  }
+}
+
+void ClientServer::replace_buffered_size(std::size_t old_size, std::size_t new_size) {
+  buffered_size_ += new_size - old_size;
+  if (buffered_size_ > context_.limits.max_total_buffered_size) {
+    eviction_timer_.set_timeout(Duration::zero());
   }
 }
 
 void ClientServer::evict_connections() {
-  if (buffered_size_ <= limits_.max_total_buffered_size) {
+  if (buffered_size_ <= context_.limits.max_total_buffered_size) {
     return;
   }
   std::vector<ClientConnection*> candidates;
@@ -126,11 +135,16 @@ void ClientServer::evict_connections() {
   });
   // Freeing a quarter keeps this sort rare.
   std::size_t closed_count = 0;
-  while (buffered_size_ > limits_.max_total_buffered_size / 4 * 3) {
+  while (buffered_size_ > context_.limits.max_total_buffered_size / 4 * 3) {
     candidates.at(closed_count++)->close();
   }
   spdlog::warn("closed {} client connections because all buffers together exceeded {} bytes",
-               closed_count, limits_.max_total_buffered_size);
+               closed_count, context_.limits.max_total_buffered_size);
+}
+
+void ClientServer::schedule_destruction(ConnectionId id) {
+  closed_connection_ids_.push_back(id);
+  destruction_task_.schedule();
 }
 
 void ClientServer::destroy_closed_connections() {

@@ -29,7 +29,7 @@ void ReplyQueue::add_text(Bytes bytes) {
 
 void ReplyQueue::complete_operation(ReplyId id, const OperationResult& result) {
   Reply* reply = find_pending(id);
-  TALLYTREE_ASSERT(reply != nullptr && reply->text != nullptr);
+  TALLYTREE_ASSERT(reply != nullptr && !reply->is_claim());
   reply->is_complete = true;
   // The encoder may add replies, which moves `reply` but not `text`.
   Text& text = *reply->text;
@@ -42,7 +42,7 @@ void ReplyQueue::complete_operation(ReplyId id, const OperationResult& result) {
 
 void ReplyQueue::move_head(Bytes& output) {
   const Reply& reply = replies_.front();
-  if (reply.text == nullptr) {
+  if (reply.is_claim()) {
     reply.encoding.append_reply(reply.result, sale_names_.take(reply.sale_size),
                                 reply.encoding.style, output);
   } else {

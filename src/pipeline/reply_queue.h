@@ -43,6 +43,7 @@ class ReplyQueue {
     TimePoint arrival_time;
     ClaimResult result;
 
+    [[nodiscard]] bool is_claim() const { return text == nullptr; }
     [[nodiscard]] bool has_seats() const { return result.status == Status::kGranted; }
   };
 
