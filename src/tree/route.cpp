@@ -23,6 +23,12 @@ bool Route::has_eligible_parent() const {
                      [](const Candidate& candidate) { return candidate.is_eligible; });
 }
 
+bool Route::awaits_answers() const {
+  return std::any_of(candidates_.begin(), candidates_.end(), [](const Candidate& candidate) {
+    return candidate.is_awaited && candidate.is_eligible;
+  });
+}
+
 TimePoint Route::select_parents(bool has_pending_requests, TimePoint now) {
   TimePoint deadline = kNever;
   Candidate* current = nullptr;

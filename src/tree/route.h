@@ -29,9 +29,13 @@ class Route {
     TimePoint outranked_since = kNever;
   };
 
-  // The route carries the lanes from first_lane up to, but excluding, end_lane.
-  Route(Routing routing, LaneIndex first_lane, LaneIndex end_lane)
-      : routing_(routing), first_lane_(first_lane), end_lane_(end_lane) {}
+  // The route carries the lanes from first_lane up to, but excluding, end_lane. See TreeTuning for
+  // `hedge_delay`.
+  Route(Routing routing, LaneIndex first_lane, LaneIndex end_lane, Duration hedge_delay = {})
+      : routing_(routing),
+        first_lane_(first_lane),
+        end_lane_(end_lane),
+        hedge_delay_(hedge_delay) {}
 
   void add_candidate(NodeId id) { candidates_.push_back({ParentLink(id)}); }
   // In order of preference.
@@ -41,6 +45,12 @@ class Route {
   [[nodiscard]] LaneIndex get_end_lane() const { return end_lane_; }
 
   [[nodiscard]] bool has_eligible_parent() const;
+  [[nodiscard]] bool awaits_answers() const;
+  // Returns when the claims that `candidate` has not answered go to another parent, or kNever.
+  [[nodiscard]] TimePoint get_hedge_time(const Candidate& candidate) const {
+    return hedge_delay_ > 0s && candidate.is_awaited ? candidate.awaited_since + hedge_delay_
+                                                     : kNever;
+  }
 
   // Updates is_eligible and is_active. Returns when the result can next change without input.
   TimePoint select_parents(bool has_pending_requests, TimePoint now);
@@ -55,6 +65,7 @@ class Route {
   Routing routing_;
   LaneIndex first_lane_;
   LaneIndex end_lane_;
+  Duration hedge_delay_;
   std::vector<Candidate> candidates_;
 };
 

@@ -1,15 +1,9 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <vector>
 
-#include "tree/request_lane.h"
-#include "tree/round_clock.h"
-#include "tree/route.h"
-#include "tree/sale_directory.h"
-#include "tree/tree_config.h"
-#include "wire/protocol_node.h"
+#include "tree/upward_sender.h"
 
 namespace tallytree {
 
@@ -33,7 +27,7 @@ class Uplink {
   // A busy node starts no round before `gather_time`.
   [[nodiscard]] TimePoint flush(TimePoint now, TimePoint gather_time = TimePoint::min());
   // Returns true while new claims wait for a parent's frame or for the deadline of the last flush.
-  [[nodiscard]] bool is_holding_claims() const { return is_holding_claims_; }
+  [[nodiscard]] bool is_holding_claims() const { return sender_.is_holding_claims(); }
 
   // Calls the handler with exactly one answer, which is kOverloaded, at once, if the lane is full.
   void submit_request(LaneIndex lane, const Origin& origin, ByteView request, TimePoint now);
@@ -41,8 +35,8 @@ class Uplink {
   // For a shard's link to the root. A follower disables it, so that it takes no budget. Messages go
   // to the active parent; a new session number means that earlier ones may be lost in both
   // directions, and that the unsent ones were discarded.
-  void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
-  [[nodiscard]] Bytes& get_outgoing_messages() { return outgoing_messages_; }
+  void set_enabled(bool is_enabled) { sender_.set_enabled(is_enabled); }
+  [[nodiscard]] Bytes& get_outgoing_messages() { return sender_.get_outgoing_messages(); }
   [[nodiscard]] std::uint64_t get_session_number() const { return session_number_; }
 
   [[nodiscard]] const SaleDirectory& get_directory() const { return directory_; }
@@ -52,7 +46,9 @@ class Uplink {
   [[nodiscard]] GroupMask get_reachable_groups() const { return reachable_groups_; }
   [[nodiscard]] double get_message_rate() const { return message_rate_; }
   [[nodiscard]] NodeStatus get_status() const;
-  [[nodiscard]] std::size_t count_pending_requests() const;
+  [[nodiscard]] std::size_t count_pending_requests() const {
+    return lanes_.count_pending_requests();
+  }
 
  private:
   struct ParentPosition {
@@ -62,46 +58,24 @@ class Uplink {
 
   // Returns nullopt if `peer` is not a parent.
   [[nodiscard]] std::optional<ParentPosition> find_parent(NodeId peer) const;
-  [[nodiscard]] std::span<RequestLane> get_lanes(const Route& route);
-  [[nodiscard]] Duration get_interval(const ParentLink& link) const;
-  [[nodiscard]] bool is_seeking_leader(const Route& route) const;
   void reset_connection(NodeId parent, bool is_connected);
   void abandon_parent(Route& route, RequestLane::ParentIndex parent);
   void start_session();
   void apply_directory_update(ParentLink& link, DirectoryUpdate& update);
   void hedge_requests(Route& route, TimePoint now);
-  [[nodiscard]] TimePoint get_hedge_time(const Route::Candidate& candidate) const;
   TimePoint update_route(Route& route, TimePoint now);
-  [[nodiscard]] std::size_t count_unsent_claims() const;
-  [[nodiscard]] bool awaits_answers() const;
-  TimePoint flush_route(Route& route, TimePoint round_time, TimePoint now);
-  [[nodiscard]] TimePoint get_data_time(const Route& route, const ParentLink& link);
-  void send_frame(Route& route, RequestLane::ParentIndex parent, TimePoint now);
 
-  Environment& environment_;
   UplinkHandler& handler_;
   SaleDirectory directory_;
   // One route for all lanes if the parents are combiners, otherwise one for each group.
   std::vector<Route> routes_;
-  // Has capacity for every lane, so that a handler can add one while another is in use.
-  std::vector<RequestLane> lanes_;
   std::vector<std::size_t> max_pending_counts_;
-  Duration min_interval_{};
-  bool uses_rounds_;
-  Duration hedge_delay_;
-  RoundClock round_clock_;
-  // Whether the current flush has sent claims.
-  bool has_started_round_ = false;
-  bool is_holding_claims_ = false;
-  bool is_enabled_ = true;
-  // A shard replica keeps checking the root while idle, so that Handover has a current view.
-  bool is_shard_replica_;
-  Bytes outgoing_messages_;
+  LaneTable lanes_;
+  UpwardSender sender_;
   std::uint64_t session_number_ = 0;
   std::uint64_t flushed_session_number_ = 0;
   GroupMask reachable_groups_ = 0;
   double message_rate_ = 0;
-  Bytes frame_;
 };
 
 }  // namespace tallytree
