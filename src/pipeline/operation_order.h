@@ -3,19 +3,25 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "pipeline/queues.h"
 #include "pipeline/reply_queue.h"
 
 namespace tallytree {
 
-// Makes one connection's operations on a sale wait for its earlier creation or control of that
-// sale, which they could otherwise overtake (RFC 9112, section 9.3.2). Not thread-safe.
+// Holds one connection's operations that could otherwise overtake an earlier request and change
+// its outcome or miss its effect (RFC 9112, section 9.3.2). Not thread-safe.
+//
+// - Every operation on a sale waits for the earlier creations and controls of that sale.
+// - A lookup or a void waits for the earlier voids of its key.
+// - A void or a control waits for the earlier claims, whose sales and keys are not stored.
 class OperationOrder {
  public:
   struct HeldOperation {
-    ReplyId id;
-    ReplyId predecessor_id;
+    ReplyId id = 0;
+    std::optional<ReplyId> sale_change_id;
+    std::optional<ReplyId> void_id;
     Operation operation;
   };
 
@@ -31,11 +37,19 @@ class OperationOrder {
   void release_memory();
 
  private:
-  [[nodiscard]] bool is_pending(ReplyId id) const { return replies_.find_pending(id) != nullptr; }
+  [[nodiscard]] bool is_pending(std::optional<ReplyId> id) const {
+    return id && replies_.find_pending(*id) != nullptr;
+  }
+  [[nodiscard]] bool must_wait(const HeldOperation& held);
+  [[nodiscard]] bool has_pending_claim_before(ReplyId id);
 
   ReplyQueue& replies_;
   // By sale name, the last CreateSale or ControlSale.
   std::map<std::string, ReplyId> last_change_ids_;
+  // By sale name and key, the last VoidKey.
+  std::map<std::pair<std::string, std::string>, ReplyId> last_void_ids_;
+  // No pending claim precedes this reply.
+  ReplyId claim_cursor_ = 0;
   RingQueue<HeldOperation> held_operations_;
 };
 
