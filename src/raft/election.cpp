@@ -43,7 +43,7 @@ void Election::draw_timeout() {
 void Election::reset_campaign(TimePoint now) {
   pre_vote_id_.reset();
   candidacy_.reset();
-  timer_.restart(now, timeout_);
+  timer_.restart(now, timeout_ + margin_.get_margin());
 }
 
 void Election::disable_campaigns(TimePoint now) {
@@ -95,6 +95,8 @@ void Election::clear_term_state() {
 }
 
 void Election::record_contact(PeerIndex peer, TimePoint now) {
+  margin_.record_delay(now - contact_time_.value_or(now), now);
+  contact_time_ = now;
   reset_campaign(now);
   leader_ = peer;
   stickiness_end_time_ = now + kStickinessPeriod;
@@ -103,6 +105,7 @@ void Election::record_contact(PeerIndex peer, TimePoint now) {
 void Election::handle_disconnect(PeerIndex peer, TimePoint now) {
   peers_[peer] = {.is_request_due = true};
   if (leader_ == peer) {
+    contact_time_.reset();
     forget_leader();
     start_pre_vote(now);
   }

@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "base/timeout_margin.h"
 #include "raft/context.h"
 #include "raft/recovery.h"
 #include "raft/silence_timer.h"
@@ -66,6 +67,9 @@ class Election {
   const Recovery& recovery_;
   Duration timeout_ = kMaxElectionTimeout;
   SilenceTimer timer_;
+  TimeoutMargin margin_;
+  // The last contact with any leader, unless its connection has closed since.
+  std::optional<TimePoint> contact_time_;
   std::array<Peer, kPeerCount> peers_;
   std::optional<std::uint64_t> pre_vote_id_;
   std::optional<Candidacy> candidacy_;

@@ -22,6 +22,7 @@ Leader::Leader(const Context& context, ReadNumber last_read, TimePoint now)
       started_read_(last_read),
       confirmed_read_(last_read),
       quorum_timer_(now, kMaxElectionTimeout),
+      reply_time_(now),
       sync_timer_(now, kMaxElectionTimeout) {}
 
 bool Leader::is_established() const { return context_.log.get_applied_index() >= barrier_index_; }
@@ -60,7 +61,8 @@ ReadNumber Leader::request_read() {
 
 void Leader::handle_reply(PeerIndex peer, const AppendReply& reply, TimePoint now) {
   followers_.at(peer).handle_reply(reply, now);
-  quorum_timer_.restart(now, kMaxElectionTimeout);
+  quorum_margin_.record_delay(now - std::exchange(reply_time_, now), now);
+  quorum_timer_.restart(now, kMaxElectionTimeout + quorum_margin_.get_margin());
 }
 
 LogIndex Leader::get_best_match_index() const {

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/pacer.h"
+#include "base/timeout_margin.h"
 #include "raft/follower_progress.h"
 #include "raft/silence_timer.h"
 
@@ -61,6 +62,8 @@ class Leader {
   ReadNumber started_read_;
   ReadNumber confirmed_read_;
   SilenceTimer quorum_timer_;
+  TimeoutMargin quorum_margin_;
+  TimePoint reply_time_;
   SilenceTimer sync_timer_;
   LogIndex polled_durable_index_ = 0;
 };

@@ -46,6 +46,7 @@ void ParentLink::record_header(const DownHeader& header, TimePoint now) {
     throw DecodeError("echoed_frame_number exceeds the number of frames sent");
   }
   while (unechoed_send_times_.size() > sent_frame_count_ - header.echoed_frame_number) {
+    echo_margin_.record_delay(now - get_silence_start(), now);
     unechoed_send_times_.pop_front();
     last_echo_time_ = now;
   }

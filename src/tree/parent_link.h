@@ -7,6 +7,7 @@
 
 #include "base/node_id.h"
 #include "base/pacer.h"
+#include "base/timeout_margin.h"
 #include "tree/message_budget.h"
 #include "wire/frames.h"
 
@@ -31,7 +32,7 @@ class ParentLink {
   [[nodiscard]] TimePoint get_echo_deadline() const {
     return unechoed_send_times_.empty()
                ? kNever
-               : std::max(unechoed_send_times_.front(), last_echo_time_) + kEchoTimeout;
+               : get_silence_start() + kEchoTimeout + echo_margin_.get_margin();
   }
   [[nodiscard]] bool is_usable(TimePoint now) const {
     return service_.groups != 0 && now < get_echo_deadline();
@@ -55,6 +56,11 @@ class ParentLink {
   [[nodiscard]] std::vector<SaleRecord> assemble_update(DirectoryUpdate& update);
 
  private:
+  // Precondition: the parent owes an echo.
+  [[nodiscard]] TimePoint get_silence_start() const {
+    return std::max(unechoed_send_times_.front(), last_echo_time_);
+  }
+
   NodeId id_;
   bool is_connected_ = false;
   Service service_;
@@ -64,6 +70,7 @@ class ParentLink {
   std::uint64_t sent_frame_count_ = 0;
   TimePoint last_send_time_;
   TimePoint last_echo_time_;
+  TimeoutMargin echo_margin_;
   bool was_active_ = false;
   bool was_seeking_leader_ = false;
   boost::circular_buffer<TimePoint> unechoed_send_times_{kMaxUnechoedFrameCount};

@@ -8,6 +8,8 @@ namespace {
 constexpr std::size_t kMaxFrameRequestCount = 8192;
 constexpr std::size_t kMaxFrameRequestSize = std::size_t{512} << 10U;
 constexpr std::size_t kMaxIdleSlotCapacity = 16'384;
+// Longer than a failover.
+constexpr Duration kMaxWindowDelay = 800ms;
 
 bool is_read(ByteView request) {
   return is_request_of_type<ReadRequest>(request) || is_request_of_type<SyncRequest>(request);
@@ -35,7 +37,8 @@ void RequestLane::append_unsent(Bytes& frame, ParentIndex parent) {
   if (!unsent_reads_.empty()) {
     unsent_reads_.clear();
   }
-  std::size_t remaining_count = kMaxFrameRequestCount;
+  std::size_t remaining_count =
+      std::min(kMaxFrameRequestCount, window_ - std::min(window_, sent_count_));
   while (send_position_ < slots_.size() && remaining_count > 0) {
     const std::size_t begin = send_position_;
     const std::uint64_t end_offset = slots_[begin].stream_offset + kMaxFrameRequestSize;
@@ -46,6 +49,7 @@ void RequestLane::append_unsent(Bytes& frame, ParentIndex parent) {
       const bool is_full = slots_[send_position_].stream_offset + kMaxRequestSize >= end_offset;
       remaining_count = is_full ? 0 : remaining_count - 1;
     }
+    sent_count_ += send_position_ - begin;
     append_encoded(frame, RequestRun{index_, first_sequence_ + begin,
                                      get_encoded_requests(begin, send_position_)});
     skip_to_unsent();
@@ -57,6 +61,7 @@ void RequestLane::rewind(ParentIndex parent, TimePoint before) {
        position < slots_.size() && slots_[position].submitted_at < before; ++position) {
     if (slots_[position].parent == parent) {
       slots_[position].parent = kUnsent;
+      --sent_count_;
       send_position_ = std::min(send_position_, position);
     }
   }
@@ -88,6 +93,11 @@ void RequestLane::expire_requests(TimePoint now, AnswerHandler& handler) {
     complete_slot(head_, {Status::kUnavailable}, handler);
     release_answered();
   }
+  while (sent_count_ >= window_ && send_position_ < slots_.size() &&
+         slots_[send_position_].submitted_at + kMaxWindowDelay <= now) {
+    complete_slot(send_position_, {Status::kOverloaded}, handler);
+    release_answered();
+  }
 }
 
 ByteView RequestLane::get_encoded_requests(std::size_t begin, std::size_t end) const {
@@ -107,6 +117,7 @@ void RequestLane::complete_slot(std::size_t position, const Answer& answer,
   slots_[position].parent = kAnswered;
   const ByteView request = get_request(position);
   --pending_count_;
+  sent_count_ -= slot.parent == kUnsent ? 0 : 1;
   pending_claim_count_ -= is_request_of_type<ClaimRequest>(request) ? 1 : 0;
   if (slot.parent == kUnsent && is_read(request)) {
     unsent_reads_.erase(Bytes(request));

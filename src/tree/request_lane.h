@@ -35,9 +35,11 @@ class RequestLane {
   [[nodiscard]] std::size_t get_pending_claim_count() const { return pending_claim_count_; }
   // Exact, except that after a rewind it can include requests that are sent or answered.
   [[nodiscard]] std::size_t estimate_unsent_count() const { return slots_.size() - send_position_; }
-  // Returns when the oldest request that awaits sending was submitted, or kNever.
+  // Returns when the oldest request that can be sent now was submitted, or kNever.
   [[nodiscard]] TimePoint get_oldest_unsent_time() const {
-    return send_position_ < slots_.size() ? slots_[send_position_].submitted_at : kNever;
+    return send_position_ < slots_.size() && sent_count_ < window_
+               ? slots_[send_position_].submitted_at
+               : kNever;
   }
   [[nodiscard]] TimePoint get_expiry_time() const {
     return head_ < slots_.size() ? slots_[head_].submitted_at + kRequestTimeout : kNever;
@@ -48,6 +50,9 @@ class RequestLane {
            admission_limit_.is_overloaded(pending_count_, slots_[head_].submitted_at, now);
   }
 
+  // Limits the requests that are sent and unanswered. The others wait here, where they cost nothing
+  // and can still be refused.
+  void set_window(std::size_t count) { window_ = count; }
   void record_failover(TimePoint now) { admission_limit_.record_failover(now); }
 
   // A read shares the slot of an equal read that has not been sent yet. It never shares one that
@@ -60,6 +65,7 @@ class RequestLane {
   void rewind(ParentIndex parent, TimePoint before = kNever);
 
   void complete_run(const AnswerRun& run, AnswerHandler& handler, TimePoint now);
+  // Also refuses the requests that have waited for the window for too long to be answered in time.
   void expire_requests(TimePoint now, AnswerHandler& handler);
 
  private:
@@ -91,6 +97,8 @@ class RequestLane {
   // The stream of requests from first_stream_offset_ on.
   Bytes requests_;
   std::uint64_t first_stream_offset_ = 0;
+  std::size_t window_ = SIZE_MAX;
+  std::size_t sent_count_ = 0;
   std::size_t pending_count_ = 0;
   std::size_t pending_claim_count_ = 0;
   AdmissionLimit admission_limit_;

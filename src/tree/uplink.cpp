@@ -12,6 +12,13 @@ GroupIndex get_replica_group(NodeId id) {
   return id.role == Role::kRoot ? kRootGroup : get_shard_group(id.shard);
 }
 
+// A leader's backlog delays its heartbeats, and a failover repeats it, so most of the requests that
+// it allows a combiner stay in that combiner.
+std::size_t get_window(const ParentLink& link) {
+  constexpr std::size_t kWindowDivisor = 8;
+  return is_replica(link.get_id()) ? link.get_max_pending_count() / kWindowDivisor : SIZE_MAX;
+}
+
 }  // namespace
 
 Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler& handler)
@@ -201,6 +208,9 @@ TimePoint Uplink::update_route(Route& route, TimePoint now) {
       reachable_groups_ |= candidate.link.get_service().groups;
       message_rate_ += get_link_rate(sender_.get_interval(candidate.link));
       max_pending_counts_[&route - routes_.data()] = candidate.link.get_max_pending_count();
+      for (RequestLane& lane : lanes_.get_lanes(route)) {
+        lane.set_window(get_window(candidate.link));
+      }
     } else if (!candidate.is_eligible && has_eligible_parent) {
       abandon_parent(route, static_cast<RequestLane::ParentIndex>(index));
     }

@@ -67,6 +67,22 @@ TEST(RaftFailover, SilentLeaderIsReplacedAfterOneElectionTimeout) {
   }
 }
 
+TEST(RaftFailover, LeaderThatSlowsDownGraduallyKeepsItsTerm) {
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    LoadedGroup test(seed);
+    for (const Duration stall : {100ms, 200ms, 400ms, 400ms}) {
+      test.group.pause_replica(test.leader);
+      test.group.run_for(stall);
+      test.group.resume_replica(test.leader);
+      test.group.run_for(20ms);
+    }
+    test.expect_stable_leader(1s);
+
+    test.group.pause_replica(test.leader);
+    EXPECT_LT(measure_failover(test.group, test.term), kMaxElectionTimeout + 11ms);
+  }
+}
+
 TEST(RaftFailover, LeaderThatCannotReceiveOrSyncIsReplaced) {
   for (const bool is_disk_fault : {false, true}) {
     for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {

@@ -97,6 +97,30 @@ TEST_F(RequestLaneTest, LimitsAFrameTo8192Requests) {
   EXPECT_THAT(send_frame(0), ElementsAre(Pair(8192, 1)));
 }
 
+TEST_F(RequestLaneTest, KeepsTheUnansweredRequestsWithinTheWindow) {
+  lane.set_window(3);
+  submit_claims(0, 6);
+  EXPECT_THAT(send_frame(0), ElementsAre(Pair(0, 3)));
+  EXPECT_EQ(lane.get_oldest_unsent_time(), kNever);
+  grant_block(0, 2, 1);
+  EXPECT_THAT(send_frame(0), ElementsAre(Pair(3, 2)));
+  lane.rewind(0);
+  EXPECT_THAT(send_frame(1), ElementsAre(Pair(2, 3)));
+}
+
+TEST_F(RequestLaneTest, RefusesOldRequestsOnlyWhileTheWindowIsFull) {
+  lane.set_window(1);
+  submit_claims(0, 2);
+  submit(2, ReadRequest{1}, TimePoint(500ms));
+  lane.expire_requests(TimePoint(1s), *this);
+  EXPECT_THAT(seats, IsEmpty());
+  send_frame(0);
+  lane.expire_requests(TimePoint(1s), *this);
+  EXPECT_THAT(seats, ElementsAre(Pair(1, 0)));
+  grant_block(0, 1, 1);
+  EXPECT_THAT(send_frame(0), ElementsAre(Pair(2, 1)));
+}
+
 TEST_F(RequestLaneTest, ExpiresOnlyTheRequestsPastTheirTimeout) {
   submit(1, ReadRequest{1}, TimePoint(0s));
   submit(2, ReadRequest{2}, TimePoint(1s));

@@ -38,6 +38,15 @@ TEST_F(RouteTest, LeavesASilentParentAndReturnsOnceItIsStable) {
   EXPECT_EQ(select_after(1s), 0);
 }
 
+TEST_F(RouteTest, WaitsLongerForAParentThatWasRecentlySlow) {
+  get_link(0).record_send(true, 1ms, now);
+  EXPECT_EQ(select_after(ParentLink::kEchoTimeout - 1ms), 0);
+  get_link(0).record_header({.echoed_frame_number = 1, .service = {.groups = 0b111}}, now);
+  get_link(0).record_send(true, 1ms, now);
+  EXPECT_EQ(select_after(ParentLink::kEchoTimeout + TimeoutMargin::kMaxMargin - 1ms), 0);
+  EXPECT_EQ(select_after(1ms), 1);
+}
+
 TEST_F(RouteTest, LeavesAParentThatAloneHasLostAGroup) {
   EXPECT_EQ(select_after(0s), 0);
   get_link(0).record_header({.service = {.groups = 0b101}}, now);
