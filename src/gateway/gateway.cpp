@@ -72,9 +72,10 @@ void Gateway::submit_claim(RequestToken token, std::string_view sale, std::strin
   // Even after the alarm only the shard can answer: the key may belong to a winner who retries.
   const LaneIndex lane = get_request_lane(select_key_group(*record, key));
   request_.clear();
-  append_alternative<Request>(request_, ClaimRequest{record->id, quantity, key});
-  uplink_.submit_request(lane, {.link = kClaimSource, .lane = lane, .sequence = token}, request_,
-                         now);
+  append_alternative<Request>(request_,
+                              ClaimRequest{record->id, quantity, key, record->opening_count});
+  uplink_.submit_request(lane, {.link = create_claim_link(now), .lane = lane, .sequence = token},
+                         request_, now);
 }
 
 void Gateway::submit_operation(RequestToken token, Operation operation, TimePoint now) {
@@ -103,11 +104,15 @@ const SaleRecord* Gateway::find_sale(std::string_view name) const {
 
 void Gateway::handle_answer(const Origin& origin, ByteView request, const Answer& answer) {
   const GroupIndex group = get_lane_group(origin.lane);
-  if (origin.link == kClaimSource) {
+  const LinkKey source = get_request_source(origin);
+  if (source == kClaimSource && answer.status == Status::kVersionConflict) {
+    resubmit_claim(tasks_, origin.sequence, get_claim_start_time(origin, tasks_.get_time()), group,
+                   std::get<ClaimRequest>(decode<Request>(request)));
+  } else if (source == kClaimSource) {
     client_handler_->complete_claim(origin.sequence, create_claim_result(group, answer));
-  } else if (origin.link == kReadSource) {
+  } else if (source == kReadSource) {
     client_handler_->complete_operation(origin.sequence, create_read_result(answer));
-  } else if (origin.link == kReceiptSource) {
+  } else if (source == kReceiptSource) {
     receipts_.handle_answer(origin, request, answer);
   } else if (!tasks_.handle_answer(origin, answer) && answer.grant) {
     handle_unmatched_grant(group, *answer.grant);

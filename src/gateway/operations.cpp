@@ -43,16 +43,40 @@ void read_sale(TaskRunner& runner, const TaskPointer& task, SaleId sale_id) {
                       });
 }
 
+OperationResult create_key_result(GroupIndex group, const Answer& answer) {
+  OperationResult result{answer.status};
+  if (answer.grant) {
+    result.value = create_claim_result(group, answer);
+  }
+  return result;
+}
+
 void send_key_request(TaskRunner& runner, const TaskPointer& task, const SaleRecord& record,
                       std::string_view key, const Request& request) {
   const GroupIndex group = select_key_group(record, key);
   runner.send_request(task, group, request, [&runner, task, group](const Answer& answer) {
-    OperationResult result{answer.status};
-    if (answer.grant) {
-      result.value = create_claim_result(group, answer);
-    }
-    runner.finish_task(*task, result);
+    runner.finish_task(*task, create_key_result(group, answer));
   });
+}
+
+// kVersionConflict proves a later opening, so the next attempt need not wait for the directory.
+ClaimRequest create_next_attempt(const TaskRunner& runner, ClaimRequest claim) {
+  const SaleRecord* record = runner.get_directory().find_by_id(claim.sale_id);
+  claim.opening_count =
+      std::max(claim.opening_count + 1, record == nullptr ? 0 : record->opening_count);
+  return claim;
+}
+
+void send_claim(TaskRunner& runner, const TaskPointer& task, GroupIndex group,
+                const ClaimRequest& claim) {
+  const auto handle_answer = [&runner, task, group, encoded = encode(claim)](const Answer& answer) {
+    if (answer.status == Status::kVersionConflict) {
+      send_claim(runner, task, group, create_next_attempt(runner, decode<ClaimRequest>(encoded)));
+    } else {
+      runner.finish_task(*task, create_key_result(group, answer));
+    }
+  };
+  runner.send_request(task, group, claim, handle_answer);
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const CreateSale& operation) {
@@ -143,20 +167,27 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ListSeats&
 }  // namespace
 
 void start_operation(TaskRunner& runner, RequestToken token, const Operation& operation) {
-  const TaskPointer task = runner.start_task(token, false);
+  const TaskPointer task = runner.start_task(token, false, runner.get_time());
   std::visit([&](const auto& alternative) { run_operation(runner, task, alternative); }, operation);
 }
 
 void start_unresolved_claim(TaskRunner& runner, RequestToken token, const std::string& sale,
                             const std::string& key, Quantity quantity) {
-  const TaskPointer task = runner.start_task(token, true);
+  const TaskPointer task = runner.start_task(token, true, runner.get_time());
   use_current_record(runner, task, sale, [&runner, task, key, quantity](const SaleRecord& record) {
     if (const auto refusal = find_claim_refusal(record, quantity)) {
       runner.finish_task(*task, {*refusal});
     } else {
-      send_key_request(runner, task, record, key, ClaimRequest{record.id, quantity, key});
+      send_claim(runner, task, select_key_group(record, key),
+                 {record.id, quantity, key, record.opening_count});
     }
   });
+}
+
+void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time, GroupIndex group,
+                    const ClaimRequest& claim) {
+  send_claim(runner, runner.start_task(token, true, start_time), group,
+             create_next_attempt(runner, claim));
 }
 
 std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quantity) {

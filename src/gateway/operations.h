@@ -12,6 +12,10 @@ void start_operation(TaskRunner& runner, RequestToken token, const Operation& op
 void start_unresolved_claim(TaskRunner& runner, RequestToken token, const std::string& sale,
                             const std::string& key, Quantity quantity);
 
+// Continues a claim that `group` has answered with kVersionConflict.
+void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time, GroupIndex group,
+                    const ClaimRequest& claim);
+
 // Returns the reason for which every claim of `quantity` on `record` fails, if there is one.
 [[nodiscard]] std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quantity);
 [[nodiscard]] GroupIndex select_key_group(const SaleRecord& record, std::string_view key);

@@ -1,14 +1,19 @@
 #include "gateway/task_runner.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "gateway/request_source.h"
 
 namespace tallytree {
 
-TaskPointer TaskRunner::start_task(RequestToken token, bool is_claim) {
+TaskPointer TaskRunner::start_task(RequestToken token, bool is_claim, TimePoint start_time) {
   ++unfinished_count_;
-  return tasks_.emplace_back(std::make_shared<Task>(Task{token, is_claim, now_ + kRequestTimeout}));
+  const TimePoint deadline = start_time + kRequestTimeout;
+  const auto position = std::partition_point(
+      tasks_.begin(), tasks_.end(),
+      [deadline](const TaskPointer& task) { return task->deadline <= deadline; });
+  return *tasks_.insert(position, std::make_shared<Task>(Task{token, is_claim, deadline}));
 }
 
 void TaskRunner::finish_task(Task& task, const OperationResult& result) {

@@ -11,7 +11,8 @@
 
 namespace tallytree {
 
-// One client request that takes several steps: everything but a claim on a known sale.
+// One client request that takes several steps: everything but a claim on a known sale that its
+// shard decides at the first attempt.
 struct Task {
   RequestToken token = 0;
   bool is_claim = false;
@@ -36,7 +37,9 @@ class TaskRunner {
 
   // Sets the time of the steps that follow.
   void set_time(TimePoint now) { now_ = now; }
-  [[nodiscard]] TaskPointer start_task(RequestToken token, bool is_claim);
+  [[nodiscard]] TimePoint get_time() const { return now_; }
+  // The task expires kRequestTimeout after `start_time`.
+  [[nodiscard]] TaskPointer start_task(RequestToken token, bool is_claim, TimePoint start_time);
   void finish_task(Task& task, const OperationResult& result);
 
   // Calls `step` with the answer, unless that is kOverloaded or kUnavailable and finishes the task.

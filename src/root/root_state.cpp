@@ -297,6 +297,7 @@ void RootState::change_state(SaleRecord record, SaleState state, WallTime time) 
   if (state == SaleState::kOpen || state == SaleState::kDeleted) {
     ++data_.tick.count;
   }
+  record.opening_count += state == SaleState::kOpen ? 1 : 0;
   record.has_alarm_fired = record.has_alarm_fired || state == SaleState::kSoldOut;
   record.state = state;
   record.version = get_next_version();

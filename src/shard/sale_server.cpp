@@ -42,10 +42,12 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
   } else if (must_hold_claims()) {
     ++context_.waiting_claim_count;
     held_claims_.push_back({origin, encode(Request(claim)), context_.now});
+  } else if (record_.state == SaleState::kOpen && claim.opening_count < record_.opening_count) {
+    context_.combiners.send_answer(origin, {Status::kVersionConflict});
   } else if (record_.state == SaleState::kOpen) {
     ++context_.waiting_claim_count;
     proposed_seat_count_ += claim.quantity;
-    context_.entries.append_urgent(claim);
+    context_.entries.append_urgent(LoggedClaim{claim.sale_id, claim.quantity, claim.key});
     context_.entries.push_origin(origin);
   } else if (is_state_confirmed) {
     answer_unlogged(origin, Status::kNotOpen);
@@ -55,7 +57,7 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
   return true;
 }
 
-void SaleServer::handle_applied_claim(const Origin& origin, const ClaimRequest& claim,
+void SaleServer::handle_applied_claim(const Origin& origin, const LoggedClaim& claim,
                                       const std::optional<KeyRecord>& record, bool is_new) {
   proposed_seat_count_ -= claim.quantity;
   if (!record) {

@@ -50,7 +50,7 @@ class SaleServer {
   // Returns false, with no effect, if the answer is kNotOpen and `is_state_confirmed` is false.
   bool handle_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash,
                     bool is_state_confirmed);
-  void handle_applied_claim(const Origin& origin, const ClaimRequest& claim,
+  void handle_applied_claim(const Origin& origin, const LoggedClaim& claim,
                             const std::optional<KeyRecord>& record, bool is_new);
   // Answers a claim whose key is in the ledger, now or once it has a block.
   void answer_known_key(const Origin& origin, const KeyRecord& record);

@@ -137,7 +137,7 @@ TimePoint ShardLeader::flush() {
   return std::min(settle_deadline, context_.entries.flush(replica_, context_.now));
 }
 
-void ShardLeader::handle_applied_claim(const ClaimRequest& claim,
+void ShardLeader::handle_applied_claim(const LoggedClaim& claim,
                                        const std::optional<KeyRecord>& record, bool is_new) {
   const Origin origin = context_.entries.pop_origin();
   --context_.waiting_claim_count;

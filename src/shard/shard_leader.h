@@ -54,7 +54,7 @@ class ShardLeader final : private ShardObserver {
     TimePoint deadline;
   };
 
-  void handle_applied_claim(const ClaimRequest& claim, const std::optional<KeyRecord>& record,
+  void handle_applied_claim(const LoggedClaim& claim, const std::optional<KeyRecord>& record,
                             bool is_new) override;
   void handle_applied_operation(const ShardOperation& operation) override;
 

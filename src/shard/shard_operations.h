@@ -7,6 +7,13 @@
 
 namespace tallytree {
 
+// Appends the key to the ledger, unless it is there or voided.
+struct LoggedClaim {
+  SaleId sale_id = 0;
+  Quantity quantity = 0;
+  ByteView key;
+};
+
 // Precedes a leader's first operation on a sale. No effect if the ledger exists.
 struct CreateLedger {
   SaleId sale_id = 0;
@@ -29,7 +36,7 @@ struct ReviveGap {
   IndexRange range;
 };
 
-using ShardOperation = std::variant<ClaimRequest, WrittenReceipt, SaleBlock, DeclareGap, ReviveGap,
+using ShardOperation = std::variant<LoggedClaim, WrittenReceipt, SaleBlock, DeclareGap, ReviveGap,
                                     VoidRequest, CreateLedger, DeleteLedger, RootTick>;
 
 // Returns 0, which is no sale's id, for a RootTick.

@@ -23,14 +23,14 @@ void ShardState::apply_entry(const raft::LogEntry& entry) {
   boost::container::static_vector<HashedClaim, kPrefetchCount> claims;
   for (Decoder decoder(entry.command.view); !decoder.is_empty();) {
     const bool is_claim =
-        decoder.get_remainder().front() == kVariantTag<ShardOperation, ClaimRequest>;
+        decoder.get_remainder().front() == kVariantTag<ShardOperation, LoggedClaim>;
     if (!is_claim || claims.size() == claims.capacity()) {
       apply_claims({claims.data(), claims.size()}, observer);
       claims.clear();
     }
     if (is_claim) {
       decoder.read_bytes(1);
-      HashedClaim& hashed = claims.emplace_back(HashedClaim{decoder.read<ClaimRequest>()});
+      HashedClaim& hashed = claims.emplace_back(HashedClaim{decoder.read<LoggedClaim>()});
       hashed.ledger = find_ledger(hashed.claim.sale_id);
       if (hashed.ledger != nullptr) {
         hashed.key_hash = hash_claim_key(hashed.ledger->hash_key, hashed.claim.key);

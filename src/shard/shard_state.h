@@ -18,7 +18,7 @@ class ShardObserver {
 
   [[nodiscard]] virtual raft::Term get_term() const = 0;
   // `record` is nullopt if the key is voided or the ledger is deleted.
-  virtual void handle_applied_claim(const ClaimRequest& claim,
+  virtual void handle_applied_claim(const LoggedClaim& claim,
                                     const std::optional<KeyRecord>& record, bool is_new) = 0;
   virtual void handle_applied_operation(const ShardOperation& operation) = 0;
 };
@@ -40,7 +40,7 @@ class ShardState final : public raft::StateMachine {
 
  private:
   struct HashedClaim {
-    ClaimRequest claim;
+    LoggedClaim claim;
     Ledger* ledger = nullptr;
     std::uint64_t key_hash = 0;
   };

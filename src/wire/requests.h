@@ -15,6 +15,10 @@ struct ClaimRequest {
   SaleId sale_id = 0;
   Quantity quantity = 0;
   ByteView key;
+  // At most the sale's opening_count when the gateway submitted this request. An open sale with a
+  // higher count answers a new key with kVersionConflict, because another copy of the request may
+  // have got kNotOpen.
+  std::uint32_t opening_count = 0;
 };
 
 // Consecutive ledger indexes of one sale in one shard.

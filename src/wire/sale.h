@@ -65,6 +65,8 @@ struct SaleRecord {
   WallTime sealed_at = 0;
   // Stays true when a sold-out sale is deleted.
   bool has_alarm_fired = false;
+  // The number of changes to kOpen.
+  std::uint32_t opening_count = 0;
 };
 
 // The outcome of a request, on the wire and towards clients.

@@ -80,6 +80,8 @@ void Checker::record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat) {
           "applied twice: {}/{} has {} seats", sale.name, key.key, key.seats.size());
   require(!key.refused.is_known(), "refusal is not final: {}/{} was refused and has seat {}",
           sale.name, key.key, seat);
+  require(!key.is_excluded, "{}/{} got not_open and then seat {} without another claim", sale.name,
+          key.key, seat);
   const Step start = key.claimed.get_step();
   const SeatCount earlier_seat = sale.granted_count.get_value_before(start);
   require(seat > earlier_seat, "out of order: {}/{} started after seat {} was known and got {}",

@@ -8,6 +8,8 @@ Step Checker::begin_claim(const Claim& claim) {
   SaleHistory& sale = sales_.at(claim.sale);
   KeyHistory& key = get_key(sale, claim.key);
   key.claimed.record_step(++step_);
+  ++key.pending_claim_count;
+  key.is_excluded = false;
   key.claim_time = std::min(key.claim_time, context_.get_time());
   sale.requested_count -= key.quantities.empty() ? 0 : *key.quantities.rbegin();
   key.quantities.insert(claim.quantity);
@@ -19,6 +21,10 @@ void Checker::check_claim(const Claim& claim, Step start, const ClaimResult& res
   ++step_;
   SaleHistory& sale = sales_.at(claim.sale);
   KeyHistory& key = get_key(sale, claim.key);
+  --key.pending_claim_count;
+  if (result.status != Status::kNotOpen) {
+    key.last_effective_step = step_;
+  }
   if (result.status == Status::kGranted) {
     record_grant(sale, key, result);
   }
@@ -71,6 +77,9 @@ void Checker::check_refusal(SaleHistory& sale, KeyHistory& key, Step start, Stat
     require(!sale.is_finished_before(start) &&
                 (allows_scheduled || sale.allows_pause_state(true, start)),
             "stale not_open for {}/{}", sale.name, key.key);
+    key.is_excluded = key.pending_claim_count == 0 && key.last_effective_step < start;
+    require(!key.is_excluded || !key.granted.is_known(), "{}/{} took a seat and got not_open",
+            sale.name, key.key);
     return;
   }
   key.refused.record_step(step_);

@@ -67,6 +67,7 @@ void GatewayHost::handle_exit(bool is_drained) {
   }
   for (const auto& [token, request] : std::exchange(pending_requests_, {})) {
     if (request.claim_callback) {
+      checker_.check_claim(request.claim, request.start, {.status = Status::kUnavailable});
       request.claim_callback(Status::kUnavailable);
     } else {
       request.operation_callback({Status::kUnavailable});

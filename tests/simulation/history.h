@@ -56,6 +56,11 @@ struct KeyHistory {
   Fact claimed;
   TrueTime claim_time = TrueTime::max();
   std::set<Quantity> quantities;
+  int pending_claim_count = 0;
+  // The last completion of a claim with a status other than not_open.
+  Step last_effective_step = 0;
+  // From a not_open that no other claim of the key can outlive, until the next claim starts.
+  bool is_excluded = false;
 
   Fact granted;
   std::optional<ClaimResult> grant;

@@ -161,11 +161,8 @@ void NodeHost::receive_frame(NodeId peer, ByteView frame) {
     try {
       node_->handle_frame(peer, frame, get_local_time());
     } catch (const DecodeError&) {
-      // Replicas whose group lost data can contradict each other. A root that forgot a sale reuses
-      // its id, so a shard can receive a claim for the earlier sale. No other peer is ever invalid.
-      const bool may_have_reused_id =
-          is_in_damaged_group({Role::kRoot}) && get_id().role == Role::kShard && !is_replica(peer);
-      if (!may_have_reused_id && !(is_in_damaged_group(get_id()) && is_in_damaged_group(peer))) {
+      // Replicas whose group lost data can contradict each other. No other peer is ever invalid.
+      if (!is_in_damaged_group(get_id()) || !is_in_damaged_group(peer)) {
         throw;
       }
       close_connection(peer);

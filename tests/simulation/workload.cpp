@@ -129,10 +129,14 @@ void Workload::submit_claim(const Claim& claim) {
   const SaleHistory& sale = cluster_.get_checker().get_sales().at(claim.sale);
   const auto handle_reply = [this, claim, &sale](std::optional<Status> status) {
     --unfinished_count_;
-    const bool should_retry = status
-                                  ? is_outcome_unknown(*status) || status == Status::kNotOpen ||
-                                        (status == Status::kUnknownSale && !sale.deleted.is_known())
-                                  : random_.draw_chance(50);
+    bool should_retry = false;
+    if (!status || status == Status::kNotOpen) {
+      // Only a client that gives up after not_open shows whether a delayed copy takes a seat.
+      should_retry = random_.draw_chance(status ? 70 : 50);
+    } else {
+      should_retry = is_outcome_unknown(*status) ||
+                     (status == Status::kUnknownSale && !sale.deleted.is_known());
+    }
     if (should_retry) {
       schedule_claim(draw_backoff(), claim);
     }

@@ -36,7 +36,7 @@ class ShardStateTest : public testing::Test {
 TEST_F(ShardStateTest, DeduplicatesKeysAndSkipsVoidedOnes) {
   apply(VoidRequest{kSaleId, "voided"});
   for (const ByteView key : {"a", "voided", "a", "b"}) {
-    apply(ClaimRequest{kSaleId, 3, key});
+    apply(LoggedClaim{kSaleId, 3, key});
   }
   EXPECT_EQ(find_index("a"), 0);
   EXPECT_EQ(find_index("b"), 3);
@@ -44,8 +44,8 @@ TEST_F(ShardStateTest, DeduplicatesKeysAndSkipsVoidedOnes) {
 }
 
 TEST_F(ShardStateTest, ListsSeatsAcrossBlocksAndClipsTheLastClaim) {
-  apply(ClaimRequest{kSaleId, 2, "a"});
-  apply(ClaimRequest{kSaleId, 3, "b"});
+  apply(LoggedClaim{kSaleId, 2, "a"});
+  apply(LoggedClaim{kSaleId, 3, "b"});
   apply(SaleBlock{kSaleId, {{0, 2}, 1}});
   apply(SaleBlock{kSaleId, {{2, 2}, 9}});
   apply(WrittenReceipt{kSaleId, {0, 2}});
@@ -59,7 +59,7 @@ TEST_F(ShardStateTest, ListsSeatsAcrossBlocksAndClipsTheLastClaim) {
 TEST_F(ShardStateTest, RestoresASnapshotThatLaterWritesDoNotChange) {
   constexpr SeatCount kKeyCount = 100'000;
   for (SeatCount index = 0; index < kKeyCount; ++index) {
-    apply(ClaimRequest{kSaleId, 1, "key-" + std::to_string(index)});
+    apply(LoggedClaim{kSaleId, 1, "key-" + std::to_string(index)});
     apply(SaleBlock{kSaleId, {{index, 1}, index * 2 + 1}});
   }
   apply(WrittenReceipt{kSaleId, {0, kKeyCount - 1}});
@@ -69,7 +69,7 @@ TEST_F(ShardStateTest, RestoresASnapshotThatLaterWritesDoNotChange) {
   apply(RootTick{4});
   const std::vector<SharedBytes> pieces = state.create_snapshot();
   apply(RootTick{6});
-  apply(ClaimRequest{kSaleId, 1, "later"});
+  apply(LoggedClaim{kSaleId, 1, "later"});
   apply(DeleteLedger{kSaleId});
 
   const auto loader = state.create_loader();
