@@ -60,6 +60,9 @@ class Initializer {
     if (!has_quorum(groups.front())) {
       const std::string unreachable = describe_unreachable(reports);
       const bool is_blocked = is_empty(groups.front()) && !unreachable.empty();
+      if (!is_blocked && is_empty(groups.front()) && created_groups_.empty()) {
+        check_no_known_sale();
+      }
       return is_blocked ? unreachable : advance_group(groups.front());
     }
     std::string first_reason;
@@ -85,12 +88,31 @@ class Initializer {
       }
     }
     if (is_empty(groups.front()) && has_member_with(all_reports, &NodeReport::is_initialized) &&
-        // A concurrent init may have created both between the two responses.
-        is_empty(poll_nodes(client_, std::span(replicas_).first(kReplicaCount)))) {
+        is_root_still_empty()) {
       throw std::runtime_error(
           "all root replicas are empty, but a shard is initialized; refusing to create the root "
           "again, because that could sell seats twice");
     }
+  }
+
+  // If every disk is lost, only the memory of the other nodes shows that the cluster has existed.
+  void check_no_known_sale() const {
+    std::vector<NodeId> ids = list_nodes(client_.get_cluster());
+    std::erase_if(ids, is_replica);
+    for (const NodeReport& report : poll_nodes(client_, ids)) {
+      const boost::json::value* sale_count = report.fields.if_contains("sale_count");
+      if (sale_count != nullptr && *sale_count != 0 && is_root_still_empty()) {
+        throw std::runtime_error(fmt::format(
+            "all root replicas are empty, but {} knows a sale; refusing to create the root again, "
+            "because that could sell seats twice",
+            format_node_id(report.id)));
+      }
+    }
+  }
+
+  // A concurrent init may have created the root since the previous poll.
+  [[nodiscard]] bool is_root_still_empty() const {
+    return is_empty(poll_nodes(client_, std::span(replicas_).first(kReplicaCount)));
   }
 
   std::string advance_group(Group group) {

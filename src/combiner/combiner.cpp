@@ -42,6 +42,7 @@ TimePoint Combiner::flush(TimePoint now) {
   for (const auto& [lane, receipt] : std::exchange(gone_receipts_, {})) {
     uplink_.submit_request(lane, {kOwnLink, lane}, encode(Request(receipt)), now);
   }
+  uplink_.record_witness(downlink_.get_witness());
   // Answers leave first: the children that get them are expected in the next round.
   (void)flush_downlink(now);
   const TimePoint uplink_deadline = uplink_.flush(now, downlink_.get_gather_time());

@@ -28,6 +28,10 @@ struct CreateCommand {
   std::uint64_t expected_version = 0;
   HashKey hash_key{};
   std::uint8_t shard_count = 0;
+  // Added to the new sale's id. It is random, so that a root which has lost a sale does not give
+  // its id to another. kMaxSaleNameCount offsets leave ids below 2^53, where JSON numbers are
+  // exact.
+  std::uint32_t id_offset = 0;
 };
 
 struct ControlCommand {
@@ -51,8 +55,8 @@ struct FailSaleCommand {
   SaleId sale_id = 0;
 };
 
-// The root has lost commits; a shard has seen the directory version `seen_version`. Stops every
-// unfinished sale, and refuses new ones, whose names may belong to lost sales.
+// The root has lost commits; another node has seen the directory version `seen_version`. Stops
+// every unfinished sale, and refuses new ones, whose names may belong to lost sales.
 struct FailDirectoryCommand {
   std::uint64_t seen_version = 0;
 };

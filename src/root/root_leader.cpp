@@ -25,15 +25,14 @@ RootLeader::RootLeader(const Context& context, raft::Term term)
       term_(term),
       sessions_(context.shards),
       settle_rounds_(context.state, sessions_, context.combiners),
-      unchecked_shards_(get_group_bit(context.shard_count) - 1),
+      loss_detector_(context.state, context.replica, context.shard_count,
+                     context.process_start_time),
       reads_(context.replica),
       sync_requests_(context.replica),
       confirmed_actions_(context.replica) {
   context_.state.set_observer(this);
   for (const auto& [version, record] : context_.state.get_directory().get_records()) {
-    if (record->state < SaleState::kSealed) {
-      unchecked_shards_ |= get_group_bit(record->shard_count) - 1;
-    } else if (record->state == SaleState::kSealed) {
+    if (record->state == SaleState::kSealed) {
       // The previous leader's settle round has used up an unknown part of the alarm's time.
       propose(AlarmCommand{record->id});
     }
@@ -69,6 +68,8 @@ void RootLeader::handle_shard_messages(std::uint8_t shard, LinkKey link, ByteVie
 
 TimePoint RootLeader::flush(TimePoint now) {
   confirmed_actions_.release_confirmed([](const auto& action) { action(); });
+  loss_detector_.check_witness(context_.combiners.get_witness(), now);
+  propose_detected_loss();
   publish_tick();
   settle_rounds_.end_obsolete_rounds();
   start_reads(now);
@@ -81,11 +82,12 @@ TimePoint RootLeader::flush(TimePoint now) {
   while (!queued_commands_.empty() && queued_commands_.front().deadline <= now) {
     queued_commands_.pop_front();
   }
-  if (unchecked_shards_ != 0) {
-    return settle_rounds_.get_deadline();
+  if (loss_detector_.is_checking()) {
+    return std::min(settle_rounds_.get_deadline(), loss_detector_.get_deadline());
   }
   sync_requests_.release_confirmed([this](const Origin& origin) {
-    answer_with_version(origin, has_lost_commits_ ? Status::kDataLoss : Status::kOk);
+    answer_with_version(origin,
+                        loss_detector_.has_lost_commits() ? Status::kDataLoss : Status::kOk);
   });
   propose_cut();
   for (; !queued_commands_.empty(); queued_commands_.pop_front()) {
@@ -119,7 +121,8 @@ void RootLeader::queue_creation(const Origin& origin, const CreateRequest& reque
       {origin,
        CreateCommand{context_.environment.get_wall_time(), std::string(request.name),
                      request.settings, request.expected_version,
-                     std::bit_cast<HashKey>(random_words), context_.shard_count},
+                     std::bit_cast<HashKey>(random_words), context_.shard_count,
+                     static_cast<std::uint32_t>(context_.environment.generate_random())},
        fmt::format("action=create sale={} capacity={} token={:?}", request.name,
                    request.settings.capacity, request.actor),
        now + kRequestTimeout});
@@ -168,8 +171,7 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
       !sessions_.start_session(shard, link, join.shard_term)) {
     return;
   }
-  detect_lost_commits(shard, join);
-  unchecked_shards_ &= ~get_group_bit(shard);
+  loss_detector_.check_join(shard, join);
   Welcome welcome{.join_id = join.join_id, .highest_shard_term = sessions_.get_highest_term(shard)};
   for (const auto& [sale_id, allocation] : context_.state.get_allocations()) {
     if (shard < allocation.shards.size() && allocation.shards[shard].served_length > 0) {
@@ -184,28 +186,9 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
   settle_rounds_.resend_requests(shard);
 }
 
-// Precondition: a ReadIndex that started after `join` arrived is confirmed.
-void RootLeader::detect_lost_commits(std::uint8_t shard, const Join& join) {
-  const SaleDirectory& directory = context_.state.get_directory();
-  const auto& allocations = context_.state.get_allocations();
-  std::uint64_t seen_version = join.directory_version;
-  bool has_lost_commits = seen_version > directory.get_version() ||
-                          join.logged_tick.count > context_.state.get_tick().count;
-  for (const ServedLength& served : join.served_lengths) {
-    seen_version = std::max(seen_version, served.sale_id);
-    const auto entry = allocations.find(served.sale_id);
-    has_lost_commits |= entry == allocations.end()
-                            ? directory.find_by_id(served.sale_id) == nullptr
-                            : shard < entry->second.shards.size() &&
-                                  served.length > entry->second.shards[shard].served_length;
-  }
-  if (has_lost_commits) {
-    spdlog::critical(
-        "the root has lost commits that shard {} has seen; stopping every unfinished sale and "
-        "refusing new ones",
-        shard);
-    propose(FailDirectoryCommand{seen_version});
-    has_lost_commits_ = true;
+void RootLeader::propose_detected_loss() {
+  if (const auto command = loss_detector_.take_command()) {
+    propose(*command);
     settle_rounds_.declare_lost_commits();
   }
 }

@@ -4,7 +4,7 @@
 #include <deque>
 #include <functional>
 
-#include "replica/read_queue.h"
+#include "root/loss_detector.h"
 #include "root/settle_rounds.h"
 
 namespace tallytree {
@@ -21,6 +21,7 @@ class RootLeader final : private RootObserver {
     Downlink& shards;
     // The number of shards that a new sale uses.
     std::uint8_t shard_count;
+    TimePoint process_start_time;
   };
 
   RootLeader(const Context& context, raft::Term term);
@@ -51,7 +52,7 @@ class RootLeader final : private RootObserver {
   void answer_with_version(const Origin& origin, Status status);
   void handle_session_message(std::uint8_t shard, LinkKey link, const ShardMessage& message);
   void complete_join(std::uint8_t shard, LinkKey link, const Join& join);
-  void detect_lost_commits(std::uint8_t shard, const Join& join);
+  void propose_detected_loss();
   void start_reads(TimePoint now);
   void propose_cut();
   [[nodiscard]] TimePoint propose_opening(TimePoint now);
@@ -63,10 +64,7 @@ class RootLeader final : private RootObserver {
   raft::Term term_;
   ShardSessions sessions_;
   SettleRounds settle_rounds_;
-  // If the root has lost commits, only a shard can know. No seat is granted, no tick is proposed,
-  // and no sale is changed or called unknown, until every shard has joined in this term.
-  GroupMask unchecked_shards_ = 0;
-  bool has_lost_commits_ = context_.state.has_lost_commits();
+  LossDetector loss_detector_;
   boost::container::flat_map<std::pair<SaleId, std::uint8_t>, Report> reports_;
   std::uint32_t cut_count_ = 0;
   std::vector<SaleId> sealed_sales_;

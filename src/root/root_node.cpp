@@ -11,6 +11,7 @@ RootNode::RootNode(const TreeConfig& config, const raft::ReplicaConfig& replica_
     : ReplicaNode(replica_config, environment, store, member, now),
       environment_(environment),
       shard_count_(config.shard_count),
+      start_time_(now),
       shards_(environment, *this) {}
 
 void RootNode::handle_connect(NodeId peer, TimePoint now) {
@@ -47,7 +48,7 @@ void RootNode::change_leadership(std::optional<raft::Term> term, TimePoint /*now
   leader_.reset();
   if (term) {
     leader_.emplace(RootLeader::Context{environment_, get_replica(), state_, get_combiners(),
-                                        shards_, shard_count_},
+                                        shards_, shard_count_, start_time_},
                     *term);
   }
 }

@@ -8,8 +8,8 @@ namespace {
 
 constexpr std::size_t kSnapshotPieceSize = std::size_t{1} << 20U;
 constexpr std::uint64_t kEstimatedRecordSize = 256;
-// Exceeds every version that any node can have seen beyond the one that a shard reported.
-constexpr std::uint64_t kLostVersionMargin = std::uint64_t{1} << 32U;
+// Exceeds every version that any node can have seen beyond the one that was reported.
+constexpr std::uint64_t kLostVersionMargin = std::uint64_t{1} << 53U;
 
 // The first snapshot piece. Each later piece is a sequence of SaleSnapshots.
 struct SnapshotHeader {
@@ -133,7 +133,7 @@ std::unique_ptr<raft::SnapshotLoader> RootState::create_loader() {
 }
 
 void RootState::apply_command(const CutCommand& command) {
-  data_.last_grant_time = std::max(data_.last_grant_time, command.time);
+  data_.last_grant_time = std::max(data_.last_grant_time + 1, command.time);
   for (const ShardReport& report : command.reports) {
     serve_report(report);
   }
@@ -249,6 +249,7 @@ Status RootState::create_sale(const CreateCommand& command) {
       data_.directory.get_records().size() >= kMaxSaleNameCount) {
     return Status::kTooManySales;
   }
+  data_.directory.advance_version(get_next_version() - 1 + command.id_offset);
   const SaleId id = get_next_version();
   data_.allocations[id].shards.resize(command.shard_count);
   change_state({.id = id,

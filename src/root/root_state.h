@@ -46,6 +46,10 @@ class RootState final : public raft::StateMachine {
   [[nodiscard]] bool has_open_sale() const { return data_.open_sale_count > 0; }
   // Counts the TickCommands and the changes of a sale to kOpen or kDeleted.
   [[nodiscard]] RootTick get_tick() const { return data_.tick; }
+  // No node has a Witness that is ahead of this one, unless commits are lost or not yet applied.
+  [[nodiscard]] Witness get_witness() const {
+    return {data_.directory.get_version(), data_.last_grant_time};
+  }
   [[nodiscard]] std::optional<WallTime> get_next_opening_time() const;
 
   void apply_entry(const raft::LogEntry& entry) override;
@@ -63,7 +67,7 @@ class RootState final : public raft::StateMachine {
     std::set<std::pair<WallTime, SaleId>> scheduled_sales;
     std::size_t open_sale_count = 0;
     RootTick tick;
-    // Keeps granted_at from decreasing when a leader's clock is behind its predecessor's.
+    // Increases with every cut, even if a leader's clock is behind its predecessor's.
     WallTime last_grant_time = 0;
     bool has_lost_commits = false;
   };

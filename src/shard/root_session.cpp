@@ -9,6 +9,16 @@ constexpr std::size_t kMaxDeferredRequestCount = 500'000;
 
 }  // namespace
 
+RootSession::RootSession(Uplink& uplink, Environment& environment, const ShardState& state,
+                         raft::Term term)
+    : uplink_(uplink), environment_(environment), term_(term) {
+  for (const auto& [sale_id, ledger] : state.get_ledgers()) {
+    if (ledger->get_served_length() < ledger->keys.get_length()) {
+      inherited_lengths_.push_back({sale_id, ledger->keys.get_length()});
+    }
+  }
+}
+
 bool RootSession::accept_welcome(const Welcome& welcome) {
   if (welcome.join_id != join_id_ || session_number_ != uplink_.get_session_number()) {
     return false;
@@ -50,6 +60,7 @@ void RootSession::flush(const ShardState& state, TimePoint now) {
     for (const auto& [sale_id, ledger] : state.get_ledgers()) {
       join.served_lengths.push_back({sale_id, ledger->get_served_length()});
     }
+    join.inherited_lengths = inherited_lengths_;
     uplink_.get_outgoing_messages().clear();
     append_alternative<ShardMessage>(uplink_.get_outgoing_messages(), join);
   }

@@ -18,8 +18,8 @@ class RootSession {
     std::uint64_t barrier_number = 0;
   };
 
-  RootSession(Uplink& uplink, Environment& environment, raft::Term term)
-      : uplink_(uplink), environment_(environment), term_(term) {}
+  // `state` is that at the start of `term`.
+  RootSession(Uplink& uplink, Environment& environment, const ShardState& state, raft::Term term);
 
   // Returns true between a Welcome and the next change of root leader or connection.
   [[nodiscard]] bool is_established() const {
@@ -48,6 +48,7 @@ class RootSession {
   Uplink& uplink_;
   Environment& environment_;
   raft::Term term_;
+  std::vector<ServedLength> inherited_lengths_;
   std::optional<std::uint64_t> session_number_;
   std::uint64_t join_id_ = 0;
   bool is_welcomed_ = false;

@@ -39,7 +39,7 @@ ShardLeader::ShardLeader(const Dependencies& dependencies, std::uint8_t shard, r
       directory_(dependencies.root.get_directory()),
       context_{
           shard, term, now, now, dependencies.combiners, {}, ReadQueue<UnloggedClaim>(replica_)},
-      root_(dependencies.root, dependencies.environment, term),
+      root_(dependencies.root, dependencies.environment, state_, term),
       confirmed_actions_(replica_) {
   state_.set_observer(this);
 }

@@ -68,6 +68,8 @@ void Downlink::handle_frame(NodeId child, ByteView frame, TimePoint now) {
   }
   state.is_seeking_leader = header.is_seeking_leader;
   state.receive_time = now;
+  witness_.merge(header.witness);
+  witness_.merge({.directory_version = header.directory_version});
   if (child.role == Role::kShard ? !decoder.is_empty() : !header.messages.empty()) {
     throw DecodeError("a shard sends messages only, and every other child requests only");
   }

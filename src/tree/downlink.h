@@ -53,6 +53,9 @@ class Downlink {
   // Returns until when, as of the last flush, a child's reply to its round's answers is expected.
   [[nodiscard]] TimePoint get_gather_time() const { return gather_time_; }
 
+  // Covers every frame that this node has received from a child.
+  [[nodiscard]] const Witness& get_witness() const { return witness_; }
+
   struct ChildCounts {
     std::size_t known = 0;  // Includes the children that have disconnected.
     std::size_t connected = 0;
@@ -112,6 +115,7 @@ class Downlink {
   std::vector<Child> children_;
   boost::container::flat_map<NodeId, std::size_t> child_indexes_;
   TimePoint gather_time_ = TimePoint::min();
+  Witness witness_;
   std::vector<ByteView> requests_;
   Bytes frame_;
 };

@@ -62,6 +62,9 @@ void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
     if (is_claim_lane(run.lane) && std::exchange(candidate.is_awaited, false)) {
       candidate.expects_reply = sender_.is_in_rounds() && !is_replica(parent);
     }
+    if (run.answer.grant) {
+      record_witness({.grant_time = run.answer.grant->granted_at});
+    }
     lanes_.get_lanes()[run.lane].complete_run(run, handler_, now);
   }
   if (header.directory_update) {

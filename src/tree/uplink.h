@@ -32,6 +32,9 @@ class Uplink {
   // Calls the handler with exactly one answer, which is kOverloaded, at once, if the lane is full.
   void submit_request(LaneIndex lane, const Origin& origin, ByteView request, TimePoint now);
 
+  // Adds what this node's children have seen to its next frames.
+  void record_witness(const Witness& witness) { sender_.record_witness(witness); }
+
   // For a shard's link to the root. A follower disables it, so that it takes no budget. Messages go
   // to the active parent; a new session number means that earlier ones may be lost in both
   // directions, and that the unsent ones were discarded.

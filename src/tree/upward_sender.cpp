@@ -136,6 +136,7 @@ void UpwardSender::send_frame(Route& route, RequestLane::ParentIndex parent, Tim
                               ? static_cast<std::uint32_t>(round_clock_.get_timeout() / 1us)
                               : 0,
       .is_seeking_leader = is_seeking_leader(route),
+      .witness = witness_,
       .messages = candidate.is_active ? ByteView(outgoing_messages_) : ByteView()};
   candidate.link.record_probe(header.is_seeking_leader);
   frame_.clear();

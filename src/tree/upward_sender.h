@@ -26,6 +26,7 @@ class UpwardSender {
   // While disabled, every link is a backup link.
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
   [[nodiscard]] bool is_enabled() const { return is_enabled_; }
+  void record_witness(const Witness& witness) { witness_.merge(witness); }
   // These go to the active parent with the next frame.
   [[nodiscard]] Bytes& get_outgoing_messages() { return outgoing_messages_; }
 
@@ -47,6 +48,7 @@ class UpwardSender {
   bool has_started_round_ = false;
   bool is_holding_claims_ = false;
   bool is_enabled_ = true;
+  Witness witness_;
   Bytes outgoing_messages_;
   Bytes frame_;
 };

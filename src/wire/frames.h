@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "wire/requests.h"
+#include "wire/witness.h"
 
 namespace tallytree {
 
@@ -43,6 +44,7 @@ struct UpHeader {
   std::uint32_t round_timeout_us = 0;
   // Towards a replica: the child reaches no leader of that replica's group.
   bool is_seeking_leader = false;
+  Witness witness;
   // Consecutive ShardMessages; empty on other links.
   ByteView messages;
 };

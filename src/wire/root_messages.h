@@ -42,6 +42,9 @@ struct Join {
   std::uint64_t directory_version = 0;
   RootTick logged_tick;
   std::vector<ServedLength> served_lengths;
+  // The ledgers that had keys without a block when this leader's term began, with their lengths at
+  // that time. An earlier leader may have delivered blocks for those keys.
+  std::vector<ServedLength> inherited_lengths;
 };
 
 // A request for a block. Both lengths are cumulative and committed, so a report is idempotent.

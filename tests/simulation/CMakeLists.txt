@@ -13,7 +13,7 @@ target_link_libraries(cluster_simulation PRIVATE tallytree_combiner tallytree_ga
 set(required_events
     claim.closed claim.data_loss claim.key_reused claim.not_open claim.overloaded claim.sold_out claim.unavailable
     claim.voided delete.ok disk.snapshot_installed disk.unsynced_writes_lost drain.completed
-    fault.root_rollback mode.peak read.with_gaps read.with_unconfirmed)
+    fault.recent_rollback fault.root_rollback mode.peak read.with_gaps read.with_unconfirmed)
 if(NOT TALLYTREE_SANITIZERS)
   add_test(NAME simulation.seeds
            COMMAND cluster_simulation --count 5000 --jobs 4 --require ${required_events})

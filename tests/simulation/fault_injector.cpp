@@ -13,6 +13,8 @@ constexpr Duration kMaxSilentCloseDelay = 3s;
 constexpr Duration kBlockLoggingDelay = 150ms;
 // Covers the root's tick interval, a tick's way to the shards and one claim, without faults.
 constexpr Duration kDetectableBackupAge = 400ms;
+// Covers the restart of the root and the commit that records a loss, without faults.
+constexpr Duration kWitnessDelay = 1500ms;
 constexpr Duration kBackupInterval = 50ms;
 
 }  // namespace
@@ -232,28 +234,29 @@ void FaultInjector::inject_reset(Duration duration) {
 void FaultInjector::schedule_data_loss() {
   const Duration delay = draw_busy_time(random_, context_.scenario);
   const bool is_root = random_.draw_chance(50);
-  if (is_root && random_.draw_chance(50)) {
+  if (is_root && random_.draw_chance(66)) {
     first_fault_time_ = TrueTime::max();
+    has_witnesses_ = random_.draw_chance(50);
     return poll_root_rollback(0);
   }
   const auto& groups = cluster_.get_groups();
   const Cluster::Group& group = groups[is_root ? 0 : 1 + random_.draw_index(groups.size() - 1)];
   context_.scheduler.schedule_after(delay, [this, &group] { inject_data_loss(group); });
-  // A restored disk can have the root's latest tick. Only a shard leader's memory then reveals the
-  // loss, until its blocks are logged, so no other fault may occur; see docs/guarantees.md.
+  // A restored disk can have the root's latest tick. Only the memory of other nodes then reveals
+  // the loss, until its blocks are logged, so no other fault may occur; see docs/guarantees.md.
   if (is_root) {
     first_fault_time_ = context_.get_time() + delay + kBlockLoggingDelay;
   }
 }
 
-// Restores the root right after the first grant that ends a period without any, because only a tick
-// can reveal that loss.
+// Restores the root right after the first grant that ends a period without any, because no shard
+// has logged a block then. Only a tick can reveal that loss, or a witness if the disks are recent.
 void FaultInjector::poll_root_rollback(std::uint64_t previous_grant_count) {
   const TrueTime now = context_.get_time();
   const auto entry = context_.statistics.counts.find("claim.granted");
   const std::uint64_t grant_count = entry == context_.statistics.counts.end() ? 0 : entry->second;
   if (grant_count != previous_grant_count) {
-    const auto end = root_backups_.upper_bound(now - kDetectableBackupAge);
+    const auto end = root_backups_.upper_bound(has_witnesses_ ? now : now - kDetectableBackupAge);
     if (end != root_backups_.begin()) {
       return inject_root_rollback(std::prev(end)->second);
     }
@@ -272,12 +275,16 @@ void FaultInjector::poll_root_rollback(std::uint64_t previous_grant_count) {
 
 void FaultInjector::inject_root_rollback(const std::vector<raft::MemoryLogStore::Disk>& backups) {
   context_.has_lost_data = true;
-  first_fault_time_ = context_.get_time();
+  first_fault_time_ = context_.get_time() + (has_witnesses_ ? kWitnessDelay : 0ns);
   context_.damaged_replica = {Role::kRoot};
-  context_.statistics.record_event("fault.root_rollback");
-  context_.trace_event("data loss: every node stops, and the root gets three old disks");
+  context_.statistics.record_event(has_witnesses_ ? "fault.recent_rollback"
+                                                  : "fault.root_rollback");
+  context_.trace_event("data loss: every {} stops, and the root gets three old disks",
+                       has_witnesses_ ? "replica" : "node");
   for (NodeHost* host : cluster_.get_hosts()) {
-    host->kill_process(0ns, random_.draw_element<Duration>({1ms, 100ms}));
+    if (!has_witnesses_ || is_replica(host->get_id())) {
+      host->kill_process(0ns, random_.draw_element<Duration>({1ms, 100ms}));
+    }
   }
   for (std::size_t index = 0; index < backups.size(); ++index) {
     cluster_.get_groups().front()[index]->restore_disk(backups[index]);

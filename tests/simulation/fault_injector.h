@@ -51,6 +51,8 @@ class FaultInjector {
   Cluster& cluster_;
   bool is_active_ = false;
   TrueTime first_fault_time_{};
+  // Whether the combiners and gateways survive a rollback of the root.
+  bool has_witnesses_ = false;
   // The root's disks at times since the last grant.
   std::map<TrueTime, std::vector<raft::MemoryLogStore::Disk>> root_backups_;
   std::uint64_t undo_count_ = 0;

@@ -117,6 +117,23 @@ TEST_F(RootStateTest, CountsTicksOpeningsAndDeletions) {
   EXPECT_EQ(state.get_tick().count, 4);
 }
 
+TEST_F(RootStateTest, AddsTheRandomOffsetToASaleId) {
+  apply(CreateCommand{.name = "tour", .settings = {2}, .shard_count = 1, .id_offset = 700});
+  EXPECT_EQ(get_sale().id, 701);
+  EXPECT_EQ(get_sale().version, 701);
+  create_sale("encore", {2});
+  EXPECT_EQ(get_sale("encore").id, 702);
+}
+
+TEST_F(RootStateTest, AdvancesTheWitnessWithEveryCutAtAConstantWallTime) {
+  create_sale("tour", {10});
+  report_length(0, 1);
+  const Witness earlier = state.get_witness();
+  report_length(0, 2);
+  EXPECT_TRUE(state.get_witness().is_ahead_of(earlier));
+  EXPECT_FALSE(earlier.is_ahead_of(state.get_witness()));
+}
+
 TEST_F(RootStateTest, ContinuesFromASnapshot) {
   create_sale("tour", {10});
   report_length(0, 4);
