@@ -73,6 +73,18 @@ def test_init_refuses_an_empty_root_beside_initialized_shards(cluster):
     assert "the group root is not initialized" in cluster.run_command("status", check=False).stdout
 
 
+def test_init_refuses_empty_disks_while_a_node_knows_a_sale(cluster):
+    cluster.claim_seat(cluster.create_sale(10), "fan")
+    replicas = cluster.list_nodes("root") + cluster.list_nodes("shard")
+    cluster.kill_nodes(*replicas)
+    for node_id in replicas:
+        shutil.rmtree(cluster.get_data_directory(node_id))
+    cluster.start_nodes(*replicas)
+    result = cluster.run_command("init", check=False)
+    assert result.returncode == 1 and "knows a sale" in result.stderr
+    assert "the group root is not initialized" in cluster.run_command("status", check=False).stdout
+
+
 def test_status_reports_failures_and_what_is_safe_to_stop(cluster):
     def list_unsafe_nodes():
         return [node_id for node_id in cluster.nodes if cluster.run_command(
