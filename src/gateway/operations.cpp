@@ -85,10 +85,13 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const CreateSale
       const SaleRecord* record = runner.get_directory().find_by_name(operation.sale);
       if (status == Status::kVersionConflict) {
         run_operation(runner, task, operation);
-      } else if (record != nullptr && (status == Status::kOk || status == Status::kCreated)) {
+      } else if (status != Status::kOk && status != Status::kCreated) {
+        runner.finish_task(*task, {status});
+      } else if (record != nullptr) {
         runner.finish_task(*task, {status, *record});
       } else {
-        runner.finish_task(*task, {status});
+        // The sale has been deleted and compacted since.
+        runner.finish_task(*task, {Status::kUnavailable});
       }
     });
   };

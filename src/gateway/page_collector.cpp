@@ -96,7 +96,8 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
 
   TaskRunner& runner_;
   TaskPointer task_;
-  const SaleRecord& record_;
+  // A copy, because the directory may compact the sale.
+  SaleRecord record_;
   SeatCount limit_;
   bool is_gaps_only_;
   bool is_sparse_ = false;

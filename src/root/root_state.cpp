@@ -89,6 +89,7 @@ void RootState::Data::store_record(SaleRecord record) {
   }
   directory.advance_version(record.version);
   directory.store_record(std::move(record));
+  directory.compact_deleted_records();
 }
 
 std::optional<WallTime> RootState::get_next_opening_time() const {
@@ -108,16 +109,16 @@ std::vector<SharedBytes> RootState::create_snapshot() const {
   std::vector<SharedBytes> pieces = {share_bytes(encode(SnapshotHeader{
       data_.directory.get_version(), data_.last_grant_time, data_.has_lost_commits, data_.tick}))};
   Bytes piece;
-  for (const auto& [version, record] : data_.directory.get_records()) {
-    SaleSnapshot sale{*record};
-    if (const auto entry = data_.allocations.find(record->id); entry != data_.allocations.end()) {
+  data_.directory.visit_records([&](const SaleRecord& record) {
+    SaleSnapshot sale{record};
+    if (const auto entry = data_.allocations.find(record.id); entry != data_.allocations.end()) {
       sale.allocation = entry->second;
     }
     append_encoded(piece, sale);
     if (piece.size() >= kSnapshotPieceSize) {
       pieces.push_back(share_bytes(std::exchange(piece, {})));
     }
-  }
+  });
   if (!piece.empty()) {
     pieces.push_back(share_bytes(std::move(piece)));
   }
@@ -125,7 +126,7 @@ std::vector<SharedBytes> RootState::create_snapshot() const {
 }
 
 std::uint64_t RootState::estimate_snapshot_size() const {
-  return data_.directory.get_records().size() * kEstimatedRecordSize;
+  return data_.directory.get_name_count() * kEstimatedRecordSize;
 }
 
 std::unique_ptr<raft::SnapshotLoader> RootState::create_loader() {
@@ -246,7 +247,7 @@ Status RootState::create_sale(const CreateCommand& command) {
     return Status::kDataLoss;
   }
   if (data_.directory.get_live_count() >= kMaxLiveSaleCount ||
-      data_.directory.get_records().size() >= kMaxSaleNameCount) {
+      data_.directory.get_name_count() >= kMaxSaleNameCount) {
     return Status::kTooManySales;
   }
   data_.directory.advance_version(get_next_version() - 1 + command.id_offset);

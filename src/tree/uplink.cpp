@@ -22,7 +22,9 @@ std::size_t get_window(const ParentLink& link) {
 }  // namespace
 
 Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler& handler)
-    : handler_(handler), sender_(config, environment, lanes_, directory_) {
+    : handler_(handler),
+      directory_(config.id.role),
+      sender_(config, environment, lanes_, directory_) {
   const Duration hedge_delay = config.parents.empty() ? Duration() : config.tuning.hedge_delay;
   for (const NodeId peer : list_dialed_peers(config)) {
     if (is_same_group(peer, config.id)) {
@@ -177,6 +179,8 @@ void Uplink::start_session() {
 }
 
 void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
+  directory_.extract_deletions(
+      update, [this](const SaleRecord& record) { handler_.handle_sale_change(record); });
   std::vector<const SaleRecord*> changed_records;
   for (SaleRecord& record : link.assemble_update(update)) {
     if (const SaleRecord* stored = directory_.store_record(std::move(record))) {
@@ -189,6 +193,7 @@ void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
   for (const SaleRecord* record : changed_records) {
     handler_.handle_sale_change(*record);
   }
+  directory_.compact_deleted_records();
 }
 
 void Uplink::hedge_requests(Route& route, TimePoint now) {

@@ -84,6 +84,26 @@ TEST_F(RootStateTest, DeletesOnlyAFinishedSaleAndNeverReusesItsName) {
   EXPECT_EQ(create_sale("tour", {2}), Status::kSaleExists);
 }
 
+TEST_F(RootStateTest, KeepsTheNamesOfCompactedSalesAcrossASnapshot) {
+  constexpr std::size_t kSaleCount = 2 * SaleDirectory::kRetainedDeletionCount;
+  for (std::size_t number = 0; number < kSaleCount; ++number) {
+    const std::string name = std::to_string(number);
+    create_sale(name, {2});
+    for (const SaleAction action : {SaleAction::kClose, SaleAction::kDelete}) {
+      apply(ControlCommand{0, get_sale(name).id, action, get_sale(name).version});
+    }
+  }
+  const auto loader = state.create_loader();
+  for (const SharedBytes& piece : state.create_snapshot()) {
+    loader->add_piece(piece.view);
+  }
+  loader->finish();
+  EXPECT_EQ(state.get_directory().get_records().size(), SaleDirectory::kRetainedDeletionCount);
+  for (std::size_t number = 0; number < kSaleCount; ++number) {
+    ASSERT_EQ(create_sale(std::to_string(number), {2}), Status::kSaleExists);
+  }
+}
+
 TEST_F(RootStateTest, OpensSalesWithOneTimeInOneEntry) {
   create_sale("tour", {2, 1, 50});
   create_sale("encore", {2, 1, 70});

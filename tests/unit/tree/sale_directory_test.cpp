@@ -1,6 +1,7 @@
 #include "tree/sale_directory.h"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include "tree/parent_link.h"
 
@@ -10,6 +11,65 @@ namespace {
 SaleRecord create_record(SaleId id, std::uint64_t version) {
   return {id, version, "sale-" + std::to_string(id), {.capacity = 1}, SaleState::kOpen, {}, 1};
 }
+
+constexpr SaleId kRetainedCount = SaleDirectory::kRetainedDeletionCount;
+
+SaleRecord create_deletion(SaleId id, std::uint64_t version) {
+  SaleRecord record = create_record(id, version);
+  record.state = SaleState::kDeleted;
+  record.has_alarm_fired = true;
+  return record;
+}
+
+// Stores one change as the root does.
+void store_change(SaleDirectory& directory, const SaleRecord& record) {
+  directory.advance_version(record.version);
+  directory.store_record(record);
+  directory.compact_deleted_records();
+}
+
+// Creates and deletes `count` sales. Each id is the version of the sale's creation.
+void delete_new_sales(SaleDirectory& directory, SaleId count) {
+  for (; count > 0; --count) {
+    const SaleId id = directory.get_version() + 1;
+    store_change(directory, create_record(id, id));
+    store_change(directory, create_deletion(id, id + 1));
+  }
+}
+
+// Passes updates from a parent to a child as Downlink and Uplink do.
+struct Subscription {
+  Subscription(const SaleDirectory& parent_directory, SaleDirectory& child_directory)
+      : parent(parent_directory), child(child_directory), cursor(child.get_version()) {}
+
+  // Returns true if the part completes an update.
+  bool transfer_part() {
+    DirectoryUpdate update = parent.create_update(cursor);
+    child.extract_deletions(update,
+                            [this](const SaleRecord& record) { changes.push_back(record); });
+    for (const SaleRecord& record : link.assemble_update(update)) {
+      if (child.store_record(record) != nullptr) {
+        changes.push_back(record);
+      }
+    }
+    if (update.version) {
+      child.advance_version(*update.version);
+    }
+    child.compact_deleted_records();
+    return update.version.has_value();
+  }
+
+  void transfer_update() {
+    while (!transfer_part()) {
+    }
+  }
+
+  const SaleDirectory& parent;
+  SaleDirectory& child;
+  std::uint64_t cursor;
+  ParentLink link{{}};
+  std::vector<SaleRecord> changes;
+};
 
 TEST(SaleDirectoryTest, IgnoresAnOlderVersion) {
   SaleDirectory directory;
@@ -35,6 +95,82 @@ TEST(SaleDirectoryTest, ReleasesALargeUpdateOnlyWhenItIsComplete) {
   update = directory.create_update(cursor);
   EXPECT_EQ(update.version, kSaleCount);
   EXPECT_EQ(link.assemble_update(update).size(), kSaleCount);
+}
+
+TEST(SaleDirectoryTest, BoundsTheMemoryOfADeletedSaleByRole) {
+  constexpr std::size_t kSaleCount = 50'000;
+  const auto get_heap_size = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  for (const auto& [role, max_size] : {std::pair<Role, std::size_t>{Role::kGateway, 1},
+                                       {Role::kShard, 20},
+                                       {Role::kCombiner, 32},
+                                       {Role::kRoot, 90}}) {
+    SaleDirectory directory(role);
+    delete_new_sales(directory, 2 * kRetainedCount);
+    const std::size_t initial_size = get_heap_size();
+    delete_new_sales(directory, kSaleCount);
+    EXPECT_LE(get_heap_size(), initial_size + max_size * kSaleCount) << format_role(role);
+    EXPECT_EQ(directory.get_records().size(), kRetainedCount);
+  }
+}
+
+TEST(SaleDirectoryTest, RootAndShardRecognizeACompactedSale) {
+  SaleDirectory root(Role::kRoot);
+  SaleDirectory shard(Role::kShard);
+  delete_new_sales(root, 2 * kRetainedCount);
+  Subscription(root, shard).transfer_update();
+  EXPECT_EQ(root.find_by_name("sale-1")->state, SaleState::kDeleted);
+  EXPECT_EQ(root.get_name_count(), 2 * kRetainedCount);
+  for (const SaleDirectory* directory : {&root, &shard}) {
+    EXPECT_EQ(directory->find_by_id(1)->state, SaleState::kDeleted);
+    EXPECT_EQ(directory->find_by_id(2), nullptr);
+  }
+}
+
+TEST(SaleDirectoryTest, LaggingChildLearnsACompactedDeletionAndItsAlarm) {
+  SaleDirectory combiner(Role::kCombiner);
+  SaleDirectory gateway(Role::kGateway);
+  store_change(combiner, create_record(1, 1));
+  store_change(combiner, create_record(2, 2));
+  Subscription(combiner, gateway).transfer_update();
+  store_change(combiner, create_deletion(1, 3));
+  store_change(combiner, create_record(4, 4));
+  delete_new_sales(combiner, 10'000);
+
+  Subscription subscription(combiner, gateway);
+  subscription.transfer_update();
+  ASSERT_EQ(subscription.changes.size(), 10'002);
+  EXPECT_EQ(subscription.changes.front().name, "sale-1");
+  EXPECT_EQ(subscription.changes.front().state, SaleState::kDeleted);
+  EXPECT_TRUE(subscription.changes.front().has_alarm_fired);
+  EXPECT_EQ(gateway.find_by_name("sale-1"), nullptr);
+  EXPECT_EQ(gateway.get_live_count(), 2);
+  EXPECT_EQ(gateway.get_version(), combiner.get_version());
+}
+
+TEST(SaleDirectoryTest, LaggingParentDoesNotRestoreACompactedSale) {
+  SaleDirectory lagging_parent;
+  SaleDirectory parent;
+  store_change(lagging_parent, create_record(1, 1));
+  delete_new_sales(parent, 10'000);
+  for (const Role role : {Role::kShard, Role::kCombiner, Role::kGateway}) {
+    for (const bool is_update_complete : {false, true}) {
+      SaleDirectory child(role);
+      Subscription lagging_subscription(lagging_parent, child);
+      Subscription subscription(parent, child);
+      ASSERT_FALSE(subscription.transfer_part());
+      EXPECT_EQ(child.get_records().size(), kRetainedCount);
+      if (is_update_complete) {
+        subscription.transfer_update();
+      }
+      lagging_subscription.transfer_update();
+      EXPECT_TRUE(lagging_subscription.changes.empty());
+      EXPECT_EQ(child.is_synchronized(), is_update_complete);
+      subscription.transfer_update();
+      EXPECT_TRUE(child.is_synchronized());
+      EXPECT_EQ(child.get_live_count(), 0);
+      EXPECT_EQ(subscription.changes.size(), 10'000);
+    }
+  }
 }
 
 }  // namespace
