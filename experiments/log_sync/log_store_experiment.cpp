@@ -36,6 +36,7 @@ struct ByteCounter final : raft::LogVisitor {
   void begin_snapshot(raft::LogIndex /*last_index*/, raft::Term /*last_term*/) override {}
   void visit_snapshot_piece(SharedBytes piece) override { byte_count += piece.view.size(); }
   void end_snapshot() override {}
+  void abandon_snapshot() override {}
   void visit_write(raft::LogWrite write) override {
     for (const raft::LogEntry& entry : write.entries) {
       byte_count += entry.command.view.size();

@@ -26,6 +26,8 @@ class ReplayVisitor final : public LogVisitor {
     log_.reset_to_snapshot(snapshot_position_);
   }
 
+  void abandon_snapshot() override { loader_.reset(); }
+
   void visit_write(LogWrite write) override {
     hard_state_ = write.hard_state.value_or(hard_state_);
     for (LogEntry& entry : write.entries) {

@@ -52,6 +52,8 @@ class LogVisitor {
   virtual void begin_snapshot(LogIndex last_index, Term last_term) = 0;
   virtual void visit_snapshot_piece(SharedBytes piece) = 0;
   virtual void end_snapshot() = 0;
+  // Replaces end_snapshot if the rest of the snapshot is damaged. The store then has no snapshot.
+  virtual void abandon_snapshot() = 0;
   // `write` has no installed_snapshot and no entry at or below the snapshot's last_index.
   virtual void visit_write(LogWrite write) = 0;
 };

@@ -1,6 +1,7 @@
 #include "shard/ledger_snapshot.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 namespace tallytree {
@@ -41,7 +42,7 @@ class LedgerLoader final : public raft::SnapshotLoader {
     if (remaining_chunk_count_ > 0) {
       --remaining_chunk_count_;
       for (Decoder decoder(piece); !decoder.is_empty();) {
-        add_record(decoder.read<KeyRecord>());
+        add_records(decoder);
       }
       return;
     }
@@ -56,13 +57,21 @@ class LedgerLoader final : public raft::SnapshotLoader {
   void finish() override { install_(std::move(ledgers_), root_tick_); }
 
  private:
-  void add_record(const KeyRecord& record) {
-    if (!is_valid_key(record.key) || record.quantity == 0 ||
-        record.first_index != ledger_->keys.get_length()) {
-      throw DecodeError("shard snapshot has an invalid key record");
+  // Adds one batch, whose cache misses overlap.
+  void add_records(Decoder& decoder) {
+    boost::container::static_vector<std::pair<KeyRecord, std::uint64_t>, kPrefetchCount> batch;
+    while (!decoder.is_empty() && batch.size() < kPrefetchCount) {
+      const auto record = decoder.read<KeyRecord>();
+      batch.emplace_back(record, hash_claim_key(ledger_->hash_key, record.key));
+      ledger_->keys.prefetch_key(batch.back().second);
     }
-    ledger_->keys.insert_key(hash_claim_key(ledger_->hash_key, record.key), record.key,
-                             record.quantity);
+    for (const auto& [record, key_hash] : batch) {
+      if (!is_valid_key(record.key) || record.quantity == 0 ||
+          record.first_index != ledger_->keys.get_length()) {
+        throw DecodeError("shard snapshot has an invalid key record");
+      }
+      ledger_->keys.insert_key(key_hash, record.key, record.quantity);
+    }
   }
 
   void add_content(const LedgerHeader& header) {

@@ -70,7 +70,11 @@ bool File::try_lock() const {
 }
 
 void File::read_at(std::uint64_t offset, std::span<char> output) const {
-  while (!output.empty()) {
+  read_at_least(offset, output, output.size());
+}
+
+void File::read_at_least(std::uint64_t offset, std::span<char> output, std::size_t min_size) const {
+  for (const std::uint64_t end_offset = offset + min_size; offset < end_offset;) {
     const ssize_t size =
         pread(descriptor_, output.data(), output.size(), static_cast<off_t>(offset));
     if (size > 0) {
@@ -122,8 +126,6 @@ void File::sync_all() const {
     report_failure("fsync", errno);
   }
 }
-
-void File::drop_cached_pages() const { posix_fadvise(descriptor_, 0, 0, POSIX_FADV_DONTNEED); }
 
 void File::report_failure(std::string_view operation, int error_number) const {
   throw StorageError(fmt::format("{}: {} failed: {}", path_.string(), operation,

@@ -32,21 +32,22 @@ class File {
   [[nodiscard]] const std::filesystem::path& get_path() const { return path_; }
   [[nodiscard]] std::uint64_t get_size() const;
 
-  // Bypasses the page cache, if the file system supports that. Later writes must have an address,
-  // offset and size that are multiples of kBlockSize.
+  // Bypasses the page cache, if the file system supports that. Later reads and writes must have an
+  // address, offset and size that are multiples of kBlockSize.
   void enable_direct_io() const;
   // Returns false if another open file holds the exclusive lock.
   [[nodiscard]] bool try_lock() const;
 
   // Precondition: the range is inside the file.
   void read_at(std::uint64_t offset, std::span<char> output) const;
+  // Reads at least `min_size` bytes, and more if the file and `output` have them.
+  void read_at_least(std::uint64_t offset, std::span<char> output, std::size_t min_size) const;
   void write_at(std::uint64_t offset, ByteView bytes) const;
   // Reserves disk space and extends the file with zeros.
   void allocate_space(std::uint64_t size) const;
   void truncate_to(std::uint64_t size) const;
   void sync_data() const;
   void sync_all() const;
-  void drop_cached_pages() const;
 
  private:
   File(std::filesystem::path path, int flags);

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "storage/read_ahead.h"
 #include "storage/recovery.h"
 #include "storage/segment_allocator.h"
 #include "storage/snapshot_file.h"
@@ -52,9 +53,13 @@ class FileLogStore::Implementation {
 
   void replay(raft::LogVisitor& visitor) {
     TALLYTREE_ASSERT(!allocator_);
-    RecoveredStore store = recover_store(directory_, visitor);
-    log_ = std::move(store.log);
-    stored_size_ = store.snapshot_size + log_.get_total_size();
+    read_ahead(
+        [this](raft::LogVisitor& queue) {
+          RecoveredStore store = recover_store(directory_, queue);
+          log_ = std::move(store.log);
+          stored_size_ = store.snapshot_size + log_.get_total_size();
+        },
+        visitor);
     allocator_ = std::make_unique<SegmentAllocator>(directory_, segment_sizes_,
                                                     log_.get_end().segment_number + 1);
     start_thread("log-prepare", [this](const auto& token) { allocator_->prepare_segments(token); });

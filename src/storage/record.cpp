@@ -20,6 +20,7 @@ struct RecordHeader {
 static_assert(sizeof(RecordHeader) == 16);
 
 constexpr std::size_t kMaxPayloadSize = std::size_t{1} << 30U;
+constexpr std::size_t kReadSize = std::size_t{2} << 20U;
 
 // `record` is a header followed by its payload.
 std::uint32_t compute_record_checksum(ByteView record, RecordChain chain) {
@@ -60,21 +61,26 @@ RecordReader::RecordReader(const std::filesystem::path& path, std::uint64_t offs
     : file_(File::open_for_reading(path)),
       file_size_(file_.get_size()),
       offset_(offset),
-      chain_(chain) {}
+      chain_(chain),
+      window_(std::min<std::uint64_t>(kReadSize, get_record_size(file_size_))) {
+  file_.enable_direct_io();
+}
 
 std::optional<SharedBytes> RecordReader::read_record() {
   if (offset_ > file_size_ || file_size_ - offset_ < kBlockSize) {
     return std::nullopt;
   }
+  auto buffer = std::make_shared<Bytes>();
+  append_bytes(*buffer, offset_, sizeof(RecordHeader));
   RecordHeader header;
-  file_.read_at(offset_, {reinterpret_cast<char*>(&header), sizeof(header)});
+  std::memcpy(&header, buffer->data(), sizeof(header));
   const std::uint64_t record_size = get_record_size(header.payload_size);
   if (header.record_number != chain_.record_number + 1 || header.payload_size > kMaxPayloadSize ||
       record_size > file_size_ - offset_) {
     return std::nullopt;
   }
-  auto buffer = std::make_shared<Bytes>(sizeof(header) + header.payload_size, '\0');
-  file_.read_at(offset_, *buffer);
+  buffer->reserve(sizeof(header) + header.payload_size);
+  append_bytes(*buffer, offset_ + sizeof(header), header.payload_size);
   const ByteView record = *buffer;
   if (compute_record_checksum(record, chain_) != header.checksum) {
     return std::nullopt;
@@ -84,17 +90,33 @@ std::optional<SharedBytes> RecordReader::read_record() {
   return SharedBytes{std::move(buffer), record.substr(sizeof(header))};
 }
 
-bool RecordReader::is_remainder_unused() const {
-  const Bytes zeros(16 * kBlockSize, '\0');
-  Bytes chunk;
-  for (std::uint64_t offset = offset_; offset < file_size_; offset += chunk.size()) {
-    chunk.resize(std::min<std::uint64_t>(zeros.size(), file_size_ - offset));
-    file_.read_at(offset, chunk);
-    if (!zeros.starts_with(chunk)) {
+bool RecordReader::is_remainder_unused() {
+  const Bytes zeros(kBlockSize, '\0');
+  for (std::uint64_t offset = offset_; offset < file_size_;) {
+    const ByteView bytes = read_window(offset).substr(0, zeros.size());
+    if (!zeros.starts_with(bytes)) {
       return false;
     }
+    offset += bytes.size();
   }
   return true;
+}
+
+ByteView RecordReader::read_window(std::uint64_t offset) {
+  if (offset < window_offset_ || offset >= window_offset_ + window_size_) {
+    window_offset_ = offset / kBlockSize * kBlockSize;
+    window_size_ = std::min<std::uint64_t>(window_.size(), file_size_ - window_offset_);
+    file_.read_at_least(window_offset_, window_, window_size_);
+  }
+  return ByteView(window_.data(), window_size_).substr(offset - window_offset_);
+}
+
+void RecordReader::append_bytes(Bytes& output, std::uint64_t offset, std::size_t size) {
+  for (const std::uint64_t end_offset = offset + size; offset < end_offset;) {
+    const ByteView bytes = read_window(offset).substr(0, end_offset - offset);
+    output += bytes;
+    offset += bytes.size();
+  }
 }
 
 }  // namespace tallytree::storage

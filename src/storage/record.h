@@ -33,7 +33,7 @@ class RecordEncoder {
   AlignedBuffer buffer_;
 };
 
-// Reads consecutive records from one file. Not thread-safe.
+// Reads consecutive records from one file, in large direct reads. Not thread-safe.
 class RecordReader {
  public:
   RecordReader(const std::filesystem::path& path, std::uint64_t offset, RecordChain chain);
@@ -42,16 +42,24 @@ class RecordReader {
   // continues the chain starts at the offset.
   [[nodiscard]] std::optional<SharedBytes> read_record();
   // Returns whether every byte from the offset on is zero.
-  [[nodiscard]] bool is_remainder_unused() const;
+  [[nodiscard]] bool is_remainder_unused();
 
   [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
   [[nodiscard]] RecordChain get_chain() const { return chain_; }
 
  private:
+  // Returns the bytes from `offset` to the end of the window that holds them.
+  // Precondition: offset < file_size_.
+  [[nodiscard]] ByteView read_window(std::uint64_t offset);
+  void append_bytes(Bytes& output, std::uint64_t offset, std::size_t size);
+
   File file_;
   std::uint64_t file_size_;
   std::uint64_t offset_;
   RecordChain chain_;
+  AlignedBuffer window_;
+  std::uint64_t window_offset_ = 0;
+  std::size_t window_size_ = 0;
 };
 
 }  // namespace tallytree::storage

@@ -1,10 +1,8 @@
 #include "storage/recovery.h"
 
-#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 #include "storage/snapshot_file.h"
-#include "storage/storage_error.h"
 
 namespace tallytree::storage {
 namespace {
@@ -18,25 +16,16 @@ SnapshotHeader replay_snapshot(const DataDirectory& directory, raft::LogVisitor&
   if (!is_file_present(path)) {
     return empty_header;
   }
-  // The visitor cannot take pieces back, so the first pass only verifies.
-  const auto header = read_snapshot_file(path, chain, [](const SharedBytes& /*piece*/) {});
+  const auto header = read_snapshot_file(path, chain, visitor);
   if (!header) {
     spdlog::warn("{} is truncated or corrupted; removing it and continuing from an earlier state",
                  path.string());
     remove_file(path);
     return empty_header;
   }
-  visitor.begin_snapshot(header->last_index, header->last_term);
-  if (!read_snapshot_file(path, chain, [&visitor](SharedBytes piece) {
-        visitor.visit_snapshot_piece(std::move(piece));
-      })) {
-    throw StorageError(fmt::format("{} changed while it was being read", path.string()));
-  }
-  visitor.end_snapshot();
   visitor.visit_write({.hard_state = header->hard_state, .commit_index = header->last_index});
   const File file = File::open_for_reading(path);
   file.sync_data();
-  file.drop_cached_pages();
   snapshot_size = file.get_size();
   return *header;
 }
@@ -106,7 +95,6 @@ RecoveredStore recover_store(const DataDirectory& directory, raft::LogVisitor& v
       file.truncate_to(valid_size);
     }
     file.sync_data();
-    file.drop_cached_pages();
   }
   directory.sync_entries();
   spdlog::info("{}: recovered term {}, snapshot index {}, commit index {}, last index {}",

@@ -46,25 +46,28 @@ std::optional<std::uint64_t> write_snapshot_file(const std::filesystem::path& pa
   }
 }
 
-std::optional<SnapshotHeader> read_snapshot_file(
-    const std::filesystem::path& path, RecordChain initial_chain,
-    const std::function<void(SharedBytes)>& visit_piece) {
+std::optional<SnapshotHeader> read_snapshot_file(const std::filesystem::path& path,
+                                                 RecordChain initial_chain,
+                                                 raft::LogVisitor& visitor) {
   RecordReader reader(path, 0, initial_chain);
   const auto header = decode_payload<SnapshotHeader>(reader.read_record());
   if (!header) {
     return std::nullopt;
   }
+  visitor.begin_snapshot(header->last_index, header->last_term);
   for (std::uint64_t remaining_count = header->piece_count; remaining_count > 0;) {
     const auto payload = reader.read_record();
     const auto batch = decode_payload<std::vector<ByteView>>(payload);
     if (!batch || batch->size() > remaining_count) {
+      visitor.abandon_snapshot();
       return std::nullopt;
     }
     remaining_count -= batch->size();
     for (const ByteView piece : *batch) {
-      visit_piece({payload->owner, piece});
+      visitor.visit_snapshot_piece({payload->owner, piece});
     }
   }
+  visitor.end_snapshot();
   return header;
 }
 

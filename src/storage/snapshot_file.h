@@ -16,10 +16,10 @@ namespace tallytree::storage {
     const std::filesystem::path& path, RecordChain initial_chain, const SnapshotHeader& header,
     std::span<const SharedBytes> pieces, const std::function<bool()>& should_continue);
 
-// Passes the pieces to `visit_piece` in order, holding one record in memory at a time. Returns
-// nullopt, possibly after some pieces, if the file is truncated or corrupted.
-[[nodiscard]] std::optional<SnapshotHeader> read_snapshot_file(
-    const std::filesystem::path& path, RecordChain initial_chain,
-    const std::function<void(SharedBytes)>& visit_piece);
+// Passes the snapshot to `visitor`, each piece after its checksum is verified. Returns nullopt if
+// the file is truncated or corrupted; `visitor` then has no snapshot.
+[[nodiscard]] std::optional<SnapshotHeader> read_snapshot_file(const std::filesystem::path& path,
+                                                               RecordChain initial_chain,
+                                                               raft::LogVisitor& visitor);
 
 }  // namespace tallytree::storage

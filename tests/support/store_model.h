@@ -19,6 +19,7 @@ class StoreModel final : public raft::LogVisitor {
   void begin_snapshot(raft::LogIndex last_index, raft::Term last_term) override;
   void visit_snapshot_piece(SharedBytes piece) override;
   void end_snapshot() override;
+  void abandon_snapshot() override;
   void visit_write(raft::LogWrite write) override;
 
   void apply_write(const raft::LogWrite& write);
@@ -53,6 +54,11 @@ inline void StoreModel::visit_snapshot_piece(SharedBytes piece) {
 }
 
 inline void StoreModel::end_snapshot() { TALLYTREE_ASSERT(std::exchange(is_in_snapshot_, false)); }
+
+inline void StoreModel::abandon_snapshot() {
+  end_snapshot();
+  snapshot = {};
+}
 
 inline void StoreModel::visit_write(raft::LogWrite write) {
   TALLYTREE_ASSERT(!is_in_snapshot_ && !write.installed_snapshot);
