@@ -9,8 +9,10 @@
 namespace tallytree::raft {
 namespace {
 
-// A follower that is silent for this long is absent: the leader retains nothing for it.
+// A follower that is silent for this long is absent, and its snapshot transfer ends.
 constexpr Duration kAbsenceTimeout = 2s;
+// Covers the restart of a large replica, which would otherwise need a snapshot after its replay.
+constexpr Duration kRetentionTimeout = 15s;
 
 }  // namespace
 
@@ -23,7 +25,9 @@ bool FollowerProgress::is_healthy(TimePoint now) const {
 }
 
 std::optional<LogIndex> FollowerProgress::get_required_index() const {
-  if (!reply_time_) {
+  // A match index of 0 is unknown.
+  const bool needs_snapshot = match_index_ > 0 && match_index_ < context_.log.get_base().index;
+  if (!reply_time_ && (is_retention_expired_ || needs_snapshot)) {
     return std::nullopt;
   }
   return sender_ ? sender_->get_position().index : match_index_;
@@ -35,6 +39,10 @@ void FollowerProgress::handle_disconnect() {
 }
 
 void FollowerProgress::advance(TimePoint now) {
+  if (reply_time_ || !retention_deadline_) {
+    retention_deadline_ = reply_time_.value_or(now) + kRetentionTimeout;
+  }
+  is_retention_expired_ = now >= *retention_deadline_;
   if (reply_time_ && now - *reply_time_ >= kAbsenceTimeout) {
     handle_disconnect();
   }

@@ -6,8 +6,8 @@
 namespace tallytree::raft {
 namespace {
 
-// For a present follower that lags, the leader retains this multiple of retained_log_size, plus the
-// size of a snapshot.
+// For a follower that lags or restarts, the leader retains this multiple of retained_log_size, plus
+// the size of a snapshot.
 constexpr std::uint64_t kTailFactor = 4;
 // After a snapshot it retains this multiple of the snapshot's size. The follower catches up if it
 // receives and stores snapshots at more than half the rate at which the log grows.

@@ -10,6 +10,14 @@ namespace {
 
 // The shared_ptr control block with its string, and malloc's overhead for the command.
 constexpr std::uint64_t kEntryAllocationSize = 88;
+// A retained size allows one entry for each kRetainedSizePerEntry bytes. Small entries would
+// otherwise take hours to fill it, and cover far more time than a follower needs.
+constexpr std::uint64_t kRetainedSizePerEntry = 4096;
+constexpr std::uint64_t kMinRetainedEntryCount = 4096;
+// Freeing more at once would stall the event loop.
+constexpr std::uint64_t kMaxDiscardSize = std::uint64_t{8} << 20U;
+// The heap holds this much more than the retained size, so that a short lag causes no copying.
+constexpr std::uint64_t kHeapSlackSize = std::uint64_t{4} << 20U;
 
 std::uint64_t estimate_memory_size(const LogEntry& entry) {
   return get_entry_size(entry) + kEntryAllocationSize;
@@ -44,6 +52,8 @@ void Log::reset_to_snapshot(LogPosition base) {
   commit_index_ = base.index;
   applied_index_ = base.index;
   applied_size_ = 0;
+  arena_entry_count_ = 0;
+  arena_size_ = 0;
 }
 
 void Log::raise_commit_index(LogIndex index) {
@@ -65,11 +75,31 @@ void Log::apply_entries(StateMachine& state_machine, LogIndex max_index, std::ui
 }
 
 void Log::discard_entries(LogIndex max_index, std::uint64_t retained_size) {
-  while (applied_size_ > retained_size && base_.index < max_index) {
+  const std::uint64_t retained_count =
+      std::max(kMinRetainedEntryCount, retained_size / kRetainedSizePerEntry);
+  const std::uint64_t initial_size = applied_size_;
+  while ((applied_size_ > retained_size || applied_index_ - base_.index > retained_count) &&
+         base_.index < max_index) {
+    if (initial_size - applied_size_ >= kMaxDiscardSize) {
+      return;
+    }
     const LogEntry& entry = entries_.front();
     base_ = {entry.term, entry.index};
     applied_size_ -= estimate_memory_size(entry);
+    if (arena_entry_count_ > 0) {
+      --arena_entry_count_;
+      arena_size_ -= estimate_memory_size(entry);
+    }
     entries_.pop_front();
+  }
+  move_entries_to_arena(retained_size + kHeapSlackSize);
+}
+
+void Log::move_entries_to_arena(std::uint64_t max_size) {
+  while (applied_size_ - arena_size_ > max_size) {
+    LogEntry& entry = entries_[arena_entry_count_++];
+    entry.command = arena_.copy_bytes(entry.command.view);
+    arena_size_ += estimate_memory_size(entry);
   }
 }
 

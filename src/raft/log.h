@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "base/mapped_arena.h"
 #include "raft/messages.h"
 #include "raft/state_machine.h"
 
@@ -38,16 +39,24 @@ class Log {
   void raise_commit_index(LogIndex index);
   // Applies committed entries up to `max_index`, and stops once they total `max_size` bytes.
   void apply_entries(StateMachine& state_machine, LogIndex max_index, std::uint64_t max_size);
-  // Discards applied entries up to `max_index` while they total more than `retained_size` bytes.
+  // Discards applied entries up to `max_index` while they exceed `retained_size` bytes or the
+  // entry count that goes with it. One call frees at most a few MiB.
   void discard_entries(LogIndex max_index, std::uint64_t retained_size);
   [[nodiscard]] Snapshot create_snapshot(const StateMachine& state_machine) const;
 
  private:
+  // Moves the oldest commands out of the heap while it has more than `max_size` bytes of them.
+  void move_entries_to_arena(std::uint64_t max_size);
+
   LogPosition base_;
   std::deque<LogEntry> entries_;
   LogIndex commit_index_ = 0;
   LogIndex applied_index_ = 0;
   std::uint64_t applied_size_ = 0;  // Of the applied entries in entries_.
+  // Holds the commands of the first entries, which only a lagging follower still needs.
+  MappedArena arena_;
+  std::size_t arena_entry_count_ = 0;
+  std::uint64_t arena_size_ = 0;
 };
 
 }  // namespace tallytree::raft

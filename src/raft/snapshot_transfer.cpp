@@ -57,30 +57,28 @@ void SnapshotSender::handle_progress(const std::optional<SnapshotProgress>& prog
 
 SnapshotReceiver::SnapshotReceiver(StateMachine& state_machine, LogPosition position,
                                    const SnapshotPart& part)
-    : loader_(state_machine.create_loader()),
-      snapshot_{.last_index = position.index, .last_term = position.term},
+    : state_machine_(state_machine),
+      loader_(state_machine.create_loader()),
+      position_(position),
       transfer_id_(part.transfer_id),
       total_piece_count_(part.total_piece_count) {}
 
 bool SnapshotReceiver::add_part(LogPosition position, const SnapshotPart& part) {
-  if (position != LogPosition{snapshot_.last_term, snapshot_.last_index} ||
-      part.total_piece_count != total_piece_count_) {
+  if (position != position_ || part.total_piece_count != total_piece_count_) {
     throw DecodeError("snapshot part changes the position or total_piece_count of its transfer");
   }
-  if (part.first_piece_index > snapshot_.pieces.size()) {
+  if (part.first_piece_index > piece_count_) {
     return false;
   }
-  for (std::size_t index = snapshot_.pieces.size() - part.first_piece_index;
-       index < part.pieces.size(); ++index) {
-    snapshot_.pieces.push_back(share_bytes(Bytes(part.pieces[index])));
-    loader_->add_piece(snapshot_.pieces.back().view);
+  for (; piece_count_ - part.first_piece_index < part.pieces.size(); ++piece_count_) {
+    loader_->add_piece(part.pieces[piece_count_ - part.first_piece_index]);
   }
   return true;
 }
 
 Snapshot SnapshotReceiver::finish_snapshot() {
   loader_->finish();
-  return std::move(snapshot_);
+  return {position_.index, position_.term, state_machine_.create_snapshot()};
 }
 
 }  // namespace tallytree::raft

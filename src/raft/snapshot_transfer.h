@@ -42,21 +42,22 @@ class SnapshotReceiver {
  public:
   SnapshotReceiver(StateMachine& state_machine, LogPosition position, const SnapshotPart& part);
 
-  [[nodiscard]] SnapshotProgress get_progress() const {
-    return {transfer_id_, snapshot_.pieces.size()};
-  }
-  [[nodiscard]] bool is_complete() const { return snapshot_.pieces.size() == total_piece_count_; }
+  [[nodiscard]] SnapshotProgress get_progress() const { return {transfer_id_, piece_count_}; }
+  [[nodiscard]] bool is_complete() const { return piece_count_ == total_piece_count_; }
   // Returns false if a piece before `part` is missing. Throws DecodeError if `position` or `part`
   // contradicts the first part, or if the loader does.
   [[nodiscard]] bool add_part(LogPosition position, const SnapshotPart& part);
-  // Replaces the state machine's state. Precondition: is_complete().
+  // Replaces the state machine's state, and returns a snapshot that shares its memory.
+  // Precondition: is_complete().
   [[nodiscard]] Snapshot finish_snapshot();
 
  private:
+  const StateMachine& state_machine_;
   std::unique_ptr<SnapshotLoader> loader_;
-  Snapshot snapshot_;
+  LogPosition position_;
   SequenceNumber transfer_id_;
   std::uint64_t total_piece_count_;
+  std::uint64_t piece_count_ = 0;
 };
 
 }  // namespace tallytree::raft

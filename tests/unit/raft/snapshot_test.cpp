@@ -78,7 +78,7 @@ TEST_F(RaftSnapshot, TransferSurvivesARestartOfEitherSide) {
   EXPECT_TRUE(wait_for_catch_up());
 }
 
-TEST_F(RaftSnapshot, AbsentFollowerPinsNoEntries) {
+TEST_F(RaftSnapshot, AbsentFollowerPinsNoEntriesBeyondTheLimit) {
   const std::weak_ptr<const void> command =
       group.get_node(leader).store.get_disk().entries.back().command.owner;
   group.run_for(1s);
@@ -96,6 +96,31 @@ TEST_F(RaftSnapshot, CompactedStoreRestoresTheState) {
 
   EXPECT_EQ(group.get_state(leader).loaded_snapshot_count, 1);
   EXPECT_GT(group.get_state(leader).entries.size() + 10, entry_count);
+}
+
+// The load of 30 bytes per 100 ms exceeds the tail after 6 s, and the leader's limit after 20 s.
+// Returns the number of snapshots that a replica loads after it was down for `outage`.
+std::size_t count_snapshots_after_outage(bool is_leader, Duration outage) {
+  TestGroup group(1, {.retained_log_size = 10'000});
+  const ReplicaIndex leader = initialize_group(group);
+  const ReplicaIndex replica = is_leader ? leader : get_peers(leader)[0];
+  start_load(group, 100ms, 30);
+  group.run_for(1s);
+  group.kill_replica(replica);
+  group.run_for(outage);
+  group.start_replica(replica);
+  EXPECT_TRUE(group.run_until([&] { return group.get_status(replica).is_ready; }, 10s));
+  return group.get_state(replica).loaded_snapshot_count;
+}
+
+TEST(RaftRetention, RestartingReplicaCatchesUpWithoutASnapshot) {
+  EXPECT_EQ(count_snapshots_after_outage(false, 14s), 0);
+  EXPECT_EQ(count_snapshots_after_outage(true, 14s), 0);
+}
+
+TEST(RaftRetention, EndsWhenAReplicaStaysDown) {
+  EXPECT_EQ(count_snapshots_after_outage(false, 16s), 1);
+  EXPECT_EQ(count_snapshots_after_outage(true, 16s), 1);
 }
 
 TEST(RaftCompaction, DoesNotStartBelowTheSlack) {

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "base/bytes.h"
+
+namespace tallytree {
+
+// Copies byte ranges into memory mappings, each of which returns to the system with the last range
+// in it. The heap does not shrink after a peak. Not thread-safe.
+class MappedArena {
+ public:
+  [[nodiscard]] SharedBytes copy_bytes(ByteView bytes);
+
+ private:
+  std::weak_ptr<char> mapping_;
+  std::size_t mapping_size_ = 0;
+  std::size_t used_size_ = 0;
+};
+
+}  // namespace tallytree
