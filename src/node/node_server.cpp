@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "metrics/exposition.h"
+#include "node/replay_responder.h"
 #include "storage/file_log_store.h"
 #include "tree/message_budget.h"
 
@@ -71,7 +72,6 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
       clients_(loop),
       http_server_(clients_, tokens_),
       drain_timer_(loop, [] {}) {
-  http_server_.listen({node_config_.listen, node_config_.http_port}, get_client_tls());
   if (options.id.role == Role::kGateway) {
     create_gateway();
   } else if (options.id.role == Role::kCombiner) {
@@ -79,6 +79,7 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
   } else {
     create_replica();
   }
+  http_server_.listen({node_config_.listen, node_config_.http_port}, get_client_tls());
   add_operational_routes();
   loop.update_now();
   transport_.start(*node_);
@@ -112,6 +113,8 @@ void NodeServer::create_replica() {
     throw ConfigError(fmt::format("{} is a replica and needs a data directory (--data-dir)",
                                   format_node_id(options_.id)));
   }
+  const ReplayResponder responder({node_config_.listen, node_config_.http_port}, get_client_tls(),
+                                  tokens_);
   store_ = std::make_unique<storage::FileLogStore>(options_.data_directory, settings_.cluster_id,
                                                    options_.id, [this] { loop_.post({}); });
   const raft::ReplicaConfig config{.id = options_.id, .frame_interval = kRaftInterval};
