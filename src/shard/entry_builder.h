@@ -20,6 +20,15 @@ class EntryBuilder {
     is_urgent_ = true;
   }
 
+  void append_urgent(const LoggedClaim& claim) {
+    if (claim.sale_id == last_claim_.sale_id && claim.quantity == last_claim_.quantity) {
+      append_urgent(NextClaim{claim.key});
+    } else {
+      append_urgent<LoggedClaim>(claim);
+      last_claim_ = {claim.sale_id, claim.quantity, {}};
+    }
+  }
+
   // `operation` can wait for an urgent one and share its disk write.
   template <class Operation>
   void append_deferrable(const Operation& operation) {
@@ -54,6 +63,7 @@ class EntryBuilder {
       // The copy has no spare capacity, and entry_ keeps its buffer.
       replica.propose(entry_);
       entry_.clear();
+      last_claim_ = {};
       is_urgent_ = false;
       deadline_ = kNever;
     }
@@ -64,6 +74,8 @@ class EntryBuilder {
   static constexpr Duration kMaxDeferral = 20ms;
 
   Bytes entry_;
+  // Without its key. The sale_id is 0 while entry_ has no claim.
+  LoggedClaim last_claim_;
   bool is_urgent_ = false;
   std::optional<RootTick> unlogged_tick_;
   TimePoint deadline_ = kNever;

@@ -14,6 +14,11 @@ struct LoggedClaim {
   ByteView key;
 };
 
+// A LoggedClaim with the sale_id and quantity of the previous claim in its entry.
+struct NextClaim {
+  ByteView key;
+};
+
 // Precedes a leader's first operation on a sale. No effect if the ledger exists.
 struct CreateLedger {
   SaleId sale_id = 0;
@@ -37,9 +42,9 @@ struct ReviveGap {
 };
 
 using ShardOperation = std::variant<LoggedClaim, WrittenReceipt, SaleBlock, DeclareGap, ReviveGap,
-                                    VoidRequest, CreateLedger, DeleteLedger, RootTick>;
+                                    VoidRequest, CreateLedger, DeleteLedger, RootTick, NextClaim>;
 
-// Returns 0, which is no sale's id, for a RootTick.
+// Returns 0, which is no sale's id, for an operation that names none.
 [[nodiscard]] inline SaleId get_sale_id(const ShardOperation& operation) {
   return std::visit(
       [](const auto& alternative) -> SaleId {

@@ -21,16 +21,23 @@ void ShardState::apply_entry(const raft::LogEntry& entry) {
       observer_ != nullptr && observer_->get_term() == entry.term ? observer_ : nullptr;
   // Consecutive claims are applied in batches, so that their cache misses overlap.
   boost::container::static_vector<HashedClaim, kPrefetchCount> claims;
+  LoggedClaim claim;
   for (Decoder decoder(entry.command.view); !decoder.is_empty();) {
-    const bool is_claim =
-        decoder.get_remainder().front() == kVariantTag<ShardOperation, LoggedClaim>;
+    const char tag = decoder.get_remainder().front();
+    const bool is_next_claim = tag == kVariantTag<ShardOperation, NextClaim>;
+    const bool is_claim = is_next_claim || tag == kVariantTag<ShardOperation, LoggedClaim>;
     if (!is_claim || claims.size() == claims.capacity()) {
       apply_claims({claims.data(), claims.size()}, observer);
       claims.clear();
     }
     if (is_claim) {
       decoder.read_bytes(1);
-      HashedClaim& hashed = claims.emplace_back(HashedClaim{decoder.read<LoggedClaim>()});
+      if (is_next_claim) {
+        claim.key = decoder.read<NextClaim>().key;
+      } else {
+        claim = decoder.read<LoggedClaim>();
+      }
+      HashedClaim& hashed = claims.emplace_back(HashedClaim{claim});
       hashed.ledger = find_ledger(hashed.claim.sale_id);
       if (hashed.ledger != nullptr) {
         hashed.key_hash = hash_claim_key(hashed.ledger->hash_key, hashed.claim.key);

@@ -43,6 +43,20 @@ TEST_F(ShardStateTest, DeduplicatesKeysAndSkipsVoidedOnes) {
   EXPECT_FALSE(find_index("voided"));
 }
 
+TEST_F(ShardStateTest, NextClaimRepeatsTheSaleAndQuantityWithinItsEntry) {
+  Bytes entry;
+  for (const ShardOperation& operation :
+       std::vector<ShardOperation>{LoggedClaim{kSaleId, 3, "a"}, NextClaim{"b"}, RootTick{1},
+                                   NextClaim{"c"}, LoggedClaim{kSaleId, 1, "d"}, NextClaim{"e"}}) {
+    append_encoded(entry, operation);
+  }
+  state.apply_entry({1, 1, share_bytes(entry)});
+  EXPECT_EQ(find_index("c"), 6);
+  EXPECT_EQ(find_index("e"), 10);
+  apply(NextClaim{"f"});
+  EXPECT_EQ(get_ledger().keys.get_length(), 11);
+}
+
 TEST_F(ShardStateTest, ListsSeatsAcrossBlocksAndClipsTheLastClaim) {
   apply(LoggedClaim{kSaleId, 2, "a"});
   apply(LoggedClaim{kSaleId, 3, "b"});
