@@ -2,12 +2,12 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
+#include <toml++/toml.h>
 
 #include <algorithm>
 #include <array>
 #include <chrono>
-
-#include "pipeline/text.h"
+#include <string>
 
 namespace tallytree {
 namespace {
@@ -16,68 +16,21 @@ constexpr WallTime kMicrosecondsPerSecond = 1'000'000;
 constexpr WallTime kMaxWallTime = 253'402'300'800 * kMicrosecondsPerSecond - 1;
 constexpr std::size_t kFractionSize = 6;
 
-// Consumes fields from the start of a text. A mismatch makes is_complete return false.
-class FieldReader {
- public:
-  explicit FieldReader(std::string_view text) : text_(text) {}
+// The offset of the seconds in "2030-05-01T09:00:00Z".
+constexpr std::size_t kSecondsIndex = 17;
 
-  int take_number(std::size_t digit_count, std::uint64_t max) {
-    const auto value = parse_unsigned(text_.substr(0, digit_count), 0, max);
-    if (!value || text_.size() < digit_count) {
-      is_valid_ = false;
-      return 0;
-    }
-    text_.remove_prefix(digit_count);
-    return static_cast<int>(*value);
+// A TOML offset date-time is an RFC 3339 date-time without leap seconds.
+std::optional<toml::date_time> parse_date_time(const std::string& text) {
+  // Other characters would be TOML syntax, such as a comment.
+  if (text.find_first_not_of("0123456789-:.+TtZz ") != std::string::npos || text.ends_with(' ') ||
+      text.starts_with(' ')) {
+    return std::nullopt;
   }
-
-  // Returns 0 unless the next character is one of `choices`.
-  char take_optional(std::string_view choices) {
-    if (text_.empty() || choices.find(text_.front()) == std::string_view::npos) {
-      return 0;
-    }
-    const char character = text_.front();
-    text_.remove_prefix(1);
-    return character;
+  try {
+    return toml::parse("time = " + text)["time"].value_exact<toml::date_time>();
+  } catch (const toml::parse_error&) {
+    return std::nullopt;
   }
-
-  char take_required(std::string_view choices) {
-    const char character = take_optional(choices);
-    is_valid_ = is_valid_ && character != 0;
-    return character;
-  }
-
-  [[nodiscard]] bool is_complete() const { return is_valid_ && text_.empty(); }
-
- private:
-  std::string_view text_;
-  bool is_valid_ = true;
-};
-
-std::chrono::year_month_day take_date(FieldReader& reader) {
-  const std::chrono::year year(reader.take_number(4, 9999));
-  reader.take_required("-");
-  const std::chrono::month month(reader.take_number(2, 12));
-  reader.take_required("-");
-  return {year, month, std::chrono::day(reader.take_number(2, 31))};
-}
-
-std::chrono::minutes take_hours_and_minutes(FieldReader& reader) {
-  const std::chrono::hours hours(reader.take_number(2, 23));
-  reader.take_required(":");
-  return hours + std::chrono::minutes(reader.take_number(2, 59));
-}
-
-std::chrono::microseconds take_fraction(FieldReader& reader) {
-  constexpr std::string_view kDigits = "0123456789";
-  WallTime fraction = 0;
-  WallTime scale = kMicrosecondsPerSecond;
-  for (char digit = reader.take_required(kDigits); digit != 0;
-       digit = reader.take_optional(kDigits)) {
-    scale /= 10;
-    fraction += (digit - '0') * scale;
-  }
-  return std::chrono::microseconds(fraction);
 }
 
 }  // namespace
@@ -102,25 +55,23 @@ std::string_view format_timestamp(WallTime time) {
 }
 
 std::optional<WallTime> parse_timestamp(std::string_view text) {
-  FieldReader reader(text);
-  const std::chrono::year_month_day date = take_date(reader);
-  reader.take_required("Tt ");
-  std::chrono::microseconds time = take_hours_and_minutes(reader);
-  reader.take_required(":");
-  time += std::chrono::seconds(reader.take_number(2, 60));
-  if (reader.take_optional(".") != 0) {
-    time += take_fraction(reader);
+  std::string copy(text);
+  const bool is_leap_second = text.size() > kSecondsIndex && text.substr(kSecondsIndex, 2) == "60";
+  if (is_leap_second) {
+    copy.replace(kSecondsIndex, 2, "59");
   }
-  const char zone = reader.take_required("Zz+-");
-  if (zone == '+') {
-    time -= take_hours_and_minutes(reader);
-  } else if (zone == '-') {
-    time += take_hours_and_minutes(reader);
-  }
-  if (!reader.is_complete() || !date.ok()) {
+  const std::optional<toml::date_time> fields = parse_date_time(copy);
+  if (!fields || !fields->offset) {
     return std::nullopt;
   }
-  time += std::chrono::sys_days(date).time_since_epoch();
+  namespace chrono = std::chrono;
+  const chrono::sys_days date =
+      chrono::year(fields->date.year) / fields->date.month / fields->date.day;
+  const chrono::microseconds time =
+      date.time_since_epoch() + chrono::hours(fields->time.hour) +
+      chrono::minutes(fields->time.minute - fields->offset->minutes) +
+      chrono::seconds(fields->time.second + (is_leap_second ? 1 : 0)) +
+      chrono::microseconds(fields->time.nanosecond / 1000);
   if (time.count() < 0 || time.count() > kMaxWallTime) {
     return std::nullopt;
   }

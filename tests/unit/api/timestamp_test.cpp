@@ -17,6 +17,21 @@ TEST(TimestampTest, ParsesOffsetsAndFractions) {
   EXPECT_EQ(parse_timestamp("2027-01-15t08:00:00z"), 1'800'000'000'000'000);
   EXPECT_EQ(parse_timestamp("2027-01-15T13:30:00.5+05:30"), 1'800'000'000'500'000);
   EXPECT_EQ(parse_timestamp("2027-01-14T23:00:00.123456789-09:00"), 1'800'000'000'123'456);
+  EXPECT_EQ(parse_timestamp("2027-01-15 08:00:00-00:00"), 1'800'000'000'000'000);
+  EXPECT_EQ(parse_timestamp("2027-01-15T08:00:00.99999999999999999999Z"), 1'800'000'000'999'999);
+}
+
+TEST(TimestampTest, MapsALeapSecondToTheNextSecond) {
+  EXPECT_EQ(parse_timestamp("2016-12-31T23:59:60Z"),
+            parse_timestamp("2017-01-01T00:00:00Z").value());
+}
+
+TEST(TimestampTest, RefusesOtherTomlSyntax) {
+  for (const char* text : {"2027-01-15T08:00:00Z # comment", "2027-01-15T08:00:00Z\nother = 1",
+                           " 2027-01-15T08:00:00Z", "2027-01-15T08:00:00Z ", "2027-01-15T08:00Z",
+                           "08:00:00", "1800000000", "[[[["}) {
+    EXPECT_EQ(parse_timestamp(text), std::nullopt) << text;
+  }
 }
 
 TEST(TimestampTest, RefusesInvalidText) {
