@@ -37,7 +37,9 @@ void require_peer_certificate(SSL_CTX* context, const TlsConfig& config) {
 }  // namespace
 
 TlsContext::TlsContext(const TlsConfig& config)
-    : role_(config.role), handle_(SSL_CTX_new(TLS_method()), &SSL_CTX_free) {
+    : role_(config.role),
+      max_records_per_key_(config.max_records_per_key),
+      handle_(SSL_CTX_new(TLS_method()), &SSL_CTX_free) {
   SSL_CTX* context = handle_.get();
   if (context == nullptr) {
     throw NetworkError("cannot create a TLS context: " + take_tls_error());

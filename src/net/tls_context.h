@@ -26,6 +26,10 @@ struct TlsConfig {
   std::filesystem::path ca_file;
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
+  // RFC 8446, section 5.5 allows 2^24.5 full-size records per AES-GCM key, and OpenSSL 3.0 does not
+  // count them. After this many, a TLS 1.3 connection updates its key. A TLS 1.2 connection cannot,
+  // so it fails after the bytes of this many full-size records (256 GiB).
+  std::uint64_t max_records_per_key = std::uint64_t{1} << 24U;
 };
 
 // Certificates and settings for new connections. To reload, assign a newly constructed context:
@@ -37,6 +41,7 @@ class TlsContext {
   explicit TlsContext(const TlsConfig& config);
 
   [[nodiscard]] TlsRole get_role() const { return role_; }
+  [[nodiscard]] std::uint64_t get_max_records_per_key() const { return max_records_per_key_; }
   // Both require a role other than kClient, and describe config.certificate_file.
   [[nodiscard]] std::string get_certificate_name() const;
   [[nodiscard]] std::time_t get_certificate_expiry() const;
@@ -44,6 +49,7 @@ class TlsContext {
 
  private:
   TlsRole role_;
+  std::uint64_t max_records_per_key_;
   std::shared_ptr<ssl_ctx_st> handle_;
 };
 

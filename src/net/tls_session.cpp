@@ -14,6 +14,9 @@
 namespace tallytree::net {
 namespace {
 
+constexpr std::size_t kAesBlockSize = 16;
+constexpr std::size_t kBlocksPerFullRecord = SSL3_RT_MAX_PLAIN_LENGTH / kAesBlockSize;
+
 // SSL_get_error is reliable only if the thread's error queue was empty before the call.
 void clear_stale_errors() {
   if (ERR_peek_error() != 0) {
@@ -72,7 +75,9 @@ BIO* TlsSession::create_bio() {
 }
 
 TlsSession::TlsSession(const TlsContext& context, const std::string& server_host, Bytes& outgoing)
-    : handle_(SSL_new(context.get_handle()), &SSL_free), outgoing_(outgoing) {
+    : handle_(SSL_new(context.get_handle()), &SSL_free),
+      outgoing_(outgoing),
+      max_records_per_key_(context.get_max_records_per_key()) {
   SSL* ssl = handle_.get();
   BIO* bio = ssl == nullptr ? nullptr : create_bio();
   if (bio == nullptr) {
@@ -122,12 +127,36 @@ std::size_t TlsSession::decrypt(ByteView ciphertext, std::span<char> plaintext) 
 }
 
 std::size_t TlsSession::encrypt_record(ByteView plaintext) {
+  if (key_record_count_ >= max_records_per_key_ && !renew_exhausted_key()) {
+    return 0;
+  }
   std::size_t size = 0;
   if (SSL_write_ex(handle_.get(), plaintext.data(), plaintext.size(), &size) != 1) {
     error_ = "TLS: " + take_tls_error();
     return 0;
   }
+  ++key_record_count_;
+  // A partial block and the authentication tag take one block each.
+  key_block_count_ += size / kAesBlockSize + 2;
   return size;
+}
+
+bool TlsSession::renew_exhausted_key() {
+  if (SSL_version(handle_.get()) < TLS1_3_VERSION) {
+    if (key_block_count_ < max_records_per_key_ * kBlocksPerFullRecord) {
+      return true;
+    }
+    error_ = "TLS: the TLS 1.2 key has reached its usage limit";
+    return false;
+  }
+  // The next SSL_write_ex sends the KeyUpdate. The peer counts the other direction itself.
+  if (SSL_key_update(handle_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
+    error_ = "TLS: " + take_tls_error();
+    return false;
+  }
+  key_record_count_ = 0;
+  key_block_count_ = 0;
+  return true;
 }
 
 void TlsSession::send_close_notify() {

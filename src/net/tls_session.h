@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <span>
 #include <string>
@@ -51,11 +52,17 @@ class TlsSession {
  private:
   static bio_st* create_bio();
   void continue_handshake();
+  // Returns false if the sending key is used up and cannot be replaced.
+  bool renew_exhausted_key();
   void handle_failure(int result);
 
   std::unique_ptr<ssl_st, void (*)(ssl_st*)> handle_;
   ByteView incoming_;
   Bytes& outgoing_;
+  std::uint64_t max_records_per_key_;
+  // What the current sending key has encrypted.
+  std::uint64_t key_record_count_ = 0;
+  std::uint64_t key_block_count_ = 0;
   std::string error_;
   bool is_established_ = false;
   bool has_received_close_notify_ = false;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <openssl/err.h>
+#include <openssl/ssl.h>
 
 #include "certificate_authority.h"
 #include "net/listener.h"
@@ -234,6 +235,59 @@ TEST_F(StreamFixture, NamesUnusableCertificateFile) {
   EXPECT_THAT(load_context, ThrowsMessage<NetworkError>(HasSubstr("second.key")));
   config.certificate_file.replace_filename("absent.crt");
   EXPECT_THAT(load_context, ThrowsMessage<NetworkError>(HasSubstr("absent.crt: No such file")));
+}
+
+class KeyLimitTest : public StreamFixture {
+ protected:
+  static constexpr std::size_t kMaxRecordCount = 4;
+
+  KeyLimitTest() {
+    TlsConfig server_config = authority.issue_certificate(TlsRole::kServer, "server");
+    server_config.max_records_per_key = kMaxRecordCount;
+    server_tls.emplace(server_config);
+    client_tls.emplace(TlsConfig{.role = TlsRole::kClient,
+                                 .ca_file = authority.get_ca_file(),
+                                 .max_records_per_key = kMaxRecordCount});
+    SSL_CTX_set_msg_callback_arg(client_tls->get_handle(), this);
+    SSL_CTX_set_msg_callback(client_tls->get_handle(), count_key_update);
+  }
+
+  static void count_key_update(int is_sent, int /*version*/, int content_type, const void* message,
+                               std::size_t /*size*/, SSL* /*ssl*/, void* test) {
+    if (content_type == SSL3_RT_HANDSHAKE &&
+        *static_cast<const unsigned char*>(message) == SSL3_MT_KEY_UPDATE) {
+      ++static_cast<KeyLimitTest*>(test)->key_update_counts.at(is_sent);
+    }
+  }
+
+  // Those that the client has received, and those that it has sent.
+  std::array<int, 2> key_update_counts{};
+};
+
+TEST_F(KeyLimitTest, Tls13UpdatesTheKeyOfEachDirection) {
+  open_connection();
+  const Bytes data = create_pattern(101 * kMaxRecordCount * SSL3_RT_MAX_PLAIN_LENGTH);
+  client.stream->get_output() += data;
+  server.stream->get_output() += data;
+  ASSERT_TRUE(wait_until([&] {
+    return server.received.size() == data.size() && client.received.size() == data.size();
+  }));
+  EXPECT_TRUE(server.received == data);
+  EXPECT_TRUE(client.received == data);
+  EXPECT_THAT(key_update_counts, testing::Each(100));
+  EXPECT_EQ(server.stream->get_written_size(), data.size());
+}
+
+TEST_F(KeyLimitTest, Tls12FailsAtTheByteLimitButNotAtTheRecordLimit) {
+  SSL_CTX_set_max_proto_version(client_tls->get_handle(), TLS1_2_VERSION);
+  open_connection();
+  for (std::size_t size = 1; size <= 3 * kMaxRecordCount; ++size) {
+    server.stream->get_output() += 'x';
+    ASSERT_TRUE(wait_until([&] { return client.received.size() == size; }));
+  }
+  server.stream->get_output() += create_pattern((kMaxRecordCount + 1) * SSL3_RT_MAX_PLAIN_LENGTH);
+  ASSERT_TRUE(wait_until([&] { return server.close_error.has_value(); }));
+  EXPECT_THAT(server.close_error, Optional(HasSubstr("usage limit")));
 }
 
 }  // namespace
