@@ -83,7 +83,7 @@ paths:
         - name: Idempotency-Key
           in: header
           required: true
-          description: The key, either bare or as a quoted string.
+          description: The key, either bare or as a quoted string whose parameters are ignored.
           schema: {type: string}
       requestBody:
         content:

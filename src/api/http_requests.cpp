@@ -9,6 +9,7 @@
 
 #include "api/errors.h"
 #include "api/timestamp.h"
+#include "http/structured_field.h"
 #include "pipeline/text.h"
 
 namespace tallytree {
@@ -57,27 +58,6 @@ std::optional<WallTime> get_opening_time(const json::value& value) {
   return time;
 }
 
-// RFC 9651, section 4.2.5. Precondition: `text` starts with a double quote.
-std::string_view unquote_string(std::string_view text, std::string& buffer) {
-  buffer.clear();
-  for (std::size_t index = 1; index < text.size(); ++index) {
-    if (text[index] == '"') {
-      if (index + 1 == text.size()) {
-        return buffer;
-      }
-      break;
-    }
-    if (text[index] == '\\') {
-      ++index;
-      if (index == text.size() || (text[index] != '"' && text[index] != '\\')) {
-        break;
-      }
-    }
-    buffer.push_back(text[index]);
-  }
-  throw InvalidRequest("Idempotency-Key starts with a quote but is not a valid quoted string");
-}
-
 std::string_view check_key(std::string_view key) {
   if (!is_valid_key(key)) {
     throw InvalidRequest(kInvalidKey);
@@ -118,7 +98,13 @@ std::string_view get_idempotency_key(const http::Request& request, std::string& 
     throw InvalidRequest("the Idempotency-Key header is missing");
   }
   const std::string_view text = *request.idempotency_key;
-  return check_key(text.starts_with('"') ? unquote_string(text, buffer) : text);
+  if (!text.starts_with('"')) {
+    return check_key(text);
+  }
+  if (!http::parse_string_item(text, buffer)) {
+    throw InvalidRequest("Idempotency-Key starts with a quote but is not a valid quoted string");
+  }
+  return check_key(buffer);
 }
 
 Quantity parse_claim_body(ByteView body) {

@@ -56,6 +56,20 @@ void set_target(std::string_view target, Request& request) {
   request.query = target.substr(std::min(target.size(), request.path.size() + 1));
 }
 
+// Returns a copy of `input` with HTTP/1.1 in place of a higher minor version (RFC 9110, section
+// 2.5), which Beast refuses. Precondition: `input` starts with a valid method and target.
+Bytes lower_minor_version(ByteView input) {
+  constexpr ByteView kPrefix = " HTTP/1.";
+  Bytes copy(input);
+  const std::size_t prefix_index = input.find(' ', input.find(' ') + 1);
+  const std::size_t digit_index = prefix_index + kPrefix.size();
+  if (digit_index < input.size() && input.substr(prefix_index).starts_with(kPrefix) &&
+      input[digit_index] >= '2' && input[digit_index] <= '9') {
+    copy[digit_index] = '1';
+  }
+  return copy;
+}
+
 // Copies of a request's parts. The strings keep their capacity between requests.
 struct RequestStorage {
   std::string target;
@@ -98,7 +112,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
 
   // Precondition: `bytes` is the whole request, and was parsed at this address.
   void store_template(ByteView bytes, RequestTemplate& request_template) const {
-    // Beast passes a folded value from a buffer of its own.
+    // The key is in another buffer if its value was folded or the version was lowered.
     const std::less<> is_before;
     if (!key_in_input_.empty() && is_before(bytes.data(), key_in_input_.data()) &&
         is_before(key_in_input_.data(), bytes.data() + bytes.size())) {
@@ -228,7 +242,7 @@ class RequestParser::Implementation {
       const bool is_at_limit = part.size() == remaining_size_;
       error_code error = beast::http::error::need_more;
       if (!part.empty()) {
-        const std::size_t size = message_->put({part.data(), part.size()}, error);
+        const std::size_t size = put_bytes(part, error);
         offset += size;
         remaining_size_ -= size;
       }
@@ -247,6 +261,16 @@ class RequestParser::Implementation {
       }
     }
     return ParseStatus::kComplete;
+  }
+
+  // Returns the consumed size.
+  std::size_t put_bytes(ByteView bytes, error_code& error) {
+    const std::size_t size = message_->put({bytes.data(), bytes.size()}, error);
+    if (error != beast::http::error::bad_version) {
+      return size;
+    }
+    const Bytes copy = lower_minor_version(bytes);
+    return message_.emplace(storage_).put({copy.data(), copy.size()}, error);
   }
 
   void set_problem(const error_code& error, bool is_in_header) {

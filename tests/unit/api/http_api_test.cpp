@@ -56,6 +56,17 @@ TEST_F(HttpApiTest, ClaimsWithQuotedKeyAndQuantity) {
                                                     "\n"));
 }
 
+TEST_F(HttpApiTest, IgnoresParametersOfAQuotedKeyOnly) {
+  TestClient client = connect_http();
+  for (const std::string value : {R"("k";attempt=2)", "k;attempt=2"}) {
+    client.send_bytes(encode_request("POST /v1/sales/a/claims", kClientToken,
+                                     "Idempotency-Key: " + value + "\r\n"));
+  }
+  grant_claim(1, 11);
+  EXPECT_EQ(port.claims[0].key, "k");
+  EXPECT_EQ(port.claims[1].key, "k;attempt=2");
+}
+
 TEST_F(HttpApiTest, MapsEveryClaimRefusal) {
   const std::vector<std::tuple<Status, int, std::string>> cases = {
       {Status::kSoldOut, 410, "sold_out"},

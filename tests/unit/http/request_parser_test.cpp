@@ -74,6 +74,17 @@ TEST(RequestParserTest, DecodesChunksAndIgnoresTrailers) {
                   {"/a|||-|abc", "/a|||-|"});
 }
 
+TEST(RequestParserTest, TreatsAHigherMinorVersionAsHttp11) {
+  const Bytes fields = "Host: h\r\nIdempotency-Key: HTTP/1.2\r\nContent-Length: 2\r\n\r\n{}";
+  expect_requests(
+      "POST /a HTTP/1.2\r\n" + fields + "POST /b HTTP/1.9\r\n" + fields + kPost + "\r\n",
+      {"/a|||HTTP/1.2|{}", "/b|||HTTP/1.2|{}", "/a|||-|"});
+  expect_requests("GET / HTTP/1.2\r\n\r\n", {"400"});
+  for (const std::string version : {"HTTP/1.20", "HTTP/1.x", "HTTP/2.2", "HTTP/0.9", "http/1.2"}) {
+    expect_requests(fmt::format("POST /a {}\r\n{}", version, fields), {"400"});
+  }
+}
+
 TEST(RequestParserTest, RefusesMalformedRequests) {
   for (const std::string& input :
        {std::string("*1\r\n$4\r\nPING\r\n\r\n"), std::string("GET / HTTP/2.0\r\n\r\n"),
