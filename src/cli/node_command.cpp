@@ -22,6 +22,8 @@ void add_node_command(Command& program, const Design& design) {
   command.add_option("--id", arguments->id, "The node's id in that file").set_required();
   command.add_option("--data-dir", arguments->options.data_directory,
                      "The directory of a replica's log; other roles store nothing");
+  command.add_option("--log-file", arguments->options.log_path,
+                     "Log to this file, rotated at 4 MiB, instead of standard error");
   command.set_action([arguments] {
     const std::optional<NodeId> id = parse_node_id(arguments->id);
     if (!id) {

@@ -3,6 +3,7 @@
 #include <spdlog/async.h>
 #include <spdlog/details/null_mutex.h>
 #include <spdlog/sinks/base_sink.h>
+#include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
@@ -17,6 +18,8 @@ namespace {
 // Each slot takes about 400 bytes.
 constexpr std::size_t kQueueSize = 1024;
 constexpr Duration kFlushTimeout = 1s;
+constexpr std::size_t kMaxFileSize = std::size_t{4} << 20U;
+constexpr std::size_t kRotatedFileCount = 3;
 
 // spdlog's own sink holds the stdio lock of stderr while it is blocked, which can block the exit.
 class StandardErrorSink final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
@@ -29,14 +32,31 @@ class StandardErrorSink final : public spdlog::sinks::base_sink<spdlog::details:
   void flush_() override {}
 };
 
+spdlog::sink_ptr create_sink(const std::filesystem::path& log_path) {
+  if (log_path.empty()) {
+    return std::make_shared<StandardErrorSink>();
+  }
+  spdlog::file_event_handlers handlers;
+  // Fatal errors bypass the logger, and must reach the current file too.
+  handlers.after_open = [](const spdlog::filename_t& /*path*/, std::FILE* file) {
+    std::ignore = std::setvbuf(file, nullptr, _IONBF, 0);
+    dup2(fileno(file), STDOUT_FILENO);
+    dup2(fileno(file), STDERR_FILENO);
+  };
+  // A node that fails at every start can fill the file without one call of the logger.
+  std::error_code error;
+  const bool is_full = std::filesystem::file_size(log_path, error) >= kMaxFileSize && !error;
+  return std::make_shared<spdlog::sinks::rotating_file_sink_st>(
+      log_path, kMaxFileSize, kRotatedFileCount, is_full, handlers);
+}
+
 }  // namespace
 
-BackgroundLog::BackgroundLog()
+BackgroundLog::BackgroundLog(const std::filesystem::path& log_path)
     : previous_logger_(spdlog::default_logger()),
       writer_(std::make_shared<spdlog::details::thread_pool>(kQueueSize, 1)) {
-  auto logger =
-      std::make_shared<spdlog::async_logger>("node", std::make_shared<StandardErrorSink>(), writer_,
-                                             spdlog::async_overflow_policy::overrun_oldest);
+  auto logger = std::make_shared<spdlog::async_logger>(
+      "node", create_sink(log_path), writer_, spdlog::async_overflow_policy::overrun_oldest);
   logger->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
   spdlog::set_default_logger(std::move(logger));
 }

@@ -2,6 +2,7 @@
 
 #include <spdlog/fwd.h>
 
+#include <filesystem>
 #include <memory>
 
 namespace spdlog::details {
@@ -14,7 +15,10 @@ namespace tallytree {
 // reader stalls, the oldest queued messages are discarded, so logging never blocks the caller.
 class BackgroundLog {
  public:
-  BackgroundLog();
+  // Unless `log_path` is empty, redirects standard output and standard error to that file for good.
+  // At 4 MiB, ID.log is renamed to ID.1.log, and so on up to ID.3.log. Throws spdlog::spdlog_ex if
+  // the file cannot be opened.
+  explicit BackgroundLog(const std::filesystem::path& log_path = {});
   BackgroundLog(const BackgroundLog&) = delete;
   BackgroundLog& operator=(const BackgroundLog&) = delete;
   // Waits up to 1 s for the queued messages.

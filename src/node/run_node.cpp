@@ -48,7 +48,7 @@ void run_node(const NodeOptions& options) {
       server->begin_drain();
     }
   });
-  const BackgroundLog log;
+  const BackgroundLog log(options.log_path);
   std::optional<BlockPoolKeeper> pool_keeper;
   if (options.id.role == Role::kShard) {
     pool_keeper.emplace(kShardMemoryReserve);

@@ -16,6 +16,8 @@ struct NodeOptions {
   std::filesystem::path data_directory;
   // Null selects the production roles.
   std::shared_ptr<const NodeFactory> factory;
+  // Empty selects standard error.
+  std::filesystem::path log_path;
 };
 
 // Runs one node as this process: sets up logging, signals and limits, and returns once the node

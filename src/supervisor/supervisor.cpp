@@ -176,9 +176,10 @@ class Supervisor::Implementation {
     child.next_start = kNever;
     child.last_start = now;
     try {
-      child.pid = spawn_child({executable_, "node", "--config", options_.config_path, "--id", name,
-                               "--data-dir", options_.directory / "data" / name},
-                              get_log_path(id));
+      child.pid = spawn_child(
+          {executable_, "node", "--config", options_.config_path, "--id", name, "--data-dir",
+           options_.directory / "data" / name, "--log-file", get_log_path(id)},
+          get_log_path(id));
       if (id.role == Role::kGateway && has_other_roles_) {
         lower_priority(child.pid);
       }

@@ -1,5 +1,6 @@
 """`up` as a supervisor, and the commands that it prints."""
 
+import contextlib
 import json
 import os
 import shlex
@@ -106,6 +107,36 @@ def test_crashed_node_is_restarted(up):
     wait_until(lambda: run_tallytree("status", "--config", up.directory / "cluster.toml",
                                      check=False).returncode == 0, "the cluster is healthy")
     assert up.read_pids()["shard-0-1"] != pid
+
+
+def test_logs_are_rotated_without_losing_a_line(up, start_up):
+    up.stop_process()
+    logs = up.directory / "logs"
+    max_size = 4 << 20
+    (logs / "root-0.log").write_text("\n" * max_size)
+    (logs / "gateway-0.log").write_text("\n" * (max_size - 4096))
+    for index in (1, 2, 3):
+        (logs / f"gateway-0.{index}.log").write_text(f"file {index}\n")
+    up = start_up().wait_until_started()
+    assert (logs / "root-0.1.log").stat().st_size == max_size
+
+    pid = up.read_pids()["gateway-0"]
+
+    def count_reloads():
+        # Reading the newer file last counts each line at most once during a rotation.
+        with contextlib.suppress(FileNotFoundError):
+            return sum((logs / name).read_text().count("reloaded the configuration")
+                       for name in ("gateway-0.1.log", "gateway-0.log"))
+
+    reload_count = 0
+    while (logs / "gateway-0.1.log").read_text() == "file 1\n":
+        os.kill(pid, signal.SIGHUP)
+        reload_count += 1
+        wait_until(lambda: count_reloads() == reload_count, "every reload is logged")
+    assert Path(f"/proc/{pid}/fd/2").samefile(logs / "gateway-0.log")
+    assert max_size - 1024 < (logs / "gateway-0.1.log").stat().st_size <= max_size
+    assert [path.read_text() for path in sorted(logs.glob("gateway-0.[2-9].log"))] == [
+        "file 1\n", "file 2\n"]
 
 
 def test_nodes_die_with_the_supervisor(up):
