@@ -1,1 +1,2 @@
-add_tallytree_library(auth tallytree_base)
+find_package(OpenSSL REQUIRED)
+add_tallytree_library(auth tallytree_base OpenSSL::Crypto)

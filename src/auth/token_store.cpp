@@ -3,8 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
-#include <fstream>
 #include <utility>
 
 #include "auth/constant_time.h"
@@ -13,22 +11,6 @@ namespace tallytree {
 namespace {
 
 namespace fs = std::filesystem;
-
-std::vector<fs::path> list_token_files(const fs::path& directory) {
-  std::vector<fs::path> paths;
-  try {
-    for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      if (entry.path().extension() == ".token" &&
-          !entry.path().filename().string().starts_with('.')) {
-        paths.push_back(entry.path());
-      }
-    }
-  } catch (const fs::filesystem_error& error) {
-    throw TokenError(fmt::format("cannot list {}: {}", directory.string(), error.code().message()));
-  }
-  std::sort(paths.begin(), paths.end());
-  return paths;
-}
 
 TokenRole parse_role(std::string_view text, const fs::path& path) {
   if (text == "client") {
@@ -46,37 +28,6 @@ TokenRole parse_role(std::string_view text, const fs::path& path) {
       path.string()));
 }
 
-bool is_visible_ascii(std::string_view text) {
-  return std::all_of(text.begin(), text.end(),
-                     [](char character) { return character > ' ' && character <= '~'; });
-}
-
-std::string read_token(const fs::path& path) {
-  std::error_code error;
-  std::ifstream file;
-  if (fs::is_regular_file(path, error)) {
-    file.open(path, std::ios::binary);
-  }
-  if (!file.is_open()) {
-    throw TokenError(fmt::format("{}: not a readable file", path.string()));
-  }
-  std::array<char, 2 * kMaxTokenSize> buffer{};
-  file.read(buffer.data(), buffer.size());
-  std::string_view token(buffer.data(), static_cast<std::size_t>(file.gcount()));
-
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (token.starts_with(kByteOrderMark)) {
-    token.remove_prefix(kByteOrderMark.size());
-  }
-  token = token.substr(0, token.find_last_not_of(" \t\r\n") + 1);
-  if (!file.eof() || token.size() < kMinTokenSize || token.size() > kMaxTokenSize ||
-      !is_visible_ascii(token)) {
-    throw TokenError(fmt::format("{}: expected one token of {} to {} visible ASCII characters",
-                                 path.string(), kMinTokenSize, kMaxTokenSize));
-  }
-  return std::string(token);
-}
-
 std::shared_ptr<Credential> load_credential(const fs::path& path) {
   const std::string stem = path.stem().string();
   const std::size_t dot_index = stem.rfind('.');
@@ -84,13 +35,13 @@ std::shared_ptr<Credential> load_credential(const fs::path& path) {
   if (!is_visible_ascii(stem)) {
     throw TokenError(fmt::format("{}: the name must be visible ASCII characters", path.string()));
   }
-  return std::make_shared<Credential>(stem.substr(0, dot_index), role, read_token(path));
+  return std::make_shared<Credential>(stem.substr(0, dot_index), role, read_token_hash(path));
 }
 
 }  // namespace
 
-Credential::Credential(std::string name, TokenRole role, std::string token)
-    : name_(std::move(name)), role_(role), token_(std::move(token)) {}
+Credential::Credential(std::string name, TokenRole role, std::string token_hash)
+    : name_(std::move(name)), role_(role), token_hash_(std::move(token_hash)) {}
 
 bool Credential::has_access(Access access) const {
   return role_ == TokenRole::kAdmin || access == Access::kPublic || access == Access::kAnyToken ||
@@ -105,7 +56,8 @@ TokenStore::TokenStore(fs::path secrets_directory)
     : secrets_directory_(std::move(secrets_directory)) {
   reload();
   if (credentials_.empty()) {
-    throw TokenError(fmt::format("{} has no *.token file", secrets_directory_.string()));
+    throw TokenError(fmt::format("{} has no *.token file and no *.token-hash file",
+                                 secrets_directory_.string()));
   }
 }
 
@@ -116,7 +68,7 @@ void TokenStore::reload() {
     try {
       std::shared_ptr<Credential> credential = load_credential(path);
       for (const auto& other : loaded) {
-        if (other->token_ == credential->token_) {
+        if (other->token_hash_ == credential->token_hash_) {
           throw TokenError(
               fmt::format("{}: same token as the one named {}", path.string(), other->name_));
         }
@@ -130,7 +82,7 @@ void TokenStore::reload() {
   // An unchanged token keeps its object, which open connections refer to.
   for (const auto& previous : credentials_) {
     const auto match = std::find_if(loaded.begin(), loaded.end(), [&](const auto& current) {
-      return current->token_ == previous->token_ && current->name_ == previous->name_ &&
+      return current->token_hash_ == previous->token_hash_ && current->name_ == previous->name_ &&
              current->role_ == previous->role_;
     });
     if (match == loaded.end()) {
@@ -146,9 +98,15 @@ void TokenStore::reload() {
 }
 
 std::shared_ptr<const Credential> TokenStore::authenticate(std::string_view token) const {
+  // The hash of an empty string, made from an unset variable, must not admit a missing token.
+  if (token.size() < kMinTokenSize || token.size() > kMaxTokenSize) {
+    return nullptr;
+  }
+  const std::string hash = hash_token(token);
   std::shared_ptr<const Credential> match;
   for (const auto& credential : credentials_) {
-    if (credential->matches_token(token)) {
+    if (equals_in_constant_time(hash, credential->token_hash_)) {
+      credential->token_ = token;
       match = credential;
     }
   }

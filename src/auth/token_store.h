@@ -3,21 +3,13 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
-#include <stdexcept>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "auth/token_file.h"
+
 namespace tallytree {
-
-inline constexpr std::size_t kMinTokenSize = 16;
-inline constexpr std::size_t kMaxTokenSize = 512;
-
-// An unreadable or invalid token file. The message names the file and never contains a token.
-class TokenError : public std::runtime_error {
- public:
-  using std::runtime_error::runtime_error;
-};
 
 enum class TokenRole : std::uint8_t { kClient, kMonitor, kAdmin };
 
@@ -27,13 +19,13 @@ enum class Access : std::uint8_t { kPublic, kAnyToken, kClient, kMonitor, kAdmin
 // One token with its name and role. Not thread-safe.
 class Credential {
  public:
-  Credential(std::string name, TokenRole role, std::string token);
+  Credential(std::string name, TokenRole role, std::string token_hash);
 
   [[nodiscard]] const std::string& get_name() const { return name_; }
   // Returns true once a reload has removed the token or changed its name or role.
   [[nodiscard]] bool is_revoked() const { return is_revoked_; }
   [[nodiscard]] bool has_access(Access access) const;
-  // The run time depends only on the sizes of the two tokens.
+  // Compares without hashing, in a time that depends only on the sizes of the two tokens.
   [[nodiscard]] bool matches_token(std::string_view token) const;
 
  private:
@@ -41,12 +33,14 @@ class Credential {
 
   std::string name_;
   TokenRole role_;
+  std::string token_hash_;
+  // Set by TokenStore::authenticate before it returns this object.
   std::string token_;
   bool is_revoked_ = false;
 };
 
-// The tokens in the files `<role>.token` and `<name>.<role>.token` of one directory. Not
-// thread-safe.
+// The tokens in the files `<role>.token` and `<name>.<role>.token` of one directory. A
+// `.token-hash` file takes the place of the `.token` file of the same name. Not thread-safe.
 class TokenStore {
  public:
   // Throws TokenError if a file is invalid or there is no token.

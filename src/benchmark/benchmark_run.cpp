@@ -7,6 +7,7 @@
 #include <csignal>
 #include <list>
 
+#include "auth/token_file.h"
 #include "benchmark/fault_injector.h"
 #include "benchmark/temporary_cluster.h"
 #include "check/checker.h"

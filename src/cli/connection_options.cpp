@@ -1,7 +1,10 @@
 #include "cli/connection_options.h"
 
+#include <fmt/core.h>
+
 #include <cstdlib>
 
+#include "auth/token_file.h"
 #include "plan/plan_directory.h"
 
 namespace tallytree {
@@ -21,16 +24,25 @@ void add_connection_options(Command& command, ConnectionOptions& options) {
                      "The token to send; by default one from the secrets directory");
 }
 
-ClusterClient create_client(const ConnectionOptions& options, std::string_view default_role) {
-  const ClusterConfig cluster = load_cluster_config(options.config_path);
-  std::filesystem::path token_path = options.token_path;
-  if (token_path.empty()) {
-    token_path = cluster.secrets_directory / (std::string(default_role) + ".token");
-    if (!std::filesystem::exists(token_path)) {
-      token_path = cluster.secrets_directory / "admin.token";
+std::string read_command_token(const ConnectionOptions& options, const ClusterConfig& cluster,
+                               std::string_view default_role) {
+  if (!options.token_path.empty()) {
+    return read_token(options.token_path);
+  }
+  for (const std::string_view role : {default_role, std::string_view("admin")}) {
+    const auto path = cluster.secrets_directory / (std::string(role) + kTokenExtension);
+    if (std::filesystem::exists(path)) {
+      return read_token(path);
     }
   }
-  return {cluster, read_token(token_path)};
+  throw ConfigError(fmt::format(
+      "{} has no {}.token; pass --token-file, or use the cluster.toml beside the plan's secrets/",
+      cluster.secrets_directory.string(), default_role));
+}
+
+ClusterClient create_client(const ConnectionOptions& options, std::string_view default_role) {
+  const ClusterConfig cluster = load_cluster_config(options.config_path);
+  return {cluster, read_command_token(options, cluster, default_role)};
 }
 
 Duration convert_seconds(double seconds) {

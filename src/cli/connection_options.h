@@ -23,7 +23,11 @@ struct ConnectionOptions {
 void add_config_option(Command& command, std::filesystem::path& config_path);
 // Adds --config and --token-file.
 void add_connection_options(Command& command, ConnectionOptions& options);
-// Without --token-file, uses `default_role`.token in the secrets directory, or else admin.token.
+// Without --token-file, reads `default_role`.token in the secrets directory, or else admin.token.
+[[nodiscard]] std::string read_command_token(const ConnectionOptions& options,
+                                             const ClusterConfig& cluster,
+                                             std::string_view default_role);
+// The client sends the result of read_command_token.
 [[nodiscard]] ClusterClient create_client(const ConnectionOptions& options,
                                           std::string_view default_role = "admin");
 

@@ -24,11 +24,6 @@ struct LoadOptions {
   bool is_check_enabled = false;
 };
 
-std::string read_claim_token(const ConnectionOptions& options, const ClusterConfig& cluster) {
-  return read_token(options.token_path.empty() ? cluster.secrets_directory / "client.token"
-                                               : options.token_path);
-}
-
 History run_with_progress(const Scenario& scenario, const LoadPlan& plan) {
   ProgressDisplay display(get_duration(scenario.phases));
   display.print_event(fmt::format("Sending to {} gateways; sales: {}{}", plan.gateways.size(),
@@ -54,7 +49,7 @@ int run_load(LoadOptions options) {
   if (!options.history_path.empty()) {
     write_history(options.history_path, {});  // Detects an unwritable path before the run.
   }
-  const std::string token = read_claim_token(options.connection, client.get_cluster());
+  const std::string token = read_command_token(options.connection, client.get_cluster(), "client");
   const History history =
       run_with_progress(scenario, prepare_load(client, token, scenario, options.setup));
   if (!options.history_path.empty()) {

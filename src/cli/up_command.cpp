@@ -103,9 +103,9 @@ void supervise_nodes(Supervisor& supervisor, const UpOptions& options,
   } else {
     fmt::print(
         "\nA new cluster serves no request until every host has started and you have run this "
-        "once:\n"
+        "once,\nin the directory that `plan` wrote:\n"
         "  tallytree init --config {}\n",
-        quote_path(options.config_path));
+        kConfigFileName);
   }
   static_cast<void>(std::fflush(stdout));
 

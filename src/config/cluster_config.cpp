@@ -3,10 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <boost/algorithm/string/trim.hpp>
 
 #include "config/host.h"
-#include "config/text_file.h"
 
 namespace tallytree {
 
@@ -44,16 +42,6 @@ std::vector<NodeId> list_nodes(const ClusterConfig& cluster, std::optional<Role>
     }
   }
   return ids;
-}
-
-std::string read_token(const std::filesystem::path& path) {
-  std::string token = boost::algorithm::trim_copy(read_text_file(path));
-  const auto is_visible = [](char character) { return character > ' ' && character <= '~'; };
-  if (token.empty() || !std::all_of(token.begin(), token.end(), is_visible)) {
-    throw ConfigError(
-        fmt::format("{}:1: expected one token of visible ASCII characters", path.string()));
-  }
-  return token;
 }
 
 std::string format_group(NodeId replica) {

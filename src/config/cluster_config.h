@@ -33,7 +33,7 @@ struct NodeConfig {
 // The contents of cluster.toml.
 struct ClusterConfig {
   std::string cluster_id;
-  // Holds ca.crt, <node id>.crt, <node id>.key and the *.token files.
+  // Holds ca.crt, <node id>.crt, <node id>.key and the *.token or *.token-hash files.
   std::filesystem::path secrets_directory;
   bool plaintext_clients = false;
   // The operator's own certificate chain and key for the http_port and resp_port of gateways. Both
@@ -61,8 +61,6 @@ struct ClusterConfig {
 // Returns the ids of the nodes with `role`, or of all nodes.
 [[nodiscard]] std::vector<NodeId> list_nodes(const ClusterConfig& cluster,
                                              std::optional<Role> role = {});
-// Returns the contents of a token file without surrounding whitespace. Throws ConfigError.
-[[nodiscard]] std::string read_token(const std::filesystem::path& path);
 
 // Returns "root" or "shard-S" for the Raft group of `replica`.
 [[nodiscard]] std::string format_group(NodeId replica);

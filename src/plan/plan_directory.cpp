@@ -2,9 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <map>
-#include <set>
 
+#include "auth/token_file.h"
 #include "config/cluster_writer.h"
 #include "config/host.h"
 #include "config/text_file.h"
@@ -15,62 +16,83 @@ namespace {
 
 namespace fs = std::filesystem;
 
-using FileNames = std::set<std::string>;
+// Contents by file name.
+using Files = std::map<std::string, std::string>;
 
 void write_config(const ClusterConfig& cluster, const fs::path& directory) {
   write_text_file(directory / kConfigFileName, format_cluster_config(cluster, directory),
                   FileAccess::kWorldReadable, FileSync::kDurable);
 }
 
-// Returns whether `path` is named like a token or like a node's key or certificate.
+bool is_token_hash(const fs::path& path) { return path.extension() == kTokenHashExtension; }
+
+// Returns whether `path` is named like a token, its hash, or a node's key or certificate.
 bool is_generated_secret(const fs::path& path) {
-  return path.extension() == ".token" || parse_node_id(path.stem().string()).has_value();
+  return path.extension() == kTokenExtension || is_token_hash(path) ||
+         parse_node_id(path.stem().string()).has_value();
 }
 
-void copy_secrets(const fs::path& source, const fs::path& destination, const FileNames& names) {
-  fs::create_directories(destination);
-  fs::permissions(destination, fs::perms::owner_all);
-  for (const fs::directory_entry& entry : fs::directory_iterator(destination)) {
-    if (is_generated_secret(entry.path()) && !names.contains(entry.path().filename())) {
+void write_secrets(const fs::path& directory, const Files& files) {
+  fs::create_directories(directory);
+  fs::permissions(directory, fs::perms::owner_all);
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
+    if (is_generated_secret(entry.path()) && !files.contains(entry.path().filename())) {
       remove_file_durably(entry.path());
     }
   }
-  for (const std::string& name : names) {
+  for (const auto& [name, text] : files) {
     // A power loss must not restore a replaced token or CA.
-    const fs::path path = destination / name;
-    const std::string text = read_text_file(source / name);
-    const bool is_trust_changed = (name.ends_with(".token") || name == "ca.crt") &&
-                                  fs::exists(path) && read_text_file(path) != text;
+    const fs::path path = directory / name;
+    const bool is_trust_changed = (is_token_hash(path) || name == "ca.crt") && fs::exists(path) &&
+                                  read_text_file(path) != text;
     write_text_file(path, text, FileAccess::kOwnerOnly,
                     is_trust_changed ? FileSync::kDurable : FileSync::kBuffered);
   }
 }
 
-// Returns, for each host, the files of the secrets directory that its nodes read.
-std::map<std::string, FileNames> list_host_secrets(const ClusterConfig& cluster) {
-  const auto is_in_secrets = [&cluster](const fs::path& path) {
-    return path.parent_path() == cluster.secrets_directory;
+Files hash_tokens(const fs::path& secrets_directory) {
+  Files files;
+  for (const fs::path& path : list_token_files(secrets_directory)) {
+    try {
+      files.emplace(path.filename().replace_extension(kTokenHashExtension),
+                    read_token_hash(path) + "\n");
+    } catch (const TokenError& error) {
+      // An invalid file must not prevent the revocation of another token.
+      fmt::print(stderr, "tallytree: warning: {}; the hosts do not get it\n", error.what());
+    }
+  }
+  return files;
+}
+
+// Returns, for each host, the secrets that its nodes read.
+std::map<std::string, Files> collect_host_secrets(const ClusterConfig& cluster) {
+  const fs::path& source = cluster.secrets_directory;
+  const auto add_file = [&source](Files& files, const fs::path& path) {
+    if (path.parent_path() == source) {
+      files.emplace(path.filename(), read_text_file(path));
+    }
   };
-  FileNames common_names = {"ca.crt"};
-  for (const fs::directory_entry& entry : fs::directory_iterator(cluster.secrets_directory)) {
-    if (entry.path().extension() == ".token") {
-      common_names.insert(entry.path().filename());
-    }
-  }
-  if (is_in_secrets(cluster.client_ca_file)) {
-    common_names.insert(cluster.client_ca_file.filename());
-  }
-  std::map<std::string, FileNames> names_by_host;
+  Files common_files = hash_tokens(source);
+  add_file(common_files, source / "ca.crt");
+  add_file(common_files, cluster.client_ca_file);
+  std::map<std::string, Files> files_by_host;
   for (const NodeConfig& node : cluster.nodes) {
-    FileNames& names = names_by_host.try_emplace(node.host, common_names).first->second;
-    names.insert({format_node_id(node.id) + ".crt", format_node_id(node.id) + ".key"});
-    for (const fs::path& path : {cluster.client_certificate_file, cluster.client_key_file}) {
-      if (node.id.role == Role::kGateway && is_in_secrets(path)) {
-        names.insert(path.filename());
-      }
+    Files& files = files_by_host.try_emplace(node.host, common_files).first->second;
+    add_file(files, source / (format_node_id(node.id) + ".crt"));
+    add_file(files, source / (format_node_id(node.id) + ".key"));
+    if (node.id.role == Role::kGateway) {
+      add_file(files, cluster.client_certificate_file);
+      add_file(files, cluster.client_key_file);
     }
   }
-  return names_by_host;
+  return files_by_host;
+}
+
+bool is_on_one_loopback_host(const ClusterConfig& cluster) {
+  const std::string& host = cluster.nodes.front().host;
+  return is_loopback_host(host) &&
+         std::all_of(cluster.nodes.begin(), cluster.nodes.end(),
+                     [&host](const NodeConfig& node) { return node.host == host; });
 }
 
 }  // namespace
@@ -109,16 +131,16 @@ void write_changed_plan(const ClusterConfig& cluster, const ClusterConfig& previ
 }
 
 void write_host_directories(const ClusterConfig& cluster, const fs::path& directory) {
-  std::map<std::string, FileNames> names_by_host = list_host_secrets(cluster);
-  if (names_by_host.size() == 1 && is_loopback_host(names_by_host.begin()->first)) {
+  if (is_on_one_loopback_host(cluster)) {
     return;
   }
+  std::map<std::string, Files> files_by_host = collect_host_secrets(cluster);
   const fs::path hosts_directory = directory / "hosts";
   fs::create_directories(hosts_directory);
   for (const fs::directory_entry& entry : fs::directory_iterator(hosts_directory)) {
     if (fs::exists(entry.path() / kConfigFileName)) {
       // A host that no longer has a node keeps no secret.
-      names_by_host.try_emplace(entry.path().filename());
+      files_by_host.try_emplace(entry.path().filename());
     }
   }
   ClusterConfig host_cluster = cluster;
@@ -131,8 +153,8 @@ void write_host_directories(const ClusterConfig& cluster, const fs::path& direct
     }
   }
   const std::string config_text = format_cluster_config(host_cluster, directory);
-  for (const auto& [host, names] : names_by_host) {
-    copy_secrets(cluster.secrets_directory, hosts_directory / host / "secrets", names);
+  for (const auto& [host, files] : files_by_host) {
+    write_secrets(hosts_directory / host / "secrets", files);
     write_text_file(hosts_directory / host / kConfigFileName, config_text,
                     FileAccess::kWorldReadable, FileSync::kBuffered);
   }

@@ -1,7 +1,7 @@
 // Writes a plan's directory:
 //   cluster.toml
 //   secrets/         every key and token
-//   hosts/<host>/    cluster.toml, and secrets/ without ca.key or the keys of other hosts
+//   hosts/<host>/    cluster.toml, and secrets/ with ca.crt, the tokens' hashes and its nodes' keys
 // hosts/ is omitted if the cluster has only one host and that is a loopback address.
 #pragma once
 

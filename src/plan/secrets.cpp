@@ -6,6 +6,7 @@
 #include <array>
 #include <cctype>
 
+#include "auth/token_file.h"
 #include "config/text_file.h"
 #include "plan/certificate_authority.h"
 
@@ -83,7 +84,7 @@ std::filesystem::path get_token_path(const ClusterConfig& cluster, const std::st
                     "ROLE of client, monitor or admin and a LABEL of A-Za-z0-9_-",
                     name));
   }
-  return cluster.secrets_directory / (name + ".token");
+  return cluster.secrets_directory / (name + kTokenExtension);
 }
 
 void generate_token(const ClusterConfig& cluster, const std::string& name) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "auth/token_file.h"
 #include "client/cluster_initializer.h"
 #include "config/text_file.h"
 #include "plan/plan_directory.h"

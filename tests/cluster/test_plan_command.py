@@ -1,5 +1,6 @@
 """The files that `plan` and `secrets` write. No node runs."""
 
+import hashlib
 import stat
 import subprocess
 import tomllib
@@ -28,14 +29,15 @@ def read_files(directory):
 
 
 def check_host_directories(directory):
-    tokens = {path.name for path in (directory / "secrets").glob("*.token")}
+    hashes = {f"{path.name}-hash": hashlib.sha256(path.read_bytes().strip()).hexdigest() + "\n"
+              for path in (directory / "secrets").glob("*.token")}
     for host_directory in (directory / "hosts").iterdir():
         names = {f"{node_id}.{suffix}" for node_id, node in read_nodes(directory).items()
                  for suffix in ("crt", "key") if node["host"] == host_directory.name}
         assert read_nodes(host_directory) == read_nodes(directory)
-        assert read_files(host_directory / "secrets") == {
-            host_directory / "secrets" / name: (directory / "secrets" / name).read_bytes()
-            for name in names | tokens | {"ca.crt"}}
+        copies = {name: (directory / "secrets" / name).read_text() for name in names | {"ca.crt"}}
+        assert {path.name: path.read_text()
+                for path in (host_directory / "secrets").iterdir()} == copies | hashes
 
 
 def test_full_size_plan_prints_its_shape_and_rates_below_the_limit(tmp_path):
@@ -88,7 +90,16 @@ def test_move_and_revocation_update_the_host_directories(directory):
     run_tallytree("plan", "--out", directory, "--move", "shard-1-2=four.example@c")
     run_tallytree("secrets", "revoke-token", "client", "--config", directory / "cluster.toml")
     assert read_nodes(directory)["shard-1-2"]["host"] == "four.example"
-    assert not list(directory.rglob("client.token"))
+    assert not list(directory.rglob("client.token*"))
+    check_host_directories(directory)
+
+
+def test_invalid_token_file_does_not_prevent_a_revocation(directory):
+    (directory / "secrets/broken.admin.token").write_text("short")
+    result = run_tallytree("secrets", "revoke-token", "client",
+                           "--config", directory / "cluster.toml")
+    assert "broken.admin.token: expected one token" in result.stderr
+    (directory / "secrets/broken.admin.token").unlink()
     check_host_directories(directory)
 
 

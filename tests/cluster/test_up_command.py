@@ -196,7 +196,10 @@ def test_each_host_runs_from_its_own_directory(start_up, tmp_path):
                "every host names init")
     assert not any("curl" in up.read_output() for up in processes)
     arguments = shlex.split(processes[0].read_output().splitlines()[-1])[1:]
-    assert "Created root, shard-0;" in run_tallytree(*arguments).stdout
+    refused = subprocess.run([BINARY, *arguments], cwd=plan / "hosts" / hosts[0],
+                             capture_output=True, text=True)
+    assert "has no admin.token; pass --token-file" in refused.stderr
+    assert b"Created root, shard-0;" in subprocess.check_output([BINARY, *arguments], cwd=plan)
     wait_until(lambda: run_tallytree("status", *config, check=False).returncode == 0,
                "the cluster is healthy")
     run_tallytree("sale", "create", "concert", "--capacity", 5, *config)

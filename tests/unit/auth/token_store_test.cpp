@@ -104,9 +104,51 @@ TEST_F(TokenStoreTest, MissingDirectoryKeepsTokens) {
   EXPECT_NE(store.authenticate(kFirstToken), nullptr);
 }
 
+TEST_F(TokenStoreTest, HashFileAdmitsTheTokenButNotTheHash) {
+  const std::string hash = hash_token(kFirstToken);
+  directory.write_file("bob.admin.token-hash", hash + "\r\n");
+  const TokenStore store = load_store();
+  EXPECT_EQ(store.authenticate(hash), nullptr);
+  const auto credential = store.authenticate(kFirstToken);
+  ASSERT_NE(credential, nullptr);
+  EXPECT_EQ(credential->get_name(), "bob");
+  EXPECT_TRUE(credential->matches_token(kFirstToken));
+  EXPECT_FALSE(credential->matches_token(hash));
+}
+
+TEST_F(TokenStoreTest, RotatedHashRevokesACopyOfTheOldToken) {
+  directory.write_file("monitor.token", kFirstToken);
+  directory.write_file("monitor.token-hash", hash_token(kFirstToken));
+  TokenStore store = load_store();
+  const auto credential = store.authenticate(kFirstToken);
+  directory.write_file("monitor.token-hash", hash_token(kSecondToken));
+  store.reload();
+  EXPECT_TRUE(credential->is_revoked());
+  EXPECT_EQ(store.authenticate(kFirstToken), nullptr);
+  EXPECT_NE(store.authenticate(kSecondToken), nullptr);
+}
+
+TEST_F(TokenStoreTest, RefusesAnInvalidHashAndTheHashOfAnEmptyToken) {
+  directory.write_file("admin.token-hash", hash_token(""));
+  EXPECT_EQ(load_store().authenticate(""), nullptr);
+  directory.write_file("admin.token-hash", kFirstToken);
+  EXPECT_THAT([&] { load_store(); },
+              ThrowsMessage<TokenError>(
+                  AllOf(HasSubstr("admin.token-hash: expected 64"), Not(HasSubstr(kFirstToken)))));
+}
+
+TEST_F(TokenStoreTest, ReadsOneTokenAndOmitsTheContentsFromAnError) {
+  const auto path = directory.get_path() / "file";
+  directory.write_file("file", " " + kFirstToken + "\r\n");
+  EXPECT_EQ(read_token(path), kFirstToken);
+  directory.write_file("file", kFirstToken + "\nsecond");
+  EXPECT_THAT([&] { return read_token(path); },
+              ThrowsMessage<TokenError>(Not(HasSubstr(kFirstToken))));
+}
+
 TEST(CredentialTest, ClientAndMonitorRolesAreDisjoint) {
-  const Credential client("a", TokenRole::kClient, kFirstToken);
-  const Credential monitor("b", TokenRole::kMonitor, kSecondToken);
+  const Credential client("a", TokenRole::kClient, hash_token(kFirstToken));
+  const Credential monitor("b", TokenRole::kMonitor, hash_token(kSecondToken));
   EXPECT_TRUE(client.has_access(Access::kClient) && client.has_access(Access::kAnyToken));
   EXPECT_FALSE(client.has_access(Access::kMonitor));
   EXPECT_TRUE(monitor.has_access(Access::kMonitor) && monitor.has_access(Access::kAnyToken));

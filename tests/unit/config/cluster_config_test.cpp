@@ -132,14 +132,6 @@ TEST_F(ClusterConfigTest, RefusesOversizedAndDeeplyNestedInput) {
               ThrowsMessage<ConfigError>(HasSubstr(":1: more than 256 dots")));
 }
 
-TEST_F(ClusterConfigTest, TokenErrorOmitsTheContents) {
-  std::ofstream(path) << " secret\r\n";
-  EXPECT_EQ(read_token(path), "secret");
-  std::ofstream(path) << "secret\nsecond";
-  EXPECT_THAT([&] { return read_token(path); },
-              ThrowsMessage<ConfigError>(testing::Not(HasSubstr("secret"))));
-}
-
 TEST(TomlReaderTest, ReadsNumbersAndNestedTables) {
   const TomlReader reader =
       TomlReader::parse_text("rate = 3\nbad = nan\n[table]\ncount = 9", "text");

@@ -46,7 +46,7 @@ TEST_F(PlanDirectoryTest, SyncsTheRemovalOfARevokedToken) {
 TEST_F(PlanDirectoryTest, SyncsARotatedToken) {
   generate_token(cluster, "admin");
   const std::vector<std::string> synced_paths = update_host_directories();
-  EXPECT_THAT(synced_paths, Contains(testing::StartsWith(host_secrets + "/admin.token")));
+  EXPECT_THAT(synced_paths, Contains(testing::StartsWith(host_secrets + "/admin.token-hash")));
   EXPECT_THAT(synced_paths, Contains(host_secrets));
 }
 
