@@ -76,3 +76,15 @@ takes a round trip. The byte says nothing about the seat, so reporting the reply
   reported `open` in 13. Requests now wait for an earlier change of their sale (0 of 20 each). Not reading further
   requests would have been simpler, but would break their 2 s deadline while the root is down. Claims and voids stay
   concurrent, so a void can still overtake a pipelined claim of its key.
+
+## Splitting the connection class
+
+`ClientConnection` became four classes. The old and the new `client_api_bench` ran at the same time on one core,
+because alternating runs on the loaded machine differed by up to 30%. Million claims per CPU second, four runs:
+
+| Case | One class | Split |
+|-|-|-|
+| RESP, depth 16 | 1.73, 1.79, 1.74, 1.86 | 1.73, 1.78, 1.73, 1.85 |
+| RESP, depth 256 | 7.55, 7.71, 7.60, 7.90 | 7.43, 7.62, 7.49, 7.80 |
+| HTTP, depth 16 | 1.28, 1.43, 1.23, 1.45 | 1.29, 1.44, 1.23, 1.45 |
+| HTTP, depth 256 | 2.98, 3.06, 3.23, 3.46 | 3.01, 3.16, 3.31, 3.49 |
