@@ -11,9 +11,9 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 
 option(TALLYTREE_BUILD_TESTS "Build the tests, benchmarks and experiments" ON)
-# Turning this off gives a position-independent executable that uses the system's OpenSSL and
-# libsodium, so their updates need no rebuild. See journal/runtime-cpu.md for the cost.
-option(TALLYTREE_STATIC_LINK "Link OpenSSL and libsodium statically, at a fixed address" ON)
+# Turning this off uses the system's OpenSSL and libsodium, so their updates need no rebuild. See
+# journal/runtime-cpu.md for the cost.
+option(TALLYTREE_STATIC_LINK "Link OpenSSL and libsodium statically" ON)
 set(TALLYTREE_SANITIZERS "" CACHE STRING "The value of -fsanitize, such as address,undefined")
 
 if(TALLYTREE_SANITIZERS)
@@ -27,11 +27,9 @@ else()
     set(OPENSSL_USE_STATIC_LIBS ON)
     set(Boost_USE_STATIC_LIBS ON)
     find_library(SODIUM_LIBRARY libsodium.a REQUIRED)
-    add_compile_options(-fno-pie)
-    add_link_options(-no-pie)
   endif()
-  add_compile_options(-fno-plt)
-  add_link_options(-Wl,--gc-sections -Wl,-z,now)
+  add_compile_options(-fPIE -fno-plt)
+  add_link_options(-pie -Wl,--gc-sections -Wl,-z,relro -Wl,-z,now)
   # For src/ only, so that tests compile quickly.
   set(product_options -O3)
   if(CMAKE_SYSTEM_PROCESSOR STREQUAL "x86_64")

@@ -37,13 +37,29 @@ a role, one per round. Latencies are provisional. The workloads are:
 
 - Static linking explains the whole gain of the combined row, in which a third round overloaded both clusters. The
   likely cause is that 800 processes then share the physical pages of OpenSSL's function tables, which relocation
-  otherwise makes private. The price is a rebuild for each OpenSSL update, and no address randomization of the
-  executable's own code; `TALLYTREE_STATIC_LINK=OFF` declines both. libc stays dynamic, because Debian has no
-  static ISA-L or prometheus-cpp.
+  otherwise makes private. The price is a rebuild for each OpenSSL update, which `TALLYTREE_STATIC_LINK=OFF`
+  declines. The fixed address was [given up later](#address-randomization). libc stays dynamic, because Debian has
+  no static ISA-L or prometheus-cpp.
 - LTO has no measured gain of its own, but it found two violations of the one-definition rule: `Ledger` and
   `DeliveryTracker` each named two classes in one executable. That is now a link error.
 - The heap reserve adds about 1 MB to a gateway, 3 MB to a combiner and 8 MB to a busy shard replica.
 - The longer flush interval is set in the scenarios with 3 million attempts/s. It is part of their reported latency.
+
+## Address randomization
+
+A gateway parses bytes from the network in C++, so a fixed address is a poor default. Three builds ran workload A
+at the same time, at a load average of 50 to 90. The table has the 7 of 17 rounds in which the second build's p99
+was below 70 ms; the shared build ran in the last four of them.
+
+| Build | Gateways, CPU s | Combiners, CPU s | Resident MB of a gateway |
+|-|-|-|-|
+| Static OpenSSL, fixed address | 3.8, 4.1, 3.5, 4.5, 5.1, 4.0, 4.5 | 1.8, 1.9, 1.7, 2.1, 2.4, 2.0, 2.3 | 13.5 to 14.0 |
+| Static OpenSSL, position independent (chosen) | 4.0, 4.0, 4.1, 4.8, 5.4, 4.2, 5.3 | 1.9, 1.8, 1.9, 2.2, 2.5, 2.0, 2.5 | 14.1 |
+| Shared OpenSSL, position independent | 5.1, 5.8, 4.6, 5.6 | 2.2, 2.4, 2.1, 2.5 | 15.2 |
+
+Randomization costs a gateway 8% of its CPU time and 0.6 MB, and shared libraries cost 7% and 1.1 MB more. In the 10
+overloaded rounds, which had larger batches and fewer wakeups, the first two builds took 18.2 and 17.3 s in total.
+So the cost is per wakeup, not per claim.
 
 ## No gain
 

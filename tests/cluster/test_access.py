@@ -2,13 +2,14 @@
 
 import os
 import signal
+import subprocess
 
 import pytest
 import redis
 
 from api_clients import (EventStream, connect_redis, connect_socket, get_error, read_sale,
                          receive_until_closed)
-from local_cluster import wait_until
+from local_cluster import BINARY, wait_until
 
 ANY_ROLE = {"client", "monitor", "admin"}
 ROUTES = [
@@ -115,3 +116,8 @@ def test_secrets_are_private_and_never_logged(cluster):
     texts = [cluster.get_log_path(node_id).read_text() for node_id in cluster.nodes]
     texts += [str(cluster.send_request("GET", path).body) for path in ("/metrics", "/v1/status")]
     assert not [secret for secret in [*secrets, wrong_token] if secret in "".join(texts)]
+
+
+def test_executable_is_position_independent():
+    header = subprocess.check_output(["readelf", "--dynamic", BINARY], text=True)
+    assert "Flags: NOW PIE" in header
