@@ -2,6 +2,7 @@
 // compaction, and replay time. See journal/log-storage.md.
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <atomic>
@@ -93,6 +94,12 @@ void run_experiment(const Settings& settings) {
     }
   }
   std::sort(latencies.begin(), latencies.end());
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-union-access)
+  const auto written_size = static_cast<double>(usage.ru_oublock) * 512;
+  fmt::print("{:.2f} bytes written per entry byte; ",
+             written_size / static_cast<double>(latencies.size() * settings.entry_size));
 
   // The store wrote with direct I/O, so the replay reads from the disk.
   ByteCounter counter;

@@ -11,9 +11,13 @@ constexpr std::uint64_t kFillSize = std::uint64_t{256} << 10U;
 // The pause between two fills above the low watermark: 4 MiB/s.
 constexpr Duration kIdleFillInterval = 62500us;
 // Every fill is followed by a pause of this many times its duration. On a congested disk,
-// zero-filling therefore yields its bandwidth, and records extend the current segment instead.
+// zero-filling therefore yields its bandwidth.
 constexpr int kFillPauseFactor = 24;
 constexpr Duration kMaxFillPause = 250ms;
+// Zero-filling pauses for kMaxFillPause when records of this size take less than this time: 16
+// MiB/s.
+constexpr std::uint64_t kRateSampleSize = std::uint64_t{1} << 20U;
+constexpr Duration kMinRateSampleTime = 62500us;
 
 }  // namespace
 
@@ -35,6 +39,9 @@ void SegmentAllocator::prepare_segments(const std::stop_token& stop_token) {
     for (std::uint64_t offset = 0; offset < size; offset += kFillSize) {
       if (offset > 0 && !wait_for_demand(pause, stop_token)) {
         return;
+      }
+      if (!wait_for_slow_writer(stop_token)) {
+        break;
       }
       const ByteView chunk(zeros.data(), std::min(kFillSize, size - offset));
       const TimePoint start_time = std::chrono::steady_clock::now();
@@ -70,6 +77,7 @@ std::optional<SegmentAllocator::Allocation> SegmentAllocator::allocate_record(
   const Allocation allocation{&segments_.front().file, segments_.front().number, offset_};
   const bool was_reserve_full = get_unused_size() >= sizes_.reserve_size;
   offset_ += record_size;
+  measure_write_rate(record_size);
   if (is_below_low_watermark() || (was_reserve_full && get_unused_size() < sizes_.reserve_size) ||
       allocation.offset == 0) {
     condition_.notify_all();
@@ -80,13 +88,44 @@ std::optional<SegmentAllocator::Allocation> SegmentAllocator::allocate_record(
 // Below the low watermark, zero-filling follows the writer's rate instead of running in bursts.
 bool SegmentAllocator::wait_for_demand(Duration min_pause, const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  condition_.wait_for(lock, stop_token, min_pause, [this] { return segments_.empty(); });
+  condition_.wait_for(lock, stop_token, min_pause,
+                      [this] { return segments_.empty() || is_segment_needed(); });
   condition_.wait(lock, stop_token, [this] {
     return is_below_low_watermark() || get_unused_size() < sizes_.reserve_size;
   });
   condition_.wait_for(lock, stop_token, kIdleFillInterval,
                       [this] { return is_below_low_watermark(); });
   return !stop_token.stop_requested();
+}
+
+bool SegmentAllocator::wait_for_slow_writer(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  while (!stop_token.stop_requested() && !is_segment_needed()) {
+    const TimePoint resume_time = fill_resume_time_;
+    if (std::chrono::steady_clock::now() >= resume_time) {
+      return true;
+    }
+    condition_.wait_until(lock, stop_token, resume_time, [this] { return is_segment_needed(); });
+  }
+  return false;
+}
+
+void SegmentAllocator::measure_write_rate(std::uint64_t record_size) {
+  sample_size_ += record_size;
+  if (sample_size_ < kRateSampleSize) {
+    return;
+  }
+  const TimePoint now = std::chrono::steady_clock::now();
+  if (now - sample_start_time_ <
+      kMinRateSampleTime * static_cast<Duration::rep>(sample_size_ / kRateSampleSize)) {
+    fill_resume_time_ = now + kMaxFillPause;
+  }
+  sample_start_time_ = now;
+  sample_size_ = 0;
+}
+
+bool SegmentAllocator::is_segment_needed() const {
+  return segments_.size() == 1 && offset_ > segments_.front().size / 2;
 }
 
 std::uint64_t SegmentAllocator::get_unused_size() const {

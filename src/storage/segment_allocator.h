@@ -13,7 +13,8 @@
 namespace tallytree::storage {
 
 // Hands out space in segments that were zero-filled and synced in advance, so that syncing a record
-// needs no file system metadata. One thread calls prepare_segments and another allocate_record.
+// needs no file system metadata. While the log grows fast, zeros would double the disk's load, so
+// the space is then only allocated. One thread calls prepare_segments and another allocate_record.
 class SegmentAllocator {
  public:
   // `file` is valid until the next call of allocate_record.
@@ -41,7 +42,11 @@ class SegmentAllocator {
 
   // Returns false if `stop_token` is set.
   [[nodiscard]] bool wait_for_demand(Duration min_pause, const std::stop_token& stop_token);
-  // Both require mutex_.
+  // Waits while the writer is fast. Returns false if it needs the next segment, filled or not.
+  [[nodiscard]] bool wait_for_slow_writer(const std::stop_token& stop_token);
+  // These require mutex_.
+  void measure_write_rate(std::uint64_t record_size);
+  [[nodiscard]] bool is_segment_needed() const;
   [[nodiscard]] std::uint64_t get_unused_size() const;
   [[nodiscard]] bool is_below_low_watermark() const;
 
@@ -57,6 +62,10 @@ class SegmentAllocator {
   std::uint64_t offset_ = 0;
   // The zero-filled bytes of the segment being prepared.
   std::uint64_t filled_size_ = 0;
+  // The bytes that were handed out since sample_start_time_.
+  std::uint64_t sample_size_ = 0;
+  TimePoint sample_start_time_;
+  TimePoint fill_resume_time_;
 };
 
 }  // namespace tallytree::storage

@@ -4,9 +4,11 @@
 #include <atomic>
 #include <cerrno>
 #include <optional>
+#include <thread>
 #include <vector>
 
 #include "storage/data_directory.h"
+#include "storage/segment_allocator.h"
 #include "store_fixture.h"
 #include "support/system_call_hook.h"
 
@@ -156,6 +158,34 @@ TEST_F(IoFailureTest, StalledSegmentPreparationDoesNotDelayWrites) {
   resume_calls();
   const std::string expected = model.describe_state();
   EXPECT_EQ(reopen_store(), expected);
+}
+
+TEST(SegmentAllocatorTest, StopsZeroFillingASegmentThatTheWriterNeeds) {
+  constexpr std::uint64_t kSegmentSize = std::uint64_t{1} << 20U;
+  const TemporaryDirectory directory;
+  const DataDirectory data_directory(directory.get_path() / "data", "cluster", kNodeId);
+  std::atomic<int> fill_count = 0;
+  std::atomic<bool> is_first_segment_full = false;
+  const SystemCallHook hook([&](SystemCall call, const auto& path) {
+    if (call == SystemCall::kWrite && path.filename() == "log-0000000002") {
+      ++fill_count;
+      fill_count.notify_all();
+      is_first_segment_full.wait(false);
+    }
+    return 0;
+  });
+  SegmentAllocator allocator(data_directory, {kSegmentSize, kSegmentSize, 0}, 1);
+  const std::jthread thread(
+      [&](const std::stop_token& token) { allocator.prepare_segments(token); });
+  fill_count.wait(0);
+  EXPECT_EQ(allocator.allocate_record(kSegmentSize, {})->segment_number, 1);
+  is_first_segment_full = true;
+  is_first_segment_full.notify_all();
+  while (allocator.allocate_record(kBlockSize, {})->segment_number == 1) {
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_EQ(fill_count, 1);
+  EXPECT_EQ(read_file(data_directory.get_segment_path(2)).find_first_not_of('\0'), Bytes::npos);
 }
 
 TEST_F(IoFailureTest, StalledCompactionDelaysNoWriteAndYieldsToAnInstalledSnapshot) {
