@@ -57,8 +57,30 @@ def make_history():
     return History(operations, [], {"sale": ledger})
 
 
+def make_page(start, seats, after=0, limit=10, gaps=0, next_after=None, kind="page", **changes):
+    """Has the final rows of `seats`, with `changes` applied to the last one."""
+    rows = [make_history().ledgers["sale"].rows[seat - 1]._asdict() for seat in seats]
+    if changes:
+        rows[-1] |= changes
+    return replace(make_operation(kind, start, reply={"seats": rows, "next_after": next_after}),
+                   query={"after": after, "limit": limit, "gaps": gaps})
+
+
 def add_operations(*operations):
     return lambda history: history.operations.extend(operations)
+
+
+def add_pipeline(*operations):
+    return add_operations(*(
+        replace(operation, connection_id="connection", start=operation.start + index / 1000)
+        for index, operation in enumerate(operations)))
+
+
+def combine_changes(*changes):
+    def apply_changes(history):
+        for change in changes:
+            change(history)
+    return apply_changes
 
 
 def change_row(index, **changes):
@@ -93,6 +115,12 @@ MUTATIONS = [
     ("partial_quantity", change_operation(2, quantity=2)),
     ("unknown_key", change_row(3, key="x")),
     ("refused_claim_applied", change_operation(2, outcome="not_open")),
+    ("refused_claim_applied", combine_changes(change_operation(2, outcome="not_open"),
+                                              add_operations(make_grant(31, "c", 4)))),
+    ("refused_claim_applied", combine_changes(
+        change_operation(2, outcome="not_open"), change_row(3, granted_at=format_time(36)),
+        add_operations(make_grant(36, "c", 4)))),
+    ("false_key_reuse", add_operations(make_operation("claim", 28, "key_reused", "f", 2))),
     ("seat_out_of_range", add_operations(make_grant(10, "x", 6))),
     ("seat_out_of_range", add_operations(make_grant(10, "x", 0))),
     ("duplicate_seat", add_operations(make_grant(10, "x", 1))),
@@ -131,6 +159,38 @@ MUTATIONS = [
     ("void_reply_mismatch", add_operations(make_operation("void", 70, key="a"))),
     ("false_void", add_operations(make_operation("lookup", 61, "voided", "a"))),
     ("false_void", change_row(0, voided=True)),
+    ("void_not_durable", add_pipeline(make_operation("void", 28, key="x"),
+                                      make_operation("claim", 28, "sold_out", "x"))),
+    ("claim_overtaken", add_pipeline(make_operation("claim", 28, "voided", "x"),
+                                     make_operation("void", 28, key="x"))),
+    ("claim_overtaken", add_pipeline(make_operation("claim", 28, "not_open", "x"),
+                                     make_operation("pause", 28))),
+    ("claim_overtaken", add_pipeline(make_operation("claim", 70, "closed", "x"),
+                                     make_operation("close", 70, reply={"granted": 5}))),
+    ("malformed_page", add_operations(make_page(35, [1, 2, 4]))),
+    ("malformed_page", add_operations(make_page(35, [2, 3, 4], kind="export"))),
+    ("malformed_page", add_operations(make_page(35, [1, 2, 3, 4], limit=3))),
+    ("malformed_page", add_operations(make_page(35, [1, 2], next_after=3))),
+    ("malformed_page", add_operations(make_page(35, [], after=2, next_after=2))),
+    ("malformed_page", add_operations(make_page(35, [3, 4], gaps=1))),
+    ("malformed_page", add_operations(make_page(35, [4, 4], gaps=1))),
+    ("page_mismatch", add_operations(make_page(15, [1], key="b"))),
+    ("page_mismatch", add_operations(make_page(15, [1], granted_at=format_time(11)))),
+    ("page_mismatch", add_operations(make_page(55, [5], after=5, seat=6))),
+    ("stale_page", add_operations(make_page(25, [1, 2]))),
+    ("stale_page", add_operations(make_page(25, [1], kind="export"))),
+    ("stale_page", add_operations(make_page(15, [1]), make_page(16, [1], delivery="unconfirmed"))),
+    ("order", add_operations(make_page(15, [1, 2, 3]))),
+    ("stale_read", add_operations(make_page(31, [1, 2, 3, 4]), make_read(32, 3))),
+    ("false_gap", add_operations(make_page(15, [1], delivery="gap"))),
+    ("unreported_gap", add_operations(make_page(35, [1, 2, 3, 4], delivery="acknowledged"))),
+    ("unreported_gap", add_operations(make_page(37, [], gaps=1))),
+    ("unreported_gap", add_operations(make_page(19.95, [1, 2, 3]))),
+    ("false_void", add_operations(make_page(15, [1], voided=True))),
+    ("void_not_durable", combine_changes(change_row(4, voided=True), add_operations(
+        make_grant(45, "d", 5, kind="void"), make_page(46, [5], after=4)))),
+    ("minority_answered", combine_changes(add_operations(make_page(3, [])), lambda history: (
+        history.faults.append(FaultInterval("fault", 2, 4, isolated_gateways=["gateway"]))))),
     ("malformed_reply", add_operations(make_operation("read", 5, "malformed"))),
     ("false_unknown_sale", add_operations(make_operation("read", 5, "unknown_sale"))),
     ("false_data_loss", add_operations(make_operation("read", 5, "data_loss"))),
@@ -179,13 +239,30 @@ def test_alarm_bound_starts_when_the_gateway_is_reachable(gateway, fault_end, ex
     assert get_rules(history) == expected_rules
 
 
-@pytest.mark.parametrize("fault_start, expected_rules", [
-    (29.5, set()), (28, set()), (20, {"refused_claim_applied"}), (31, {"refused_claim_applied"})])
-def test_not_open_claim_takes_a_seat_only_near_a_fault(fault_start, expected_rules):
+@pytest.mark.parametrize("has_all_faults", [True, False])
+@pytest.mark.parametrize("fault_start", [20, 28, 29.5, 31])
+def test_no_fault_excuses_a_seat_after_not_open(fault_start, has_all_faults):
     history = make_history()
     history.operations[2].outcome = "not_open"
     history.faults.append(FaultInterval("partition", fault_start, fault_start + 1))
-    assert get_rules(history) - {"false_pause"} == expected_rules
+    rules = get_rules(history, CheckOptions(has_all_faults=has_all_faults))
+    assert rules - {"false_pause"} == {"refused_claim_applied"}
+
+
+@pytest.mark.parametrize("mutate", [
+    add_operations(make_operation("claim", 23, "not_open", "c")),
+    add_operations(make_page(35, [1, 2, 3, 4], limit=4, next_after=4)),
+    add_operations(make_page(35, [4], gaps=1), make_page(35, [], after=4, kind="export")),
+    add_operations(make_page(19.99, [1]), make_page(19.99, [1, 2, 3])),
+    add_operations(make_page(19.99, [1, 2], limit=2, next_after=2, delivery="unconfirmed")),
+    add_pipeline(make_operation("void", 28, key="x"), make_operation("claim", 28, "voided", "x")),
+    add_pipeline(make_operation("claim", 23, "not_open", "x"), make_operation("pause", 23)),
+    add_operations(make_operation("claim", 28, "voided", "x"),
+                   make_operation("void", 28.01, key="x"))])
+def test_permitted_operations_are_accepted(mutate):
+    history = make_history()
+    mutate(history)
+    assert check_history(history) == []
 
 
 def test_shared_sale_permits_unrecorded_keys():

@@ -79,8 +79,6 @@ def test_packet_loss_on_every_link(experiment):
     cluster = experiment.cluster
     start_sales(experiment)
     sales = prepare_sell_outs(experiment)
-    # A retransmission timeout causes a failover. The record exempts no gateway from any bound.
-    interval = experiment.record_fault("packet loss")
     table = cluster.firewall.drop_packets(
         [(source.host, destination.host) for source in cluster.nodes
          for destination in cluster.nodes], percent=2)
@@ -89,5 +87,4 @@ def test_packet_loss_on_every_link(experiment):
     time.sleep(5)
     assert experiment.select_operations("claim", "steady", "ok", start + 2)
     cluster.firewall.delete_table(table)
-    interval.end = get_time()
     finish_sales(experiment)

@@ -16,7 +16,7 @@ from .measurements import get_alarm_delays, get_claim_latencies
 from .workload import Traffic, Workload
 
 _DEFAULT_TRAFFIC = Traffic(claim_rate=1000, replay_rate=100, read_rate=50, lookup_rate=20,
-                           leave_fraction=0.02)
+                           page_rate=2, leave_fraction=0.02)
 
 
 def record_history(arguments: argparse.Namespace) -> int:

@@ -1,5 +1,6 @@
 """One pipelined, non-blocking client connection that timestamps its operations."""
 
+import secrets
 import selectors
 import socket
 import ssl
@@ -26,6 +27,7 @@ class Connection:
                  protocol: str) -> None:
         self.is_closed = False
         self.pending: deque[tuple[Operation, Callback]] = deque()
+        self._id = secrets.token_hex(8)
         self._loop = loop
         self._host = gateway.host
         self._codec: HttpCodec | RespCodec = (
@@ -51,6 +53,7 @@ class Connection:
 
     def send_operation(self, operation: Operation, callback: Callback) -> None:
         operation.start = get_time()
+        operation.connection_id = self._id
         self.pending.append((operation, callback))
         if not self._output:
             self._loop.selector.modify(self._descriptor, _READ_WRITE, self._handle_events)

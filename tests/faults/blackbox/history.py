@@ -25,11 +25,12 @@ def get_time() -> float:
 class Operation:
     """One request and its outcome. A retry is a separate operation with the same key.
 
-    `kind` is claim, read, lookup, void, pause, resume, close or subscribe. `outcome` is ok, an
-    error code of the API, not_sent, one of UNREAD_OUTCOMES or malformed. For a subscription, ok
-    means that the alarm arrived. The request was written between `start` and `latest_start`, and
-    the reply reached the client's socket between `earliest_end` and `end`, so each check can use
-    the bound that a descheduled client cannot invalidate.
+    `kind` is claim, read, lookup, page, export, void, pause, resume, close or subscribe. An export
+    is a run of `tallytree sale export` or `sale gaps`, with a reply in the form of one last page.
+    `outcome` is ok, an error code of the API, not_sent, one of UNREAD_OUTCOMES or malformed. For a
+    subscription, ok means that the alarm arrived. The request was written between `start` and
+    `latest_start`, and the reply reached the client's socket between `earliest_end` and `end`, so
+    each check can use the bound that a descheduled client cannot invalidate.
     """
 
     kind: str
@@ -46,6 +47,12 @@ class Operation:
     reply: dict[str, Any] = field(default_factory=dict)
     latest_start: float = 0.0
     disconnects: bool = False  # The client does not wait for the reply.
+    connection_id: str = ""
+    query: dict[str, int] = field(default_factory=dict)  # A page's after, limit and gaps (0 or 1).
+
+    def is_pipelined_before(self, other: "Operation") -> bool:
+        return (self.connection_id != "" and self.connection_id == other.connection_id
+                and self.start < other.start)
 
 
 @dataclass(slots=True)

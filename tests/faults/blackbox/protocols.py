@@ -12,8 +12,9 @@ _HTTP_ROUTES = {
     "claim": ("POST", "/claims"), "read": ("GET", ""), "subscribe": ("GET", "/events"),
     "lookup": ("GET", "/claims/{key}"), "void": ("POST", "/claims/{key}/void"),
     "pause": ("POST", "/pause"), "resume": ("POST", "/resume"), "close": ("POST", "/close"),
+    "page": ("GET", "/seats?after={after}&limit={limit}"),
 }
-_ADMIN_KINDS = ("void", "pause", "resume", "close")
+_ADMIN_KINDS = ("void", "pause", "resume", "close", "page")
 _HTTP_STATUS_BY_CODE = {
     "unknown_sale": 404, "no_seat": 404, "not_open": 409, "sold_out": 410, "closed": 410,
     "voided": 410, "key_reused": 422, "overloaded": 429, "unavailable": 503, "data_loss": 500,
@@ -52,7 +53,9 @@ class HttpCodec:
     def encode_request(self, operation: Operation) -> bytes:
         method, suffix = _HTTP_ROUTES[operation.kind]
         token = self._admin_token if operation.kind in _ADMIN_KINDS else self._client_token
-        path = f"/v1/sales/{operation.sale}" + suffix.format(key=quote(operation.key, safe=""))
+        path = (f"/v1/sales/{operation.sale}"
+                + suffix.format(key=quote(operation.key, safe=""), **operation.query)
+                + "&gaps=true" * operation.query.get("gaps", 0))
         head = f"{method} {path} HTTP/1.1\r\nHost: tallytree\r\nAuthorization: Bearer {token}\r\n"
         body = ""
         if operation.kind == "claim":

@@ -13,9 +13,10 @@ from .deployment import Deployment, Node
 from .event_loop import EventLoop
 from .history import FINAL_OUTCOMES, History, Operation, get_time
 
-_CLIENT_TIMEOUT_SECONDS = 6.0
+CLIENT_TIMEOUT_SECONDS = 6.0
 _MIN_BACKOFF_SECONDS = 0.01
 _MAX_BACKOFF_SECONDS = 0.5
+_MAX_PAGE_SIZE = 60
 
 
 @dataclass(frozen=True)
@@ -27,6 +28,7 @@ class Traffic:
     reuse_rate: float = 0.0  # Earlier keys, with a random quantity.
     read_rate: float = 0.0
     lookup_rate: float = 0.0
+    page_rate: float = 0.0  # Seat pages, mostly near the latest seat.
     void_rate: float = 0.0
     pause_rate: float = 0.0  # Each pause is followed by a resume.
     max_quantity: int = 1
@@ -47,6 +49,7 @@ class Workload:
         self._random = random.Random(seed)
         self._key_prefix = secrets.token_hex(4)
         self._claims: dict[str, list[Operation]] = defaultdict(list)
+        self._highest_seats: dict[str, int] = defaultdict(int)
         self._pool: dict[tuple[str, str, bool], Connection] = {}
         self._dedicated_connections: set[Connection] = set()
         self._traffic_generation = 0
@@ -63,6 +66,7 @@ class Workload:
             (traffic.lookup_rate, partial(self._send_for_earlier_key, "lookup", sale)),
             (traffic.void_rate, partial(self._send_for_earlier_key, "void", sale)),
             (traffic.read_rate, partial(self._send_read, sale)),
+            (traffic.page_rate, partial(self._send_page_request, sale)),
             (traffic.pause_rate, partial(self._send_pause, sale))]
         for rate, action in actions:
             if rate > 0:
@@ -203,6 +207,16 @@ class Workload:
     def _send_read(self, sale: str, due_time: float) -> None:
         self._send_pooled(self._reroute_operation(Operation("read", sale, scheduled=due_time)))
 
+    def _send_page_request(self, sale: str, due_time: float) -> None:
+        """Uses its own connection, because a gateway reads no further request until the reply."""
+        highest_seat = self._highest_seats[sale]
+        distance = _MAX_PAGE_SIZE // 2 if self._random.random() < 0.7 else highest_seat
+        request = self._reroute_operation(Operation("page", sale, scheduled=due_time))
+        request.query = {"after": max(0, highest_seat - self._random.randint(0, distance)),
+                         "limit": self._random.randint(1, _MAX_PAGE_SIZE),
+                         "gaps": int(self._random.random() < 0.3)}
+        self._send_dedicated(request, None)
+
     def _send_pause(self, sale: str, due_time: float) -> None:
         def schedule_resume(_: Operation) -> None:
             self._schedule_client(get_time() + 0.1, partial(
@@ -253,11 +267,14 @@ class Workload:
 
     def _record_operation(self, callback: Callback | None, operation: Operation) -> None:
         self.history.operations.append(operation)
+        if (operation.kind, operation.outcome) == ("claim", "ok"):
+            self._highest_seats[operation.sale] = max(self._highest_seats[operation.sale],
+                                                      operation.reply["seat"])
         if callback:
             callback(operation)
 
     def _expire_connections(self) -> None:
-        oldest_start = self._loop.previous_poll_time - _CLIENT_TIMEOUT_SECONDS
+        oldest_start = self._loop.previous_poll_time - CLIENT_TIMEOUT_SECONDS
         for connection in list(self._pool.values()):
             oldest = connection.pending[0][0] if connection.pending else None
             if oldest and max(oldest.start, oldest.latest_start) < oldest_start:

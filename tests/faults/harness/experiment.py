@@ -15,7 +15,7 @@ from .cluster import PROGRESS_TIMEOUT_SECONDS, Cluster, Shape, run_cluster, wait
 from .faults import Fault
 
 MIXED_TRAFFIC = Traffic(claim_rate=400, replay_rate=60, read_rate=60, lookup_rate=30, void_rate=5,
-                        reuse_rate=10, max_quantity=3, leave_fraction=0.03)
+                        reuse_rate=10, page_rate=10, max_quantity=3, leave_fraction=0.03)
 # No client leaves, so the checker knows the acknowledged count exactly.
 READ_TRAFFIC = Traffic(claim_rate=100, read_rate=100)
 UNLIMITED_CAPACITY = 10_000_000

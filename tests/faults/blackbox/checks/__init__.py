@@ -7,13 +7,15 @@ from .alarm import check_alarm
 from .availability import check_availability
 from .claims import check_claims
 from .control import check_control
+from .pages import check_pages
 from .reads import check_reads
 from .sale_history import CheckOptions, SaleHistory, Violation
 from .seats import check_seats
 
 __all__ = ["CheckOptions", "Violation", "check_history", "format_violations", "split_by_sale"]
 
-_CHECKS = (check_claims, check_seats, check_alarm, check_reads, check_control, check_availability)
+_CHECKS = (check_claims, check_seats, check_alarm, check_reads, check_pages, check_control,
+           check_availability)
 
 
 def split_by_sale(history: History, options: CheckOptions) -> list[SaleHistory]:

@@ -16,7 +16,7 @@ def check_availability(sale: SaleHistory) -> Findings:
         elif operation.outcome == "ok" and _is_answered_by_minority(sale, operation):
             yield "minority_answered", str(operation)
         latency = operation.earliest_end - max(operation.start, operation.latest_start)
-        is_late = operation.kind != "subscribe" and latency > reply_bound
+        is_late = operation.kind not in ("subscribe", "export") and latency > reply_bound
         is_dropped = operation.outcome in UNREAD_OUTCOMES and operation.outcome != "abandoned"
         if ((is_late or is_dropped) and sale.options.has_all_faults
                 and not sale.has_gateway_failed(operation.gateway, operation.start, operation.end)):
@@ -27,7 +27,8 @@ def _is_answered_by_minority(sale: SaleHistory, operation: Operation) -> bool:
     """A minority may repeat what is final: an earlier key's seat or a finished sale's counts."""
     if operation.kind == "claim":
         start = sale.first_start[operation.key]
-    elif operation.kind == "read" and operation.reply["state"] not in ("sold_out", "closed"):
+    elif operation.kind == "page" or (
+            operation.kind == "read" and operation.reply["state"] not in ("sold_out", "closed")):
         start = operation.start
     else:
         return False

@@ -1,7 +1,9 @@
 """Promise 1: a claim is durable and is applied at most once."""
 
+import math
+
 from ..history import INDETERMINATE_OUTCOMES, Operation
-from .sale_history import Findings, SaleHistory
+from .sale_history import Findings, SaleHistory, parse_timestamp
 
 
 def check_claims(sale: SaleHistory) -> Findings:
@@ -9,6 +11,7 @@ def check_claims(sale: SaleHistory) -> Findings:
     yield from _check_quantities(sale)
     yield from _check_lookups(sale)
     yield from _check_ledger_keys(sale)
+    yield from _check_refused_claims(sale)
 
 
 def _check_replies(sale: SaleHistory) -> Findings:
@@ -27,8 +30,8 @@ def _check_replies(sale: SaleHistory) -> Findings:
             yield "refusal_not_final", f"the ledger has {rows[0]} despite {operation}"
         elif operation.outcome == "key_reused":
             if all(claim.quantity == operation.quantity or claim.start > operation.end
-                   for claim in sale.claims_by_key[operation.key]):
-                yield "false_key_reuse", f"no other quantity was sent before {operation}"
+                   for claim in sale.claims_by_key[operation.key] if claim.outcome != "not_open"):
+                yield "false_key_reuse", f"no other quantity was accepted before {operation}"
 
 
 def _check_quantities(sale: SaleHistory) -> Findings:
@@ -47,13 +50,8 @@ def _check_lookups(sale: SaleHistory) -> Findings:
             yield "stale_lookup", f"{rows[0]} was granted before {lookup}"
 
 
-def _may_have_applied(sale: SaleHistory, claim: Operation) -> bool:
-    if claim.outcome == "not_open":
-        # A failover can leave a second copy of the claim in the tree. TCP's retransmission
-        # backoff keeps a link down, and so causes failovers, for some time after a partition.
-        return not sale.options.has_all_faults or any(
-            fault.start <= claim.end and claim.start <= 2 * fault.end - fault.start + 1
-            for fault in sale.faults)
+def _may_have_applied(claim: Operation) -> bool:
+    """A void can arrive between the logging of a claim and its reply."""
     return claim.outcome in ("ok", "voided", *INDETERMINATE_OUTCOMES)
 
 
@@ -68,5 +66,14 @@ def _check_ledger_keys(sale: SaleHistory) -> Findings:
             yield "partial_quantity", f"quantities {quantities} were requested for {rows}"
         if not claims and sale.options.is_complete:
             yield "unknown_key", f"no client sent the key of {rows[0]}"
-        if claims and not any(_may_have_applied(sale, claim) for claim in claims):
-            yield "refused_claim_applied", f"{rows[0]} exists, but every reply refused: {claims}"
+
+
+def _check_refused_claims(sale: SaleHistory) -> Findings:
+    """A later claim of the key does not excuse a seat that was granted before it started."""
+    for key, claims in sale.claims_by_key.items():
+        rows = sale.rows_by_key.get(key)
+        start = min((claim.start for claim in claims if _may_have_applied(claim)), default=math.inf)
+        if rows and start > sale.first_start[key] and (
+                parse_timestamp(rows[0].granted_at) < start - sale.options.clock_error - 0.001
+                or rows[0].seat <= sale.observed_granted.get_value_before(start)):
+            yield "refused_claim_applied", f"only a refused claim preceded {rows[0]}: {claims}"

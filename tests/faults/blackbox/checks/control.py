@@ -12,6 +12,7 @@ def check_control(sale: SaleHistory) -> Findings:
     yield from _check_close(sale)
     yield from _check_voids(sale)
     yield from _check_void_replies(sale)
+    yield from _check_pipelined_claims(sale)
 
 
 def _get_latest_effect_time(operation: Operation) -> float:
@@ -29,12 +30,16 @@ def _is_certainly_in_effect(commands: list[Operation], opposites: list[Operation
         for command in commands)
 
 
+def _list_openings(sale: SaleHistory) -> list[Operation]:
+    creation = Operation("resume", sale.name, start=-math.inf, end=-math.inf, outcome="ok")
+    return [creation, *sale.select_operations("resume")]
+
+
 def _check_pauses(sale: SaleHistory) -> Findings:
     if not sale.options.is_complete:
         return
     pauses = sale.select_operations("pause")
-    creation = Operation("resume", sale.name, start=-math.inf, end=-math.inf, outcome="ok")
-    resumes = [creation, *sale.select_operations("resume")]
+    resumes = _list_openings(sale)
     for key, grant in sale.first_grant.items():
         if _is_certainly_in_effect(pauses, resumes, sale.first_start[key], grant.end):
             yield "grant_while_paused", str(grant)
@@ -71,18 +76,17 @@ def _check_close(sale: SaleHistory) -> Findings:
 
 
 def _check_voids(sale: SaleHistory) -> Findings:
-    voids_by_key: dict[str, list[Operation]] = defaultdict(list)
-    for void in sale.select_operations("void"):
-        voids_by_key[void.key].append(void)
     lookups_by_key: dict[str, list[Operation]] = defaultdict(list)
     for lookup in sale.select_operations("lookup"):
         lookups_by_key[lookup.key].append(lookup)
     for key, claims in sale.claims_by_key.items():
-        voids = voids_by_key.get(key, [])
+        voids = sale.voids_by_key.get(key, [])
         void_start = min((void.start for void in voids), default=math.inf)
         void_end = min(map(_get_latest_effect_time, voids), default=math.inf)
         for request in (*claims, *lookups_by_key.get(key, [])):
-            if request.start > void_end and request.outcome in (
+            follows_void = request.start > void_end or any(
+                void.outcome == "ok" and void.is_pipelined_before(request) for void in voids)
+            if follows_void and request.outcome in (
                     "ok", "sold_out", "closed", "no_seat", "key_reused"):
                 yield "void_not_durable", f"the key was voided at {void_end:.6f}: {request}"
             if request.outcome == "voided" and request.end < void_start:
@@ -108,3 +112,20 @@ def _check_void_replies(sale: SaleHistory) -> Findings:
             yield "void_missed_seat", f"the ledger has {rows} for {void}"
         else:
             yield "void_reply_mismatch", f"the ledger has {rows} for {void}"
+
+
+def _check_pipelined_claims(sale: SaleHistory) -> Findings:
+    """A void, pause or close waits for the earlier claims of its connection."""
+    if not sale.options.is_complete:
+        return
+    commands_by_outcome = {"not_open": sale.select_operations("pause"),
+                           "closed": sale.select_operations("close")}
+    openings = _list_openings(sale)
+    for claim in sale.select_operations("claim"):
+        commands = (sale.voids_by_key.get(claim.key, []) if claim.outcome == "voided"
+                    else commands_by_outcome.get(claim.outcome, []))
+        other_commands = [command for command in commands if not claim.is_pipelined_before(command)]
+        reversals = openings if claim.outcome == "not_open" else openings[:1]
+        if len(other_commands) < len(commands) and _is_certainly_in_effect(
+                reversals, other_commands, claim.start, claim.end):
+            yield "claim_overtaken", f"only a later command of its connection explains {claim}"

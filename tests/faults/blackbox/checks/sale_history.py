@@ -61,6 +61,9 @@ class SaleHistory:
         self.claims_by_key: dict[str, list[Operation]] = defaultdict(list)
         for claim in self.select_operations("claim"):
             self.claims_by_key[claim.key].append(claim)
+        self.voids_by_key: dict[str, list[Operation]] = {}
+        for void in self.select_operations("void"):
+            self.voids_by_key.setdefault(void.key, []).append(void)
         self.first_start = {key: min(claim.start for claim in claims)
                             for key, claims in self.claims_by_key.items()}
         self.rows_by_key: dict[str, list[LedgerRow]] = {}
@@ -94,6 +97,8 @@ class SaleHistory:
             return 0
         if operation.kind in ("claim", "lookup"):
             return int(operation.reply["seat"] + operation.reply["quantity"] - 1)
+        if operation.kind in ("page", "export"):
+            return max((int(row["seat"]) for row in operation.reply["seats"]), default=0)
         if operation.kind == "subscribe":
             return self.capacity
         return int(operation.reply["granted"]) if operation.kind in ("read", "close") else 0
