@@ -22,6 +22,7 @@ from blackbox.history import FaultInterval, History, get_time
 from harness.cluster import BINARY, wait_until
 from harness.namespace import enter_network_namespace, find_missing_requirement
 from harness.scenarios import FAULT_SECONDS
+from harness.starvation import run_busy_processes
 
 # Each round's action, and its targets in order. The last one fails at the sell-out.
 ROUNDS = (("kill", ("combiner", "shard", "root")), ("pause", ("combiner", "shard", "root")),
@@ -145,6 +146,8 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=PLANNED_RATE, help="attempts per second")
     parser.add_argument("--rounds", type=int, default=len(ROUNDS), help="count",
                         choices=range(1, len(ROUNDS) + 1))
+    parser.add_argument("--busy-processes", type=int, default=0,
+                        help="count of processes that each compete for a core during the rounds")
     parser.add_argument("--out", type=lambda text: Path(text).resolve(), required=True,
                         help="new directory for the histories and logs")
     arguments = parser.parse_args()
@@ -153,8 +156,9 @@ def main() -> None:
     arguments.out.mkdir(parents=True)
     directories = [arguments.out / f"round-{index}" for index in range(arguments.rounds)]
     with enter_network_namespace(), run_supervisor(arguments) as deployment:
-        results = [run_round(deployment, directory, arguments.rate, index)
-                   for index, directory in enumerate(directories)]
+        with run_busy_processes(arguments.busy_processes):
+            results = [run_round(deployment, directory, arguments.rate, index)
+                       for index, directory in enumerate(directories)]
         with ThreadPoolExecutor(len(directories) + 2) as executor:
             checks = [executor.submit(check_history_files, deployment, directory, kind)
                       for kind in ("shared", "load", "own") for directory in directories]

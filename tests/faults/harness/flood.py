@@ -64,14 +64,18 @@ class Flood:
 
 @contextmanager
 def run_flood(deployment: Deployment, gateways: list[Node], sale: str, *, key_length: int = 36,
-              hot_key_count: int = 0, reads_replies: bool = True) -> Iterator[Flood]:
-    """Opens one connection for each element of `gateways`."""
+              hot_key_count: int = 0, reads_replies: bool = True,
+              attempts_per_key: int = 1) -> Iterator[Flood]:
+    """Opens one connection for each element of `gateways`.
+
+    Each run of `attempts_per_key` connections sends the same keys, like clients that retry early.
+    """
     flood = Flood([])
     try:
         for index, gateway in enumerate(gateways):
             flood.clients.append(FloodClient(
-                deployment, gateway, sale, name=f"flood{index}", key_length=key_length,
-                hot_key_count=hot_key_count, reads_replies=reads_replies))
+                deployment, gateway, sale, name=f"flood{index // attempts_per_key}",
+                key_length=key_length, hot_key_count=hot_key_count, reads_replies=reads_replies))
         yield flood
     finally:
         for client in flood.clients:

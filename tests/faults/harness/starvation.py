@@ -1,0 +1,32 @@
+"""Busy processes that compete with the nodes for CPU time."""
+
+import os
+import subprocess
+from collections.abc import Collection, Iterable, Iterator
+from contextlib import contextmanager, suppress
+
+
+def set_affinity(pids: Iterable[int], cores: Collection[int]) -> None:
+    """Applies to every thread of each process, and so to the threads that they start later."""
+    for pid in pids:
+        for thread_id in os.listdir(f"/proc/{pid}/task"):
+            with suppress(ProcessLookupError):  # The thread ended after the listing.
+                os.sched_setaffinity(int(thread_id), cores)
+
+
+@contextmanager
+def run_busy_processes(process_count: int, cores: Collection[int] | None = None) -> Iterator[None]:
+    """The processes run on `cores`, by default the caller's, and end with the calling thread."""
+    processes: list[subprocess.Popen[bytes]] = []
+    try:
+        for _ in range(process_count):
+            processes.append(subprocess.Popen(
+                ["setpriv", "--pdeathsig", "KILL", "sh", "-c", "while :; do :; done"]))
+            if cores:
+                os.sched_setaffinity(processes[-1].pid, cores)
+        yield
+    finally:
+        for process in processes:
+            process.kill()
+        for process in processes:
+            process.wait()

@@ -1,0 +1,106 @@
+"""Every node shares one core with busy processes, while clients overload the cluster and retry."""
+
+import os
+import time
+from contextlib import contextmanager
+
+import pytest
+
+from blackbox.checks import CheckOptions
+from blackbox.measurements import get_alarm_delays
+from blackbox.workload import CLIENT_TIMEOUT_SECONDS
+from harness.cluster import BINARY, PACINGS, Shape
+from harness.experiment import MIXED_TRAFFIC, READ_TRAFFIC, UNLIMITED_CAPACITY, run_experiment
+from harness.faults import Pause
+from harness.flood import run_flood
+from harness.namespace import run_command
+from harness.scenarios import FAULT_SECONDS, prepare_sell_outs, start_sell_outs
+from harness.starvation import run_busy_processes, set_affinity
+
+BUSY_PROCESS_COUNT = 4
+SEVERE_BUSY_PROCESS_COUNT = 32
+FLOOD_CONNECTIONS_PER_GATEWAY = 8
+GROUPS = (("root", 0), ("shard", 0), ("shard", 1))
+# A request's deadline starts when the gateway reads it, which depends on the gateway's CPU share.
+# Every reply must still precede the client's timeout, and the alarm keeps its bound.
+STARVED_OPTIONS = CheckOptions(reply_bound=CLIENT_TIMEOUT_SECONDS)
+
+
+@pytest.fixture(params=PACINGS)
+def experiment(request, cluster_directory, seed):
+    with run_experiment(cluster_directory, seed, Shape(pacing=request.param)) as experiment:
+        experiment.create_sale("steady", traffic=MIXED_TRAFFIC)
+        experiment.create_sale("counted", traffic=READ_TRAFFIC)
+        experiment.deployment.create_sale("flood", UNLIMITED_CAPACITY * 10)
+        yield experiment
+
+
+@contextmanager
+def starve_cluster(experiment, busy_process_count):
+    """The clients keep every core of the test. On exit, so do the nodes again."""
+    deployment, cores = experiment.deployment, sorted(os.sched_getaffinity(0))
+    starved_cores = [experiment.generator.choice(cores)]
+    pids = [process.pid for process in experiment.cluster.processes.values()]
+    set_affinity(pids, starved_cores)
+    with (run_busy_processes(busy_process_count, starved_cores),
+          run_flood(deployment, deployment.gateways * FLOOD_CONNECTIONS_PER_GATEWAY, "flood",
+                    attempts_per_key=2) as flood):
+        yield
+    set_affinity(pids, cores)
+    assert flood.count_replies("overloaded") + flood.count_replies("unavailable") > 0
+
+
+def sell_out_while_starved(experiment, busy_process_count):
+    rounds = [prepare_sell_outs(experiment, f"round-{index}") for index in range(3)]
+    with starve_cluster(experiment, busy_process_count):
+        for sales in rounds:
+            time.sleep(2)
+            start_sell_outs(experiment, sales)
+        time.sleep(FAULT_SECONDS)
+
+
+def sum_terms(cluster):
+    return sum(cluster.deployment.fetch_status(cluster.find_replica(role, "leader", shard))["term"]
+               for role, shard in GROUPS)
+
+
+def verify_sales(experiment, options=STARVED_OPTIONS):
+    experiment.wait_for_progress("steady")
+    history = experiment.verify_history(options)
+    print(f"longest alarm delay: {max(get_alarm_delays(history)):.2f} s")
+    export = run_command(BINARY, "sale", "export", "flood", "--config",
+                         experiment.deployment.config_path)
+    keys = [line.split(",")[1] for line in export.splitlines()[1:]]
+    assert 0 < len(keys) == len(set(keys)), "a key of the flood has two seats"
+
+
+def test_starved_cluster_keeps_its_promises_and_its_leaders(experiment):
+    initial_terms = sum_terms(experiment.cluster)
+    sell_out_while_starved(experiment, BUSY_PROCESS_COUNT)
+    election_count = sum_terms(experiment.cluster) - initial_terms
+    print(f"elections: {election_count}")
+    verify_sales(experiment)
+    # A stalled disk can cause a single election. The fault is that they repeat.
+    assert election_count <= len(GROUPS)
+
+
+@pytest.mark.parametrize("target", ["root_leader", "shard_leader", "combiner"])
+def test_starved_cluster_still_replaces_a_paused_node(experiment, target):
+    """The timeouts that grow under overload must leave time for the alarm."""
+    cluster = experiment.cluster
+    sales = prepare_sell_outs(experiment)
+    with starve_cluster(experiment, BUSY_PROCESS_COUNT):
+        time.sleep(3)
+        fault = Pause(cluster, cluster.find_target(target), experiment.generator)
+        start_sell_outs(experiment, sales)
+        interval = experiment.inject_fault("pause", fault)
+        time.sleep(FAULT_SECONDS)
+        experiment.repair_fault(fault, interval)
+    verify_sales(experiment)
+
+
+def test_severely_starved_cluster_stays_exact_and_recovers(experiment):
+    """The time bounds need CPU time: the alarm's starts at the recovery, and replies have none."""
+    with experiment.record_outage("CPU starvation"):
+        sell_out_while_starved(experiment, SEVERE_BUSY_PROCESS_COUNT)
+    verify_sales(experiment, CheckOptions(has_all_faults=False))
