@@ -9,6 +9,12 @@ namespace tallytree {
 namespace {
 
 constexpr Duration kRetryInterval = 50ms;
+// Leaves room for the tag and the length of a ReceiptBatch.
+constexpr std::size_t kMaxBatchCount = kMaxRequestSize / sizeof(WrittenReceipt) - 1;
+
+LaneIndex get_lane(std::size_t shard) {
+  return get_receipt_lane(get_shard_group(static_cast<std::uint8_t>(shard)));
+}
 
 }  // namespace
 
@@ -16,49 +22,77 @@ void ReceiptQueue::add_delivery(const Delivery& delivery, bool is_written) {
   if (delivery.delivery_id == kNoReceiptNeeded) {
     return;
   }
-  const LaneIndex lane = get_receipt_lane(get_shard_group(delivery.shard));
+  has_queued_receipts_ = true;
   const IndexRange range{delivery.first_index, delivery.quantity};
   if (!is_written) {
-    queued_.push_back({lane, GoneReceipt{delivery.sale_id, range, delivery.delivery_id}});
+    gone_.emplace_back(get_lane(delivery.shard),
+                       GoneReceipt{delivery.sale_id, range, delivery.delivery_id});
     return;
   }
-  // Replies are written in the clients' order, which interleaves the shards.
-  constexpr std::ptrdiff_t kSearchLength = 64;
-  const auto search_end = queued_.rbegin() + std::min(kSearchLength, std::ssize(queued_));
-  const auto previous = std::find_if(queued_.rbegin(), search_end,
-                                     [lane](const Receipt& other) { return other.lane == lane; });
-  auto* written =
-      previous == search_end ? nullptr : std::get_if<WrittenReceipt>(&previous->request);
-  if (written != nullptr && written->sale_id == delivery.sale_id &&
-      written->range.get_end() == range.first_index) {
-    written->range.count += range.count;
+  if (delivery.shard >= written_.size()) {
+    written_.resize(delivery.shard + std::size_t{1});
+  }
+  std::vector<WrittenReceipt>& receipts = written_[delivery.shard];
+  if (!receipts.empty() && receipts.back().sale_id == delivery.sale_id &&
+      receipts.back().range.get_end() == range.first_index) {
+    receipts.back().range.count += range.count;
   } else {
-    queued_.push_back({lane, WrittenReceipt{delivery.sale_id, range}});
+    receipts.push_back({delivery.sale_id, range});
   }
 }
 
 void ReceiptQueue::handle_answer(const Origin& origin, ByteView request, const Answer& answer) {
   if (answer.status == Status::kOverloaded || answer.status == Status::kUnavailable) {
-    refused_.push_back({origin.lane, decode<Request>(request)});
+    refused_.push_back({origin.lane, Bytes(request)});
   }
 }
 
 void ReceiptQueue::flush(TimePoint now) {
   if (now >= get_deadline()) {
     retry_time_ = now + kRetryInterval;
-    std::vector<Receipt> receipts = std::exchange(refused_, {});
-    submit_all(receipts, now);
+    for (const auto& [lane, request] : std::exchange(refused_, {})) {
+      uplink_.submit_request(lane, {kReceiptSource, lane}, request, now);
+    }
   }
-  submit_all(queued_, now);
+  if (!std::exchange(has_queued_receipts_, false)) {
+    return;
+  }
+  for (std::size_t shard = 0; shard < written_.size(); ++shard) {
+    submit_written(get_lane(shard), written_[shard], now);
+    written_[shard].clear();
+  }
+  for (const auto& [lane, receipt] : gone_) {
+    submit_request(lane, receipt, now);
+  }
+  gone_.clear();
 }
 
-void ReceiptQueue::submit_all(std::vector<Receipt>& receipts, TimePoint now) {
-  for (const Receipt& receipt : receipts) {
-    request_.clear();
-    append_encoded(request_, receipt.request);
-    uplink_.submit_request(receipt.lane, {kReceiptSource, receipt.lane}, request_, now);
+// The receipts of one sale merge into a few ranges. Those of many sales are about one per claim.
+void ReceiptQueue::submit_written(LaneIndex lane, std::span<const WrittenReceipt> receipts,
+                                  TimePoint now) {
+  if (std::all_of(receipts.begin(), receipts.end(), [receipts](const WrittenReceipt& receipt) {
+        return receipt.sale_id == receipts.front().sale_id;
+      })) {
+    for (const WrittenReceipt& receipt : receipts) {
+      submit_request(lane, receipt, now);
+    }
+    return;
   }
-  receipts.clear();
+  while (!receipts.empty()) {
+    const std::size_t count = std::min(receipts.size(), kMaxBatchCount);
+    batch_.clear();
+    for (const WrittenReceipt& receipt : receipts.first(count)) {
+      append_encoded(batch_, receipt);
+    }
+    submit_request(lane, ReceiptBatch{batch_}, now);
+    receipts = receipts.subspan(count);
+  }
+}
+
+void ReceiptQueue::submit_request(LaneIndex lane, const Request& request, TimePoint now) {
+  request_.clear();
+  append_encoded(request_, request);
+  uplink_.submit_request(lane, {kReceiptSource, lane}, request_, now);
 }
 
 }  // namespace tallytree

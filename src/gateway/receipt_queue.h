@@ -1,5 +1,7 @@
 #pragma once
 
+#include <span>
+#include <utility>
 #include <vector>
 
 #include "gateway/client_port.h"
@@ -19,21 +21,25 @@ class ReceiptQueue {
 
   // Returns when flush must be called to retry refused receipts.
   [[nodiscard]] TimePoint get_deadline() const { return refused_.empty() ? kNever : retry_time_; }
-  [[nodiscard]] bool is_empty() const { return queued_.empty() && refused_.empty(); }
+  [[nodiscard]] bool is_empty() const { return !has_queued_receipts_ && refused_.empty(); }
 
  private:
-  // A WrittenReceipt or a GoneReceipt.
-  struct Receipt {
+  struct EncodedRequest {
     LaneIndex lane = 0;
-    Request request;
+    Bytes request;
   };
 
-  void submit_all(std::vector<Receipt>& receipts, TimePoint now);
+  void submit_written(LaneIndex lane, std::span<const WrittenReceipt> receipts, TimePoint now);
+  void submit_request(LaneIndex lane, const Request& request, TimePoint now);
 
   Uplink& uplink_;
-  std::vector<Receipt> queued_;
-  std::vector<Receipt> refused_;
+  // By shard.
+  std::vector<std::vector<WrittenReceipt>> written_;
+  std::vector<std::pair<LaneIndex, GoneReceipt>> gone_;
+  bool has_queued_receipts_ = false;
+  std::vector<EncodedRequest> refused_;
   TimePoint retry_time_;
+  Bytes batch_;
   Bytes request_;
 };
 

@@ -41,11 +41,30 @@ class EntryBuilder {
   void set_root_tick(RootTick tick) { unlogged_tick_ = tick; }
 
   // Operations are applied in the order in which they were appended, so one queue holds the origin
-  // of each that has one.
+  // of each claim and void.
   void push_origin(const Origin& origin) { origins_.push_back(origin); }
   [[nodiscard]] Origin pop_origin() {
     const Origin origin = origins_.front();
     origins_.pop_front();
+    return origin;
+  }
+
+  void append_receipt(const WrittenReceipt& receipt) {
+    append_deferrable(receipt);
+    ++appended_receipt_count_;
+  }
+  // `origin` awaits the receipts appended so far. Precondition: it has appended one of its own.
+  void push_receipt_origin(const Origin& origin) {
+    receipt_origins_.emplace_back(appended_receipt_count_, origin);
+  }
+  // Must be called for each applied receipt. Returns the origin whose last receipt that is.
+  [[nodiscard]] std::optional<Origin> pop_receipt_origin() {
+    ++applied_receipt_count_;
+    if (receipt_origins_.empty() || receipt_origins_.front().first != applied_receipt_count_) {
+      return std::nullopt;
+    }
+    const Origin origin = receipt_origins_.front().second;
+    receipt_origins_.pop_front();
     return origin;
   }
 
@@ -80,6 +99,9 @@ class EntryBuilder {
   std::optional<RootTick> unlogged_tick_;
   TimePoint deadline_ = kNever;
   std::deque<Origin> origins_;
+  std::uint64_t appended_receipt_count_ = 0;
+  std::uint64_t applied_receipt_count_ = 0;
+  std::deque<std::pair<std::uint64_t, Origin>> receipt_origins_;
 };
 
 }  // namespace tallytree

@@ -112,6 +112,20 @@ void SaleServer::answer_void(const Origin& origin, ByteView key) {
   }
 }
 
+bool SaleServer::has_indexes(IndexRange range) const {
+  return range.count > 0 &&
+         std::uint64_t{range.first_index} + range.count <= ledger_.keys.get_length();
+}
+
+bool SaleServer::handle_receipt(const WrittenReceipt& receipt) {
+  if (is_suspect_ || !has_indexes(receipt.range)) {
+    return false;
+  }
+  deliveries_.record_written(receipt.range);
+  context_.entries.append_receipt(receipt);
+  return true;
+}
+
 void SaleServer::handle_applied_revival(IndexRange range) {
   deliveries_.handle_applied_revival(range, context_.now);
   // The revival counts as a delivery of its own, so that the seats become a gap again if no claim

@@ -57,6 +57,10 @@ class SaleServer {
   // Answers an applied void with the key's seats, once a logged key has its block or never gets
   // one.
   void answer_void(const Origin& origin, ByteView key);
+  [[nodiscard]] bool has_indexes(IndexRange range) const;
+  // Records and logs `receipt`. Returns false, with no effect, if this leader may be deposed; the
+  // gateway must then try again.
+  [[nodiscard]] bool handle_receipt(const WrittenReceipt& receipt);
   void handle_applied_revival(IndexRange range);
   // Returns false if `block` does not continue the ledger.
   [[nodiscard]] bool handle_block(const Block& block);

@@ -12,22 +12,20 @@ namespace {
 constexpr Duration kSettleCheckInterval = 1ms;
 constexpr Duration kExpiryInterval = 500ms;
 
+// Returns 0, which is no sale's id, for a ReceiptBatch.
 SaleId get_request_sale_id(const Request& request) {
   return std::visit(
       [](const auto& alternative) -> SaleId {
         using Type = std::decay_t<decltype(alternative)>;
         if constexpr (kVariantTag<Request, Type> < kVariantTag<Request, ReadRequest>) {
           return alternative.sale_id;
+        } else if constexpr (std::is_same_v<Type, ReceiptBatch>) {
+          return 0;
         } else {
           throw DecodeError("a shard received a request that is meant for the root");
         }
       },
       request);
-}
-
-bool is_within_ledger(IndexRange range, const Ledger& ledger) {
-  return range.count > 0 &&
-         std::uint64_t{range.first_index} + range.count <= ledger.keys.get_length();
 }
 
 }  // namespace
@@ -73,7 +71,11 @@ ShardLeader::DecodedRequest ShardLeader::decode_request(ByteView request) {
 void ShardLeader::handle_request(const Origin& origin, const DecodedRequest& decoded_request,
                                  bool is_directory_confirmed) {
   const auto& [request, decoded, sale_id, sale, key_hash] = decoded_request;
-  if (sale == nullptr) {
+  if (const auto* batch = std::get_if<ReceiptBatch>(&decoded)) {
+    if (!handle_receipt_batch(origin, *batch, is_directory_confirmed)) {
+      defer_request(origin, request);
+    }
+  } else if (sale == nullptr) {
     if (directory_.find_by_id(sale_id) != nullptr) {
       context_.combiners.send_answer(origin, {Status::kUnknownSale});
     } else if (is_directory_confirmed) {
@@ -95,6 +97,31 @@ void ShardLeader::handle_request(const Origin& origin, const DecodedRequest& dec
   } else {
     handle_sale_request(*sale, origin, decoded);
   }
+}
+
+bool ShardLeader::handle_receipt_batch(const Origin& origin, const ReceiptBatch& batch,
+                                       bool is_directory_confirmed) {
+  bool has_logged_receipt = false;
+  bool needs_retry = false;
+  for (Decoder decoder(batch.receipts); !decoder.is_empty();) {
+    const auto receipt = decoder.read<WrittenReceipt>();
+    SaleServer* sale = find_sale(receipt.sale_id);
+    if (sale == nullptr || sale->get_record().state == SaleState::kFailed) {
+      if (!is_directory_confirmed && directory_.find_by_id(receipt.sale_id) == nullptr) {
+        return false;
+      }
+    } else if (sale->handle_receipt(receipt)) {
+      has_logged_receipt = true;
+    } else {
+      needs_retry = true;
+    }
+  }
+  if (has_logged_receipt && !needs_retry) {
+    context_.entries.push_receipt_origin(origin);
+  } else {
+    context_.combiners.send_answer(origin, {needs_retry ? Status::kUnavailable : Status::kOk});
+  }
+  return true;
 }
 
 void ShardLeader::handle_sale_change(const SaleRecord& record) {
@@ -151,7 +178,9 @@ void ShardLeader::handle_applied_claim(const LoggedClaim& claim,
 
 void ShardLeader::handle_applied_operation(const ShardOperation& operation) {
   if (std::holds_alternative<WrittenReceipt>(operation)) {
-    context_.combiners.send_answer(context_.entries.pop_origin(), {Status::kOk});
+    if (const auto origin = context_.entries.pop_receipt_origin()) {
+      context_.combiners.send_answer(*origin, {Status::kOk});
+    }
     return;
   }
   SaleServer* sale = find_sale(get_sale_id(operation));
@@ -201,17 +230,14 @@ void ShardLeader::handle_sale_request(SaleServer& sale, const Origin& origin,
                                       const Request& request) {
   Downlink& combiners = context_.combiners;
   if (const auto* written = std::get_if<WrittenReceipt>(&request)) {
-    // Only a deposed leader can lack these indexes; the gateway then tries again.
-    if (!is_within_ledger(written->range, sale.get_ledger())) {
+    if (sale.handle_receipt(*written)) {
+      context_.entries.push_receipt_origin(origin);
+    } else {
       combiners.send_answer(origin, {Status::kUnavailable});
-      return;
     }
-    sale.get_deliveries().record_written(written->range);
-    context_.entries.append_deferrable(*written);
-    context_.entries.push_origin(origin);
   } else if (const auto* gone = std::get_if<GoneReceipt>(&request)) {
     // No later leader could use this receipt, so it need not wait for a commit.
-    if (is_within_ledger(gone->range, sale.get_ledger())) {
+    if (sale.has_indexes(gone->range)) {
       sale.get_deliveries().record_gone(gone->range, gone->delivery_id);
     }
     combiners.send_answer(origin, {Status::kOk});

@@ -65,6 +65,9 @@ class ShardLeader final : private ShardObserver {
   // `is_directory_confirmed` means that the directory has every change made before the request.
   void handle_request(const Origin& origin, const DecodedRequest& decoded,
                       bool is_directory_confirmed);
+  // Returns false, without an answer, if the directory must be confirmed first.
+  bool handle_receipt_batch(const Origin& origin, const ReceiptBatch& batch,
+                            bool is_directory_confirmed);
   void defer_request(const Origin& origin, ByteView request);
   void handle_sale_request(SaleServer& sale, const Origin& origin, const Request& request);
   // Calls `answer` after a ReadIndex, or answers kUnknownSale if the sale is deleted by then.

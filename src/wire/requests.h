@@ -35,6 +35,11 @@ struct WrittenReceipt {
   IndexRange range;
 };
 
+// Consecutive WrittenReceipts for one shard. Answered once all are committed.
+struct ReceiptBatch {
+  ByteView receipts;
+};
+
 // No client received the delivery `delivery_id` of these seats.
 struct GoneReceipt {
   SaleId sale_id = 0;
@@ -89,8 +94,9 @@ struct ControlRequest {
   ByteView actor;
 };
 
-using Request = std::variant<ClaimRequest, WrittenReceipt, GoneReceipt, LookupRequest, VoidRequest,
-                             PageRequest, ReadRequest, SyncRequest, CreateRequest, ControlRequest>;
+using Request =
+    std::variant<ClaimRequest, WrittenReceipt, GoneReceipt, LookupRequest, VoidRequest, PageRequest,
+                 ReadRequest, SyncRequest, CreateRequest, ControlRequest, ReceiptBatch>;
 
 inline constexpr std::size_t kMaxRequestSize = 4096;
 
