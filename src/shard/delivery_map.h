@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <deque>
 
+#include "shard/prefetch.h"
 #include "wire/requests.h"
 
 namespace tallytree {
@@ -23,6 +24,12 @@ class DeliveryMap {
     SeatCount gaps = 0;
   };
 
+  // Nearly every receipt is for a recent index.
+  void prefetch_last_word() const {
+    if (!words_.empty()) {
+      prefetch_object(words_.back());
+    }
+  }
   [[nodiscard]] DeliveryState get_state(SeatCount index) const;
   void set_state(IndexRange range, DeliveryState state) { update_words(range, state, false); }
   void commit_acknowledgement(IndexRange range) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "shard/key_index.h"
+#include "shard/prefetch.h"
 #include "wire/requests.h"
 
 namespace tallytree {
@@ -30,6 +31,12 @@ class KeyStore {
   [[nodiscard]] SeatCount get_length() const { return length_; }
   [[nodiscard]] std::size_t get_key_count() const { return key_count_; }
   [[nodiscard]] std::size_t get_record_size() const { return record_size_; }
+
+  void prefetch_last_chunk() const {
+    if (!chunks_.empty()) {
+      prefetch_object(chunks_.back());
+    }
+  }
 
   // Each `key_hash` below is hash_claim_key of the store's hash key and the key.
   void prefetch_key(std::uint64_t key_hash) const { index_.prefetch(key_hash); }

@@ -25,6 +25,11 @@ struct Ledger {
   [[nodiscard]] bool is_voided(ByteView key) const {
     return !voided_keys.empty() && voided_keys.contains(key);
   }
+  void prefetch_last_block() const {
+    if (!blocks.empty()) {
+      prefetch_object(blocks.back());
+    }
+  }
   // Ignores a block that the ledger has. Returns false if `block` does not continue the ledger.
   bool add_block(const Block& block);
   // Returns the seats of `record`, without a delivery id. Precondition: it is in the served prefix.

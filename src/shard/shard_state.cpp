@@ -1,7 +1,7 @@
 #include "shard/shard_state.h"
 
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
+#include <utility>
 
 #include "base/invariant.h"
 #include "shard/ledger_snapshot.h"
@@ -19,39 +19,22 @@ Ledger& ShardState::create_ledger(SaleId sale_id, const HashKey& hash_key) {
 void ShardState::apply_entry(const raft::LogEntry& entry) {
   ShardObserver* observer =
       observer_ != nullptr && observer_->get_term() == entry.term ? observer_ : nullptr;
-  // Consecutive claims are applied in batches, so that their cache misses overlap.
-  boost::container::static_vector<HashedClaim, kPrefetchCount> claims;
-  LoggedClaim claim;
-  for (Decoder decoder(entry.command.view); !decoder.is_empty();) {
-    const char tag = decoder.get_remainder().front();
-    const bool is_next_claim = tag == kVariantTag<ShardOperation, NextClaim>;
-    const bool is_claim = is_next_claim || tag == kVariantTag<ShardOperation, LoggedClaim>;
-    if (!is_claim || claims.size() == claims.capacity()) {
-      apply_claims({claims.data(), claims.size()}, observer);
-      claims.clear();
-    }
-    if (is_claim) {
-      decoder.read_bytes(1);
-      if (is_next_claim) {
-        claim.key = decoder.read<NextClaim>().key;
-      } else {
-        claim = decoder.read<LoggedClaim>();
+  Batch batch;
+  LoggedClaim last_claim;
+  for (Decoder decoder(entry.command.view); !decoder.is_empty(); batch.clear()) {
+    stage_operations(decoder, last_claim, batch, observer);
+    prefetch_operands(batch);
+    for (const StagedOperation& staged : batch) {
+      if (std::holds_alternative<LoggedClaim>(staged.operation)) {
+        apply_claim(staged, observer);
+        continue;
       }
-      HashedClaim& hashed = claims.emplace_back(HashedClaim{claim});
-      hashed.ledger = find_ledger(hashed.claim.sale_id);
-      if (hashed.ledger != nullptr) {
-        hashed.key_hash = hash_claim_key(hashed.ledger->hash_key, hashed.claim.key);
-        hashed.ledger->keys.prefetch_key(hashed.key_hash);
+      apply_operation(staged.operation, staged.ledger);
+      if (observer != nullptr) {
+        observer->handle_applied_operation(staged.operation);
       }
-      continue;
-    }
-    const auto operation = decoder.read<ShardOperation>();
-    apply_operation(operation);
-    if (observer != nullptr) {
-      observer->handle_applied_operation(operation);
     }
   }
-  apply_claims({claims.data(), claims.size()}, observer);
 }
 
 std::vector<SharedBytes> ShardState::create_snapshot() const {
@@ -78,19 +61,68 @@ Ledger* ShardState::find_ledger(SaleId sale_id) const {
   return entry == ledgers_.end() ? nullptr : entry->second.get();
 }
 
-void ShardState::apply_claims(std::span<const HashedClaim> claims, ShardObserver* observer) {
-  for (const auto& [claim, ledger, key_hash] : claims) {
-    std::pair<std::optional<KeyRecord>, bool> result;
-    if (ledger != nullptr && !ledger->is_voided(claim.key)) {
-      result = ledger->keys.insert_key(key_hash, claim.key, claim.quantity);
+void ShardState::stage_operations(Decoder& decoder, LoggedClaim& last_claim, Batch& batch,
+                                  ShardObserver* observer) const {
+  SaleId previous_sale_id = 0;
+  Ledger* ledger = nullptr;
+  while (!decoder.is_empty() && batch.size() < batch.capacity()) {
+    StagedOperation& staged = batch.emplace_back();
+    decoder.read_into(staged.operation);
+    if (const auto* next = std::get_if<NextClaim>(&staged.operation)) {
+      last_claim.key = next->key;
+      staged.operation = last_claim;
+    } else if (const auto* claim = std::get_if<LoggedClaim>(&staged.operation)) {
+      last_claim.sale_id = claim->sale_id;
+      last_claim.quantity = claim->quantity;
     }
-    if (observer != nullptr) {
-      observer->handle_applied_claim(claim, result.first, result.second);
+    const ShardOperation& operation = staged.operation;
+    if (const SaleId sale_id = get_sale_id(operation);
+        sale_id != std::exchange(previous_sale_id, sale_id)) {
+      ledger = find_ledger(sale_id);
+      if (ledger != nullptr) {
+        prefetch_object(*ledger);
+      }
+      if (observer != nullptr && std::holds_alternative<LoggedClaim>(operation)) {
+        observer->prefetch_sale(sale_id);
+      }
+    }
+    staged.ledger = ledger;
+    if (std::holds_alternative<CreateLedger>(operation) ||
+        std::holds_alternative<DeleteLedger>(operation)) {
+      return;
     }
   }
 }
 
-void ShardState::apply_operation(const ShardOperation& operation) {
+void ShardState::prefetch_operands(Batch& batch) {
+  for (auto& [operation, ledger, key_hash] : batch) {
+    if (ledger == nullptr) {
+      continue;
+    }
+    if (const auto* claim = std::get_if<LoggedClaim>(&operation)) {
+      ledger->keys.prefetch_last_chunk();
+      key_hash = hash_claim_key(ledger->hash_key, claim->key);
+      ledger->keys.prefetch_key(key_hash);
+    } else if (std::holds_alternative<WrittenReceipt>(operation)) {
+      ledger->deliveries.prefetch_last_word();
+    } else {
+      ledger->prefetch_last_block();
+    }
+  }
+}
+
+void ShardState::apply_claim(const StagedOperation& staged, ShardObserver* observer) {
+  const auto& claim = std::get<LoggedClaim>(staged.operation);
+  std::pair<std::optional<KeyRecord>, bool> result;
+  if (staged.ledger != nullptr && !staged.ledger->is_voided(claim.key)) {
+    result = staged.ledger->keys.insert_key(staged.key_hash, claim.key, claim.quantity);
+  }
+  if (observer != nullptr) {
+    observer->handle_applied_claim(claim, result.first, result.second);
+  }
+}
+
+void ShardState::apply_operation(const ShardOperation& operation, Ledger* ledger) {
   if (const auto* creation = std::get_if<CreateLedger>(&operation)) {
     create_ledger(creation->sale_id, creation->hash_key);
     return;
@@ -99,8 +131,6 @@ void ShardState::apply_operation(const ShardOperation& operation) {
     root_tick_.count = std::max(root_tick_.count, tick->count);
     return;
   }
-  const SaleId sale_id = get_sale_id(operation);
-  Ledger* ledger = find_ledger(sale_id);
   if (ledger == nullptr) {
     return;
   }
@@ -117,7 +147,7 @@ void ShardState::apply_operation(const ShardOperation& operation) {
   } else if (const auto* request = std::get_if<VoidRequest>(&operation)) {
     ledger->voided_keys.emplace(request->key);
   } else if (std::holds_alternative<DeleteLedger>(operation)) {
-    ledgers_.erase(sale_id);
+    ledgers_.erase(get_sale_id(operation));
   }
 }
 

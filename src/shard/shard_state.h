@@ -1,7 +1,7 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <memory>
-#include <span>
 #include <vector>
 
 #include "raft/state_machine.h"
@@ -17,6 +17,8 @@ class ShardObserver {
   virtual ~ShardObserver() = default;
 
   [[nodiscard]] virtual raft::Term get_term() const = 0;
+  // Announces a claim of this sale. Must have no effect.
+  virtual void prefetch_sale(SaleId /*sale_id*/) const {}
   // `record` is nullopt if the key is voided or the ledger is deleted.
   virtual void handle_applied_claim(const LoggedClaim& claim,
                                     const std::optional<KeyRecord>& record, bool is_new) = 0;
@@ -39,15 +41,22 @@ class ShardState final : public raft::StateMachine {
   [[nodiscard]] std::unique_ptr<raft::SnapshotLoader> create_loader() override;
 
  private:
-  struct HashedClaim {
-    LoggedClaim claim;
+  struct StagedOperation {
+    ShardOperation operation;
     Ledger* ledger = nullptr;
+    // Set for a claim that has a ledger.
     std::uint64_t key_hash = 0;
   };
+  using Batch = boost::container::static_vector<StagedOperation, kPrefetchCount>;
 
   [[nodiscard]] Ledger* find_ledger(SaleId sale_id) const;
-  void apply_claims(std::span<const HashedClaim> claims, ShardObserver* observer);
-  void apply_operation(const ShardOperation& operation);
+  // Decodes operations until `batch` is full or one of them changes the set of ledgers.
+  // A NextClaim becomes a LoggedClaim by means of `last_claim`.
+  void stage_operations(Decoder& decoder, LoggedClaim& last_claim, Batch& batch,
+                        ShardObserver* observer) const;
+  static void prefetch_operands(Batch& batch);
+  static void apply_claim(const StagedOperation& staged, ShardObserver* observer);
+  void apply_operation(const ShardOperation& operation, Ledger* ledger);
 
   LedgerMap ledgers_;
   // The highest that is logged.

@@ -149,23 +149,7 @@ class Decoder {
     return bytes;
   }
 
- private:
-  // Every element takes at least one byte, so a length above the remaining size is malformed.
-  std::size_t read_length() {
-    std::size_t length = 0;
-    for (unsigned shift = 0; shift < 35; shift += 7) {
-      const auto byte = read<std::uint8_t>();
-      length |= static_cast<std::size_t>(byte & 0x7FU) << shift;
-      if (byte < 0x80 && length <= input_.size()) {
-        return length;
-      }
-      if (byte < 0x80) {
-        break;
-      }
-    }
-    throw DecodeError("encoded length exceeds the input size");
-  }
-
+  // Precondition: `value` is value-initialized.
   template <class T>
   void read_into(T& value) {
     using codec_detail::kIsInstance;
@@ -193,6 +177,23 @@ class Decoder {
     } else if constexpr (!std::is_empty_v<T>) {
       boost::pfr::for_each_field(value, [this](auto& field) { this->read_into(field); });
     }
+  }
+
+ private:
+  // Every element takes at least one byte, so a length above the remaining size is malformed.
+  std::size_t read_length() {
+    std::size_t length = 0;
+    for (unsigned shift = 0; shift < 35; shift += 7) {
+      const auto byte = read<std::uint8_t>();
+      length |= static_cast<std::size_t>(byte & 0x7FU) << shift;
+      if (byte < 0x80 && length <= input_.size()) {
+        return length;
+      }
+      if (byte < 0x80) {
+        break;
+      }
+    }
+    throw DecodeError("encoded length exceeds the input size");
   }
 
   ByteView input_;
