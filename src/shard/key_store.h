@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -35,6 +36,15 @@ class KeyStore {
   void prefetch_last_chunk() const {
     if (!chunks_.empty()) {
       prefetch_object(chunks_.back());
+    }
+  }
+
+  // Reads what prefetch_last_chunk fetches.
+  void prefetch_next_record() const {
+    if (!chunks_.empty()) {
+      const Chunk& chunk = chunks_.back();
+      prefetch_address(chunk.get_data() + chunk.size);
+      prefetch_address(chunk.get_data() + std::min(chunk.size + kCacheLineSize, kMemoryBlockSize));
     }
   }
 

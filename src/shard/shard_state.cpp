@@ -22,8 +22,8 @@ void ShardState::apply_entry(const raft::LogEntry& entry) {
   Batch batch;
   LoggedClaim last_claim;
   for (Decoder decoder(entry.command.view); !decoder.is_empty(); batch.clear()) {
-    stage_operations(decoder, last_claim, batch, observer);
-    prefetch_operands(batch);
+    stage_operations(decoder, last_claim, batch);
+    prefetch_operands(batch, observer);
     for (const StagedOperation& staged : batch) {
       if (std::holds_alternative<LoggedClaim>(staged.operation)) {
         apply_claim(staged, observer);
@@ -61,8 +61,7 @@ Ledger* ShardState::find_ledger(SaleId sale_id) const {
   return entry == ledgers_.end() ? nullptr : entry->second.get();
 }
 
-void ShardState::stage_operations(Decoder& decoder, LoggedClaim& last_claim, Batch& batch,
-                                  ShardObserver* observer) const {
+void ShardState::stage_operations(Decoder& decoder, LoggedClaim& last_claim, Batch& batch) const {
   SaleId previous_sale_id = 0;
   Ledger* ledger = nullptr;
   while (!decoder.is_empty() && batch.size() < batch.capacity()) {
@@ -79,12 +78,6 @@ void ShardState::stage_operations(Decoder& decoder, LoggedClaim& last_claim, Bat
     if (const SaleId sale_id = get_sale_id(operation);
         sale_id != std::exchange(previous_sale_id, sale_id)) {
       ledger = find_ledger(sale_id);
-      if (ledger != nullptr) {
-        prefetch_object(*ledger);
-      }
-      if (observer != nullptr && std::holds_alternative<LoggedClaim>(operation)) {
-        observer->prefetch_sale(sale_id);
-      }
     }
     staged.ledger = ledger;
     if (std::holds_alternative<CreateLedger>(operation) ||
@@ -94,19 +87,39 @@ void ShardState::stage_operations(Decoder& decoder, LoggedClaim& last_claim, Bat
   }
 }
 
-void ShardState::prefetch_operands(Batch& batch) {
-  for (auto& [operation, ledger, key_hash] : batch) {
+void ShardState::prefetch_operands(Batch& batch, const ShardObserver* observer) {
+  const Ledger* previous_ledger = nullptr;
+  for (const auto& [operation, ledger, key_hash] : batch) {
+    if (ledger != nullptr && ledger != std::exchange(previous_ledger, ledger)) {
+      prefetch_object(*ledger);
+      if (const auto* claim = std::get_if<LoggedClaim>(&operation);
+          claim != nullptr && observer != nullptr) {
+        observer->prefetch_sale(claim->sale_id);
+      }
+    }
+  }
+  for (const auto& [operation, ledger, key_hash] : batch) {
     if (ledger == nullptr) {
       continue;
     }
-    if (const auto* claim = std::get_if<LoggedClaim>(&operation)) {
+    if (std::holds_alternative<LoggedClaim>(operation)) {
       ledger->keys.prefetch_last_chunk();
-      key_hash = hash_claim_key(ledger->hash_key, claim->key);
-      ledger->keys.prefetch_key(key_hash);
     } else if (std::holds_alternative<WrittenReceipt>(operation)) {
       ledger->deliveries.prefetch_last_word();
     } else {
       ledger->prefetch_last_block();
+    }
+  }
+  for (auto& [operation, ledger, key_hash] : batch) {
+    if (const auto* claim = std::get_if<LoggedClaim>(&operation);
+        claim != nullptr && ledger != nullptr) {
+      key_hash = hash_claim_key(ledger->hash_key, claim->key);
+    }
+  }
+  for (const auto& [operation, ledger, key_hash] : batch) {
+    if (ledger != nullptr && std::holds_alternative<LoggedClaim>(operation)) {
+      ledger->keys.prefetch_key(key_hash);
+      ledger->keys.prefetch_next_record();
     }
   }
 }

@@ -52,9 +52,8 @@ class ShardState final : public raft::StateMachine {
   [[nodiscard]] Ledger* find_ledger(SaleId sale_id) const;
   // Decodes operations until `batch` is full or one of them changes the set of ledgers.
   // A NextClaim becomes a LoggedClaim by means of `last_claim`.
-  void stage_operations(Decoder& decoder, LoggedClaim& last_claim, Batch& batch,
-                        ShardObserver* observer) const;
-  static void prefetch_operands(Batch& batch);
+  void stage_operations(Decoder& decoder, LoggedClaim& last_claim, Batch& batch) const;
+  static void prefetch_operands(Batch& batch, const ShardObserver* observer);
   static void apply_claim(const StagedOperation& staged, ShardObserver* observer);
   void apply_operation(const ShardOperation& operation, Ledger* ledger);
 
