@@ -24,6 +24,12 @@ class DeliveryTracker {
   [[nodiscard]] std::uint64_t get_original_delivery_id() const { return original_delivery_id_; }
   [[nodiscard]] std::uint64_t get_revival_count() const { return revival_count_; }
 
+  void prefetch_timeouts() const {
+    if (!timeouts_.empty()) {
+      prefetch_object(timeouts_.front());
+      prefetch_object(timeouts_.back());
+    }
+  }
   // Starts the delivery timeout of the seats that the ledger has newly served.
   void record_served_length(TimePoint now);
   // Returns the id of another delivery of `range`, or nullopt if that must wait until

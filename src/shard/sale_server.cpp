@@ -135,6 +135,14 @@ void SaleServer::handle_applied_revival(IndexRange range) {
   deliveries_.record_gone(range, delivery_id.value_or(kNoReceiptNeeded));
 }
 
+void SaleServer::prefetch_for_block() const {
+  ledger_.prefetch_last_block();
+  deliveries_.prefetch_timeouts();
+  if (!originals_.empty()) {
+    prefetch_object(originals_.front());
+  }
+}
+
 bool SaleServer::handle_block(const Block& block) {
   if (!ledger_.add_block(block)) {
     return false;

@@ -46,6 +46,8 @@ class SaleServer {
   // The ledger contradicts the root: either this leader is deposed, or the shard has lost data.
   [[nodiscard]] bool is_suspect() const { return is_suspect_; }
   void mark_suspect() { is_suspect_ = true; }
+  [[nodiscard]] bool is_report_scheduled() const { return is_report_scheduled_; }
+  void set_report_scheduled(bool is_scheduled) { is_report_scheduled_ = is_scheduled; }
 
   // Returns false, with no effect, if the answer is kNotOpen and `is_state_confirmed` is false.
   bool handle_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash,
@@ -62,6 +64,8 @@ class SaleServer {
   // gateway must then try again.
   [[nodiscard]] bool handle_receipt(const WrittenReceipt& receipt);
   void handle_applied_revival(IndexRange range);
+  // Prefetches the memory that handle_block reads through this object and its ledger.
+  void prefetch_for_block() const;
   // Returns false if `block` does not continue the ledger.
   [[nodiscard]] bool handle_block(const Block& block);
   // Answers the waiting claims that the sale's new state decides.
@@ -101,6 +105,7 @@ class SaleServer {
   Ledger& ledger_;
   DeliveryTracker deliveries_;
   bool is_suspect_ = false;
+  bool is_report_scheduled_ = false;
   // The seats of the claims that are appended to the log and not yet applied.
   std::uint64_t proposed_seat_count_ = 0;
   SeatCount proposed_block_length_;

@@ -38,6 +38,7 @@ ShardLeader::ShardLeader(const Dependencies& dependencies, std::uint8_t shard, r
       context_{
           shard, term, now, now, dependencies.combiners, {}, ReadQueue<UnloggedClaim>(replica_)},
       root_(dependencies.root, dependencies.environment, state_, term),
+      sales_(context_, directory_, state_),
       confirmed_actions_(replica_) {
   state_.set_observer(this);
 }
@@ -48,6 +49,7 @@ void ShardLeader::handle_requests(Origin origin, std::span<const ByteView> reque
     for (const ByteView request : requests.first(std::min(requests.size(), kPrefetchCount))) {
       batch.push_back(decode_request(request));
     }
+    prepare_requests({batch.data(), batch.size()});
     for (const DecodedRequest& decoded : batch) {
       handle_request(origin, decoded, false);
       ++origin.sequence;
@@ -60,12 +62,35 @@ ShardLeader::DecodedRequest ShardLeader::decode_request(ByteView request) {
   DecodedRequest decoded{request, decode<Request>(request)};
   decoded.sale_id = get_request_sale_id(decoded.request);
   decoded.sale = find_sale(decoded.sale_id);
-  if (const auto* claim = std::get_if<ClaimRequest>(&decoded.request);
-      claim != nullptr && decoded.sale != nullptr) {
-    decoded.key_hash = hash_claim_key(decoded.sale->get_record().hash_key, claim->key);
-    decoded.sale->get_ledger().keys.prefetch_key(decoded.key_hash);
-  }
   return decoded;
+}
+
+void ShardLeader::prepare_requests(std::span<DecodedRequest> requests) const {
+  SaleId previous_sale_id = 0;
+  for (const DecodedRequest& decoded : requests) {
+    if (decoded.sale_id != std::exchange(previous_sale_id, decoded.sale_id)) {
+      sales_.prefetch_sale(decoded.sale_id);
+    }
+  }
+  for (DecodedRequest& decoded : requests) {
+    if (const auto* claim = std::get_if<ClaimRequest>(&decoded.request);
+        claim != nullptr && decoded.sale != nullptr) {
+      decoded.key_hash = hash_claim_key(decoded.sale->get_record().hash_key, claim->key);
+    }
+  }
+  for (const DecodedRequest& decoded : requests) {
+    if (decoded.sale != nullptr && std::holds_alternative<ClaimRequest>(decoded.request)) {
+      decoded.sale->get_ledger().keys.prefetch_key(decoded.key_hash);
+      decoded.sale->get_ledger().prefetch_last_block();
+    }
+  }
+}
+
+void ShardLeader::handle_single_request(const Origin& origin, ByteView request,
+                                        bool is_directory_confirmed) {
+  DecodedRequest decoded = decode_request(request);
+  prepare_requests({&decoded, 1});
+  handle_request(origin, decoded, is_directory_confirmed);
 }
 
 void ShardLeader::handle_request(const Origin& origin, const DecodedRequest& decoded_request,
@@ -101,6 +126,14 @@ void ShardLeader::handle_request(const Origin& origin, const DecodedRequest& dec
 
 bool ShardLeader::handle_receipt_batch(const Origin& origin, const ReceiptBatch& batch,
                                        bool is_directory_confirmed) {
+  for (Decoder decoder(batch.receipts); !decoder.is_empty();) {
+    sales_.prefetch_sale(decoder.read<WrittenReceipt>().sale_id);
+  }
+  for (Decoder decoder(batch.receipts); !decoder.is_empty();) {
+    if (const SaleServer* sale = sales_.find_used_sale(decoder.read<WrittenReceipt>().sale_id)) {
+      sale->get_ledger().deliveries.prefetch_last_word();
+    }
+  }
   bool has_logged_receipt = false;
   bool needs_retry = false;
   for (Decoder decoder(batch.receipts); !decoder.is_empty();) {
@@ -125,39 +158,61 @@ bool ShardLeader::handle_receipt_batch(const Origin& origin, const ReceiptBatch&
 }
 
 void ShardLeader::handle_sale_change(const SaleRecord& record) {
-  if (const auto entry = sales_.find(record.id); entry != sales_.end()) {
-    entry->second->handle_state_change();
-    release_held_claims(record.id);
+  if (SaleServer* sale = sales_.find_used_sale(record.id)) {
+    sale->handle_state_change();
+    release_held_claims(*sale);
   }
   if (record.state == SaleState::kDeleted && state_.get_ledgers().contains(record.id)) {
-    sales_.erase(record.id);
+    sales_.remove_sale(record.id);
     context_.entries.append_urgent(DeleteLedger{record.id});
   }
 }
 
 void ShardLeader::handle_root_messages(ByteView messages) {
-  visit_encoded<RootMessage>(messages, [this](const auto& message) {
+  const auto handle_message = [this](const auto& message) {
     if (std::is_same_v<decltype(message), const Welcome&> || root_.is_established()) {
       handle_root_message(message);
     }
-  });
+  };
+  for (Decoder decoder(messages); !decoder.is_empty();) {
+    boost::container::static_vector<RootMessage, kPrefetchCount> batch;
+    while (!decoder.is_empty() && batch.size() < batch.capacity()) {
+      decoder.read_into(batch.emplace_back());
+    }
+    boost::container::static_vector<const SaleServer*, kPrefetchCount> sales;
+    for (const RootMessage& message : batch) {
+      const auto* block = std::get_if<SaleBlock>(&message);
+      if (const SaleServer* sale =
+              block == nullptr ? nullptr : sales_.prefetch_sale(block->sale_id)) {
+        sales.push_back(sale);
+      }
+    }
+    for (const SaleServer* sale : sales) {
+      sale->prefetch_for_block();
+    }
+    for (const RootMessage& message : batch) {
+      std::visit(handle_message, message);
+    }
+  }
 }
 
 TimePoint ShardLeader::flush() {
   release_confirmed_reads();
   for (const SaleId sale_id : unreported_sales_) {
-    if (const SaleServer* sale = find_sale(sale_id); sale != nullptr && !sale->is_suspect()) {
+    SaleServer* sale = sales_.find_used_sale(sale_id);
+    if (sale != nullptr) {
+      sale->set_report_scheduled(false);
+    }
+    if (sale != nullptr && !sale->is_suspect()) {
       const Ledger& ledger = sale->get_ledger();
       root_.send_message(Report{sale_id, ledger.keys.get_length(), ledger.logged_block_length});
-      release_held_claims(sale_id);
+      release_held_claims(*sale);
     }
   }
   unreported_sales_.clear();
   if (context_.now >= next_expiry_time_) {
     next_expiry_time_ = context_.now + kExpiryInterval;
-    for (const auto& [sale_id, sale] : sales_) {
-      sale->expire_claims();
-    }
+    sales_.expire_claims();
   }
   const TimePoint settle_deadline = flush_settles();
   root_.flush(state_, context_.now);
@@ -170,7 +225,7 @@ void ShardLeader::handle_applied_claim(const LoggedClaim& claim,
   --context_.waiting_claim_count;
   if (SaleServer* sale = find_sale(claim.sale_id)) {
     sale->handle_applied_claim(origin, claim, record, is_new);
-    unreported_sales_.insert(claim.sale_id);
+    schedule_report(*sale);
   } else {
     context_.combiners.send_answer(origin, {Status::kUnknownSale});
   }
@@ -202,22 +257,15 @@ void ShardLeader::handle_applied_operation(const ShardOperation& operation) {
   } else if (std::holds_alternative<SaleBlock>(operation) &&
              sale->get_record().state != SaleState::kOpen) {
     // In an open sale, the next report of new keys lets the root forget this block.
-    unreported_sales_.insert(get_sale_id(operation));
+    schedule_report(*sale);
   }
 }
 
-SaleServer* ShardLeader::find_sale(SaleId sale_id) {
-  if (const auto entry = sales_.find(sale_id); entry != sales_.end()) {
-    return entry->second->get_record().state == SaleState::kDeleted ? nullptr : entry->second.get();
+void ShardLeader::schedule_report(SaleServer& sale) {
+  if (!sale.is_report_scheduled()) {
+    sale.set_report_scheduled(true);
+    unreported_sales_.push_back(sale.get_record().id);
   }
-  const SaleRecord* record = directory_.find_by_id(sale_id);
-  if (record == nullptr || record->state == SaleState::kDeleted ||
-      context_.shard >= record->shard_count) {
-    return nullptr;
-  }
-  context_.entries.append_deferrable(CreateLedger{sale_id, record->hash_key});
-  Ledger& ledger = state_.create_ledger(sale_id, record->hash_key);
-  return (sales_[sale_id] = std::make_unique<SaleServer>(context_, *record, ledger)).get();
 }
 
 void ShardLeader::defer_request(const Origin& origin, ByteView request) {
@@ -293,7 +341,9 @@ void ShardLeader::handle_root_message(const Welcome& welcome) {
     if (record != nullptr && record->state == SaleState::kDeleted) {
       context_.entries.append_urgent(DeleteLedger{sale_id});
     } else if (ledger->get_served_length() < ledger->keys.get_length()) {
-      unreported_sales_.insert(sale_id);
+      if (SaleServer* sale = find_sale(sale_id)) {
+        schedule_report(*sale);
+      }
     }
   }
 }
@@ -307,7 +357,7 @@ void ShardLeader::handle_root_message(const SaleBlock& block) {
 
 void ShardLeader::handle_root_message(const Barrier& barrier) {
   for (const auto& deferred : root_.take_confirmed_requests(barrier)) {
-    handle_request(deferred.origin, decode_request(deferred.request), true);
+    handle_single_request(deferred.origin, deferred.request, true);
   }
 }
 
@@ -343,10 +393,9 @@ void ShardLeader::release_confirmed_reads() {
   });
 }
 
-void ShardLeader::release_held_claims(SaleId sale_id) {
-  SaleServer& sale = *sales_.at(sale_id);
+void ShardLeader::release_held_claims(SaleServer& sale) {
   while (const auto held = sale.take_unblocked_claim()) {
-    handle_request(held->first, decode_request(held->second), false);
+    handle_single_request(held->first, held->second, false);
   }
 }
 

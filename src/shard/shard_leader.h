@@ -1,11 +1,11 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
-#include <memory>
+#include <span>
+#include <vector>
 
 #include "shard/root_session.h"
-#include "shard/sale_server.h"
+#include "shard/sale_table.h"
 
 namespace tallytree {
 
@@ -54,14 +54,16 @@ class ShardLeader final : private ShardObserver {
     TimePoint deadline;
   };
 
+  void prefetch_sale(SaleId sale_id) const override { sales_.prefetch_sale(sale_id); }
   void handle_applied_claim(const LoggedClaim& claim, const std::optional<KeyRecord>& record,
                             bool is_new) override;
   void handle_applied_operation(const ShardOperation& operation) override;
 
-  // Returns nullptr if the directory has no such sale in this shard, or it is deleted.
-  [[nodiscard]] SaleServer* find_sale(SaleId sale_id);
-  // Also prefetches a claim's entry of the key index.
+  [[nodiscard]] SaleServer* find_sale(SaleId sale_id) { return sales_.find_sale(sale_id); }
   [[nodiscard]] DecodedRequest decode_request(ByteView request);
+  // Sets the key_hash of each claim, and prefetches what handle_request reads.
+  void prepare_requests(std::span<DecodedRequest> requests) const;
+  void handle_single_request(const Origin& origin, ByteView request, bool is_directory_confirmed);
   // `is_directory_confirmed` means that the directory has every change made before the request.
   void handle_request(const Origin& origin, const DecodedRequest& decoded,
                       bool is_directory_confirmed);
@@ -80,7 +82,8 @@ class ShardLeader final : private ShardObserver {
   void handle_root_message(const RootTick& tick) { context_.entries.set_root_tick(tick); }
   void suspect_loss(SaleServer& sale);
   void release_confirmed_reads();
-  void release_held_claims(SaleId sale_id);
+  void release_held_claims(SaleServer& sale);
+  void schedule_report(SaleServer& sale);
   // Returns true if the settle is finished.
   bool try_settle(const Settle& settle);
   [[nodiscard]] TimePoint flush_settles();
@@ -91,9 +94,9 @@ class ShardLeader final : private ShardObserver {
   LeaderContext context_;
   RootSession root_;
   bool is_serving_ = false;
-  boost::unordered_flat_map<SaleId, std::unique_ptr<SaleServer>> sales_;
+  SaleTable sales_;
   // The sales whose next Report differs from their last.
-  boost::unordered_flat_set<SaleId> unreported_sales_;
+  std::vector<SaleId> unreported_sales_;
   ReadQueue<std::function<void()>> confirmed_actions_;
   std::vector<Settle> settles_;
   TimePoint next_settle_time_;

@@ -92,9 +92,8 @@ void ShardState::prefetch_operands(Batch& batch, const ShardObserver* observer) 
   for (const auto& [operation, ledger, key_hash] : batch) {
     if (ledger != nullptr && ledger != std::exchange(previous_ledger, ledger)) {
       prefetch_object(*ledger);
-      if (const auto* claim = std::get_if<LoggedClaim>(&operation);
-          claim != nullptr && observer != nullptr) {
-        observer->prefetch_sale(claim->sale_id);
+      if (observer != nullptr && !std::holds_alternative<WrittenReceipt>(operation)) {
+        observer->prefetch_sale(get_sale_id(operation));
       }
     }
   }

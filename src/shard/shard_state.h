@@ -17,7 +17,7 @@ class ShardObserver {
   virtual ~ShardObserver() = default;
 
   [[nodiscard]] virtual raft::Term get_term() const = 0;
-  // Announces a claim of this sale. Must have no effect.
+  // Announces an operation on this sale. Must have no effect.
   virtual void prefetch_sale(SaleId /*sale_id*/) const {}
   // `record` is nullopt if the key is voided or the ledger is deleted.
   virtual void handle_applied_claim(const LoggedClaim& claim,
