@@ -6,6 +6,7 @@
 #include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
 
+#include <array>
 #include <deque>
 #include <string>
 
@@ -20,6 +21,7 @@ constexpr int kGatewaysPerCombiner = 20;
 constexpr Duration kStepInterval = 250us;
 constexpr int kStepsPerClientWrite = 16;
 constexpr int kClaimsPerClientWrite = 15;
+constexpr std::size_t kKeySize = 36;
 constexpr Duration kSettleDuration = 1s;
 
 struct Options {
@@ -32,7 +34,7 @@ struct Options {
 struct Clients final : ClientHandler {
   struct Claim {
     const std::string* sale;
-    std::string key;
+    std::array<char, kKeySize> key;
   };
 
   Clients(VirtualHost& gateway_host, Gateway& gateway_node)
@@ -51,7 +53,7 @@ struct Clients final : ClientHandler {
 
   void submit_claims(TimePoint now) {
     for (const Claim& claim : claims) {
-      gateway.submit_claim(0, *claim.sale, claim.key, 1, now);
+      gateway.submit_claim(0, *claim.sale, {claim.key.data(), kKeySize}, 1, now);
     }
     claims.clear();
   }
@@ -167,8 +169,9 @@ class Benchmark {
            index += kStepsPerClientWrite) {
         Clients& clients = clients_[index];
         for (int count = 0; count < kClaimsPerClientWrite; ++count) {
-          clients.claims.push_back(
-              {&sale_names_[draw_sale(random)], fmt::format("{:036}", ++claim_count)});
+          clients.claims.push_back({&sale_names_[draw_sale(random)]});
+          fmt::format_to_n(clients.claims.back().key.data(), kKeySize, "{:0{}}", ++claim_count,
+                           kKeySize);
         }
         if (!clients.gateway.can_defer_clients()) {
           clients.host.request_step();
