@@ -32,7 +32,8 @@ Mode draw_mode(Random& random) {
 std::vector<TreeConfig> draw_nodes(Random& random, int gateway_count) {
   const auto shard_count = static_cast<std::uint8_t>(random.draw_integer(1, 3));
   const Routing routing = random.draw_chance(65) ? Routing::kTree : Routing::kPyramid;
-  Random tuning_random = random;
+  // Seeded from a copy, so that the tuning consumes no draw and is independent of the next ones.
+  Random tuning_random(Random(random).draw_bits());
   const TreeTuning tuning{tuning_random.draw_chance(75) ? Pacing::kRounds : Pacing::kIntervals,
                           tuning_random.draw_chance(15) ? 30ms : 0ms};
   std::vector<TreeConfig> nodes;
