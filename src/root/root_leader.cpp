@@ -150,7 +150,7 @@ void RootLeader::answer_with_version(const Origin& origin, Status status) {
 void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
                                         const ShardMessage& message) {
   if (const auto* report = std::get_if<Report>(&message)) {
-    reports_[{report->sale_id, shard}] = *report;
+    record_report({shard, *report});
   } else if (const auto* reply = std::get_if<SettleReply>(&message)) {
     settle_rounds_.handle_reply(shard, *reply);
   } else if (const auto* barrier = std::get_if<Barrier>(&message)) {
@@ -163,6 +163,16 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
     spdlog::critical("shard {} has lost committed keys of sale_id {}; stopping that sale", shard,
                      loss->sale_id);
     propose(FailSaleCommand{loss->sale_id});
+  }
+}
+
+void RootLeader::record_report(const ShardReport& report) {
+  const auto [entry, is_new] =
+      report_indexes_.try_emplace({report.report.sale_id, report.shard}, reports_.size());
+  if (is_new) {
+    reports_.push_back(report);
+  } else {
+    reports_[entry->second] = report;
   }
 }
 
@@ -206,16 +216,18 @@ void RootLeader::propose_cut() {
   if (reports_.empty()) {
     return;
   }
-  CutCommand cut{.time = context_.environment.get_wall_time()};
-  cut.reports.reserve(reports_.size());
-  for (const auto& [key, report] : reports_) {
-    cut.reports.push_back({key.second, report});
-  }
+  CutCommand cut{context_.environment.get_wall_time(), reports_};
   reports_.clear();
+  report_indexes_.clear();
   // The first shard rotates, so that the last seats favour none.
   const std::uint32_t first_shard = cut_count_++ % context_.shard_count;
-  std::stable_partition(cut.reports.begin(), cut.reports.end(),
-                        [first_shard](const auto& report) { return report.shard >= first_shard; });
+  const auto get_rank = [first_shard](const ShardReport& report) {
+    return static_cast<std::uint8_t>(report.shard - first_shard);
+  };
+  std::stable_sort(cut.reports.begin(), cut.reports.end(),
+                   [get_rank](const ShardReport& left, const ShardReport& right) {
+                     return get_rank(left) < get_rank(right);
+                   });
   propose(RootCommand(std::move(cut)));
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
 
@@ -51,6 +51,7 @@ class RootLeader final : private RootObserver {
   void queue_control(const Origin& origin, const ControlRequest& request, TimePoint now);
   void answer_with_version(const Origin& origin, Status status);
   void handle_session_message(std::uint8_t shard, LinkKey link, const ShardMessage& message);
+  void record_report(const ShardReport& report);
   void complete_join(std::uint8_t shard, LinkKey link, const Join& join);
   void propose_detected_loss();
   void start_reads(TimePoint now);
@@ -65,7 +66,9 @@ class RootLeader final : private RootObserver {
   ShardSessions sessions_;
   SettleRounds settle_rounds_;
   LossDetector loss_detector_;
-  boost::container::flat_map<std::pair<SaleId, std::uint8_t>, Report> reports_;
+  // The next cut's reports in order of arrival, and the index of each by sale and shard.
+  std::vector<ShardReport> reports_;
+  boost::unordered_flat_map<std::pair<SaleId, std::uint8_t>, std::size_t> report_indexes_;
   std::uint32_t cut_count_ = 0;
   std::vector<SaleId> sealed_sales_;
   ReadQueue<std::pair<SaleId, Origin>> reads_;

@@ -1,12 +1,16 @@
 #include "root/root_state.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <utility>
+
+#include "base/prefetch.h"
 
 namespace tallytree {
 namespace {
 
 constexpr std::size_t kSnapshotPieceSize = std::size_t{1} << 20U;
+constexpr std::size_t kReportBatchSize = 32;
 constexpr std::uint64_t kEstimatedRecordSize = 256;
 // Exceeds every version that any node can have seen beyond the one that was reported.
 constexpr std::uint64_t kLostVersionMargin = std::uint64_t{1} << 53U;
@@ -135,8 +139,13 @@ std::unique_ptr<raft::SnapshotLoader> RootState::create_loader() {
 
 void RootState::apply_command(const CutCommand& command) {
   data_.last_grant_time = std::max(data_.last_grant_time + 1, command.time);
-  for (const ShardReport& report : command.reports) {
-    serve_report(report);
+  for (std::span reports(command.reports); !reports.empty();) {
+    const auto batch = reports.first(std::min(reports.size(), kReportBatchSize));
+    prefetch_sales(batch);
+    for (const ShardReport& report : batch) {
+      serve_report(report);
+    }
+    reports = reports.subspan(batch.size());
   }
 }
 
@@ -188,6 +197,20 @@ void RootState::apply_command(const FailDirectoryCommand& command) {
   }
   for (SaleRecord& record : records) {
     change_state(std::move(record), SaleState::kFailed);
+  }
+}
+
+void RootState::prefetch_sales(std::span<const ShardReport> reports) const {
+  boost::container::static_vector<const Allocation::ShardPrefix*, kReportBatchSize> prefixes;
+  for (const auto& [shard, report] : reports) {
+    const auto entry = data_.allocations.find(report.sale_id);
+    if (entry != data_.allocations.end() && shard < entry->second.shards.size()) {
+      prefetch_object(*prefixes.emplace_back(&entry->second.shards[shard]));
+      prefetch_object(*data_.directory.find_by_id(report.sale_id));
+    }
+  }
+  for (const Allocation::ShardPrefix* prefix : prefixes) {
+    prefetch_address(prefix->retained_blocks.data());
   }
 }
 

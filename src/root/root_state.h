@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <set>
+#include <span>
 #include <vector>
 
 #include "raft/state_machine.h"
@@ -82,6 +83,7 @@ class RootState final : public raft::StateMachine {
   void apply_command(const FailDirectoryCommand& command);
   void apply_command(const TickCommand& /*command*/) { ++data_.tick.count; }
 
+  void prefetch_sales(std::span<const ShardReport> reports) const;
   void serve_report(const ShardReport& shard_report);
   [[nodiscard]] Status create_sale(const CreateCommand& command);
   [[nodiscard]] Status control_sale(const ControlCommand& command);

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <deque>
 
-#include "shard/prefetch.h"
+#include "base/prefetch.h"
 #include "wire/requests.h"
 
 namespace tallytree {

@@ -4,8 +4,8 @@
 #include <optional>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "shard/key_index.h"
-#include "shard/prefetch.h"
 #include "wire/requests.h"
 
 namespace tallytree {

@@ -1,4 +1,4 @@
-// With many sales, nearly every operation finds its sale's state outside the cache. A shard
+// With many sales, nearly every operation finds its sale's state outside the cache. A replica
 // therefore handles operations in batches and stages: it prefetches every sale's objects, then the
 // memory that those point to, and only then does the work. Each stage is a short loop of its own,
 // because a prefetch that misses the TLB overlaps only with the instructions close to it. See
