@@ -49,6 +49,12 @@ def test_pages_and_exports_during_a_sale(experiment, name, target):
     experiment.repair_fault(fault, interval)
     cluster.wait_until_ready()
     experiment.wait_for_progress("sale")
+
+    def count_full_gap_reports():
+        return sum(page.query["gaps"] and len(page.reply["seats"]) == page.query["limit"]
+                   for page in experiment.select_operations("page", "sale", "ok"))
+
+    wait_until(lambda: count_full_gap_reports() >= 10, "10 gap reports have reached their limit")
     ledger = experiment.verify_history().ledgers["sale"]
     assert 0 < min(sizes[::2]) < max(sizes[::2]) < len(ledger.rows)
     assert experiment.select_operations("page", "sale", "ok", interval.start)

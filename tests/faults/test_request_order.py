@@ -29,7 +29,7 @@ def test_pipelined_void_follows_its_claim(experiment, fault_name):
                                       experiment.generator)
         experiment.inject_fault(fault_name, fault)
     for index in range(20):
-        claim, void, lookup, retry = pipeline = [
+        claim, void, _, _ = pipeline = [
             Operation(kind, "sale", gateway, key=f"key-{index}")
             for kind in ("claim", "void", "lookup", "claim")]
         assert execute_pipeline(experiment, pipeline) == ["ok", "ok", "voided", "voided"]
@@ -91,3 +91,14 @@ def test_delayed_copy_of_a_not_open_claim_takes_no_seat(experiment, fault_name, 
         assert set(execute_pipeline(experiment, [
             Operation("claim", claim.sale, claim.gateway, key=claim.key) for claim in claims
         ])) == {"ok"}
+
+
+def test_pipelined_claim_waits_for_the_earlier_read_and_lookup(experiment):
+    experiment.create_sale("sale")
+    for index in range(20):
+        read, _, claim = pipeline = [
+            Operation(kind, "sale", experiment.gateway_ids[0], key=f"key-{index}")
+            for kind in ("read", "lookup", "claim")]
+        assert execute_pipeline(experiment, pipeline) == ["ok", "no_seat", "ok"]
+        assert (read.reply["granted"], claim.reply["seat"]) == (index, index + 1)
+    experiment.verify_history()

@@ -211,9 +211,11 @@ class Workload:
         """Uses its own connection, because a gateway reads no further request until the reply."""
         highest_seat = self._highest_seats[sale]
         distance = _MAX_PAGE_SIZE // 2 if self._random.random() < 0.7 else highest_seat
+        # Only a small limit truncates a gap report.
+        max_limit = self._random.choice((2, _MAX_PAGE_SIZE))
         request = self._reroute_operation(Operation("page", sale, scheduled=due_time))
         request.query = {"after": max(0, highest_seat - self._random.randint(0, distance)),
-                         "limit": self._random.randint(1, _MAX_PAGE_SIZE),
+                         "limit": self._random.randint(1, max_limit),
                          "gaps": int(self._random.random() < 0.3)}
         self._send_dedicated(request, None)
 
