@@ -24,10 +24,10 @@ promises, the documents and the binary's behaviour, without reading `src/`.
 | A leader that kept its Raft quorum but lost the root, one shard or all combiners never handed over | Claims stalled for the whole 3 s partition; in random mixes the alarm came after 2.2 to 2.9 s | Fixed; the stall is now 300 to 389 ms |
 | A root that had forgotten a sale answered `unknown_sale` to its winners | All root disks restored to before the sale's creation | Fixed: `data_loss` |
 | Seats were issued again without an error | Three old root disks, and every node killed within about 60 ms of the last replies: 106 of 400 keys got another key's seat. The shards had logged the keys but not their blocks | Fixed unless the copy lacks no tick that a shard has logged: [root-ticks.md](root-ticks.md) |
-| A claim refused with `not_open` took a seat 1.7 s later, after a partition | The documents blamed only a failed combiner | Documents corrected |
+| A claim refused with `not_open` took a seat 1.7 s later, after a partition | The documents blamed only a failed combiner | Documents corrected at first; [fixed later](#closing-the-checkers-holes) |
 | Memory grows with deleted sales | 14 minutes without faults, about 6,700 sales created and deleted: a root replica grew linearly from 15 to 42 MB, shards by about 2.7 KB per sale. Disk and descriptors levelled off | No leak: [memory-of-deleted-sales.md](memory-of-deleted-sales.md) |
 | A void that raced with its claim replied with a null seat, although the key then had seats in the ledger | Found by a rule added from a fresh list of the documented promises: 62 of 1,366 voids, and it needs no fault. No client got those seats | Fixed: the reply waits for the block. 88 soak rounds then passed the rule |
-| Without spare CPU, the full-size cluster collapses and misses its time bounds | See [below](#the-final-check) | Open |
+| Without spare CPU, the full-size cluster collapses and misses its time bounds | See [below](#the-final-check) | The elections are fixed: [CPU starvation](#cpu-starvation). The time bounds still need CPU time |
 
 No violation of promises 1, 2, 4 or 5 appeared while each group lost at most one disk.
 
@@ -49,7 +49,7 @@ Six patches from `tests/mutations` were built into real binaries.
 - The read's upper bound counted every client that had left as possibly served, a margin of 20 to 65 seats.
   It now omits final gaps, and each fault also runs a sale that no client leaves.
 - `refused_claim_applied` first allowed no seat after `not_open`, then one only during a fault. TCP's backoff
-  keeps a link down after a partition, so the exemption now lasts for the fault's duration again plus 1 s.
+  keeps a link down after a partition, so the exemption was extended by the fault's duration plus 1 s. It is now gone.
 - Deadlines ran from a request's queueing. At 800 gateways on an oversubscribed machine the recorder ran 4 s
   behind its schedule and reported 170 missed deadlines, which could not be attributed. They now run from the
   write to the socket.
@@ -110,5 +110,52 @@ root's share; the rest, such as a combiner's 11 MB under intervals, was not trac
 `not_open` arrived 112 ms later and 88 ms after the resume, and the key got a seat, reported as a gap, 1 ms after
 that. This matches a resend to a second parent just before the delayed answer; nodes do not log such failovers, so the
 cause is inferred. `docs/guarantees.md` permits the seat, and the checker permits it near a fault, but this test
-did not record its packet loss as one. It now does, which affects no other rule. Making `not_open` final would need
-the shard to store refused attempts, and was not tried.
+did not record its packet loss as one. It was changed to do so, on the wrong assumption that a fix would need the
+shard to store refused attempts. The server has since been fixed, and that change is reverted.
+
+## Closing the checker's holes
+
+The promises were listed afresh from the documents once more. These were unchecked or exempted:
+
+| Hole | Check | On the binary of 269cdff |
+|-|-|-|
+| A seat after `not_open` near a fault | No exemption. A later claim of the key no longer hides a seat that was granted before it, which matters because 80% of the clients retry | All 4 directed tests fail: a paused or cut-off combiner holds the first copy until the sale opens |
+| A void, pause or close overtakes a pipelined claim | `claim_overtaken`, from a connection id in the history | All 4 directed tests fail. Under starvation the rule also fired in ordinary traffic, in 3 of 6 runs |
+| A rollback that only combiners or gateways can reveal | Every replica is restored from a copy taken while the root was paused and keys were waiting | Both tests fail: a new key gets a seat |
+| `init` beside a combiner or gateway that knows a sale; a reused sale id | `test_loss_detection.py` | All 3 fail |
+| Pages and exports during a sale | `checks/pages.py`; the mixed traffic of most tests requests 10 pages a second | Not run; no violation on the current binary |
+
+Three bugs were put into the page collector of a real binary:
+
+| Mutation | Detected by |
+|-|-|
+| The last page omits up to 7 seats | `stale_page` |
+| A truncated gap report drops its first row | `unreported_gap` |
+| A truncated gap report continues after the rows that it cut | Missed at first, because a limit of up to 60 rarely truncated one. Half of the pages now have a limit of 1 or 2, and `unreported_gap` detects it |
+
+The documents said that no refused claim takes a seat. That is false for `voided`: in one run of `test_void.py`, 62 keys
+whose only reply was `voided` had seats, which their voids' replies named.
+
+## CPU starvation
+
+All 16 nodes share one core with busy processes. The machine's load average was 60 to 80, so the figures are provisional.
+
+The first attempt used `tallytree load` with one thread at 1 million/s. After its first connection timeout it sent nothing
+for 5 s at a time, and 7 to 11 million attempts were `not_sent`, so the cluster was barely loaded and held no election. The
+test instead uses 32 connections that write prepared batches, with each key on two of them. One run for each pacing:
+
+| Busy processes | Binary | Elections in 9 s | Longest alarm delay, s | Slowest reply, s | Flood's granted replies, millions |
+|-|-|-|-|-|-|
+| 2 | 269cdff | 3, 24 | 0.62, 0.89 | 2.1, 2.4 | 2.70, 0.63 |
+| 2 | 7176b6d, with the election fix | 0, 0 | 0.83, 0.86 | 2.3, 2.3 | 2.12, 2.11 |
+| 4 | 269cdff | 31, 31 | 0.90 in one run | | |
+| 4 | 7176b6d | 0, 0 | 0.72, 0.81 | 2.2, 1.9 | |
+| 12 | 269cdff | 23, 33 | 1.31, 1.09 | 3.0, 3.0 | 0.28, 0.14 |
+| 12 | 7176b6d | 1, 0 | 1.15, 1.37 | 3.0, 2.9 | 0.84, 0.96 |
+
+The test permits 3 elections, one for each group. It does not reproduce the late alarm of the full-size cluster with 4 busy
+processes; with 32, the fixed binary's alarm took 2.64 s in one of 4 runs.
+
+The first version kept the checker's 3 s bound on replies. With a paused combiner, 19 requests missed it by up to 0.12 s.
+A deadline starts when the gateway reads the request, so the 1 s that the bound allows for queueing measures the gateway's
+CPU share. The starvation tests therefore use the client's timeout of 6 s; the alarm keeps its 2 s.
