@@ -12,7 +12,7 @@
 #include <map>
 #include <mutex>
 
-#include "config/host.h"
+#include "base/ip_address.h"
 
 namespace tallytree {
 namespace {

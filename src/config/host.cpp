@@ -6,13 +6,9 @@
 #include <cctype>
 #include <cstring>
 
-namespace tallytree {
+#include "base/ip_address.h"
 
-bool is_ip_address(const std::string& host) {
-  in6_addr address{};
-  return inet_pton(AF_INET, host.c_str(), &address) == 1 ||
-         inet_pton(AF_INET6, host.c_str(), &address) == 1;
-}
+namespace tallytree {
 
 bool is_valid_host(const std::string& host) {
   constexpr std::size_t kMaxNameSize = 253;

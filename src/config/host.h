@@ -4,8 +4,6 @@
 
 namespace tallytree {
 
-// Accepts IPv4 and IPv6 addresses, the latter without brackets.
-[[nodiscard]] bool is_ip_address(const std::string& host);
 // Returns whether `host` is an IP address or has the syntax of a DNS name.
 [[nodiscard]] bool is_valid_host(const std::string& host);
 // Returns whether `host` is "localhost", ::1 or in 127.0.0.0/8. Does not query DNS.

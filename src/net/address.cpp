@@ -1,6 +1,5 @@
 #include "net/address.h"
 
-#include <arpa/inet.h>
 #include <fmt/format.h>
 #include <netdb.h>
 #include <netinet/tcp.h>
@@ -44,12 +43,6 @@ Endpoint SocketAddress::get_endpoint() const {
     return {"unknown", 0};
   }
   return {host.data(), static_cast<std::uint16_t>(std::stoi(port.data()))};
-}
-
-bool is_numeric_host(const std::string& host) {
-  in6_addr address{};
-  return inet_pton(AF_INET, host.c_str(), &address) == 1 ||
-         inet_pton(AF_INET6, host.c_str(), &address) == 1;
 }
 
 std::vector<SocketAddress> resolve_endpoint(const Endpoint& endpoint) {

@@ -31,7 +31,6 @@ class SocketAddress {
   socklen_t size_ = sizeof(storage_);
 };
 
-[[nodiscard]] bool is_numeric_host(const std::string& host);
 // Returns at least one address, IPv4 first. Blocks unless the host is numeric. Throws NetworkError.
 [[nodiscard]] std::vector<SocketAddress> resolve_endpoint(const Endpoint& endpoint);
 // Returns a non-blocking socket with TCP_NODELAY, or a closed one with errno set.

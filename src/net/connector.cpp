@@ -9,6 +9,7 @@
 #include <optional>
 #include <thread>
 
+#include "base/ip_address.h"
 #include "net/address.h"
 #include "net/mailbox.h"
 #include "net/system_call.h"
@@ -62,8 +63,8 @@ Connector::Connector(EventLoop& loop, const ConnectOptions& options, ResultCallb
                [this](std::uint32_t /*events*/) { finish_attempt(get_pending_error(socket_)); }),
       timer_(loop, [this] { finish_attempt(ETIMEDOUT); }),
       start_task_(loop, [this] { start_next_attempt(); }) {
-  if (is_numeric_host(options.endpoint.host) &&
-      (!has_source_host(options) || is_numeric_host(options.source_host))) {
+  if (is_ip_address(options.endpoint.host) &&
+      (!has_source_host(options) || is_ip_address(options.source_host))) {
     resolve_routes(options, *routes_);
     start_task_.schedule();
     return;

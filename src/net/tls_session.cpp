@@ -7,7 +7,7 @@
 #include <array>
 #include <new>
 
-#include "net/address.h"
+#include "base/ip_address.h"
 #include "net/buffer_pool.h"
 #include "net/system_call.h"
 
@@ -96,7 +96,7 @@ TlsSession::TlsSession(const TlsContext& context, const std::string& server_host
       error_ = "TLS: " + take_tls_error();
       return;
     }
-    if (!is_numeric_host(server_host)) {
+    if (!is_ip_address(server_host)) {
       SSL_set_tlsext_host_name(ssl, server_host.c_str());
     }
   }
@@ -178,7 +178,7 @@ bool TlsSession::has_peer_host(const std::string& host) const {
   if (certificate == nullptr) {
     return false;
   }
-  return 1 == (is_numeric_host(host)
+  return 1 == (is_ip_address(host)
                    ? X509_check_ip_asc(certificate, host.c_str(), 0)
                    : X509_check_host(certificate, host.data(), host.size(), 0, nullptr));
 }

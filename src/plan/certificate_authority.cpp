@@ -9,7 +9,7 @@
 #include <stdexcept>
 #include <vector>
 
-#include "config/host.h"
+#include "base/ip_address.h"
 
 namespace tallytree {
 namespace {
