@@ -23,6 +23,12 @@ std::string normalize_decimal(std::string text) {
   return text;
 }
 
+// An empty value is usually an unset shell variable. It would select the option's default, so that
+// `--opens-at "$TIME"` would open a sale at once.
+std::string check_not_empty(const std::string& text) {
+  return text.empty() ? "the value must not be empty" : "";
+}
+
 }  // namespace
 
 CommandOption& CommandOption::set_required() {
@@ -77,6 +83,7 @@ CommandOption Command::add_option(const std::string& name, T& value,
   if constexpr (kIsIntegerList || std::is_integral_v<T>) {
     option->transform(normalize_decimal);
   }
+  option->check(check_not_empty);
   return CommandOption(*option);
 }
 

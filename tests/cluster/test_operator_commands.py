@@ -263,3 +263,13 @@ def test_data_directory_of_another_node_or_cluster_is_refused(cluster, plan_clus
         str(data_directory), "")
     cluster.start_nodes("root-0", "shard-0-0")
     cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("option", ["--opens-at", "--token-file"])
+def test_empty_option_value_does_not_open_a_scheduled_sale(shared_cluster, option):
+    sale = shared_cluster.create_sale(5, opens_at="2099-01-01T00:00:00Z")
+    result = shared_cluster.run_command("sale", "create", sale, "--capacity", 5, option, "",
+                                        check=False)
+    assert result.returncode == 2
+    assert f"{option}: the value must not be empty" in result.stderr
+    assert shared_cluster.run_json_command("sale", "show", sale)["state"] == "scheduled"
