@@ -23,6 +23,8 @@ between that and an empty cluster.
 | Beast and Asio, in one file | libcurl | Every node is the same binary, so libcurl's shared libraries would load into 870 processes that never use them. Not measured |
 | A facade over CLI11 and toml++ | Including them in each command | Each header is compiled once or twice |
 | `vfork` from one supervisor thread | `posix_spawn`, `fork` | The parent-death signal needs `prctl` in the child, and follows the creating thread. `fork` would copy the page tables of a load generator in the same process |
+| Hosts get a SHA-256 of each token | The tokens themselves, as at first; a slow password hash | Reading any host's files gave admin access. Tokens have 256 random bits, and a slow hash would let unauthenticated requests use up a gateway's CPU |
+| Each node rotates its own log file | A pipe to the supervisor; copy and truncate | A stopped supervisor would stall the pipe, and truncation loses the lines written during the copy |
 
 ## Measurements
 
@@ -48,6 +50,8 @@ No other range size or concurrency was tried, since the target of 1 million seat
 | Requests rotated among the gateways, so each page waited 4 s for a silent host again: 8.3 s for an export of 150,000 seats | A destroyed host on separate machines | Keep the gateway that last answered. A command's first request can still wait |
 | `up --host` printed requests that could not succeed before `init` | Following the runbook on separate machines | It prints the `init` command instead |
 | `init` returned once each group had a leader, which may not have replicated anything | Review | It also waits for a healthy follower |
+| `sale create --opens-at ""`, as from an unset variable, opened the sale at once | Reading each option as a script would use it | Every option refuses an empty value |
+| Other users could read the logs of `up`, whose audit lines name keys | Listing the modes of its files | `logs/` has mode 0700 |
 
 Of 28 re-saved variants of a `cluster.toml`, 19 gave the same result. The other 9, such as bare CR line ends, a
 port in quotes or a changed directory name, were refused with the file and the cause. None was misread.

@@ -3,12 +3,14 @@
 #include <spdlog/async.h>
 #include <spdlog/details/null_mutex.h>
 #include <spdlog/sinks/base_sink.h>
+#include <spdlog/sinks/dist_sink.h>
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <future>
 #include <thread>
+#include <utility>
 
 #include "base/time.h"
 
@@ -30,6 +32,28 @@ class StandardErrorSink final : public spdlog::sinks::base_sink<spdlog::details:
     std::ignore = write(STDERR_FILENO, line.data(), line.size());
   }
   void flush_() override {}
+};
+
+// Precedes a message with the number of messages that `writer` has discarded since the last one.
+class OverrunReportingSink final : public spdlog::sinks::dist_sink_st {
+ public:
+  // Only the thread of `writer` may use this object.
+  OverrunReportingSink(spdlog::sink_ptr output, spdlog::details::thread_pool& writer)
+      : dist_sink({std::move(output)}), writer_(writer) {}
+
+ protected:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    const std::size_t total_count = writer_.overrun_counter();
+    if (const std::size_t count = total_count - std::exchange(reported_count_, total_count)) {
+      const std::string text = fmt::format("discarded {} log messages", count);
+      dist_sink::sink_it_({message.logger_name, spdlog::level::warn, text});
+    }
+    dist_sink::sink_it_(message);
+  }
+
+ private:
+  spdlog::details::thread_pool& writer_;
+  std::size_t reported_count_ = 0;
 };
 
 spdlog::sink_ptr create_sink(const std::filesystem::path& log_path) {
@@ -56,7 +80,8 @@ BackgroundLog::BackgroundLog(const std::filesystem::path& log_path)
     : previous_logger_(spdlog::default_logger()),
       writer_(std::make_shared<spdlog::details::thread_pool>(kQueueSize, 1)) {
   auto logger = std::make_shared<spdlog::async_logger>(
-      "node", create_sink(log_path), writer_, spdlog::async_overflow_policy::overrun_oldest);
+      "node", std::make_shared<OverrunReportingSink>(create_sink(log_path), *writer_), writer_,
+      spdlog::async_overflow_policy::overrun_oldest);
   logger->set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %l: %v", spdlog::pattern_time_type::utc);
   spdlog::set_default_logger(std::move(logger));
 }

@@ -12,7 +12,8 @@ class thread_pool;  // NOLINT(readability-identifier-naming)
 namespace tallytree {
 
 // While it exists, spdlog's default logger writes to standard error from another thread. If the
-// reader stalls, the oldest queued messages are discarded, so logging never blocks the caller.
+// reader stalls, the oldest queued messages are discarded and counted, so logging never blocks the
+// caller.
 class BackgroundLog {
  public:
   // Unless `log_path` is empty, redirects standard output and standard error to that file for good.

@@ -35,6 +35,8 @@ FileHandle lock_directory(const fs::path& directory) {
   for (const char* name : {"data", "logs", "pids"}) {
     fs::create_directories(directory / name);
   }
+  // The audit lines of voids name keys.
+  fs::permissions(directory / "logs", fs::perms::owner_all);
   const fs::path path = directory / "supervisor.pid";
   FileHandle file(std::fopen(path.c_str(), "ae"), std::fclose);
   if (!file) {

@@ -96,6 +96,7 @@ def test_printed_commands_claim_a_seat_that_survives_a_restart(up, start_up):
     assert up.stop_process() == 0
     assert not any(map(is_running, pids)) and not up.read_pids()
     assert "stopped" in (up.directory / "logs/gateway-0.log").read_text()
+    assert (up.directory / "logs").stat().st_mode & 0o777 == 0o700
 
     assert start_up().wait_until_started().run_printed_commands() == grant
 
