@@ -63,7 +63,10 @@ class LedgerLoader final : public raft::SnapshotLoader {
     while (!decoder.is_empty() && batch.size() < kPrefetchCount) {
       const auto record = decoder.read<KeyRecord>();
       batch.emplace_back(record, hash_claim_key(ledger_->hash_key, record.key));
-      ledger_->keys.prefetch_key(batch.back().second);
+    }
+    // Only prefetches that are close together overlap their TLB misses.
+    for (const auto& [record, key_hash] : batch) {
+      ledger_->keys.prefetch_key(key_hash);
     }
     for (const auto& [record, key_hash] : batch) {
       if (!is_valid_key(record.key) || record.quantity == 0 ||
