@@ -59,31 +59,21 @@ NodeStatus Gateway::get_status() const {
 void Gateway::submit_claim(RequestToken token, std::string_view sale, std::string_view key,
                            Quantity quantity, TimePoint now) {
   ++claims_received_;
-  if (const ClaimRoute* route = claim_routes_.find_route(sale);
-      route != nullptr && quantity > 0 && quantity <= route->max_quantity) {
-    send_claim(token, *route, key, quantity, now);
-    return;
-  }
   const SaleRecord* record = find_sale(sale);
   if (record == nullptr) {
     tasks_.set_time(now);
     start_unresolved_claim(tasks_, token, std::string(sale), std::string(key), quantity);
-  } else if (const auto refusal = find_claim_refusal(*record, quantity)) {
-    client_handler_->complete_claim(token, {.status = *refusal});
-  } else {
-    const ClaimRoute route = create_claim_route(*record);
-    claim_routes_.store_route(sale, route, uplink_.get_directory().get_live_count());
-    send_claim(token, route, key, quantity, now);
+    return;
   }
-}
-
-// Even after the alarm only the shard can answer: the key may belong to a winner who retries.
-void Gateway::send_claim(RequestToken token, const ClaimRoute& route, std::string_view key,
-                         Quantity quantity, TimePoint now) {
-  const LaneIndex lane = get_request_lane(select_key_group(route, key));
+  if (const auto refusal = find_claim_refusal(*record, quantity)) {
+    client_handler_->complete_claim(token, {.status = *refusal});
+    return;
+  }
+  // Even after the alarm only the shard can answer: the key may belong to a winner who retries.
+  const LaneIndex lane = get_request_lane(select_key_group(*record, key));
   request_.clear();
   append_alternative<Request>(request_,
-                              ClaimRequest{route.sale_id, quantity, key, route.opening_count});
+                              ClaimRequest{record->id, quantity, key, record->opening_count});
   uplink_.submit_request(lane, {.link = create_claim_link(now), .lane = lane, .sequence = token},
                          request_, now);
 }
@@ -134,7 +124,6 @@ void Gateway::handle_unmatched_grant(GroupIndex group, const Grant& grant) {
 }
 
 void Gateway::handle_sale_change(const SaleRecord& record) {
-  claim_routes_.remove_route(record.name);
   client_handler_->handle_sale_change(record);
 }
 

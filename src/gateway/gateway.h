@@ -1,6 +1,5 @@
 #pragma once
 
-#include "gateway/claim_routes.h"
 #include "gateway/client_port.h"
 #include "gateway/operations.h"
 #include "gateway/receipt_queue.h"
@@ -33,15 +32,12 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   [[nodiscard]] const SaleRecord* find_sale(std::string_view name) const override;
 
  private:
-  void send_claim(RequestToken token, const ClaimRoute& route, std::string_view key,
-                  Quantity quantity, TimePoint now);
   void handle_answer(const Origin& origin, ByteView request, const Answer& answer) override;
   void handle_unmatched_grant(GroupIndex group, const Grant& grant) override;
   void handle_sale_change(const SaleRecord& record) override;
 
   ClientHandler* client_handler_ = nullptr;
   Uplink uplink_;
-  ClaimRouteCache claim_routes_;
   ReceiptQueue receipts_;
   TaskRunner tasks_;
   bool is_draining_ = false;

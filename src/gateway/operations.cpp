@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "gateway/claim_routes.h"
 #include "gateway/page_collector.h"
 
 namespace tallytree {
@@ -54,7 +53,7 @@ OperationResult create_key_result(GroupIndex group, const Answer& answer) {
 
 void send_key_request(TaskRunner& runner, const TaskPointer& task, const SaleRecord& record,
                       std::string_view key, const Request& request) {
-  const GroupIndex group = select_key_group(create_claim_route(record), key);
+  const GroupIndex group = select_key_group(record, key);
   runner.send_request(task, group, request, [&runner, task, group](const Answer& answer) {
     runner.finish_task(*task, create_key_result(group, answer));
   });
@@ -182,7 +181,7 @@ void start_unresolved_claim(TaskRunner& runner, RequestToken token, const std::s
     if (const auto refusal = find_claim_refusal(record, quantity)) {
       runner.finish_task(*task, {*refusal});
     } else {
-      send_claim(runner, task, select_key_group(create_claim_route(record), key),
+      send_claim(runner, task, select_key_group(record, key),
                  {record.id, quantity, key, record.opening_count});
     }
   });
@@ -202,6 +201,10 @@ std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quan
     return Status::kInvalidQuantity;
   }
   return std::nullopt;
+}
+
+GroupIndex select_key_group(const SaleRecord& record, std::string_view key) {
+  return get_shard_group(select_shard(hash_claim_key(record.hash_key, key), record.shard_count));
 }
 
 OperationResult create_read_result(const Answer& answer) {

@@ -18,6 +18,7 @@ void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time
 
 // Returns the reason for which every claim of `quantity` on `record` fails, if there is one.
 [[nodiscard]] std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quantity);
+[[nodiscard]] GroupIndex select_key_group(const SaleRecord& record, std::string_view key);
 // Returns kUnavailable for a malformed answer.
 [[nodiscard]] OperationResult create_read_result(const Answer& answer);
 // `group` is the shard group that sent `answer`.
