@@ -182,13 +182,18 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
     return;
   }
   loss_detector_.check_join(shard, join);
-  Welcome welcome{.join_id = join.join_id, .highest_shard_term = sessions_.get_highest_term(shard)};
+  Welcome welcome{.join_id = join.join_id};
   for (const auto& [sale_id, allocation] : context_.state.get_allocations()) {
-    if (shard < allocation.shards.size() && allocation.shards[shard].served_length > 0) {
-      welcome.served_lengths.push_back({sale_id, allocation.shards[shard].served_length});
-      for (const Block& block : allocation.shards[shard].retained_blocks) {
-        welcome.retained_blocks.push_back({sale_id, block});
-      }
+    if (shard >= allocation.shards.size() || allocation.shards[shard].served_length == 0) {
+      continue;
+    }
+    const Allocation::ShardPrefix& prefix = allocation.shards[shard];
+    welcome.served_lengths.push_back({sale_id, prefix.served_length});
+    for (const Block& block : prefix.retained_blocks) {
+      welcome.retained_blocks.push_back({sale_id, block});
+    }
+    if (!prefix.retained_blocks.empty()) {
+      welcome.reported_keys.push_back({sale_id, prefix.reported_length, prefix.key_checksum});
     }
   }
   sessions_.send_message(shard, welcome);

@@ -237,6 +237,8 @@ void RootState::serve_report(const ShardReport& shard_report) {
   const Block block{{prefix.served_length, count}, allocation.granted + 1, data_.last_grant_time};
   prefix.retained_blocks.push_back(block);
   prefix.served_length += count;
+  prefix.reported_length = report.ledger_length;
+  prefix.key_checksum = report.key_checksum;
   allocation.granted += count;
   const bool is_last_block = allocation.granted == record.settings.capacity;
   if (is_last_block) {

@@ -17,6 +17,9 @@ struct Allocation {
     SeatCount served_length = 0;
     // The blocks that the shard has not yet copied into its own log.
     std::vector<Block> retained_blocks;
+    // From the last Report that got a block.
+    SeatCount reported_length = 0;
+    std::uint32_t key_checksum = 0;
   };
 
   SeatCount granted = 0;

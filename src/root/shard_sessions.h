@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <optional>
 
@@ -20,13 +19,8 @@ class ShardSessions {
     if (session && links_.is_connected(session->link) && session->shard_term > shard_term) {
       return false;
     }
-    session = {link, shard_term, std::max(shard_term, session ? session->highest_term : 0)};
+    session = {link, shard_term};
     return true;
-  }
-
-  // Precondition: the shard has had a session.
-  [[nodiscard]] std::uint64_t get_highest_term(std::uint8_t shard) const {
-    return sessions_.at(shard)->highest_term;
   }
 
   [[nodiscard]] bool has_session(std::uint8_t shard, LinkKey link) const {
@@ -54,7 +48,6 @@ class ShardSessions {
   struct Session {
     LinkKey link = 0;
     std::uint64_t shard_term = 0;
-    std::uint64_t highest_term = 0;
   };
 
   Downlink& links_;

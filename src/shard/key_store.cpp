@@ -8,7 +8,26 @@ namespace {
 // Hashing this many keys again takes under a millisecond.
 constexpr std::size_t kMaxSmallKeyCount = 16'384;
 
+// A store's checksum is the sum of these.
+std::uint32_t compute_record_checksum(std::uint64_t key_hash, SeatCount first_index) {
+  return static_cast<std::uint32_t>((key_hash * (2 * std::uint64_t{first_index} + 1)) >> 32U);
+}
+
 }  // namespace
+
+std::optional<std::uint32_t> KeyStore::compute_prefix_checksum(SeatCount length) const {
+  std::uint32_t checksum = checksum_;
+  Cursor cursor(*this);
+  for (SeatCount index = length; index < length_;) {
+    const KeyRecord& record = cursor.seek_index(index);
+    if (record.first_index != index) {
+      return std::nullopt;
+    }
+    checksum -= compute_record_checksum(hash_claim_key(hash_key_, record.key), index);
+    index += record.quantity;
+  }
+  return length <= length_ ? std::optional(checksum) : std::nullopt;
+}
 
 std::optional<KeyRecord> KeyStore::find_key(std::uint64_t key_hash, ByteView key) const {
   const auto location = index_.find(
@@ -36,6 +55,7 @@ std::pair<KeyRecord, bool> KeyStore::insert_key(std::uint64_t key_hash, ByteView
   index_.insert(key_hash, ((chunks_.size() - 1) << kMemoryBlockSizeBits) | chunk.size);
   write_encoded(chunk.get_data() + chunk.size, record);
   chunk.size += size;
+  checksum_ += compute_record_checksum(key_hash, length_);
   length_ += quantity;
   ++key_count_;
   record_size_ += size;

@@ -33,6 +33,12 @@ class KeyStore {
   [[nodiscard]] std::size_t get_key_count() const { return key_count_; }
   [[nodiscard]] std::size_t get_record_size() const { return record_size_; }
 
+  // Depends on every key and its position.
+  [[nodiscard]] std::uint32_t get_checksum() const { return checksum_; }
+  // Returns what get_checksum returned at `length`, or nullopt if the store never had that length.
+  // Takes time in proportion to the later keys.
+  [[nodiscard]] std::optional<std::uint32_t> compute_prefix_checksum(SeatCount length) const;
+
   void prefetch_last_chunk() const {
     if (!chunks_.empty()) {
       prefetch_object(chunks_.back());
@@ -88,6 +94,7 @@ class KeyStore {
   std::vector<Chunk> chunks_;
   KeyIndex index_{1};
   SeatCount length_ = 0;
+  std::uint32_t checksum_ = 0;
   std::size_t key_count_ = 0;
   std::size_t record_size_ = 0;
 };

@@ -212,10 +212,15 @@ std::optional<Grant> SaleServer::find_grant(ByteView key) const {
   return ledger_.create_grant(record_.id, *known);
 }
 
+bool SaleServer::awaits_last_block() const {
+  return is_sealed(record_.state) &&
+         ledger_.get_served_length() < record_.final_lengths[context_.shard];
+}
+
 bool SaleServer::must_hold_claims() const {
   if (record_.state != SaleState::kOpen) {
     // The key may be among the proposed ones, which a paused sale still serves.
-    return record_.state == SaleState::kPaused && proposed_seat_count_ > 0;
+    return (record_.state == SaleState::kPaused && proposed_seat_count_ > 0) || awaits_last_block();
   }
   const SeatCount last_known_seat =
       ledger_.blocks.empty()
@@ -230,7 +235,8 @@ std::optional<Status> SaleServer::find_final_refusal(SeatCount index) const {
   if (record_.state >= SaleState::kDeleted) {
     return record_.state == SaleState::kDeleted ? Status::kUnknownSale : Status::kDataLoss;
   }
-  if (!is_sealed(record_.state) || index < record_.final_lengths[context_.shard]) {
+  if (!is_sealed(record_.state) || index < record_.final_lengths[context_.shard] ||
+      awaits_last_block()) {
     return std::nullopt;
   }
   return record_.state == SaleState::kClosed ? Status::kClosed : Status::kSoldOut;

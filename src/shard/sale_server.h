@@ -92,6 +92,9 @@ class SaleServer {
     TimePoint start_time;
   };
 
+  // A seal takes effect with the sale's last block in this shard. Until then, a leader that has
+  // lost commits could refuse a key that another leader has served.
+  [[nodiscard]] bool awaits_last_block() const;
   [[nodiscard]] bool must_hold_claims() const;
   // Returns the answer for a ledger index that never gets a seat, or nullopt if it has or may get
   // one.
@@ -113,7 +116,7 @@ class SaleServer {
   std::deque<Waiter> originals_;
   // Voids and other claims of known keys that wait for a block or a revival, by first ledger index.
   std::multimap<SeatCount, Waiter> duplicates_;
-  // Claims of new keys that wait for the seal.
+  // Claims of new keys that wait for the seal or its last block.
   std::deque<HeldClaim> held_claims_;
 };
 

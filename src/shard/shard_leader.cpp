@@ -205,7 +205,8 @@ TimePoint ShardLeader::flush() {
     }
     if (sale != nullptr && !sale->is_suspect()) {
       const Ledger& ledger = sale->get_ledger();
-      root_.send_message(Report{sale_id, ledger.keys.get_length(), ledger.logged_block_length});
+      root_.send_message(Report{sale_id, ledger.keys.get_length(), ledger.logged_block_length,
+                                ledger.keys.get_checksum()});
       release_held_claims(*sale);
     }
   }
@@ -321,14 +322,17 @@ void ShardLeader::handle_root_message(const Welcome& welcome) {
   if (!root_.accept_welcome(welcome)) {
     return;
   }
-  // If a later leader has existed, its blocks may be for other keys than this one has logged since.
-  const bool may_have_diverged = is_serving_ && welcome.highest_shard_term > context_.term;
   is_serving_ = true;
   settles_.clear();
-  if (!may_have_diverged) {
-    for (const SaleBlock& block : welcome.retained_blocks) {
-      handle_root_message(block);
+  for (const ReportedKeys& reported : welcome.reported_keys) {
+    SaleServer* sale = find_sale(reported.sale_id);
+    if (sale != nullptr && sale->get_ledger().keys.compute_prefix_checksum(
+                               reported.ledger_length) != reported.key_checksum) {
+      suspect_loss(*sale);
     }
+  }
+  for (const SaleBlock& block : welcome.retained_blocks) {
+    handle_root_message(block);
   }
   for (const ServedLength& served : welcome.served_lengths) {
     SaleServer* sale = find_sale(served.sale_id);
@@ -350,8 +354,14 @@ void ShardLeader::handle_root_message(const Welcome& welcome) {
 
 void ShardLeader::handle_root_message(const SaleBlock& block) {
   SaleServer* sale = find_sale(block.sale_id);
-  if (sale != nullptr && !sale->is_suspect() && !sale->handle_block(block.block)) {
+  if (sale == nullptr || sale->is_suspect()) {
+    return;
+  }
+  if (!sale->handle_block(block.block)) {
     suspect_loss(*sale);
+  } else if (is_sealed(sale->get_record().state)) {
+    sale->handle_state_change();
+    release_held_claims(*sale);
   }
 }
 

@@ -53,6 +53,8 @@ struct Report {
   SeatCount ledger_length = 0;
   // The root may forget the blocks below this index.
   SeatCount logged_block_length = 0;
+  // Of the keys below ledger_length.
+  std::uint32_t key_checksum = 0;
 };
 
 // Echoed by the root after a ReadIndex, behind every directory change that precedes it.
@@ -76,12 +78,20 @@ using ShardMessage = std::variant<Join, Report, Barrier, SettleReply, LossReport
 
 // From the root.
 
+// The keys for which the root has created blocks. A shard that has lost commits can have others at
+// the same indexes.
+struct ReportedKeys {
+  SaleId sale_id = 0;
+  SeatCount ledger_length = 0;
+  std::uint32_t key_checksum = 0;
+};
+
 struct Welcome {
   std::uint64_t join_id = 0;
   std::vector<SaleBlock> retained_blocks;
   std::vector<ServedLength> served_lengths;
-  // The highest term in which a leader of this shard has joined this root leader.
-  std::uint64_t highest_shard_term = 0;
+  // For each sale with a retained block.
+  std::vector<ReportedKeys> reported_keys;
 };
 
 // Asks for the delivery counts of a ledger prefix. For a paused sale, `is_draining` extends the

@@ -13,10 +13,13 @@ target_link_libraries(cluster_simulation PRIVATE tallytree_combiner tallytree_ga
 set(required_events
     claim.closed claim.data_loss claim.key_reused claim.not_open claim.overloaded claim.sold_out claim.unavailable
     claim.voided delete.ok disk.snapshot_installed disk.unsynced_writes_lost drain.completed
-    fault.recent_rollback fault.root_rollback mode.peak read.with_gaps read.with_unconfirmed)
+    fault.divergence fault.recent_rollback fault.root_rollback mode.peak read.with_gaps read.with_unconfirmed)
 if(NOT TALLYTREE_SANITIZERS)
   add_test(NAME simulation.seeds
            COMMAND cluster_simulation --count 5000 --jobs 4 --require ${required_events})
+  # Only 7% of the seeds above lose data, and about 1 in 700 of those makes a shard's keys diverge.
+  add_test(NAME simulation.loss COMMAND cluster_simulation --mode loss --count 4000 --jobs 4)
+  set_tests_properties(simulation.loss PROPERTIES PROCESSORS 4)
   add_test(NAME simulation.determinism COMMAND cluster_simulation --count 200 --check-determinism)
 else()
   add_test(NAME simulation.seeds COMMAND cluster_simulation --count 400 --jobs 4)

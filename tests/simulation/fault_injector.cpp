@@ -1,5 +1,7 @@
 #include "simulation/fault_injector.h"
 
+#include <algorithm>
+#include <functional>
 #include <iterator>
 #include <set>
 #include <utility>
@@ -241,6 +243,11 @@ void FaultInjector::schedule_data_loss() {
   }
   const auto& groups = cluster_.get_groups();
   const Cluster::Group& group = groups[is_root ? 0 : 1 + random_.draw_index(groups.size() - 1)];
+  if (!is_root && random_.draw_chance(50)) {
+    const Duration burst_time = random_.draw_element(context_.scenario.burst_times);
+    context_.scheduler.schedule_after(burst_time, [this, &group] { inject_divergence(group); });
+    return;
+  }
   context_.scheduler.schedule_after(delay, [this, &group] { inject_data_loss(group); });
   // A restored disk can have the root's latest tick. Only the memory of other nodes then reveals
   // the loss, until its blocks are logged, so no other fault may occur; see docs/guarantees.md.
@@ -288,6 +295,35 @@ void FaultInjector::inject_root_rollback(const std::vector<raft::MemoryLogStore:
   }
   for (std::size_t index = 0; index < backups.size(); ++index) {
     cluster_.get_groups().front()[index]->restore_disk(backups[index]);
+  }
+}
+
+// Cuts a shard's leader off from its peers, and later rolls them back to that time. The keys that
+// the old leader could not commit then take the ledger indexes that its successor has served.
+void FaultInjector::inject_divergence(const Cluster::Group& group) {
+  const auto leader =
+      std::find_if(group.begin(), group.end(), std::mem_fn(&ReplicaHost::is_leader));
+  if (leader == group.end()) {
+    return;
+  }
+  const Duration duration = random_.draw_duration(200ms, 700ms);
+  const auto is_cut = [victim = (*leader)->get_id()](NodeId sender, NodeId receiver) {
+    return is_same_group(sender, receiver) && (sender == victim || receiver == victim);
+  };
+  context_.trace_event("{} is cut off from its peers for {}", (*leader)->get_id(), duration);
+  context_.statistics.record_event("fault.divergence");
+  add_link_fault(&Link::Faults::black_hole_count, is_cut, duration);
+  for (ReplicaHost* replica : group) {
+    if (replica == *leader) {
+      continue;
+    }
+    context_.scheduler.schedule_after(duration, [this, replica, disk = replica->get_disk()] {
+      context_.has_lost_data = true;
+      context_.damaged_replica = replica->get_id();
+      context_.trace_event("data loss: {} gets an old disk", replica->get_id());
+      replica->kill_process(0ns, 1ms);
+      replica->restore_disk(disk);
+    });
   }
 }
 

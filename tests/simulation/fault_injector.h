@@ -40,6 +40,7 @@ class FaultInjector {
   void schedule_data_loss();
   void poll_root_rollback(std::uint64_t previous_grant_count);
   void inject_root_rollback(const std::vector<raft::MemoryLogStore::Disk>& backups);
+  void inject_divergence(const Cluster::Group& group);
   void inject_data_loss(const Cluster::Group& group);
   void add_link_fault(int Link::Faults::*counter, const LinkFilter& filter, Duration duration);
   // Runs `undo` once: after `duration`, or in stop_faults if that is earlier.

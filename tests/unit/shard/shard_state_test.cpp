@@ -33,6 +33,31 @@ class ShardStateTest : public testing::Test {
   ShardState state;
 };
 
+TEST_F(ShardStateTest, RecomputesTheChecksumOfEachEarlierLength) {
+  std::vector<std::uint32_t> checksums;
+  for (int index = 0; index < 1000; ++index) {
+    checksums.push_back(get_ledger().keys.get_checksum());
+    apply(LoggedClaim{kSaleId, 2, std::to_string(index) + std::string(200, 'x')});
+  }
+  const KeyStore& keys = get_ledger().keys;
+  for (SeatCount index = 0; index < checksums.size(); index += 37) {
+    EXPECT_EQ(keys.compute_prefix_checksum(2 * index), checksums[index]);
+    EXPECT_EQ(keys.compute_prefix_checksum(2 * index + 1), std::nullopt);
+  }
+  EXPECT_EQ(keys.compute_prefix_checksum(2000), keys.get_checksum());
+  EXPECT_EQ(keys.compute_prefix_checksum(2002), std::nullopt);
+}
+
+TEST_F(ShardStateTest, HasAnotherChecksumForAnotherOrderOfKeys) {
+  apply(CreateLedger{kSaleId + 1, kHashKey});
+  apply(LoggedClaim{kSaleId, 1, "a"});
+  apply(LoggedClaim{kSaleId + 1, 1, "b"});
+  apply(LoggedClaim{kSaleId, 1, "b"});
+  apply(LoggedClaim{kSaleId + 1, 1, "a"});
+  EXPECT_NE(get_ledger().keys.get_checksum(),
+            state.get_ledgers().at(kSaleId + 1)->keys.get_checksum());
+}
+
 TEST_F(ShardStateTest, DeduplicatesKeysAndSkipsVoidedOnes) {
   apply(VoidRequest{kSaleId, "voided"});
   for (const ByteView key : {"a", "voided", "a", "b"}) {
