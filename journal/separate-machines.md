@@ -237,3 +237,70 @@ connections recovered in about 300 ms, as did the black-box recorder (328 ms). T
 connection and had under 400 pending claims, and the seats were granted on time. No read of the sale took over 307 ms,
 although a read waits 500 ms for a missing receipt, so the gateway appears to have written the replies. That
 leaves the tunnel and the generator. The last row was an attempt to reproduce it.
+
+## Routing and hedging (269cdff)
+
+Ten 6-core machines each run 20 gateways and a generator, and nine of them a combiner. The tenth combiner, which
+takes the faults, has a 2-core machine. Each replica of the root (2 cores) and of 2 shards (4 cores) has its own
+machine. Pacing is by intervals. Three passes each started every variant afresh and sent it three loads of 400,000 attempts/s:
+2 s without a fault, 2 s with that combiner paused for 40 ms of every 50, and 5 s with its machine destroyed after about 1 s.
+
+All 45 histories passed `check` with a clock uncertainty of 5 ms, and sold out with no gap, retry or unconfirmed seat.
+Times are those of granted claims in ms. [routing-and-levels.md](routing-and-levels.md) has the conclusions.
+
+| Variant | No fault: p50; p99 | Slow: p50; p99 | Slow: stall | Destroyed: p50; p99 | Destroyed: stall |
+|-|-|-|-|-|-|
+| Tree | 28, 18, 21; 43, 29, 33 | 27, 20, 20; 93, 95, 93 | 105, 107, 103 | 23, 20, 19; 38, 34, 32 | 266, 252, 260 |
+| Tree, hedged after 30 ms | 24, 24, 21; 38, 38, 31 | 27, 22, 22; 43, 34, 35 | 88, 74, 74 | 23, 24, 20; 37, 37, 32 | 96, 75, 78 |
+| Tree, hedged after 60 ms | 21, 19, 18; 32, 32, 29 | 24, 19, 19; 64, 31, 69 | 98, 89, 98 | 24, 21, 19; 39, 32, 32 | 115, 103, 107 |
+| Pyramid | 33, 25, 33; 48, 38, 51 | 40, 34, 34; 95, 95, 97 | 109, 113, 110 | 38, 29, 30; 124, 108, 106 | 292, 276, 279 |
+| Pyramid, hedged after 30 ms | 32, 26, 27; 46, 39, 43 | 36, 30, 35; 89, 88, 89 | 111, 106, 106 | 33, 29, 29; 54, 48, 51 | 126, 130, 125 |
+
+One combiner and one shard replica were sampled, and stayed under 17,000 messages/s. A trial of the scripts, whose third load had no
+fault, gave a p99 of 29, 93 and 31 for the tree, and 40, 90 and 52 for the hedged pyramid.
+
+## A single owner again (269cdff)
+
+The owner's replicas have three 4-core machines. Twenty-five 8-core machines each run 32 gateways and a generator, and share the 40
+combiners, which use intervals. Three passes each started every row afresh and sent it two loads of 3 s without retries; the leader was
+killed 1 s into the second. The rows at 1.25 million, 1.5 million and 200,000/s alternated in a second series. Rates are in
+thousands per second and times in ms; ∞ means that the percentile falls on a refused claim.
+
+| Design | Offered | Achieved | p50 | p99 | Refused | Owner: messages/s, MB/s, cores (the highest) |
+|-|-|-|-|-|-|-|
+| Behind the tree | 400 | 397, 398, 399 | 16, 17, 16 | 27, 30, 27 | 0 | 16,369, 72, 0.69 |
+| | 600 | 595, 594, 597 | 21, 20, 17 | 36, 33, 31 | 0 | 16,107, 104, 0.86 |
+| | 800 | 783, 794, 792 | 47, 32, 28 | 72, 52, 51 | 0 | 14,067, 134, 0.97 |
+| | 1,000 | 980, 984, 977 | 44, 37, 40 | 73\*, 61, 87 | 0 | 13,152, 164, 1.07 |
+| | 1,250 | 1,181, 1,221, 1,214 | 70, 61, 70 | 222, 103, 169 | 285, 0, 0 | 11,670, 198, 1.17 |
+| | 1,500 | 1,327, 1,306, 1,382 | 171, 180, 142 | ∞, ∞\*, 259 | 59,878, 160,315, 15,832 | 10,275, 226, 1.25 |
+| No combining | 25 | 25, 25, 25 | 24, 27, 24 | 43, 52, 43 | 0 | 97,105, 10, 0.78 |
+| | 50 | 47, 47, 49 | 86, 63, 34 | 345, 291, 60 | 0 | 174,709, 19, 0.95 |
+| | 100 | 94, 95, 96 | 178, 192, 92 | 392, 449, 254 | 0, 406, 0 | 299,307, 33, 0.99 |
+| | 200 | 188, 188, 192 | 259, 217, 149 | 527, 422\*, 341 | 1,508, 174, 0 | 525,095, 61, 0.97 |
+
+With the leader killed:
+
+| Design | Offered | Achieved | p99 | Stall | Refused |
+|-|-|-|-|-|-|
+| Behind the tree | 400 | 396, 396, 396 | 58, 73, 54 | 110, 139, 105 | 0 |
+| | 600 | 597, 595, 594 | 47, 79, 77 | 110, 130, 124 | 0 |
+| | 800 | 791, 789, 794 | 151, 130, 127\* | 228, 201, 222 | 0 |
+| | 1,000 | 953, 986, 980 | 295, 192, 188 | ∞, 267, 248 | 1,685, 0, 0 |
+| | 1,250 | 1,053, 1,091, 1,128 | ∞ | ∞ | 232,545, 169,746, 121,334 |
+| | 1,500 | 957, 689, 776 | ∞, ∞\*, ∞ | ∞ | 1,133,278, 2,210,654, 1,803,247 |
+| No combining | 25 | 25, 25, 24 | 118, 104, 144 | 208, 159, 251 | 0 |
+| | 50 | 48, 49, 49 | 182, 309, 229\* | 305, 426, 321 | 0 |
+| | 100 | 89, 89, 95 | 500, 443, 493 | ∞ | 67, 721, 330 |
+| | 200 | 191, 182, 182 | 666, 616\*, 470 | ∞ | 1,769, 1,892, 548 |
+
+\* One of the 25 generators missed its schedule.
+
+All 60 histories passed `check`. Only the kills at 1.5 million/s left unconfirmed seats: 263, 381,061 and 195,093.
+
+- Behind the tree the owner saturates at 1.2 to 1.4 million claims/s, against 800,000 at 49549fa. The version and the machines
+  both differ. **A trial of the scripts on these machines collapsed at 1 million/s:** it achieved 600,000/s, went through
+  two more terms and left 422,367 unconfirmed seats, with no violation. The check of its second load was stopped unfinished.
+- Without combining the owner's core is nearly full from 50,000/s. It then keeps up by queueing, presumably because each socket
+  read returns more frames. Its highest rate was not reached; 49549fa had collapsed at 100,000/s. The trial at 50,000/s had
+  a p99 of 194, and of 452 with the leader killed.
