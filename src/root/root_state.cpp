@@ -9,7 +9,7 @@
 namespace tallytree {
 namespace {
 
-constexpr std::size_t kSnapshotPieceSize = std::size_t{1} << 20U;
+constexpr std::size_t kSnapshotPieceSize = std::size_t{60} << 10U;
 constexpr std::size_t kReportBatchSize = 32;
 constexpr std::uint64_t kEstimatedRecordSize = 256;
 // Exceeds every version that any node can have seen beyond the one that was reported.

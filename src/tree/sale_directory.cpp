@@ -6,6 +6,8 @@ namespace tallytree {
 namespace {
 
 constexpr std::size_t kMaxUpdateRecordCount = 4096;
+// Small, because the heap does not shrink after a snapshot.
+constexpr std::size_t kVisitBatchSize = 256;
 
 const SaleRecord* get_compacted_record() {
   static const SaleRecord kRecord{.state = SaleState::kDeleted};
@@ -33,7 +35,7 @@ const SaleRecord* SaleDirectory::find_by_name(std::string_view name) const {
 void SaleDirectory::visit_records(const RecordVisitor& visit) const {
   DirectoryUpdate update;
   for (std::uint64_t cursor = 0; !update.version;) {
-    update = create_update(cursor);
+    update = list_changes(cursor, kVisitBatchSize);
     std::for_each(update.records.begin(), update.records.end(), visit);
   }
 }
@@ -126,20 +128,23 @@ void SaleDirectory::compact_record(const SaleRecord& record) {
 }
 
 DirectoryUpdate SaleDirectory::create_update(std::uint64_t& cursor) const {
+  return list_changes(cursor, kMaxUpdateRecordCount);
+}
+
+DirectoryUpdate SaleDirectory::list_changes(std::uint64_t& cursor, std::size_t max_count) const {
   // One more than the limit shows whether the update is complete.
-  std::vector<SaleRecord> records = tombstones_.list_records(cursor, kMaxUpdateRecordCount + 1);
+  std::vector<SaleRecord> records = tombstones_.list_records(cursor, max_count + 1);
   const std::size_t tombstone_count = records.size();
   for (auto position = by_version_.upper_bound(cursor);
-       position != by_version_.end() && records.size() - tombstone_count <= kMaxUpdateRecordCount;
-       ++position) {
+       position != by_version_.end() && records.size() - tombstone_count <= max_count; ++position) {
     records.push_back(*position->second);
   }
   std::inplace_merge(
       records.begin(), records.begin() + static_cast<std::ptrdiff_t>(tombstone_count),
       records.end(),
       [](const SaleRecord& left, const SaleRecord& right) { return left.version < right.version; });
-  if (records.size() > kMaxUpdateRecordCount) {
-    records.resize(kMaxUpdateRecordCount);
+  if (records.size() > max_count) {
+    records.resize(max_count);
     cursor = records.back().version;
     return {.records = std::move(records)};
   }

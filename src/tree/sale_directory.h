@@ -67,6 +67,7 @@ class SaleDirectory {
   }
   [[nodiscard]] bool is_compacted(const SaleRecord& record) const;
   void compact_record(const SaleRecord& record);
+  [[nodiscard]] DirectoryUpdate list_changes(std::uint64_t& cursor, std::size_t max_count) const;
 
   Role role_;
   boost::unordered_flat_map<SaleId, std::unique_ptr<SaleRecord>> by_id_;
