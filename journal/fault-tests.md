@@ -159,3 +159,6 @@ processes; with 32, the fixed binary's alarm took 2.64 s in one of 4 runs.
 The first version kept the checker's 3 s bound on replies. With a paused combiner, 19 requests missed it by up to 0.12 s.
 A deadline starts when the gateway reads the request, so the 1 s that the bound allows for queueing measures the gateway's
 CPU share. The starvation tests therefore use the client's timeout of 6 s; the alarm keeps its 2 s.
+
+At e6d4d4b all 317 tests of `tests/faults` passed in one run. Its starvation tests had no election where they count them, and
+alarm delays of 0.55 to 0.98 s with 4 busy processes and 1.47 and 1.86 s with 32.
