@@ -1,6 +1,8 @@
 // SALE.* and the sell-out channels.
 #include <fmt/format.h>
 
+#include <tuple>
+
 #include "api/errors.h"
 #include "api/reading_fields.h"
 #include "api/resp_connection.h"
@@ -42,15 +44,9 @@ void append_seat_range(const ClaimResult& result, std::string_view /*sale*/, std
   }
 }
 
-Bytes encode_reading(std::string_view sale, const OperationResult& result, resp::Version version) {
-  Bytes output;
-  if (result.status != Status::kOk) {
-    append_error(result.status, output);
-    return output;
-  }
-  const auto& reading = std::get<SaleReading>(result.value);
+void append_reading(std::string_view sale, const SaleReading& reading, resp::Version version,
+                    Bytes& output) {
   const auto count_fields = list_count_fields(reading);
-  output.reserve(256);
   resp::ReplyWriter writer(output, version);
   writer.add_map_header(3 + count_fields.size());
   writer.add_string("sale").add_string(sale);
@@ -59,7 +55,24 @@ Bytes encode_reading(std::string_view sale, const OperationResult& result, resp:
   for (const CountField& field : count_fields) {
     writer.add_string(field.name).add_integer(field.value);
   }
-  return output;
+}
+
+Bytes encode_reading(std::string_view sale, const OperationResult& result, resp::Version version) {
+  if (result.status != Status::kOk) {
+    Bytes output;
+    append_error(result.status, output);
+    return output;
+  }
+  // Merged reads complete one after another with the same reading.
+  thread_local std::tuple<SaleReading, resp::Version, std::string> last_arguments;
+  thread_local Bytes last_reply;
+  const auto& reading = std::get<SaleReading>(result.value);
+  if (const auto arguments = std::tie(reading, version, sale); arguments != last_arguments) {
+    last_arguments = arguments;
+    last_reply.clear();
+    append_reading(sale, reading, version, last_reply);
+  }
+  return last_reply;
 }
 
 Bytes encode_creation(const OperationResult& result) {

@@ -159,14 +159,11 @@ const RespToken& get_resp_field(const RespReply& reply, ByteView name) {
   throw std::runtime_error(fmt::format("a gateway's reply lacks the field '{}'", name));
 }
 
-bool parse_resp_read(ByteView& input, ReadRecord& read) {
-  thread_local RespReply reply;  // Reused, since initializing it costs as much as parsing.
-  if (!parse_resp_reply(input, reply)) {
-    return false;
-  }
+ReadRecord convert_resp_read(const RespReply& reply) {
+  ReadRecord read;
   if (reply.head.type == '-') {
     read.outcome = classify_error(reply.head.text, &ErrorCode::resp_prefix);
-    return true;
+    return read;
   }
   if (reply.head.type != '*') {
     throw_malformed_reply(reply.head.text);
@@ -177,6 +174,27 @@ bool parse_resp_read(ByteView& input, ReadRecord& read) {
   read.unconfirmed = get_integer<SeatCount>(get_resp_field(reply, "unconfirmed"));
   read.is_sold_out = get_resp_field(reply, "state").text == "sold_out" ? 1 : 0;
   read.outcome = Outcome::kGranted;
+  return read;
+}
+
+bool parse_resp_read(ByteView& input, ReadRecord& read) {
+  // Reads that a gateway has merged get identical replies, which are parsed once.
+  thread_local Bytes last_reply;
+  thread_local ReadRecord last_read;
+  if (last_reply.empty() || !input.starts_with(last_reply)) {
+    ByteView remainder = input;
+    thread_local RespReply reply;  // Reused, since initializing it costs as much as parsing.
+    if (!parse_resp_reply(remainder, reply)) {
+      return false;
+    }
+    last_read = convert_resp_read(reply);
+    last_reply = input.substr(0, input.size() - remainder.size());
+  }
+  last_read.scheduled_at = read.scheduled_at;
+  last_read.sent_at = read.sent_at;
+  last_read.sale = read.sale;
+  read = last_read;
+  input.remove_prefix(last_reply.size());
   return true;
 }
 

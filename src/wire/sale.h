@@ -103,6 +103,8 @@ struct SaleReading {
   SeatCount granted = 0;
   SeatCount gaps = 0;
   SeatCount unconfirmed = 0;
+
+  friend bool operator==(const SaleReading&, const SaleReading&) = default;
 };
 
 struct SeatRow {
