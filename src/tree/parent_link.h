@@ -28,11 +28,11 @@ class ParentLink {
   [[nodiscard]] Duration get_granted_interval() const { return granted_interval_; }
   [[nodiscard]] std::size_t get_max_pending_count() const { return max_pending_count_; }
 
-  // Returns the time at which the parent is, or will be, unresponsive; kNever if it owes no echo.
-  [[nodiscard]] TimePoint get_echo_deadline() const {
-    return unechoed_send_times_.empty()
-               ? kNever
-               : get_silence_start() + kEchoTimeout + echo_margin_.get_margin();
+  // Returns when the parent will have owed an echo for `timeout`, plus a margin if its echoes were
+  // recently late; kNever if it owes none.
+  [[nodiscard]] TimePoint get_echo_deadline(Duration timeout = kEchoTimeout) const {
+    return unechoed_send_times_.empty() ? kNever
+                                        : get_silence_start() + timeout + echo_margin_.get_margin();
   }
   [[nodiscard]] bool is_usable(TimePoint now) const {
     return service_.groups != 0 && now < get_echo_deadline();

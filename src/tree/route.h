@@ -22,7 +22,6 @@ class Route {
     bool has_requests = false;
     // The last frame carried claims, and none has been answered since.
     bool is_awaited = false;
-    TimePoint awaited_since;
     // The parent has answered a round and waits for a frame, even an empty one.
     bool expects_reply = false;
     TimePoint eligible_since = kNever;
@@ -48,8 +47,9 @@ class Route {
   [[nodiscard]] bool awaits_answers() const;
   // Returns when the claims that `candidate` has not answered go to another parent, or kNever.
   [[nodiscard]] TimePoint get_hedge_time(const Candidate& candidate) const {
-    return hedge_delay_ > 0s && candidate.is_awaited ? candidate.awaited_since + hedge_delay_
-                                                     : kNever;
+    return hedge_delay_ > 0s && candidate.is_awaited
+               ? candidate.link.get_echo_deadline(hedge_delay_)
+               : kNever;
   }
 
   // Updates is_eligible and is_active. Returns when the result can next change without input.

@@ -123,9 +123,7 @@ void UpwardSender::send_frame(Route& route, RequestLane::ParentIndex parent, Tim
   if (has_claims && uses_rounds_ && !std::exchange(has_started_round_, true)) {
     round_clock_.start_round(lanes_.estimate_unsent_claim_count(), now);
   }
-  if (has_claims && !std::exchange(candidate.is_awaited, true)) {
-    candidate.awaited_since = now;
-  }
+  candidate.is_awaited = candidate.is_awaited || has_claims;
   candidate.expects_reply = false;
   const UpHeader header{
       .frame_number = candidate.link.record_send(is_active, get_interval(candidate.link), now),
