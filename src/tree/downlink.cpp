@@ -58,6 +58,10 @@ void Downlink::handle_frame(NodeId child, ByteView frame, TimePoint now) {
   state.echo_time = std::min(state.echo_time, is_window_filling ? now : now + kMaxEchoDelay);
   state.directory_cursor = std::max(state.directory_cursor, header.directory_version);
   state.min_interval = std::chrono::microseconds(header.min_interval_us);
+  if (header.is_active && !state.is_active) {
+    // The long interval of a backup link must not delay the first answers.
+    state.pacer = {};
+  }
   state.is_active = header.is_active;
   state.reply_deadline = TimePoint::min();
   if (header.round_timeout_us > 0) {
