@@ -81,7 +81,8 @@ TimePoint Uplink::flush(TimePoint now, TimePoint gather_time) {
   for (RequestLane& lane : lanes_.get_lanes()) {
     lane.expire_requests(now, handler_);
   }
-  const GroupMask previous_groups = std::exchange(reachable_groups_, 0);
+  const GroupMask previous_groups = std::exchange(intact_groups_, 0);
+  reachable_groups_ = 0;
   message_rate_ = 0;
   TimePoint deadline = kNever;
   for (Route& route : routes_) {
@@ -93,7 +94,7 @@ TimePoint Uplink::flush(TimePoint now, TimePoint gather_time) {
   const bool has_new_parent =
       std::exchange(flushed_session_number_, session_number_) != session_number_;
   const GroupMask failed_groups =
-      has_new_parent ? ~GroupMask{0} : ~(reachable_groups_ & previous_groups);
+      has_new_parent ? ~GroupMask{0} : ~(intact_groups_ & previous_groups);
   for (RequestLane& lane : lanes_.get_lanes()) {
     if ((failed_groups &
          (get_group_bit(kRootGroup) | get_group_bit(get_lane_group(lane.get_index())))) != 0) {
@@ -210,10 +211,13 @@ TimePoint Uplink::update_route(Route& route, TimePoint now) {
   const TimePoint deadline = route.select_parents(lanes_.has_pending_requests(route), now);
   auto& candidates = route.get_candidates();
   const bool has_eligible_parent = route.has_eligible_parent();
+  std::optional<GroupMask> common_groups;
   for (std::size_t index = 0; index < candidates.size(); ++index) {
     const Route::Candidate& candidate = candidates[index];
     if (candidate.is_active) {
-      reachable_groups_ |= candidate.link.get_service().groups;
+      const GroupMask groups = candidate.link.get_service().groups;
+      reachable_groups_ |= groups;
+      common_groups = common_groups.value_or(groups) & groups;
       message_rate_ += get_link_rate(sender_.get_interval(candidate.link));
       max_pending_counts_[&route - routes_.data()] = candidate.link.get_max_pending_count();
       for (RequestLane& lane : lanes_.get_lanes(route)) {
@@ -223,6 +227,7 @@ TimePoint Uplink::update_route(Route& route, TimePoint now) {
       abandon_parent(route, static_cast<RequestLane::ParentIndex>(index));
     }
   }
+  intact_groups_ |= common_groups.value_or(0);
   return deadline;
 }
 

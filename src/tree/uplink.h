@@ -78,6 +78,8 @@ class Uplink {
   std::uint64_t session_number_ = 0;
   std::uint64_t flushed_session_number_ = 0;
   GroupMask reachable_groups_ = 0;
+  // The groups that every active parent of their route reaches.
+  GroupMask intact_groups_ = 0;
   double message_rate_ = 0;
 };
 
