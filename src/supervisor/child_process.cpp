@@ -82,7 +82,10 @@ pid_t spawn_child(std::vector<std::string> arguments, const std::filesystem::pat
 void lower_priority(pid_t pid) {
   const sched_param parameters{};
   sched_setscheduler(pid, SCHED_BATCH, &parameters);
-  setpriority(PRIO_PROCESS, pid, PRIO_MAX - 1);
+  // With a smaller CPU share, a gateway on a busy machine fires its alarm late. See
+  // journal/overload.md.
+  constexpr int kNiceValue = 10;
+  setpriority(PRIO_PROCESS, pid, kNiceValue);
 }
 
 std::string describe_exit(int wait_status, const std::filesystem::path& log_path) {
