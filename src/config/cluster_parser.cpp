@@ -250,7 +250,7 @@ TreeTuning read_tree_tuning(const TomlReader& table) {
                       fmt::format("'pacing' must be 'rounds' or 'intervals', got '{}'", pacing));
   }
   return {pacing == "rounds" ? Pacing::kRounds : Pacing::kIntervals,
-          table.get_integer("hedge_delay_ms", 0, 1000, 0) * 1ms};
+          table.get_integer("hedge_delay_ms", 0, 1000, TreeTuning().hedge_delay / 1ms) * 1ms};
 }
 
 ClusterConfig load_cluster_config(const std::filesystem::path& path) {

@@ -73,7 +73,7 @@ std::string format_cluster_config(const ClusterConfig& cluster,
   output << fmt::format("plaintext_clients = {}\n", cluster.plaintext_clients);
   writer.write_string("routing", format_routing(cluster.routing));
   writer.write_string("pacing", cluster.tuning.pacing == Pacing::kRounds ? "" : "intervals");
-  if (cluster.tuning.hedge_delay > 0s) {
+  if (cluster.tuning.hedge_delay != TreeTuning().hedge_delay) {
     output << fmt::format("hedge_delay_ms = {}\n", cluster.tuning.hedge_delay / 1ms);
   }
   writer.write_string("client_certificate_file",

@@ -27,11 +27,10 @@ enum class Pacing : std::uint8_t {
 
 struct TreeTuning {
   Pacing pacing = Pacing::kRounds;
-  // Unless 0, a child whose claims have no answer after this time sends them to another combiner
-  // too. This shortens the stall of a paused combiner, but doubles the claims when the delay is in
-  // a shard or the cluster is overloaded, so it is off: use it when combiners pause often and there
-  // is spare capacity. See journal/routing-and-levels.md.
-  Duration hedge_delay{};
+  // Unless 0, a child with unanswered claims sends them to another combiner too when its own has
+  // been silent for this long. A healthy combiner echoes within about 40 ms. See
+  // journal/routing-and-levels.md.
+  Duration hedge_delay = 60ms;
 };
 
 // What a node needs to know about its position in the cluster.
