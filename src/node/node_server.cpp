@@ -117,7 +117,7 @@ void NodeServer::create_replica() {
                                   tokens_);
   store_ = std::make_unique<storage::FileLogStore>(options_.data_directory, settings_.cluster_id,
                                                    options_.id, [this] { loop_.post({}); });
-  const raft::ReplicaConfig config{.id = options_.id, .frame_interval = kRaftInterval};
+  const raft::ReplicaConfig config{.id = options_.id, .frame_interval = kRaftInterval, .trailing_interval = 0ms};
   auto replica =
       factory_->create_replica(tree_config_, config, transport_, *store_, loop_.update_now());
   http_server_.add_route(http::Method::kPost, "/v1/init", Access::kAdmin,

@@ -101,9 +101,9 @@ bool FollowerProgress::can_send_entries() const {
          in_flight_size_ < context_.config.window_size;
 }
 
-TimePoint FollowerProgress::get_send_time(ReadNumber read_number) const {
+TimePoint FollowerProgress::get_send_time(ReadNumber read_number, bool is_trailing) const {
   if (can_send_entries() || read_number > sent_read_) {
-    return kImmediately;
+    return is_trailing ? std::min(trailing_time_, heartbeat_time_) : kImmediately;
   }
   return std::min(heartbeat_time_, sender_ ? sender_->get_send_time() : kNever);
 }
@@ -124,6 +124,9 @@ Append FollowerProgress::take_append(ReadNumber read_number, TimePoint now) {
   append.previous = log.get_position(std::max(sent_index_, log.get_base().index));
   if (can_send_entries()) {
     add_entries(append);
+    // A follower that is catching up gets the rest at once.
+    const bool is_complete = sent_index_ == context_.writer.get_submitted_index();
+    trailing_time_ = is_complete ? now + context_.config.trailing_interval : kImmediately;
   }
   return append;
 }

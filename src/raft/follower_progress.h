@@ -18,6 +18,7 @@ class FollowerProgress {
   [[nodiscard]] std::uint8_t get_flags() const { return flags_; }
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
   [[nodiscard]] ReadNumber get_acknowledged_read() const { return acknowledged_read_; }
+  [[nodiscard]] bool is_present() const { return reply_time_.has_value(); }
   // Returns true if the follower is responsive, electable and has been sent every committed entry.
   [[nodiscard]] bool is_healthy(TimePoint now) const;
   // Returns the index after which the follower needs entries, unless it has been absent for too
@@ -32,8 +33,9 @@ class FollowerProgress {
   // Releases the snapshot of an absent follower, and one that the log no longer continues.
   void advance(TimePoint now);
 
-  // `read_number` is the latest read that the leader's rounds have started.
-  [[nodiscard]] TimePoint get_send_time(ReadNumber read_number) const;
+  // `read_number` is the latest read that the leader's rounds have started. `is_trailing` says that
+  // the other follower is ahead and completes the quorum.
+  [[nodiscard]] TimePoint get_send_time(ReadNumber read_number, bool is_trailing) const;
   [[nodiscard]] Append take_append(ReadNumber read_number, TimePoint now);
 
  private:
@@ -57,6 +59,8 @@ class FollowerProgress {
   ReadNumber sent_read_ = 0;
   ReadNumber acknowledged_read_ = 0;
   TimePoint heartbeat_time_ = kImmediately;
+  // When new entries and reads are due while this follower trails.
+  TimePoint trailing_time_ = kImmediately;
   std::optional<TimePoint> reply_time_;  // Unset while the follower is absent.
   // Until then, the leader retains entries for an absent follower. Unset before the first advance.
   std::optional<TimePoint> retention_deadline_;

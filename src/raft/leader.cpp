@@ -144,7 +144,12 @@ void Leader::start_round(TimePoint now) {
 }
 
 TimePoint Leader::get_send_time(PeerIndex peer) const {
-  return followers_.at(peer).get_send_time(started_read_);
+  const FollowerProgress& follower = followers_.at(peer);
+  const FollowerProgress& other = followers_.at(1 - peer);
+  // Of two equal followers the second trails; otherwise both would stay equal.
+  const bool is_behind =
+      std::pair(follower.get_match_index(), 1 - peer) < std::pair(other.get_match_index(), peer);
+  return follower.get_send_time(started_read_, is_behind && other.is_present());
 }
 
 Append Leader::take_append(PeerIndex peer, TimePoint now) {
