@@ -30,15 +30,14 @@ class AdmissionLimit {
   [[nodiscard]] bool is_overloaded(std::size_t pending_count, TimePoint oldest_request_time,
                                    TimePoint now) const {
     return pending_count > kMinPendingCount + std::max(previous_count_, current_count_) &&
-           std::max(oldest_request_time, failover_time_) < now - kMinQueueDelay &&
+           std::max(oldest_request_time, failover_time_) + kMaxQueueDelay < last_answer_time_ &&
            now < last_answer_time_ + kMaxQueueDelay;
   }
 
  private:
-  // A lane may hold what it answers in this time, which covers the longest failover.
+  // A lane may hold what it answers in this time, which covers the longest failover. A burst after
+  // idle time is admitted for this long.
   static constexpr Duration kMaxQueueDelay = 500ms;
-  // Longer than the detection of a failure. A burst after idle time is admitted for this long.
-  static constexpr Duration kMinQueueDelay = 350ms;
   static constexpr std::size_t kMinPendingCount = 128;
 
   TimePoint period_start_;
