@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+
 #include "metrics/exposition.h"
 #include "node/replay_responder.h"
 #include "storage/file_log_store.h"
@@ -12,6 +14,16 @@ namespace {
 
 // For each step of a drain. Exceeds the 2 s within which every request completes.
 constexpr Duration kDrainStepTimeout = 3s;
+
+// About one round of a busy cluster.
+constexpr Duration kTrailingInterval = 12ms;
+
+bool shares_host_with_group(const ClusterConfig& cluster, const NodeConfig& replica) {
+  return std::all_of(cluster.nodes.begin(), cluster.nodes.end(),
+                     [&replica](const NodeConfig& node) {
+                       return !is_same_group(node.id, replica.id) || node.host == replica.host;
+                     });
+}
 
 ClusterConfig copy_settings(ClusterConfig cluster) {
   cluster.nodes = std::vector<NodeConfig>();
@@ -77,7 +89,7 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
   } else if (options.id.role == Role::kCombiner) {
     node_ = factory_->create_combiner(tree_config_, transport_);
   } else {
-    create_replica();
+    create_replica(cluster);
   }
   http_server_.listen({node_config_.listen, node_config_.http_port}, get_client_tls());
   add_operational_routes();
@@ -108,7 +120,7 @@ void NodeServer::create_gateway() {
   node_ = std::move(node);
 }
 
-void NodeServer::create_replica() {
+void NodeServer::create_replica(const ClusterConfig& cluster) {
   if (options_.data_directory.empty()) {
     throw ConfigError(fmt::format("{} is a replica and needs a data directory (--data-dir)",
                                   format_node_id(options_.id)));
@@ -117,7 +129,10 @@ void NodeServer::create_replica() {
                                   tokens_);
   store_ = std::make_unique<storage::FileLogStore>(options_.data_directory, settings_.cluster_id,
                                                    options_.id, [this] { loop_.post({}); });
-  const raft::ReplicaConfig config{.id = options_.id, .frame_interval = kRaftInterval, .trailing_interval = 0ms};
+  const raft::ReplicaConfig config{
+      .id = options_.id,
+      .frame_interval = kRaftInterval,
+      .trailing_interval = shares_host_with_group(cluster, node_config_) ? kTrailingInterval : 0ms};
   auto replica =
       factory_->create_replica(tree_config_, config, transport_, *store_, loop_.update_now());
   http_server_.add_route(http::Method::kPost, "/v1/init", Access::kAdmin,

@@ -45,7 +45,7 @@ class NodeServer {
 
   [[nodiscard]] NodeCertificates load_certificates(bool has_client_tls) const;
   void create_gateway();
-  void create_replica();
+  void create_replica(const ClusterConfig& cluster);
   void add_operational_routes();
   void advance_drain();
   [[nodiscard]] bool is_ready() const;

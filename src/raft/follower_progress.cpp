@@ -20,8 +20,10 @@ FollowerProgress::FollowerProgress(const Context& context)
     : context_(context), sent_index_(context.writer.get_submitted_index()) {}
 
 bool FollowerProgress::is_healthy(TimePoint now) const {
+  const bool is_trailing_by_design = now - context_.config.trailing_interval < trailing_time_;
   return reply_time_ && now - *reply_time_ < kMaxElectionTimeout && is_electable_ &&
-         match_index_ > 0 && sent_index_ >= context_.log.get_commit_index();
+         match_index_ > 0 &&
+         (sent_index_ >= context_.log.get_commit_index() || is_trailing_by_design);
 }
 
 std::optional<LogIndex> FollowerProgress::get_required_index() const {

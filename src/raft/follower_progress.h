@@ -19,7 +19,8 @@ class FollowerProgress {
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
   [[nodiscard]] ReadNumber get_acknowledged_read() const { return acknowledged_read_; }
   [[nodiscard]] bool is_present() const { return reply_time_.has_value(); }
-  // Returns true if the follower is responsive, electable and has been sent every committed entry.
+  // Returns true if the follower is responsive, electable and has been sent every committed entry,
+  // except those that trailing_interval delays.
   [[nodiscard]] bool is_healthy(TimePoint now) const;
   // Returns the index after which the follower needs entries, unless it has been absent for too
   // long to expect it back.

@@ -15,9 +15,9 @@ struct ReplicaConfig {
   NodeId id;
   // The pacing interval of frames to each peer, of every kind.
   Duration frame_interval = 1500us;
-  // The follower that is behind the other gets entries at most this often, so it syncs less. That
-  // helps where the replicas share a disk, but delays a commit by up to this time when the other
-  // follower stalls. See journal/shared-disk.md.
+  // The follower that is behind the other gets entries at most this often, which saves a third of
+  // the syncs. It delays a commit by up to this time when the other follower stalls, so it is 0
+  // unless the replicas share a host. See journal/shared-disk.md.
   Duration trailing_interval{};
   // A replica keeps this many bytes of applied entries in memory for slow followers.
   std::uint64_t retained_log_size = std::uint64_t{16} << 20U;

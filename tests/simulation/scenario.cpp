@@ -35,7 +35,9 @@ std::vector<TreeConfig> draw_nodes(Random& random, int gateway_count) {
   // Seeded from a copy, so that the tuning consumes no draw and is independent of the next ones.
   Random tuning_random(Random(random).draw_bits());
   const TreeTuning tuning{tuning_random.draw_chance(75) ? Pacing::kRounds : Pacing::kIntervals,
-                          tuning_random.draw_chance(15) ? 30ms : 0ms};
+                          tuning_random.draw_chance(15) ? 30ms
+                                                        : tuning_random.draw_element<Duration>(
+                                                              {0ms, TreeTuning().hedge_delay})};
   std::vector<TreeConfig> nodes;
   for (std::uint16_t index = 0; index < kReplicaCount; ++index) {
     nodes.push_back({{Role::kRoot, 0, index}, {}, shard_count, routing, tuning});
@@ -111,6 +113,10 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode) {
     scenario.replica_config.batch_size = random.draw_element({400, 1 << 20});
     scenario.replica_config.window_size = random.draw_element({4000, 8 << 20});
   }
+
+  // Drawn from a copy, like the tuning.
+  scenario.replica_config.trailing_interval =
+      Random(Random(random).draw_bits()).draw_element<Duration>({0ms, 12ms});
 
   scenario.max_network_latency = random.draw_element<Duration>({100us, 500us, 2ms, 8ms});
   scenario.max_sync_latency = random.draw_element<Duration>({200us, 2ms, 10ms});

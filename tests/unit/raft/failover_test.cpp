@@ -98,6 +98,30 @@ TEST(RaftFailover, LeaderThatCannotReceiveOrSyncIsReplaced) {
   }
 }
 
+TEST(RaftFailover, TrailingFollowerGetsFewerFramesAndTakesOverTheQuorum) {
+  for (const std::size_t paused_follower : {0, 1}) {
+    TestGroup group(1, {.trailing_interval = 12ms});
+    const ReplicaIndex leader = initialize_group(group);
+    std::size_t frame_count = 0;
+    group.frame_router = [&, route_frame = group.frame_router](ReplicaIndex from, ReplicaIndex to,
+                                                               const Bytes& frame) {
+      frame_count += from == leader ? 1 : 0;
+      route_frame(from, to, frame);
+    };
+    start_load(group, 2ms);
+    for (int step = 0; step < 1000; ++step) {
+      group.run_for(1ms);
+      ASSERT_EQ(group.get_status(leader).healthy_replica_count, kReplicaCount);
+    }
+    EXPECT_LT(frame_count, 700);  // 500 for each follower if neither trails.
+
+    group.pause_replica(get_peers(leader).at(paused_follower));
+    const std::size_t commit_count = group.get_commit_count();
+    group.run_for(20ms);
+    EXPECT_GE(group.get_commit_count(), commit_count + 9);
+  }
+}
+
 TEST(RaftFailover, DrainTransfersLeadership) {
   LoadedGroup test;
   test.group.begin_drain(test.leader);

@@ -30,8 +30,9 @@ struct Coverage {
   friend bool operator==(const Coverage&, const Coverage&) = default;
 };
 
-ReplicaConfig draw_config(Random& random) {
-  return {.retained_log_size = random.draw_one_of<std::uint64_t>({0, 500, 1 << 20}),
+ReplicaConfig draw_config(Random& random, std::uint64_t seed) {
+  return {.trailing_interval = seed % 3 == 0 ? 12ms : 0ms,
+          .retained_log_size = random.draw_one_of<std::uint64_t>({0, 500, 1 << 20}),
           .compaction_slack_size = random.draw_one_of<std::uint64_t>({0, 2000, 1 << 20}),
           .batch_size = random.draw_one_of<std::uint64_t>({1, 200, 1 << 20}),
           .window_size = random.draw_one_of<std::uint64_t>({200, 2000, 1 << 20})};
@@ -41,7 +42,7 @@ class Simulation {
  public:
   explicit Simulation(std::uint64_t seed)
       : random_(seed),
-        group_(seed, draw_config(random_)),
+        group_(seed, draw_config(random_, seed)),
         injector_(group_, random_),
         max_request_interval_(random_.draw_one_of<Duration>({50ms, 200ms, 1s})) {
     group_.frame_router = [this, route_frame = group_.frame_router](
