@@ -46,12 +46,12 @@ TEST(AdmissionLimitTest, AdmitsHalfASecondOfAnswersUnlessAFailureCausesTheDelay)
   for (; now < kStart + 2s; now += 10ms) {
     limit.record_answers(100, now);
   }
-  EXPECT_FALSE(limit.is_overloaded(4000, now - 400ms, now));
-  EXPECT_TRUE(limit.is_overloaded(6000, now - 400ms, now));
-  EXPECT_FALSE(limit.is_overloaded(6000, now - 100ms, now));
+  EXPECT_FALSE(limit.is_overloaded(4000, now - 550ms, now));
+  EXPECT_TRUE(limit.is_overloaded(6000, now - 550ms, now));
+  EXPECT_FALSE(limit.is_overloaded(6000, now - 450ms, now));
   EXPECT_FALSE(limit.is_overloaded(6000, now, now + 1s));
   limit.record_failover(now - 100ms);
-  EXPECT_FALSE(limit.is_overloaded(6000, now - 400ms, now));
+  EXPECT_FALSE(limit.is_overloaded(6000, now - 550ms, now));
 }
 
 }  // namespace
