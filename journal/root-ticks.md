@@ -60,3 +60,40 @@ An idle cluster of one shard, for 20 s each, on a busy machine (one run):
 
 Ticks cost about 0.5% of a core in the whole cluster. They change no directory version, so they reach no
 combiner or gateway. Compaction counts the records' padding, so it bounds the disk usage as for any other entry.
+
+## Witnesses for the last 200 ms
+
+Ticks left a hole: root disks from just before a block, and a new shard leader that never got it. The combiners and
+gateways that carried the reply still know. Every cut now has a later time than the one before, so one number, the highest
+`granted_at` seen, says whether the root has lost a cut of any sale. It travels up in every frame with the highest
+directory version: 16 bytes a frame, and one comparison for each run of answers.
+
+The root does not know how many combiners exist, and must not wait for a dead one. Waiting a fixed time after every
+election would lengthen every failover. A leader therefore waits only until its *process* has run for 500 ms, twice the
+longest redial delay, and only if a shard leader has inherited keys without a block. A replica that has not restarted
+hears the combiners' probes during its election. In a new `loss` scenario, the root's disks are at most 50 ms older than a
+grant and every replica crashes. Without the comparison (the mutation `ignored_witness`) seed 111 fails; with it, none of 30,000 does.
+
+If the witnesses restart too, all disks equal those after a power loss just before the cut. That case remains.
+
+## Reused sale ids
+
+A sale's id was the log index of its creation, so a root that forgot a sale gave the id to the next one, and a claim in
+flight reached the wrong sale (`loss` seed 9851 at the time). Each creation now adds 32 random bits to the directory
+version. The wall time would have given readable ids, but repeats after a clock steps back.
+
+## Keys that diverge at a shard
+
+The documentation listed one more undetected case: a deposed shard leader regains its quorum while the root changes its
+leader. A scenario for it showed that the hole was wider. The root retains a sale's last block until the next report.
+If the peers of a cut-off leader are rolled back, its uncommitted keys are committed after all, and the retained block
+fits them: 8 of 6,000 `loss` seeds gave a key two seats, gave a seat to two keys or refused a winner. The guard at the
+time, the highest term that had joined the root leader, did not cover a leader that is elected again.
+
+Each report now has a 32-bit checksum of the ledger's keys and their positions, which costs one multiplication for each
+key. The root stores it with the block, and a joining leader verifies it. That replaced the guard and left 2 of 40,000
+seeds: the old leader had not rejoined, learned of the seal from the directory, and answered `sold_out` to a key that its
+successor had served. A seal now takes effect at a shard only with its last block; 0 of 30,000 seeds fail.
+
+An incarnation id for each group was considered and not built. A re-created root is already detected by the shards and the
+witnesses, and a re-created shard by its lengths. It would add only the loss of voids in a sale that has no seat in that shard.
