@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/align/aligned_allocator.hpp>
 #include <cstdint>
 #include <filesystem>
 #include <span>
@@ -13,8 +12,6 @@ namespace tallytree::storage {
 
 // The unit of every write to a segment or snapshot: a multiple of any common sector size.
 inline constexpr std::size_t kBlockSize = 4096;
-
-using AlignedBuffer = std::vector<char, boost::alignment::aligned_allocator<char, kBlockSize>>;
 
 // Owns a file descriptor. Every method throws StorageError if its system call fails.
 class File {

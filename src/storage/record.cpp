@@ -20,7 +20,7 @@ struct RecordHeader {
 static_assert(sizeof(RecordHeader) == 16);
 
 constexpr std::size_t kMaxPayloadSize = std::size_t{1} << 30U;
-constexpr std::size_t kReadSize = std::size_t{2} << 20U;
+constexpr std::size_t kReadSize = AlignedBuffer::kHugePageSize;
 
 // `record` is a header followed by its payload.
 std::uint32_t compute_record_checksum(ByteView record, RecordChain chain) {
@@ -43,10 +43,10 @@ std::uint64_t get_record_size(std::size_t payload_size) {
 ByteView RecordEncoder::encode_record(ByteView payload, RecordChain& chain) {
   TALLYTREE_ASSERT(payload.size() <= kMaxPayloadSize);
   const std::size_t record_size = get_record_size(payload.size());
-  if (buffer_.size() < record_size) {
-    buffer_.resize(record_size);
+  if (buffer_.get_bytes().size() < record_size) {
+    buffer_ = AlignedBuffer(record_size + AlignedBuffer::kHugePageSize);
   }
-  char* record = buffer_.data();
+  char* record = buffer_.get_bytes().data();
   const RecordHeader header{0, static_cast<std::uint32_t>(payload.size()), chain.record_number + 1};
   std::memcpy(record, &header, sizeof(header));
   char* padding = std::copy(payload.begin(), payload.end(), record + sizeof(header));
@@ -105,10 +105,10 @@ bool RecordReader::is_remainder_unused() {
 ByteView RecordReader::read_window(std::uint64_t offset) {
   if (offset < window_offset_ || offset >= window_offset_ + window_size_) {
     window_offset_ = offset / kBlockSize * kBlockSize;
-    window_size_ = std::min<std::uint64_t>(window_.size(), file_size_ - window_offset_);
-    file_.read_at_least(window_offset_, window_, window_size_);
+    window_size_ = std::min<std::uint64_t>(window_.get_bytes().size(), file_size_ - window_offset_);
+    file_.read_at_least(window_offset_, window_.get_bytes(), window_size_);
   }
-  return ByteView(window_.data(), window_size_).substr(offset - window_offset_);
+  return ByteView(window_.get_bytes().data(), window_size_).substr(offset - window_offset_);
 }
 
 void RecordReader::append_bytes(Bytes& output, std::uint64_t offset, std::size_t size) {

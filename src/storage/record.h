@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/bytes.h"
+#include "storage/aligned_buffer.h"
 #include "storage/file.h"
 
 namespace tallytree::storage {
@@ -30,7 +31,7 @@ class RecordEncoder {
   [[nodiscard]] ByteView encode_record(ByteView payload, RecordChain& chain);
 
  private:
-  AlignedBuffer buffer_;
+  AlignedBuffer buffer_{AlignedBuffer::kHugePageSize};
 };
 
 // Reads consecutive records from one file, in large direct reads. Not thread-safe.

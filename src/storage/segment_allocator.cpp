@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "storage/aligned_buffer.h"
 
 namespace tallytree::storage {
 namespace {
@@ -29,7 +30,7 @@ SegmentAllocator::SegmentAllocator(const DataDirectory& directory, SegmentSizes 
 }
 
 void SegmentAllocator::prepare_segments(const std::stop_token& stop_token) {
-  const AlignedBuffer zeros(kFillSize, '\0');
+  const AlignedBuffer zeros(kFillSize);
   std::uint64_t size = sizes_.initial_size;
   Duration pause{};
   for (SegmentNumber number = first_number_; wait_for_demand(pause, stop_token); ++number) {
@@ -43,7 +44,7 @@ void SegmentAllocator::prepare_segments(const std::stop_token& stop_token) {
       if (!wait_for_slow_writer(stop_token)) {
         break;
       }
-      const ByteView chunk(zeros.data(), std::min(kFillSize, size - offset));
+      const ByteView chunk(zeros.get_bytes().data(), std::min(kFillSize, size - offset));
       const TimePoint start_time = std::chrono::steady_clock::now();
       file.write_at(offset, chunk);
       pause = std::min(kFillPauseFactor * (std::chrono::steady_clock::now() - start_time),
