@@ -25,6 +25,20 @@ The second row already called `__builtin_prefetch`. g++ 12 treats a function tha
 no effect and removes its calls; the object file's other prefetch instructions, from Boost, hid that. An
 empty `asm volatile` keeps it.
 
+## Pauses as the index grows
+
+One thread applied 3,750 claims every 5 ms, a shard's share of 3 million/s. Its CPU time per entry, in ms, on a busy
+machine:
+
+| Keys | p50 | p99 | Maximum |
+|-|-|-|-|
+| Up to 5 million | 0.69 | 1.41 | 2.55 |
+| 10 to 15 million | 1.21 | 2.91 | 4.07 |
+| 20 to 25 million | 1.05 | 3.69 | 6.65 |
+
+Growth and page faults therefore do not explain a p99 of 200 ms. At 25 million keys, `create_snapshot` takes 9 to
+13 ms and deleting the ledger 2.6 ms. No snapshot is taken while a sale grows, unless a follower needs one.
+
 ## Left
 
 With 1,000 sales a claim still costs a leader about 2.5 µs: nearly every claim has its own block and

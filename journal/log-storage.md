@@ -71,8 +71,8 @@ One store alone at 71 MB/s (K = 0, load 55): p50 0.65 ms, p99 2.66 ms.
 ## Replay
 
 Reading and verifying, from the disk, without the state machine's own work, at load 20 to 91: 601 MB of log in 0.94 s; a
-629 MB snapshot plus 57 to 86 MB of log in 1.4 to 2.2 s (eight runs). The snapshot is read twice, first only to verify it,
-because a state machine cannot take pieces back.
+629 MB snapshot plus 57 to 86 MB of log in 1.4 to 2.2 s (eight runs). The snapshot was then read twice;
+[restart-time.md](restart-time.md) has the later changes.
 
 ## Format choices
 
@@ -93,3 +93,56 @@ the state before or after the running step. Neither it nor the damage tests foun
 the tests, seven statements were removed one at a time: four syncs, the skipped record number, the guard against an
 obsolete compaction, and the truncation at startup. Five failed a test and one made a test hang. Removing the truncation
 went unnoticed, so `DiscardedRecordIsRemovedFromItsSegment` was added.
+
+## Fewer bytes per claim
+
+At 3 million grants/s, 12 shard replicas wrote 700 to 850 MB/s to one disk, of which 450 MB/s was log data. The table
+has the bytes that all processes of a benchmark wrote, divided by its seats: 16 gateways, 4 shards, 30 million seats
+in 10 s, counting only the runs that sold them all.
+
+| Version | Bytes per seat |
+|-|-|
+| Before | 228, 236, 227, 214 |
+| A claim omits the sale id and quantity of the previous claim: 38 bytes instead of 48 | 203, 174, 208, 204, 187 |
+| Also no zero-filling while the log grows faster than 16 MiB/s | 138, 141, 139 |
+
+The floor for three copies of a 36-byte key is 108. The rest is the tag and length, receipts, padding, the root's
+log and the initial reserve.
+
+**The effect on a cluster's latency is not known.** Other jobs kept the load average between 15 and 70, and the p99 of
+one version ranged from 56 ms to seconds. The store alone, with `log_store_experiment DIR 12 44 4000 1 0`, alternately,
+at load 48 to 92:
+
+| | Bytes written per entry byte | p99 in ms |
+|-|-|-|
+| Zero-filling with K = 24 | 1.47, 1.73, 1.69, 1.65 | 51.8, 20.4, 4.5, 10.8 |
+| `fallocate` only above 16 MiB/s | 1.12, 1.12, 1.13, 1.12 | 15.5, 6.4, 1.3, 6.9 |
+
+K = 24 had not been enough, because a fill is fast even on a disk whose syncs are queueing.
+
+"`fallocate` alone gains nothing" above was wrong. Block requests per sync, counted with the `block_bio_queue`
+tracepoint for one writer of 44 KiB every 1.5 ms:
+
+| Space | Data | Metadata | Flush |
+|-|-|-|-|
+| Growing file | 1 | 1.9 | 1 |
+| `fallocate` | 1 | 1 | 1 |
+| Prewritten | 1 | 0.45 | 1 |
+
+Prewritten space still writes the inode whenever its modification time has changed, so a writer that syncs once per
+round gains little from it on this ext4, which has no journal. A file system with a journal should gain more, and was
+not measured. That is why a slower log, such as a shard's planned 10 MB/s on its own disk, still gets zero-filled
+segments.
+
+The record buffer is now on a huge page, for the reason in [restart-time.md](restart-time.md). With
+`log_store_experiment DIR 12 64 1500 1 0`, alternately, at load 88 to 97, p50 / p99 in ms:
+
+| 4 KiB pages | Huge page |
+|-|-|
+| 6.9 / 135; 6.7 / 88; 13.1 / 40 | 5.0 / 17; 4.9 / 21; 4.3 / 43 |
+
+Not changed:
+
+- `O_DSYNC` issues the same requests as `fdatasync` (4,206 each in allocated space), because the disk has no FUA.
+- Padding averages 2 KiB per record, about 1% of a 150 KB round.
+- Segment reuse still has nothing to reuse while a sale grows.

@@ -23,3 +23,49 @@ The root grows by 900 bytes per sale until the tail is full, at about 30,000 sal
 by 380. A combiner or gateway, which has no log, grows by 260 to 310, and a shard by 410 once it has used up its
 heap reserve. That remainder is the tombstone: a sale record and its three index entries, whose hash tables grow
 in steps. By extrapolation, the limit of 1,000,000 names costs each node 300 to 400 MB.
+
+## Compaction
+
+A 20-minute soak still grew by 4 to 15 MB per node over 7,700 sales. Sampling `mallinfo2` in every node, during the
+soak and during `bench/large_ledger/deleted_sales`, showed four causes.
+
+| Cause | Nodes | Change |
+|-|-|-|
+| A full record and three index entries for each deleted sale | All that have a directory | Compacted, by role, after 256 later deletions |
+| The log's tail of 16 MiB, which small entries fill for hours | Replicas | At most one entry per 4 KiB of that size: 4,096 entries |
+| The peak of the queues and buffers that the soak's flood passes through | One gateway and its combiner | None: both reach their plateau within 5 minutes, and the other gateways never move |
+| The temporary copy of the state for each snapshot | Root | Smaller batches and pieces, which gained 3 MB at 20,000 sales and nothing at 100,000 |
+
+Bytes per deleted sale with a name of 16 characters. The heap figures are for one `SaleDirectory` at 100,000 to
+1,000,000 sales, and vary with the hash tables' load. The resident figures are for real nodes between 20,000 and
+120,000 sales.
+
+| Role | Keeps | Heap before | Heap after | Resident after |
+|-|-|-|-|-|
+| Gateway | Nothing | 300 to 335 | 0 | 0 |
+| Shard leader | The id | 300 to 335 | 11 to 19 | 1, within the heap reserve |
+| Combiner | Id, version, alarm flag and name | 300 to 335 | 34 | 0, within the heap reserve |
+| Root | All of these, and an index of the names | 300 to 335 | 67 to 88 | 113; 190 with the smaller snapshot pieces |
+
+In a soak without faults (403 rounds, 9,269 sales, before the smaller pieces), the largest resident size in the first
+and last 5 minutes was 18.3 and 23.0 MB for the root, 78.8 and 78.6 for a shard, 26.6 and 26.7 for a combiner, and 29.0
+and 29.7 for a gateway. The root's allocated heap grew by about 1 MB; the rest is free space that its snapshots left.
+
+### Why only gateways are flat
+
+- A shard must tell a deleted sale from one that the root has lost, so it keeps the ids.
+- A combiner could drop old tombstones if it sent a lagging child the complete list of live sales instead. That was
+  not built: a gateway that was cut off during a sell-out and the deletion would then never fire the alarm.
+- A gateway asks the root about every unknown name anyway. The price is that a request for a sale deleted long ago
+  takes a round trip, and needs a quorum.
+
+### Traps
+
+- A starting node receives every tombstone in one update. Assembling it first would leave the old cost behind as free
+  heap, so deletions are stored as their parts arrive.
+- A node has several parents, and one that lags sends a live record of a sale that another has already reported as
+  deleted. A gateway therefore keeps the ids of deletions beyond its version until that version catches up, and
+  ignores unknown records below it.
+- `PageCollector` held a reference to a record across requests, and the reply to a creation assumed that the record
+  still existed. Both were found by reading every use of a record, not by a test.
+- The simulator deletes too few sales to reach the 256. With that constant set to 0, 400 seeds passed.
