@@ -18,7 +18,8 @@ class FollowerProgress {
   [[nodiscard]] std::uint8_t get_flags() const { return flags_; }
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
   [[nodiscard]] ReadNumber get_acknowledged_read() const { return acknowledged_read_; }
-  [[nodiscard]] bool is_present() const { return reply_time_.has_value(); }
+  // Returns nullopt while the follower is absent.
+  [[nodiscard]] std::optional<TimePoint> get_reply_time() const { return reply_time_; }
   // Returns true if the follower is responsive, electable and has been sent every committed entry,
   // except those that trailing_interval delays.
   [[nodiscard]] bool is_healthy(TimePoint now) const;

@@ -149,7 +149,7 @@ TimePoint Leader::get_send_time(PeerIndex peer) const {
   // Of two equal followers the second trails; otherwise both would stay equal.
   const bool is_behind =
       std::pair(follower.get_match_index(), 1 - peer) < std::pair(other.get_match_index(), peer);
-  return follower.get_send_time(started_read_, is_behind && other.is_present());
+  return follower.get_send_time(started_read_, is_behind && other.get_reply_time());
 }
 
 Append Leader::take_append(PeerIndex peer, TimePoint now) {

@@ -338,6 +338,11 @@ std::uint8_t Replica::get_follower_flags(PeerIndex peer, TimePoint now) const {
   return follower.is_healthy(now) ? follower.get_flags() : 0;
 }
 
+bool Replica::has_follower_replied(PeerIndex peer, TimePoint time) const {
+  const auto* leader = std::get_if<Leader>(&role_);
+  return leader != nullptr && leader->get_follower(peer).get_reply_time() >= time;
+}
+
 bool Replica::transfer_leadership(TimePoint now, std::optional<PeerIndex> successor) {
   if (!get_leader_term() || get_status().healthy_replica_count == 1) {
     return false;

@@ -57,6 +57,8 @@ class Replica {
   void set_own_flags(std::uint8_t flags) { own_flags_ = flags; }
   // Returns 0 unless get_leader_term() and the follower is healthy.
   [[nodiscard]] std::uint8_t get_follower_flags(PeerIndex peer, TimePoint now) const;
+  // Returns true if this replica leads and a reply of the follower has arrived at or after `time`.
+  [[nodiscard]] bool has_follower_replied(PeerIndex peer, TimePoint time) const;
 
   // Starts a transfer of leadership, after which this replica may be elected again. Returns false,
   // with no effect, unless get_leader_term() and a follower is healthy. Otherwise get_leader_term()

@@ -49,11 +49,13 @@ TimePoint Handover::flush(const NeighborStatus& status, TimePoint now) {
       continue;
     }
     const TimePoint transfer_time = std::max(advantage_time + *delay, next_transfer_time_);
-    if (now >= transfer_time) {
+    if (now < transfer_time) {
+      deadline = std::min(deadline, transfer_time);
+    } else if (replica_.has_follower_replied(peer, advantage_time + *delay / 2)) {
+      // The flags of a stalled follower may precede a failure that it shares with this leader.
       start_transfer(peer, now);
       return kNever;
     }
-    deadline = std::min(deadline, transfer_time);
   }
   return deadline;
 }
