@@ -1,5 +1,6 @@
 """What is still served while a group has no leader, and what a failover must not repeat."""
 
+import signal
 import socket
 import time
 
@@ -26,6 +27,25 @@ def test_retries_of_winners_are_answered_without_the_root(experiment):
         cluster.kill_nodes(roots)
         assert send_claims(experiment, keys) == {"ok"}
         assert send_claims(experiment, ["new-key"]) == {"unavailable"}
+        for node in roots:
+            cluster.start_node(node)
+    experiment.wait_for_progress("sale")
+    experiment.verify_history()
+
+
+def test_stalled_follower_causes_no_handover_without_the_root(experiment):
+    """The follower's last reply says that it reaches the root, but a successor could not serve."""
+    cluster, keys = experiment.cluster, [f"key-{index}" for index in range(40)]
+    experiment.create_sale("sale")
+    assert send_claims(experiment, keys) == {"ok"}
+    experiment.wait_for_progress("sale")
+    roots, follower = cluster.deployment.get_nodes("root"), cluster.find_target("shard_follower")
+    with experiment.record_outage("kill the root"):
+        cluster.signal_node(follower, signal.SIGSTOP)
+        cluster.kill_nodes(roots)
+        time.sleep(0.12)  # Between the handover delay and the minimum election timeout.
+        cluster.signal_node(follower, signal.SIGCONT)
+        assert send_claims(experiment, keys) == {"ok"}
         for node in roots:
             cluster.start_node(node)
     experiment.wait_for_progress("sale")
