@@ -1,5 +1,6 @@
 """The checker accepts a valid history and reports each kind of violation."""
 
+import math
 import re
 from dataclasses import replace
 from datetime import datetime, timezone
@@ -263,6 +264,16 @@ def test_permitted_operations_are_accepted(mutate):
     history = make_history()
     mutate(history)
     assert check_history(history) == []
+
+
+def test_infinite_reply_bound_disables_only_the_deadline():
+    history = make_history()
+    for rule, mutate in MUTATIONS:
+        if rule in ("missed_deadline", "lost_receipt"):
+            mutate(history)
+    assert get_rules(history, CheckOptions(reply_bound=math.inf)) == (
+        get_rules(history) - {"missed_deadline"})
+    assert {"missed_deadline", "lost_receipt"} <= get_rules(history)
 
 
 def test_shared_sale_permits_unrecorded_keys():

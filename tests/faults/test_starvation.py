@@ -1,5 +1,6 @@
 """Every node shares one core with busy processes, while clients overload the cluster and retry."""
 
+import math
 import os
 import time
 from contextlib import contextmanager
@@ -103,4 +104,4 @@ def test_severely_starved_cluster_stays_exact_and_recovers(experiment):
     """The time bounds need CPU time: the alarm's starts at the recovery, and replies have none."""
     with experiment.record_outage("CPU starvation"):
         sell_out_while_starved(experiment, SEVERE_BUSY_PROCESS_COUNT)
-    verify_sales(experiment, CheckOptions(has_all_faults=False))
+    verify_sales(experiment, CheckOptions(reply_bound=math.inf))

@@ -1,5 +1,7 @@
 """Promise 5: a node without a quorum delays or refuses. Every reply is timely and well-formed."""
 
+import math
+
 from ..history import UNREAD_OUTCOMES, Operation
 from .sale_history import Findings, SaleHistory
 
@@ -18,7 +20,7 @@ def check_availability(sale: SaleHistory) -> Findings:
         latency = operation.earliest_end - max(operation.start, operation.latest_start)
         is_late = operation.kind not in ("subscribe", "export") and latency > reply_bound
         is_dropped = operation.outcome in UNREAD_OUTCOMES and operation.outcome != "abandoned"
-        if ((is_late or is_dropped) and sale.options.has_all_faults
+        if ((is_late or is_dropped) and sale.options.has_all_faults and reply_bound < math.inf
                 and not sale.has_gateway_failed(operation.gateway, operation.start, operation.end)):
             yield "missed_deadline", f"a live gateway gave no reply in {reply_bound} s: {operation}"
 
