@@ -304,3 +304,73 @@ All 60 histories passed `check`. Only the kills at 1.5 million/s left unconfirme
 - Without combining the owner's core is nearly full from 50,000/s. It then keeps up by queueing, presumably because each socket
   read returns more frames. Its highest rate was not reached; 49549fa had collapsed at 100,000/s. The trial at 50,000/s had
   a p99 of 194, and of 452 with the leader killed.
+
+## Faults with hedging (6781ae7)
+
+The layout and load of the first fault runs, with the default of hedging after 60 ms of a combiner's silence. A second recorder
+sold out a 5-seat sale every 250 ms, with a subscriber at every gateway. The runs are in order, on one cluster that
+kept every sale. Both checkers passed all 11, and every run was valid. The alarm delay is the recorders' longest, from the last
+`granted_at`. No node exceeded 8,906 messages/s.
+
+| Run | Granted p50 | p99 | Stall | Alarm delay |
+|-|-|-|-|-|
+| No fault | 14.2 | 23.4 | 37 | 30 |
+| Six power losses of a replica host, for 2 s each | 16.3 | 215 | The root leader and a shard leader 322, 294, 238; both shard leaders 213, 287; all leaders 327 | 55 |
+| Two power losses of all six hosts, with 5 and 6 million seats stored | 19.7 | ∞ | 2,666; 3,024 | Exempt |
+| Each replica host isolated for 2.5 s | 21.6 | 386 | A shard leader 241; both 295; the root leader and a shard leader **521** | 253 |
+| The same run: a host cannot send | | | All leaders 313, 351; followers under 75 | |
+| The same run: a host cannot receive | | | All leaders **573**, 479; a shard leader 495 | |
+| The same run: a host cut from the combiners only | | | All leaders 414, **597**; followers under 75 | |
+| The zone of all leaders isolated for 4 s; again for 8 s, across the sell-out | 18.2 | 2,349 | 335 at the two gateways that were never isolated | After the heal, at isolated gateways |
+| Each replica host's disk at 20 IOPS for 5 s | 14.2 | 443 | All leaders **637**; followers under 70 | 258 |
+| The host of all leaders destroyed, and replaced 43 s later | 17.8 | 41 | **581**; at most 120 afterwards | 60 |
+| Zones 30 ms apart | 98 | 115 | 149 | 131 |
+| Zones 30 ms apart, 1% loss | 106 | 194 | 417 | 242 |
+| The same, with power loss of a gateway host, then of the host of all leaders | 112 | 665 | 508, including the lost gateways' clients; **874** | 603 |
+| Power loss of all six hosts with 27 million seats stored | 17.2 | ∞ | 5,880 | Exempt |
+
+- The replacement started with empty disks under the old name. `status` was healthy 6 s later, with about 21 million
+  seats stored. Its replicas became the leaders in the last run with distant zones.
+- The stalls of the all-host runs are the recorder's. The generator stops after 8 attempts or 5 s, which 73,286 and 105,382
+  claims reached. The runs left 1,802 and 1,253 unconfirmed seats, and the second also 65 gaps. Every gateway counted as failed until
+  each group had a leader again, and `tallytree check` was told that they owed no alarm.
+- Distant zones caused no election and no extra message peak. Hedged requests were not counted, and hedging was not
+  switched off for a comparison.
+- The 2,570 ms stall of 6352ef4 did not recur in seven power losses of a host with leaders.
+- The recorder's first 0.1 s had latencies of up to 196 ms, presumably from its TLS handshakes, and three later isolated peaks reached 100 to 120 ms. The
+  generator saw none of them.
+
+**A trial of the on-sale's scripts failed `check`, because of clock drift.** Three generators on the gateway hosts sent
+150,000/s for 3.5 s (p99 14 ms). With a clock uncertainty of 5 ms, the merged histories had 81,126 violations: 81,101
+order inversions, 22 reads, two early alarms and one early sold-out reply. The clocks had been set 15 minutes before, and
+measured +5.7, +12.8 and -9.8 ms against a fourth machine's. Each history passed alone. Shifted by those offsets, the same
+three files passed together with an uncertainty of 2 ms; unshifted, they failed with 15 ms and passed with 20 ms. The 11 runs above recorded
+on one machine. The runs below set the clocks before each load and measured them after it.
+
+## The on-sale with hedging (6781ae7)
+
+The layout of the first on-sale, with `plan`'s defaults. Each run is the whole of `on-sale.toml`, including its idle
+phase: 40.4 million attempts. Each sold exactly 2 million seats with no gap, unconfirmed seat, retry or election, was valid and passed `check`.
+Steal time is that of the worst machine while seats remained. The clocks were up to 6.6 ms apart after each run.
+
+| Granted p50 | p99 | p99.9 | Sold-out p99 | Stall | Last alarm | Achieved/s at peak | Peak messages/s | Steal, cores |
+|-|-|-|-|-|-|-|-|-|
+| 36 | 56 | 62 | 39 | 108 | 51 | 3,009,000 | 18,136 | 1.8 |
+| 47 | **85** | 92 | 41 | 124 | 54 | 3,009,000 | ≤ 18,136 | 1.8 |
+| 46 | **68** | 74 | 68 | 158 | 51 | 3,002,000 | ≤ 18,136 | 1.6 |
+
+One run of three meets the aim of 60 ms; fb8d9c5 had 98, 161 and 75. The version and the machines both differ.
+
+The same cluster then took three loads of 3 million attempts/s for 3.5 s on 7.5 million seats. One machine was destroyed at
+1.6 to 1.9 s of each, and not replaced. Each run sold its capacity with no gap or retry, and passed `check`.
+
+| Machine of | Granted p50 | p99 | Stall | Last alarm | Generators that missed their schedule | Note |
+|-|-|-|-|-|-|-|
+| A shard leader | 38 | 339 | **534** | 72 | 2 | |
+| The root leader | 41 | 461 | **599** | 83 | 1 | Reads took up to 831 |
+| A combiner, 13 gateways and their generator | 34 | 59 | 137 | 76 | 1 | 5,722 unconfirmed seats; that generator's history is lost |
+
+- The longest lag of those generators was 33 ms. Over all generators, the lag's p99 was under 3 ms.
+- Each leader failure took one term. The successor became a candidate about 0.2 s after the shard's fault, and about 0.4 s after
+  the root's. The root leader's stall is worse than the 407 ms of fb8d9c5; the combiner's fell from 314 ms.
+- One `status` poll after the last run timed out at three running gateways, as well as at the 16 destroyed nodes. The next poll reached all three, and no node had exited.
