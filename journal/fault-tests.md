@@ -27,7 +27,8 @@ promises, the documents and the binary's behaviour, without reading `src/`.
 | A claim refused with `not_open` took a seat 1.7 s later, after a partition | The documents blamed only a failed combiner | Documents corrected at first; [fixed later](#closing-the-checkers-holes) |
 | Memory grows with deleted sales | 14 minutes without faults, about 6,700 sales created and deleted: a root replica grew linearly from 15 to 42 MB, shards by about 2.7 KB per sale. Disk and descriptors levelled off | No leak: [memory-of-deleted-sales.md](memory-of-deleted-sales.md) |
 | A void that raced with its claim replied with a null seat, although the key then had seats in the ledger | Found by a rule added from a fresh list of the documented promises: 62 of 1,366 voids, and it needs no fault. No client got those seats | Fixed: the reply waits for the block. 88 soak rounds then passed the rule |
-| Without spare CPU, the full-size cluster collapses and misses its time bounds | See [below](#the-final-check) | The elections are fixed: [CPU starvation](#cpu-starvation). The time bounds still need CPU time |
+| Without spare CPU, the full-size cluster collapses and misses its time bounds | See [below](#the-final-check) | Fewer elections ([CPU starvation](#cpu-starvation)), but it [still collapses](#the-check-of-6781ae7) |
+| A shard leader handed over while every root replica was down | 26 of 40 winners' retries got `unavailable` | Fixed: [A handover on old flags](#a-handover-on-old-flags) |
 
 No violation of promises 1, 2, 4 or 5 appeared while each group lost at most one disk.
 
@@ -162,3 +163,53 @@ CPU share. The starvation tests therefore use the client's timeout of 6 s; the a
 
 At e6d4d4b all 317 tests of `tests/faults` passed in one run. Its starvation tests had no election where they count them, and
 alarm delays of 0.55 to 0.98 s with 4 busy processes and 1.47 and 1.86 s with 32.
+
+## A handover on old flags
+
+At f7f65c6 and a load average of 70, `test_retries_of_winners_are_answered_without_the_root` failed once. About 210 ms after every
+root replica was killed, shard 0's leader transferred its leadership. A new leader cannot serve without the root, so 26 of 40 winners'
+retries got `unavailable`. No answer was wrong. In that run 262 tests passed, and a timeout ended the rest.
+
+The likely cause is a follower's last reply, whose flags still said that it reached the root. The logs do not prove it. They have no
+flags, and the successor's event loop ran during the first 90 ms; but a slow sync delays a reply too, and the other shard's
+replies took 175 ms at the same time. "Hand over only on flags that follow the failure" (6781ae7) requires a later reply.
+
+`test_stalled_follower_causes_no_handover_without_the_root` pauses a follower for 120 ms while the root is killed. Without the fix
+it fails in 3 of 3 runs, with the same log line and outcomes, and with it passes in 3 of 3. The commit's unit test also fails without the fix.
+
+## The check of 6781ae7
+
+The full tables are in [docs/faults.md](../docs/faults.md). No run was repeated after a failure.
+
+| Run | Result |
+|-|-|
+| `peak.py`, 6 rounds, idle machine | No violation in 54.5 million attempts. 3.01 million/s; stalls of 213, 503, 544, 686, 861 and 739 ms; alarm within 453 ms; no election without a fault |
+| The same with 8 busy processes, 3 kills | No violation. 2.30 million/s, stall 2,667 ms, alarm within 581 ms, 1 such election |
+| The same, 3 pauses | No violation, but a collapse: 0.52 million/s, 23 million retries, 4.9 million claims gave up, alarm within 1,496 ms, 6 such elections, the first before any fault. The generator's schedule was invalid. Not profiled |
+| `tests/faults`, beside the soak runs | All 318 passed in 183 s, at a load average of up to 76 |
+| Soak: rounds, intervals, no faults | 249, 256 and 441 rounds, no violation; at most 6,355 messages/s |
+| `benchmark.py`, 30 faults, 3 runs each | No violation. Hedging cut a paused combiner's stall from 236-253 to 82-103 ms. SIGTERM of a leader is no longer slower than a kill: 28-41 against 30-37 ms for the root, 29-32 against 50-57 for a shard |
+| Simulation | 0 of 20,000 seeds and 0 of 4,000 `loss` seeds fail; 1 of 600 `peak` seeds fails |
+
+**The failed seed.** `cluster_simulation --mode peak --seed 204` reports `no progress`, also without the handover fix. A shard
+leader's disk is slow, but no sync reaches the 300 ms after which it would resign. The oldest claim becomes 514 ms old, and the admission
+limit answers `overloaded`. Raising that limit's threshold to 500 ms made such seeds rarer (5 of 300 before) and did not remove them.
+
+**Memory.** Descriptors were constant and disk use stayed bounded. The root's maximum grew from 21.0 to 25.2 MB and from 21.9 to 24.5 MB
+under faults, and from 20.1 to 21.1 MB without. Only the last fits 190 bytes per deleted sale. Under faults the median gateway grew from 14
+to 15 MB, and with rounds the median shard from 99 to 106 MB; without faults neither moved. These differences were not traced.
+
+**Holes.** The promises were listed afresh again. The statements without a rule are now at the end of `PROMISES.md`.
+
+### Second reading of changed tests
+
+| Change | Finding |
+|-|-|
+| `tests/` from 8f82f9d to 6781ae7 | Two new handover tests, omitted under TSan because they start no thread. Nothing is weaker |
+| Starvation: replies within 6 s instead of 3 s | Weaker: 6 s is the client's timeout. The 3 s bound required more than `docs/guarantees.md`, whose time bounds need CPU time, so the test was wrong. The system does miss the 2 s that `docs/api.md` states without that condition. With 3 s, the 8 runs pass on an idle machine (slowest reply 2.26 s), and 6 fail beside the whole suite and the soak runs (4.34 s) |
+| The reason given for it | Incomplete. Requests do not only wait to be read: in one run the gateways' own histogram had 7,087 claims above 2.1 s, and 10 event batches above 0.52 s |
+| 32 busy processes: no reply bound, and the alarm's bound starts at the recovery | Consistent with the documents, but it hides real misses: replies after up to 4.8 s, and 14 `late_alarm` (2.16 s) in one of 2 histories checked without the exemption |
+| 32 busy processes: no `lost_receipt` | Unjustified, because it is no time bound. The rule applies again and passes |
+| Simulation since 269cdff: the checker | Stricter: no seat after `not_open`, and one excuse for a decode error is gone |
+| Its workload | Weaker for progress: 70% of the clients retry after `not_open`, instead of all. The new rule needs the others |
+| Its data loss | Each earlier kind has a smaller share, which 4,000 further `loss` seeds outweigh. After a recent rollback all combiners and gateways survive and no fault occurs for 1.5 s, so it does not show that one witness suffices |
