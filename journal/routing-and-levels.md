@@ -113,7 +113,19 @@ ms. Every run was valid and had no violation.
 The run with 156 ms was the reason to leave hedging off: the copies add load when there is least room. The second
 level lowered the busiest combiner from 11,000 to 3,000 messages/s, and cost 1.3 cores.
 
+## The default
+
+Hedging after 60 ms is the default, with another trigger than in the tables above: the combiner's silence, not a late answer. A
+late answer can be a shard's or the root's failover, and copies would only lengthen its backlog. The delay grows after late
+echoes ([overload.md](overload.md)). The price is that a combiner which is slow but echoes every 50 ms is no longer avoided.
+
+At 800 gateways a paused combiner's stall fell from 283, 273, 285 to 156, 128, 118, in different sittings. Without a fault, p99 was
+53, 68, 74 with hedging and 50, 59, 94 without. With a killed combiner on a contended host it was 85, 93 and infinite, against 172, 403 and 3,722.
+
 ## Bugs
+
+A restarted combiner stalled claims for 115 to 582 ms under interval pacing. Its links had spent their bursts at the long
+interval of a backup link, and stayed blocked when they became active. Resetting the pacer then gave 30, 27 and 28 ms.
 
 The simulation found two faults of hedging. A child that hedged back and forth during a leader's outage
 filled its combiners with copies, so each parent is now tried at most once a second. And a lower combiner
