@@ -11,12 +11,15 @@ target_link_libraries(cluster_simulation PRIVATE tallytree_combiner tallytree_ga
 
 # The rare paths that the fixed seeds must execute.
 set(required_events
-    claim.closed claim.data_loss claim.key_reused claim.not_open claim.overloaded claim.sold_out claim.unavailable
+    claim.closed claim.data_loss claim.key_reused claim.not_open claim.sold_out claim.unavailable
     claim.voided delete.ok disk.snapshot_installed disk.unsynced_writes_lost drain.completed
     fault.divergence fault.recent_rollback fault.root_rollback mode.peak read.with_gaps read.with_unconfirmed)
 if(NOT TALLYTREE_SANITIZERS)
   add_test(NAME simulation.seeds
            COMMAND cluster_simulation --count 5000 --jobs 4 --require ${required_events})
+  # Only 0.1% of the seeds above offer an overload, and not every overload causes a refusal.
+  add_test(NAME simulation.overload
+           COMMAND cluster_simulation --mode overload --count 8 --jobs 4 --require claim.overloaded)
   # Only 7% of the seeds above lose data, and about 1 in 700 of those makes a shard's keys diverge.
   add_test(NAME simulation.loss COMMAND cluster_simulation --mode loss --count 4000 --jobs 4)
   set_tests_properties(simulation.loss PROPERTIES PROCESSORS 4)
