@@ -62,27 +62,25 @@ def test_init_waits_for_a_healthy_follower(plan_cluster):
         assert "Already initialized" in cluster.run_command("init").stdout
 
 
+def expect_init_refusal_after_disk_loss(cluster, node_ids, expected_error):
+    cluster.kill_nodes(*node_ids)
+    for node_id in node_ids:
+        shutil.rmtree(cluster.get_data_directory(node_id))
+    cluster.start_nodes(*node_ids)
+    result = cluster.run_command("init", check=False)
+    assert result.returncode == 1 and expected_error in result.stderr
+    assert "the group root is not initialized" in cluster.run_command("status", check=False).stdout
+
+
 def test_init_refuses_an_empty_root_beside_initialized_shards(cluster):
     root_nodes = cluster.list_nodes("root")
-    cluster.kill_nodes(*root_nodes)
-    for node_id in root_nodes:
-        shutil.rmtree(cluster.get_data_directory(node_id))
-    cluster.start_nodes(*root_nodes)
-    result = cluster.run_command("init", check=False)
-    assert result.returncode == 1 and "all root replicas are empty" in result.stderr
-    assert "the group root is not initialized" in cluster.run_command("status", check=False).stdout
+    expect_init_refusal_after_disk_loss(cluster, root_nodes, "all root replicas are empty")
 
 
 def test_init_refuses_empty_disks_while_a_node_knows_a_sale(cluster):
     cluster.claim_seat(cluster.create_sale(10), "fan")
     replicas = cluster.list_nodes("root") + cluster.list_nodes("shard")
-    cluster.kill_nodes(*replicas)
-    for node_id in replicas:
-        shutil.rmtree(cluster.get_data_directory(node_id))
-    cluster.start_nodes(*replicas)
-    result = cluster.run_command("init", check=False)
-    assert result.returncode == 1 and "knows a sale" in result.stderr
-    assert "the group root is not initialized" in cluster.run_command("status", check=False).stdout
+    expect_init_refusal_after_disk_loss(cluster, replicas, "knows a sale")
 
 
 def test_status_reports_failures_and_what_is_safe_to_stop(cluster):
