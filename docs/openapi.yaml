@@ -404,13 +404,13 @@ paths:
                   id: {type: string}
                   role: {enum: [root, shard, combiner, gateway]}
                   raft_state: {enum: [leader, follower, candidate, recovering, fenced, null]}
-                  term: {type: [integer, "null"]}
-                  pending_claims: {type: integer}
-                  messages_sent: {type: integer}
-                  messages_received: {type: integer}
-                  bytes_sent: {type: integer}
-                  bytes_received: {type: integer}
-                  peak_messages_per_second: {type: integer}
+                  term: {type: [integer, "null"], format: int64}
+                  pending_claims: {type: integer, format: int64}
+                  messages_sent: {type: integer, format: int64}
+                  messages_received: {type: integer, format: int64}
+                  bytes_sent: {type: integer, format: int64}
+                  bytes_received: {type: integer, format: int64}
+                  peak_messages_per_second: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/traces:
@@ -433,8 +433,8 @@ paths:
                       type: object
                       required: [age_ms, durations_us]
                       properties:
-                        age_ms: {type: integer}
-                        durations_us: {type: array, items: {type: integer}}
+                        age_ms: {type: integer, format: int64}
+                        durations_us: {type: array, items: {type: integer, format: int64}}
         default: {$ref: "#/components/responses/Problem"}
 
   /metrics:
@@ -547,7 +547,7 @@ components:
       required: [sale, sale_id, state, capacity, max_quantity, opens_at, closes_at]
       properties:
         sale: {$ref: "#/components/schemas/SaleName"}
-        sale_id: {type: integer}
+        sale_id: {type: integer, format: int64}
         state: {$ref: "#/components/schemas/State"}
         capacity: {$ref: "#/components/schemas/Capacity"}
         max_quantity: {$ref: "#/components/schemas/Quantity"}
@@ -563,7 +563,7 @@ components:
                  max_quantity, voided, opens_at, closes_at]
       properties:
         sale: {$ref: "#/components/schemas/SaleName"}
-        sale_id: {type: integer}
+        sale_id: {type: integer, format: int64}
         state: {$ref: "#/components/schemas/State"}
         capacity: {$ref: "#/components/schemas/Capacity"}
         count: {$ref: "#/components/schemas/Count", description: granted - gaps.}

@@ -67,6 +67,7 @@ void FinalAudit::check_holds(const SaleHistory& sale) {
   HoldCounts counts;
   for (const Row& row : list_rows({.sale = sale.name, .limit = limit})) {
     ++counts[row.hold.value().status];
+    counts[kVoided] += row.is_voided && row.hold->status != kVoided ? 1 : 0;
     require(is_returned(row.hold->status) || !sale.keys.get_value(row.key).voided.is_known(),
             "the voided key {}/{} keeps seat {}", sale.name, row.key, row.seat);
   }

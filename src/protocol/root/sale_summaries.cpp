@@ -18,7 +18,8 @@ std::vector<SaleSummary> summarize_sales(const RootState& state, std::size_t max
       const SaleRecord& record = *entry->second;
       if (record.state != SaleState::kDeleted &&
           is_in_progress(record.state) == selects_in_progress) {
-        summaries.push_back({record.name, format_sale_state(record.state), record.settings.capacity,
+        summaries.push_back({record.name, format_sale_state(get_seat_state(record)),
+                             record.settings.capacity,
                              state.get_allocations().at(record.id).granted});
       }
     }

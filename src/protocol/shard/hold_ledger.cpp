@@ -28,6 +28,7 @@ HoldLedger::HoldLedger(const Ledger& ledger, Data data) : ledger_(ledger), data_
   }
   for (LedgerIndex index = 0; index < get_length(); ++index) {
     counts_[data_.statuses[index.get_value()]] += is_counted(index) ? 1 : 0;
+    counts_[HoldStatus::kVoided] += is_voided_after_return(index) ? 1 : 0;
     if (const Position* position = find_position(index);
         position != nullptr && position->offered_at != 0) {
       offers_.emplace(position->seat, index);
@@ -63,6 +64,13 @@ void HoldLedger::add_logged_blocks() {
     }
     return range.first_index < get_length();
   });
+}
+
+void HoldLedger::count_voided_key(const KeyRecord& record) {
+  const LedgerIndex end = std::min(record.first_index + record.quantity, get_length());
+  for (LedgerIndex index = record.first_index; index < end; ++index) {
+    counts_[HoldStatus::kVoided] += is_released_or_expired_seat(index) ? 1 : 0;
+  }
 }
 
 std::uint64_t HoldLedger::estimate_size() const {
@@ -101,12 +109,14 @@ HoldCounts HoldLedger::count_prefix(LedgerIndex length, SeatCount last_position)
   HoldCounts counts = counts_;
   for (LedgerIndex index = length; index < get_length(); ++index) {
     counts[data_.statuses[index.get_value()]] -= is_counted(index) ? 1 : 0;
+    counts[HoldStatus::kVoided] -= is_voided_after_return(index) ? 1 : 0;
   }
   for (LedgerIndex end = std::min(length, data_.assigned_length);
        end > get_seat_length() && ledger_.get_number(end - 1) > kPositionBase + last_position;
        --end) {
     if (find_position(end - 1)->offered_at != 0) {
       --counts[data_.statuses[end.get_value() - 1]];
+      counts[HoldStatus::kVoided] -= is_voided_after_return(end - 1) ? 1 : 0;
       ++counts[HoldStatus::kWaiting];
     }
   }
@@ -256,6 +266,15 @@ bool HoldLedger::is_counted(LedgerIndex index) const {
   const Position* position = find_position(index);
   return position == nullptr || position->offered_at != 0 ||
          !is_returned(data_.statuses[index.get_value()]);
+}
+
+bool HoldLedger::is_released_or_expired_seat(LedgerIndex index) const {
+  const HoldStatus status = data_.statuses[index.get_value()];
+  return is_returned(status) && status != HoldStatus::kVoided && is_counted(index);
+}
+
+bool HoldLedger::is_voided_after_return(LedgerIndex index) const {
+  return is_released_or_expired_seat(index) && ledger_.voids.find_index(index, index + 1) == index;
 }
 
 }  // namespace tallytree

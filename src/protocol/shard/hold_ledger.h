@@ -56,6 +56,8 @@ class HoldLedger {
   static void apply_command(Ledger& ledger, ByteView command);
   // Must be called when the ledger's logged_block_length has grown.
   void add_logged_blocks();
+  // Must be called once when the key of `record` enters the ledger's VoidList.
+  void count_voided_key(const KeyRecord& record);
 
   [[nodiscard]] const Data& get_data() const { return data_; }
   [[nodiscard]] std::uint64_t estimate_size() const;
@@ -97,6 +99,9 @@ class HoldLedger {
   void set_status(LedgerIndex index, HoldStatus status);
   // Returns false for an index that returned before it had a seat.
   [[nodiscard]] bool is_counted(LedgerIndex index) const;
+  [[nodiscard]] bool is_released_or_expired_seat(LedgerIndex index) const;
+  // Such an index counts under its status and also as kVoided.
+  [[nodiscard]] bool is_voided_after_return(LedgerIndex index) const;
 
   const Ledger& ledger_;
   Data data_;

@@ -20,6 +20,9 @@ bool Ledger::add_block(const Block& block) {
 
 void Ledger::void_key(ByteView key, std::optional<WallTime> time) {
   const auto record = find_record(key);
+  if (holds && record && !is_voided(key)) {
+    holds->count_voided_key(*record);
+  }
   voids.add_key(key, time,
                 record ? IndexRange{record->first_index, record->quantity} : IndexRange());
 }

@@ -238,7 +238,8 @@ inline constexpr HoldStatusMask kVoidedStatus = 1U << static_cast<unsigned>(Hold
 
 struct HoldCounts {
   // By HoldStatus. kWaiting counts positions. The others count first grants and offered seats, so a
-  // seat counts once for each time that it has returned.
+  // seat counts once for each time that it has returned. kVoided counts every seat of a voided key,
+  // also one that counts as kReleased or kExpired.
   std::array<SeatCount, kHoldStatusNames.size()> counts{};
   SeatCount position_count = 0;
 
