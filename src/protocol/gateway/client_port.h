@@ -132,14 +132,15 @@ class ClientHandler {
   virtual void handle_grant_update() {}
 };
 
-// Every request completes exactly once, within 2 s.
+// Every request completes exactly once, within 2 s of its submission. `start_time` is when the
+// gateway read it. A request that changes state expires in every node kRequestTimeout after that.
 class ClientPort {
  public:
   virtual ~ClientPort() = default;
 
   virtual void submit_claim(RequestToken token, std::string_view sale, std::string_view key,
-                            Quantity quantity, TimePoint now) = 0;
-  virtual void submit_operation(RequestToken token, Operation operation, TimePoint now) = 0;
+                            Quantity quantity, TimePoint start_time) = 0;
+  virtual void submit_operation(RequestToken token, Operation operation, TimePoint start_time) = 0;
   // `is_written` is false only if no client can have received the seat number from this reply. If
   // that is unknown, as after a partial write, the handler makes no call.
   virtual void report_delivery(const Delivery& delivery, bool is_written) = 0;

@@ -42,13 +42,13 @@ void Gateway::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
   if (!uplink_.is_parent(peer)) {
     throw DecodeError("a gateway accepts frames from its parents only");
   }
-  tasks_.set_time(now);
+  tasks_.advance_time(now);
   uplink_.handle_frame(peer, frame, now);
 }
 
 TimePoint Gateway::flush(TimePoint now) {
   route_buffered_claims();
-  tasks_.set_time(now);
+  tasks_.advance_time(now);
   if (!is_draining_) {
     filters_.flush(now);
   }
@@ -79,9 +79,9 @@ NodeStatus Gateway::get_status() const {
 }
 
 void Gateway::submit_claim(RequestToken token, std::string_view sale, std::string_view key,
-                           Quantity quantity, TimePoint now) {
+                           Quantity quantity, TimePoint start_time) {
   ++claims_received_;
-  const ClientClaim claim{token, sale, key, quantity, now};
+  const ClientClaim claim{token, sale, key, quantity, start_time};
   if (!buffered_claims_.try_add_claim(claim)) {
     route_claim(claim);
   } else if (buffered_claims_.is_full()) {
@@ -95,11 +95,11 @@ void Gateway::route_buffered_claims() {
 }
 
 void Gateway::route_claim(const ClientClaim& claim) {
-  const auto& [token, sale, key, quantity, now] = claim;
+  const auto& [token, sale, key, quantity, start_time] = claim;
   const SaleRecord* record = find_sale(sale);
   if (record == nullptr) {
-    tasks_.set_time(now);
-    start_unresolved_claim(tasks_, token, std::string(sale), std::string(key), quantity);
+    start_unresolved_claim(tasks_, token, start_time, std::string(sale), std::string(key),
+                           quantity);
     return;
   }
   if (const auto refusal = find_claim_refusal(*record, quantity)) {
@@ -121,18 +121,19 @@ void Gateway::route_claim(const ClientClaim& claim) {
   request_.clear();
   append_alternative<Request>(request_,
                               ClaimRequest{record->id, quantity, key, record->opening_count});
-  const Origin origin{.link = create_claim_link(now),
+  const Origin origin{.link = create_claim_link(start_time),
                       .lane = lane,
                       .is_traced = tracer_.sample_claim(),
                       .sequence = token};
   if (origin.is_traced) {
     tracer_.start_claim(origin, uplink_.get_next_trace_id(lane));
   }
-  uplink_.submit_request(lane, origin, request_, now);
+  uplink_.submit_request(lane, origin, request_, start_time);
 }
 
-void Gateway::submit_operation(RequestToken token, Operation operation, TimePoint now) {
+void Gateway::submit_operation(RequestToken token, Operation operation, TimePoint start_time) {
   route_buffered_claims();
+  tasks_.advance_time(start_time);
   // Reads can be as frequent as claims, and one of a known sale has a single step.
   const auto* read = std::get_if<ReadSale>(&operation);
   const SaleRecord* record = read == nullptr ? nullptr : find_sale(read->sale);
@@ -141,11 +142,10 @@ void Gateway::submit_operation(RequestToken token, Operation operation, TimePoin
     request_.clear();
     append_alternative<Request>(request_, ReadRequest{record->id});
     uplink_.submit_request(lane, {.link = kReadSource, .lane = lane, .sequence = token}, request_,
-                           now);
+                           tasks_.get_time());
     return;
   }
-  tasks_.set_time(now);
-  start_operation(tasks_, token, operation);
+  start_operation(tasks_, token, start_time, operation);
 }
 
 void Gateway::report_delivery(const Delivery& delivery, bool is_written) {

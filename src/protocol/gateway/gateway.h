@@ -33,8 +33,8 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   [[nodiscard]] const TraceLog* get_trace_log() const override { return &tracer_.get_log(); }
 
   void submit_claim(RequestToken token, std::string_view sale, std::string_view key,
-                    Quantity quantity, TimePoint now) override;
-  void submit_operation(RequestToken token, Operation operation, TimePoint now) override;
+                    Quantity quantity, TimePoint start_time) override;
+  void submit_operation(RequestToken token, Operation operation, TimePoint start_time) override;
   void report_delivery(const Delivery& delivery, bool is_written) override;
   [[nodiscard]] const SaleRecord* find_sale(std::string_view name) const override;
   [[nodiscard]] const GrantTable* find_grants() const override {

@@ -237,14 +237,15 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ListSeats&
 
 }  // namespace
 
-void start_operation(TaskRunner& runner, RequestToken token, const Operation& operation) {
-  const TaskPointer task = runner.start_task(token, false, runner.get_time());
+void start_operation(TaskRunner& runner, RequestToken token, TimePoint start_time,
+                     const Operation& operation) {
+  const TaskPointer task = runner.start_task(token, false, start_time);
   std::visit([&](const auto& alternative) { run_operation(runner, task, alternative); }, operation);
 }
 
-void start_unresolved_claim(TaskRunner& runner, RequestToken token, const std::string& sale,
-                            const std::string& key, Quantity quantity) {
-  const TaskPointer task = runner.start_task(token, true, runner.get_time());
+void start_unresolved_claim(TaskRunner& runner, RequestToken token, TimePoint start_time,
+                            const std::string& sale, const std::string& key, Quantity quantity) {
+  const TaskPointer task = runner.start_task(token, true, start_time);
   use_current_record(runner, task, sale, [&runner, task, key, quantity](const SaleRecord& record) {
     if (const auto refusal = find_claim_refusal(record, quantity)) {
       runner.finish_task(*task, {*refusal});

@@ -7,10 +7,11 @@
 
 namespace tallytree {
 
-void start_operation(TaskRunner& runner, RequestToken token, const Operation& operation);
+void start_operation(TaskRunner& runner, RequestToken token, TimePoint start_time,
+                     const Operation& operation);
 // Starts a claim on a sale that this gateway does not know yet.
-void start_unresolved_claim(TaskRunner& runner, RequestToken token, const std::string& sale,
-                            const std::string& key, Quantity quantity);
+void start_unresolved_claim(TaskRunner& runner, RequestToken token, TimePoint start_time,
+                            const std::string& sale, const std::string& key, Quantity quantity);
 
 // Continues a claim that `group` has answered with kVersionConflict.
 void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time, GroupIndex group,

@@ -9,11 +9,13 @@ namespace tallytree {
 
 TaskPointer TaskRunner::start_task(RequestToken token, bool is_claim, TimePoint start_time) {
   ++unfinished_count_;
+  advance_time(start_time);
   const TimePoint deadline = start_time + kRequestTimeout - uplink_.get_reply_margin();
   const auto position = std::partition_point(
       tasks_.begin(), tasks_.end(),
       [deadline](const TaskPointer& task) { return task->deadline <= deadline; });
-  return *tasks_.insert(position, std::make_shared<Task>(Task{token, is_claim, deadline}));
+  return *tasks_.insert(position,
+                        std::make_shared<Task>(Task{token, is_claim, start_time, deadline}));
 }
 
 void TaskRunner::finish_task(Task& task, const OperationResult& result) {
@@ -33,7 +35,11 @@ void TaskRunner::send_request(const TaskPointer& task, GroupIndex group, const R
   const Origin origin{
       .link = kTaskSource, .lane = get_request_lane(group), .sequence = next_request_number_++};
   answer_steps_.emplace(origin.sequence, std::pair(task, std::move(step)));
-  uplink_.submit_request(origin.lane, origin, encode(request), now_);
+  // A late read has no effect, and newer reads that are merged with it share its deadline.
+  const bool is_read = std::holds_alternative<ReadRequest>(request) ||
+                       std::holds_alternative<SyncRequest>(request) ||
+                       std::holds_alternative<PageRequest>(request);
+  uplink_.submit_request(origin.lane, origin, encode(request), is_read ? now_ : task->start_time);
 }
 
 void TaskRunner::wait_for_directory(const TaskPointer& task, const Answer& answer, Step step) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
@@ -16,6 +17,7 @@ namespace tallytree {
 struct Task {
   RequestToken token = 0;
   bool is_claim = false;
+  TimePoint start_time;
   TimePoint deadline;
   bool is_finished = false;
   // Set by synchronize_directory if the root may have lost the record of a sale.
@@ -35,8 +37,8 @@ class TaskRunner {
   [[nodiscard]] const SaleDirectory& get_directory() const { return uplink_.get_directory(); }
   [[nodiscard]] bool is_idle() const { return unfinished_count_ == 0; }
 
-  // Sets the time of the steps that follow.
-  void set_time(TimePoint now) { now_ = now; }
+  // Sets the time of the steps that follow, unless that is later already.
+  void advance_time(TimePoint time) { now_ = std::max(now_, time); }
   [[nodiscard]] TimePoint get_time() const { return now_; }
   // The task expires kRequestTimeout after `start_time`, less Uplink::get_reply_margin.
   [[nodiscard]] TaskPointer start_task(RequestToken token, bool is_claim, TimePoint start_time);

@@ -10,6 +10,8 @@ namespace {
 constexpr std::size_t kMaxFrameRequestCount = 16'384;
 constexpr std::size_t kMaxFrameRequestSize = std::size_t{768} << 10U;
 constexpr std::size_t kMaxIdleSlotCapacity = 4096;
+// Bounds how much longer than its own deadline a request lives because it shares a RequestRun.
+constexpr Duration kMaxRunDeadlineSpread = kRequestTimeout / 64;
 
 static_assert(kMaxRequestRunCount <= 64, "Slot::unanswered has one bit for each request");
 
@@ -106,7 +108,8 @@ std::size_t RequestLane::append_unsent(Bytes& frame, ParentIndex parent, std::si
     }
     Slot& slot = slots_[send_position_];
     const bool is_whole = slot.unanswered == create_mask(0, slot.count);
-    if (!is_whole || run_count + slot.count > kMaxRequestRunCount) {
+    if (!is_whole || run_count + slot.count > kMaxRequestRunCount ||
+        std::chrono::abs(slot.deadline - slots_[begin].deadline) > kMaxRunDeadlineSpread) {
       close_run();
     }
     if (timed_send_time_ == kNever || slots_[head_].sequence > timed_sequence_) {

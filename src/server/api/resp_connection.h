@@ -30,6 +30,7 @@ class RespConnection final : public ClientConnection {
   struct Command;
 
   ParseProgress parse_request(ByteView input) override;
+  std::size_t release_parser_memory() override { return parser_.release_memory(); }
   // Like Redis, RESP has no half-close: a client that has stopped sending is gone.
   void handle_input_end() override { abandon_replies(); }
   [[nodiscard]] Bytes encode_refusal() const override;

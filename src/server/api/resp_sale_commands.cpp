@@ -269,20 +269,13 @@ void RespConnection::subscribe() {
       return;
     }
   }
-  if (std::all_of(channels.begin(), channels.end(), [this](std::string_view channel) {
+  if (!std::all_of(channels.begin(), channels.end(), [this](std::string_view channel) {
         return channel.starts_with(kAlarmPrefix) &&
                has_alarm_fired(port_, get_channel_sale(channel));
       })) {
-    return add_reply(add_channels(channels));
+    submit_precondition(ResolveSale{}, is_directory_confirmed);
   }
-  submit_exclusive_operation(ResolveSale{std::string(get_channel_sale(get_argument(1)))},
-                             [this, channels = std::move(channels)](const OperationResult& result) {
-                               if (!is_directory_confirmed(result)) {
-                                 finish();
-                                 return Bytes();
-                               }
-                               return add_channels(channels);
-                             });
+  add_reply(add_channels(channels));
 }
 
 // Subscribes to all of the channels or to none, since clients expect one error for the command.

@@ -29,6 +29,7 @@ class Connection final : public ClientConnection {
 
  private:
   ParseProgress parse_request(ByteView input) override;
+  std::size_t release_parser_memory() override { return parser_.release_memory(); }
   void handle_input_end() override;
   [[nodiscard]] Bytes encode_refusal() const override;
   [[nodiscard]] Bytes encode_last_bytes() const override;

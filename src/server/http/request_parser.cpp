@@ -10,6 +10,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <utility>
 
 #include "server/http/request_target.h"
 #include "server/http/request_template.h"
@@ -21,6 +22,8 @@ namespace {
 namespace beast = boost::beast;
 using beast::error_code;
 using Text = beast::string_view;
+
+constexpr std::size_t kMaxIdleStorageSize = 1024;
 
 constexpr Problem kTargetTooLong{414, "too_large", "the request line exceeds 16384 bytes"};
 constexpr Problem kHeaderTooLarge{431, "too_large", "the request header exceeds 16384 bytes"};
@@ -64,6 +67,11 @@ struct RequestStorage {
   std::string authorization;
   std::string idempotency_key;
   Bytes body;
+
+  [[nodiscard]] std::size_t get_capacity() const {
+    return target.capacity() + authorization.capacity() + idempotency_key.capacity() +
+           body.capacity();
+  }
 };
 
 // Beast's parser for one request, with the checks of RFC 9112 that Beast leaves to its user.
@@ -204,6 +212,15 @@ class RequestParser::Implementation {
 
   [[nodiscard]] bool has_partial_request() const { return message_.has_value(); }
 
+  std::size_t release_memory() {
+    if (!message_ && storage_.get_capacity() > kMaxIdleStorageSize) {
+      // Assigning an empty string would keep the capacity.
+      std::exchange(storage_, {});
+      template_.clear();
+    }
+    return storage_.get_capacity();
+  }
+
   Request request;
   Problem problem;
 
@@ -308,6 +325,7 @@ RequestParser::~RequestParser() = default;
 ParseResult RequestParser::parse(ByteView input) { return implementation_->parse(input); }
 bool RequestParser::has_partial_request() const { return implementation_->has_partial_request(); }
 const Request& RequestParser::get_request() const { return implementation_->request; }
+std::size_t RequestParser::release_memory() { return implementation_->release_memory(); }
 const Problem& RequestParser::get_problem() const { return implementation_->problem; }
 
 }  // namespace tallytree::http

@@ -43,6 +43,9 @@ class RequestParser {
   [[nodiscard]] const Request& get_request() const;
   // After kError.
   [[nodiscard]] const Problem& get_problem() const;
+  // Frees the buffers that a large request has left, which invalidates that request. Returns the
+  // size of the remaining ones.
+  std::size_t release_memory();
 
  private:
   class Implementation;

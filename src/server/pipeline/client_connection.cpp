@@ -13,9 +13,6 @@ constexpr Duration kLivenessTimeout = 60s;
 constexpr Duration kInactivityThreshold = 1s;
 // A queued reply's memory in addition to its text.
 constexpr std::size_t kReplyOverheadSize = 256;
-// A parser keeps up to four times the size of the largest request that needs no token.
-constexpr std::size_t kParserSizeFactor = 4;
-constexpr std::size_t kMaxParserSize = std::size_t{80} << 10U;
 
 }  // namespace
 
@@ -79,8 +76,10 @@ void ClientConnection::handle_input() {
   }
   // A finishing connection keeps reading, to notice a client that leaves.
   stream_->consume_input(is_finishing_ ? input.size() : offset);
+  parser_size_ = release_parser_memory();
   if (credential_ == nullptr) {
-    charge_unauthenticated_usage(input.size());
+    // Replies stay charged after they are written, because the kernel may still hold them.
+    stream_->set_handler_memory_size(parser_size_ + unauthenticated_reply_size_);
   }
   update_buffered_size();
 }
@@ -151,6 +150,18 @@ void ClientConnection::submit_exclusive_operation(Operation operation, Operation
   submit_operation(std::move(operation), std::move(encoder));
 }
 
+void ClientConnection::submit_precondition(Operation operation,
+                                           bool (*is_success)(const OperationResult&)) {
+  submit_operation(std::move(operation),
+                   [this, is_success, id = replies_.get_next_id()](const OperationResult& result) {
+                     if (!is_success(result)) {
+                       sender_.end_output_at(id);
+                       finish();
+                     }
+                     return Bytes();
+                   });
+}
+
 void ClientConnection::process_replies() {
   if (!stream_ || is_output_ended_) {
     return;
@@ -193,19 +204,11 @@ void ClientConnection::handle_write() {
 }
 
 void ClientConnection::update_buffered_size() {
-  const std::size_t size =
-      stream_ && credential_
-          ? stream_->get_input().size() + stream_->get_unwritten_size() + replies_.get_text_size()
-          : 0;
+  const std::size_t size = stream_ && credential_
+                               ? stream_->get_input().size() + parser_size_ +
+                                     stream_->get_unwritten_size() + replies_.get_text_size()
+                               : 0;
   server_.replace_buffered_size(std::exchange(buffered_size_, size), size);
-}
-
-// Replies stay charged after they are written, because the kernel may still hold them.
-void ClientConnection::charge_unauthenticated_usage(std::size_t input_size) {
-  unauthenticated_input_size_ += input_size;
-  stream_->set_handler_memory_size(
-      std::min(kParserSizeFactor * unauthenticated_input_size_, kMaxParserSize) +
-      unauthenticated_reply_size_);
 }
 
 void ClientConnection::release_memory() {

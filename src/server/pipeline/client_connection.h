@@ -32,6 +32,9 @@ class ClientConnection : private net::StreamHandler {
   void submit_operation(Operation operation, OperationEncoder encoder);
   // Parses no further request until `operation` completes. For a reply that can be large.
   void submit_exclusive_operation(Operation operation, OperationEncoder encoder);
+  // Delays the replies that are added later until `operation` completes. Unless `is_success`
+  // accepts its result, the connection closes without them.
+  void submit_precondition(Operation operation, bool (*is_success)(const OperationResult&));
   // Discards further input, and closes the connection once the queued replies are written.
   void finish();
 
@@ -54,6 +57,9 @@ class ClientConnection : private net::StreamHandler {
 
   // Handles at most one request. `input` is not empty and starts at the first unconsumed byte.
   virtual ParseProgress parse_request(ByteView input) = 0;
+  // Frees what large requests have left in the parser. Returns the size of what it must keep of a
+  // partial request.
+  virtual std::size_t release_parser_memory() = 0;
   // Returns the reply for a connection above ClientLimits::max_connection_count.
   [[nodiscard]] virtual Bytes encode_refusal() const = 0;
   // Returns what to write after the last reply of a finished connection.
@@ -88,7 +94,6 @@ class ClientConnection : private net::StreamHandler {
   void end_refusal_pause();
   void process_replies();
   void update_buffered_size();
-  void charge_unauthenticated_usage(std::size_t input_size);
 
   // For ClientServer.
   // See RefusalLimiter.
@@ -122,9 +127,10 @@ class ClientConnection : private net::StreamHandler {
   std::optional<ReplyId> exclusive_operation_id_;
   // kNever while the connection has a valid token.
   TimePoint authentication_deadline_;
-  // Totals before the first valid token.
-  std::size_t unauthenticated_input_size_ = 0;
+  // The total before the first valid token.
   std::size_t unauthenticated_reply_size_ = 0;
+  // The last result of release_parser_memory.
+  std::size_t parser_size_ = 0;
   // This connection's share of ClientServer::buffered_size_.
   std::size_t buffered_size_ = 0;
   // Set once the TLS handshake, if any, is complete.

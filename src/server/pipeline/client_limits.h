@@ -4,6 +4,7 @@
 
 #include "base/time.h"
 #include "io/net/resource_limits.h"
+#include "protocol/wire/timing.h"
 
 namespace tallytree {
 
@@ -37,7 +38,7 @@ struct ClientLimits {
   // For a TLS handshake, an incomplete request, and output that the client does not read.
   Duration stall_timeout = 10s;
   // From the arrival of a request that is held behind another.
-  Duration request_timeout = 2s;
+  Duration request_timeout = kRequestTimeout;
   Duration timeout_check_interval = 1s;
 };
 

@@ -29,6 +29,9 @@ void ReplySender::send_replies(net::Stream& stream, const ReplyEditor& edit_last
   Bytes& output = stream.get_output();
   const std::uint64_t base_offset = stream.get_appended_size() - output.size();
   while (replies_.is_head_complete() && base_offset + output.size() < end_limit) {
+    if (replies_.get_first_id() == end_id_) {
+      return discard_replies();
+    }
     const bool has_seats = replies_.get_head().has_seats();
     const Delivery delivery = replies_.get_head().result.delivery;
     const std::size_t begin_index = output.size();
@@ -46,8 +49,14 @@ void ReplySender::send_replies(net::Stream& stream, const ReplyEditor& edit_last
   }
 }
 
+void ReplySender::end_output_at(ReplyId id) {
+  const ReplyId first_id = replies_.get_first_id();
+  end_id_ = first_id + std::min(id - first_id, end_id_.value_or(id) - first_id);
+}
+
 void ReplySender::send_replies_without_seats(net::Stream& stream) {
-  while (replies_.is_head_complete() && !replies_.get_head().has_seats()) {
+  while (replies_.is_head_complete() && !replies_.get_head().has_seats() &&
+         replies_.get_first_id() != end_id_) {
     replies_.move_head(stream.get_output());
     --context_.in_flight_count;
   }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 
 #include "io/net/stream.h"
 #include "server/pipeline/client_context.h"
@@ -23,6 +24,8 @@ class ReplySender {
   // Stops at ClientLimits::max_output_size, and has no effect during a probe. `edit_last_reply`,
   // unless empty, is applied to the reply that empties the queue.
   void send_replies(net::Stream& stream, const ReplyEditor& edit_last_reply);
+  // Discards the queued reply `id` and all later ones, once the earlier ones are sent.
+  void end_output_at(ReplyId id);
   // Sends the complete replies before the first that has seats, and discards the rest.
   void send_replies_without_seats(net::Stream& stream);
   // Holds queued claims' replies if the client has closed both directions. To find out, writes
@@ -46,6 +49,7 @@ class ReplySender {
   ReplyQueue& replies_;
   net::DeferredTask& reply_task_;
   DeliveryReporter deliveries_;
+  std::optional<ReplyId> end_id_;
 
   // Null unless a probe is unanswered.
   const net::Stream* probed_stream_ = nullptr;

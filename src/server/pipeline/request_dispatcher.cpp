@@ -54,7 +54,8 @@ void RequestDispatcher::submit_operation(Operation operation, OperationEncoder e
 void RequestDispatcher::release_held_requests() {
   while (auto ready = operation_order_.take_ready_operation()) {
     context_.port->submit_operation(create_request_token(connection_id_, ready->id),
-                                    std::move(ready->operation), context_.loop.get_now());
+                                    std::move(ready->operation),
+                                    replies_.find_pending(ready->id)->arrival_time);
   }
   release_held_claims();
 }
@@ -71,7 +72,7 @@ void RequestDispatcher::release_held_claims() {
     const ByteView key = held_claim_bytes_.take(claim.key_size);
     if (is_pending) {
       context_.port->submit_claim(create_request_token(connection_id_, claim.id), sale, key,
-                                  claim.quantity, context_.loop.get_now());
+                                  claim.quantity, replies_.find_pending(claim.id)->arrival_time);
     }
   }
 }
@@ -89,7 +90,7 @@ void RequestDispatcher::start_hold_timeout(ReplyId id) {
   }
 }
 
-// The port's timeout starts only at the release, so the timeout from arrival is enforced here.
+// The port completes requests in the order of their submission, which can be late for a held one.
 void RequestDispatcher::expire_held_requests() {
   const TimePoint now = context_.loop.get_now();
   for (ReplyId id = replies_.get_first_id(); id != replies_.get_next_id(); ++id) {

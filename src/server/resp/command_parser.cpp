@@ -10,6 +10,7 @@ constexpr std::size_t kMaxLengthDigitCount = 10;
 constexpr std::size_t kClaimArgumentCount = 3;
 // Enough for a claim with the longest sale name.
 constexpr std::size_t kMaxPrefixSize = 128;
+constexpr std::size_t kMaxIdleBufferSize = 512;
 constexpr std::string_view kTooLargeError = "command is too large";
 
 bool is_space(char character) { return character == ' ' || character == '\t' || character == '\r'; }
@@ -79,6 +80,17 @@ ParseStatus CommandParser::parse(ByteView input, std::size_t max_size) {
   return status;
 }
 
+std::size_t CommandParser::release_memory() {
+  if (offset_ == 0 && arguments_.capacity() * sizeof(Argument) > kMaxIdleBufferSize) {
+    arguments_ = std::vector<Argument>();
+    previous_prefix_.clear();
+  }
+  if (inline_bytes_.capacity() > kMaxIdleBufferSize) {
+    Bytes().swap(inline_bytes_);
+  }
+  return arguments_.capacity() * sizeof(Argument) + inline_bytes_.capacity();
+}
+
 // One client's claims mostly differ only in the bytes of the key. The arguments then have the same
 // offsets and sizes as in the previous command.
 inline bool CommandParser::has_previous_layout(ByteView input) const {
@@ -116,6 +128,7 @@ ParseStatus CommandParser::parse_array(ByteView input, std::size_t max_size) {
       return set_error("too many arguments");
     }
     arguments_.clear();
+    arguments_.reserve(std::min(expected_argument_count_, input.size() / sizeof(Argument)));
   }
   while (arguments_.size() < expected_argument_count_) {
     if (offset_ == input.size()) {

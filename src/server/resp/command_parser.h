@@ -32,6 +32,9 @@ class CommandParser {
     return {base_ + arguments_[index].offset, arguments_[index].size};
   }
   [[nodiscard]] std::string_view get_error() const { return error_; }
+  // Frees the buffers that a large command has left, which invalidates its arguments. Returns the
+  // size of the remaining ones.
+  std::size_t release_memory();
 
  private:
   struct Argument {

@@ -155,6 +155,17 @@ TEST_F(RespApiTest, ClosesASubscriptionThatTheRootDoesNotConfirm) {
   EXPECT_EQ(client.receive_until_closed(), "");
 }
 
+TEST_F(RespApiTest, ConfirmsPipelinedSubscriptionsConcurrentlyUpToTheFirstFailure) {
+  TestClient client = connect_resp();
+  client.send_bytes("SUBSCRIBE soldout:show\nSUBSCRIBE soldout:b\nSUBSCRIBE soldout:c\n");
+  complete_operation(2, {Status::kUnknownSale});
+  complete_operation(1, {Status::kUnavailable});
+  run_loop();
+  EXPECT_EQ(client.receive_available(), "");
+  complete_operation(0, {Status::kUnknownSale});
+  EXPECT_EQ(client.receive_until_closed(), kSubscribed);
+}
+
 TEST_F(RespApiTest, AcceptsTenThousandChannels) {
   TestClient client = connect_resp();
   client.send_bytes(encode_subscription(0, 10'000) + encode_subscription(10'000, 1));

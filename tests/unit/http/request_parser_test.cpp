@@ -176,5 +176,16 @@ TEST(RequestParserTest, DerivesPersistenceFromVersionAndConnectionHeader) {
             Persistence::kKeepAlive);
 }
 
+TEST(RequestParserMemoryTest, KeepsALargeRequestOnlyWhileItIsIncomplete) {
+  RequestParser parser;
+  const Bytes header =
+      "POST /" + Bytes(10'000, 'a') + " HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\n";
+  ASSERT_EQ(parser.parse(header).status, ParseStatus::kIncomplete);
+  EXPECT_GT(parser.release_memory(), 10'000);
+  ASSERT_EQ(parser.parse("{}").status, ParseStatus::kComplete);
+  EXPECT_EQ(parser.get_request().path.size(), 10'001);
+  EXPECT_LT(parser.release_memory(), 1024);
+}
+
 }  // namespace
 }  // namespace tallytree::http

@@ -197,6 +197,13 @@ TEST_F(RequestLaneTest, SplitsABlockAmongRunsWithOneCallEach) {
   EXPECT_EQ(lane.get_pending_count(), 0);
 }
 
+TEST_F(RequestLaneTest, AnOlderRequestDoesNotGetTheDeadlineOfItsRun) {
+  submit(0, ClaimRequest{1, 1, "new"}, TimePoint(1s));
+  submit(1, ClaimRequest{1, 1, "old"});
+  EXPECT_THAT(send_frame(0, TimePoint(1s)), ElementsAre(Pair(0, 1), Pair(1, 1)));
+  EXPECT_EQ(remaining_ms, (kRequestTimeout - 1s) / 1ms);
+}
+
 TEST_F(RequestLaneTest, SendsTheRemainingTimeAndNoRunThatHasTooLittle) {
   submit_run(0, 2, 600ms);
   submit_run(10, 1, 900ms);
