@@ -151,35 +151,48 @@ export function claimSeats(order, quantity = 1) {
 }
 
 /**
- * Replace this with a call to your payment provider.
+ * Replace this with a call to your provider. Returns false if it declines the payment.
+ * A crash can repeat any action, so the payment id must be the provider's idempotency key.
+ * "cancel" ends an authorization, refunds a capture, and has no effect without either.
+ * @param {"authorize" | "capture" | "cancel"} action
  * @param {Order} order
  * @returns {boolean}
  */
-function authorizePayment(order) {
+function callPaymentProvider(action, order) {
+  console.error(`${action} ${order.sale}/${order.key}`);
   return !order.key.startsWith("unpaid");
 }
 
 /**
- * Returns the order's seat, or why it has none. Call it again once a position is offered.
+ * Returns the order's seat, or why it has none.
+ * Call it again after a crash at any step, or once the order's position is offered.
  * @param {Order} order
  * @returns {Promise<string>}
  */
 export async function checkOutOrder(order) {
   const keyPath = `/${encodeURIComponent(order.key)}`;
   let claim = await claimSeats(order);
-  if (claim.position) {
+  if (claim.position || claim.expires_at) {
+    // A repeated claim gets its first reply, so only a lookup has the current status.
     claim = await callApi(order, keyPath);
-    if (claim.status === "waiting") {
-      return `position ${claim.position}`;
-    }
   }
-  if (claim.expires_at && (claim.status ?? "offered") === "offered") {
-    claim = authorizePayment(order)
+  if (claim.status === "held" || claim.status === "offered") {
+    claim = callPaymentProvider("authorize", order)
       ? await callApi(order, `${keyPath}/confirm`, { expires_at: claim.expires_at })
       : await callApi(order, `${keyPath}/release`, {});
   }
-  if (claim.code || (claim.status ?? "confirmed") !== "confirmed") {
-    return String(claim.code ?? claim.status);
+  const status = String(claim.code ?? claim.status ?? "confirmed");
+  if (status === "waiting") {
+    return `position ${claim.position}`;
+  }
+  if (["released", "expired", "voided"].includes(status)) {
+    callPaymentProvider("cancel", order);
+  }
+  if (status !== "confirmed") {
+    return status;
+  }
+  if (claim.expires_at) {
+    callPaymentProvider("capture", order);
   }
   return String(claim.seat ?? claim.seats?.[0]);
 }

@@ -134,23 +134,37 @@ class Order:
             max_delay = min(2 * max_delay, 1.0)
 
 
-def authorize_payment(order: Order) -> bool:
-    """Replace this with a call to your payment provider."""
+def call_payment_provider(action: str, order: Order) -> bool:
+    """Replace this with a call to your provider. Returns False if it declines the payment.
+
+    A crash can repeat any action, so the payment id must be the provider's idempotency key.
+    "cancel" ends an authorization, refunds a capture, and has no effect without either.
+    """
+    print(action, f"{order.sale}/{order.key}", file=sys.stderr)
     return not order.key.startswith("unpaid")
 
 
 def check_out_order(order: Order) -> str:
-    """Returns the order's seat, or why it has none. Call it again once a position is offered."""
+    """Returns the order's seat, or why it has none.
+
+    Call it again after a crash at any step, or once the order's position is offered.
+    """
     claim = order.claim_seats()
-    if "position" in claim:
+    if "position" in claim or "expires_at" in claim:
+        # A repeated claim gets its first reply, so only a lookup has the current status.
         claim = order.look_up_claim()
-        if claim["status"] == "waiting":
-            return f"position {claim['position']}"
-    if claim.get("expires_at") and claim.get("status") in (None, "offered"):
-        is_paid = authorize_payment(order)
-        claim = order.confirm_seats(claim["expires_at"]) if is_paid else order.release_seats()
-    if "code" in claim or claim.get("status", "confirmed") != "confirmed":
-        return str(claim.get("code", claim["status"]))
+    if claim.get("status") in ("held", "offered"):
+        is_authorized = call_payment_provider("authorize", order)
+        claim = order.confirm_seats(claim["expires_at"]) if is_authorized else order.release_seats()
+    status = claim.get("code") or claim.get("status", "confirmed")
+    if status == "waiting":
+        return f"position {claim['position']}"
+    if status in ("released", "expired", "voided"):
+        call_payment_provider("cancel", order)
+    if status != "confirmed":
+        return str(status)
+    if claim.get("expires_at"):
+        call_payment_provider("capture", order)
     return str(claim["seat"] or claim["seats"][0])
 
 
