@@ -509,8 +509,8 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
     Problem:
       description: >-
-        400 invalid_request, 401 unauthorized, 403 forbidden, 413, 414 or 431 too_large, 429 overloaded,
-        500 data_loss or 503 unavailable.
+        400 invalid_request, 401 unauthorized, 403 forbidden, 412 precondition_failed, 413, 414 or 431
+        too_large, 429 overloaded, 500 data_loss or 503 unavailable.
       headers:
         Retry-After:
           description: Present with status 429 and 503.
@@ -652,7 +652,7 @@ components:
           enum: [invalid_request, unauthorized, forbidden, not_found, unknown_sale, no_seat,
                  method_not_allowed, not_open, sale_exists, invalid_state, too_many_sales, sold_out,
                  closed, voided, too_large, key_reused, overloaded, data_loss, unavailable,
-                 released, expired, confirmed, hold_mismatch, no_holds]
+                 released, expired, confirmed, hold_mismatch, no_holds, precondition_failed]
         detail: {type: string}
         final: {type: boolean, description: With no_seat; true if the key can never get a seat.}
         state:

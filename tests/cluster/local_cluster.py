@@ -175,7 +175,7 @@ class Cluster:
             connection.request(method, path, None if body is None else json.dumps(body), headers)
             response = connection.getresponse()
             text = response.read().decode()
-            is_json = "json" in response.getheader("Content-Type", "")
+            is_json = method != "HEAD" and "json" in response.getheader("Content-Type", "")
             return Response(response.status, json.loads(text) if is_json else text,
                             response.headers)
         finally:

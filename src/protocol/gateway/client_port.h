@@ -40,11 +40,18 @@ struct ClaimResult {
   std::uint32_t hold_seconds = 0;
 };
 
+enum class SaleExistence : std::uint8_t {
+  kOptional,
+  kRequired,   // A sale that does not exist gets kUnknownSale.
+  kForbidden,  // A sale that exists keeps its settings, even if it is scheduled.
+};
+
 // `actor` is the name of the admin token, for the audit log.
 struct CreateSale {  // kCreated or kOk, with a SaleRecord.
   std::string sale;
   SaleSettings settings;
   std::string actor;
+  SaleExistence existence = SaleExistence::kOptional;
 };
 struct EditSale {  // kOk, with a SaleRecord.
   std::string sale;

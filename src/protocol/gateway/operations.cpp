@@ -124,15 +124,35 @@ void finish_with_record(TaskRunner& runner, const TaskPointer& task, const std::
                                               : OperationResult{status, *record});
 }
 
-void run_operation(TaskRunner& runner, const TaskPointer& task, const CreateSale& operation) {
+void send_creation(TaskRunner& runner, const TaskPointer& task, const CreateSale& operation) {
   const SaleRecord* record = runner.get_directory().find_by_name(operation.sale);
-  const std::uint64_t version = record == nullptr ? 0 : record->version;
+  // With version 0, the root changes no existing sale.
+  const bool may_replace = operation.existence != SaleExistence::kForbidden;
+  const std::uint64_t version = record == nullptr || !may_replace ? 0 : record->version;
   send_admin_request(
       runner, task, CreateRequest{operation.sale, operation.settings, version, operation.actor},
-      [&runner, task, operation] { run_operation(runner, task, operation); },
+      [&runner, task, operation, may_replace] {
+        if (may_replace) {
+          send_creation(runner, task, operation);
+        } else {
+          runner.finish_task(*task,
+                             {Status::kSaleExists, SaleConflict{.state = SaleState::kScheduled}});
+        }
+      },
       [&runner, task, sale = operation.sale](Status status) {
         finish_with_record(runner, task, sale, status);
       });
+}
+
+void run_operation(TaskRunner& runner, const TaskPointer& task, const CreateSale& operation) {
+  if (operation.existence != SaleExistence::kRequired) {
+    return send_creation(runner, task, operation);
+  }
+  // A name is never reused, so a deletion after this check cannot make the request create a sale.
+  use_any_record(runner, task, operation.sale,
+                 [&runner, task, operation](const SaleRecord& /*record*/) {
+                   send_creation(runner, task, operation);
+                 });
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const EditSale& operation) {

@@ -39,8 +39,15 @@ struct StreamOptions {
   bool is_http_1_0 = false;
 };
 
-Bytes encode_head_response(const StreamOptions& options) {
-  return http::encode_event_stream_header(!options.is_http_1_0, options.style.persistence);
+// Returns the response to a request that starts no stream: HEAD, or a false precondition.
+std::optional<Bytes> encode_streamless_response(const StreamOptions& options) {
+  if (options.style.precondition != http::PreconditionResult::kTrue) {
+    return http::encode_response({}, options.style);
+  }
+  if (options.style.is_head) {
+    return http::encode_event_stream_header(!options.is_http_1_0, options.style.persistence);
+  }
+  return std::nullopt;
 }
 
 Bytes encode_subscription_refusal(const StreamOptions& options) {
@@ -58,8 +65,8 @@ void finish_if_revoked(http::Connection& connection) {
 // Returns the start of the response.
 Bytes begin_stream(const SaleRecord& record, const StreamOptions& options,
                    http::Connection& connection, EventHub& events) {
-  if (options.style.is_head) {
-    return encode_head_response(options);
+  if (auto response = encode_streamless_response(options)) {
+    return *std::move(response);
   }
   SaleWatcher watcher(record);
   const Bytes first_events = fmt::format(
@@ -124,8 +131,8 @@ void serve_live_feed(const http::Request& request, http::Connection& connection,
         if (result.status != Status::kOk) {
           return http::encode_response(create_error_response(result.status), options.style);
         }
-        if (options.style.is_head) {
-          return encode_head_response(options);
+        if (auto response = encode_streamless_response(options)) {
+          return *std::move(response);
         }
         if (!events.confirm_feed(feed, std::get<std::vector<SaleRecord>>(result.value))) {
           return encode_subscription_refusal(options);

@@ -58,11 +58,45 @@ void read_sale(const Request& request, Connection& connection) {
   connection.submit_operation(ReadSale{sale}, create_reading_encoder(request, sale));
 }
 
+bool is_precondition_false(SaleExistence existence, const OperationResult& result) {
+  if (existence != SaleExistence::kForbidden) {
+    return result.status == Status::kUnknownSale;
+  }
+  const auto* conflict = std::get_if<SaleConflict>(&result.value);
+  return result.status == Status::kOk ||
+         (result.status == Status::kSaleExists &&
+          (conflict == nullptr || conflict->state != SaleState::kDeleted));
+}
+
+// Answers 412, or 404 if the sale does not exist (RFC 9110, section 13.2.1).
+void refuse_conditional_change(Request request, Connection& connection) {
+  request.style.precondition = http::PreconditionResult::kIfMatchFalse;
+  connection.submit_operation(ResolveSale{std::string(get_sale_name(request))},
+                              create_sale_encoder(request));
+}
+
 void create_sale(const Request& request, Connection& connection) {
   const std::string sale(get_sale_name(request));
   const SaleSettings settings = parse_settings_body(request.body);
-  connection.submit_operation(CreateSale{sale, settings, request.credential->get_name()},
-                              create_sale_encoder(request));
+  const bool may_replace = request.preconditions.is_true(true);
+  const bool may_create = request.preconditions.is_true(false);
+  if (!may_replace && !may_create) {
+    connection.add_response(http::create_problem_response(http::kPreconditionFailed),
+                            request.style);
+    return;
+  }
+  const SaleExistence existence = !may_create   ? SaleExistence::kRequired
+                                  : may_replace ? SaleExistence::kOptional
+                                                : SaleExistence::kForbidden;
+  connection.submit_operation(
+      CreateSale{sale, settings, request.credential->get_name(), existence},
+      [existence, style = request.style,
+       encode_sale = create_sale_encoder(request)](const OperationResult& result) {
+        return is_precondition_false(existence, result)
+                   ? http::encode_response(http::create_problem_response(http::kPreconditionFailed),
+                                           style)
+                   : encode_sale(result);
+      });
 }
 
 void edit_sale(const Request& request, Connection& connection) {
@@ -70,6 +104,9 @@ void edit_sale(const Request& request, Connection& connection) {
   const SaleEdit edit = parse_edit_body(request.body);
   if (edit == SaleEdit()) {
     throw InvalidRequest("the body must be a JSON object with at least one setting to change");
+  }
+  if (!request.preconditions.is_true(true)) {
+    return refuse_conditional_change(request, connection);
   }
   connection.submit_operation(EditSale{sale, edit, request.credential->get_name()},
                               create_sale_encoder(request));
@@ -79,6 +116,9 @@ template <SaleAction kAction>
 void control_sale(const Request& request, Connection& connection) {
   const std::string sale(get_sale_name(request));
   check_empty_body(request.body);
+  if (kAction == SaleAction::kDelete && !request.preconditions.is_true(true)) {
+    return refuse_conditional_change(request, connection);
+  }
   connection.submit_operation(ControlSale{sale, kAction, request.credential->get_name()},
                               kAction != SaleAction::kDelete
                                   ? create_reading_encoder(request, sale)

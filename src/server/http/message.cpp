@@ -13,10 +13,11 @@ namespace {
 constexpr ByteView kCloseHeader = "Connection: close\r\n";
 
 std::string_view get_reason_phrase(int status) {
-  constexpr std::array<std::pair<int, std::string_view>, 19> kPhrases = {{
+  constexpr std::array<std::pair<int, std::string_view>, 21> kPhrases = {{
       {200, "OK"},
       {201, "Created"},
       {202, "Accepted"},
+      {304, "Not Modified"},
       {400, "Bad Request"},
       {401, "Unauthorized"},
       {403, "Forbidden"},
@@ -24,6 +25,7 @@ std::string_view get_reason_phrase(int status) {
       {405, "Method Not Allowed"},
       {409, "Conflict"},
       {410, "Gone"},
+      {412, "Precondition Failed"},
       {413, "Content Too Large"},
       {414, "URI Too Long"},
       {417, "Expectation Failed"},
@@ -118,6 +120,13 @@ Bytes encode_response_end(const Response& response) {
 Bytes encode_response(const Response& response, ResponseStyle style) {
   constexpr std::size_t kTypicalHeaderSize = 160;
   Bytes output;
+  if (style.precondition != PreconditionResult::kTrue && response.status / 100 == 2) {
+    if (style.precondition == PreconditionResult::kIfMatchFalse) {
+      return encode_response(create_problem_response(kPreconditionFailed), style);
+    }
+    append_response_start(304, style.persistence, output);
+    return output + "\r\n";
+  }
   output.reserve(kTypicalHeaderSize + response.body.size());
   append_response_start(response.status, style.persistence, output);
   output.append(format_remaining_headers(response));

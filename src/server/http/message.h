@@ -8,6 +8,7 @@
 
 #include "base/bytes.h"
 #include "server/auth/token_store.h"
+#include "server/http/preconditions.h"
 
 namespace tallytree::http {
 
@@ -20,6 +21,8 @@ enum class Persistence : std::uint8_t { kImplicit, kKeepAlive, kClose };
 struct ResponseStyle {
   Persistence persistence = Persistence::kImplicit;
   bool is_head = false;
+  // Unless it is kTrue, encode_response replaces a 2xx response by 412 or 304.
+  PreconditionResult precondition = PreconditionResult::kTrue;
 };
 
 // The views are valid only during the handler's call.
@@ -32,6 +35,7 @@ struct Request {
   std::string_view query;
   std::string_view authorization;
   std::optional<std::string_view> idempotency_key;
+  Preconditions preconditions;
   ByteView body;
   // The percent-decoded segments that match the placeholders of the route's pattern.
   std::array<std::string_view, 2> path_parameters;
@@ -60,6 +64,10 @@ struct Problem {
   // With status 429 or 503; at most 1,000.
   int retry_after_ms = kMinRetryAfterMs;
 };
+
+inline constexpr Problem kPreconditionFailed{
+    412, "precondition_failed",
+    "If-Match or If-None-Match is false; no resource has an entity tag"};
 
 // Adds Retry-After and retry_after_ms to status 429 and 503, and WWW-Authenticate to 401.
 [[nodiscard]] Response create_problem_response(const Problem& problem);

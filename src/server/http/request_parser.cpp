@@ -103,6 +103,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
     if (idempotency_key_count_ != 0) {
       request.idempotency_key = storage_.idempotency_key;
     }
+    request.preconditions = preconditions_;
     request.body = storage_.body;
     return request;
   }
@@ -146,6 +147,10 @@ class MessageParser final : public beast::http::basic_parser<true> {
     } else if (field == beast::http::field::authorization) {
       ++authorization_count_;
       storage_.authorization.assign(value.data(), value.size());
+    } else if (field == beast::http::field::if_match) {
+      add_field_line(value, preconditions_.if_match);
+    } else if (field == beast::http::field::if_none_match) {
+      add_field_line(value, preconditions_.if_none_match);
     } else if (field == beast::http::field::expect) {
       expects_continue_ = equals_ignoring_case(value, "100-continue");
     } else if (field == beast::http::field::transfer_encoding) {
@@ -189,6 +194,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
   beast::http::verb verb_ = beast::http::verb::unknown;
   bool is_http_1_0_ = false;
   bool expects_continue_ = false;
+  Preconditions preconditions_;
   int host_count_ = 0;
   int authorization_count_ = 0;
   int idempotency_key_count_ = 0;

@@ -110,6 +110,12 @@ void Server::call_route(const Route& route, Request& request, Connection& connec
       parameter = decoded_parameters_[index];
     }
   }
+  if (request.method == Method::kGet) {
+    request.style.precondition = request.preconditions.get_result(true);
+  } else if (request.method == Method::kPost && !request.preconditions.is_true(false)) {
+    // No path with a POST route has a representation.
+    return refuse_request(kPreconditionFailed);
+  }
   route.handler(request, connection);
 }
 

@@ -25,7 +25,8 @@ class Server {
   Server(ClientServer& clients, const TokenStore& tokens) : clients_(clients), tokens_(tokens) {}
 
   // `pattern` is a path with up to two placeholder segments, such as "/v1/sales/{sale}". A kGet
-  // route also serves HEAD. No path may match two routes of one method.
+  // route also serves HEAD. No path may match two routes of one method. The handler of a method
+  // other than kGet and kPost must evaluate Request::preconditions.
   void add_route(Method method, std::string_view pattern, Access access, Handler handler);
   void add_async_route(Method method, std::string_view pattern, Access access,
                        AsyncHandler handler);

@@ -279,7 +279,8 @@ bool ClientConnection::is_idle_for(Duration duration) const {
 }
 
 void ClientConnection::begin_drain() {
-  if (stream_ && (!is_open_ || is_idle_for(kInactivityThreshold))) {
+  if (stream_ &&
+      (!is_open_ || (is_idle_for(kInactivityThreshold) && encode_last_bytes().empty()))) {
     close();
   } else {
     finish();
