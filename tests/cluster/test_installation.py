@@ -78,6 +78,15 @@ def test_cpu_below_the_instruction_set_is_named(model, exit_code, cause):
     assert cause in result.stderr
 
 
+def test_node_runs_on_a_cpu_whose_avx_registers_are_disabled(cluster):
+    if platform.machine() != "x86_64":
+        pytest.skip("only x86-64 builds select an instruction set")
+    cluster.command_prefix = ["qemu-x86_64", "-cpu", "Haswell,-xsave"]
+    for node_id in ("gateway-0", "root-0"):
+        cluster.restart_node(node_id)
+    assert cluster.claim_seats(cluster.create_sale(1), ["key"]) == {"key": 1}
+
+
 @pytest.mark.usefixtures("require_namespaces")
 def test_host_name_that_resolves_to_loopback_is_named(tmp_path):
     (tmp_path / "hosts").write_text("127.0.1.1 one\n192.0.2.2 two\n192.0.2.3 three\n")

@@ -29,7 +29,14 @@ Functions select_functions() {
     return functions;
   }
   if (IMB_MGR* manager = alloc_mb_mgr(0)) {
-    init_mb_mgr_auto(manager, nullptr);
+    // init_mb_mgr_auto reads only CPUID. __builtin_cpu_supports also checks that the operating
+    // system has enabled the registers.
+    if (__builtin_cpu_supports("avx512f") ||
+        (__builtin_cpu_supports("avx") && (imb_get_feature_flags() & IMB_FEATURE_AVX512F) == 0)) {
+      init_mb_mgr_auto(manager, nullptr);
+    } else {
+      init_mb_mgr_sse(manager);
+    }
     if (imb_get_errno(manager) == 0) {
       functions = {manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
     }

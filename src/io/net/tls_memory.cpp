@@ -3,6 +3,8 @@
 #include <malloc.h>
 #include <openssl/crypto.h>
 
+#include <algorithm>
+#include <cstring>
 #include <utility>
 
 #include "base/invariant.h"
@@ -36,12 +38,23 @@ struct TlsAllocator {
     return is_allowed(size) ? record_block(malloc(size), 1) : nullptr;
   }
 
-  static void* resize_block(void* block, std::size_t size, const char* /*file*/, int /*line*/) {
-    return is_allowed(size) ? record_block(realloc(record_block(block, -1), size), 1) : nullptr;
+  static void* resize_block(void* block, std::size_t size, const char* file, int line) {
+    void* new_block = size == 0 ? nullptr : allocate_block(size, file, line);
+    if (new_block != nullptr && block != nullptr) {
+      std::memcpy(new_block, block, std::min(size, malloc_usable_size(block)));
+    }
+    if (new_block != nullptr || size == 0) {
+      free_block(block, file, line);
+    }
+    return new_block;
   }
 
+  // OpenSSL 3.0 frees a connection without erasing its traffic secrets.
   static void free_block(void* block, const char* /*file*/, int /*line*/) {
-    free(record_block(block, -1));
+    if (block != nullptr) {
+      explicit_bzero(block, malloc_usable_size(block));
+      free(record_block(block, -1));
+    }
   }
 
   // OpenSSL accepts these functions only before its first allocation.

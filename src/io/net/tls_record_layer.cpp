@@ -146,6 +146,7 @@ void TlsRecordLayer::process_handshake(ByteView content, Bytes& output) {
       send_alert(SSL_AD_ILLEGAL_PARAMETER, output);
     } else if (is_key_update) {
       receive_key_.update_secret();
+      control_record_count_ = 0;
       is_key_update_requested_ = is_key_update_requested_ || rest[0] == SSL_KEY_UPDATE_REQUESTED;
     }
     messages = rest.substr(std::min(size, rest.size()));

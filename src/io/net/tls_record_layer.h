@@ -32,7 +32,7 @@ struct TlsAlert {
 class TlsRecordLayer {
  public:
   static constexpr std::size_t kMaxContentSize = std::size_t{16} << 10U;
-  // The limit on consecutive records without application data.
+  // The limit on consecutive records that neither have application data nor complete a KeyUpdate.
   static constexpr int kMaxControlRecordCount = 32;
 
   // Sends a KeyUpdate after every `max_records_per_key` records of application data.

@@ -274,11 +274,17 @@ bool TlsSession::has_peer_host(const std::string& host) const {
 bool TlsSession::is_peer_trusted(const TlsContext& context) const {
   const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> verification(
       X509_STORE_CTX_new(), &X509_STORE_CTX_free);
-  const bool is_trusted =
+  bool is_trusted =
       verification != nullptr && get_peer_certificate() != nullptr &&
       X509_STORE_CTX_init(verification.get(), SSL_CTX_get_cert_store(context.get_handle()),
-                          get_peer_certificate(), SSL_get_peer_cert_chain(handle_.get())) == 1 &&
-      X509_verify_cert(verification.get()) == 1;
+                          get_peer_certificate(), SSL_get_peer_cert_chain(handle_.get())) == 1;
+  if (is_trusted) {
+    // An expiry ends no established connection, so a reload must not end one for that reason.
+    X509_STORE_CTX_set_verify_cb(verification.get(), [](int is_valid, X509_STORE_CTX* state) {
+      return X509_STORE_CTX_get_error(state) == X509_V_ERR_CERT_HAS_EXPIRED ? 1 : is_valid;
+    });
+    is_trusted = X509_verify_cert(verification.get()) == 1;
+  }
   ERR_clear_error();
   return is_trusted;
 }

@@ -5,6 +5,7 @@
 #include <openssl/ssl.h>
 
 #include "certificate_authority.h"
+#include "io/net/certificate_check.h"
 #include "io/net/tls_session.h"
 #include "recording_stream.h"
 
@@ -138,6 +139,31 @@ TEST_P(OpenSslInteropTest, AnswersARequestedKeyUpdateOnce) {
   // Two records with 1 byte of content and one with 5.
   EXPECT_EQ(outgoing.size(), 3 * 22 + 7);
   EXPECT_EQ(read_from_openssl_end(), "bc");
+}
+
+// The client of an event stream sends no data after its request.
+TEST_P(OpenSslInteropTest, AcceptsAnyNumberOfKeyUpdatesWithoutData) {
+  complete_handshake();
+  for (int count = 0; count < 1000; ++count) {
+    ASSERT_EQ(SSL_key_update(ssl.get(), SSL_KEY_UPDATE_REQUESTED), 1);
+    ASSERT_EQ(SSL_do_handshake(ssl.get()), 1);
+    ASSERT_EQ(read_from_session(), "");
+    ASSERT_EQ(session->get_error(), "") << count;
+  }
+  write_to_session("event");
+  EXPECT_EQ(read_from_openssl_end(), "event");
+}
+
+TEST_P(OpenSslInteropTest, TrustsAnEstablishedPeerAfterItsCertificateExpires) {
+  complete_handshake();
+  const TlsContext reloaded_context(config);
+  X509_VERIFY_PARAM_set_time(
+      X509_STORE_get0_param(SSL_CTX_get_cert_store(reloaded_context.get_handle())),
+      get_chain_expiry(*context) + 1);
+  EXPECT_TRUE(session->is_peer_trusted(reloaded_context));
+  const TestAuthority other_authority;
+  EXPECT_FALSE(session->is_peer_trusted(
+      TlsContext(other_authority.issue_certificate(TlsRole::kPeer, "node"))));
 }
 
 TEST_P(OpenSslInteropTest, ClosesEachDirectionSeparately) {
