@@ -14,6 +14,16 @@ install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/scenarios DESTINATION share/doc/ta
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
         DESTINATION share/doc/tallytree)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/tallytree RENAME copyright)
+# The notices of the libraries whose code the binary contains: static and header-only ones.
+foreach(package libboost-json1.81-dev libcli11-dev libfmt-dev libipsec-mb-dev libsodium-dev
+        libspdlog-dev libssl-dev libtomlplusplus-dev)
+  file(REAL_PATH /usr/share/doc/${package}/copyright notice)
+  if(EXISTS ${notice})
+    install(FILES ${notice} DESTINATION share/doc/tallytree/notices RENAME ${package})
+  elseif(NOT package STREQUAL "libipsec-mb-dev" OR IPSEC_MB_LIBRARY)
+    install(CODE "message(FATAL_ERROR \"the package needs the license notice ${notice}\")")
+  endif()
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "distributed exact ticket counter")

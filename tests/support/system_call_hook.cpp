@@ -35,6 +35,10 @@ SystemCallHook::SystemCallHook(Handler handler) : handler_(std::move(handler)) {
 SystemCallHook::~SystemCallHook() { current_handler = nullptr; }
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t pread(int descriptor, void* data, size_t size, off_t offset) {
+  return run_system_call(SystemCall::kRead, SYS_pread64, descriptor, data, size, offset);
+}
+
 extern "C" ssize_t pwrite(int descriptor, const void* data, size_t size, off_t offset) {
   return run_system_call(SystemCall::kWrite, SYS_pwrite64, descriptor, data, size, offset);
 }

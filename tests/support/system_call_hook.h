@@ -1,4 +1,4 @@
-// system_call_hook.cpp replaces pwrite, fallocate, fdatasync and fsync, so that tests can
+// system_call_hook.cpp replaces pread, pwrite, fallocate, fdatasync and fsync, so that tests can
 // observe, delay and fail them without a hook in the production code.
 #pragma once
 
@@ -8,7 +8,7 @@
 
 namespace tallytree {
 
-enum class SystemCall : std::uint8_t { kWrite, kAllocate, kSync };
+enum class SystemCall : std::uint8_t { kRead, kWrite, kAllocate, kSync };
 
 // While it exists, its handler runs before each such call, on the calling thread. Create it before
 // the store whose calls it handles, and destroy it after that store.

@@ -74,6 +74,10 @@ File lock_directory(const fs::path& path) {
   return directory;
 }
 
+std::string format_identity(std::uint32_t version, std::string_view owner) {
+  return fmt::format("tallytree format {}, {}", version, owner);
+}
+
 std::string format_identity_file(std::string_view identity) {
   return fmt::format("{}\n{:08x}\n", identity, compute_checksum(identity));
 }
@@ -93,16 +97,19 @@ std::optional<std::string> read_identity(const fs::path& path) {
 }  // namespace
 
 DataDirectory::DataDirectory(const fs::path& path, const std::string& cluster_id, NodeId node_id)
-    : directory_(lock_directory(path)) {
-  const auto format_identity = [&](std::uint32_t version) {
-    return fmt::format("tallytree format {}, cluster {:?}, node {}", version, cluster_id,
-                       format_node_id(node_id));
-  };
-  identity_ = format_identity(kFormatVersion);
-  format_1_identity_ = format_identity(kFirstFormatVersion);
+    : directory_(lock_directory(path)),
+      owner_(fmt::format("cluster {:?}, node {}", cluster_id, format_node_id(node_id))),
+      identity_(format_identity(kFormatVersion, owner_)) {
   // The chain is the same in every format, so an upgrade rewrites no record.
-  initial_chain_.checksum = compute_checksum(format_1_identity_);
+  initial_chain_.checksum = compute_checksum(format_identity(kFirstFormatVersion, owner_));
   check_identity();
+}
+
+void DataDirectory::upgrade_format() {
+  write_identity();
+  spdlog::info("{}: upgraded from disk format {} to {}", get_path().string(), stored_version_,
+               kFormatVersion);
+  stored_version_ = kFormatVersion;
 }
 
 std::chrono::nanoseconds DataDirectory::read_change_time() const {
@@ -136,24 +143,25 @@ void DataDirectory::restore_directory() {
   }
   directory_ = lock_directory(get_path());
   check_identity();
+  if (has_older_format()) {
+    upgrade_format();
+  }
   sync_ancestors(get_path());
 }
 
-void DataDirectory::check_identity() const {
+void DataDirectory::check_identity() {
   const fs::path path = get_identity_path();
   if (const auto identity = read_identity(path)) {
-    if (*identity == format_1_identity_) {
-      // Durable before the first record of format 2, which version 0.1.0 would discard as corrupt.
-      write_identity();
-      spdlog::info("{}: upgraded from disk format {} to {}", get_path().string(),
-                   kFirstFormatVersion, kFormatVersion);
-    } else if (*identity != identity_) {
-      throw StorageError(fmt::format(
-          "data directory {} belongs to another node, cluster or format version: it has [{}], "
-          "expected [{}]",
-          get_path().string(), *identity, identity_));
+    for (std::uint32_t version = kFirstFormatVersion; version <= kFormatVersion; ++version) {
+      if (*identity == format_identity(version, owner_)) {
+        stored_version_ = version;
+        return;
+      }
     }
-    return;
+    throw StorageError(fmt::format(
+        "data directory {} belongs to another node, cluster or format version: it has [{}], "
+        "expected [{}]",
+        get_path().string(), *identity, identity_));
   }
   if (has_only_foreign_records()) {
     throw StorageError(fmt::format(

@@ -14,8 +14,8 @@ namespace tallytree::storage {
 // Holds the lock on a data directory and names its files. Thread-safe. Throws StorageError.
 class DataDirectory {
  public:
-  // Creates the directory and its identity file if necessary, and upgrades format 1. Changes
-  // nothing if it throws because the directory is locked or has another identity.
+  // Creates the directory and its identity file if necessary. Changes nothing if it throws
+  // because the directory is locked or has another identity.
   DataDirectory(const std::filesystem::path& path, const std::string& cluster_id, NodeId node_id);
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return directory_.get_path(); }
@@ -25,6 +25,11 @@ class DataDirectory {
   // The chain before the first record of the log and of a snapshot. It depends on the identity, so
   // another node's records are invalid here.
   [[nodiscard]] RecordChain get_initial_chain() const { return initial_chain_; }
+
+  [[nodiscard]] bool has_older_format() const { return stored_version_ < kFormatVersion; }
+  // Durably stores kFormatVersion in the identity file, after which older releases refuse the
+  // directory. Must precede the first new record, and not run concurrently with any other method.
+  void upgrade_format();
 
   // Changes when a file is created, renamed or removed, at the resolution of the kernel's clock.
   [[nodiscard]] std::chrono::nanoseconds read_change_time() const;
@@ -48,15 +53,17 @@ class DataDirectory {
   void sync_entries() const { directory_.sync_all(); }
 
  private:
-  void check_identity() const;
+  void check_identity();
   void write_identity() const;
   [[nodiscard]] bool has_only_foreign_records() const;
 
   File directory_;
   RecordChain initial_chain_;
-  // The first line of the identity file.
+  // The part of the identity that names the cluster and the node.
+  std::string owner_;
+  // The first line of the identity file in the current format.
   std::string identity_;
-  std::string format_1_identity_;
+  std::uint32_t stored_version_ = kFormatVersion;
 };
 
 inline constexpr const char* kTemporaryIdentityName = "identity.tmp";

@@ -13,8 +13,8 @@
 
 namespace tallytree::storage {
 
-inline constexpr std::uint32_t kFormatVersion = 2;
-// A directory of this version is upgraded when it is opened. Its records remain valid.
+inline constexpr std::uint32_t kFormatVersion = 3;
+// A directory of this or a later version is upgraded by its first write. Its records stay valid.
 inline constexpr std::uint32_t kFirstFormatVersion = 1;
 
 // Numbers the segments of a data directory, from 1.

@@ -75,6 +75,13 @@ void FileLogStore::Implementation::run_sessions(const std::stop_token& stop_toke
           run_task(session, task);
         });
       };
+      if (!repair && directory_.has_older_format()) {
+        // Until its first write, the previous release can still open the directory.
+        if (!wait_for_write(token)) {
+          return;
+        }
+        directory_.upgrade_format();
+      }
       const SegmentNumber first_segment = prepare_directory(repair.has_value());
       allocator_ = std::make_unique<SegmentAllocator>(directory_, segment_sizes_, first_segment);
       start_thread("log-prepare",
@@ -110,6 +117,11 @@ void FileLogStore::Implementation::run_task(std::stop_source& session, const Tas
     }
   }
   notify_progress_();
+}
+
+bool FileLogStore::Implementation::wait_for_write(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  return writer_condition_.wait(lock, stop_token, [this] { return !pending_writes_.empty(); });
 }
 
 std::optional<raft::LogWrite> FileLogStore::Implementation::take_repair(

@@ -62,6 +62,8 @@ class FileLogStore::Implementation {
   void run_sessions(const std::stop_token& stop_token);
   // An exception from `task` ends `session`.
   void run_task(std::stop_source& session, const Task& task);
+  // Returns false after a stop request.
+  [[nodiscard]] bool wait_for_write(const std::stop_token& stop_token);
   // Waits for a repair and discards the writes before it. Returns nullopt after a stop request or a
   // failure.
   std::optional<raft::LogWrite> take_repair(const std::stop_token& stop_token);

@@ -66,27 +66,47 @@ RecordReader::RecordReader(const std::filesystem::path& path, std::uint64_t offs
 }
 
 std::optional<SharedBytes> RecordReader::read_record() {
-  if (offset_ > file_size_ || file_size_ - offset_ < kBlockSize) {
+  auto buffer = std::make_shared<Bytes>();
+  if (!consume_record(buffer.get())) {
     return std::nullopt;
   }
-  auto buffer = std::make_shared<Bytes>();
-  append_bytes(*buffer, offset_, sizeof(RecordHeader));
+  const ByteView payload = *buffer;
+  return SharedBytes{std::move(buffer), payload};
+}
+
+bool RecordReader::verify_record() { return consume_record(nullptr); }
+
+bool RecordReader::consume_record(Bytes* output) {
+  if (offset_ > file_size_ || file_size_ - offset_ < kBlockSize) {
+    return false;
+  }
+  const ByteView header_bytes = read_window(offset_).substr(0, sizeof(RecordHeader));
   RecordHeader header;
-  std::memcpy(&header, buffer->data(), sizeof(header));
+  std::memcpy(&header, header_bytes.data(), sizeof(header));
   const std::uint64_t record_size = get_record_size(header.payload_size);
   if (header.record_number != chain_.record_number + 1 || header.payload_size > kMaxPayloadSize ||
       record_size > file_size_ - offset_) {
-    return std::nullopt;
+    return false;
   }
-  buffer->reserve(sizeof(header) + header.payload_size);
-  append_bytes(*buffer, offset_ + sizeof(header), header.payload_size);
-  const ByteView record = *buffer;
-  if (compute_record_checksum(record, chain_) != header.checksum) {
-    return std::nullopt;
+  if (output != nullptr) {
+    output->reserve(header.payload_size);
+  }
+  std::uint32_t checksum = compute_record_checksum(header_bytes, chain_);
+  for (std::size_t size = 0; size < header.payload_size;) {
+    const ByteView bytes =
+        read_window(offset_ + sizeof(header) + size).substr(0, header.payload_size - size);
+    checksum = compute_checksum(bytes, checksum);
+    if (output != nullptr) {
+      *output += bytes;
+    }
+    size += bytes.size();
+  }
+  if (checksum != header.checksum) {
+    return false;
   }
   offset_ += record_size;
   chain_ = {header.record_number, header.checksum};
-  return SharedBytes{std::move(buffer), record.substr(sizeof(header))};
+  return true;
 }
 
 bool RecordReader::is_remainder_unused() {
@@ -108,14 +128,6 @@ ByteView RecordReader::read_window(std::uint64_t offset) {
     file_.read_at_least(window_offset_, window_.get_bytes(), window_size_);
   }
   return ByteView(window_.get_bytes().data(), window_size_).substr(offset - window_offset_);
-}
-
-void RecordReader::append_bytes(Bytes& output, std::uint64_t offset, std::size_t size) {
-  for (const std::uint64_t end_offset = offset + size; offset < end_offset;) {
-    const ByteView bytes = read_window(offset).substr(0, end_offset - offset);
-    output += bytes;
-    offset += bytes.size();
-  }
 }
 
 }  // namespace tallytree::storage

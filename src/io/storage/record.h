@@ -46,6 +46,8 @@ class RecordReader {
   // Returns the next payload. Returns nullopt, without advancing, unless a complete record that
   // continues the chain starts at the offset.
   [[nodiscard]] std::optional<SharedBytes> read_record();
+  // Like read_record, but copies nothing to the heap, where the payload would outlive this object.
+  [[nodiscard]] bool verify_record();
   // Returns whether every byte from the offset on is zero.
   [[nodiscard]] bool is_remainder_unused();
 
@@ -53,10 +55,11 @@ class RecordReader {
   [[nodiscard]] RecordChain get_chain() const { return chain_; }
 
  private:
+  // Advances past a valid record. Appends its payload to `output` unless that is null.
+  [[nodiscard]] bool consume_record(Bytes* output);
   // Returns the bytes from `offset` to the end of the window that holds them.
   // Precondition: offset < file_size_.
   [[nodiscard]] ByteView read_window(std::uint64_t offset);
-  void append_bytes(Bytes& output, std::uint64_t offset, std::size_t size);
 
   File file_;
   std::uint64_t file_size_;

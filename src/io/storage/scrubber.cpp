@@ -24,6 +24,20 @@ constexpr Duration kReadInterval = 250ms;
   throw DamageError(fmt::format("{} has no valid record at offset {}", path.string(), offset));
 }
 
+// An error such as EMFILE is no evidence of damage.
+bool is_damage_error(int error_number) {
+  switch (error_number) {
+    case EIO:
+    case ENODATA:  // The block layer's medium error.
+    case EILSEQ:   // The block layer's integrity error.
+    case EBADMSG:  // A wrong checksum in ext4 or XFS.
+    case EUCLEAN:  // Corrupted metadata in ext4 or XFS.
+      return true;
+    default:
+      return false;
+  }
+}
+
 // Ignores damage to files that became obsolete during the call of `verify`.
 void verify_live_files(const LiveFilesGetter& get_live_files,
                        const std::function<void(const LiveFiles&)>& verify) {
@@ -35,10 +49,9 @@ void verify_live_files(const LiveFilesGetter& get_live_files,
       throw;
     }
   } catch (const StorageError& error) {
-    if (error.get_error_number() == EIO) {
+    if (is_damage_error(error.get_error_number())) {
       throw DamageError(error.what());
     }
-    // An error such as EMFILE is no evidence of damage.
     spdlog::warn("cannot verify the stored data: {}", error.what());
   }
 }
@@ -84,7 +97,7 @@ void Scrubber::verify_content(const LiveFiles& files) {
     RecordReader reader(directory_.get_snapshot_path(), 0, directory_.get_initial_chain(),
                         kReadSize);
     const auto is_complete = [&] { return reader.get_offset() == files.snapshot_size; };
-    if (!read_records(reader, is_complete)) {
+    if (!read_records(reader, files.generation, is_complete)) {
       return;
     }
     if (!is_complete()) {
@@ -98,7 +111,7 @@ void Scrubber::verify_content(const LiveFiles& files) {
     RecordReader reader(directory_.get_segment_path(segment_number),
                         segment_number == position.segment_number ? position.offset : 0,
                         position.chain, kReadSize);
-    if (!read_records(reader,
+    if (!read_records(reader, files.generation,
                       [&] { return reader.get_chain().record_number == last_record_number; })) {
       return;
     }
@@ -113,13 +126,15 @@ void Scrubber::verify_content(const LiveFiles& files) {
   }
 }
 
-bool Scrubber::read_records(RecordReader& reader, const std::function<bool()>& is_complete) {
-  for (std::uint64_t offset = reader.get_offset(); !is_complete() && reader.read_record();) {
+bool Scrubber::read_records(RecordReader& reader, std::uint64_t generation,
+                            const std::function<bool()>& is_complete) {
+  for (std::uint64_t offset = reader.get_offset(); !is_complete() && reader.verify_record();) {
     unpaced_size_ += reader.get_offset() - offset;
     offset = reader.get_offset();
     const auto read_count = static_cast<Duration::rep>(unpaced_size_ / kReadSize);
     unpaced_size_ %= kReadSize;
-    if (read_count > 0 && !pause_reading(read_count * kReadInterval)) {
+    if (read_count > 0 && (!pause_reading(read_count * kReadInterval) ||
+                           get_live_files_().generation != generation)) {
       return false;
     }
   }

@@ -41,8 +41,10 @@ class Scrubber {
 
  private:
   void verify_content(const LiveFiles& files);
-  // Reads until `is_complete` or an invalid record. Returns false after a stop request.
-  [[nodiscard]] bool read_records(RecordReader& reader, const std::function<bool()>& is_complete);
+  // Reads until `is_complete` or an invalid record. Returns false after a stop request, and once
+  // `generation` is obsolete, so that neither the reader's buffer nor its file retains erased keys.
+  [[nodiscard]] bool read_records(RecordReader& reader, std::uint64_t generation,
+                                  const std::function<bool()>& is_complete);
   // Verifies the presence of the files meanwhile. Returns false after a stop request.
   [[nodiscard]] bool pause_reading(Duration duration);
 

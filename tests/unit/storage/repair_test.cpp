@@ -1,6 +1,7 @@
 // Damage to the files of an open store, and its repair.
 #include <gmock/gmock.h>
 
+#include <atomic>
 #include <cerrno>
 #include <thread>
 
@@ -134,6 +135,50 @@ TEST_F(RepairTest, ScrubFindsAFlippedBitInTheSnapshot) {
 
 TEST_F(RepairTest, ScrubFindsAFlippedBitInTheIdentity) {
   expect_scrub_to_find_flipped_bit(directory / "identity", 3);
+}
+
+class ReadErrorTest : public RepairTest, public testing::WithParamInterface<int> {};
+
+TEST_P(ReadErrorTest, ScrubRepairsAnUnreadableFile) {
+  store.reset();
+  std::atomic<int> error_number = 0;
+  const SystemCallHook hook([&](SystemCall call, const fs::path& path) {
+    return call == SystemCall::kRead && path.filename() == "snapshot" ? error_number.exchange(0)
+                                                                      : 0;
+  });
+  scrub_interval = 1ms;
+  reopen_store();
+  error_number = GetParam();
+  wait_for_damage();
+  expect_successful_repair();
+  store.reset();
+}
+
+INSTANTIATE_TEST_SUITE_P(MediumAndIntegrityErrors, ReadErrorTest,
+                         testing::Values(EIO, ENODATA, EILSEQ, EBADMSG, EUCLEAN));
+
+TEST_F(StoreTest, ScrubClosesAReplacedSnapshotBeforeItsPassEnds) {
+  reopen_store();
+  write_durably(create_append(1, 2, 1));
+  compact_store(create_snapshot(1, 1, 8, std::size_t{520} << 10U));
+  store.reset();
+  std::atomic<int> read_count = 0;
+  std::atomic<int> obsolete_read_count = 0;
+  const SystemCallHook hook([&](SystemCall call, const fs::path& path) {
+    if (call == SystemCall::kRead && path.filename().string().starts_with("snapshot")) {
+      ++(path.filename() == "snapshot" ? read_count : obsolete_read_count);
+      read_count.notify_all();
+    }
+    return 0;
+  });
+  scrub_interval = 1ms;
+  reopen_store();
+  read_count.wait(read_count);
+  compact_store(create_snapshot(2, 1));
+  read_count.wait(read_count);
+  // At most the rest of one record; the whole file takes 17 reads.
+  EXPECT_LE(obsolete_read_count, 4);
+  store.reset();
 }
 
 TEST_F(RepairTest, InterruptedRepairKeepsTheOldContent) {
