@@ -48,6 +48,20 @@ safety does not depend on that. It omits snapshots, ReadIndex and liveness.
 Terms up to 3 with 2 restarts did not finish in 70 s. Dropping the sync of relearned incarnations should need 3 restarts and
 2 lost disks; that search ran out of 1.5 GB at 11 million states, so the clause is kept without a counterexample.
 
+## A replaced leader and two old disks
+
+A paused shard leader was replaced, and both followers then got old disks. They recovered from each other and from it, so it
+resumed its term without the comparison with the root, and confirmed a seat that had been offered since.
+
+| Option | Result |
+|-|-|
+| The root tells the leader that its session has ended | Existed, and fails if the leader cannot hear the root |
+| Every confirmation waits for the root | Not built: confirmations must continue without a root leader |
+| Resign once both followers have restarted in the term | Not built: every rolling restart would cause an election |
+| Resign when two followers have restarted and neither has replied since | Chosen. `model/two_lost_disks.pml` holds in 1,687,370 states, and loses a commit after 164,289 without the rule |
+
+A reply clears the suspicion, because that follower has recovered from a peer that had not restarted.
+
 ## Wrong guesses
 
 - The first test partitioned everything at once, and the clone's side granted nothing: a new root leader waits for every

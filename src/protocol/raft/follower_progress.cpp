@@ -37,6 +37,7 @@ void FollowerProgress::handle_replacement() {
   handle_disconnect();
   match_index_ = 0;
   acknowledged_read_ = 0;
+  is_restarting_ = true;
 }
 
 void FollowerProgress::advance(TimePoint now) {
@@ -56,6 +57,7 @@ void FollowerProgress::handle_reply(const AppendReply& reply, TimePoint now) {
     throw DecodeError("append reply has a match_index or read_number that was never sent");
   }
   reply_time_ = now;
+  is_restarting_ = false;
   is_electable_ = reply.is_electable;
   flags_ = reply.flags;
   host_report_ = reply.host_report;

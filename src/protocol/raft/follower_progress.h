@@ -19,6 +19,8 @@ class FollowerProgress {
   [[nodiscard]] std::optional<HostReport> get_host_report() const { return host_report_; }
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
   [[nodiscard]] ReadNumber get_acknowledged_read() const { return acknowledged_read_; }
+  // Returns true from a restart of the follower until its new process replies in this term.
+  [[nodiscard]] bool is_restarting() const { return is_restarting_; }
   // Returns nullopt while the follower is absent.
   [[nodiscard]] std::optional<TimePoint> get_reply_time() const { return reply_time_; }
   // Returns true if the follower is responsive, electable and has been sent every committed entry,
@@ -70,6 +72,7 @@ class FollowerProgress {
   // Until then, the leader retains entries for an absent follower. Unset before the first advance.
   std::optional<TimePoint> retention_deadline_;
   bool is_electable_ = false;
+  bool is_restarting_ = false;
   std::uint8_t flags_ = 0;
   std::optional<HostReport> host_report_;
   std::optional<SnapshotSender> sender_;

@@ -29,6 +29,10 @@ Leader::Leader(const Context& context, ReadNumber last_read, TimePoint now)
 
 bool Leader::is_established() const { return context_.log.get_applied_index() >= barrier_index_; }
 
+bool Leader::has_concurrent_restarts() const {
+  return std::ranges::count_if(followers_, &FollowerProgress::is_restarting) > 1;
+}
+
 const FollowerProgress& Leader::get_follower(PeerIndex peer) const { return followers_.at(peer); }
 
 std::optional<PeerIndex> Leader::find_successor(std::optional<PeerIndex> required_peer,

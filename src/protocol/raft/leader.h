@@ -24,6 +24,9 @@ class Leader {
   [[nodiscard]] bool is_established() const;
   [[nodiscard]] ReadNumber get_confirmed_read() const { return confirmed_read_; }
   [[nodiscard]] bool has_slow_disk() const { return sync_comparison_.is_leader_slow(); }
+  // Two followers with old disks can recover from each other and from this leader, and so forget
+  // that they elected its successor. One cannot, by the restart rule.
+  [[nodiscard]] bool has_concurrent_restarts() const;
   [[nodiscard]] const FollowerProgress& get_follower(PeerIndex peer) const;
   [[nodiscard]] FollowerProgress& get_follower(PeerIndex peer) { return followers_.at(peer); }
   // Returns a healthy follower that has the whole log.

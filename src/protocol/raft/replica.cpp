@@ -140,6 +140,11 @@ void Replica::merge_incarnations(const GroupIncarnations& incarnations, TimePoin
       election_.handle_replacement(peer, now);
     }
   }
+  // The leader of a new term compares its state with the other groups' before it serves.
+  if (const auto* leader = std::get_if<Leader>(&role_);
+      leader != nullptr && leader->has_concurrent_restarts()) {
+    resign_leadership(std::nullopt, "two followers have restarted", now);
+  }
 }
 
 void Replica::handle_recovery_messages(PeerIndex peer, const Frame& frame, TimePoint now) {
