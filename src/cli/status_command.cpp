@@ -119,7 +119,7 @@ void print_status(const ClusterConfig& cluster, const std::vector<NodeReport>& r
   }
   const bool clears_screen = options.is_watching && isatty(STDOUT_FILENO) != 0;
   const bool lists_nodes = options.lists_all_nodes || reports.size() <= kMaxListedNodeCount;
-  const std::vector<std::string> problems = list_problems(reports);
+  const std::vector<std::string> problems = list_problems(cluster, reports);
   fmt::print("{}{}\nCluster {} is {}\n{}", clears_screen ? "\x1b[H\x1b[2J" : "",
              lists_nodes ? format_nodes(cluster, reports) : format_roles(reports),
              cluster.cluster_id, problems.empty() ? "healthy." : "not healthy:",
@@ -173,7 +173,7 @@ int run_status(const StatusOptions& options) {
     const std::vector<NodeReport>& reports = monitor.poll_cluster(client);
     print_status(client.get_cluster(), reports, options);
     if (!options.is_watching || std::fflush(stdout) != 0) {
-      return list_problems(reports).empty() ? 0 : 1;
+      return list_problems(client.get_cluster(), reports).empty() ? 0 : 1;
     }
     std::this_thread::sleep_for(convert_seconds(options.interval_seconds));
   }

@@ -119,12 +119,16 @@ def test_expired_operator_certificate_is_refused_before_the_restart(restored_clu
 @pytest.mark.parametrize("name", [NODE_ID, "ca"])
 def test_expiry_is_reported_ahead_of_time(restored_cluster, name):
     reissue_certificate(restored_cluster, name, expiry=3 * DAY + timedelta(hours=5.5))
-    reload_node(restored_cluster, NODE_ID)
+    node_ids = sorted(restored_cluster.nodes) if name == "ca" else [NODE_ID]
+    for node_id in node_ids:
+        reload_node(restored_cluster, node_id)
     restored_cluster.wait_until_healthy()
-    warning = f"{NODE_ID} has a certificate that expires in 3 days and 5 hours"
-    assert get_cluster_status(restored_cluster).get("warnings") == [warning]
-    assert warning in restored_cluster.run_command("status", check=False).stdout
-    assert get_cluster_status(restored_cluster, "--safe-to-stop", "root-0")["warnings"] == [warning]
+    warnings = [f"{node_id} has a certificate that expires in 3 days and 5 hours"
+                for node_id in node_ids]
+    assert sorted(get_cluster_status(restored_cluster)["warnings"]) == warnings
+    assert warnings[0] in restored_cluster.run_command("status", check=False).stdout
+    assert get_cluster_status(restored_cluster, "--safe-to-stop", "root-0")["warnings"] == [
+        warning for warning in warnings if warning.startswith("root")]
 
 
 def test_certificate_that_expires_in_use_blocks_the_restart_of_its_peers(restored_cluster):

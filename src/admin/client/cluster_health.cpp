@@ -1,6 +1,6 @@
 #include "admin/client/cluster_health.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <boost/json/array.hpp>
@@ -8,6 +8,7 @@
 #include <set>
 
 #include "admin/client/configuration_health.h"
+#include "admin/client/secret_health.h"
 #include "protocol/wire/protocol_node.h"
 #include "protocol/wire/timing.h"
 
@@ -66,13 +67,19 @@ bool has_refused_token(Reports reports, NodeId replica) {
 
 // Adds one problem for all nodes that refuse the token.
 void check_token(Reports reports, std::vector<std::string>& problems) {
-  const auto is_refused = std::mem_fn(&NodeReport::is_token_refused);
-  if (const auto first = std::find_if(reports.begin(), reports.end(), is_refused);
-      first != reports.end()) {
+  std::vector<std::string> ids;
+  for (const NodeReport& report : reports) {
+    if (report.is_token_refused) {
+      ids.push_back(format_node_id(report.id));
+    }
+  }
+  if (const std::size_t node_count = ids.size(); node_count > 0) {
+    // Nodes that refuse a token which others accept have stale tokens, so each is named.
+    ids.resize(node_count == reports.size() ? 1 : node_count);
     problems.push_back(fmt::format(
         "{} node(s), among them {}, are running but refuse the token (401), so their state is "
         "unknown; use a current token, or send them SIGHUP after installing a new one",
-        std::count_if(first, reports.end(), is_refused), format_node_id(first->id)));
+        node_count, fmt::join(ids, ", ")));
   }
 }
 
@@ -166,6 +173,12 @@ std::vector<std::string> list_problems(Reports reports) {
   return problems;
 }
 
+std::vector<std::string> list_problems(const ClusterConfig& cluster, Reports reports) {
+  std::vector<std::string> problems = list_problems(reports);
+  std::ranges::move(list_secret_problems(cluster, reports), std::back_inserter(problems));
+  return problems;
+}
+
 std::vector<std::string> list_stop_blockers(const ClusterConfig& cluster, Reports reports,
                                             NodeId id) {
   std::set<NodeId> ready_nodes;
@@ -201,7 +214,7 @@ boost::json::object describe_cluster(const ClusterConfig& cluster, Reports repor
   for (const NodeReport& report : reports) {
     nodes.emplace_back(describe_node(get_node_config(cluster, report.id), report));
   }
-  const std::vector<std::string> problems = list_problems(reports);
+  const std::vector<std::string> problems = list_problems(cluster, reports);
   boost::json::object document;
   document["cluster_id"] = cluster.cluster_id;
   document["healthy"] = problems.empty();

@@ -15,6 +15,9 @@ namespace tallytree {
 // that two processes use, and each configuration problem, and one for all nodes that refuse the
 // token.
 [[nodiscard]] std::vector<std::string> list_problems(std::span<const NodeReport> reports);
+// Also returns one sentence for each node whose secrets are not the current ones.
+[[nodiscard]] std::vector<std::string> list_problems(const ClusterConfig& cluster,
+                                                     std::span<const NodeReport> reports);
 
 // Returns the reasons why stopping `id` now would interrupt service; none if it is safe.
 [[nodiscard]] std::vector<std::string> list_stop_blockers(const ClusterConfig& cluster,

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "server/auth/constant_time.h"
+#include "server/auth/secret_digests.h"
 
 namespace tallytree {
 namespace {
@@ -76,10 +78,11 @@ TokenStore::TokenStore(fs::path secrets_directory)
   }
 }
 
-void TokenStore::reload() {
+TokenStore::DirectoryContents TokenStore::load_directory(const fs::path& directory) {
+  std::set<std::string> definitions;
   std::vector<std::shared_ptr<Credential>> loaded;
   std::vector<std::string> errors;
-  for (const fs::path& path : list_token_files(secrets_directory_)) {
+  for (const fs::path& path : list_token_files(directory)) {
     try {
       std::shared_ptr<Credential> credential = load_credential(path);
       for (const auto& other : loaded) {
@@ -88,12 +91,24 @@ void TokenStore::reload() {
               fmt::format("{}: same token as the one named {}", path.string(), other->name_));
         }
       }
+      definitions.insert(fmt::format("{} {} {}", credential->name_,
+                                     static_cast<int>(credential->role_), credential->token_hash_));
       loaded.push_back(std::move(credential));
     } catch (const TokenError& error) {
       errors.emplace_back(error.what());
     }
   }
+  return {std::move(loaded), compute_digest(fmt::format("{}", fmt::join(definitions, " "))),
+          std::move(errors)};
+}
 
+std::string TokenStore::compute_directory_digest(const fs::path& directory) {
+  return load_directory(directory).digest;
+}
+
+void TokenStore::reload() {
+  auto [loaded, digest, errors] = load_directory(secrets_directory_);
+  digest_ = std::move(digest);
   // An unchanged token keeps its object, which open connections refer to.
   for (const auto& previous : credentials_) {
     const auto match = std::find_if(loaded.begin(), loaded.end(), [&](const auto& current) {

@@ -60,9 +60,25 @@ class TokenStore {
   void reload();
   // Returns nullptr if `token` is unknown.
   [[nodiscard]] std::shared_ptr<const Credential> authenticate(std::string_view token) const;
+  // Returns one digest of the names, roles and hashes of all tokens. A guess of one token can be
+  // tested against it only with the hashes of all the others.
+  [[nodiscard]] std::string get_digest() const { return digest_; }
+  // Returns what get_digest would return after a reload from `directory`. Throws TokenError if
+  // the directory cannot be listed.
+  [[nodiscard]] static std::string compute_directory_digest(const std::filesystem::path& directory);
 
  private:
+  struct DirectoryContents {
+    std::vector<std::shared_ptr<Credential>> credentials;
+    std::string digest;
+    // One message for each invalid file.
+    std::vector<std::string> errors;
+  };
+
+  [[nodiscard]] static DirectoryContents load_directory(const std::filesystem::path& directory);
+
   std::filesystem::path secrets_directory_;
+  std::string digest_;
   std::vector<std::shared_ptr<Credential>> credentials_;
 };
 

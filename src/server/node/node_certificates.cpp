@@ -14,7 +14,17 @@ NodeCertificates load_node_certificates(const ClusterConfig& cluster, const Node
   const std::filesystem::path& directory = cluster.secrets_directory;
   net::TlsConfig config{net::TlsRole::kPeer, directory / "ca.crt", directory / (name + ".crt"),
                         directory / (name + ".key")};
-  NodeCertificates certificates{.peer = net::TlsContext(config)};
+  const bool has_client_certificate =
+      has_client_tls && id.role == Role::kGateway && !cluster.client_certificate_file.empty();
+  // The digests come first, so that a file replaced during the load is reported as not loaded.
+  SecretDigests digests = {
+      {kAuthoritiesKind, compute_pem_digest(config.ca_file).value_or("")},
+      {kNodeCertificateKind, compute_pem_digest(config.certificate_file).value_or("")}};
+  if (has_client_certificate) {
+    digests[kClientCertificateKind] =
+        compute_pem_digest(cluster.client_certificate_file).value_or("");
+  }
+  NodeCertificates certificates{.peer = net::TlsContext(config), .digests = std::move(digests)};
   if (const std::string certified = certificates.peer.get_certificate_name(); certified != name) {
     throw net::NetworkError(
         fmt::format("the certificate {} has the common name {:?}, expected {:?}",
@@ -30,7 +40,7 @@ NodeCertificates load_node_certificates(const ClusterConfig& cluster, const Node
   certificates.peer_expiry = net::get_chain_expiry(certificates.peer);
   if (has_client_tls) {
     config.role = net::TlsRole::kServer;
-    if (id.role == Role::kGateway && !cluster.client_certificate_file.empty()) {
+    if (has_client_certificate) {
       config.certificate_file = cluster.client_certificate_file;
       config.key_file = cluster.client_key_file;
     }

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "io/net/tls_context.h"
+#include "server/auth/secret_digests.h"
 #include "server/config/cluster_config.h"
 
 namespace tallytree {
@@ -16,6 +17,7 @@ struct NodeCertificates {
   // That of the peer certificate includes its CA's.
   std::time_t peer_expiry = 0;
   std::optional<std::time_t> client_expiry;
+  SecretDigests digests;
 };
 
 // Throws net::NetworkError if a file is unusable, or if peers or clients would refuse it.

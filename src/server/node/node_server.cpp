@@ -215,10 +215,12 @@ NodeSnapshot NodeServer::create_snapshot() const {
       .peer_certificate_expiry = certificates_.peer_expiry,
       .client_certificate_expiry = certificates_.client_expiry,
       .wall_time = std::time(nullptr),
+      .secret_digests = certificates_.digests,
       .reload_errors = reload_errors_,
       .changed_settings = changed_settings_,
   };
   snapshot.status.is_ready = snapshot.status.is_ready && !snapshot.is_draining;
+  snapshot.secret_digests[kTokensKind] = tokens_.get_digest();
   return snapshot;
 }
 

@@ -11,6 +11,7 @@
 #include "io/net/peer_transport.h"
 #include "protocol/wire/claim_trace.h"
 #include "protocol/wire/protocol_node.h"
+#include "server/auth/secret_digests.h"
 #include "server/pipeline/client_server.h"
 
 namespace tallytree {
@@ -52,6 +53,7 @@ struct NodeSnapshot {
   std::time_t peer_certificate_expiry = 0;
   std::optional<std::time_t> client_certificate_expiry;
   std::time_t wall_time = 0;
+  SecretDigests secret_digests;
   // One message for each part that the last reload refused.
   std::vector<std::string> reload_errors;
   // The names of the reloaded settings that take effect only after a restart.

@@ -77,6 +77,7 @@ std::string format_status_json(const NodeSnapshot& snapshot) {
       {"bytes_received", snapshot.received.frame_sizes.get_sum()},
       {"peak_messages_per_second", snapshot.peak_message_rate},
       {"certificate_seconds_left", certificate_expiry - snapshot.wall_time},
+      {"secret_digests", boost::json::value_from(snapshot.secret_digests)},
       {"reload_errors", boost::json::value_from(snapshot.reload_errors)},
       {"restart_required", boost::json::value_from(snapshot.changed_settings)},
       {"pid", getpid()},
