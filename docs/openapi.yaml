@@ -333,7 +333,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/sale"}]
     post:
       operationId: pauseSale
-      summary: Stops granting seats until resume. Needs the admin role.
+      summary: Stops grants, new positions and expiries until resume. Needs the admin role.
       responses:
         "200": {$ref: "#/components/responses/Reading"}
         "404": {$ref: "#/components/responses/UnknownSale"}
@@ -344,7 +344,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/sale"}]
     post:
       operationId: resumeSale
-      summary: Opens a paused sale. Needs the admin role.
+      summary: Ends a pause. Needs the admin role.
       responses:
         "200": {$ref: "#/components/responses/Reading"}
         "404": {$ref: "#/components/responses/UnknownSale"}
@@ -555,6 +555,7 @@ components:
         closes_at: {$ref: "#/components/schemas/OptionalTime"}
         hold_seconds: {$ref: "#/components/schemas/HoldSeconds"}
         waitlist_capacity: {$ref: "#/components/schemas/WaitlistCapacity"}
+        paused_at: {$ref: "#/components/schemas/OptionalTime"}
     Reading:
       type: object
       description: The fields from hold_seconds on are present in a sale with holds.
@@ -577,6 +578,7 @@ components:
         closes_at: {$ref: "#/components/schemas/OptionalTime"}
         hold_seconds: {$ref: "#/components/schemas/HoldSeconds"}
         waitlist_capacity: {$ref: "#/components/schemas/WaitlistCapacity"}
+        paused_at: {$ref: "#/components/schemas/OptionalTime"}
         held: {$ref: "#/components/schemas/Count"}
         confirmed: {$ref: "#/components/schemas/Count"}
         offered: {$ref: "#/components/schemas/Count"}

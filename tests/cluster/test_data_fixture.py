@@ -29,6 +29,9 @@ def start_fixture(cluster, name):
     """Starts the cluster on data-NAME.tar.xz, and returns the archive's expected.json."""
     load_configuration(cluster, FIXTURE_DIRECTORY / f"cluster-{name.split('-')[0]}.toml")
     expected = load_fixture(cluster, FIXTURE_DIRECTORY / f"data-{name}.tar.xz")
+    for sale in expected["sales"].values():
+        if "hold_seconds" in sale["settings"]:
+            sale["settings"]["paused_at"] = sale["counter"]["paused_at"] = None
     cluster.start_nodes(*cluster.nodes)
     cluster.wait_until_ready(*cluster.nodes)
     return expected
@@ -101,5 +104,5 @@ def test_peer_with_wire_version_1_is_refused_with_the_cause(plan_cluster):
         connection.sendall(struct.pack("<I", len(hello)) + hello)
         # 0.1.0 reads the version in this reply, and logs the mismatch too.
         assert struct.unpack_from("<I", receive_until_closed(connection), 4) == (2,)
-    wait_until(lambda: "wire version is 1, expected 2; every node must run the same release"
+    wait_until(lambda: "wire version is 1, expected 3; every node must run the same release"
                in log_path.read_text(), "the combiner logs the cause")

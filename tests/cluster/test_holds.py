@@ -128,8 +128,7 @@ def test_close_stops_offers_and_allows_deletion(shared_cluster):
     cluster.claim_seat(sale, "a")
     cluster.claim_seat(sale, "b")
     assert events.read_event() == "sold_out"
-    for method, suffix, body in (("DELETE", "", None), ("POST", "/pause", None),
-                                 ("PATCH", "", {"capacity": 2})):
+    for method, suffix, body in (("DELETE", "", None), ("PATCH", "", {"capacity": 2})):
         response = cluster.send_with_retries(method, f"/v1/sales/{sale}{suffix}", body)
         assert (*get_error(response), response.body["state"]) == (409, "invalid_state", "sold_out")
     cluster.run_command("sale", "edit", sale, "--closes-at", format_future_time(1))

@@ -87,8 +87,12 @@ void Checker::check_refusal(SaleHistory& sale, KeyHistory& key, Step start, Stat
     require(!key.granted.is_known_before(start), "{}/{} holds a seat and got not_open", sale.name,
             key.key);
     const bool allows_scheduled = sale.settings.opens_at && !sale.opened.is_known_before(start);
-    require(!sale.is_finished_before(start) &&
-                (allows_scheduled || sale.allows_pause_state(true, start)),
+    const bool is_finished =
+        sale.settings.waitlist_capacity == 0
+            ? sale.is_finished_before(start)
+            : sale.closed.is_known_before(start) ||
+                  holds_.get_history(sale.name).waitlist_full.is_known_before(start);
+    require(!is_finished && (allows_scheduled || sale.allows_pause_state(true, start)),
             "stale not_open for {}/{}", sale.name, key.key);
     key.is_excluded = key.pending_claim_count == 0 && key.last_effective_step < start;
     require(!key.is_excluded || !key.granted.is_known(), "{}/{} took a seat and got not_open",

@@ -27,6 +27,7 @@ void FinalAudit::resume_sales() {
 
 void FinalAudit::check_sales() {
   context_.trace_event("the final audit starts");
+  start_time_ = context_.get_time();
   context_.scheduler.run_for(kSettleDuration);
   for (const SaleHistory* sale : list_live_sales()) {
     SaleSettings other_settings = sale->settings;

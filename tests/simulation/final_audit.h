@@ -16,6 +16,8 @@ class FinalAudit {
   void resume_sales();
   // Compares each ledger with the replies, retries every key, and compares again.
   void check_sales();
+  // In hold_outages.cpp. Checks in a new sale that one outage defers an expiry by its length.
+  void check_deferred_expiry();
 
  private:
   struct Row {
@@ -52,8 +54,17 @@ class FinalAudit {
   void confirm_live_seats(const SaleHistory& sale);
   void check_holds(const SaleHistory& sale);
 
+  // In hold_outages.cpp.
+  // Returns the first key of `sale` that belongs to `shard` and is not claimed yet, and claims it.
+  std::string claim_on_shard(const SaleRecord& sale, std::uint8_t shard);
+  [[nodiscard]] HoldStatus look_up_status(const std::string& sale, const std::string& key);
+  // May replace `key`, which is of shard 0. Returns whether its hold or offer must have time left.
+  bool run_outage(const SaleRecord& sale, std::string& key);
+
   Context& context_;
   Cluster& cluster_;
+  // No expiry is deferred after this time.
+  TrueTime start_time_{};
 };
 
 }  // namespace tallytree::simulation

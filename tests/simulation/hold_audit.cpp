@@ -34,6 +34,12 @@ std::vector<FinalAudit::Row> FinalAudit::list_rows(ListSeats request) {
 }
 
 void FinalAudit::confirm_live_seats(const SaleHistory& sale) {
+  const bool has_deferrals = context_.scenario.mode != Mode::kNoFaults || sale.toggles.size() > 1;
+  const WallTime deferred_expiry_time =
+      has_deferrals
+          ? compute_expiry_time(get_true_wall_time(start_time_), sale.settings.hold_seconds)
+                .value_or(0)
+          : 0;
   for (int pass = 0; pass < kMaxConfirmationPassCount; ++pass) {
     const SaleReading previous = read_sale(sale);
     context_.scheduler.run_for(kTransferDuration);
@@ -46,7 +52,8 @@ void FinalAudit::confirm_live_seats(const SaleHistory& sale) {
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const WallTime expires_at =
           compute_expiry_time(rows[index].granted_at, sale.settings.hold_seconds).value();
-      require(expires_at > overdue_time, "{}/{} has not expired", sale.name, rows[index].key);
+      require(std::max(expires_at, deferred_expiry_time) > overdue_time, "{}/{} has not expired",
+              sale.name, rows[index].key);
       context_.random.draw_element(cluster_.get_gateways())
           ->submit_operation(
               ChangeHold{sale.name, rows[index].key, HoldAction::kConfirm, expires_at},

@@ -148,6 +148,8 @@ void HoldChecker::check_reading(const SaleHistory& sale, Step start, const SaleR
           counts.position_count, counts[kWaiting], reading.offered_position);
   require(reading.offered_position >= history.offered_position.get_value_before(start),
           "stale read: {} has offers through {}", sale.name, reading.offered_position);
+  require(sale.allows_pause_state(reading.paused_at.has_value(), start),
+          "a read of {} has a stale or impossible paused_at", sale.name);
   history.position_count.raise_value(step_, counts.position_count);
   record_offered_position(sale, reading.offered_position);
   if (reading.state == SaleState::kClosed) {

@@ -55,6 +55,12 @@ class Simulation {
     require(context_.scenario.mode != Mode::kNoFaults || sum_terms() == first_term_sum,
             "a leader changed without a fault");
     record_maxima();
+    if (context_.scenario.mode == Mode::kMixedFaults && context_.scenario.has_holds &&
+        context_.random.draw_chance(20)) {
+      // Faults start again, and a stopped gateway has no alarm.
+      available_time_.reset();
+      audit_.check_deferred_expiry();
+    }
   }
 
   [[nodiscard]] std::uint64_t compute_digest() const {

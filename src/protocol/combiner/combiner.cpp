@@ -57,6 +57,7 @@ TimePoint Combiner::flush(TimePoint now) {
   }
   uplink_.record_watermark(downlink_.get_watermark());
   downlink_.record_watermark(uplink_.get_watermark());
+  uplink_.set_reaches_gateway(downlink_.reaches_gateway(now));
   uplink_.set_grants_subscribed(downlink_.has_grant_subscribers());
   const TimePoint uplink_deadline = uplink_.flush(now, &downlink_.get_demands());
   const SaleDirectory& directory = uplink_.get_directory();

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/root/format1.h"
+#include "protocol/root/format2.h"
 #include "protocol/wire/root_messages.h"
 
 namespace tallytree {
@@ -100,8 +101,9 @@ struct PublishOffersCommand {
 };
 
 using RootCommand =
-    std::variant<format1::CutCommand, format1::CreateCommand, ControlCommand, ScheduleCommand,
-                 AlarmCommand, FailSaleCommand, FailDirectoryCommand, TickCommand, CutCommand,
-                 CreateCommand, EditCommand, TransferCommand, PublishOffersCommand>;
+    std::variant<format1::CutCommand, format1::CreateCommand, format2::ControlCommand,
+                 ScheduleCommand, AlarmCommand, FailSaleCommand, FailDirectoryCommand, TickCommand,
+                 CutCommand, CreateCommand, EditCommand, TransferCommand, PublishOffersCommand,
+                 ControlCommand>;
 
 }  // namespace tallytree

@@ -21,14 +21,16 @@ constexpr std::uint64_t kEstimatedRecordSize = 256;
 constexpr std::uint64_t kLostVersionMargin = std::uint64_t{1} << 53U;
 
 // The first snapshot piece is a SnapshotHeader and then a HeaderExtension, which format 1 lacks.
-// The next pieces hold a vector of TransferSnapshots. Each later piece is a sequence of
-// SaleSnapshots.
+// From format 3 on, kSnapshotFormat follows. The next pieces hold a vector of TransferSnapshots.
+// Each later piece is a sequence of SaleSnapshots.
 struct SnapshotHeader {
   std::uint64_t directory_version = 0;
   WallTime format1_grant_time = 0;
   bool has_lost_commits = false;
   RootTick tick;
 };
+
+constexpr std::uint8_t kSnapshotFormat = 3;
 
 struct HeaderExtension {
   std::uint64_t cut_count = 0;
@@ -45,8 +47,10 @@ struct SaleSnapshot {
   std::optional<Allocation> allocation;
 };
 
-SaleSnapshot read_format1_sale(Decoder& decoder) {
-  return {format1::migrate_record(decoder.read<format1::SaleRecord>()),
+SaleSnapshot read_sale(Decoder& decoder, std::uint8_t format) {
+  return {format == 1   ? format1::migrate_record(decoder.read<format1::SaleRecord>())
+          : format == 2 ? format2::migrate_record(decoder.read<format2::SaleRecord>())
+                        : decoder.read<SaleRecord>(),
           decoder.read<std::optional<Allocation>>()};
 }
 
@@ -99,9 +103,11 @@ class RootState::Loader final : public raft::SnapshotLoader {
     if (!std::exchange(has_header_, true)) {
       Decoder decoder(piece);
       const auto header = decoder.read<SnapshotHeader>();
-      is_format1_ = decoder.is_empty();
-      const auto extension =
-          is_format1_ ? HeaderExtension() : decode<HeaderExtension>(decoder.get_remainder());
+      const bool is_format1 = decoder.is_empty();
+      const auto extension = is_format1 ? HeaderExtension() : decoder.read<HeaderExtension>();
+      format_ = is_format1           ? 1
+                : decoder.is_empty() ? 2
+                                     : decode<std::uint8_t>(decoder.get_remainder());
       data_.cut_count = extension.cut_count;
       transfer_pieces_.expect_pieces(extension.transfer_piece_count);
       data_.directory.advance_version(header.directory_version);
@@ -118,7 +124,7 @@ class RootState::Loader final : public raft::SnapshotLoader {
       return;
     }
     for (Decoder decoder(piece); !decoder.is_empty();) {
-      auto sale = is_format1_ ? read_format1_sale(decoder) : decoder.read<SaleSnapshot>();
+      auto sale = read_sale(decoder, format_);
       if (sale.allocation) {
         data_.allocations[sale.record.id] = std::move(*sale.allocation);
       }
@@ -133,7 +139,7 @@ class RootState::Loader final : public raft::SnapshotLoader {
   Data data_;
   PieceJoiner transfer_pieces_;
   bool has_header_ = false;
-  bool is_format1_ = false;
+  std::uint8_t format_ = kSnapshotFormat;
 };
 
 void RootState::Data::store_record(SaleRecord record) {
@@ -175,7 +181,7 @@ std::vector<SharedBytes> RootState::create_snapshot() const {
       pieces.begin(),
       share_bytes(encode(SnapshotHeader{data_.directory.get_version(), data_.format1_grant_time,
                                         data_.has_lost_commits, data_.tick},
-                         extension)));
+                         extension, kSnapshotFormat)));
   // On the heap, the pieces would stay resident as free space after the snapshot is written.
   MappedArena arena;
   Bytes piece;
@@ -197,7 +203,15 @@ std::vector<SharedBytes> RootState::create_snapshot() const {
 }
 
 std::uint64_t RootState::estimate_snapshot_size() const {
-  return data_.directory.get_name_count() * kEstimatedRecordSize;
+  std::uint64_t size = data_.directory.get_name_count() * kEstimatedRecordSize;
+  for (const auto& [sale_id, allocation] : data_.allocations) {
+    // That is also the encoded size of a prefix with one retained block.
+    size += allocation.shards.size() * sizeof(Allocation::ShardPrefix);
+  }
+  for (const auto& [sale_id, transfers] : data_.transfers) {
+    size += transfers.estimate_size();
+  }
+  return size;
 }
 
 std::unique_ptr<raft::SnapshotLoader> RootState::create_loader() {
@@ -233,6 +247,11 @@ void RootState::apply_command(const format1::CreateCommand& command) {
       edited.settings == creation.settings && existing->version == command.expected_version) {
     change_state(std::move(edited), get_initial_state(creation));
   }
+}
+
+void RootState::apply_command(const format2::ControlCommand& command) {
+  report_result(control_sale(
+      {command.time, command.sale_id, command.action, command.expected_version}, true));
 }
 
 void RootState::apply_command(const ScheduleCommand& command) {
@@ -360,9 +379,9 @@ void RootState::finish_seats(SaleRecord record, WallTime time) {
   }
   record.has_granted_last_seat = true;
   record.sealed_at = time;
-  // A pause ends with the last seat, since a sold-out sale cannot be resumed.
-  const SaleState state =
-      record.settings.waitlist_capacity == 0 ? SaleState::kSealed : SaleState::kOpen;
+  const SaleState state = record.settings.waitlist_capacity == 0 ? SaleState::kSealed
+                          : record.paused_at                     ? SaleState::kPaused
+                                                                 : SaleState::kOpen;
   change_state(std::move(record), state);
 }
 
@@ -408,11 +427,17 @@ CommandResult RootState::edit_sale(const EditCommand& command) {
   return {change_settings(*record, settings, command.expected_version)};
 }
 
-CommandResult RootState::control_sale(const ControlCommand& command) {
+CommandResult RootState::control_sale(const ControlCommand& command, bool is_format2) {
   const SaleRecord* record = data_.directory.find_by_id(command.sale_id);
   if (record == nullptr ||
       (record->state == SaleState::kDeleted && command.action != SaleAction::kDelete)) {
     return {Status::kUnknownSale};
+  }
+  const bool is_pause_change =
+      command.action == SaleAction::kPause || command.action == SaleAction::kResume;
+  if (is_pause_change && !is_format2 && has_holds(record->settings) &&
+      record->state >= SaleState::kOpen && record->state <= SaleState::kClosed) {
+    return {change_pause(*record, command)};
   }
   const auto state = find_next_state(*record, command.action);
   if (!state) {
@@ -427,6 +452,22 @@ CommandResult RootState::control_sale(const ControlCommand& command) {
   }
   change_state(*record, *state, command.time);
   return {Status::kOk};
+}
+
+Status RootState::change_pause(SaleRecord record, const ControlCommand& command) {
+  const bool is_pause = command.action == SaleAction::kPause;
+  if (is_pause ? record.paused_at.has_value() : !is_paused(record)) {
+    return Status::kOk;
+  }
+  if (!is_current_version(record, command.expected_version)) {
+    return Status::kVersionConflict;
+  }
+  record.paused_at = is_pause ? std::optional(command.time) : std::nullopt;
+  const SaleState state = is_sealed(record.state) ? record.state
+                          : is_pause              ? SaleState::kPaused
+                                                  : SaleState::kOpen;
+  change_state(std::move(record), state);
+  return Status::kOk;
 }
 
 Status RootState::change_settings(SaleRecord record, const SaleSettings& settings,

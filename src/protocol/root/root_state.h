@@ -102,7 +102,8 @@ class RootState final : public raft::StateMachine {
   void apply_command(const CreateCommand& command) { report_result(create_sale(command)); }
   void apply_command(const format1::CreateCommand& command);
   void apply_command(const EditCommand& command) { report_result(edit_sale(command)); }
-  void apply_command(const ControlCommand& command) { report_result(control_sale(command)); }
+  void apply_command(const ControlCommand& command) { report_result(control_sale(command, false)); }
+  void apply_command(const format2::ControlCommand& command);
   void apply_command(const ScheduleCommand& command);
   void apply_command(const AlarmCommand& command);
   void apply_command(const FailSaleCommand& command);
@@ -124,7 +125,9 @@ class RootState final : public raft::StateMachine {
   void assign_seats(const SaleRecord& record);
   [[nodiscard]] CommandResult create_sale(const CreateCommand& command);
   [[nodiscard]] CommandResult edit_sale(const EditCommand& command);
-  [[nodiscard]] CommandResult control_sale(const ControlCommand& command);
+  [[nodiscard]] CommandResult control_sale(const ControlCommand& command, bool is_format2);
+  // Pauses or resumes a sale with holds that has opened.
+  [[nodiscard]] Status change_pause(SaleRecord record, const ControlCommand& command);
   [[nodiscard]] Status change_settings(SaleRecord record, const SaleSettings& settings,
                                        std::uint64_t expected_version);
   void change_state(SaleRecord record, SaleState state, WallTime time = 0);

@@ -56,7 +56,7 @@ void RootState::serve_positions(const SaleRecord& record, const ShardReport& sha
                                 WallTime time) {
   const auto& [shard, report] = shard_report;
   const LedgerIndex served_length = data_.allocations.at(record.id).shards[shard].served_length;
-  if (record.state != SaleState::kOpen || report.ledger_length <= served_length) {
+  if (!is_unfinished(record.state) || report.ledger_length <= served_length) {
     return;
   }
   SeatTransfers& transfers = create_transfers(record);

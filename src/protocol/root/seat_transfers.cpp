@@ -73,4 +73,14 @@ SeatCount SeatTransfers::get_offered_position() const {
   return position;
 }
 
+std::uint64_t SeatTransfers::estimate_size() const {
+  std::uint64_t size = open_positions.size() * sizeof(PositionRun) +
+                       vacated_positions.size() * sizeof(SeatCount) +
+                       unassigned_seats.size() * sizeof(SeatNumber);
+  for (const ShardStreams& streams : shards) {
+    size += sizeof(streams) + streams.retained_assignments.size() * sizeof(Assignment);
+  }
+  return size;
+}
+
 }  // namespace tallytree

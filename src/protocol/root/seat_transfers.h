@@ -37,6 +37,8 @@ struct SeatTransfers {
   void assign_seats(SeatCount max_position);
   // Returns the last position up to which the shards have logged every assignment.
   [[nodiscard]] SeatCount get_offered_position() const;
+  // Returns at least the encoded size, in time proportional to the number of shards.
+  [[nodiscard]] std::uint64_t estimate_size() const;
 
   std::vector<ShardStreams> shards;
   SeatCount position_count = 0;

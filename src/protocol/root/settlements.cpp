@@ -129,7 +129,8 @@ void Settlements::start_settlement(const SaleRecord& record, std::vector<Origin>
                                                 .start_time = now,
                                                 .reading = {.sale_id = record.id,
                                                             .state = get_seat_state(record),
-                                                            .settings = record.settings},
+                                                            .settings = record.settings,
+                                                            .paused_at = record.paused_at},
                                                 .shards_without_reply = shards,
                                                 .unsettled_shards = shards,
                                                 .readers = std::move(readers)});
@@ -162,7 +163,7 @@ void Settlements::send_request(std::uint8_t shard, const Sale& sale, const Settl
   SettleRequest request{.settle_id = settlement.id,
                         .first_open_id = sale.settlements.front().id,
                         .prefix = {reading.sale_id, LedgerIndex(settlement.shards[shard].granted)},
-                        .is_draining = reading.state == SaleState::kPaused};
+                        .is_draining = reading.state == SaleState::kPaused || reading.paused_at};
   if (!settlement.holds.empty()) {
     request.prefix.length = std::max(request.prefix.length, settlement.holds[shard].served_length);
     request.offers = settlement.holds[shard].offers;

@@ -29,16 +29,29 @@ struct VoidClaim {
   ByteView key;
 };
 
+namespace format2 {
 // Expires a bounded number of the holds and offers whose expires_at is not after the time.
 struct ExpireClaims {};
+}  // namespace format2
+
+// Adds to the ledger's service time, then starts the timers of new holds and of announced offers,
+// then expires what has had hold_seconds of service time and an expires_at up to the time.
+struct AdvanceTimers {
+  // Since the previous AdvanceTimers; see TimerScheduler.
+  std::int64_t service_time_us = 0;
+  // That of the sale's record.
+  SeatCount offered_position = 0;
+  // Bounds the timers that start, and the indexes that expire apart from those of the last key.
+  SeatCount max_count = 0;
+};
 
 struct AssignSeats {
   std::uint64_t first_assignment = 0;
   std::vector<Assignment> assignments;
 };
 
-using HoldCommand =
-    std::variant<EnableHolds, ConfirmClaim, ReleaseClaim, VoidClaim, ExpireClaims, AssignSeats>;
+using HoldCommand = std::variant<EnableHolds, ConfirmClaim, ReleaseClaim, VoidClaim,
+                                 format2::ExpireClaims, AssignSeats, AdvanceTimers>;
 
 struct TimedHoldCommand {
   WallTime time = 0;

@@ -7,20 +7,12 @@
 #include "protocol/shard/hold_queries.h"
 
 namespace tallytree {
-namespace {
 
-// An ExpireClaims starts no further block or offer after this many indexes, which take about 1 ms.
-constexpr SeatCount kMaxExpiredCount = 8192;
-
-// A total order, so that the heap does not depend on the standard library's implementation.
-bool is_later(const HoldLedger::TimedRange& left, const HoldLedger::TimedRange& right) {
-  return std::pair(left.time, left.range.first_index) >
-         std::pair(right.time, right.range.first_index);
-}
-
-}  // namespace
-
-HoldLedger::HoldLedger(const Ledger& ledger, Data data) : ledger_(ledger), data_(std::move(data)) {
+HoldLedger::HoldLedger(const Ledger& ledger, Data data, Timers timers, ReturnLog returns)
+    : ledger_(ledger),
+      data_(std::move(data)),
+      timers_(std::move(timers)),
+      returns_(std::move(returns)) {
   if (get_length() != ledger.logged_block_length ||
       data_.positions.size() > get_length().get_value() ||
       get_length() > ledger.get_served_length() || data_.assigned_length > get_length()) {
@@ -34,10 +26,9 @@ HoldLedger::HoldLedger(const Ledger& ledger, Data data) : ledger_(ledger), data_
       offers_.emplace(position->seat, index);
     }
   }
-  for (const Return& item : std::exchange(data_.returns, {})) {
-    add_return(item);
+  for (RangeQueue* queue : {&data_.new_ranges, &timers_.unannounced, &timers_.running}) {
+    queue->restore_heap();
   }
-  std::make_heap(data_.expiries.begin(), data_.expiries.end(), is_later);
 }
 
 void HoldLedger::apply_command(Ledger& ledger, ByteView command) {
@@ -45,7 +36,8 @@ void HoldLedger::apply_command(Ledger& ledger, ByteView command) {
   if (const auto* enabling = std::get_if<EnableHolds>(&timed.command);
       enabling != nullptr && !ledger.holds) {
     ledger.hold_seconds = enabling->hold_seconds;
-    ledger.holds = std::make_unique<HoldLedger>(ledger, Data{enabling->hold_seconds});
+    ledger.holds =
+        std::make_unique<HoldLedger>(ledger, Data{enabling->hold_seconds}, Timers(), ReturnLog());
   }
   TALLYTREE_ASSERT(ledger.holds != nullptr);
   std::visit([&](const auto& alternative) { ledger.holds->apply(alternative, timed.time); },
@@ -75,7 +67,8 @@ void HoldLedger::count_voided_key(const KeyRecord& record) {
 
 std::uint64_t HoldLedger::estimate_size() const {
   return data_.statuses.size() + data_.positions.size() * sizeof(Position) +
-         data_.returns.size() * sizeof(Return) + data_.expiries.size() * sizeof(TimedRange);
+         returns_.get_length() * sizeof(ReturnLog::Return) + data_.new_ranges.estimate_size() +
+         timers_.unannounced.estimate_size() + timers_.running.estimate_size();
 }
 
 const HoldLedger::Position* HoldLedger::find_position(LedgerIndex index) const {
@@ -86,23 +79,6 @@ const HoldLedger::Position* HoldLedger::find_position(LedgerIndex index) const {
 
 std::optional<Status> HoldLedger::find_refusal(LedgerIndex index) const {
   return index < get_length() ? find_hold_refusal(data_.statuses[index.get_value()]) : std::nullopt;
-}
-
-std::optional<WallTime> HoldLedger::find_return_time(LedgerIndex index) const {
-  const auto entry = return_times_.find(index);
-  return entry == return_times_.end() ? std::nullopt : std::optional(entry->second);
-}
-
-std::optional<WallTime> HoldLedger::find_next_expiry() const {
-  return data_.expiries.empty() ? std::nullopt : std::optional(data_.expiries.front().time);
-}
-
-bool HoldLedger::has_returns(const StreamPrefix& prefix) const {
-  StreamPrefix own = return_prefix_;
-  while (own.length > prefix.length) {
-    own.remove_last_item(data_.returns[own.length - 1].number.get_value());
-  }
-  return own == prefix;
 }
 
 HoldCounts HoldLedger::count_prefix(LedgerIndex length, SeatCount last_position) const {
@@ -156,20 +132,6 @@ void HoldLedger::apply(const VoidClaim& command, WallTime time) {
   }
 }
 
-void HoldLedger::apply(const ExpireClaims& /*command*/, WallTime time) {
-  for (SeatCount count = 0; count < kMaxExpiredCount && has_time_passed(find_next_expiry(), time);
-       data_.expiries.pop_back()) {
-    std::pop_heap(data_.expiries.begin(), data_.expiries.end(), is_later);
-    const IndexRange range = data_.expiries.back().range;
-    for (LedgerIndex index = range.first_index; index < range.get_end(); ++index) {
-      if (is_expirable(data_.statuses[index.get_value()])) {
-        return_range({index, 1}, HoldStatus::kExpired, time);
-      }
-    }
-    count += range.count;
-  }
-}
-
 void HoldLedger::apply(const AssignSeats& command, WallTime time) {
   TALLYTREE_ASSERT(command.first_assignment == data_.assignments.length);
   KeyStore::Cursor cursor(ledger_.keys);
@@ -180,7 +142,7 @@ void HoldLedger::apply(const AssignSeats& command, WallTime time) {
     data_.assigned_length = index + 1;
     if (data_.statuses[index.get_value()] != HoldStatus::kWaiting) {
       // The entry left while the seat was in transit.
-      add_return({assignment.seat, index, time});
+      returns_.append_return({assignment.seat, index, time});
       continue;
     }
     data_.positions[index - get_seat_length()].seat = assignment.seat;
@@ -205,7 +167,7 @@ void HoldLedger::add_block(const Block& block) {
   data_.statuses.resize(range.get_end().get_value(), status);
   counts_[status] += range.count;
   if (!is_waitlist) {
-    start_timeout(range, block.granted_at);
+    add_timer(range, block.granted_at);
     return;
   }
   data_.positions.resize(data_.positions.size() + range.count);
@@ -229,14 +191,7 @@ void HoldLedger::offer_entry(IndexRange range, WallTime time) {
     offers_.emplace(position.seat, index);
     set_status(index, data_.hold_seconds == 0 ? HoldStatus::kConfirmed : HoldStatus::kOffered);
   }
-  start_timeout(range, std::max<WallTime>(time, 1));
-}
-
-void HoldLedger::start_timeout(IndexRange range, WallTime time) {
-  if (const auto expires_at = compute_expiry_time(time, data_.hold_seconds)) {
-    data_.expiries.push_back({*expires_at, range});
-    std::push_heap(data_.expiries.begin(), data_.expiries.end(), is_later);
-  }
+  add_timer(range, std::max<WallTime>(time, 1));
 }
 
 void HoldLedger::return_range(IndexRange range, HoldStatus status, WallTime time) {
@@ -245,15 +200,10 @@ void HoldLedger::return_range(IndexRange range, HoldStatus status, WallTime time
       set_status(index, status);
       const Position* position = find_position(index);
       const bool has_assignment = position != nullptr && position->seat != 0;
-      add_return({has_assignment ? position->seat : ledger_.get_number(index), index, time});
+      returns_.append_return(
+          {has_assignment ? position->seat : ledger_.get_number(index), index, time});
     }
   }
-}
-
-void HoldLedger::add_return(const Return& item) {
-  data_.returns.push_back(item);
-  return_prefix_.append_item(item.number.get_value());
-  return_times_.try_emplace(item.index, item.time);
 }
 
 void HoldLedger::set_status(LedgerIndex index, HoldStatus status) {

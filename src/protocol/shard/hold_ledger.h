@@ -1,12 +1,13 @@
 #pragma once
 
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <set>
 #include <vector>
 
 #include "protocol/shard/hold_commands.h"
 #include "protocol/shard/key_store.h"
+#include "protocol/shard/range_queue.h"
+#include "protocol/shard/return_log.h"
 #include "protocol/wire/root_messages.h"
 
 namespace tallytree {
@@ -23,12 +24,6 @@ class HoldLedger {
     // 0 until every position of the entry has a seat.
     WallTime offered_at = 0;
   };
-  struct Return {
-    // A seat, or the number of a vacated position.
-    SeatNumber number = 0;
-    LedgerIndex index = 0;
-    WallTime time = 0;
-  };
   struct TimedRange {
     WallTime time = 0;
     IndexRange range;
@@ -39,18 +34,26 @@ class HoldLedger {
     // By ledger index. The last positions.size() indexes are positions.
     std::vector<HoldStatus> statuses;
     std::deque<Position> positions;
-    std::deque<Return> returns;
     StreamPrefix assignments;
     // One past the ledger index of the last assignment.
     LedgerIndex assigned_length = 0;
-    // A min-heap of the expires_at of blocks and offers.
-    std::vector<TimedRange> expiries;
+    // The blocks and offers that no AdvanceTimers has seen, by expires_at.
+    RangeQueue new_ranges;
     // The voided keys that have no block yet.
     std::vector<TimedRange> pending_voids;
   };
+  // Stored in snapshots.
+  struct Timers {
+    // The sum over all AdvanceTimers.
+    std::int64_t service_time_us = 0;
+    // The offers that no event has covered, by their last position.
+    RangeQueue unannounced;
+    // By the service_time_us of their expiry.
+    RangeQueue running;
+  };
 
   // `ledger` owns this object.
-  HoldLedger(const Ledger& ledger, Data data);
+  HoldLedger(const Ledger& ledger, Data data, Timers timers, ReturnLog returns);
 
   // Applies the command of a HoldOperation.
   static void apply_command(Ledger& ledger, ByteView command);
@@ -60,6 +63,8 @@ class HoldLedger {
   void count_voided_key(const KeyRecord& record);
 
   [[nodiscard]] const Data& get_data() const { return data_; }
+  [[nodiscard]] const Timers& get_timers() const { return timers_; }
+  [[nodiscard]] const ReturnLog& get_returns() const { return returns_; }
   [[nodiscard]] std::uint64_t estimate_size() const;
   [[nodiscard]] LedgerIndex get_length() const { return LedgerIndex(data_.statuses.size()); }
   // Returns the number of indexes that are first grants.
@@ -70,13 +75,13 @@ class HoldLedger {
   [[nodiscard]] const Position* find_position(LedgerIndex index) const;
   // Returns the status of an index whose seat or position has returned, and otherwise nullopt.
   [[nodiscard]] std::optional<Status> find_refusal(LedgerIndex index) const;
-  [[nodiscard]] std::optional<WallTime> find_return_time(LedgerIndex index) const;
-  [[nodiscard]] std::optional<WallTime> find_next_expiry() const;
+  [[nodiscard]] bool has_unstarted_timers(SeatCount offered_position) const;
+  // Returns the service time until the first running timer ends.
+  [[nodiscard]] std::optional<Duration> find_remaining_time() const;
   // Returns the seat and the ledger index of every offer that was ever made.
   [[nodiscard]] const std::set<std::pair<SeatNumber, LedgerIndex>>& get_offers() const {
     return offers_;
   }
-  [[nodiscard]] bool has_returns(const StreamPrefix& prefix) const;
   // Returns the counts of the first `length` indexes, as if no position after `last_position` had a
   // seat. Takes time in proportion to the indexes and assignments that this leaves out.
   [[nodiscard]] HoldCounts count_prefix(LedgerIndex length, SeatCount last_position) const;
@@ -86,16 +91,18 @@ class HoldLedger {
   void apply(const ConfirmClaim& command, WallTime time);
   void apply(const ReleaseClaim& command, WallTime time);
   void apply(const VoidClaim& command, WallTime time);
-  void apply(const ExpireClaims& command, WallTime time);
+  void apply(const format2::ExpireClaims& command, WallTime time);
+  void apply(const AdvanceTimers& command, WallTime time);
   void apply(const AssignSeats& command, WallTime time);
 
   [[nodiscard]] IndexRange get_logged_range(const KeyRecord& record) const;
   void add_block(const Block& block);
   void offer_entry(IndexRange range, WallTime time);
-  void start_timeout(IndexRange range, WallTime time);
+  void add_timer(IndexRange range, WallTime start_time);
+  void start_timers(const AdvanceTimers& command);
+  void expire_range(IndexRange range, WallTime time);
   // Gives `status` to the indexes that have not returned, and returns their seats or positions.
   void return_range(IndexRange range, HoldStatus status, WallTime time);
-  void add_return(const Return& item);
   void set_status(LedgerIndex index, HoldStatus status);
   // Returns false for an index that returned before it had a seat.
   [[nodiscard]] bool is_counted(LedgerIndex index) const;
@@ -105,11 +112,10 @@ class HoldLedger {
 
   const Ledger& ledger_;
   Data data_;
+  Timers timers_;
+  ReturnLog returns_;
   // The rest is derived from data_.
   HoldCounts counts_;
-  StreamPrefix return_prefix_;
-  // By ledger index, the time of its first Return.
-  boost::unordered_flat_map<LedgerIndex, WallTime> return_times_;
   std::set<std::pair<SeatNumber, LedgerIndex>> offers_;
 };
 

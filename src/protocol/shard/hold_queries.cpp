@@ -45,7 +45,7 @@ ClaimState describe_claim(const Ledger& ledger, const KeyRecord& record) {
       .position = is_position_number(grant.first_seat) ? grant.first_seat - kPositionBase : 0,
       .granted_at = grant.granted_at,
       .expires_at = find_expiry_time(ledger, index),
-      .returned_at = ledger.holds ? ledger.holds->find_return_time(index) : std::nullopt};
+      .returned_at = ledger.holds ? ledger.holds->get_returns().find_time(index) : std::nullopt};
   for (SeatCount offset = 0; offset < grant.quantity; ++offset) {
     if (state.position == 0) {
       state.seats.push_back(grant.first_seat + offset);
@@ -63,7 +63,7 @@ HoldDetails describe_row(const Ledger& ledger, LedgerIndex index) {
   return {.status = get_hold_status(ledger, index),
           .position = is_position_number(number) ? number - kPositionBase : 0,
           .offered_seat = offer == nullptr ? 0 : offer->seat,
-          .returned_at = ledger.holds->find_return_time(index)};
+          .returned_at = ledger.holds->get_returns().find_time(index)};
 }
 
 void add_offer_rows(const Ledger& ledger, const PageRequest& request, std::vector<SeatRow>& rows) {

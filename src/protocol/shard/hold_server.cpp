@@ -8,13 +8,17 @@
 namespace tallytree {
 namespace {
 
+// The work of one batch, for all sales together. Applying it takes about a millisecond.
+constexpr SeatCount kBatchIndexCount = kStreamWindow;
+constexpr std::size_t kBatchSaleCount = 256;
+
 std::optional<KeyRecord> find_served_record(const Ledger& ledger, ByteView key) {
   const auto record = ledger.find_record(key);
   return record && record->first_index < ledger.get_served_length() ? record : std::nullopt;
 }
 
 bool has_returns(const Ledger& ledger, const StreamPrefix& prefix) {
-  return ledger.holds ? ledger.holds->has_returns(prefix) : prefix.length == 0;
+  return ledger.holds ? ledger.holds->get_returns().has_prefix(prefix) : prefix.length == 0;
 }
 
 // Returns the answer to an applied `action` that has left the key with `status`.
@@ -82,9 +86,9 @@ void HoldServer::handle_applied_operation(const HoldOperation& operation) {
   }
   if (const auto* release = std::get_if<ReleaseClaim>(&command)) {
     answer_change(operation.sale_id, release->key, HoldAction::kRelease);
-  } else if (const auto entry = progress_.find(operation.sale_id);
-             entry != progress_.end() && std::holds_alternative<ExpireClaims>(command)) {
-    entry->second.is_expiry_proposed = false;
+  } else if (std::holds_alternative<AdvanceTimers>(command) ||
+             std::holds_alternative<AssignSeats>(command)) {
+    --unapplied_count_;
   }
   handle_change(operation.sale_id);
 }
@@ -120,7 +124,7 @@ std::vector<SaleServer*> HoldServer::handle_join_reply(const JoinReply& reply) {
       continue;
     }
     const HoldLedger* holds = sale->get_ledger().holds.get();
-    if (holds == nullptr || !holds->has_returns(returns) ||
+    if (holds == nullptr || !holds->get_returns().has_prefix(returns) ||
         holds->get_data().assignments.length < logged_assignment_count) {
       contradicted_sales.push_back(sale);
       continue;
@@ -156,32 +160,35 @@ bool HoldServer::handle_assignments(const SaleServer& sale, const AssignmentRun&
   for (const Assignment& assignment : command.assignments) {
     proposed.append_item(assignment.get_item());
   }
-  append_command(run.sale_id, std::move(command));
+  queued_assignments_.emplace_back(run.sale_id, std::move(command));
   return true;
 }
 
-TimePoint HoldServer::flush() {
-  if (changed_sales_.empty() && expiries_.empty()) {
-    return kNever;
+TimePoint HoldServer::flush(bool is_reachable) {
+  // Without the root, a customer cannot look up an offer, and this leader cannot learn of a pause.
+  timers_.advance_clock(is_reachable && root_.is_established(), context_.now);
+  for (; !changed_sales_.empty(); changed_sales_.erase(changed_sales_.begin())) {
+    update_sale(*changed_sales_.begin());
   }
-  for (const SaleId sale_id : std::exchange(changed_sales_, {})) {
-    const auto entry = progress_.find(sale_id);
-    if (entry == progress_.end()) {
-      continue;
-    }
-    Progress& progress = entry->second;
-    expiries_.erase({progress.expiry_time, sale_id});
-    if (sales_.find_used_sale(sale_id) == nullptr) {
-      progress_.erase(entry);
-    } else if (const HoldLedger* holds = find_holds(sale_id)) {
-      report_streams(sale_id, *holds, progress);
-      if (const auto time = holds->find_next_expiry(); time && !progress.is_expiry_proposed) {
-        progress.expiry_time = *time;
-        expiries_.emplace(*time, sale_id);
-      }
-    }
+  return propose_batch();
+}
+
+void HoldServer::update_sale(SaleId sale_id) {
+  const auto entry = progress_.find(sale_id);
+  if (entry == progress_.end()) {
+    return;
   }
-  return expiries_.empty() ? kNever : propose_expiries();
+  const SaleServer* sale = sales_.find_used_sale(sale_id);
+  if (sale == nullptr) {
+    timers_.remove_sale(sale_id);
+    progress_.erase(entry);
+  } else if (const HoldLedger* holds = find_holds(sale_id)) {
+    report_streams(sale_id, *holds, entry->second);
+    const SaleRecord& record = sale->get_record();
+    timers_.update_sale(sale_id,
+                        {is_paused(record), holds->has_unstarted_timers(record.offered_position),
+                         holds->find_remaining_time(), record.settings.hold_seconds * 1s});
+  }
 }
 
 HoldServer::Progress& HoldServer::enable_holds(const SaleServer& sale) {
@@ -202,7 +209,7 @@ HoldServer::Progress& HoldServer::enable_holds(const SaleServer& sale) {
 void HoldServer::append_command(SaleId sale_id, HoldCommand command) {
   const raft::GroupClock& clock = replica_.get_clock();
   // An expiry is irreversible, so one wrong clock must not advance it.
-  const WallTime time = std::holds_alternative<ExpireClaims>(command)
+  const WallTime time = std::holds_alternative<AdvanceTimers>(command)
                             ? clock.get_confirmed_time(context_.now)
                             : clock.estimate_time(context_.now);
   const Bytes encoded = encode(TimedHoldCommand{time, std::move(command)});
@@ -241,10 +248,10 @@ const HoldLedger* HoldServer::find_holds(SaleId sale_id) const {
 void HoldServer::report_streams(SaleId sale_id, const HoldLedger& holds, Progress& progress) {
   const HoldLedger::Data& data = holds.get_data();
   ReturnReport report{sale_id, data.assignments.length, progress.reported_return_count};
-  const std::uint64_t end =
-      std::min<std::uint64_t>(data.returns.size(), progress.logged_return_count + kStreamWindow);
+  const std::uint64_t end = std::min<std::uint64_t>(holds.get_returns().get_length(),
+                                                    progress.logged_return_count + kStreamWindow);
   for (; progress.reported_return_count < end; ++progress.reported_return_count) {
-    report.returns.push_back(data.returns[progress.reported_return_count].number);
+    report.returns.push_back(holds.get_returns().get_return(progress.reported_return_count).number);
   }
   if (std::exchange(progress.reported_assignment_count, data.assignments.length) !=
           data.assignments.length ||
@@ -253,29 +260,35 @@ void HoldServer::report_streams(SaleId sale_id, const HoldLedger& holds, Progres
   }
 }
 
-TimePoint HoldServer::propose_expiries() {
-  const raft::GroupClock& clock = replica_.get_clock();
-  const TimePoint now = context_.now;
-  for (const WallTime confirmed_time = clock.get_confirmed_time(now);
-       !expiries_.empty() && expiries_.begin()->first <= confirmed_time;
-       expiries_.erase(expiries_.begin())) {
-    if (const SaleId sale_id = expiries_.begin()->second; find_holds(sale_id) != nullptr) {
-      progress_.at(sale_id).is_expiry_proposed = true;
-      append_command(sale_id, ExpireClaims{});
-    }
-  }
-  if (expiries_.empty()) {
+TimePoint HoldServer::propose_batch() {
+  if (unapplied_count_ > 0) {
     return kNever;
   }
-  if (const WallTime time = clock.estimate_time(now); expiries_.begin()->first > time) {
-    return now + std::min<WallTime>(expiries_.begin()->first - time, kMaxScheduleWait / 1us) * 1us;
+  const TimePoint now = context_.now;
+  const TimePoint due_time =
+      std::max(next_batch_time_, queued_assignments_.empty() ? timers_.get_deadline() : now);
+  if (now < due_time) {
+    return due_time;
   }
-  if (now >= next_clock_poll_time_) {
-    // The followers' replies carry their clocks.
-    (void)replica_.request_read();
-    next_clock_poll_time_ = now + kScheduleCheckInterval;
+  for (std::size_t count = 0; count < kBatchIndexCount && !queued_assignments_.empty();
+       queued_assignments_.pop_front()) {
+    auto& [sale_id, command] = queued_assignments_.front();
+    count += command.assignments.size();
+    append_command(sale_id, std::move(command));
+    ++unapplied_count_;
   }
-  return next_clock_poll_time_;
+  const auto due_sales = timers_.take_due_sales(kBatchSaleCount);
+  for (const auto& [sale_id, service_time] : due_sales) {
+    if (find_holds(sale_id) != nullptr) {
+      append_command(
+          sale_id, AdvanceTimers{std::chrono::ceil<std::chrono::microseconds>(service_time).count(),
+                                 sales_.find_used_sale(sale_id)->get_record().offered_position,
+                                 static_cast<SeatCount>(kBatchIndexCount / due_sales.size())});
+      ++unapplied_count_;
+    }
+  }
+  next_batch_time_ = now + 2 * kRaftInterval;
+  return next_batch_time_;
 }
 
 }  // namespace tallytree

@@ -6,6 +6,7 @@
 
 #include "protocol/shard/root_session.h"
 #include "protocol/shard/sale_table.h"
+#include "protocol/shard/timer_scheduler.h"
 
 namespace tallytree {
 
@@ -32,7 +33,7 @@ class HoldServer {
   // Also for a sale without holds.
   void answer_lookup(const SaleServer& sale, const Origin& origin, ByteView key);
   void handle_applied_operation(const HoldOperation& operation);
-  // Must be called for each applied block of a ledger with holds, and when a sale is deleted.
+  // Must be called for each applied block of a ledger with holds, and when a record changes.
   void handle_change(SaleId sale_id) { changed_sales_.insert(sale_id); }
 
   // Returns the assignments that each sale has logged or proposed.
@@ -41,7 +42,8 @@ class HoldServer {
   [[nodiscard]] std::vector<SaleServer*> handle_join_reply(const JoinReply& reply);
   // Returns false if `run` does not continue the sale's assignments.
   [[nodiscard]] bool handle_assignments(const SaleServer& sale, const AssignmentRun& run);
-  [[nodiscard]] TimePoint flush();
+  // `is_reachable` says whether both a gateway and the root reach this leader.
+  [[nodiscard]] TimePoint flush(bool is_reachable);
 
  private:
   struct Progress {
@@ -50,9 +52,6 @@ class HoldServer {
     std::uint64_t reported_assignment_count = 0;
     std::uint64_t reported_return_count = 0;
     std::uint64_t logged_return_count = 0;
-    // The sale's element of expiries_, if it has one.
-    WallTime expiry_time = 0;
-    bool is_expiry_proposed = false;
   };
 
   Progress& enable_holds(const SaleServer& sale);
@@ -61,7 +60,9 @@ class HoldServer {
   // Returns nullptr if the sale is deleted, failed or suspect.
   [[nodiscard]] const HoldLedger* find_holds(SaleId sale_id) const;
   void report_streams(SaleId sale_id, const HoldLedger& holds, Progress& progress);
-  [[nodiscard]] TimePoint propose_expiries();
+  void update_sale(SaleId sale_id);
+  // Proposes the next assignments and AdvanceTimers of all sales, if the last batch is applied.
+  [[nodiscard]] TimePoint propose_batch();
 
   LeaderContext& context_;
   SaleTable& sales_;
@@ -73,9 +74,12 @@ class HoldServer {
   std::set<SaleId> changed_sales_;
   // Of the confirmations and releases that are not applied yet, in log order.
   std::deque<Origin> origins_;
-  // Each sale's earliest expires_at.
-  std::set<std::pair<WallTime, SaleId>> expiries_;
-  TimePoint next_clock_poll_time_;
+  TimerScheduler timers_;
+  // Counted in Progress::proposed_assignments already.
+  std::deque<std::pair<SaleId, AssignSeats>> queued_assignments_;
+  // The commands of the last batch that are not applied yet.
+  std::size_t unapplied_count_ = 0;
+  TimePoint next_batch_time_;
 };
 
 }  // namespace tallytree

@@ -4,7 +4,7 @@
 #include <boost/container/static_vector.hpp>
 #include <utility>
 
-#include "protocol/wire/snapshot_value.h"
+#include "protocol/shard/hold_snapshot.h"
 
 namespace tallytree {
 namespace {
@@ -20,17 +20,11 @@ struct LedgerHeader {
   std::uint32_t chunk_count = 0;
 };
 
-// Follows the blocks of the current ledger. The next `piece_count` pieces hold its
-// HoldLedger::Data, without a tag.
-struct HoldHeader {
-  std::uint32_t piece_count = 0;
-};
-
 // The vectors extend the blocks, the delivery map and the voided keys of the current ledger.
 // Only disk format 1 has the vector of strings.
 using Piece = std::variant<LedgerHeader, std::vector<Block>, std::vector<DeliveryMap::Word>,
-                           std::vector<std::string>, RootTick, PrepareDeletion, HoldHeader,
-                           std::vector<VoidedKey>>;
+                           std::vector<std::string>, RootTick, PrepareDeletion, format2::HoldHeader,
+                           std::vector<VoidedKey>, HoldHeader>;
 
 template <class Container>
 void append_element_pieces(std::vector<SharedBytes>& pieces, const Container& container) {
@@ -57,10 +51,7 @@ class LedgerLoader final : public raft::SnapshotLoader {
       return;
     }
     if (hold_pieces_.is_expecting_piece()) {
-      if (auto data = hold_pieces_.add_piece<HoldLedger::Data>(piece)) {
-        ledger_->hold_seconds = data->hold_seconds;
-        ledger_->holds = std::make_unique<HoldLedger>(*ledger_, *std::move(data));
-      }
+      hold_pieces_.add_piece(piece, *ledger_);
       return;
     }
     const auto decoded = decode<Piece>(piece);
@@ -128,7 +119,8 @@ class LedgerLoader final : public raft::SnapshotLoader {
 
   void add_content(const PrepareDeletion& /*preparation*/) { ledger_->is_deletion_prepared = true; }
 
-  void add_content(const HoldHeader& header) { hold_pieces_.expect_pieces(header.piece_count); }
+  void add_content(const HoldHeader& header) { hold_pieces_.expect_pieces(header); }
+  void add_content(const format2::HoldHeader& header) { hold_pieces_.expect_pieces(header); }
 
   void add_content(const RootTick& tick) { root_tick_ = tick; }
 
@@ -137,7 +129,7 @@ class LedgerLoader final : public raft::SnapshotLoader {
   RootTick root_tick_;
   Ledger* ledger_ = nullptr;
   std::uint32_t remaining_chunk_count_ = 0;
-  PieceJoiner hold_pieces_;
+  HoldLoader hold_pieces_;
 };
 
 }  // namespace
@@ -158,10 +150,9 @@ std::vector<SharedBytes> create_ledger_snapshot(const LedgerMap& ledgers, RootTi
     }
     append_element_pieces(pieces, voided_keys);
     if (ledger->holds) {
-      const std::vector<SharedBytes> holds = encode_in_pieces(ledger->holds->get_data());
-      pieces.push_back(
-          share_bytes(encode(Piece(HoldHeader{static_cast<std::uint32_t>(holds.size())}))));
-      pieces.insert(pieces.end(), holds.begin(), holds.end());
+      const HoldSnapshot holds = create_hold_snapshot(*ledger->holds);
+      pieces.push_back(share_bytes(encode(Piece(holds.header))));
+      pieces.insert(pieces.end(), holds.pieces.begin(), holds.pieces.end());
     }
     if (ledger->is_deletion_prepared) {
       pieces.push_back(share_bytes(encode(Piece(PrepareDeletion{sale_id}))));

@@ -28,10 +28,10 @@ void ShardLeader::handle_sale_change(const SaleRecord& record) {
   if (SaleServer* sale = sales_.find_used_sale(record.id)) {
     sale->handle_state_change();
     requests_.release_held_claims(*sale);
+    holds_.handle_change(record.id);
   }
   if (record.state == SaleState::kDeleted && state_.get_ledgers().contains(record.id)) {
     sales_.remove_sale(record.id);
-    holds_.handle_change(record.id);
     context_.entries.append_urgent(DeleteLedger{record.id});
   }
 }
@@ -83,7 +83,7 @@ TimePoint ShardLeader::flush() {
     sales_.expire_claims();
   }
   const TimePoint settle_deadline = settlements_.flush(has_reports);
-  const TimePoint hold_deadline = holds_.flush();
+  const TimePoint hold_deadline = holds_.flush(is_reachable_ && is_serving());
   root_.flush(state_, context_.now);
   return std::min({settle_deadline, hold_deadline, filters_.flush(),
                    context_.receipts.flush(context_.entries, context_.now),

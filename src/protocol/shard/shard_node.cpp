@@ -77,6 +77,8 @@ TimePoint ShardNode::flush_role(TimePoint now) {
   TimePoint deadline = kNever;
   if (leader_) {
     leader_->set_time(now);
+    leader_->set_reachable(root_.get_reachable_groups() != 0 &&
+                           get_combiners().reaches_gateway(now));
     capacity_.update(leader_->get_waiting_claim_count() > 0, now);
     leader_->set_window(capacity_.get_window());
     backlog_.set_window(capacity_.get_window(), now);

@@ -96,6 +96,7 @@ void Downlink::record_header(Child& child, const UpHeader& header, TimePoint now
   link.grants.record_subscription(header.grant_subscription);
   grant_subscriber_count_ += link.grants.is_subscribed() ? 1 : 0;
   link.is_seeking_leader = header.is_seeking_leader;
+  link.reaches_gateway = header.reaches_gateway;
   link.receive_time = now;
   watermark_.merge(header.watermark);
   watermark_.merge({.directory_version = header.directory_version});
@@ -137,6 +138,12 @@ void Downlink::send_answer(const Origin& origin, const Answer& answer, std::uint
 Bytes& Downlink::get_outgoing_messages(LinkKey link) {
   TALLYTREE_ASSERT(is_connected(link));
   return children_[link % kMaxChildCount].messages;
+}
+
+bool Downlink::reaches_gateway(TimePoint now) const {
+  return std::any_of(children_.begin(), children_.end(), [now](const Child& child) {
+    return child.link.reaches_gateway && child.link.receive_time > now - 2 * kIdleHeartbeatInterval;
+  });
 }
 
 bool Downlink::has_unsent_answers() const {

@@ -84,6 +84,8 @@ class Downlink {
     std::size_t seeking = 0;
   };
   [[nodiscard]] ChildCounts count_children(TimePoint now) const;
+  // Returns whether a child that reaches a gateway is connected and has missed no heartbeat.
+  [[nodiscard]] bool reaches_gateway(TimePoint now) const;
 
  private:
   static constexpr LinkKey kMaxChildCount = 1U << 16U;
@@ -93,6 +95,7 @@ class Downlink {
     bool is_active = false;
     bool is_seeking_leader = false;
     bool has_directory = false;
+    bool reaches_gateway = false;
     TimePoint receive_time = TimePoint::min();
     Duration min_interval{};
     Duration batch_interval{};

@@ -52,6 +52,8 @@ class Uplink {
     return {lane, lanes_.get_or_create_lane(lane).get_next_sequence()};
   }
 
+  // For a combiner. Sends no frame of its own.
+  void set_reaches_gateway(bool reaches_gateway) { sender_.set_reaches_gateway(reaches_gateway); }
   // Adds what this node's children have seen to its next frames.
   void record_watermark(const Watermark& watermark) { sender_.record_watermark(watermark); }
   [[nodiscard]] const Watermark& get_watermark() const { return sender_.get_watermark(); }

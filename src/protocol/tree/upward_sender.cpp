@@ -29,7 +29,8 @@ UpwardSender::UpwardSender(const TreeConfig& config, Environment& environment, R
       min_interval_(get_min_interval(config)),
       is_pyramid_(config.routing == Routing::kPyramid && !config.parents.empty()),
       is_shard_replica_(is_replica(config.id)),
-      batch_clock_(environment) {}
+      batch_clock_(environment),
+      reaches_gateway_(config.id.role == Role::kGateway) {}
 
 TimePoint UpwardSender::flush(const LaneTable::Totals& totals, const DemandTable* child_demands,
                               TimePoint now) {
@@ -139,6 +140,7 @@ std::size_t UpwardSender::send_frame(ParentIndex index, const DemandTable* child
       .batch_interval_us = static_cast<std::uint32_t>(batch_clock_.get_interval() / 1us),
       .is_active = is_active,
       .is_seeking_leader = is_seeking_leader(parent),
+      .reaches_gateway = reaches_gateway_,
       .watermark = watermark_,
       .grant_subscription = (parent.active_groups & ~kShardGroups) != 0 ? grant_subscription_ : 0,
       .demands = demands_,

@@ -76,6 +76,8 @@ struct UpHeader {
   bool is_active = false;
   // Towards a replica: the child reaches no leader of that replica's group.
   bool is_seeking_leader = false;
+  // The child is a gateway, or has recently heard from a child that reaches one.
+  bool reaches_gateway = false;
   Watermark watermark;
   // Not 0 while the child needs GrantUpdates. Each new value asks for a complete one.
   std::uint32_t grant_subscription = 0;

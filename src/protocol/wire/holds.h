@@ -35,7 +35,7 @@ struct SalePrefix {
 };
 
 // The most items of one stream that its sender has in flight.
-inline constexpr std::uint64_t kStreamWindow = 16'384;
+inline constexpr std::uint64_t kStreamWindow = 4096;
 
 struct Assignment {
   // The ledger index of `position` in its shard.

@@ -141,13 +141,19 @@ struct SaleRecord {
   bool has_alarm_fired = false;
   // The number of changes to kOpen.
   std::uint32_t opening_count = 0;
-  // A sale with a waitlist stays kOpen from its last seat to its last position.
+  // A sale with a waitlist stays kOpen or kPaused from its last seat to its last position.
   bool has_granted_last_seat = false;
   // Every position up to this one has its seat logged in its shard, or has left the waitlist.
   SeatCount offered_position = 0;
   // The version of the last change other than of offered_position.
   std::uint64_t control_version = 0;
+  // Set from a pause to the resume in a sale with holds, also across the last seat and the close.
+  std::optional<WallTime> paused_at;
 };
+
+[[nodiscard]] inline bool is_paused(const SaleRecord& record) {
+  return record.state == SaleState::kPaused || record.paused_at;
+}
 
 // Returns whether the sale can still grant or offer a seat, now or later.
 [[nodiscard]] inline bool is_unfinished(const SaleRecord& record) {
@@ -157,7 +163,7 @@ struct SaleRecord {
 
 // Returns the state of the sale's seats, which is what clients see.
 [[nodiscard]] inline SaleState get_seat_state(const SaleRecord& record) {
-  if (record.state != SaleState::kOpen || !record.has_granted_last_seat) {
+  if (!is_unfinished(record.state) || !record.has_granted_last_seat) {
     return record.state;
   }
   return record.has_alarm_fired ? SaleState::kSoldOut : SaleState::kSealed;
@@ -266,6 +272,7 @@ struct SaleReading {
   // A sale without holds counts only kVoided.
   HoldCounts holds;
   SeatCount offered_position = 0;
+  std::optional<WallTime> paused_at;
 
   friend bool operator==(const SaleReading&, const SaleReading&) = default;
 };

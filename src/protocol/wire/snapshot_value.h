@@ -10,10 +10,10 @@ namespace tallytree {
 
 inline constexpr std::size_t kValuePieceSize = std::size_t{1} << 20U;
 
-// Returns the encoding of `value` in consecutive pieces, which share one buffer.
-template <class T>
-[[nodiscard]] std::vector<SharedBytes> encode_in_pieces(const T& value) {
-  const SharedBytes whole = share_bytes(encode(value));
+// Returns the encoding of `values` in consecutive pieces, which share one buffer.
+template <class... T>
+[[nodiscard]] std::vector<SharedBytes> encode_in_pieces(const T&... values) {
+  const SharedBytes whole = share_bytes(encode(values...));
   std::vector<SharedBytes> pieces;
   for (std::size_t offset = 0; offset < whole.view.size(); offset += kValuePieceSize) {
     pieces.push_back(whole);

@@ -77,8 +77,9 @@ void append_claim_response(const ClaimResult& result, std::string_view sale, std
   output.append(headers.get_text()).append(body.get_text());
 }
 
-void write_time_fields(const SaleSettings& settings, DocumentBuffer& buffer) {
-  for (const auto& [name, time] : list_time_fields(settings)) {
+void write_time_fields(const SaleSettings& settings, std::optional<WallTime> paused_at,
+                       DocumentBuffer& buffer) {
+  for (const auto& [name, time] : list_time_fields(settings, paused_at)) {
     write_time_field(name, time, buffer);
   }
 }
@@ -91,7 +92,7 @@ void append_sale(const SaleRecord& record, Bytes& output) {
                         {"max_quantity", record.settings.max_quantity}};
   add_hold_settings(record.settings, fields);
   write_count_fields(fields, buffer);
-  write_time_fields(record.settings, buffer);
+  write_time_fields(record.settings, record.paused_at, buffer);
   buffer << "}";
   output.append(buffer.get_text());
 }
@@ -186,7 +187,7 @@ Bytes format_reading(std::string_view sale, const SaleReading& reading) {
   buffer << R"({"sale":")" << sale << R"(","sale_id":)" << reading.sale_id.get_value()
          << R"(,"state":")" << format_sale_state(reading.state) << "\"";
   write_count_fields(list_count_fields(reading), buffer);
-  write_time_fields(reading.settings, buffer);
+  write_time_fields(reading.settings, reading.paused_at, buffer);
   buffer << "}\n";
   return Bytes(buffer.get_text());
 }

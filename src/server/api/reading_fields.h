@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <string_view>
@@ -53,8 +52,14 @@ struct TimeField {
 };
 
 // Returns the last fields of a read and of a sale.
-inline std::array<TimeField, 2> list_time_fields(const SaleSettings& settings) {
-  return {{{"opens_at", settings.opens_at}, {"closes_at", settings.closes_at}}};
+inline boost::container::static_vector<TimeField, 3> list_time_fields(
+    const SaleSettings& settings, std::optional<WallTime> paused_at) {
+  boost::container::static_vector<TimeField, 3> fields = {{"opens_at", settings.opens_at},
+                                                          {"closes_at", settings.closes_at}};
+  if (has_holds(settings)) {
+    fields.push_back({"paused_at", paused_at});
+  }
+  return fields;
 }
 
 }  // namespace tallytree

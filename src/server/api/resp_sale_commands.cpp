@@ -64,7 +64,7 @@ void append_seat_range(const ClaimResult& result, std::string_view /*sale*/, std
 void append_reading(std::string_view sale, const SaleReading& reading, resp::Version version,
                     Bytes& output) {
   const auto count_fields = list_count_fields(reading);
-  const auto time_fields = list_time_fields(reading.settings);
+  const auto time_fields = list_time_fields(reading.settings, reading.paused_at);
   resp::ReplyWriter writer(output, version);
   writer.add_map_header(3 + count_fields.size() + time_fields.size());
   writer.add_string("sale").add_string(sale);

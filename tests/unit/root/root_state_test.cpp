@@ -72,6 +72,41 @@ TEST_F(RootStateTest, ServesEachLengthOnceAndClipsTheLastBlock) {
   EXPECT_THAT(get_sale().final_lengths, ElementsAre(4, 6));
 }
 
+TEST_F(RootStateTest, KeepsAPauseAcrossTheLastSeatAndGivesLoggedKeysTheirPositions) {
+  create_sale("tour", {.capacity = 1, .hold_seconds = 9, .waitlist_capacity = 2});
+  control_sale(SaleAction::kPause, get_sale().version);
+  report_length(0, 2);
+  EXPECT_EQ(get_sale().state, SaleState::kPaused);
+  report_length(1, 1);
+  EXPECT_EQ(blocks.size(), 3);
+  EXPECT_TRUE(is_paused(get_sale()));
+  EXPECT_EQ(control_sale(SaleAction::kResume, get_sale().version), Status::kOk);
+  EXPECT_FALSE(is_paused(get_sale()));
+  EXPECT_EQ(get_sale().state, SaleState::kSealed);
+}
+
+TEST_F(RootStateTest, ReplaysAPauseOfFormat2ByItsOwnRules) {
+  create_sale("tour", {.capacity = 1, .hold_seconds = 9, .waitlist_capacity = 2});
+  apply(format2::ControlCommand{0, get_sale().id, SaleAction::kPause, get_sale().version});
+  report_length(0, 1);
+  EXPECT_EQ(
+      apply(format2::ControlCommand{0, get_sale().id, SaleAction::kPause, get_sale().version}),
+      Status::kInvalidState);
+  EXPECT_FALSE(is_paused(get_sale()));
+}
+
+TEST_F(RootStateTest, EstimatesTheSnapshotSizeOfReturnedSeats) {
+  constexpr SeatCount kSeatCount = 100'000;
+  create_sale("tour", {.capacity = kSeatCount, .waitlist_capacity = kSeatCount});
+  apply(TransferCommand{{{0, {get_sale().id, 0, 0, std::vector<SeatNumber>(kSeatCount, 1)}}}});
+  std::uint64_t size = 0;
+  for (const SharedBytes& piece : state.create_snapshot()) {
+    size += piece.view.size();
+  }
+  EXPECT_GE(state.estimate_snapshot_size(), size);
+  EXPECT_LE(state.estimate_snapshot_size(), size + size / 10);
+}
+
 TEST_F(RootStateTest, RaisesTheAlarmOnlyAfterTheSeal) {
   create_sale("tour", {2});
   report_length(0, 1);

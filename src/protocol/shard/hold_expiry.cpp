@@ -1,0 +1,99 @@
+// The part of HoldLedger that times holds and offers.
+#include <algorithm>
+
+#include "protocol/shard/hold_ledger.h"
+#include "protocol/shard/hold_queries.h"
+
+namespace tallytree {
+namespace {
+
+// Stored log entries depend on these two values.
+// The longest service time before a range whose expires_at has not passed is checked again.
+constexpr std::int64_t kMaxRecheckDelayUs = 250'000;
+// A format2::ExpireClaims starts no further range after this many indexes.
+constexpr SeatCount kFormat2ExpiredCount = 8192;
+
+}  // namespace
+
+bool HoldLedger::has_unstarted_timers(SeatCount offered_position) const {
+  return !data_.new_ranges.is_empty() || timers_.unannounced.has_key_up_to(offered_position);
+}
+
+std::optional<Duration> HoldLedger::find_remaining_time() const {
+  if (timers_.running.is_empty()) {
+    return std::nullopt;
+  }
+  return (timers_.running.items.front().key - timers_.service_time_us) * 1us;
+}
+
+void HoldLedger::add_timer(IndexRange range, WallTime start_time) {
+  if (const auto expires_at = compute_expiry_time(start_time, data_.hold_seconds)) {
+    data_.new_ranges.push_range(*expires_at, range);
+  }
+}
+
+void HoldLedger::apply(const AdvanceTimers& command, WallTime time) {
+  timers_.service_time_us += command.service_time_us;
+  start_timers(command);
+  for (SeatCount count = 0;
+       count < command.max_count && timers_.running.has_key_up_to(timers_.service_time_us);) {
+    const auto [deadline_us, range] = timers_.running.pop_item();
+    if (const WallTime expires_at = find_expiry_time(ledger_, range.first_index).value_or(0);
+        expires_at > time) {
+      timers_.running.push_range(
+          timers_.service_time_us + std::min(expires_at - time, kMaxRecheckDelayUs), range);
+      ++count;
+      continue;
+    }
+    LedgerIndex end = range.first_index + std::min(range.count, command.max_count - count);
+    if (end < range.get_end()) {
+      // A key's seats expire together.
+      const KeyRecord record = KeyStore::Cursor(ledger_.keys).seek_index(end - 1);
+      end = std::min(range.get_end(), record.first_index + record.quantity);
+    }
+    expire_range({range.first_index, end - range.first_index}, time);
+    count += end - range.first_index;
+    if (end < range.get_end()) {
+      timers_.running.push_range(deadline_us, {end, range.get_end() - end});
+    }
+  }
+}
+
+void HoldLedger::start_timers(const AdvanceTimers& command) {
+  const auto start_timer = [this](IndexRange range) {
+    timers_.running.push_range(
+        timers_.service_time_us + std::chrono::seconds(data_.hold_seconds) / 1us, range);
+  };
+  for (SeatCount count = 0; count < command.max_count && !data_.new_ranges.is_empty(); ++count) {
+    const IndexRange range = data_.new_ranges.pop_item().range;
+    if (range.first_index < get_seat_length()) {
+      start_timer(range);
+    } else {
+      timers_.unannounced.push_range(ledger_.get_number(range.get_end() - 1) - kPositionBase,
+                                     range);
+    }
+  }
+  for (SeatCount count = 0;
+       count < command.max_count && timers_.unannounced.has_key_up_to(command.offered_position);
+       ++count) {
+    start_timer(timers_.unannounced.pop_item().range);
+  }
+}
+
+void HoldLedger::apply(const format2::ExpireClaims& /*command*/, WallTime time) {
+  for (SeatCount count = 0; count < kFormat2ExpiredCount && data_.new_ranges.has_key_up_to(time);) {
+    const IndexRange range = data_.new_ranges.pop_item().range;
+    expire_range(range, time);
+    count += range.count;
+  }
+}
+
+void HoldLedger::expire_range(IndexRange range, WallTime time) {
+  for (LedgerIndex index = range.first_index; index < range.get_end(); ++index) {
+    if (is_expirable(data_.statuses[index.get_value()])) {
+      return_range({index, 1}, HoldStatus::kExpired, time);
+    }
+  }
+}
+
+}  // namespace tallytree

@@ -1,0 +1,107 @@
+#include <gmock/gmock.h>
+
+#include "protocol/shard/hold_queries.h"
+#include "protocol/shard/shard_state.h"
+
+namespace tallytree {
+namespace {
+
+using enum HoldStatus;
+
+constexpr SaleId kSaleId = 7;
+constexpr std::int64_t kHoldUs = 10'000'000;
+
+class HoldLedgerTest : public testing::Test {
+ public:
+  HoldLedgerTest() {
+    apply_operation(CreateLedger{kSaleId});
+    apply_command(EnableHolds{10});
+  }
+
+  // Also replaces the state with its snapshot.
+  void apply_operation(const ShardOperation& operation) {
+    state.apply_entry({1, 1, share_bytes(encode(operation))});
+    const auto loader = state.create_loader();
+    for (const SharedBytes& piece : state.create_snapshot()) {
+      loader->add_piece(piece.view);
+    }
+    loader->finish();
+  }
+  void apply_command(const HoldCommand& command) {
+    apply_operation(HoldOperation{kSaleId, encode(TimedHoldCommand{time, command})});
+  }
+  void grant_numbers(ByteView key, Quantity quantity, SeatNumber first_number) {
+    const LedgerIndex index = get_ledger().keys.get_length();
+    apply_operation(LoggedClaim{kSaleId, quantity, key});
+    apply_operation(SaleBlock{kSaleId, {{index, quantity}, first_number, time}});
+  }
+  void advance_timers(std::int64_t service_time_us, SeatCount offered_position = 0) {
+    time += service_time_us;
+    apply_command(AdvanceTimers{service_time_us, offered_position, 100});
+  }
+  [[nodiscard]] const Ledger& get_ledger() const { return *state.get_ledgers().at(kSaleId); }
+  [[nodiscard]] ClaimState get_claim(ByteView key) const {
+    return describe_claim(get_ledger(), get_ledger().find_record(key).value());
+  }
+
+  ShardState state;
+  WallTime time = 1;
+};
+
+TEST_F(HoldLedgerTest, NeedsTheServiceTimeWhateverTheWallTime) {
+  grant_numbers("a", 1, 1);
+  time += 100 * kHoldUs;
+  advance_timers(kHoldUs);
+  advance_timers(kHoldUs - 1);
+  EXPECT_EQ(get_claim("a").status, kHeld);
+  advance_timers(1);
+  EXPECT_EQ(get_claim("a").status, kExpired);
+  EXPECT_EQ(get_claim("a").returned_at, time);
+}
+
+TEST_F(HoldLedgerTest, NeedsTheWallTimeWhateverTheServiceTime) {
+  grant_numbers("a", 1, 1);
+  advance_timers(0);
+  --time;
+  advance_timers(kHoldUs);
+  EXPECT_EQ(get_claim("a").status, kHeld);
+  advance_timers(1);
+  EXPECT_EQ(get_claim("a").status, kExpired);
+}
+
+TEST_F(HoldLedgerTest, TimesAnOfferFromTheEventForItsLastPosition) {
+  grant_numbers("pair", 2, kPositionBase + 4);
+  apply_command(AssignSeats{0, {{0, 4, 8}, {1, 5, 9}}});
+  advance_timers(kHoldUs, 4);
+  advance_timers(kHoldUs, 5);
+  advance_timers(kHoldUs - 1, 5);
+  EXPECT_EQ(get_claim("pair").status, kOffered);
+  advance_timers(1, 5);
+  EXPECT_EQ(get_claim("pair").status, kExpired);
+}
+
+TEST_F(HoldLedgerTest, ExpiresALargeBlockInPartsOfWholeKeys) {
+  for (int index = 0; index < 70; ++index) {
+    apply_operation(LoggedClaim{kSaleId, 1000, std::to_string(index)});
+  }
+  apply_operation(SaleBlock{kSaleId, {{0, 70'000}, 1, time}});
+  advance_timers(0);
+  for (std::uint64_t count = 1000; count <= 70'000; count += 1000) {
+    advance_timers(kHoldUs);
+    const ReturnLog& returns = get_ledger().holds->get_returns();
+    ASSERT_EQ(returns.get_length(), count);
+    ASSERT_EQ(returns.get_return(count - 1).number.get_value(), count);
+  }
+}
+
+TEST_F(HoldLedgerTest, ReplaysAnExpiryOfFormat2ByWallTime) {
+  grant_numbers("a", 1, 1);
+  time += kHoldUs;
+  grant_numbers("b", 1, 2);
+  apply_command(format2::ExpireClaims{});
+  EXPECT_EQ(get_claim("a").status, kExpired);
+  EXPECT_EQ(get_claim("b").status, kHeld);
+}
+
+}  // namespace
+}  // namespace tallytree
