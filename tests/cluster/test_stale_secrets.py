@@ -48,7 +48,7 @@ def test_changed_role_of_a_token_is_reported(cluster):
     assert_reported_until_reload(cluster, "tokens")
 
 
-def test_replaced_client_certificate_is_reported(plan_cluster):
+def test_replaced_client_certificate_is_reported(plan_cluster, monkeypatch):
     cluster = plan_cluster()
     directory = cluster.secrets_directory
     for extension in ("crt", "key"):
@@ -57,6 +57,8 @@ def test_replaced_client_certificate_is_reported(plan_cluster):
         'tls_on_loopback = true\nclient_certificate_file = "secrets/public.crt"\n'
         'client_key_file = "secrets/public.key"\nclient_ca_file = "secrets/ca.crt"\n'
         + cluster.config_path.read_text())
+    # Cluster.is_ready probes without TLS; wait_until_healthy covers the same.
+    monkeypatch.setattr(cluster, "is_ready", lambda node_id: True)
     cluster.start_nodes(*cluster.nodes)
     cluster.run_command("init")
     cluster.wait_until_healthy()
