@@ -49,7 +49,7 @@ struct TlsAllocator {
     return new_block;
   }
 
-  // OpenSSL 3.0 frees a connection without erasing its traffic secrets.
+  // Erases `block`, which may contain traffic secrets.
   static void free_block(void* block, const char* /*file*/, int /*line*/) {
     if (block != nullptr) {
       explicit_bzero(block, malloc_usable_size(block));
