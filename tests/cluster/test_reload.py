@@ -127,6 +127,8 @@ def test_expiry_is_reported_ahead_of_time(restored_cluster, name):
                 for node_id in node_ids]
     assert sorted(get_cluster_status(restored_cluster)["warnings"]) == warnings
     assert warnings[0] in restored_cluster.run_command("status", check=False).stdout
+    output = restored_cluster.run_command("status", "--all", check=False).stdout
+    assert all(warning in output for warning in warnings)
     assert get_cluster_status(restored_cluster, "--safe-to-stop", "root-0")["warnings"] == [
         warning for warning in warnings if warning.startswith("root")]
 
