@@ -40,6 +40,11 @@ void FinalAudit::confirm_live_seats(const SaleHistory& sale) {
           ? compute_expiry_time(get_true_wall_time(start_time_), sale.settings.hold_seconds)
                 .value_or(0)
           : 0;
+  // A short hold with a stopped timer must not be confirmed before it is overdue.
+  if (has_deferrals && sale.settings.hold_seconds <= 2) {
+    const auto expiry_time = start_time_ + sale.settings.hold_seconds * 1s;
+    context_.scheduler.run_for(std::max<Duration>(expiry_time - context_.get_time(), 0s));
+  }
   for (int pass = 0; pass < kMaxConfirmationPassCount; ++pass) {
     const SaleReading previous = read_sale(sale);
     context_.scheduler.run_for(kTransferDuration);

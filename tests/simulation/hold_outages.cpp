@@ -5,6 +5,8 @@ namespace tallytree::simulation {
 namespace {
 
 constexpr std::uint32_t kHoldSeconds = 6;
+// The hold's age at the outage. It exceeds the tolerance, so a restarted timer fails the check.
+constexpr Duration kElapsedDuration = 3s;
 constexpr Duration kOutageDuration = 8s;
 // Covers an election, the reconnections after an outage, and the heartbeats of each level.
 constexpr Duration kMaxRecoveryDuration = 2s;
@@ -93,13 +95,16 @@ void FinalAudit::check_deferred_expiry() {
   run_operation(CreateSale{"outage", settings, "auditor"}, [&sale](const OperationResult& result) {
     sale = std::get<SaleRecord>(result.value);
   });
-  std::string key = claim_on_shard(sale, 0);
-  context_.scheduler.run_for(context_.random.draw_duration(0s, 1s));
+  const std::string first_key = claim_on_shard(sale, 0);
+  std::string key = first_key;
+  context_.scheduler.run_for(kElapsedDuration);
   if (run_outage(sale, key)) {
     cluster_.wait_until_healthy();
     context_.scheduler.run_for(500ms);
     require(is_expirable(look_up_status(sale.name, key)), "{} expired during an outage", key);
-    context_.scheduler.run_for(kHoldSeconds * 1s + kMaxRecoveryDuration);
+    // Any other key has an offer, whose timer starts after the outage.
+    const Duration elapsed = key == first_key ? kElapsedDuration : Duration{};
+    context_.scheduler.run_for(kHoldSeconds * 1s - elapsed + kMaxRecoveryDuration);
   }
   require(look_up_status(sale.name, key) == HoldStatus::kExpired,
           "{} has not expired after its outages", key);
