@@ -133,8 +133,13 @@ class PowerLossRecorder {
   std::map<ino_t, Bytes> synced_content_;
   std::vector<File> synced_files_;
   std::set<DirectoryImage> images_;
-  SystemCallHook hook_{
-      [this](SystemCall call, const auto& path) { return handle_call(call, path); }};
+  SystemCallHook hook_{[this](SystemCall call, const auto& path) {
+    // The recorder reads files while it holds its mutex.
+    if (call == SystemCall::kRead) {
+      return 0;
+    }
+    return handle_call(call, path);
+  }};
 };
 
 // The states that a power loss during one step may yield, and the images that it can leave.
