@@ -39,6 +39,9 @@ fs::path prepare_plan(const LocalClusterOptions& options) {
   fs::path config_path = options.directory / kConfigFileName;
   if (!fs::exists(config_path)) {
     ClusterConfig cluster = create_plan(options.plan);
+    if (options.edit_plan) {
+      options.edit_plan(cluster);
+    }
     check_free_ports(cluster);
     write_new_plan(cluster, options.directory);
   }

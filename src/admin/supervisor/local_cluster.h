@@ -14,6 +14,8 @@ struct LocalClusterOptions {
   // cluster.toml, that cluster is resumed and `plan` is ignored.
   std::filesystem::path directory;
   PlanOptions plan;
+  // If set, modifies a new plan before it is written.
+  std::function<void(ClusterConfig&)> edit_plan;
   std::optional<Duration> restart_delay = 100ms;
   // See SupervisorOptions.
   std::function<void(NodeId)> prepare_start;

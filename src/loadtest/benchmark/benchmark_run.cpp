@@ -197,7 +197,8 @@ BenchmarkResult run_benchmark(const Scenario& scenario, const BenchmarkOptions& 
   net::raise_descriptor_limit();
   const CoreAssignment cores(scenario);
   fmt::print(stderr, "Starting a cluster with {} gateways\n", scenario.cluster.gateway_count);
-  TemporaryCluster temporary_cluster(scenario.cluster, options.log_directory,
+  TemporaryCluster temporary_cluster(scenario.cluster, scenario.has_own_addresses,
+                                     options.log_directory,
                                      [&cores](NodeId id) { cores.confine_next_node(id); });
   LocalCluster& cluster = temporary_cluster.get_cluster();
   fmt::print(stderr, "{} nodes are ready, with {} shards and {} combiners; config: {}\n",

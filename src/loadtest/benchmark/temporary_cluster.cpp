@@ -49,6 +49,18 @@ PlanOptions assign_free_ports(PlanOptions plan) {
   return plan;
 }
 
+// Gives each node another address in the /16 network of its planned one.
+void assign_own_addresses(ClusterConfig& cluster) {
+  constexpr std::size_t kOctetValueCount = 254;
+  const std::string host = cluster.nodes.front().host;
+  const std::string network = host.substr(0, host.find('.', host.find('.') + 1));
+  for (std::size_t index = 0; index < cluster.nodes.size(); ++index) {
+    NodeConfig& node = cluster.nodes[index];
+    node.host = node.listen = fmt::format("{}.{}.{}", network, 1 + index / kOctetValueCount,
+                                          1 + index % kOctetValueCount);
+  }
+}
+
 }  // namespace
 
 TemporaryCluster::Directory::Directory(fs::path log_destination)
@@ -73,11 +85,13 @@ TemporaryCluster::Directory::~Directory() {
   fs::remove_all(path, error);
 }
 
-TemporaryCluster::TemporaryCluster(const PlanOptions& plan, fs::path log_directory,
+TemporaryCluster::TemporaryCluster(const PlanOptions& plan, bool has_own_addresses,
+                                   fs::path log_directory,
                                    std::function<void(NodeId)> prepare_start)
     : directory_(std::move(log_directory)),
       cluster_({.directory = directory_.path,
                 .plan = assign_free_ports(plan),
+                .edit_plan = has_own_addresses ? assign_own_addresses : nullptr,
                 .restart_delay = std::nullopt,
                 .prepare_start = std::move(prepare_start)}) {}
 

@@ -11,8 +11,8 @@ namespace tallytree {
 class TemporaryCluster {
  public:
   // Unless `log_directory` is empty, the destructor first copies the nodes' logs into it.
-  TemporaryCluster(const PlanOptions& plan, std::filesystem::path log_directory,
-                   std::function<void(NodeId)> prepare_start);
+  TemporaryCluster(const PlanOptions& plan, bool has_own_addresses,
+                   std::filesystem::path log_directory, std::function<void(NodeId)> prepare_start);
   TemporaryCluster(const TemporaryCluster&) = delete;
   TemporaryCluster& operator=(const TemporaryCluster&) = delete;
   ~TemporaryCluster();

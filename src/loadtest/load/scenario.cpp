@@ -46,9 +46,11 @@ std::size_t read_choice(const TomlReader& table, std::string_view key,
   return static_cast<std::size_t>(choice - choices.begin());
 }
 
-void read_cluster(const TomlReader& table, PlanOptions& plan) {
+void read_cluster(const TomlReader& table, Scenario& scenario) {
   table.check_keys({"gateways", "peak_rate", "shards", "combiners", "upper_combiners", "routing",
-                    "parents", "pacing", "hedge_delay_ms", "tls_on_loopback"});
+                    "parents", "pacing", "hedge_delay_ms", "tls_on_loopback", "own_addresses"});
+  scenario.has_own_addresses = table.get_boolean("own_addresses", false);
+  PlanOptions& plan = scenario.cluster;
   plan.tls_on_loopback = table.get_boolean("tls_on_loopback", false);
   plan.tuning = read_tree_tuning(table);
   read_integer(table, "gateways", 1, 10'000, plan.gateway_count);
@@ -232,7 +234,7 @@ Scenario read_scenario(const TomlReader& root) {
       read(*table, options);
     }
   };
-  read_table("cluster", read_cluster, scenario.cluster);
+  read_table("cluster", read_cluster, scenario);
   read_table("sales", read_sales, scenario.sales);
   read_table("checkout", read_checkout, scenario.checkout);
   read_table("traffic", read_traffic, scenario.traffic);

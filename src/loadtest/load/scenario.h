@@ -109,6 +109,8 @@ struct ScheduledFault {
 
 struct Scenario {
   PlanOptions cluster;
+  // Whether `bench` gives each node its own loopback address, as a container has.
+  bool has_own_addresses = false;
   SaleOptions sales;
   CheckoutOptions checkout;
   TrafficOptions traffic;
