@@ -88,6 +88,14 @@ def create_sales(cluster, names, *options):
     wait_until(send_creations, "the sales exist")
 
 
+def get_overview(cluster, dashboard, query):
+    connection = http.client.HTTPConnection(urlsplit(dashboard.url).netloc)
+    connection.request("GET", f"/v1/overview{query}",
+                       headers={"Authorization": f"Bearer {cluster.read_token('monitor')}"})
+    with connection.getresponse() as response:
+        return json.load(response)
+
+
 def test_page_follows_sales_and_nodes(cluster, dashboard, browser):
     sale = cluster.create_sale(4)
     cluster.claim_seat(sale, "first")
@@ -98,7 +106,7 @@ def test_page_follows_sales_and_nodes(cluster, dashboard, browser):
     browser.find_element(By.ID, "token").send_keys(cluster.read_token("monitor") + "\n")
     wait_for_text(browser, "#summary", "14 of 14 nodes ready")
     wait_for_text(browser, ".sale", "1 of 4 granted")
-    wait_for_text(browser, ".sale", "count 1 · 0 gaps · 0 unconfirmed")
+    wait_for_text(browser, ".sale", "count 1 · delivery: 0 failed (gaps), 0 unknown")
     wait_for_text(browser, ".leader", "shard-1-")
     assert len(browser.find_elements(By.CLASS_NAME, "node")) == 14
 
@@ -115,7 +123,7 @@ def test_page_follows_sales_and_nodes(cluster, dashboard, browser):
     wait_for_text(browser, "#summary", "13 of 14 nodes ready")
     assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
     dashboard.kill()
-    wait_for_text(browser, "#error", "Not updating")
+    wait_for_text(browser, "#error", "Not updating: the dashboard's server does not answer")
     wait_until(lambda: re.search(r"nodes as of ([3-9]|\d\d) s ago", list_texts(browser, "#age")[0]),
                "the figures age")
 
@@ -134,7 +142,7 @@ def test_any_of_10000_sales_is_found_and_its_alarm_is_visible(cluster, dashboard
     browser.find_element(By.ID, "sort-sales").click()
     assert list_texts(browser, ".name")[1] == "tour-2"
 
-    browser.execute_script("scrollTo(0, document.body.scrollHeight)")
+    browser.execute_script("document.querySelector('main').scrollTo(0, 1e6)")
     assert not is_in_viewport(browser, "#sale-name")
     cluster.claim_seat("tour-99", "winner")
     wait_for_text(browser, "#alarms", "tour-99: SOLD OUT")
@@ -153,6 +161,89 @@ def test_any_of_10000_sales_is_found_and_its_alarm_is_visible(cluster, dashboard
     wait_for_text(browser, ".sale", ", in 2 h")
     browser.refresh()
     wait_until(lambda: list_texts(browser, ".name") == names, "the reloaded page has the same view")
+
+
+def test_page_shows_the_holds_as_sale_show_does(cluster, dashboard, browser):
+    finished_sale = cluster.create_sale(1)
+    cluster.claim_seat(finished_sale, "first")
+    create_sales(cluster, ["a-scheduled"], "OPENSAT", format_future_time(7300))
+    sale = cluster.create_sale(10, hold_seconds=600, waitlist_capacity=20)
+    holds = [cluster.claim_seat(sale, f"key-{index}") for index in range(16)]
+    for index in range(3):
+        cluster.run_command("sale", "confirm", sale, f"key-{index}",
+                            "--expires-at", holds[index].body["expires_at"])
+    cluster.run_command("sale", "void", sale, "key-3")
+    cluster.run_command("sale", "release", sale, "key-4")
+    sign_in(browser, cluster, dashboard)
+    card = f'.sale[data-id="{sale}"]'
+
+    def wait_for_figures(**expected):
+        wait_until(lambda: dict(zip(list_texts(browser, f"{card} dt"),
+                                    map(int, list_texts(browser, f"{card} dd")))) == expected,
+                   f"the card shows {expected}")
+        reading = json.loads(cluster.run_command("sale", "show", sale, "--json").stdout)
+        assert {name: reading[name] for name in expected} == expected
+
+    wait_for_figures(held=5, confirmed=3, offered=2, returned=0, voided=1, waiting=4)
+    wait_for_text(browser, card, "Not finished: 7 held or offered")
+    assert list_texts(browser, ".name") == [sale, "a-scheduled", finished_sale]
+    assert list_texts(browser, ".unfinished .name") == [sale]
+
+    cluster.run_command("sale", "close", sale)
+    for index in range(5, 11):
+        cluster.run_command("sale", "release", sale, f"key-{index}")
+    wait_for_figures(held=0, confirmed=3, offered=1, returned=6, voided=1, waiting=4)
+    wait_for_text(browser, card, "Not finished: 1 held or offered")
+    cluster.run_command("sale", "release", sale, "key-11")
+    wait_until(lambda: list_texts(browser, ".unfinished") == [], "the sale is finished")
+
+
+def test_alarms_expand_and_survive_reloads_until_dismissed(cluster, dashboard, browser):
+    names = [f"tour-{index}" for index in range(16)]
+    create_sales(cluster, names)
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, "#sales-note", "16 open")
+    for name in names[:14]:
+        cluster.claim_seat(name, "winner")
+    wait_for_text(browser, "#alarms", "and 11 more")
+    browser.get("about:blank")
+    cluster.claim_seat(names[14], "winner")
+    browser.get(dashboard.url)
+    wait_for_text(browser, "#alarms", "and 12 more")
+    browser.find_element(By.ID, "alarm-list-toggle").click()
+    assert sorted(text.split(":")[0] for text in list_texts(browser, "#alarm-list button")) == (
+        sorted(names[:15]))
+
+    browser.find_element(By.ID, "dismiss-alarms").click()
+    browser.refresh()
+    wait_for_text(browser, "#sales-note", "15 sold out")
+    assert list_texts(browser, "#alarms") == []
+
+
+def test_problems_expand(cluster, dashboard, browser):
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, "#summary", "14 of 14 nodes ready")
+    cluster.kill_nodes(*cluster.nodes)
+    wait_for_text(browser, "#summary", "0 of 14 nodes ready")
+    assert len(list_texts(browser, "#problems li")) == 6
+    browser.find_element(By.ID, "problems-toggle").click()
+    for node_id in cluster.nodes:
+        wait_for_text(browser, "#problems li", f"{node_id} is unreachable")
+
+
+@pytest.mark.parametrize("width", [400, 1440])
+def test_details_cover_no_node(cluster, dashboard, browser, width):
+    create_sales(cluster, [f"tour-{index}" for index in range(48)])
+    browser.set_window_size(width, 700)
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, ".sale", "tour-47")
+    node = browser.find_element(By.CSS_SELECTOR, '[data-id="gateway-1"]')
+    node.click()
+    wait_for_text(browser, "#details-title", "gateway-1")
+    assert is_in_viewport(browser, "#details")
+    assert browser.execute_script("""
+        const box = arguments[0].getBoundingClientRect();
+        return document.elementFromPoint(box.x + 5, box.y + 5) === arguments[0]""", node)
 
 
 def test_nodes_are_selected_by_touch_and_keyboard(cluster, dashboard, browser):
@@ -207,6 +298,8 @@ def test_page_reports_restarts_warnings_and_lost_quorum(cluster, dashboard, brow
     cluster.kill_nodes("root-0", "root-1")
     wait_for_text(browser, "#outages", "No seats can be sold: root has lost its quorum")
     wait_for_text(browser, ".sale", "Read failed")
+    wait_for_text(browser, "#warnings", "the list of sales is not updating")
+    assert "HTTP" not in list_texts(browser, "main")[0]
     assert list_texts(browser, ".name") == [sale]
 
 
@@ -238,19 +331,27 @@ def test_a_token_that_the_nodes_refuse_is_not_an_outage(cluster, browser, tmp_pa
 
 
 def test_overview_reads_the_requested_sales(cluster, dashboard):
-    def get_overview(query):
-        connection = http.client.HTTPConnection(urlsplit(dashboard.url).netloc)
-        connection.request("GET", f"/v1/overview{query}",
-                           headers={"Authorization": f"Bearer {cluster.read_token('monitor')}"})
-        with connection.getresponse() as response:
-            return json.load(response)
-
     sales = [cluster.create_sale(4) for _ in range(2)]
     for query, expected_names in [(f"?sales={sales[0]}", sales[:1]), ("", sales[::-1])]:
-        wait_until(lambda: [sale["sale"] for sale in get_overview(query).get("sales", [])
+        wait_until(lambda: [sale["sale"]
+                            for sale in get_overview(cluster, dashboard, query).get("sales", [])
                             if sale.get("remaining") == 4] == expected_names, "the sales are read")
     for query in ("?sales=a/b", "?other=1", "?sales=" + ",".join(["a"] * 101)):
-        assert get_overview(query)["code"] == "invalid_request"
+        assert get_overview(cluster, dashboard, query)["code"] == "invalid_request"
+
+
+def test_viewers_of_different_sales_all_get_new_reads(cluster, dashboard):
+    views = [[f"tour-{viewer}-{index}" for index in range(100)] for viewer in range(5)]
+    create_sales(cluster, sum(views, []))
+
+    def list_counts():
+        return [sale.get("count") for names in views for sale in get_overview(
+            cluster, dashboard, f"?sales={','.join(names)}").get("sales", [])]
+
+    wait_until(lambda: list_counts() == [0] * 500, "every sale is read")
+    for names in views:
+        cluster.claim_seat(names[-1], "winner")
+    wait_until(lambda: list_counts() == ([0] * 99 + [1]) * 5, "every sale is read again")
 
 
 def test_overview_requires_a_current_monitor_token(cluster, dashboard):

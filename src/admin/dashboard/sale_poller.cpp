@@ -1,26 +1,43 @@
 #include "admin/dashboard/sale_poller.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <boost/json/parse.hpp>
 #include <thread>
 
 #include "admin/client/ledger_export.h"
+#include "protocol/wire/sale.h"
 
 namespace tallytree {
 namespace {
 
 // Bounds the reads that one poll adds to the tree's traffic.
-constexpr std::size_t kMaxWatchedSaleCount = 2 * SalePoller::kMaxRequestedSaleCount;
+constexpr std::size_t kMaxReadCount = 2 * SalePoller::kMaxRequestedSaleCount;
 // A sale is read for this long after a page's last request for it.
 constexpr Duration kWatchDuration = 10s;
 constexpr Duration kMinPollInterval = 200ms;
 constexpr Duration kReadTimeout = 3s;
 
+// Returns the cause without the request and the status code, for display.
+std::string describe_cause(NodeId gateway, const HttpResponse& response) {
+  if (get_problem_field(response, "code") == "unavailable") {
+    return "the root or a shard did not answer";
+  }
+  const std::string detail = get_problem_field(response, "detail");
+  return detail.empty() ? fmt::format("{} did not answer", format_node_id(gateway)) : detail;
+}
+
+// A sold-out sale with holds has `hold_seconds`, and continues until it is closed.
+bool is_finished(const boost::json::object& sale) {
+  const boost::json::value& state = sale.at("state");
+  return state == "closed" || (state == "sold_out" && !sale.contains("hold_seconds"));
+}
+
 std::vector<std::string> select_default_names(const boost::json::array& sales) {
   std::vector<std::tuple<bool, std::uint64_t, std::string_view>> ranks;
   for (const boost::json::value& sale : sales) {
-    const boost::json::value& state = sale.at("state");
-    ranks.emplace_back(state != "sold_out" && state != "closed",
+    ranks.emplace_back(!is_finished(sale.as_object()),
                        sale.at("sale_id").to_number<std::uint64_t>(), sale.at("sale").as_string());
   }
   std::sort(ranks.begin(), ranks.end(), std::greater());
@@ -72,9 +89,13 @@ void SalePoller::describe_sales(std::span<const std::string> names, TimePoint no
   const std::lock_guard lock(mutex_);
   boost::json::array readings;
   for (const std::string& name : names) {
+    if (watched_sales_.size() >= kMaxLiveSaleCount && !watched_sales_.contains(name)) {
+      readings.push_back({{"sale", name}, {"error", "too many sales are being watched"}});
+      continue;
+    }
     WatchedSale& sale = watched_sales_[name];
     sale.request_time = now;
-    has_new_sale_ = has_new_sale_ || !sale.is_polled;
+    has_new_sale_ = has_new_sale_ || !sale.poll_time;
     boost::json::object reading = sale.reading;
     if (!reading.empty()) {
       reading["age_ms"] = (now - sale.read_time) / 1ms;
@@ -86,12 +107,6 @@ void SalePoller::describe_sales(std::span<const std::string> names, TimePoint no
       reading["sale"] = name;
       readings.push_back(std::move(reading));
     }
-  }
-  while (watched_sales_.size() > kMaxWatchedSaleCount) {
-    watched_sales_.erase(std::min_element(
-        watched_sales_.begin(), watched_sales_.end(), [](const auto& left, const auto& right) {
-          return left.second.request_time < right.second.request_time;
-        }));
   }
   if (has_new_sale_) {
     new_sale_condition_.notify_one();
@@ -110,12 +125,21 @@ void SalePoller::describe_sales(std::span<const std::string> names, TimePoint no
 std::vector<std::string> SalePoller::select_reads(bool is_due, TimePoint now) {
   const std::lock_guard lock(mutex_);
   has_new_sale_ = false;
-  std::vector<std::string> names;
-  for (auto& [name, sale] : watched_sales_) {
-    if (!std::exchange(sale.is_polled, true) ||
-        (is_due && now < sale.request_time + kWatchDuration)) {
-      names.push_back(name);
+  std::erase_if(watched_sales_, [now](const auto& entry) {
+    return now >= entry.second.request_time + kWatchDuration;
+  });
+  std::vector<std::pair<std::optional<TimePoint>, std::string>> candidates;
+  for (const auto& [name, sale] : watched_sales_) {
+    if (is_due || !sale.poll_time) {
+      candidates.emplace_back(sale.poll_time, name);
     }
+  }
+  std::sort(candidates.begin(), candidates.end());
+  candidates.resize(std::min(candidates.size(), kMaxReadCount));
+  std::vector<std::string> names;
+  for (auto& [poll_time, name] : candidates) {
+    watched_sales_.at(name).poll_time = now;
+    names.push_back(std::move(name));
   }
   return names;
 }
@@ -131,12 +155,10 @@ void SalePoller::read_sales(const ClusterClient& client, std::span<const NodeId>
   const std::vector<HttpResponse> responses = client.send_requests(requests, kReadTimeout);
   const std::lock_guard lock(mutex_);
   for (std::size_t index = 0; index < names.size(); ++index) {
-    const auto entry = watched_sales_.find(names[index]);
-    if (entry == watched_sales_.end()) {
-      continue;
-    }
-    WatchedSale& sale = entry->second;
-    sale.error = is_success(responses[index]) ? "" : describe_failure(responses[index]);
+    WatchedSale& sale = watched_sales_.at(names[index]);
+    sale.error = is_success(responses[index])
+                     ? ""
+                     : describe_cause(gateways[index % gateways.size()], responses[index]);
     if (sale.error.empty()) {
       sale.reading = boost::json::parse(responses[index].body).as_object();
       sale.read_time = responses[index].received_at;
@@ -147,7 +169,9 @@ void SalePoller::read_sales(const ClusterClient& client, std::span<const NodeId>
 void SalePoller::fetch_list(const ClusterClient& client, NodeId gateway) {
   const HttpRequest request{.target = "/v1/sales"};
   HttpResponse response = client.send_to_nodes({&gateway, 1}, request, kReadTimeout).front();
-  check_success(request, response);
+  if (!is_success(response)) {
+    throw std::runtime_error(describe_cause(gateway, response));
+  }
   const std::lock_guard lock(mutex_);
   if (response.body != list_) {
     const boost::json::value document = boost::json::parse(response.body);

@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <span>
 
 #include "admin/client/cluster_client.h"
@@ -18,7 +19,8 @@ class SalePoller {
 
   explicit SalePoller(Duration interval) : interval_(interval) {}
 
-  // Reads the sales that have no reading yet. Once per interval, reads all and renews the list.
+  // Reads the sales that have no reading yet. Once per interval, reads the others too, the least
+  // recently read first and a limited number in all, and renews the list.
   // Throws std::runtime_error if the list is unavailable. `gateways` is not empty.
   void poll_sales(const ClusterClient& client, std::span<const NodeId> gateways);
   void record_error(std::string error);
@@ -41,7 +43,7 @@ class SalePoller {
  private:
   struct WatchedSale {
     TimePoint request_time;
-    bool is_polled = false;
+    std::optional<TimePoint> poll_time;
     // Empty until a read succeeds.
     boost::json::object reading;
     TimePoint read_time;

@@ -1,5 +1,6 @@
 // Signs in, polls the dashboard's server and renders the page.
 
+import { dismissAlarms, hasAlarms, recordAlarms, renderAlarms } from "./alarms.js";
 import { formatDuration, getElement, getInput, setText } from "./elements.js";
 import { renderHealth } from "./health.js";
 import { SaleView } from "./sales.js";
@@ -41,7 +42,8 @@ function renderPage() {
     "age",
     `nodes ${describeAge(overview.nodes_age_ms)} · sales ${describeAge(overview.sales_age_ms)}`,
   );
-  document.title = `${saleView.hasAlarms() ? "ALARM · " : ""}tallytree ${overview.cluster_id}`;
+  document.title = `${hasAlarms() ? "ALARM · " : ""}tallytree ${overview.cluster_id}`;
+  renderAlarms();
   renderHealth(overview);
   saleView.renderSales(overview.sales, elapsedTime);
   renderTree(overview.nodes, overview.message_limit);
@@ -52,7 +54,7 @@ function renderPage() {
 function showError(message) {
   setText("error", message);
   getElement("error").hidden = message === "";
-  for (const id of ["summary", "outages", "overview"]) {
+  for (const id of ["summary", "outages", "overview", "details"]) {
     getElement(id).classList.toggle("stale", message !== "");
   }
 }
@@ -77,14 +79,17 @@ async function fetchDocument(path, token) {
     // Escapes what a header cannot hold, so that the server refuses such a token like any other.
     headers: { Authorization: `Bearer ${token.trim().replace(/[^!-~]/g, "?")}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
+  }).catch(() => {
+    throw new Error("the dashboard's server does not answer");
   });
   if (response.status === 401 || response.status === 403) {
     signOut("The token was refused; expected a monitor or admin token.");
     return new Promise(() => {});
   }
-  const body = await response.json();
-  if (!response.ok) {
-    throw new Error(body.detail);
+  // A proxy's error page is not JSON.
+  const body = await response.json().catch(() => undefined);
+  if (!response.ok || body === undefined) {
+    throw new Error(body?.detail ?? `the dashboard's reply is invalid (status ${response.status})`);
   }
   return body;
 }
@@ -101,7 +106,9 @@ async function watchCluster(token) {
       const overview = await fetchDocument(`v1/overview?sales=${names.join()}`, token);
       latest = { overview, receiveTime: Date.now() };
       if (overview.sales_version !== 0 && overview.sales_version !== salesVersion) {
-        saleView.replaceSales((await fetchDocument("v1/sales", token)).sales);
+        const { sales } = await fetchDocument("v1/sales", token);
+        saleView.replaceSales(sales);
+        recordAlarms(sales);
         salesVersion = overview.sales_version;
       }
       showError("");
@@ -114,7 +121,14 @@ async function watchCluster(token) {
 }
 
 addTreeListeners(renderPage);
-getElement("sign-out").addEventListener("click", () => signOut(""));
+getElement("dismiss-alarms").addEventListener("click", () => {
+  dismissAlarms();
+  renderPage();
+});
+getElement("sign-out").addEventListener("click", () => {
+  sessionStorage.clear();
+  signOut("");
+});
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   void watchCluster(getInput("token").value);

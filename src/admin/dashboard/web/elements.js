@@ -41,6 +41,15 @@ export function createBar(tag, label, value) {
   return createElement(tag, "bar", ...[label, value].map((text) => createElement("span", "", text)));
 }
 
+/**
+ * Returns one entry of a description list.
+ * @param {string} name
+ * @param {string} value
+ */
+export function createField(name, value) {
+  return createElement("div", "", createElement("dt", "", name), createElement("dd", "", value));
+}
+
 /** @param {Node} node */
 function getKey(node) {
   return `${node.nodeName} ${node instanceof HTMLElement ? (node.dataset.id ?? "") : ""}`;
@@ -101,6 +110,27 @@ export function updateChildren(parent, children) {
  */
 export function setText(id, text) {
   updateChildren(getElement(id), [text]);
+}
+
+/**
+ * Renders the first `limit` items, and a button that shows or hides the others. The button is the
+ * element `${id}-toggle`.
+ * @template Item
+ * @param {string} id
+ * @param {Item[]} items
+ * @param {number} limit
+ * @param {(item: Item) => HTMLElement} createItem
+ */
+export function renderExpandableList(id, items, limit, createItem) {
+  const toggle = getElement(`${id}-toggle`);
+  const isExpanded = toggle.ariaExpanded === "true";
+  updateChildren(getElement(id), (isExpanded ? items : items.slice(0, limit)).map(createItem));
+  setText(toggle.id, isExpanded ? "Show fewer" : `and ${formatCount(items.length - limit)} more`);
+  toggle.hidden = items.length <= limit;
+  toggle.onclick = () => {
+    toggle.ariaExpanded = String(!isExpanded);
+    renderExpandableList(id, items, limit, createItem);
+  };
 }
 
 /**

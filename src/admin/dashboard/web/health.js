@@ -1,7 +1,7 @@
 // The summary, the outages and the lists of problems and warnings.
 
 import {
-  createElement, formatDuration, getElement, groupBy, setText, updateChildren,
+  createElement, formatDuration, getElement, groupBy, renderExpandableList, setText, updateChildren,
 } from "./elements.js";
 
 /**
@@ -10,6 +10,7 @@ import {
  */
 
 const RESTART_NOTICE_MS = 15 * 60 * 1000;
+const MAX_LISTED_MESSAGE_COUNT = 6;
 
 /** @param {ClusterNode} node */
 export function hasRecentRestart(node) {
@@ -80,11 +81,14 @@ export function renderHealth(overview) {
       `${node.id} restarted ${formatDuration(node.restart_age_ms ?? 0)} ago` +
       (node.restart_count === 1 ? "" : `, ${node.restart_count} times in all`),
   );
-  /** @type {(id: string, tag: string, className: string, texts: string[]) => void} */
-  const renderList = (id, tag, className, texts) =>
-    updateChildren(getElement(id), texts.map((text) => createElement(tag, className, text)));
-  renderList("outages", "p", "banner", listOutages(overview));
-  renderList("problems", "li", "", problems);
+  const banners = listOutages(overview).map((text) => createElement("p", "banner", text));
+  updateChildren(getElement("outages"), banners);
+  /** @type {(id: string, texts: string[]) => void} */
+  const renderList = (id, texts) =>
+    renderExpandableList(id, texts, MAX_LISTED_MESSAGE_COUNT, (text) =>
+      createElement("li", "", text),
+    );
+  renderList("problems", problems);
   const salesWarnings = salesError ? [`the list of sales is not updating: ${salesError}`] : [];
-  renderList("warnings", "li", "", [...salesWarnings, ...warnings, ...restarts]);
+  renderList("warnings", [...salesWarnings, ...warnings, ...restarts]);
 }

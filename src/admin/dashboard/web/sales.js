@@ -1,17 +1,21 @@
-// The sale cards, their filter and pages, and the banner of alarms.
+// The sale cards, with their filter and pages.
 
+import { ALARM_LABELS } from "./alarms.js";
 import {
-  createBar, createElement, formatCount, formatDuration, getElement, getInput, getViewSetting,
-  setFraction, setText, setViewSetting, updateChildren,
+  createBar, createElement, createField, formatCount, formatDuration, getElement, getInput,
+  getViewSetting, setFraction, setText, setViewSetting, updateChildren,
 } from "./elements.js";
 
 /**
  * @typedef {object} Sale
  * @property {string} sale
+ * @property {number} sale_id
  * @property {string} state
  * @property {number} capacity
  * @property {string | null} opens_at
  * @property {string | null} closes_at
+ * @property {number} [hold_seconds] Present in a sale with holds.
+ * @property {string | null} [paused_at]
  *
  * @typedef {object} Reading
  * @property {string} sale
@@ -19,16 +23,22 @@ import {
  * @property {number} [granted]
  * @property {number} [gaps]
  * @property {number} [unconfirmed]
+ * @property {number} [voided]
+ * @property {number} [held]
+ * @property {number} [confirmed]
+ * @property {number} [offered]
+ * @property {number} [returned]
+ * @property {number} [waiting]
  * @property {number} [age_ms]
  * @property {string} [error]
  */
 
 const PAGE_SIZE = 48;
-const MAX_LISTED_ALARM_COUNT = 3;
 /** @type {Record<string, number>} */
 const STATE_RANKS = { open: 0, paused: 0, failed: 1, scheduled: 2, sold_out: 3, closed: 3 };
-/** @type {Record<string, string | undefined>} */
-const ALARM_LABELS = { sold_out: "SOLD OUT · alarm fired", failed: "FAILED · data loss" };
+const HOLD_FIELDS = /** @type {const} */ (
+  ["held", "confirmed", "offered", "returned", "voided", "waiting"]
+);
 const NAME_COLLATOR = new Intl.Collator("en", { numeric: true });
 
 /**
@@ -40,6 +50,34 @@ function describeTime(label, time) {
   const text = date.toLocaleString(undefined, { dateStyle: "medium", timeStyle: "long" });
   const remainingTime = date.getTime() - Date.now();
   return `${label} ${text}${remainingTime > 0 ? `, in ${formatDuration(remainingTime)}` : ""}`;
+}
+
+/**
+ * Returns true for a sold-out sale that can still offer seats, because it has not been closed.
+ * @param {Sale} sale
+ */
+function continuesAfterSellOut(sale) {
+  return sale.state === "sold_out" && sale.hold_seconds !== undefined;
+}
+
+/**
+ * @param {Reading} reading
+ * @param {number} age
+ */
+function createFigures(reading, age) {
+  const { count, gaps, unconfirmed, voided, held } = reading;
+  const voids = held === undefined && voided ? ` · ${formatCount(voided)} voided` : "";
+  const delivery = createElement(
+    "small",
+    "",
+    `count ${formatCount(count)}${voids} · delivery: ${formatCount(gaps)} failed (gaps), ` +
+      `${formatCount(unconfirmed)} unknown · ${formatDuration(age)} ago`,
+  );
+  if (held === undefined) {
+    return [delivery];
+  }
+  const fields = HOLD_FIELDS.map((name) => createField(name, formatCount(reading[name])));
+  return [createElement("dl", "holds", ...fields), delivery];
 }
 
 /**
@@ -57,10 +95,10 @@ function createCard(sale, reading, elapsedTime) {
   );
   const figures =
     reading?.age_ms === undefined
-      ? "not read yet"
-      : `count ${formatCount(reading.count)} · ${formatCount(reading.gaps)} gaps · ` +
-        `${formatCount(reading.unconfirmed)} unconfirmed · ` +
-        `${formatDuration(reading.age_ms + elapsedTime)} ago`;
+      ? [createElement("small", "", "not read yet")]
+      : createFigures(reading, reading.age_ms + elapsedTime);
+  const openCount = (reading?.held ?? 0) + (reading?.offered ?? 0);
+  const isUnfinished = continuesAfterSellOut(sale) || (sale.state === "closed" && openCount > 0);
   const card = createElement(
     "div",
     `card sale ${sale.state}`,
@@ -71,12 +109,22 @@ function createCard(sale, reading, elapsedTime) {
       createElement("span", "state", ALARM_LABELS[sale.state] ?? sale.state),
     ),
     setFraction(bar, fraction),
-    createElement("small", "", figures),
+    ...figures,
   );
+  card.classList.toggle("unfinished", isUnfinished);
+  if (isUnfinished) {
+    const cause =
+      openCount > 0 ? `${formatCount(openCount)} held or offered` : "it has not been closed";
+    card.append(createElement("small", "notice", `Not finished: ${cause}`));
+  }
+  if (sale.paused_at) {
+    card.append(createElement("small", "notice", describeTime("expiry paused", sale.paused_at)));
+  }
   if (sale.opens_at && sale.state === "scheduled") {
     card.append(createElement("small", "", describeTime("opens", sale.opens_at)));
   }
-  if (sale.closes_at && ["scheduled", "open", "paused"].includes(sale.state)) {
+  if (sale.closes_at &&
+      (["scheduled", "open", "paused"].includes(sale.state) || continuesAfterSellOut(sale))) {
     card.append(createElement("small", "", describeTime("closes", sale.closes_at)));
   }
   if (sale.state === "failed") {
@@ -99,11 +147,6 @@ export class SaleView {
   #ranks = new Map();
   /** @type {Sale[]} */
   #matches = [];
-  /**
-   * Newest first.
-   * @type {Sale[]}
-   */
-  #alarms = [];
   #pageIndex = Math.max(0, Number.parseInt(getViewSetting("page")) || 0);
 
   /** @param {() => void} handleChange Called when the operator changes the view. */
@@ -121,23 +164,18 @@ export class SaleView {
     addListener("sort-sales", "click", () => this.#applyFilter());
     addListener("previous-page", "click", () => this.#selectPage(this.#pageIndex - 1));
     addListener("next-page", "click", () => this.#selectPage(this.#pageIndex + 1));
-    addListener("dismiss-alarms", "click", () => (this.#alarms = []));
     addListener("alarm-list", "click", ({ target }) => {
       if (target instanceof HTMLButtonElement) {
         getInput("sale-name").value = target.dataset.id ?? "";
         getInput("sale-state").value = "";
         this.#applyFilter();
-        scrollTo(0, 0);
+        getElement("sale-name").scrollIntoView();
       }
     });
   }
 
   /** @param {Sale[]} sales */
   replaceSales(sales) {
-    const previous = this.#sales;
-    const isNewAlarm = (/** @type {Sale} */ { sale, state }) =>
-      state in ALARM_LABELS && previous !== undefined && previous.get(sale)?.state !== state;
-    this.#alarms = [...sales.filter(isNewAlarm), ...this.#alarms];
     this.#sales = new Map(sales.map((sale) => [sale.sale, sale]));
     this.#updateMatches();
     this.#selectPage(this.#pageIndex);
@@ -145,10 +183,6 @@ export class SaleView {
 
   listVisibleSales() {
     return this.#matches.slice(this.#pageIndex * PAGE_SIZE, (this.#pageIndex + 1) * PAGE_SIZE);
-  }
-
-  hasAlarms() {
-    return this.#alarms.length > 0;
   }
 
   /**
@@ -167,19 +201,6 @@ export class SaleView {
       (sale) => this.#ranks.get(sale.sale) === findRank(sale),
     );
     setText("sales-note", this.#describePage(cards.length));
-    this.#renderAlarms();
-  }
-
-  #renderAlarms() {
-    const elements = this.#alarms.slice(0, MAX_LISTED_ALARM_COUNT).map(({ sale, state }) => {
-      const button = createElement("button", "", `${sale}: ${ALARM_LABELS[state]}`);
-      button.dataset.id = sale;
-      return button;
-    });
-    const otherCount = this.#alarms.length - elements.length;
-    const ending = otherCount > 0 ? [`and ${formatCount(otherCount)} more`] : [];
-    updateChildren(getElement("alarm-list"), [...elements, ...ending]);
-    getElement("alarms").hidden = !this.hasAlarms();
   }
 
   /** @param {number} cardCount */
@@ -232,11 +253,11 @@ export class SaleView {
  * Returns Infinity for a sale that does not match the filter, and -1 for the exact name.
  * @param {Sale} sale
  */
-function findRank({ sale, state }) {
+function findRank(sale) {
   const name = getInput("sale-name").value.trim();
-  if (!sale.toLowerCase().includes(name.toLowerCase()) ||
-      !["", state].includes(getInput("sale-state").value)) {
+  if (!sale.sale.toLowerCase().includes(name.toLowerCase()) ||
+      !["", sale.state].includes(getInput("sale-state").value)) {
     return Infinity;
   }
-  return sale === name ? -1 : STATE_RANKS[state];
+  return sale.sale === name ? -1 : STATE_RANKS[continuesAfterSellOut(sale) ? "open" : sale.state];
 }

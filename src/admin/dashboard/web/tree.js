@@ -1,8 +1,8 @@
 // The nodes, and the details of the selected one.
 
 import {
-  createBar, createElement, formatCount, formatDuration, getElement, getViewSetting, groupBy,
-  setFraction, setText, setViewSetting, updateChildren,
+  createBar, createElement, createField, formatCount, formatDuration, getElement, getViewSetting,
+  groupBy, setFraction, setText, setViewSetting, updateChildren,
 } from "./elements.js";
 import { groupReplicas, hasRecentRestart } from "./health.js";
 
@@ -100,24 +100,33 @@ function createTree(nodes, limit) {
 
   const groups = [...groupReplicas(nodes).values()];
   const groupCards = groups.map((group) => createElement("div", "card", ...createElements(group)));
+  const replicaLevel = createLevel("Root and shards", groups.flat(), groupCards);
+  const gateways = nodesByRole.get("gateway") ?? [];
+  /** @type {(heading: HTMLElement, members: ClusterNode[]) => HTMLElement} */
+  const createGatewayCard = (heading, members) =>
+    createElement("div", "card", heading, createElement("div", "cells", ...createElements(members)));
+  if (!nodesByRole.has("combiner")) {
+    const cards = [...groupBy(gateways, (node) => node.host)].map(([host, members]) =>
+      createGatewayCard(createElement("small", "", host), members),
+    );
+    return [...replicaLevel, ...createLevel("Gateways, by host", gateways, cards)];
+  }
   const gatewaysByParent = groupBy(
-    nodesByRole.get("gateway") ?? [],
+    gateways,
     (node) => node.active_parents?.find((id) => nodesById.has(id)) ?? node.parents[0],
   );
   const levels = [...groupBy(nodesByRole.get("combiner") ?? [], getDepth)].sort(
     ([left], [right]) => left - right,
   );
   const combinerLevels = levels.flatMap(([, combiners], index) => {
-    const cards = combiners.map((combiner) => {
-      const cells = createElements(gatewaysByParent.get(combiner.id) ?? []);
-      const bar = createNodeElement(combiner, limit);
-      return createElement("div", "card", bar, createElement("div", "cells", ...cells));
-    });
+    const cards = combiners.map((combiner) =>
+      createGatewayCard(createNodeElement(combiner, limit), gatewaysByParent.get(combiner.id) ?? []),
+    );
     const isLowest = index === levels.length - 1;
     const title = isLowest ? "Combiners, each with the gateways that use it" : "Upper combiners";
     return createLevel(title, combiners, cards);
   });
-  return [...createLevel("Root and shards", groups.flat(), groupCards), ...combinerLevels];
+  return [...replicaLevel, ...combinerLevels];
 }
 
 /**
@@ -138,7 +147,7 @@ function createDetails(node, limit) {
     "Pending claims": node.pending_claims,
     Connections: node.client_connections,
     Memory: memory && `${formatCount(Math.round(memory / 2 ** 20))} MiB`,
-    "Clock skew": node.raft_state && `${node.clock_skew_seconds?.toFixed(3)} s`,
+    "Clock skew": node.clock_skew_seconds?.toFixed(3).concat(" s"),
     Certificate: validity && (validity > 0 ? `${formatDuration(1000 * validity)} left` : "expired"),
     Restarts: node.restart_count && `${node.restart_count}, the last ${restartAge} ago`,
   };
@@ -146,8 +155,7 @@ function createDetails(node, limit) {
     if (value === undefined || value === null) {
       return [];
     }
-    const text = typeof value === "number" ? formatCount(value) : value;
-    return createElement("div", "", createElement("dt", "", name), createElement("dd", "", text));
+    return createField(name, typeof value === "number" ? formatCount(value) : value);
   });
 }
 
@@ -186,6 +194,8 @@ export function addTreeListeners(handleChange) {
   const selectNode = (/** @type {HTMLElement | undefined} */ element) => {
     setViewSetting("node", element?.dataset.id ?? "");
     handleChange();
+    // The details take their height from the tree's viewport.
+    element?.scrollIntoView({ block: "nearest" });
   };
   getElement("tree").addEventListener("click", (event) => {
     const element = listNodeElements().find((node) => event.composedPath().includes(node));
