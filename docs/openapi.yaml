@@ -264,6 +264,90 @@ paths:
               schema: {type: string}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/sales/{sale}/batch/claim:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    post:
+      operationId: claimBatch
+      summary: Claims seats for each key. Needs the client or admin role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [keys]
+              properties:
+                keys: {$ref: "#/components/schemas/Keys"}
+                quantities:
+                  description: One for each key. By default, all are 1.
+                  type: array
+                  items: {$ref: "#/components/schemas/Quantity"}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}/batch/confirm:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    post:
+      operationId: confirmBatch
+      summary: Confirms each key's hold or offer. Needs the client or admin role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [keys, expires_at]
+              properties:
+                keys: {$ref: "#/components/schemas/Keys"}
+                expires_at:
+                  description: For each key, that of its hold or offer.
+                  type: array
+                  items: {type: string, format: date-time}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}/batch/release:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    post:
+      operationId: releaseBatch
+      summary: Releases each key's seats or position. Needs the client or admin role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [keys]
+              properties:
+                keys: {$ref: "#/components/schemas/Keys"}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}/batch/lookup:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    post:
+      operationId: lookUpBatch
+      summary: Looks up each key. Needs the client, auditor or admin role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [keys]
+              properties:
+                keys: {$ref: "#/components/schemas/Keys"}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/sales/{sale}/seats:
     parameters: [{$ref: "#/components/parameters/sale"}]
     get:
@@ -497,6 +581,20 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/ClaimState"}
+    Batch:
+      description: The outcome of each key, which may be an error.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [sale, results, outcomes]
+            properties:
+              sale: {$ref: "#/components/schemas/SaleName"}
+              results:
+                description: For each key, an index into outcomes, and after a success its first seat or position.
+                type: array
+                items: {type: array, minItems: 1, maxItems: 2, items: {type: integer, format: int64, minimum: 0}}
+              outcomes: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
     UnknownSale:
       description: unknown_sale.
       content:
@@ -522,6 +620,23 @@ components:
   schemas:
     SaleName: {type: string, pattern: "^[A-Za-z0-9._:-]{1,64}$", not: {enum: [".", ".."]}}
     Key: {type: string, pattern: "^[ -~]{1,255}$", not: {enum: [".", ".."]}}
+    Keys: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}
+    Outcome:
+      description: The fields of the single request's reply, without sale, seat and position.
+      type: object
+      required: [code]
+      properties:
+        code: {type: string, description: "granted or waitlisted for a claim, ok for another request, or a Problem's code."}
+        number: {enum: [seat, position], description: "With ok, what the number in results is."}
+        quantity: {$ref: "#/components/schemas/Quantity"}
+        granted_at: {$ref: "#/components/schemas/Time"}
+        status: {$ref: "#/components/schemas/HoldStatus"}
+        seats: {type: array, items: {type: integer, minimum: 1}, description: Only if number is position.}
+        offered_at: {$ref: "#/components/schemas/OptionalTime"}
+        expires_at: {$ref: "#/components/schemas/OptionalTime"}
+        returned_at: {$ref: "#/components/schemas/OptionalTime"}
+        final: {type: boolean, description: With no_seat.}
+        retry_after_ms: {type: integer, description: With overloaded and unavailable.}
     Capacity: {type: integer, minimum: 1, maximum: 2000000000}
     Quantity: {type: integer, minimum: 1, maximum: 1000}
     Count: {type: integer, minimum: 0, maximum: 2000000000}

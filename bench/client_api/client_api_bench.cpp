@@ -20,14 +20,16 @@ enum class Protocol : std::uint8_t { kResp, kHttp };
 
 class ImmediatePort : public ClientPort {
  public:
-  void submit_claim(RequestToken token, std::string_view, std::string_view, Quantity,
-                    TimePoint) override {
-    if (refusal_handler == nullptr) {
-      tokens_.push_back(token);
-      return;
+  void submit_batch(RequestToken first_token, const KeyBatch& batch, TimePoint) override {
+    for (RequestToken token = first_token; token < first_token + batch.elements.size(); ++token) {
+      if (refusal_handler == nullptr) {
+        tokens_.push_back(token);
+        continue;
+      }
+      refusal_handler->complete_claim(token,
+                                      {.status = Status::kOverloaded, .retry_after_ms = 350});
+      ++written_count;
     }
-    refusal_handler->complete_claim(token, {.status = Status::kOverloaded, .retry_after_ms = 350});
-    ++written_count;
   }
   void submit_operation(RequestToken, Operation, TimePoint) override { TALLYTREE_ASSERT(false); }
   void report_delivery(const Delivery&, bool is_written) override {

@@ -79,6 +79,12 @@ def test_every_documented_response_occurs_and_matches_its_schema(shared_cluster)
         call(operation_id, "holds")
     call("confirmClaim", "holds", body=hold)
     call("releaseClaim", "holds", key="b")
+    keys = {"keys": ["a", "b", "c"]}
+    for operation_id in ("claimBatch", "releaseBatch", "lookUpBatch"):
+        call(operation_id, "holds", body=keys)
+    call("confirmBatch", "holds", body={**keys, "expires_at": [hold["expires_at"]] * 3})
+    call("createSale", "batch", body={"capacity": 1, "hold_seconds": 3600, "waitlist_capacity": 1})
+    call("claimBatch", "batch", body={**keys, "quantities": [1, 1, 1]})
 
     documented_responses = {(operation_id, status)
                             for operation_id, (_, _, operation) in OPERATIONS.items()

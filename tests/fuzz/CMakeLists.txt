@@ -16,6 +16,7 @@ function(add_fuzzer name)
   target_link_libraries(${name}_fuzzer PRIVATE ${ARGN})
 endfunction()
 
+add_fuzzer(batch tallytree_api)
 add_fuzzer(frame tallytree_combiner tallytree_gateway tallytree_root tallytree_shard)
 target_sources(frame_fuzzer PRIVATE scripted_node.cpp)
 add_fuzzer(http tallytree_http)

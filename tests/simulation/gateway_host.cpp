@@ -121,7 +121,18 @@ void GatewayHost::submit_operation(const Operation& operation, OperationCallback
       Request{.start_time = get_active_time(),
               .operation = std::make_unique<StartedOperation>(StartedOperation{
                   checker_.begin_operation(operation), operation, std::move(callback)})});
-  port_->submit_operation(token, operation, get_local_time());
+  const auto submit_key = [&](KeyAction action, std::string_view sale,
+                              const BatchElement& element) {
+    port_->submit_batch(token, {action, sale, {&element, 1}}, get_local_time());
+  };
+  if (const auto* lookup = std::get_if<LookUpKey>(&operation)) {
+    submit_key(KeyAction::kLookUp, lookup->sale, {lookup->key});
+  } else if (const auto* change = std::get_if<ChangeHold>(&operation)) {
+    submit_key(change->action == HoldAction::kConfirm ? KeyAction::kConfirm : KeyAction::kRelease,
+               change->sale, {.key = change->key, .expires_at = change->expires_at});
+  } else {
+    port_->submit_operation(token, operation, get_local_time());
+  }
   request_flush();
 }
 

@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "protocol/gateway/client_port.h"
+#include "protocol/gateway/operations.h"
 #include "protocol/tree/grant_table.h"
 
 namespace tallytree {
@@ -25,9 +25,20 @@ struct RecordingPort : ClientPort {
   // Each is a delivery_id with is_written.
   using Reports = std::vector<std::pair<std::uint64_t, bool>>;
 
-  void submit_claim(RequestToken token, std::string_view sale, std::string_view key,
-                    Quantity quantity, TimePoint /*now*/) override {
-    claims.push_back({token, std::string(sale), std::string(key), quantity});
+  // Records an element that is not a claim as its equivalent operation.
+  void submit_batch(RequestToken token, const KeyBatch& batch, TimePoint /*now*/) override {
+    const std::string sale(batch.sale);
+    for (const BatchElement& element : batch.elements) {
+      const std::string key(element.key);
+      if (batch.action == KeyAction::kClaim) {
+        claims.push_back({token++, sale, key, element.quantity});
+      } else if (batch.action == KeyAction::kLookUp) {
+        operations.push_back({token++, LookUpKey{sale, key}});
+      } else {
+        operations.push_back(
+            {token++, ChangeHold{sale, key, get_hold_action(batch.action), element.expires_at}});
+      }
+    }
   }
   void submit_operation(RequestToken token, Operation operation, TimePoint /*now*/) override {
     operations.push_back({token, std::move(operation)});

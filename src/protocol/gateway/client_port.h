@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <string>
 #include <string_view>
 #include <variant>
@@ -44,6 +45,25 @@ enum class SaleExistence : std::uint8_t {
   kOptional,
   kRequired,   // A sale that does not exist gets kUnknownSale.
   kForbidden,  // A sale that exists keeps its settings, even if it is scheduled.
+};
+
+inline constexpr std::size_t kMaxBatchSize = 1000;
+
+enum class KeyAction : std::uint8_t { kClaim, kConfirm, kRelease, kLookUp };
+
+struct BatchElement {
+  std::string_view key;
+  // With kClaim.
+  Quantity quantity = 1;
+  // With kConfirm: that of the hold or offer.
+  WallTime expires_at = 0;
+};
+
+// 1 to kMaxBatchSize independent requests. A single request is a batch of one.
+struct KeyBatch {
+  KeyAction action = KeyAction::kClaim;
+  std::string_view sale;
+  std::span<const BatchElement> elements;
 };
 
 // `actor` is the name of the admin token, for the audit log.
@@ -145,8 +165,15 @@ class ClientPort {
  public:
   virtual ~ClientPort() = default;
 
-  virtual void submit_claim(RequestToken token, std::string_view sale, std::string_view key,
-                            Quantity quantity, TimePoint start_time) = 0;
+  // Element N has the token first_token + N. A claim completes through complete_claim, and any
+  // other element like a LookUpKey or a ChangeHold.
+  virtual void submit_batch(RequestToken first_token, const KeyBatch& batch,
+                            TimePoint start_time) = 0;
+  void submit_claim(RequestToken token, std::string_view sale, std::string_view key,
+                    Quantity quantity, TimePoint start_time) {
+    const BatchElement element{key, quantity};
+    submit_batch(token, {KeyAction::kClaim, sale, {&element, 1}}, start_time);
+  }
   virtual void submit_operation(RequestToken token, Operation operation, TimePoint start_time) = 0;
   // `is_written` is false only if no client can have received the seat number from this reply. If
   // that is unknown, as after a partial write, the handler makes no call.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 
+#include "base/invariant.h"
 #include "protocol/gateway/request_source.h"
 
 namespace tallytree {
@@ -78,49 +79,85 @@ NodeStatus Gateway::get_status() const {
   return status;
 }
 
-void Gateway::submit_claim(RequestToken token, std::string_view sale, std::string_view key,
-                           Quantity quantity, TimePoint start_time) {
-  ++claims_received_;
-  const ClientClaim claim{token, sale, key, quantity, start_time};
-  if (!buffered_claims_.try_add_claim(claim)) {
-    route_claim(claim);
+template <class T>
+ByteView Gateway::encode_request(const T& request) {
+  const std::size_t size = get_encoded_size(kVariantTag<Request, T>, request);
+  TALLYTREE_ASSERT(size <= request_.size());
+  write_encoded(request_.data(), kVariantTag<Request, T>, request);
+  return {request_.data(), size};
+}
+
+void Gateway::submit_batch(RequestToken first_token, const KeyBatch& batch, TimePoint start_time) {
+  const std::size_t claim_count = batch.action == KeyAction::kClaim ? batch.elements.size() : 0;
+  claims_received_ += claim_count;
+  const BatchElement& first = batch.elements.front();
+  if (claim_count != 1 || !buffered_claims_.try_add_claim(
+                              {first_token, batch.sale, first.key, first.quantity, start_time})) {
+    route_batch(first_token, batch, start_time);
   } else if (buffered_claims_.is_full()) {
     route_buffered_claims();
   }
 }
 
 void Gateway::route_buffered_claims() {
-  buffered_claims_.drain_claims(uplink_.get_directory(),
-                                [this](const ClientClaim& claim) { route_claim(claim); });
+  buffered_claims_.drain_claims(uplink_.get_directory(), [this](const ClientClaim& claim) {
+    const BatchElement element{claim.key, claim.quantity};
+    route_batch(claim.token, {KeyAction::kClaim, claim.sale, {&element, 1}}, claim.arrival_time);
+  });
 }
 
-void Gateway::route_claim(const ClientClaim& claim) {
-  const auto& [token, sale, key, quantity, start_time] = claim;
-  const SaleRecord* record = find_sale(sale);
-  if (record == nullptr) {
-    start_unresolved_claim(tasks_, token, start_time, std::string(sale), std::string(key),
-                           quantity);
+void Gateway::route_batch(RequestToken token, const KeyBatch& batch, TimePoint start_time) {
+  const SaleRecord* record = find_sale(batch.sale);
+  for (const BatchElement& element : batch.elements) {
+    if (record == nullptr) {
+      start_unresolved_request(tasks_, token, start_time, batch.action, std::string(batch.sale),
+                               element);
+    } else if (batch.action == KeyAction::kClaim) {
+      route_claim(token, *record, element, start_time);
+    } else {
+      route_key_request(token, *record, batch.action, element, start_time);
+    }
+    ++token;
+  }
+}
+
+void Gateway::route_key_request(RequestToken token, const SaleRecord& record, KeyAction action,
+                                const BatchElement& element, TimePoint start_time) {
+  if (record.state == SaleState::kDeleted) {
+    client_handler_->complete_operation(token, {Status::kUnknownSale});
     return;
   }
-  if (const auto refusal = find_claim_refusal(*record, quantity)) {
+  const LaneIndex lane = get_request_lane(select_key_group(record, element.key));
+  const ByteView request = action == KeyAction::kLookUp
+                               ? encode_request(LookupRequest{record.id, element.key})
+                               : encode_request(HoldRequest{record.id, get_hold_action(action),
+                                                            element.key, element.expires_at});
+  uplink_.submit_request(lane, {.link = kOperationSource, .lane = lane, .sequence = token}, request,
+                         start_time);
+}
+
+void Gateway::route_claim(RequestToken token, const SaleRecord& record, const BatchElement& element,
+                          TimePoint start_time) {
+  const std::string_view key = element.key;
+  const Quantity quantity = element.quantity;
+  if (const auto refusal = find_claim_refusal(record, quantity)) {
     client_handler_->complete_claim(token, {.status = *refusal});
     return;
   }
   // The alarm alone decides nothing: the key may belong to a winner who retries.
-  const std::uint64_t key_hash = hash_claim_key(record->hash_key, key);
-  if (const auto refusal = filters_.find_refusal(*record, key_hash)) {
+  const std::uint64_t key_hash = hash_claim_key(record.hash_key, key);
+  if (const auto refusal = filters_.find_refusal(record, key_hash)) {
     client_handler_->complete_claim(token, {.status = *refusal});
     return;
   }
-  const std::uint8_t shard = select_shard(key_hash, record->shard_count);
-  if (should_fail_fast(record->id, shard)) {
+  const std::uint8_t shard = select_shard(key_hash, record.shard_count);
+  if (should_fail_fast(record.id, shard)) {
     client_handler_->complete_claim(token, {.status = Status::kUnavailable});
     return;
   }
   const LaneIndex lane = get_request_lane(get_shard_group(shard));
-  request_.clear();
-  append_alternative<Request>(request_,
-                              ClaimRequest{record->id, quantity, key, record->opening_count});
+  const ByteView request =
+      encode_request(ClaimRequest{record.id, quantity, key, record.opening_count});
   const Origin origin{.link = create_claim_link(start_time),
                       .lane = lane,
                       .is_traced = tracer_.sample_claim(),
@@ -128,7 +165,7 @@ void Gateway::route_claim(const ClientClaim& claim) {
   if (origin.is_traced) {
     tracer_.start_claim(origin, uplink_.get_next_trace_id(lane));
   }
-  uplink_.submit_request(lane, origin, request_, start_time);
+  uplink_.submit_request(lane, origin, request, start_time);
 }
 
 void Gateway::submit_operation(RequestToken token, Operation operation, TimePoint start_time) {
@@ -139,10 +176,9 @@ void Gateway::submit_operation(RequestToken token, Operation operation, TimePoin
   const SaleRecord* record = read == nullptr ? nullptr : find_sale(read->sale);
   if (record != nullptr && record->state != SaleState::kDeleted) {
     const LaneIndex lane = get_request_lane(kRootGroup);
-    request_.clear();
-    append_alternative<Request>(request_, ReadRequest{record->id});
-    uplink_.submit_request(lane, {.link = kReadSource, .lane = lane, .sequence = token}, request_,
-                           tasks_.get_time());
+    const ByteView request = encode_request(ReadRequest{record->id});
+    uplink_.submit_request(lane, {.link = kOperationSource, .lane = lane, .sequence = token},
+                           request, tasks_.get_time());
     return;
   }
   start_operation(tasks_, token, start_time, operation);
@@ -171,8 +207,10 @@ void Gateway::handle_answer(const Origin& origin, ByteView request, const Answer
                                     {.status = answer.status, .retry_after_ms = wait_ms});
   } else if (source == kClaimSource) {
     client_handler_->complete_claim(origin.sequence, create_claim_result(group, answer));
-  } else if (source == kReadSource) {
+  } else if (source == kOperationSource && group == kRootGroup) {
     client_handler_->complete_operation(origin.sequence, create_read_result(answer));
+  } else if (source == kOperationSource) {
+    client_handler_->complete_operation(origin.sequence, create_key_result(group, answer));
   } else if (is_request_of_type<FilterRequest>(request)) {
     filters_.handle_answer(request, answer);
   } else if (source == kReceiptSource) {

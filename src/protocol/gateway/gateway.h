@@ -32,8 +32,7 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   [[nodiscard]] NodeStatus get_status() const override;
   [[nodiscard]] const TraceLog* get_trace_log() const override { return &tracer_.get_log(); }
 
-  void submit_claim(RequestToken token, std::string_view sale, std::string_view key,
-                    Quantity quantity, TimePoint start_time) override;
+  void submit_batch(RequestToken first_token, const KeyBatch& batch, TimePoint start_time) override;
   void submit_operation(RequestToken token, Operation operation, TimePoint start_time) override;
   void report_delivery(const Delivery& delivery, bool is_written) override;
   [[nodiscard]] const SaleRecord* find_sale(std::string_view name) const override;
@@ -43,7 +42,15 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   [[nodiscard]] Duration get_reply_margin() const override { return uplink_.get_reply_margin(); }
 
  private:
-  void route_claim(const ClientClaim& claim);
+  void route_batch(RequestToken token, const KeyBatch& batch, TimePoint start_time);
+  void route_claim(RequestToken token, const SaleRecord& record, const BatchElement& element,
+                   TimePoint start_time);
+  // Precondition: `action` is not kClaim.
+  void route_key_request(RequestToken token, const SaleRecord& record, KeyAction action,
+                         const BatchElement& element, TimePoint start_time);
+  // The result is valid until the next call.
+  template <class T>
+  [[nodiscard]] ByteView encode_request(const T& request);
   void route_buffered_claims();
   void handle_answer(const Origin& origin, ByteView request, const Answer& answer) override;
   void handle_unmatched_grant(GroupIndex group, const Grant& grant) override;
@@ -69,7 +76,7 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   OutageTracker outages_;
   bool is_draining_ = false;
   std::uint64_t claims_received_ = 0;
-  Bytes request_;
+  std::array<char, sizeof(Request) + kMaxKeySize> request_{};
   ClaimBuffer buffered_claims_;
 };
 

@@ -43,20 +43,6 @@ void read_sale(TaskRunner& runner, const TaskPointer& task, SaleId sale_id) {
                       });
 }
 
-OperationResult create_key_result(GroupIndex group, const Answer& answer) {
-  OperationResult result{answer.status};
-  if (answer.grant) {
-    result.value = create_claim_result(group, answer);
-  } else if (answer.status == Status::kOk && !answer.body.empty()) {
-    auto state = decode<ClaimState>(answer.body);
-    if (state.status > HoldStatus::kVoided || (state.position == 0 && state.seats.empty())) {
-      throw DecodeError("claim state has an invalid status, or neither a seat nor a position");
-    }
-    result.value = std::move(state);
-  }
-  return result;
-}
-
 void send_key_request(TaskRunner& runner, const TaskPointer& task, const SaleRecord& record,
                       std::string_view key, const Request& request) {
   const GroupIndex group = select_key_group(record, key);
@@ -263,8 +249,18 @@ void start_operation(TaskRunner& runner, RequestToken token, TimePoint start_tim
   std::visit([&](const auto& alternative) { run_operation(runner, task, alternative); }, operation);
 }
 
-void start_unresolved_claim(TaskRunner& runner, RequestToken token, TimePoint start_time,
-                            const std::string& sale, const std::string& key, Quantity quantity) {
+void start_unresolved_request(TaskRunner& runner, RequestToken token, TimePoint start_time,
+                              KeyAction action, const std::string& sale,
+                              const BatchElement& element) {
+  const std::string key(element.key);
+  if (action == KeyAction::kLookUp) {
+    return start_operation(runner, token, start_time, LookUpKey{sale, key});
+  }
+  if (action != KeyAction::kClaim) {
+    return start_operation(runner, token, start_time,
+                           ChangeHold{sale, key, get_hold_action(action), element.expires_at});
+  }
+  const Quantity quantity = element.quantity;
   const TaskPointer task = runner.start_task(token, true, start_time);
   use_current_record(runner, task, sale, [&runner, task, key, quantity](const SaleRecord& record) {
     if (const auto refusal = find_claim_refusal(record, quantity)) {
@@ -294,6 +290,24 @@ std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quan
 
 GroupIndex select_key_group(const SaleRecord& record, std::string_view key) {
   return get_shard_group(select_shard(hash_claim_key(record.hash_key, key), record.shard_count));
+}
+
+OperationResult create_key_result(GroupIndex group, const Answer& answer) {
+  if (answer.grant) {
+    return {answer.status, create_claim_result(group, answer)};
+  }
+  if (answer.status != Status::kOk || answer.body.empty()) {
+    return {answer.status};
+  }
+  try {
+    auto state = decode<ClaimState>(answer.body);
+    if (state.status > HoldStatus::kVoided || (state.position == 0 && state.seats.empty())) {
+      return {Status::kUnavailable};
+    }
+    return {Status::kOk, std::move(state)};
+  } catch (const DecodeError&) {
+    return {Status::kUnavailable};
+  }
 }
 
 OperationResult create_read_result(const Answer& answer) {

@@ -9,9 +9,10 @@ namespace tallytree {
 
 void start_operation(TaskRunner& runner, RequestToken token, TimePoint start_time,
                      const Operation& operation);
-// Starts a claim on a sale that this gateway does not know yet.
-void start_unresolved_claim(TaskRunner& runner, RequestToken token, TimePoint start_time,
-                            const std::string& sale, const std::string& key, Quantity quantity);
+// Starts an element of a batch whose sale this gateway does not know yet.
+void start_unresolved_request(TaskRunner& runner, RequestToken token, TimePoint start_time,
+                              KeyAction action, const std::string& sale,
+                              const BatchElement& element);
 
 // Continues a claim that `group` has answered with kVersionConflict.
 void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time, GroupIndex group,
@@ -20,7 +21,12 @@ void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time
 // Returns the reason for which every claim of `quantity` on `record` fails, if there is one.
 [[nodiscard]] std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quantity);
 [[nodiscard]] GroupIndex select_key_group(const SaleRecord& record, std::string_view key);
-// Returns kUnavailable for a malformed answer.
+// Precondition: `action` is kConfirm or kRelease.
+[[nodiscard]] inline HoldAction get_hold_action(KeyAction action) {
+  return action == KeyAction::kConfirm ? HoldAction::kConfirm : HoldAction::kRelease;
+}
+// These two return kUnavailable for a malformed answer.
+[[nodiscard]] OperationResult create_key_result(GroupIndex group, const Answer& answer);
 [[nodiscard]] OperationResult create_read_result(const Answer& answer);
 // `group` is the shard group that sent `answer`.
 [[nodiscard]] ClaimResult create_claim_result(GroupIndex group, const Answer& answer);

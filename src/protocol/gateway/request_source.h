@@ -10,7 +10,8 @@ inline constexpr unsigned kSourceBitCount = 2;
 inline constexpr LinkKey kClaimSource = 0;  // Origin::sequence is the client's RequestToken.
 inline constexpr LinkKey kReceiptSource = 1;
 inline constexpr LinkKey kTaskSource = 2;
-inline constexpr LinkKey kReadSource = 3;  // Origin::sequence is the client's RequestToken.
+// An operation with a single step. Origin::sequence is the client's RequestToken.
+inline constexpr LinkKey kOperationSource = 3;
 
 [[nodiscard]] inline LinkKey get_request_source(const Origin& origin) {
   return origin.link % (1U << kSourceBitCount);

@@ -1,21 +1,75 @@
-// The description of one key's claim, shared by HTTP and RESP.
+// The description of one key's claim, shared by HTTP and RESP. A Writer is in document_writers.h.
 #pragma once
 
-#include <boost/json/object.hpp>
 #include <string_view>
 
-#include "protocol/gateway/client_port.h"
-#include "server/resp/reply_writer.h"
+#include "server/api/document_writers.h"
+#include "server/pipeline/reply_queue.h"
 
 namespace tallytree {
 
-// `result` is the success of a LookUpKey or a ChangeHold.
-[[nodiscard]] boost::json::object describe_claim(std::string_view sale,
-                                                 const OperationResult& result);
+// Precondition of these two: `result` is a success.
+[[nodiscard]] inline bool has_position(const KeyResult& result) {
+  return result.state ? result.state->position != 0 : result.claim.status == Status::kWaitlisted;
+}
+// Returns the first position if there is one, and otherwise the first seat.
+[[nodiscard]] inline SeatCount get_first_number(const KeyResult& result) {
+  if (!result.state) {
+    return result.claim.seat;
+  }
+  return has_position(result) ? result.state->position : result.state->seats.front().get_value();
+}
+
+// Writes the fields of a success that different keys can have in common.
+template <class Writer>
+void write_shared_fields(const KeyResult& result, Writer& writer) {
+  if (const ClaimState* state = result.state.get()) {
+    writer.add_number("quantity", state->quantity);
+    writer.add_time("granted_at", state->granted_at);
+    writer.add_text("status", format_hold_status(state->status));
+    writer.add_time("offered_at", state->offered_at);
+    writer.add_time("expires_at", state->expires_at);
+    writer.add_time("returned_at", state->returned_at);
+    return;
+  }
+  const ClaimResult& claim = result.claim;
+  writer.add_number("quantity", claim.quantity);
+  writer.add_time("granted_at", claim.granted_at);
+  if (claim.hold_seconds != 0 && !has_position(result)) {
+    writer.add_time("expires_at", compute_expiry_time(claim.granted_at, claim.hold_seconds));
+  }
+}
+
+// `result` is a success.
+template <class Writer>
+void write_claim(std::string_view sale, const KeyResult& result, Writer writer) {
+  const std::optional<std::uint64_t> number = get_first_number(result);
+  writer.add_text("sale", sale);
+  if (result.state) {
+    writer.add_number("seat", has_position(result) ? std::nullopt : number);
+    writer.add_number("position", has_position(result) ? number : std::nullopt);
+    writer.add_seats("seats", result.state->seats);
+  } else {
+    writer.add_number(has_position(result) ? "position" : "seat", number);
+  }
+  write_shared_fields(result, writer);
+  writer.finish_document();
+}
+
 // `result` is the success of a VoidKey.
-[[nodiscard]] boost::json::object describe_voided_key(std::string_view sale, std::string_view key,
-                                                      const OperationResult& result);
-// Writes an object as a map. Precondition: its numbers are unsigned, and it nests only arrays.
-void write_resp_map(const boost::json::object& object, resp::ReplyWriter& writer);
+template <class Writer>
+void write_voided_key(std::string_view sale, std::string_view key, const OperationResult& result,
+                      Writer writer) {
+  const auto* claim = std::get_if<ClaimResult>(&result.value);
+  const bool has_seat =
+      claim != nullptr && claim->seat != 0 && claim->status != Status::kWaitlisted;
+  writer.add_text("sale", sale);
+  writer.add_key("key", key);
+  writer.add_true("voided");
+  writer.add_number("seat", has_seat ? std::optional(claim->seat) : std::nullopt);
+  writer.add_number("quantity", has_seat ? std::optional(claim->quantity) : std::nullopt);
+  writer.add_time("granted_at", has_seat ? std::optional(claim->granted_at) : std::nullopt);
+  writer.finish_document();
+}
 
 }  // namespace tallytree

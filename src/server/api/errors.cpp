@@ -9,6 +9,7 @@ static_assert(kMaxSaleNameSize == 64 && kMaxKeySize == 255 && kMaxCapacity == 2'
                   kMaxSaleNameCount == 1'000'000 && kMaxHoldSeconds == 2'592'000 &&
                   kMaxWaitlistCapacity == 100'000'000,
               "the error messages, docs/api.md and docs/openapi.yaml state these limits");
+static_assert(kMaxBatchSize == 1000, "kInvalidBatchSize and the same documents state this limit");
 
 ApiError describe_error(Status status) {
   switch (status) {

@@ -13,6 +13,7 @@ inline constexpr std::string_view kInvalidSaleName =
     "a sale name must be 1 to 64 characters of A-Za-z0-9._:- and not . or ..";
 inline constexpr std::string_view kInvalidKey =
     "a key must be 1 to 255 printable ASCII characters and not . or ..";
+inline constexpr std::string_view kInvalidBatchSize = "a batch must have 1 to 1000 keys";
 inline constexpr std::string_view kInvalidCapacity =
     "capacity must be an integer from 1 to 2000000000";
 inline constexpr std::string_view kInvalidQuantity = "quantity must be an integer from 1 to 1000";
@@ -41,7 +42,7 @@ struct ApiError {
 
 [[nodiscard]] Bytes encode_resp_error(const ApiError& error);
 
-// The encoded errors of claims in one protocol, so that a refusal costs less than a grant.
+// The encoded errors of keys in one protocol, so that a refusal costs less than a grant.
 class ClaimErrorCache {
  public:
   struct Encoding {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <boost/json/serialize.hpp>
 
 #include "server/api/claim_documents.h"
 #include "server/api/errors.h"
@@ -18,19 +17,6 @@ namespace {
 
 // Enough for any document of fixed shape, without a key.
 using DocumentBuffer = TextBuffer<1024>;
-
-void write_claim(std::string_view sale, const ClaimResult& result, DocumentBuffer& buffer) {
-  const bool is_granted = result.status == Status::kGranted;
-  buffer << R"({"sale":")" << sale;
-  (is_granted ? buffer << R"(","seat":)" : buffer << R"(","position":)")
-      << result.seat << R"(,"quantity":)" << result.quantity << R"(,"granted_at":")"
-      << format_timestamp(result.granted_at);
-  if (const auto expires_at = compute_expiry_time(result.granted_at, result.hold_seconds);
-      expires_at && is_granted) {
-    buffer << R"(","expires_at":")" << format_timestamp(*expires_at);
-  }
-  buffer << "\"}\n";
-}
 
 void write_time_field(std::string_view name, std::optional<WallTime> time, DocumentBuffer& buffer) {
   if (time) {
@@ -52,29 +38,6 @@ void write_hold_fields(const HoldDetails& hold, std::string_view number_name, Se
   buffer << R"(,"status":")" << format_hold_status(hold.status) << R"(",")" << number_name << "\":";
   number == 0 ? buffer << "null" : buffer << number;
   write_time_field("returned_at", hold.returned_at, buffer);
-}
-
-Bytes encode_error_end(const ApiError& error) {
-  return http::encode_response_end(http::create_problem_response(error.problem));
-}
-
-void append_claim_response(const ClaimResult& result, std::string_view sale, std::uint8_t style,
-                           Bytes& output) {
-  const auto persistence = static_cast<http::Persistence>(style);
-  if (result.status != Status::kGranted && result.status != Status::kWaitlisted) {
-    thread_local ClaimErrorCache errors(encode_error_end);
-    const ClaimErrorCache::Encoding& error = errors.get_encoding(result);
-    http::append_response_start(error.http_status, persistence, output);
-    output.append(error.text);
-    return;
-  }
-  DocumentBuffer body;
-  write_claim(sale, result, body);
-  DocumentBuffer headers;
-  headers << "Content-Type: application/json\r\nContent-Length: " << body.get_text().size()
-          << "\r\n\r\n";
-  http::append_response_start(result.status == Status::kGranted ? 200 : 202, persistence, output);
-  output.append(headers.get_text()).append(body.get_text());
 }
 
 void write_time_fields(const SaleSettings& settings, std::optional<WallTime> paused_at,
@@ -155,10 +118,6 @@ Bytes format_page(const SeatPage& page, std::string_view name,
 
 }  // namespace
 
-ClaimEncoding create_http_claim_encoding(http::Persistence persistence) {
-  return {append_claim_response, static_cast<std::uint8_t>(persistence), true};
-}
-
 http::Response create_error_response(Status status) {
   return http::create_problem_response(describe_error(status).problem);
 }
@@ -173,13 +132,11 @@ http::Response create_error_response(const OperationResult& result) {
                                         format_conflict_members(*conflict)});
 }
 
-Bytes format_claim(std::string_view sale, const OperationResult& result) {
-  return boost::json::serialize(describe_claim(sale, result)) + "\n";
-}
-
 Bytes format_voided_key(std::string_view sale, std::string_view key,
                         const OperationResult& result) {
-  return boost::json::serialize(describe_voided_key(sale, key, result)) + "\n";
+  Bytes output;
+  write_voided_key(sale, key, result, JsonDocumentWriter(output));
+  return output + "\n";
 }
 
 Bytes format_reading(std::string_view sale, const SaleReading& reading) {

@@ -6,18 +6,13 @@
 
 #include "protocol/gateway/client_port.h"
 #include "server/http/message.h"
-#include "server/pipeline/reply_queue.h"
 
 namespace tallytree {
 
-// The encoder makes no allocation.
-[[nodiscard]] ClaimEncoding create_http_claim_encoding(http::Persistence persistence);
 [[nodiscard]] http::Response create_error_response(Status status);
 // Also describes the result's SaleConflict, if it has one.
 [[nodiscard]] http::Response create_error_response(const OperationResult& result);
 
-// `result` is the success of a LookUpKey or a ChangeHold.
-[[nodiscard]] Bytes format_claim(std::string_view sale, const OperationResult& result);
 [[nodiscard]] Bytes format_voided_key(std::string_view sale, std::string_view key,
                                       const OperationResult& result);
 [[nodiscard]] Bytes format_reading(std::string_view sale, const SaleReading& reading);

@@ -1,8 +1,10 @@
 #include "server/api/http_routes.h"
 
+#include "server/api/batch_parser.h"
 #include "server/api/http_events.h"
 #include "server/api/http_replies.h"
 #include "server/api/http_requests.h"
+#include "server/api/key_replies.h"
 #include "server/http/connection.h"
 
 namespace tallytree {
@@ -40,17 +42,25 @@ OperationEncoder create_sale_encoder(const Request& request) {
   });
 }
 
-OperationEncoder create_claim_encoder(const Request& request, const std::string& sale) {
-  return create_encoder(
-      request, [sale](const OperationResult& result) { return format_claim(sale, result); });
+void submit_element(KeyAction action, std::string_view sale, const BatchElement& element,
+                    const Request& request, Connection& connection) {
+  connection.submit_batch({action, sale, {&element, 1}},
+                          create_http_encoding(request.style, false));
+}
+
+template <KeyAction kAction>
+void submit_batch(const Request& request, Connection& connection) {
+  connection.submit_batch(
+      {kAction, get_sale_name(request), parse_batch_body(kAction, request.body)},
+      create_http_encoding(request.style, true));
 }
 
 void claim_seats(const Request& request, Connection& connection) {
   static thread_local std::string key_buffer;
   const std::string_view sale = get_sale_name(request);
   const std::string_view key = get_idempotency_key(request, key_buffer);
-  connection.submit_claim(sale, key, parse_claim_body(request.body),
-                          create_http_claim_encoding(request.style.persistence));
+  submit_element(KeyAction::kClaim, sale, {key, parse_claim_body(request.body)}, request,
+                 connection);
 }
 
 void read_sale(const Request& request, Connection& connection) {
@@ -134,22 +144,16 @@ void list_sales(const Request& request, Connection& connection) {
       }));
 }
 
-void look_up_key(const Request& request, Connection& connection) {
-  const std::string sale(get_sale_name(request));
-  const std::string key(get_path_key(request));
-  connection.submit_operation(LookUpKey{sale, key}, create_claim_encoder(request, sale));
-}
-
-template <HoldAction kAction>
-void change_hold(const Request& request, Connection& connection) {
-  const std::string sale(get_sale_name(request));
-  ChangeHold operation{sale, std::string(get_path_key(request)), kAction};
-  if constexpr (kAction == HoldAction::kConfirm) {
-    operation.expires_at = parse_confirmation_body(request.body);
-  } else {
+template <KeyAction kAction>
+void submit_path_key(const Request& request, Connection& connection) {
+  const std::string_view sale = get_sale_name(request);
+  BatchElement element{get_path_key(request)};
+  if constexpr (kAction == KeyAction::kConfirm) {
+    element.expires_at = parse_confirmation_body(request.body);
+  } else if constexpr (kAction == KeyAction::kRelease) {
     check_empty_body(request.body);
   }
-  connection.submit_operation(std::move(operation), create_claim_encoder(request, sale));
+  submit_element(kAction, sale, element, request, connection);
 }
 
 void void_key(const Request& request, Connection& connection) {
@@ -206,11 +210,21 @@ void add_sale_routes(http::Server& server, ClientServer& clients, EventHub& even
   add_route(server, Method::kPost, "/v1/sales/{sale}/claims", Access::kClient, claim_seats);
   add_route(server, Method::kGet, "/v1/sales/{sale}", Access::kAnyToken, read_sale);
   add_route(server, Method::kGet, "/v1/sales/{sale}/events", Access::kAnyToken, stream_events);
-  add_route(server, Method::kGet, "/v1/sales/{sale}/claims/{key}", Access::kLookup, look_up_key);
+  add_route(server, Method::kGet, "/v1/sales/{sale}/claims/{key}", Access::kLookup,
+            submit_path_key<KeyAction::kLookUp>);
   add_route(server, Method::kPost, "/v1/sales/{sale}/claims/{key}/confirm", Access::kClient,
-            change_hold<HoldAction::kConfirm>);
+            submit_path_key<KeyAction::kConfirm>);
   add_route(server, Method::kPost, "/v1/sales/{sale}/claims/{key}/release", Access::kClient,
-            change_hold<HoldAction::kRelease>);
+            submit_path_key<KeyAction::kRelease>);
+  server.allow_large_bodies("/v1/sales/{sale}/batch/{action}");
+  add_route(server, Method::kPost, "/v1/sales/{sale}/batch/claim", Access::kClient,
+            submit_batch<KeyAction::kClaim>);
+  add_route(server, Method::kPost, "/v1/sales/{sale}/batch/confirm", Access::kClient,
+            submit_batch<KeyAction::kConfirm>);
+  add_route(server, Method::kPost, "/v1/sales/{sale}/batch/release", Access::kClient,
+            submit_batch<KeyAction::kRelease>);
+  add_route(server, Method::kPost, "/v1/sales/{sale}/batch/lookup", Access::kLookup,
+            submit_batch<KeyAction::kLookUp>);
   add_route(server, Method::kGet, "/v1/sales", Access::kMonitor, list_sales);
   add_route(server, Method::kPut, "/v1/sales/{sale}", Access::kAdmin, create_sale);
   add_route(server, Method::kPatch, "/v1/sales/{sale}", Access::kAdmin, edit_sale);

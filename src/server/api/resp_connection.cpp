@@ -23,14 +23,20 @@ struct RespConnection::Command {
 
 const RespConnection::Command* RespConnection::find_command(std::string_view name) {
   using Self = RespConnection;
+  using enum KeyAction;
   constexpr std::size_t kAny = resp::kMaxArgumentCount;
   static constexpr auto kCommands = std::to_array<Command>({
-      {"sale.claim", 3, 3, Access::kClient, &Self::claim_seat},
-      {"sale.claimn", 4, 4, Access::kClient, &Self::claim_seats},
+      {"sale.claim", 3, 3, Access::kClient, &Self::submit_keys<kClaim, false, false>},
+      {"sale.claimn", 4, 4, Access::kClient, &Self::submit_keys<kClaim, true, false>},
+      {"sale.mclaim", 3, kAny, Access::kClient, &Self::submit_keys<kClaim, false, true>},
+      {"sale.mclaimn", 4, kAny, Access::kClient, &Self::submit_keys<kClaim, true, true>},
       {"sale.get", 2, 2, Access::kAnyToken, &Self::read_sale},
-      {"sale.lookup", 3, 3, Access::kLookup, &Self::look_up_key},
-      {"sale.confirm", 4, 4, Access::kClient, &Self::confirm_claim},
-      {"sale.release", 3, 3, Access::kClient, &Self::release_claim},
+      {"sale.lookup", 3, 3, Access::kLookup, &Self::submit_keys<kLookUp, false, false>},
+      {"sale.confirm", 4, 4, Access::kClient, &Self::submit_keys<kConfirm, true, false>},
+      {"sale.release", 3, 3, Access::kClient, &Self::submit_keys<kRelease, false, false>},
+      {"sale.mlookup", 3, kAny, Access::kLookup, &Self::submit_keys<kLookUp, false, true>},
+      {"sale.mconfirm", 4, kAny, Access::kClient, &Self::submit_keys<kConfirm, true, true>},
+      {"sale.mrelease", 3, kAny, Access::kClient, &Self::submit_keys<kRelease, false, true>},
       {"sale.void", 3, 3, Access::kAdmin, &Self::void_key},
       {"sale.create", 3, 13, Access::kAdmin, &Self::create_sale},
       {"subscribe", 2, kAny, Access::kAnyToken, &Self::subscribe, Command::kSubscribed},

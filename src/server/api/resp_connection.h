@@ -58,20 +58,16 @@ class RespConnection final : public ClientConnection {
   void add_ok();
 
   // Sale commands.
-  void claim_seat();
-  void claim_seats();
-  void submit_valid_claim(Quantity quantity, const ClaimEncoding& encoding);
   void read_sale();
   void create_sale();
   bool check_sale_name(std::string_view name);
-  // Checks arguments 1 and 2.
-  bool check_sale_and_key();
-  void look_up_key();
-  void confirm_claim();
-  void release_claim();
+  // The arguments after the sale are keys. With kHasValue, a quantity or a time follows each.
+  template <KeyAction kAction, bool kHasValue, bool kIsList>
+  void submit_keys() {
+    submit_key_command(kAction, kHasValue, kIsList);
+  }
+  void submit_key_command(KeyAction action, bool has_value, bool is_list);
   void void_key();
-  // `operation` names the sale and the key in arguments 1 and 2.
-  void submit_key_operation(Operation operation);
   void subscribe();
   // Returns the reply of SUBSCRIBE.
   [[nodiscard]] Bytes add_channels(const std::vector<std::string>& channels);

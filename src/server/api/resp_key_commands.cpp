@@ -1,49 +1,73 @@
-// The RESP commands that act on one key's existing claim.
+// The RESP commands that name keys.
+#include <boost/container/static_vector.hpp>
+
 #include "server/api/claim_documents.h"
 #include "server/api/errors.h"
+#include "server/api/key_replies.h"
 #include "server/api/resp_connection.h"
-#include "server/api/timestamp.h"
 
 namespace tallytree {
+namespace {
 
-void RespConnection::look_up_key() {
-  submit_key_operation(LookUpKey{std::string(get_argument(1)), std::string(get_argument(2))});
-}
-
-void RespConnection::confirm_claim() {
-  const auto expires_at = parse_timestamp(get_argument(3));
-  if (!expires_at) {
-    return add_error("ERR", kInvalidExpiresAt);
+// Stores the argument that follows a key. Returns an error message, or an empty string.
+std::string_view parse_value(KeyAction action, std::string_view text, BatchElement& element) {
+  if (action == KeyAction::kClaim) {
+    element.quantity = static_cast<Quantity>(parse_unsigned(text, 1, kMaxQuantity).value_or(0));
+    return element.quantity == 0 ? kInvalidQuantity : "";
   }
-  submit_key_operation(ChangeHold{std::string(get_argument(1)), std::string(get_argument(2)),
-                                  HoldAction::kConfirm, *expires_at});
+  const auto expires_at = parse_timestamp(text);
+  element.expires_at = expires_at.value_or(0);
+  return expires_at ? "" : kInvalidExpiresAt;
 }
 
-void RespConnection::release_claim() {
-  submit_key_operation(
-      ChangeHold{std::string(get_argument(1)), std::string(get_argument(2)), HoldAction::kRelease});
+}  // namespace
+
+void RespConnection::submit_key_command(KeyAction action, bool has_value, bool is_list) {
+  const std::size_t stride = has_value ? 2 : 1;
+  const std::size_t argument_count = get_argument_count();
+  if (argument_count > 2 + stride * kMaxBatchSize) {
+    return add_error("ERR", kInvalidBatchSize);
+  }
+  if (has_value && argument_count % 2 != 0) {
+    return add_error("ERR", "wrong number of arguments: the last key has no quantity or time");
+  }
+  if (!check_sale_name(get_argument(1))) {
+    return;
+  }
+  boost::container::static_vector<BatchElement, kMaxBatchSize> elements;
+  for (std::size_t index = 2; index < argument_count; index += stride) {
+    BatchElement& element = elements.emplace_back();
+    element.key = get_argument(index);
+    const std::string_view error = !is_valid_key(element.key) ? kInvalidKey
+                                   : has_value
+                                       ? parse_value(action, get_argument(index + 1), element)
+                                       : "";
+    if (!error.empty()) {
+      return add_error("ERR", error);
+    }
+  }
+  const RespShape shape = action != KeyAction::kClaim ? RespShape::kDocument
+                          : has_value                 ? RespShape::kSeatRange
+                                                      : RespShape::kSeat;
+  submit_batch({action, get_argument(1), {elements.data(), elements.size()}},
+               create_resp_encoding(shape, version_, is_list));
 }
 
 void RespConnection::void_key() {
-  submit_key_operation(VoidKey{std::string(get_argument(1)), std::string(get_argument(2)),
-                               get_credential()->get_name()});
-}
-
-void RespConnection::submit_key_operation(Operation operation) {
-  if (!check_sale_and_key()) {
+  const VoidKey operation{std::string(get_argument(1)), std::string(get_argument(2)),
+                          get_credential()->get_name()};
+  if (!check_sale_name(operation.sale)) {
     return;
   }
-  const bool is_void = std::holds_alternative<VoidKey>(operation);
-  submit_operation(std::move(operation), [sale = std::string(get_argument(1)),
-                                          key = std::string(get_argument(2)), is_void,
-                                          version = version_](const OperationResult& result) {
+  if (!is_valid_key(operation.key)) {
+    return add_error("ERR", kInvalidKey);
+  }
+  submit_operation(operation, [operation, version = version_](const OperationResult& result) {
     if (result.status != Status::kOk && result.status != Status::kGranted) {
       return encode_resp_error(describe_error(result.status));
     }
     Bytes output;
-    resp::ReplyWriter writer(output, version);
-    write_resp_map(is_void ? describe_voided_key(sale, key, result) : describe_claim(sale, result),
-                   writer);
+    write_voided_key(operation.sale, operation.key, result, RespDocumentWriter(output, version));
     return output;
   });
 }

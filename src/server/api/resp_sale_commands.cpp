@@ -22,45 +22,6 @@ void append_error(Status status, Bytes& output) {
   output += encode_resp_error(describe_error(status));
 }
 
-void append_claim_error(const ClaimResult& result, Bytes& output) {
-  if (result.status == Status::kWaitlisted) {
-    output += (TextBuffer<32>() << "-WAITLISTED " << result.seat << "\r\n").get_text();
-    return;
-  }
-  thread_local ClaimErrorCache errors(encode_resp_error);
-  output += errors.get_encoding(result).text;
-}
-
-void append_seat(const ClaimResult& result, std::string_view /*sale*/, std::uint8_t style,
-                 Bytes& output) {
-  resp::ReplyWriter writer(output, static_cast<resp::Version>(style));
-  if (result.status == Status::kGranted) {
-    writer.add_integer(result.seat);
-  } else if (result.status == Status::kSoldOut) {
-    writer.add_null();
-  } else {
-    append_claim_error(result, output);
-  }
-}
-
-void append_seat_range(const ClaimResult& result, std::string_view /*sale*/, std::uint8_t style,
-                       Bytes& output) {
-  resp::ReplyWriter writer(output, static_cast<resp::Version>(style));
-  if (result.status == Status::kGranted) {
-    const auto expires_at = compute_expiry_time(result.granted_at, result.hold_seconds);
-    writer.add_array_header(expires_at ? 3 : 2)
-        .add_integer(result.seat)
-        .add_integer(result.quantity);
-    if (expires_at) {
-      writer.add_string(format_timestamp(*expires_at));
-    }
-  } else if (result.status == Status::kSoldOut) {
-    writer.add_null_array();
-  } else {
-    append_claim_error(result, output);
-  }
-}
-
 void append_reading(std::string_view sale, const SaleReading& reading, resp::Version version,
                     Bytes& output) {
   const auto count_fields = list_count_fields(reading);
@@ -186,36 +147,6 @@ bool RespConnection::check_sale_name(std::string_view name) {
     add_error("ERR", kInvalidSaleName);
   }
   return is_valid;
-}
-
-void RespConnection::claim_seat() {
-  submit_valid_claim(1, {append_seat, static_cast<std::uint8_t>(version_)});
-}
-
-void RespConnection::claim_seats() {
-  const auto quantity = parse_unsigned(get_argument(3), 1, kMaxQuantity);
-  if (!quantity) {
-    return add_error("ERR", kInvalidQuantity);
-  }
-  submit_valid_claim(static_cast<Quantity>(*quantity),
-                     {append_seat_range, static_cast<std::uint8_t>(version_)});
-}
-
-bool RespConnection::check_sale_and_key() {
-  if (!check_sale_name(get_argument(1))) {
-    return false;
-  }
-  const bool is_valid = is_valid_key(get_argument(2));
-  if (!is_valid) {
-    add_error("ERR", kInvalidKey);
-  }
-  return is_valid;
-}
-
-void RespConnection::submit_valid_claim(Quantity quantity, const ClaimEncoding& encoding) {
-  if (check_sale_and_key()) {
-    submit_claim(get_argument(1), get_argument(2), quantity, encoding);
-  }
 }
 
 void RespConnection::read_sale() {

@@ -2,12 +2,10 @@
 
 #include <fmt/chrono.h>
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <algorithm>
 #include <array>
 #include <chrono>
-#include <string>
 
 namespace tallytree {
 namespace {
@@ -16,30 +14,55 @@ constexpr WallTime kMicrosecondsPerSecond = 1'000'000;
 constexpr WallTime kMaxWallTime = 253'402'300'800 * kMicrosecondsPerSecond - 1;
 constexpr std::size_t kFractionSize = 6;
 
-// The offset of the seconds in "2030-05-01T09:00:00Z".
-constexpr std::size_t kSecondsIndex = 17;
+// Consumes the fields of a date-time (RFC 3339, section 5.6). A mismatch is permanent.
+class FieldReader {
+ public:
+  explicit FieldReader(std::string_view text) : text_(text) {}
 
-// A TOML offset date-time is an RFC 3339 date-time without leap seconds.
-std::optional<toml::date_time> parse_date_time(const std::string& text) {
-  // Other characters would be TOML syntax, such as a comment.
-  if (text.find_first_not_of("0123456789-:.+TtZz ") != std::string::npos || text.ends_with(' ') ||
-      text.starts_with(' ')) {
-    return std::nullopt;
+  [[nodiscard]] bool is_complete() const { return is_valid_ && text_.empty(); }
+  [[nodiscard]] bool has_digit() const {
+    return !text_.empty() && text_.front() >= '0' && text_.front() <= '9';
   }
-  try {
-    return toml::parse("time = " + text)["time"].value_exact<toml::date_time>();
-  } catch (const toml::parse_error&) {
-    return std::nullopt;
+  // Consumes the next character if it is one of `characters`.
+  bool skip_character(std::string_view characters) {
+    const bool is_match =
+        !text_.empty() && std::ranges::find(characters, text_.front()) != characters.end();
+    text_.remove_prefix(is_match ? 1 : 0);
+    return is_match;
   }
-}
+  // The number follows one of `separators`, unless that is empty.
+  int read_number(std::string_view separators, int digit_count, int max) {
+    is_valid_ = is_valid_ && (separators.empty() || skip_character(separators));
+    int number = 0;
+    for (; digit_count > 0 && has_digit(); --digit_count, text_.remove_prefix(1)) {
+      number = 10 * number + (text_.front() - '0');
+    }
+    is_valid_ = is_valid_ && digit_count == 0 && number <= max;
+    return number;
+  }
+
+ private:
+  std::string_view text_;
+  bool is_valid_ = true;
+};
+
+struct CachedTimestamp {
+  WallTime time = -kMicrosecondsPerSecond;
+  std::array<char, kTimestampSize> text{};
+};
 
 }  // namespace
 
 std::string_view format_timestamp(WallTime time) {
   // The seats of one cut share their time, and consecutive cuts share its second.
-  static thread_local WallTime cached_time = -kMicrosecondsPerSecond;
-  static thread_local std::array<char, kTimestampSize> text{};
+  // A hold's granted_at and expires_at alternate, so each keeps one of two entries.
+  static thread_local std::array<CachedTimestamp, 2> cache;
+  static thread_local std::size_t cache_index = 0;
   time = std::clamp<WallTime>(time, 0, kMaxWallTime);
+  if (cache[cache_index].time / kMicrosecondsPerSecond != time / kMicrosecondsPerSecond) {
+    cache_index = 1 - cache_index;
+  }
+  auto& [cached_time, text] = cache[cache_index];
   if (time != cached_time) {
     const std::time_t second = time / kMicrosecondsPerSecond;
     if (second != cached_time / kMicrosecondsPerSecond) {
@@ -55,24 +78,32 @@ std::string_view format_timestamp(WallTime time) {
 }
 
 std::optional<WallTime> parse_timestamp(std::string_view text) {
-  std::string copy(text);
-  const bool is_leap_second = text.size() > kSecondsIndex && text.substr(kSecondsIndex, 2) == "60";
-  if (is_leap_second) {
-    copy.replace(kSecondsIndex, 2, "59");
-  }
-  const std::optional<toml::date_time> fields = parse_date_time(copy);
-  if (!fields || !fields->offset) {
+  namespace chrono = std::chrono;
+  FieldReader reader(text);
+  const chrono::year_month_day date{chrono::year(reader.read_number("", 4, 9999)),
+                                    chrono::month(reader.read_number("-", 2, 12)),
+                                    chrono::day(reader.read_number("-", 2, 31))};
+  if (!date.ok()) {
     return std::nullopt;
   }
-  namespace chrono = std::chrono;
-  const chrono::sys_days date =
-      chrono::year(fields->date.year) / fields->date.month / fields->date.day;
-  const chrono::microseconds time =
-      date.time_since_epoch() + chrono::hours(fields->time.hour) +
-      chrono::minutes(fields->time.minute - fields->offset->minutes) +
-      chrono::seconds(fields->time.second + (is_leap_second ? 1 : 0)) +
-      chrono::microseconds(fields->time.nanosecond / 1000);
-  if (time.count() < 0 || time.count() > kMaxWallTime) {
+  chrono::microseconds time = chrono::sys_days(date).time_since_epoch();
+  time += chrono::hours(reader.read_number("Tt ", 2, 23));
+  time += chrono::minutes(reader.read_number(":", 2, 59));
+  time += chrono::seconds(reader.read_number(":", 2, 60));
+  if (reader.skip_character(".")) {
+    chrono::microseconds unit = 1s;
+    do {
+      unit /= 10;
+      time += unit * reader.read_number("", 1, 9);
+    } while (reader.has_digit());
+  }
+  if (!reader.skip_character("Zz")) {
+    const bool is_behind_utc = reader.skip_character("-");
+    chrono::minutes offset = chrono::hours(reader.read_number(is_behind_utc ? "" : "+", 2, 23));
+    offset += chrono::minutes(reader.read_number(":", 2, 59));
+    time += is_behind_utc ? offset : -offset;
+  }
+  if (!reader.is_complete() || time.count() < 0 || time.count() > kMaxWallTime) {
     return std::nullopt;
   }
   return time.count();

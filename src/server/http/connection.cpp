@@ -23,6 +23,11 @@ Bytes encode_event_stream_header(bool is_chunked, Persistence persistence) {
   return header;
 }
 
+Connection::Connection(AcceptedConnection accepted, Server& server)
+    : ClientConnection(std::move(accepted)),
+      server_(server),
+      parser_([&server](std::string_view path) { return server.allows_large_body(path); }) {}
+
 ClientConnection::ParseProgress Connection::parse_request(ByteView input) {
   if (is_subscribed()) {
     return {input.size(), true};

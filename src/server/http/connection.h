@@ -14,8 +14,7 @@ class Server;
 // One HTTP connection. It serves requests in order until one of them starts an event stream.
 class Connection final : public ClientConnection {
  public:
-  Connection(AcceptedConnection accepted, Server& server)
-      : ClientConnection(std::move(accepted)), server_(server) {}
+  Connection(AcceptedConnection accepted, Server& server);
 
   void add_response(const Response& response, ResponseStyle style) {
     add_reply(encode_response(response, style));

@@ -28,6 +28,7 @@ constexpr std::size_t kMaxIdleStorageSize = 1024;
 constexpr Problem kTargetTooLong{414, "too_large", "the request line exceeds 16384 bytes"};
 constexpr Problem kHeaderTooLarge{431, "too_large", "the request header exceeds 16384 bytes"};
 constexpr Problem kBodyTooLarge{413, "too_large", "the request body exceeds 4096 bytes"};
+constexpr Problem kLargeBodyTooLarge{413, "too_large", "the request body exceeds 1048576 bytes"};
 
 Method convert_method(beast::http::verb verb) {
   switch (verb) {
@@ -77,13 +78,18 @@ struct RequestStorage {
 // Beast's parser for one request, with the checks of RFC 9112 that Beast leaves to its user.
 class MessageParser final : public beast::http::basic_parser<true> {
  public:
-  explicit MessageParser(RequestStorage& storage) : storage_(storage) {
+  MessageParser(RequestStorage& storage, const LargeBodyPolicy& allows_large_body)
+      : storage_(storage), allows_large_body_(allows_large_body) {
     header_limit(kMaxHeaderSize);
     body_limit(kMaxBodySize);
     storage_.body.clear();
   }
 
   [[nodiscard]] bool expects_continue() const { return expects_continue_ && !is_http_1_0_; }
+  [[nodiscard]] std::size_t get_body_limit() const { return body_limit_; }
+  [[nodiscard]] const Problem& get_body_problem() const {
+    return body_limit_ == kMaxBodySize ? kBodyTooLarge : kLargeBodyTooLarge;
+  }
   [[nodiscard]] bool has_request_line() const { return !target_in_input_.empty(); }
   [[nodiscard]] bool is_head() const { return verb_ == beast::http::verb::head; }
   [[nodiscard]] const std::optional<Problem>& get_problem() const { return problem_; }
@@ -125,6 +131,12 @@ class MessageParser final : public beast::http::basic_parser<true> {
     is_http_1_0_ = version == 10;
     storage_.target.assign(target.data(), target.size());
     target_in_input_ = target;
+    if (allows_large_body_ && verb == beast::http::verb::post && is_valid_target(target)) {
+      Request request;
+      set_target(target, request);
+      body_limit_ = allows_large_body_(request.path) ? kMaxLargeBodySize : kMaxBodySize;
+      body_limit(body_limit_);
+    }
     // The authority form and the asterisk form are valid, and match no route.
     if (!is_valid_target(target) && verb != beast::http::verb::connect &&
         (verb != beast::http::verb::options || target != "*")) {
@@ -189,6 +201,8 @@ class MessageParser final : public beast::http::basic_parser<true> {
   void on_finish_impl(error_code&) override {}
 
   RequestStorage& storage_;
+  const LargeBodyPolicy& allows_large_body_;
+  std::size_t body_limit_ = kMaxBodySize;
   std::string_view target_in_input_;
   std::string_view key_in_input_;
   beast::http::verb verb_ = beast::http::verb::unknown;
@@ -227,6 +241,7 @@ class RequestParser::Implementation {
     return storage_.get_capacity();
   }
 
+  LargeBodyPolicy allows_large_body;
   Request request;
   Problem problem;
 
@@ -243,7 +258,7 @@ class RequestParser::Implementation {
       if (offset == input.size() || input.substr(offset) == "\r") {
         return {ParseStatus::kIncomplete, offset};
       }
-      message_.emplace(storage_);
+      message_.emplace(storage_, allows_large_body);
       remaining_size_ = kMaxHeaderSize;
     }
     const ParseStatus status = parse_message(input, offset);
@@ -279,11 +294,11 @@ class RequestParser::Implementation {
             !message_->has_request_line() && part.find('\n') == ByteView::npos;
         set_problem(error, is_in_request_line ? kTargetTooLong
                            : is_in_header     ? kHeaderTooLarge
-                                              : kBodyTooLarge);
+                                              : message_->get_body_problem());
         return ParseStatus::kError;
       }
       if (is_in_header) {
-        remaining_size_ = kMaxEncodedBodySize;
+        remaining_size_ = message_->get_body_limit() + kMaxFramingSize;
         if (message_->expects_continue() && !message_->is_done() && offset == input.size()) {
           return ParseStatus::kContinue;
         }
@@ -299,13 +314,13 @@ class RequestParser::Implementation {
       return size;
     }
     const Bytes copy = lower_minor_version(bytes);
-    return message_.emplace(storage_).put({copy.data(), copy.size()}, error);
+    return message_.emplace(storage_, allows_large_body).put({copy.data(), copy.size()}, error);
   }
 
   void set_problem(const error_code& error, const Problem& size_problem) {
     request = {.style = {Persistence::kClose, message_->is_head()}};
     if (error == beast::http::error::body_limit) {
-      problem = kBodyTooLarge;
+      problem = message_->get_body_problem();
     } else if (error == beast::http::error::need_more ||
                error == beast::http::error::header_limit) {
       problem = size_problem;
@@ -325,7 +340,10 @@ class RequestParser::Implementation {
   std::string detail_;
 };
 
-RequestParser::RequestParser() : implementation_(std::make_unique<Implementation>()) {}
+RequestParser::RequestParser(LargeBodyPolicy allows_large_body)
+    : implementation_(std::make_unique<Implementation>()) {
+  implementation_->allows_large_body = std::move(allows_large_body);
+}
 RequestParser::~RequestParser() = default;
 
 ParseResult RequestParser::parse(ByteView input) { return implementation_->parse(input); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 
 #include "base/bytes.h"
@@ -11,8 +12,12 @@ namespace tallytree::http {
 // The request line and the header fields together.
 inline constexpr std::size_t kMaxHeaderSize = 16'384;
 inline constexpr std::size_t kMaxBodySize = 4096;
-// The body with its chunk headers and trailer fields.
-inline constexpr std::size_t kMaxEncodedBodySize = 32'768;
+inline constexpr std::size_t kMaxLargeBodySize = std::size_t{1} << 20U;
+// In addition to either limit, for chunk headers and trailer fields.
+inline constexpr std::size_t kMaxFramingSize = 32'768 - kMaxBodySize;
+
+// Returns whether the limit for a request with this path is kMaxLargeBodySize.
+using LargeBodyPolicy = std::function<bool(std::string_view path)>;
 
 enum class ParseStatus : std::uint8_t {
   kIncomplete,
@@ -30,7 +35,7 @@ struct ParseResult {
 // Parses a sequence of HTTP/1.0 and HTTP/1.1 requests. Performs no I/O.
 class RequestParser {
  public:
-  RequestParser();
+  explicit RequestParser(LargeBodyPolicy allows_large_body = nullptr);
   ~RequestParser();
 
   // `input` starts at the first byte that is not consumed yet. Stops at the end of a request.

@@ -69,6 +69,16 @@ void Server::add_async_route(Method method, std::string_view pattern, Access acc
   routes_.insert(position, {method, std::move(literals), access, std::move(handler)});
 }
 
+void Server::allow_large_bodies(std::string_view pattern) {
+  large_body_literals_ = split_pattern(pattern);
+  TALLYTREE_ASSERT(large_body_literals_.size() <= decoded_parameters_.size() + 1);
+}
+
+bool Server::allows_large_body(std::string_view path) const {
+  Request request{.path = path};
+  return !large_body_literals_.empty() && match_path(large_body_literals_, request);
+}
+
 std::uint16_t Server::listen(const net::Endpoint& endpoint, const net::TlsContext* tls) {
   return clients_.listen(endpoint, tls, [this](AcceptedConnection accepted) {
     return std::make_unique<Connection>(std::move(accepted), *this);

@@ -30,6 +30,9 @@ class Server {
   void add_route(Method method, std::string_view pattern, Access access, Handler handler);
   void add_async_route(Method method, std::string_view pattern, Access access,
                        AsyncHandler handler);
+  // Sets the one pattern whose requests may have bodies up to kMaxLargeBodySize.
+  void allow_large_bodies(std::string_view pattern);
+  [[nodiscard]] bool allows_large_body(std::string_view path) const;
   // See ClientServer::listen.
   std::uint16_t listen(const net::Endpoint& endpoint, const net::TlsContext* tls);
 
@@ -51,6 +54,7 @@ class Server {
   ClientServer& clients_;
   const TokenStore& tokens_;
   std::vector<Route> routes_;
+  std::vector<std::string> large_body_literals_;
   std::array<std::string, 2> decoded_parameters_;
 };
 

@@ -166,7 +166,7 @@ void ClientConnection::process_replies() {
   if (!stream_ || is_output_ended_) {
     return;
   }
-  dispatcher_.release_held_requests();
+  dispatcher_.start_ready_requests();
   if (exclusive_operation_id_ && replies_.find_pending(*exclusive_operation_id_) == nullptr) {
     exclusive_operation_id_.reset();
     if (is_finish_deferred_) {

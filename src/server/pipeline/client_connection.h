@@ -24,10 +24,9 @@ class ClientConnection : private net::StreamHandler {
 
   // Has no effect after finish.
   void add_reply(Bytes reply);
-  // RequestDispatcher states when these two hold a request.
-  void submit_claim(std::string_view sale, std::string_view key, Quantity quantity,
-                    const ClaimEncoding& encoding) {
-    dispatcher_.submit_claim(sale, key, quantity, encoding);
+  // RequestOrder states when these two defer a request.
+  void submit_batch(const KeyBatch& batch, const BatchEncoding& encoding) {
+    dispatcher_.submit_batch(batch, encoding);
   }
   void submit_operation(Operation operation, OperationEncoder encoder);
   // Parses no further request until `operation` completes. For a reply that can be large.

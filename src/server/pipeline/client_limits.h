@@ -19,7 +19,7 @@ struct ClientLimits {
   std::size_t max_unauthenticated_memory_size = std::size_t{256} << 20U;
   // A connection without a token ends once its replies have used this much memory in total.
   std::size_t max_unauthenticated_reply_size = std::size_t{64} << 10U;
-  // Per connection. Complete replies behind a pending one are exempt.
+  // Elements per connection. Complete replies behind a pending one are exempt.
   std::size_t max_in_flight_count = 16'384;
   // A connection may have as many requests in flight as all connections together leave unused of
   // this, but at least reduced_in_flight_count. Busy connections so converge to equal shares, and
@@ -37,8 +37,11 @@ struct ClientLimits {
   Duration idle_timeout = 1h;
   // For a TLS handshake, an incomplete request, and output that the client does not read.
   Duration stall_timeout = 10s;
-  // From the arrival of a request that is held behind another.
+  // From the arrival of a request that waits for another.
   Duration request_timeout = kRequestTimeout;
+  // From a batch's first success to its reply, so that a failed shard neither delays the other
+  // shards' seats for long nor makes them unconfirmed.
+  Duration batch_timeout = kDeliveryTimeout / 2;
   Duration timeout_check_interval = 1s;
 };
 

@@ -79,8 +79,7 @@ ClientConnection* ClientServer::find_connection(RequestToken token) const {
 
 void ClientServer::complete_claim(RequestToken token, const ClaimResult& result) {
   ClientConnection* connection = find_connection(token);
-  if (connection != nullptr &&
-      connection->dispatcher_.complete_claim(get_reply_id(token), result)) {
+  if (connection != nullptr && connection->dispatcher_.complete_claim(token, result)) {
     if (result.status == Status::kOverloaded) {
       connection->charge_refusal();
     }
@@ -93,12 +92,12 @@ void ClientServer::complete_claim(RequestToken token, const ClaimResult& result)
 
 bool ClientServer::is_claim_awaited(RequestToken token) const {
   ClientConnection* connection = find_connection(token);
-  return connection != nullptr && connection->dispatcher_.is_claim_awaited(get_reply_id(token));
+  return connection != nullptr && connection->dispatcher_.is_claim_awaited(token);
 }
 
 void ClientServer::complete_operation(RequestToken token, const OperationResult& result) {
   if (ClientConnection* connection = find_connection(token)) {
-    connection->dispatcher_.complete_operation(get_reply_id(token), result);
+    connection->dispatcher_.complete_operation(token, result);
   }
 }
 

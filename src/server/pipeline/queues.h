@@ -20,6 +20,8 @@ class RingQueue : public boost::circular_buffer<T> {
     return this->back();
   }
 
+  T& append_default() { return append(T()); }
+
   // Frees the capacity that an earlier burst left behind.
   void release_memory() {
     const std::size_t capacity = std::max<std::size_t>(16, 2 * this->size());
@@ -31,16 +33,19 @@ class RingQueue : public boost::circular_buffer<T> {
 
 class ByteQueue {
  public:
-  void append(ByteView bytes) {
+  // Precondition: `bytes` has fewer than 128 bytes.
+  void append_string(ByteView bytes) {
     if (offset_ > bytes_.size() / 2) {
       bytes_.erase(0, std::exchange(offset_, 0));
     }
+    bytes_.push_back(static_cast<char>(bytes.size()));
     bytes_.append(bytes);
   }
 
-  // Removes the first `size` bytes. The result is valid until the next non-take call.
-  ByteView take(std::size_t size) {
-    offset_ += size;
+  // Removes the first string. The result is valid until the next non-take call.
+  ByteView take_string() {
+    const std::size_t size = static_cast<unsigned char>(bytes_[offset_]);
+    offset_ += 1 + size;
     return {bytes_.data() + offset_ - size, size};
   }
 

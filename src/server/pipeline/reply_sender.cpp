@@ -32,20 +32,18 @@ void ReplySender::send_replies(net::Stream& stream, const ReplyEditor& edit_last
     if (replies_.get_first_id() == end_id_) {
       return discard_replies();
     }
-    const bool has_seats = replies_.get_head().has_seats();
-    const Delivery delivery = replies_.get_head().result.delivery;
     const std::size_t begin_index = output.size();
-    replies_.move_head(output);
-    --context_.in_flight_count;
-    if (edit_last_reply && replies_.get_count() == 0) {
+    replies_.encode_head(output);
+    if (edit_last_reply && replies_.get_count() == replies_.get_head().element_count) {
       edit_last_reply(output, begin_index);
     }
     if (probe_size_ != 0) {
       output.erase(begin_index, std::exchange(probe_size_, 0));
     }
-    if (has_seats) {
+    replies_.visit_deliveries(replies_.get_head(), [&](const Delivery& delivery) {
       deliveries_.add_delivery(delivery, base_offset + begin_index, base_offset + output.size());
-    }
+    });
+    context_.in_flight_count -= replies_.remove_head();
   }
 }
 
@@ -57,24 +55,24 @@ void ReplySender::end_output_at(ReplyId id) {
 void ReplySender::send_replies_without_seats(net::Stream& stream) {
   while (replies_.is_head_complete() && !replies_.get_head().has_seats() &&
          replies_.get_first_id() != end_id_) {
-    replies_.move_head(stream.get_output());
-    --context_.in_flight_count;
+    replies_.encode_head(stream.get_output());
+    context_.in_flight_count -= replies_.remove_head();
   }
   discard_replies();
 }
 
 void ReplySender::discard_replies() {
-  for (const ReplyQueue::Reply& reply : replies_) {
-    if (reply.has_seats()) {
-      context_.port->report_delivery(reply.result.delivery, false);
-    }
+  for (ReplyId id = replies_.get_first_id(); id != replies_.get_next_id(); ++id) {
+    replies_.visit_deliveries(replies_.get_reply(id), [this](const Delivery& delivery) {
+      context_.port->report_delivery(delivery, false);
+    });
   }
   context_.in_flight_count -= replies_.get_count();
   replies_.clear();
 }
 
 void ReplySender::probe_client(net::Stream& stream, ByteView reply_prefix) {
-  if (std::any_of(replies_.begin(), replies_.end(), std::mem_fn(&ReplyQueue::Reply::is_claim))) {
+  if (replies_.has_claims()) {
     stream.get_output().append(reply_prefix);
     probed_stream_ = &stream;
     probe_size_ = reply_prefix.size();

@@ -1,11 +1,14 @@
 #include "server/pipeline/request_dispatcher.h"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
+
+#include "protocol/wire/codec.h"
 
 namespace tallytree {
 namespace {
 
-// Bounds how often expire_held_requests scans the reply queue.
+// Bounds how often check_deadlines scans the reply queue.
 constexpr Duration kMinExpiryInterval = 10ms;
 
 }  // namespace
@@ -16,7 +19,7 @@ RequestDispatcher::RequestDispatcher(ClientContext& context, ConnectionId connec
       connection_id_(connection_id),
       replies_(replies),
       reply_task_(reply_task),
-      hold_timer_(context.loop, [this] { expire_held_requests(); }) {}
+      deadline_timer_(context.loop, [this] { check_deadlines(); }) {}
 
 void RequestDispatcher::add_complete_reply(Bytes reply) {
   replies_.add_text(std::move(reply));
@@ -24,117 +27,172 @@ void RequestDispatcher::add_complete_reply(Bytes reply) {
   reply_task_.schedule();
 }
 
-void RequestDispatcher::submit_claim(std::string_view sale, std::string_view key, Quantity quantity,
-                                     const ClaimEncoding& encoding) {
+void RequestDispatcher::submit_batch(const KeyBatch& batch, const BatchEncoding& encoding) {
   const TimePoint now = context_.loop.get_now();
-  const ReplyId id = replies_.add_claim(encoding, sale, now);
-  ++context_.in_flight_count;
-  if (held_claims_.empty() && !replies_.has_operation_before(id)) {
-    context_.port->submit_claim(create_request_token(connection_id_, id), sale, key, quantity, now);
+  const ReplyId id = replies_.add_batch(batch, encoding, now);
+  context_.in_flight_count += batch.elements.size();
+  if (order_.admit_batch(id, batch)) {
+    context_.port->submit_batch(create_token(replies_.get_reply(id)), batch, now);
     return;
   }
-  start_hold_timeout(id);
-  held_claims_.append({id, quantity, static_cast<std::uint8_t>(sale.size()),
-                       static_cast<std::uint8_t>(key.size())});
-  held_claim_bytes_.append(sale);
-  held_claim_bytes_.append(key);
+  Bytes copy = encode(batch.sale, batch.elements.front());
+  for (const BatchElement& element : batch.elements.subspan(1)) {
+    append_encoded(copy, element);
+  }
+  defer_request(id, std::move(copy));
 }
 
 void RequestDispatcher::submit_operation(Operation operation, OperationEncoder encoder) {
-  const ReplyId id = replies_.add_operation(std::move(encoder));
-  ++context_.in_flight_count;
-  if (auto admitted = operation_order_.admit_operation(id, std::move(operation))) {
-    context_.port->submit_operation(create_request_token(connection_id_, id), *std::move(admitted),
-                                    context_.loop.get_now());
-  } else {
-    start_hold_timeout(id);
-  }
-}
-
-void RequestDispatcher::release_held_requests() {
-  while (auto ready = operation_order_.take_ready_operation()) {
-    context_.port->submit_operation(create_request_token(connection_id_, ready->id),
-                                    std::move(ready->operation),
-                                    replies_.find_pending(ready->id)->arrival_time);
-  }
-  release_held_claims();
-}
-
-void RequestDispatcher::release_held_claims() {
-  while (!held_claims_.empty()) {
-    const HeldClaim claim = held_claims_.front();
-    const bool is_pending = replies_.find_pending(claim.id) != nullptr;
-    if (is_pending && replies_.has_operation_before(claim.id)) {
-      return;
-    }
-    held_claims_.pop_front();
-    const ByteView sale = held_claim_bytes_.take(claim.sale_size);
-    const ByteView key = held_claim_bytes_.take(claim.key_size);
-    if (is_pending) {
-      context_.port->submit_claim(create_request_token(connection_id_, claim.id), sale, key,
-                                  claim.quantity, replies_.find_pending(claim.id)->arrival_time);
-    }
-  }
-}
-
-TimePoint RequestDispatcher::get_hold_deadline(const ReplyQueue::Reply& reply) const {
-  return reply.arrival_time + context_.limits.request_timeout - context_.port->get_reply_margin();
-}
-
-void RequestDispatcher::start_hold_timeout(ReplyId id) {
-  ReplyQueue::Reply& reply = *replies_.find_pending(id);
-  reply.was_held = true;
-  reply.arrival_time = context_.loop.get_now();
-  if (hold_timer_.get_deadline() == kNever) {
-    hold_timer_.set_deadline(get_hold_deadline(reply));
-  }
-}
-
-// The port completes requests in the order of their submission, which can be late for a held one.
-void RequestDispatcher::expire_held_requests() {
   const TimePoint now = context_.loop.get_now();
-  for (ReplyId id = replies_.get_first_id(); id != replies_.get_next_id(); ++id) {
-    const ReplyQueue::Reply* reply = replies_.find_pending(id);
-    if (reply == nullptr || !reply->was_held) {
+  const ReplyId id = replies_.add_operation(std::move(encoder), now);
+  ++context_.in_flight_count;
+  if (order_.admit_operation(id, operation)) {
+    context_.port->submit_operation(create_token(replies_.get_reply(id)), std::move(operation),
+                                    now);
+  } else {
+    defer_request(id, std::make_unique<Operation>(std::move(operation)));
+  }
+}
+
+void RequestDispatcher::defer_request(ReplyId id, DeferredRequest request) {
+  deferred_requests_.emplace(id, std::move(request));
+  add_deadline(request_deadlines_, id,
+               context_.limits.request_timeout - context_.port->get_reply_margin());
+}
+
+void RequestDispatcher::start_ready_requests() {
+  while (const auto id = order_.take_ready_request()) {
+    const DeferredRequest request = std::move(deferred_requests_.at(*id));
+    deferred_requests_.erase(*id);
+    const ReplyQueue::Reply* reply = replies_.find_pending(*id);
+    if (reply == nullptr) {
       continue;
     }
-    const TimePoint deadline = get_hold_deadline(*reply);
-    if (deadline > now) {
-      hold_timer_.set_deadline(std::max(deadline, now + kMinExpiryInterval));
-      return;
+    if (const auto* operation = std::get_if<std::unique_ptr<Operation>>(&request)) {
+      context_.port->submit_operation(create_token(*reply), std::move(**operation),
+                                      reply->arrival_time);
+      continue;
     }
-    if (reply->is_claim()) {
-      has_expired_claim_ = true;
-      complete_claim(id, {.status = Status::kUnavailable});
-    } else {
-      complete_operation(id, {Status::kUnavailable});
+    Decoder decoder(std::get<Bytes>(request));
+    const auto sale = decoder.read<ByteView>();
+    boost::container::small_vector<BatchElement, 1> elements;
+    while (!decoder.is_empty()) {
+      elements.push_back(decoder.read<BatchElement>());
     }
+    context_.port->submit_batch(create_token(*reply),
+                                {reply->action, sale, {elements.data(), elements.size()}},
+                                reply->arrival_time);
   }
 }
 
-bool RequestDispatcher::complete_claim(ReplyId id, const ClaimResult& result) {
-  ReplyQueue::Reply* reply = replies_.find_pending(id);
-  if (reply == nullptr) {
+bool RequestDispatcher::complete_claim(RequestToken token, const ClaimResult& result) {
+  ReplyQueue::Element* element = replies_.find_pending_element(get_element_id(token));
+  if (element == nullptr) {
     return false;
   }
-  replies_.complete_claim(*reply, result);
-  ++context_.statistics.claim_counts[static_cast<std::size_t>(result.status)];
-  context_.statistics.claim_latency.record_duration(context_.loop.get_now() - reply->arrival_time);
-  reply_task_.schedule();
+  element->result.claim = result;
+  complete_element(*element);
   return true;
 }
 
-void RequestDispatcher::complete_operation(ReplyId id, const OperationResult& result) {
-  if (replies_.find_pending(id) != nullptr) {
+void RequestDispatcher::complete_operation(RequestToken token, const OperationResult& result) {
+  ReplyQueue::Element* element = replies_.find_pending_element(get_element_id(token));
+  if (element == nullptr) {
+    return;
+  }
+  if (const ReplyId id = element->reply_id; !replies_.get_reply(id).is_batch()) {
     replies_.complete_operation(id, result);
+    order_.finish_request(id);
     reply_task_.schedule();
+    return;
+  }
+  element->result.claim.status = result.status;
+  if (const auto* claim = std::get_if<ClaimResult>(&result.value)) {
+    element->result.claim = *claim;
+  } else if (const auto* state = std::get_if<ClaimState>(&result.value)) {
+    element->result.state = std::make_unique<ClaimState>(*state);
+  }
+  complete_element(*element);
+}
+
+void RequestDispatcher::complete_element(ReplyQueue::Element& element) {
+  const ReplyQueue::Reply& reply = replies_.get_reply(element.reply_id);
+  if (reply.encoding.is_list && !reply.has_success && element.result.is_success()) {
+    add_deadline(batch_deadlines_, element.reply_id,
+                 context_.limits.batch_timeout - kMinExpiryInterval);
+  }
+  replies_.complete_element(element);
+  if (reply.is_claim()) {
+    ++context_.statistics.claim_counts[static_cast<std::size_t>(element.result.claim.status)];
+  }
+  if (reply.pending_count != 0) {
+    return;
+  }
+  if (reply.is_claim()) {
+    context_.statistics.claim_latency.record_duration(context_.loop.get_now() - reply.arrival_time,
+                                                      reply.element_count);
+  }
+  order_.finish_request(element.reply_id);
+  reply_task_.schedule();
+}
+
+void RequestDispatcher::add_deadline(RingQueue<Deadline>& deadlines, ReplyId id, Duration timeout) {
+  while (!deadlines.empty() && !replies_.contains(deadlines.front().id)) {
+    deadlines.pop_front();
+  }
+  const TimePoint time = deadlines.append({context_.loop.get_now() + timeout, id}).time;
+  if (time < deadline_timer_.get_deadline()) {
+    deadline_timer_.set_deadline(time);
+  }
+}
+
+void RequestDispatcher::check_deadlines() {
+  const TimePoint now = context_.loop.get_now();
+  const ReplyId first_id = replies_.get_first_id();
+  ReplyId expired_count = 0;
+  TimePoint next_time = kNever;
+  for (RingQueue<Deadline>* deadlines : {&request_deadlines_, &batch_deadlines_}) {
+    for (; !deadlines->empty(); deadlines->pop_front()) {
+      const auto [time, id] = deadlines->front();
+      if (!replies_.contains(id)) {
+        continue;
+      }
+      // A batch of claims never follows a pending operation, and no other batch makes one fail.
+      if (time > now || (deadlines == &batch_deadlines_ && order_.has_operation_before(id))) {
+        next_time = std::min(next_time, time);
+        break;
+      }
+      expired_count = std::max(expired_count, id - first_id + 1);
+    }
+  }
+  if (next_time != kNever) {
+    deadline_timer_.set_deadline(std::max(next_time, now + kMinExpiryInterval));
+  }
+  for (ReplyId offset = 0; offset < expired_count; ++offset) {
+    expire_request(first_id + offset);
+  }
+}
+
+void RequestDispatcher::expire_request(ReplyId id) {
+  const ReplyQueue::Reply* reply = replies_.find_pending(id);
+  if (reply == nullptr) {
+    return;
+  }
+  has_expired_request_ = true;
+  const RequestToken first_token = create_token(*reply);
+  const RequestToken end_token = first_token + reply->element_count;
+  for (RequestToken token = first_token; token != end_token; ++token) {
+    complete_operation(token, {Status::kUnavailable});
   }
 }
 
 void RequestDispatcher::release_memory() {
-  held_claims_.release_memory();
-  held_claim_bytes_.release_memory();
-  operation_order_.release_memory();
+  if (deferred_requests_.empty()) {
+    deferred_requests_.rehash(0);
+  }
+  request_deadlines_.release_memory();
+  batch_deadlines_.release_memory();
+  order_.release_memory();
 }
 
 }  // namespace tallytree

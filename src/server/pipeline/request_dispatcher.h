@@ -1,24 +1,22 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
-#include <string_view>
+#include <memory>
+#include <variant>
 
 #include "server/pipeline/client_context.h"
-#include "server/pipeline/operation_order.h"
 #include "server/pipeline/reply_queue.h"
+#include "server/pipeline/request_order.h"
 
 namespace tallytree {
 
-inline RequestToken create_request_token(ConnectionId connection_id, ReplyId reply_id) {
-  return (RequestToken{connection_id} << 32U) | reply_id;
-}
 inline ConnectionId get_connection_id(RequestToken token) {
   return static_cast<ConnectionId>(token >> 32U);
 }
-inline ReplyId get_reply_id(RequestToken token) { return static_cast<ReplyId>(token); }
 
-// Submits one connection's requests to the ClientPort, holds those that must wait for an earlier
-// one, and records the results in the connection's ReplyQueue. Not thread-safe.
+// Submits one connection's requests to the ClientPort when RequestOrder allows, records the results
+// in the connection's ReplyQueue, and enforces their deadlines. Not thread-safe.
 class RequestDispatcher {
  public:
   // Schedules `reply_task` whenever a reply becomes complete. The references must outlive this
@@ -28,50 +26,65 @@ class RequestDispatcher {
 
   // For a request that needs no ClientPort.
   void add_complete_reply(Bytes reply);
-  // Holds the claim while an earlier operation is pending. Otherwise its reply would wait for the
-  // operation's reply, and a read would wait for the claim's delivery report.
-  void submit_claim(std::string_view sale, std::string_view key, Quantity quantity,
-                    const ClaimEncoding& encoding);
-  // Holds the operation if OperationOrder says so.
+  void submit_batch(const KeyBatch& batch, const BatchEncoding& encoding);
   void submit_operation(Operation operation, OperationEncoder encoder);
-  // Submits the held requests that may start. Call from `reply_task`.
-  void release_held_requests();
+  // Submits the deferred requests that may start. Call from `reply_task`.
+  void start_ready_requests();
 
-  // Precondition: the port has not completed the claim. Its reply is then pending unless it was
-  // discarded or has expired here, so this rarely needs the cache miss of reading it.
-  [[nodiscard]] bool is_claim_awaited(ReplyId id) const {
-    return has_expired_claim_ ? replies_.find_pending(id) != nullptr : replies_.contains(id);
+  // Precondition: the port has not completed the claim. It is then pending unless it was discarded
+  // or has expired here, so this rarely needs the cache miss of reading it.
+  [[nodiscard]] bool is_claim_awaited(RequestToken token) const {
+    const ElementId id = get_element_id(token);
+    return has_expired_request_ ? replies_.find_pending_element(id) != nullptr
+                                : replies_.contains_element(id);
   }
-  // Returns false if the claim's reply is no longer pending.
-  bool complete_claim(ReplyId id, const ClaimResult& result);
-  // Has no effect if the operation's reply is no longer pending.
-  void complete_operation(ReplyId id, const OperationResult& result);
+  // Returns false if the claim is no longer pending.
+  bool complete_claim(RequestToken token, const ClaimResult& result);
+  // Has no effect if the request is no longer pending.
+  void complete_operation(RequestToken token, const OperationResult& result);
 
   void release_memory();
 
  private:
-  // The sale name and key are in held_claim_bytes_.
-  struct HeldClaim {
-    ReplyId id;
-    Quantity quantity;
-    std::uint8_t sale_size;
-    std::uint8_t key_size;
+  // A token omits the top bit of an ElementId, so that those of a batch are consecutive.
+  static constexpr ElementId kTokenMask = ~ElementId{0} >> 1U;
+
+  // The reply `id`, and so every earlier one, must be complete at `time`.
+  struct Deadline {
+    TimePoint time;
+    ReplyId id = 0;
   };
 
-  [[nodiscard]] TimePoint get_hold_deadline(const ReplyQueue::Reply& reply) const;
-  void start_hold_timeout(ReplyId id);
-  void release_held_claims();
-  void expire_held_requests();
+  [[nodiscard]] RequestToken create_token(const ReplyQueue::Reply& reply) const {
+    return (RequestToken{connection_id_} << 32U) | (reply.first_element_id & kTokenMask);
+  }
+  [[nodiscard]] ElementId get_element_id(RequestToken token) const {
+    const ElementId first_id = replies_.get_first_element_id();
+    return first_id + ((static_cast<ElementId>(token) - first_id) & kTokenMask);
+  }
+  // An encoded batch, or an operation.
+  using DeferredRequest = std::variant<Bytes, std::unique_ptr<Operation>>;
+
+  void defer_request(ReplyId id, DeferredRequest request);
+  // Precondition: `element` is a pending element of a batch, and has its result.
+  void complete_element(ReplyQueue::Element& element);
+  void add_deadline(RingQueue<Deadline>& deadlines, ReplyId id, Duration timeout);
+  void check_deadlines();
+  void expire_request(ReplyId id);
 
   ClientContext& context_;
   ConnectionId connection_id_;
   ReplyQueue& replies_;
   net::DeferredTask& reply_task_;
-  RingQueue<HeldClaim> held_claims_;
-  ByteQueue held_claim_bytes_;
-  OperationOrder operation_order_{replies_};
-  net::Timer hold_timer_;
-  bool has_expired_claim_ = false;
+  RequestOrder order_{replies_};
+  boost::unordered_flat_map<ReplyId, DeferredRequest> deferred_requests_;
+  // Of the requests that were deferred. The port expires requests in the order of their submission,
+  // which can be too late for these.
+  RingQueue<Deadline> request_deadlines_;
+  // Of the batches with a success; see ClientLimits::batch_timeout.
+  RingQueue<Deadline> batch_deadlines_;
+  net::Timer deadline_timer_;
+  bool has_expired_request_ = false;
 };
 
 }  // namespace tallytree

@@ -8,7 +8,9 @@
 #include <cstring>
 #include <optional>
 #include <string_view>
+#include <utility>
 
+#include "base/bytes.h"
 #include "base/invariant.h"
 
 namespace tallytree {
@@ -52,6 +54,8 @@ class TextBuffer {
   }
 
   [[nodiscard]] std::string_view get_text() const { return {bytes_.data(), size_}; }
+  // Appends the text to `output`, and empties this buffer.
+  void move_text(Bytes& output) { output.append(bytes_.data(), std::exchange(size_, 0)); }
 
  private:
   std::array<char, kCapacity> bytes_;

@@ -76,16 +76,16 @@ TEST_F(FlowControlTest, AwaitsAClaimUntilItExpiresOrItsClientLeaves) {
   };
   {
     TestClient client = connect_resp();
-    client.send_bytes("SALE.CLAIM show a\nSALE.GET show\nSALE.CLAIM show b\n");
+    client.send_bytes("SALE.GET show\nSALE.CLAIM show a\n");
     complete_operation(0, {Status::kUnknownSale});
+    wait_for_claims(1);
+    wait_until([&] { return !is_awaited(0); });
+    client.send_bytes("SALE.CLAIM show b\n");
     wait_for_claims(2);
-    // The expired claim's reply stays queued behind the first one.
-    run_loop(250ms);
-    EXPECT_TRUE(is_awaited(0));
-    EXPECT_FALSE(is_awaited(1));
+    EXPECT_TRUE(is_awaited(1));
   }
   run_loop();
-  EXPECT_FALSE(is_awaited(0));
+  EXPECT_FALSE(is_awaited(1));
 }
 
 TEST_F(FlowControlTest, EmptyLineAfterARequestStartsNoTimeout) {
@@ -140,7 +140,8 @@ TEST_F(FlowControlTest, HeldOperationTimesOutFromItsArrivalAndIsNeverSubmitted) 
   wait_for_operations(1);
   run_loop();
   complete_operation(0, {Status::kCreated});
-  EXPECT_THAT(client.receive_until("request\r\n"), StartsWith("+OK\r\n-TRYAGAIN"));
+  EXPECT_THAT(client.receive_until("\n"), StartsWith("-TRYAGAIN"));
+  EXPECT_THAT(client.receive_until("\n"), StartsWith("-TRYAGAIN"));
   EXPECT_EQ(port.operations.size(), 1);
 }
 

@@ -152,7 +152,7 @@ TEST(RequestParserTest, EnforcesBodyLimits) {
   expect_requests(kPost + "Content-Length: 4096\r\n\r\n" + body, {"/a|||-|" + body});
   expect_requests(kPost + "Content-Length: 4097\r\n\r\n", {"413"});
   expect_requests(kChunkedPost + "1000\r\n" + body + "\r\n1\r\n", {"413"});
-  expect_requests(kChunkedPost + "1;" + Bytes(kMaxEncodedBodySize, 'x'), {"413"});
+  expect_requests(kChunkedPost + "1;" + Bytes(kMaxBodySize + kMaxFramingSize, 'x'), {"413"});
 }
 
 TEST(RequestParserTest, AsksForContinueOnlyWhileTheBodyIsMissing) {

@@ -7,31 +7,39 @@
 namespace tallytree {
 namespace {
 
-constexpr ClaimEncoding kEncoding{
-    [](const ClaimResult&, std::string_view sale, std::uint8_t, Bytes& output) { output += sale; },
-    0, true};
+ReplyId add_claim(ReplyQueue& queue, std::string_view sale) {
+  constexpr BatchEncoding kEncoding{
+      [](const BatchResults& results, Bytes& output) { output += results.get_sale(); }, 0, true};
+  const BatchElement element{"key"};
+  return queue.add_batch({KeyAction::kClaim, sale, {&element, 1}}, kEncoding, {});
+}
+
+void complete_claim(ReplyQueue& queue, ReplyId id) {
+  queue.complete_element(queue.get_element(queue.get_reply(id).first_element_id));
+}
 
 Bytes encode_operation(const OperationResult&) { return "[operation]"; }
 
 Bytes move_complete_replies(ReplyQueue& queue) {
   Bytes output;
   while (queue.is_head_complete()) {
-    queue.move_head(output);
+    queue.encode_head(output);
+    queue.remove_head();
   }
   return output;
 }
 
 TEST(ReplyQueueTest, KeepsRequestOrder) {
   ReplyQueue queue;
-  const ReplyId first_claim = queue.add_claim(kEncoding, "first", {});
-  const ReplyId operation = queue.add_operation(encode_operation);
+  const ReplyId first_claim = add_claim(queue, "first");
+  const ReplyId operation = queue.add_operation(encode_operation, {});
   queue.add_text("[text]");
-  const ReplyId second_claim = queue.add_claim(kEncoding, "second", {});
-  queue.complete_claim(*queue.find_pending(second_claim), {});
+  const ReplyId second_claim = add_claim(queue, "second");
+  complete_claim(queue, second_claim);
   queue.complete_operation(operation, {});
   EXPECT_EQ(move_complete_replies(queue), "");
   EXPECT_EQ(queue.get_text_size(), 17);
-  queue.complete_claim(*queue.find_pending(first_claim), {});
+  complete_claim(queue, first_claim);
   EXPECT_EQ(move_complete_replies(queue), "first[operation][text]second");
   EXPECT_EQ(queue.get_text_size(), 0);
   EXPECT_EQ(queue.find_pending(first_claim), nullptr);
@@ -39,32 +47,20 @@ TEST(ReplyQueueTest, KeepsRequestOrder) {
 
 TEST(ReplyQueueTest, KeepsSaleNamesWhileItNeverEmpties) {
   ReplyQueue queue;
-  ReplyId previous = queue.add_claim(kEncoding, "0", {});
+  ReplyId previous = add_claim(queue, "0");
   for (int index = 1; index < 1000; ++index) {
-    const ReplyId next = queue.add_claim(kEncoding, std::to_string(index), {});
-    queue.complete_claim(*queue.find_pending(std::exchange(previous, next)), {});
+    const ReplyId next = add_claim(queue, std::to_string(index));
+    complete_claim(queue, std::exchange(previous, next));
     ASSERT_EQ(move_complete_replies(queue), std::to_string(index - 1));
     queue.release_memory();
   }
 }
 
-TEST(ReplyQueueTest, TracksOperationsThatCompleteOutOfOrder) {
-  ReplyQueue queue;
-  const ReplyId first_operation = queue.add_operation(encode_operation);
-  const ReplyId second_operation = queue.add_operation(encode_operation);
-  const ReplyId claim = queue.add_claim(kEncoding, "sale", {});
-  queue.add_operation(encode_operation);
-  queue.complete_operation(second_operation, {});
-  EXPECT_TRUE(queue.has_operation_before(claim));
-  queue.complete_operation(first_operation, {});
-  EXPECT_FALSE(queue.has_operation_before(claim));
-}
-
 TEST(ReplyQueueTest, DoesNotReuseIdsAfterClear) {
   ReplyQueue queue;
-  const ReplyId id = queue.add_claim(kEncoding, "sale", {});
+  const ReplyId id = add_claim(queue, "sale");
   queue.clear();
-  queue.add_claim(kEncoding, "sale", {});
+  add_claim(queue, "sale");
   EXPECT_EQ(queue.find_pending(id), nullptr);
 }
 

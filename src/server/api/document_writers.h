@@ -1,0 +1,102 @@
+// Two writers with the same methods, so that a document's fields are listed once for both
+// protocols. Names and texts need no escaping.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+#include <utility>
+
+#include "protocol/wire/sale.h"
+#include "server/api/timestamp.h"
+#include "server/http/json_text.h"
+#include "server/pipeline/text.h"
+#include "server/resp/reply_writer.h"
+
+namespace tallytree {
+
+// Appends one JSON object, which has at least one field, to `output`.
+class JsonDocumentWriter {
+ public:
+  explicit JsonDocumentWriter(Bytes& output) : output_(output) {}
+
+  [[gnu::always_inline]] void add_text(std::string_view name, std::string_view text) {
+    add_name(name) << "\"" << text << "\"";
+  }
+  [[gnu::always_inline]] void add_number(std::string_view name,
+                                         std::optional<std::uint64_t> number) {
+    number ? add_name(name) << *number : add_name(name) << "null";
+  }
+  [[gnu::always_inline]] void add_time(std::string_view name, std::optional<WallTime> time) {
+    time ? add_text(name, format_timestamp(*time)) : add_number(name, std::nullopt);
+  }
+  void add_true(std::string_view name) { add_name(name) << "true"; }
+  void add_key(std::string_view name, std::string_view key) {
+    add_name(name).move_text(output_);
+    http::append_json_string(key, output_);
+  }
+  void add_seats(std::string_view name, std::span<const SeatNumber> seats) {
+    add_name(name) << "[";
+    for (const SeatNumber& seat : seats) {
+      (buffer_ << (&seat == seats.data() ? "" : ",") << seat.get_value()).move_text(output_);
+    }
+    buffer_ << "]";
+  }
+  void finish_document() { (buffer_ << "}").move_text(output_); }
+
+ private:
+  [[gnu::always_inline]] TextBuffer<1024>& add_name(std::string_view name) {
+    return buffer_ << (std::exchange(is_empty_, false) ? "{\"" : ",\"") << name << "\":";
+  }
+
+  Bytes& output_;
+  TextBuffer<1024> buffer_;
+  bool is_empty_ = true;
+};
+
+// Appends one RESP map to `output`.
+class RespDocumentWriter {
+ public:
+  RespDocumentWriter(Bytes& output, resp::Version version)
+      : output_(output), version_(version), begin_index_(output.size()) {}
+
+  [[gnu::always_inline]] void add_text(std::string_view name, std::string_view text) {
+    add_name(name) << "$" << text.size() << "\r\n" << text << "\r\n";
+  }
+  [[gnu::always_inline]] void add_number(std::string_view name,
+                                         std::optional<std::uint64_t> number) {
+    number ? add_name(name) << ":" << *number << "\r\n"
+           : add_name(name) << (version_ == resp::Version::kResp3 ? "_\r\n" : "$-1\r\n");
+  }
+  [[gnu::always_inline]] void add_time(std::string_view name, std::optional<WallTime> time) {
+    time ? add_text(name, format_timestamp(*time)) : add_number(name, std::nullopt);
+  }
+  void add_true(std::string_view name) { add_number(name, 1); }
+  void add_key(std::string_view name, std::string_view key) { add_text(name, key); }
+  void add_seats(std::string_view name, std::span<const SeatNumber> seats) {
+    add_name(name) << "*" << seats.size() << "\r\n";
+    for (const SeatNumber seat : seats) {
+      (buffer_ << ":" << seat.get_value() << "\r\n").move_text(output_);
+    }
+  }
+  void finish_document() {
+    Bytes header;
+    resp::ReplyWriter(header, version_).add_map_header(field_count_);
+    output_.insert(begin_index_, header);
+    buffer_.move_text(output_);
+  }
+
+ private:
+  [[gnu::always_inline]] TextBuffer<1024>& add_name(std::string_view name) {
+    ++field_count_;
+    return buffer_ << "$" << name.size() << "\r\n" << name << "\r\n";
+  }
+
+  Bytes& output_;
+  resp::Version version_;
+  std::size_t begin_index_;
+  std::size_t field_count_ = 0;
+  TextBuffer<1024> buffer_;
+};
+
+}  // namespace tallytree

@@ -1,0 +1,150 @@
+#include <fmt/format.h>
+
+#include <array>
+#include <boost/container/static_vector.hpp>
+#include <tuple>
+
+#include "server/api/claim_documents.h"
+#include "server/api/errors.h"
+#include "server/api/key_replies.h"
+
+namespace tallytree {
+namespace {
+
+// In BatchEncoding::style, whose other bits are the Persistence.
+constexpr unsigned kHeadFlag = 0x80;
+
+Bytes encode_error_end(const ApiError& error) {
+  return http::encode_response_end(http::create_problem_response(error.problem));
+}
+
+Bytes encode_error_outcome(const ApiError& error) {
+  const http::Problem& problem = error.problem;
+  return fmt::format(R"({{"code":"{}"{}{}}})", problem.code, problem.extra_members,
+                     problem.status == 429 || problem.status == 503
+                         ? fmt::format(R"(,"retry_after_ms":{})", problem.retry_after_ms)
+                         : "");
+}
+
+// `headers` ends with the empty line.
+void append_response(int status, unsigned style, ByteView headers, ByteView body, Bytes& output) {
+  http::append_response_start(status, static_cast<http::Persistence>(style & ~kHeadFlag), output);
+  output.append(headers).append((style & kHeadFlag) == 0 ? body : "");
+}
+
+void append_json_response(int status, unsigned style, ByteView body, Bytes& output) {
+  TextBuffer<80> headers;
+  headers << "Content-Type: application/json\r\nContent-Length: " << body.size() << "\r\n\r\n";
+  append_response(status, style, headers.get_text(), body, output);
+}
+
+void append_single_response(const BatchResults& results, Bytes& output) {
+  const KeyResult& result = results[0];
+  const unsigned style = results.get_encoding().style;
+  if (!result.is_success()) {
+    thread_local ClaimErrorCache errors(encode_error_end);
+    const auto& [status, text] = errors.get_encoding(result.claim);
+    const std::size_t body_index = text.find('{');
+    append_response(status, style, ByteView(text).substr(0, body_index),
+                    ByteView(text).substr(body_index), output);
+    return;
+  }
+  thread_local Bytes body;
+  body.clear();
+  write_claim(results.get_sale(), result, JsonDocumentWriter(body));
+  body.push_back('\n');
+  append_json_response(results.is_claim() && has_position(result) ? 202 : 200, style, body, output);
+}
+
+bool has_same_outcome(const KeyResult& left, const KeyResult& right) {
+  if (left.state && right.state) {
+    const auto list_fields = [](const ClaimState& state) {
+      return std::tie(state.status, state.quantity, state.position, state.granted_at,
+                      state.offered_at, state.expires_at, state.returned_at);
+    };
+    return list_fields(*left.state) == list_fields(*right.state);
+  }
+  const auto list_fields = [](const ClaimResult& claim) {
+    return std::tie(claim.status, claim.granted_at, claim.quantity, claim.hold_seconds,
+                    claim.retry_after_ms);
+  };
+  return !left.state && !right.state && list_fields(left.claim) == list_fields(right.claim);
+}
+
+// Numbers the outcomes of a batch. Equal ones mostly get the same index.
+class OutcomeTable {
+ public:
+  std::size_t add_result(const KeyResult& result) {
+    const WallTime time = result.state ? result.state->granted_at : result.claim.granted_at;
+    const Quantity quantity = result.state ? result.state->quantity : result.claim.quantity;
+    const auto hash = static_cast<std::uint64_t>(time) + quantity +
+                      static_cast<std::uint64_t>(result.claim.status);
+    std::uint16_t& index = cached_indexes_[hash % cached_indexes_.size()];
+    if (outcomes_.empty() || !has_same_outcome(*outcomes_[index], result)) {
+      index = static_cast<std::uint16_t>(outcomes_.size());
+      outcomes_.push_back(&result);
+    }
+    return index;
+  }
+  [[nodiscard]] const auto& get_outcomes() const { return outcomes_; }
+
+ private:
+  std::array<std::uint16_t, 256> cached_indexes_{};
+  boost::container::static_vector<const KeyResult*, kMaxBatchSize> outcomes_;
+};
+
+void append_outcome(const KeyResult& result, bool is_claim, Bytes& output) {
+  if (!result.is_success()) {
+    thread_local ClaimErrorCache errors(encode_error_outcome);
+    output.append(errors.get_encoding(result.claim).text);
+    return;
+  }
+  JsonDocumentWriter writer(output);
+  if (is_claim) {
+    writer.add_text("code", has_position(result) ? "waitlisted" : "granted");
+  } else {
+    writer.add_text("code", "ok");
+    writer.add_text("number", has_position(result) ? "position" : "seat");
+  }
+  if (result.state && has_position(result)) {
+    writer.add_seats("seats", result.state->seats);
+  }
+  write_shared_fields(result, writer);
+  writer.finish_document();
+}
+
+void append_batch_response(const BatchResults& results, Bytes& output) {
+  OutcomeTable table;
+  TextBuffer<kMaxBatchSize * sizeof("[999,4294967295],") + 2 * kMaxSaleNameSize> buffer;
+  buffer << R"({"sale":")" << results.get_sale() << R"(","results":[)";
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    const KeyResult& result = results[index];
+    buffer << "[" << table.add_result(result);
+    if (result.is_success()) {
+      buffer << "," << get_first_number(result);
+    }
+    buffer << "],";
+  }
+  thread_local Bytes body;
+  body.assign(buffer.get_text()).back() = ']';
+  body.append(R"(,"outcomes":[)");
+  for (const KeyResult* result : table.get_outcomes()) {
+    append_outcome(*result, results.is_claim(), body);
+    body.push_back(',');
+  }
+  body.back() = ']';
+  body.append("}\n");
+  append_json_response(200, results.get_encoding().style, body, output);
+}
+
+}  // namespace
+
+BatchEncoding create_http_encoding(http::ResponseStyle style, bool is_list) {
+  return {.append_reply = is_list ? append_batch_response : append_single_response,
+          .style = static_cast<std::uint8_t>(static_cast<unsigned>(style.persistence) |
+                                             (style.is_head ? kHeadFlag : 0U)),
+          .has_sale_name = true,
+          .is_list = is_list};
+}
+
+}  // namespace tallytree

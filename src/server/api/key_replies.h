@@ -1,0 +1,17 @@
+// The replies to claims, confirmations, releases and lookups. `is_list` is that of BatchEncoding.
+#pragma once
+
+#include "server/http/message.h"
+#include "server/pipeline/reply_queue.h"
+#include "server/resp/reply_writer.h"
+
+namespace tallytree {
+
+[[nodiscard]] BatchEncoding create_http_encoding(http::ResponseStyle style, bool is_list);
+
+// What a success is in RESP: an integer, an array or a map.
+enum class RespShape : std::uint8_t { kSeat, kSeatRange, kDocument };
+[[nodiscard]] BatchEncoding create_resp_encoding(RespShape shape, resp::Version version,
+                                                 bool is_list);
+
+}  // namespace tallytree

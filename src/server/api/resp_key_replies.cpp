@@ -1,0 +1,64 @@
+#include "server/api/claim_documents.h"
+#include "server/api/errors.h"
+#include "server/api/key_replies.h"
+
+namespace tallytree {
+namespace {
+
+void append_error(const ClaimResult& claim, bool is_list, Bytes& output) {
+  const std::size_t begin_index = output.size();
+  if (claim.status == Status::kWaitlisted) {
+    (TextBuffer<32>() << "-WAITLISTED " << claim.seat << "\r\n").move_text(output);
+  } else {
+    thread_local ClaimErrorCache errors(encode_resp_error);
+    output += errors.get_encoding(claim).text;
+  }
+  // Some clients discard an array that contains an error, and with it the other keys' seats.
+  output[begin_index] = is_list ? '+' : '-';
+}
+
+void write_seat_range(const ClaimResult& claim, resp::ReplyWriter& writer) {
+  const auto expires_at = compute_expiry_time(claim.granted_at, claim.hold_seconds);
+  writer.add_array_header(expires_at ? 3 : 2).add_integer(claim.seat).add_integer(claim.quantity);
+  if (expires_at) {
+    writer.add_string(format_timestamp(*expires_at));
+  }
+}
+
+template <RespShape kShape>
+void append_reply(const BatchResults& results, Bytes& output) {
+  const BatchEncoding& encoding = results.get_encoding();
+  const auto version = static_cast<resp::Version>(encoding.style);
+  resp::ReplyWriter writer(output, version);
+  if (encoding.is_list) {
+    writer.add_array_header(results.size());
+  }
+  for (std::size_t index = 0; index < results.size(); ++index) {
+    const KeyResult& result = results[index];
+    const Status status = result.claim.status;
+    if (kShape == RespShape::kDocument && result.is_success()) {
+      write_claim(results.get_sale(), result, RespDocumentWriter(output, version));
+    } else if (kShape == RespShape::kSeat && status == Status::kGranted) {
+      writer.add_integer(result.claim.seat);
+    } else if (status == Status::kGranted) {
+      write_seat_range(result.claim, writer);
+    } else if (kShape != RespShape::kDocument && status == Status::kSoldOut) {
+      kShape == RespShape::kSeat ? writer.add_null() : writer.add_null_array();
+    } else {
+      append_error(result.claim, encoding.is_list, output);
+    }
+  }
+}
+
+}  // namespace
+
+BatchEncoding create_resp_encoding(RespShape shape, resp::Version version, bool is_list) {
+  return {.append_reply = shape == RespShape::kSeat        ? append_reply<RespShape::kSeat>
+                          : shape == RespShape::kSeatRange ? append_reply<RespShape::kSeatRange>
+                                                           : append_reply<RespShape::kDocument>,
+          .style = static_cast<std::uint8_t>(version),
+          .has_sale_name = shape == RespShape::kDocument,
+          .is_list = is_list};
+}
+
+}  // namespace tallytree

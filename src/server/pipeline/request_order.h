@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "server/pipeline/lock_table.h"
+#include "server/pipeline/reply_queue.h"
+
+namespace tallytree {
+
+// Decides when each request of one connection may start, so that none overtakes an earlier one and
+// changes its outcome or misses its effect (RFC 9112, section 9.3.2). Not thread-safe.
+//
+// - Different actions on one key run in order.
+// - A creation, edit or control of a sale runs in order with every request that names the sale.
+// - A claim waits for the earlier Operations. Otherwise its reply would wait for a read's reply,
+//   and that read for the claim's delivery report.
+class RequestOrder {
+ public:
+  // `replies` must outlive this object.
+  explicit RequestOrder(ReplyQueue& replies) : replies_(replies) {}
+
+  // `id` is the newest reply. These return false if its request must wait.
+  [[nodiscard]] bool admit_batch(ReplyId id, const KeyBatch& batch);
+  [[nodiscard]] bool admit_operation(ReplyId id, const Operation& operation);
+  // Must be called when a reply becomes complete. If its request is still waiting, every earlier
+  // request must have finished.
+  void finish_request(ReplyId id);
+  // Returns a request that need no longer wait. Its reply may have expired.
+  [[nodiscard]] std::optional<ReplyId> take_ready_request();
+  // Returns true if a pending operation precedes the queued reply `id`.
+  [[nodiscard]] bool has_operation_before(ReplyId id) const {
+    const ReplyId first_id = replies_.get_first_id();
+    return !barrier_ids_.empty() && barrier_ids_.front() - first_id < id - first_id;
+  }
+  void release_memory();
+
+ private:
+  // Claims and reads never conflict, so they take their locks only once another request needs them.
+  void lock_request(ReplyId id, bool can_conflict);
+  void acquire_locks(ReplyId id);
+  void remove_blocker(ReplyId id);
+
+  ReplyQueue& replies_;
+  LockTable locks_;
+  // The pending requests with Reply::can_conflict.
+  std::size_t conflicting_count_ = 0;
+  // The oldest request that may not have taken its locks.
+  std::optional<ReplyId> first_unlocked_id_;
+  // Operations and the claims behind them, in order. Invariant: the first is a pending operation.
+  RingQueue<ReplyId> barrier_ids_;
+  RingQueue<ReplyId> ready_ids_;
+  std::vector<ReplyId> next_owners_;
+};
+
+}  // namespace tallytree

@@ -1,0 +1,128 @@
+#include <fmt/format.h>
+
+#include "api_fixture.h"
+
+namespace tallytree {
+namespace {
+
+using testing::EndsWith;
+using testing::MatchesRegex;
+using testing::StartsWith;
+using BatchTest = ApiTest;
+
+Bytes encode_batch(std::string_view action, std::string_view body) {
+  return encode_request(fmt::format("POST /v1/sales/show/batch/{}", action), kClientToken, "",
+                        body);
+}
+
+Bytes format_keys(std::size_t count, std::size_t key_size) {
+  return fmt::format(R"({{"keys":["{}"]}})",
+                     fmt::join(std::vector(count, Bytes(key_size, 'k')), R"(",")"));
+}
+
+TEST_F(BatchTest, HttpReplyKeepsTheOrderOfKeysAndSharesOutcomes) {
+  TestClient client = connect_http();
+  client.send_bytes(
+      encode_batch("claim", R"({"quantities":[2,1,2.0,1],"keys":["a","\"b\u0041c","\\","d"]})"));
+  refuse_claim(3, Status::kOverloaded);
+  grant_claim(2, 13);
+  refuse_claim(1, Status::kSoldOut);
+  grant_claim(0, 11);
+  EXPECT_EQ(port.claims[1].key + port.claims[2].key, "\"bAc\\");
+  EXPECT_THAT(
+      client.receive_until("}\n"),
+      EndsWith(R"({"sale":"show","results":[[0,11],[1],[0,13],[2]],"outcomes":[)"
+               R"({"code":"granted","quantity":2,"granted_at":"2027-01-15T08:00:00.000123Z"},)"
+               R"({"code":"sold_out"},{"code":"overloaded","retry_after_ms":50}]})"
+               "\n"));
+  EXPECT_EQ(port.reports, (Reports{{11, true}, {13, true}}));
+}
+
+TEST_F(BatchTest, MalformedBatchSubmitsNoElement) {
+  TestClient client = connect_http();
+  const std::vector<std::pair<Bytes, Bytes>> requests = {
+      {"claim", ""},
+      {"claim", "{}"},
+      {"claim", R"(["a"])"},
+      {"claim", R"({"keys":[]})"},
+      {"claim", R"({"keys":"a"})"},
+      {"claim", R"({"keys":["a",""]})"},
+      {"claim", R"({"keys":["a",1]})"},
+      {"claim", R"({"keys":["a",["b"]]})"},
+      {"claim", R"({"keys":["a",{}]})"},
+      {"claim", R"({"keys":["a"]}x)"},
+      {"claim", R"({"keys":["a"],"keys":["b"]})"},
+      {"claim", R"({"keys":["a"],"quantities":[1,1]})"},
+      {"claim", R"({"keys":["a"],"quantities":[1.5]})"},
+      {"claim", R"({"keys":["a"],"quantities":[null]})"},
+      {"claim", format_keys(kMaxBatchSize + 1, 1)},
+      {"confirm", R"({"keys":["a"]})"},
+      {"confirm", R"({"keys":["a"],"expires_at":["now"]})"},
+      {"release", R"({"keys":["a"],"quantities":[1]})"}};
+  for (const auto& [action, body] : requests) {
+    client.send_bytes(encode_batch(action, body));
+    EXPECT_THAT(client.receive_until("}\n"), StartsWith("HTTP/1.1 400")) << body;
+  }
+  TestClient resp_client = connect_resp();
+  for (const Bytes& command :
+       std::vector<Bytes>{"SALE.MCLAIM show", "SALE.MCLAIM show a ''", "SALE.MCLAIMN show a 1 b",
+                          "SALE.MCLAIMN show a 1 b 0", "SALE.MCONFIRM show a now",
+                          fmt::format("SALE.MLOOKUP show {}",
+                                      fmt::join(std::vector(kMaxBatchSize + 1, 1), " "))}) {
+    resp_client.send_bytes(command + "\n");
+    EXPECT_THAT(resp_client.receive_until("\n"), StartsWith("-ERR ")) << command;
+  }
+  EXPECT_TRUE(port.claims.empty() && port.operations.empty());
+}
+
+TEST_F(BatchTest, InFlightLimitCountsElements) {
+  start_server({.max_in_flight_count = kMaxBatchSize});
+  TestClient client = connect_http();
+  client.send_bytes(encode_batch("claim", format_keys(kMaxBatchSize, kMaxKeySize)) +
+                    encode_http_claim("a"));
+  wait_for_claims(kMaxBatchSize);
+  run_loop();
+  EXPECT_EQ(port.claims.size(), kMaxBatchSize);
+}
+
+TEST_F(BatchTest, FirstGrantStartsTheTimeoutOfItsBatchAndOfEarlierOnes) {
+  start_server({.batch_timeout = 20ms});
+  TestClient client = connect_resp();
+  client.send_bytes("SALE.MCLAIM show a\nSALE.MCLAIM show b c\nSALE.MCLAIM show d\n");
+  wait_for_claims(4);
+  run_loop(50ms);
+  EXPECT_EQ(client.receive_available(), "");
+  grant_claim(2, 11);
+  EXPECT_THAT(client.receive_until(":11\r\n"),
+              MatchesRegex("[*]1\r\n[+]TRYAGAIN[^\r]*\r\n[*]2\r\n[+]TRYAGAIN[^\r]*\r\n:11\r\n"));
+  EXPECT_FALSE(server->service.is_claim_awaited(port.claims[1].token));
+  grant_claim(1, 12);
+  grant_claim(3, 13);
+  EXPECT_EQ(client.receive_until(":13\r\n"), "*1\r\n:13\r\n");
+  EXPECT_EQ(port.reports, (Reports{{11, true}, {12, false}, {13, true}}));
+}
+
+TEST_F(BatchTest, TimeoutOfABatchDoesNotFailAnEarlierRead) {
+  start_server({.batch_timeout = 20ms});
+  TestClient client = connect_resp();
+  client.send_bytes("SALE.GET show\nSALE.MLOOKUP show a b\n");
+  complete_operation(1, {Status::kGranted, ClaimResult{Status::kGranted, 1, 5}});
+  run_loop(50ms);
+  complete_operation(0, {Status::kUnknownSale});
+  EXPECT_THAT(client.receive_until("+TRYAGAIN"), MatchesRegex("-NOSALE.*seat\r\n:5.*TRYAGAIN"));
+}
+
+TEST_F(BatchTest, ClientThatLeavesMakesEverySeatAGap) {
+  start_server({.batch_timeout = 1h});
+  TestClient client = connect_resp();
+  client.send_bytes("SALE.MCLAIM show a b\n");
+  grant_claim(0, 11);
+  client.close();
+  wait_until([&] { return server->clients.get_connection_count() == 0; });
+  grant_claim(1, 12);
+  EXPECT_EQ(port.reports, (Reports{{11, false}, {12, false}}));
+  EXPECT_EQ(server->clients.get_in_flight_count(), 0);
+}
+
+}  // namespace
+}  // namespace tallytree

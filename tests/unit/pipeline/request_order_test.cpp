@@ -1,0 +1,112 @@
+#include "server/pipeline/request_order.h"
+
+#include <gmock/gmock.h>
+
+#include <vector>
+
+namespace tallytree {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+class RequestOrderTest : public testing::Test {
+ public:
+  ReplyId add_batch(KeyAction action, const std::vector<BatchElement>& elements,
+                    std::string_view sale = "show") {
+    const KeyBatch batch{action, sale, elements};
+    const ReplyId id = replies.add_batch(batch, {}, {});
+    if (order.admit_batch(id, batch)) {
+      started_ids.push_back(id);
+    }
+    return id;
+  }
+  ReplyId add_claim(std::string_view key = "fan") { return add_batch(KeyAction::kClaim, {{key}}); }
+  ReplyId add_operation(const Operation& operation) {
+    const ReplyId id = replies.add_operation([](const OperationResult&) { return Bytes(); }, {});
+    if (order.admit_operation(id, operation)) {
+      started_ids.push_back(id);
+    }
+    return id;
+  }
+  void complete_request(ReplyId id) {
+    const ReplyQueue::Reply& reply = replies.get_reply(id);
+    for (ElementId offset = 0; offset < reply.element_count; ++offset) {
+      replies.complete_element(replies.get_element(reply.first_element_id + offset));
+    }
+    order.finish_request(id);
+  }
+
+  // Returns the requests that have started since the previous call.
+  std::vector<ReplyId> take_started_ids() {
+    while (const auto id = order.take_ready_request()) {
+      started_ids.push_back(*id);
+    }
+    return std::exchange(started_ids, {});
+  }
+
+  ReplyQueue replies;
+  RequestOrder order{replies};
+  std::vector<ReplyId> started_ids;
+};
+
+TEST_F(RequestOrderTest, DefersAVoidUntilEveryEarlierClaimOfItsKeyIsAnswered) {
+  const ReplyId first_claim = add_claim();
+  const ReplyId second_claim = add_claim();
+  const ReplyId other_claim = add_claim("guest");
+  const ReplyId voiding = add_operation(VoidKey{"show", "fan"});
+  add_claim();
+  complete_request(second_claim);
+  EXPECT_THAT(take_started_ids(), ElementsAre(first_claim, second_claim, other_claim));
+  order.release_memory();
+  complete_request(first_claim);
+  EXPECT_THAT(take_started_ids(), ElementsAre(voiding));
+}
+
+TEST_F(RequestOrderTest, DefersACloseButNoReadBehindAClaim) {
+  const ReplyId claim = add_claim();
+  const ReplyId read = add_operation(ReadSale{"show"});
+  const ReplyId close = add_operation(ControlSale{"show", SaleAction::kClose});
+  complete_request(read);
+  EXPECT_THAT(take_started_ids(), ElementsAre(claim, read));
+  complete_request(claim);
+  EXPECT_THAT(take_started_ids(), ElementsAre(close));
+}
+
+TEST_F(RequestOrderTest, DefersALookupBehindAVoidOfItsKeyOnly) {
+  const ReplyId voiding = add_operation(VoidKey{"show", "fan"});
+  const ReplyId lookup = add_batch(KeyAction::kLookUp, {{"fan"}});
+  const ReplyId other_lookup = add_batch(KeyAction::kLookUp, {{"fan"}}, "tour");
+  const ReplyId other_voiding = add_operation(VoidKey{"show", "guest"});
+  EXPECT_THAT(take_started_ids(), ElementsAre(voiding, other_lookup, other_voiding));
+  complete_request(voiding);
+  EXPECT_THAT(take_started_ids(), ElementsAre(lookup));
+}
+
+TEST_F(RequestOrderTest, DefersAClaimUntilEveryEarlierOperationIsComplete) {
+  const ReplyId first_read = add_operation(ReadSale{"show"});
+  const ReplyId second_read = add_operation(ReadSale{"tour"});
+  const ReplyId claim = add_claim();
+  add_operation(ReadSale{"show"});
+  take_started_ids();
+  complete_request(second_read);
+  EXPECT_THAT(take_started_ids(), IsEmpty());
+  complete_request(first_read);
+  EXPECT_THAT(take_started_ids(), ElementsAre(claim));
+}
+
+TEST_F(RequestOrderTest, ADeferredRequestDelaysNoOtherKey) {
+  const ReplyId slow_claim = add_claim("slow");
+  add_batch(KeyAction::kRelease, {{"slow"}});
+  const ReplyId claims = add_batch(KeyAction::kClaim, {{"a"}, {"b"}, {"a"}});
+  const ReplyId releases = add_batch(KeyAction::kRelease, {{"a"}, {"c"}, {"a"}});
+  const ReplyId last_claim = add_claim("c");
+  EXPECT_THAT(take_started_ids(), ElementsAre(slow_claim, claims));
+  complete_request(claims);
+  EXPECT_THAT(take_started_ids(), ElementsAre(releases));
+  complete_request(releases);
+  EXPECT_THAT(take_started_ids(), ElementsAre(last_claim));
+}
+
+}  // namespace
+}  // namespace tallytree
