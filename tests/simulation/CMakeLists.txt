@@ -49,6 +49,9 @@ if(NOT TALLYTREE_SANITIZERS)
            COMMAND cluster_simulation --mode low_bandwidth --count 12 --jobs 4 --require
                    bandwidth.disk bandwidth.replication)
   set_tests_properties(simulation.low_bandwidth PROPERTIES PROCESSORS 4)
+  add_test(NAME simulation.balancing
+           COMMAND cluster_simulation --mode balancing --count 16 --require trigger.leader_restart
+                   trigger.contended_leader)
   # In 0.1.0, this seed's leader kept its role despite slow syncs, and claims were refused.
   add_test(NAME simulation.peak_seed_204 COMMAND cluster_simulation --mode peak --seed 204)
   # A replaced shard leader outlives two old disks, and must not serve a seat that was offered since.

@@ -8,6 +8,7 @@
 #include <string>
 #include <utility>
 
+#include "simulation/core_pool.h"
 #include "simulation/formatters.h"
 #include "simulation/random.h"
 #include "simulation/scenario.h"
@@ -48,6 +49,7 @@ struct Context {
   const Scenario scenario;
   const TraceLevel trace_level;
   Scheduler scheduler;
+  CorePool cores{scenario.shared_core_count};
   Statistics statistics;
   // By host and id.
   std::map<std::pair<int, std::uint64_t>, std::weak_ptr<char>> shared_segments;

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "protocol/wire/protocol_node.h"
-#include "simulation/scheduler.h"
+#include "simulation/core_pool.h"
 
 namespace tallytree::simulation {
 
@@ -11,6 +11,8 @@ namespace tallytree::simulation {
 // one instant form a batch. While the loop is busy with either step, the other is delayed.
 class CpuModel {
  public:
+  explicit CpuModel(CorePool& cores) : cores_(&cores) {}
+
   // Both return the earliest time, from `now` on, at which the step can start. If both steps wait
   // for the same busy period, the one that did not cause it is first.
   [[nodiscard]] TrueTime get_input_time(TrueTime now) const {
@@ -31,7 +33,10 @@ class CpuModel {
   }
   void add_cost(TrueTime now, Duration cost) {
     if (cost > 0ns) {
-      idle_time_ = std::max(idle_time_, now) + cost;
+      const TrueTime start_time = std::max(idle_time_, now);
+      const Duration wait = cores_->add_work(cost, start_time, now);
+      idle_time_ = start_time + cost + wait;
+      total_wait_ += wait;
       total_cost_ += cost;
     }
   }
@@ -53,6 +58,7 @@ class CpuModel {
     return std::max(now, idle_time_ + (is_second ? 1ns : 0ns));
   }
 
+  CorePool* cores_;
   TrueTime idle_time_ = TrueTime::min();
   TrueTime batch_time_ = TrueTime::min();
   bool is_in_batch_ = false;

@@ -87,7 +87,8 @@ NodeHost& FaultInjector::draw_host() {
   if (random_.draw_chance(60)) {
     return draw_replica(random_.draw_element(cluster_.get_groups()));
   }
-  const Role role = random_.draw_chance(60) ? Role::kCombiner : Role::kGateway;
+  const Role role = random_.draw_chance(60) && context_.scenario.has_combiners() ? Role::kCombiner
+                                                                                 : Role::kGateway;
   while (true) {
     NodeHost* host = random_.draw_element(cluster_.get_hosts());
     if (host->get_id().role == role) {

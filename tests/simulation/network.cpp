@@ -21,6 +21,9 @@ Link::Link(Context& context, Endpoint& dialer, Endpoint& acceptor)
     : context_(context),
       ends_{End(*this, kDialer, dialer), End(*this, kAcceptor, acceptor)},
       base_latency_(context.random.draw_duration(10us, context.scenario.max_network_latency / 2)),
+      zone_latency_((dialer.get_id().index - acceptor.get_id().index) % Scenario::kZoneCount == 0
+                        ? 0ns
+                        : context.scenario.zone_round_trip / 2),
       byte_time_(dialer.get_id().role == Role::kShard && acceptor.get_id().role == Role::kShard
                      ? context.scenario.replication_byte_time
                      : 0ns),
@@ -110,7 +113,7 @@ void Link::reset_connection(Duration max_close_delay) {
 
 Duration Link::draw_latency(Side sender) {
   Random& random = context_.random;
-  Duration latency = base_latency_ + random.draw_duration(0ns, base_latency_);
+  Duration latency = zone_latency_ + base_latency_ + random.draw_duration(0ns, base_latency_);
   if (ends_[sender].faults.packet_loss_count > 0 && random.draw_chance(20)) {
     latency += random.draw_skewed_duration(400ms);
   }

@@ -108,6 +108,8 @@ class Link {
   Context& context_;
   std::array<End, 2> ends_;
   const Duration base_latency_;
+  // One way; 0 within a zone.
+  const Duration zone_latency_;
   const Duration byte_time_;
   ConnectionNumber connection_count_ = 0;
   // The connection that still carries frames.

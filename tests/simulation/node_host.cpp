@@ -95,7 +95,7 @@ void NodeHost::stop_process(Duration max_close_delay, bool is_drained) {
   context_.trace_event("{} {}", get_id(), is_drained ? "has drained" : "is killed");
   node_.reset();
   ++stop_count_;
-  cpu_ = {};
+  cpu_ = CpuModel(context_.cores);
   charged_claim_count_ = 0;
   excess_spin_count_ = 0;
   is_paused_ = false;

@@ -135,7 +135,7 @@ class NodeHost : public Endpoint, public Environment {
   bool is_draining_ = false;
   bool has_node_drain_begun_ = false;
 
-  CpuModel cpu_;
+  CpuModel cpu_{context_.cores};
   // The claims_received of this process whose cost cpu_ includes.
   std::uint64_t charged_claim_count_ = 0;
   Timer time_slice_timer_;

@@ -21,7 +21,7 @@ void draw_trigger(Random& random, Mode mode, OpenLoopPlan& plan) {
   plan.trigger_load_percent = kBaseLoadPercent;
   plan.retry_policy.max_attempt_count = 16;
   plan.trigger_duration = 2s;
-  if (mode == Mode::kExcessLoad || mode == Mode::kLowBandwidth) {
+  if (mode == Mode::kExcessLoad || mode == Mode::kLowBandwidth || mode == Mode::kZones) {
     plan.trigger = Trigger::kExcessLoad;
     plan.trigger_load_percent = random.draw_element({100, 200, 500, 1000});
     plan.retry_policy.max_attempt_count = random.draw_element({1, 4});
@@ -38,6 +38,16 @@ void draw_trigger(Random& random, Mode mode, OpenLoopPlan& plan) {
     plan.trigger_load_percent = random.draw_element({5, kBaseLoadPercent});
     // No retry confirms the lost replies.
     plan.retry_policy.max_attempt_count = 1;
+  } else if (mode == Mode::kLatencyStep) {
+    plan.trigger = Trigger::kLatencyStep;
+    plan.trigger_load_percent = 30;
+    plan.retry_policy.max_attempt_count = 1;
+  } else if (mode == Mode::kSharedCores) {
+    plan.trigger = Trigger::kSharedCores;
+    plan.gateway_count = 48;
+  } else if (mode == Mode::kBalancing) {
+    plan.trigger = random.draw_element({Trigger::kLeaderRestart, Trigger::kContendedLeader});
+    plan.trigger_load_percent = 2;
   } else if (mode == Mode::kSlowDisks) {
     plan.trigger = random.draw_element({Trigger::kSlowLeaderDisk, Trigger::kSlowShardDisks});
     plan.trigger_load_percent = 20;
@@ -69,6 +79,18 @@ void draw_open_loop_plan(Random& random, Scenario& scenario) {
   scenario.open_loop_plan.shard_capacity = 1s / kCpuCosts.shard_claim;
   if (scenario.mode == Mode::kLowBandwidth) {
     draw_bandwidth_limit(random, scenario);
+  } else if (scenario.mode == Mode::kZones) {
+    scenario.zone_round_trip = random.draw_element<Duration>({1ms, 10ms, 30ms, 70ms});
+    if (random.draw_chance(25)) {
+      draw_bandwidth_limit(random, scenario);
+    }
+  } else if (scenario.mode == Mode::kLatencyStep) {
+    // At 20,000 claims/s, kMinWindow would hide a collapse of the window.
+    scenario.cpu_costs.shard_claim /= 5;
+    scenario.open_loop_plan.shard_capacity *= 5;
+  } else if (scenario.mode == Mode::kSharedCores) {
+    scenario.shared_core_count = random.draw_element({3, 4});
+    scenario.cpu_costs.message = 100us;
   }
 }
 
@@ -85,7 +107,10 @@ bool has_open_loop_topology(const Scenario& scenario) {
            }) == 2;
   }
   // The number of attempts, and so the run time, is proportional to the shard count.
-  return first_node.shard_count <= (scenario.open_loop_plan.trigger_load_percent > 200 ? 1 : 2);
+  const bool has_one_shard = scenario.open_loop_plan.trigger_load_percent > 200 ||
+                             scenario.mode == Mode::kLatencyStep ||
+                             scenario.mode == Mode::kSharedCores;
+  return first_node.shard_count <= (has_one_shard ? 1 : 2);
 }
 
 std::string format_open_loop_plan(const OpenLoopPlan& plan) {

@@ -29,10 +29,16 @@ enum class Trigger : std::uint8_t {
   kSlowLeaderDisk,
   kSlowShardDisks,
   kGatewayLoss,
+  kLatencyStep,
+  // The load stays at kBaseLoadPercent, on shared cores.
+  kSharedCores,
+  kLeaderRestart,
+  kContendedLeader,
 };
 inline constexpr auto kTriggerNames = std::to_array<std::string_view>(
     {"excess_load", "root_pause", "shard_pause", "leader_pause", "combiner_pause", "starvation",
-     "crossed_cuts", "slow_leader_disk", "slow_shard_disks", "gateway_loss"});
+     "crossed_cuts", "slow_leader_disk", "slow_shard_disks", "gateway_loss", "latency_step",
+     "shared_cores", "leader_restart", "contended_leader"});
 
 struct RetryPolicy {
   int max_attempt_count = 1;
@@ -45,6 +51,7 @@ struct RetryPolicy {
 struct OpenLoopPlan {
   Trigger trigger = Trigger::kExcessLoad;
   Duration trigger_duration{};
+  int gateway_count = 8;
   // In claims per second.
   std::int64_t shard_capacity = 0;
   // Keys are padded to this size.

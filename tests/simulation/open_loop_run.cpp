@@ -22,6 +22,12 @@ constexpr Duration kReactionTime = 500ms;
 constexpr Duration kRerouteTime = 1s;
 // From the start of an excess load to the first attempt with targets, in kLowBandwidth.
 constexpr Duration kDiscoveryTime = 1s;
+// From a step in the commit latency to the full rate.
+constexpr Duration kStepResponseTime = 2s;
+// Below the shard's capacity no claim queues, so its latency stays under that of a full window.
+constexpr Duration kMaxSharedCoresP99 = 150ms;
+// From the start of a replica, or the end of a sale, to the return of a preferred leader.
+constexpr Duration kBalancingTime = 6s;
 // Of a read while a gateway is lost: it does not wait for the delivery timeout.
 constexpr Duration kMaxReadLatency = kDeliveryTimeout / 2;
 // No window is larger than what the shards serve in this time.
@@ -54,13 +60,25 @@ class OpenLoopTest {
         fmt::format("trigger.{}", kTriggerNames.at(static_cast<std::size_t>(plan_.trigger))));
     create_sale();
     poll_sale();
+    if (plan_.trigger == Trigger::kLatencyStep) {
+      run_latency_step();
+      return report_misses();
+    }
+    if (context_.scenario.mode == Mode::kBalancing) {
+      run_balancing();
+      return report_misses();
+    }
     set_load(kBaseLoadPercent);
-    context_.scheduler.run_for(2 * kSampleDuration);
+    context_.scheduler.run_for(2 * kSampleDuration + 4 * get_zone_latency());
     const TrueTime trigger_time = context_.get_time();
     terms_ = list_terms();
 
     if (plan_.trigger == Trigger::kGatewayLoss) {
       run_gateway_loss();
+      return report_misses();
+    }
+    if (plan_.trigger == Trigger::kSharedCores) {
+      run_on_shared_cores();
       return report_misses();
     }
     if (plan_.trigger == Trigger::kExcessLoad) {
@@ -121,6 +139,9 @@ class OpenLoopTest {
     return capacity_ * duration / 1s;
   }
 
+  // A claim makes up to five round trips between zones: two links, the root's and two commits.
+  [[nodiscard]] Duration get_zone_latency() const { return 5 * context_.scenario.zone_round_trip; }
+
   OperationResult run_operation(const Operation& operation) {
     std::optional<OperationResult> result;
     cluster_.get_gateways().front()->submit_operation(
@@ -160,7 +181,7 @@ class OpenLoopTest {
   void run_excess_load() {
     set_load(plan_.trigger_load_percent);
     // Unlike a core's capacity, that of a disk or a link shows only once it is exceeded.
-    if (context_.scenario.mode == Mode::kLowBandwidth) {
+    if (context_.scenario.disk_byte_time + context_.scenario.replication_byte_time > 0ns) {
       context_.statistics.record_event(
           context_.scenario.disk_byte_time > 0ns ? "bandwidth.disk" : "bandwidth.replication");
       context_.scheduler.run_for(kDiscoveryTime);
@@ -170,6 +191,71 @@ class OpenLoopTest {
     check_goodput("during the excess load",
                   [this] { context_.scheduler.run_for(plan_.trigger_duration - kReactionTime); });
     set_load(kBaseLoadPercent);
+  }
+
+  // The log's bandwidth is unchanged, so the whole offered load must be served again.
+  void run_latency_step() {
+    set_load(plan_.trigger_load_percent);
+    context_.scheduler.run_for(kSampleDuration);
+    const auto latency = context_.random.draw_element<Duration>({100ms, 160ms, 200ms, 250ms});
+    for (ReplicaHost* replica : cluster_.get_groups().back()) {
+      replica->set_fixed_sync_latency(latency);
+    }
+    context_.scheduler.run_for(kStepResponseTime);
+    const TrueTime start_time = context_.get_time();
+    context_.scheduler.run_for(plan_.trigger_duration);
+    const Latencies latencies = measure_latencies(start_time, TrueTime::max());
+    check_target(latencies.failure_count == 0 && latencies.granted_p99 > latency &&
+                     latencies.granted_p99 <= kMaxGrantedP99,
+                 "with syncs of {} ms, {} attempts failed and granted p99 was {} ms", latency / 1ms,
+                 latencies.failure_count, latencies.granted_p99 / 1ms);
+  }
+
+  void run_on_shared_cores() {
+    const TrueTime start_time = context_.get_time();
+    context_.scheduler.run_for(plan_.trigger_duration);
+    const Latencies latencies = measure_latencies(start_time, TrueTime::max());
+    context_.statistics.record_maximum("open_loop.granted_p99_ms", latencies.granted_p99 / 1ms);
+    check_target(latencies.failure_count == 0 && latencies.granted_p99 > 0ns &&
+                     latencies.granted_p99 <= kMaxSharedCoresP99,
+                 "on {} cores, {} attempts failed and granted p99 was {} ms",
+                 context_.scenario.shared_core_count, latencies.failure_count,
+                 latencies.granted_p99 / 1ms);
+    check_terms();
+  }
+
+  // During the sale only severe contention may move a leader. After it, the leaders are spread.
+  void run_balancing() {
+    context_.scheduler.run_for(kBalancingTime);
+    check_preferred_leaders("before the sale");
+    set_load(plan_.trigger_load_percent);
+    context_.scheduler.run_for(kSampleDuration);
+    const Cluster::Group group = context_.random.draw_element(cluster_.get_groups());
+    ReplicaHost& leader = *group.at(group.front()->get_preferred_leader().index);
+    const bool is_severe = context_.random.draw_chance(50);
+    if (plan_.trigger == Trigger::kLeaderRestart) {
+      leader.kill_process(0ns, kReactionTime);
+    } else {
+      leader.set_wakeup_delay(is_severe ? 2ms : 500us);
+    }
+    context_.scheduler.run_for(kRerouteTime + kReactionTime);
+    check_target(leader.is_leader() == (plan_.trigger == Trigger::kContendedLeader && !is_severe),
+                 "{} is{} the leader during the sale", leader.get_id(),
+                 leader.is_leader() ? " still" : " not");
+    leader.set_wakeup_delay(0ns);
+    terms_ = list_terms();
+    context_.scheduler.run_for(kBalancingTime);
+    check_terms();
+    set_load(0);
+    context_.scheduler.run_for(kBalancingTime);
+    check_preferred_leaders("after the sale");
+  }
+
+  void check_preferred_leaders(std::string_view period_name) {
+    for (const Cluster::Group& group : cluster_.get_groups()) {
+      const NodeId id = group.front()->get_preferred_leader();
+      check_target(group.at(id.index)->is_leader(), "{} does not lead {}", id, period_name);
+    }
   }
 
   // While the sale moves, `count` is within its bounds without the margin of `unconfirmed`.
@@ -231,6 +317,10 @@ class OpenLoopTest {
         return slow_down_disks({shard.begin(), shard.end()});
       case Trigger::kExcessLoad:
       case Trigger::kGatewayLoss:
+      case Trigger::kLatencyStep:
+      case Trigger::kSharedCores:
+      case Trigger::kLeaderRestart:
+      case Trigger::kContendedLeader:
         break;
     }
   }
@@ -280,7 +370,8 @@ class OpenLoopTest {
 
   void drain_backlog() {
     const auto is_drained = [this] {
-      return clients_.get_backlog() <= count_servable_claims(kResidualBacklogDuration);
+      return clients_.get_backlog() <=
+             count_servable_claims(kResidualBacklogDuration + get_zone_latency());
     };
     const auto wait_for_drain = [&] {
       const bool has_drained = context_.scheduler.run_until(is_drained, kMaxBacklogDuration);
@@ -371,10 +462,10 @@ class OpenLoopTest {
                  "{} gaps and {} unconfirmed seats remain, expected at most {}", reading->gaps,
                  reading->unconfirmed, allowed_count);
     context_.statistics.record_maximum("open_loop.undelivered_seats", max_undelivered_count_);
-    check_target(plan_.retry_policy.timeout ||
-                     max_undelivered_count_ <= count_servable_claims(kMaxWindowDuration),
+    const std::int64_t max_window = count_servable_claims(kMaxWindowDuration + get_zone_latency());
+    check_target(plan_.retry_policy.timeout || max_undelivered_count_ <= max_window,
                  "a read had {} gaps and unconfirmed seats, more than a window of {}",
-                 max_undelivered_count_, count_servable_claims(kMaxWindowDuration));
+                 max_undelivered_count_, max_window);
   }
 
   [[nodiscard]] std::vector<raft::Term> list_terms() const {

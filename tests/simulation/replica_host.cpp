@@ -29,7 +29,23 @@ std::unique_ptr<ProtocolNode> ReplicaHost::create_node() {
         std::make_unique<ShardNode>(get_config(), replica_config, *this, store, get_local_time());
   }
   replica_ = replica.get();
+  // The other modes treat a change of leader without a fault as a failure.
+  if (const Mode mode = get_context().scenario.mode;
+      mode == Mode::kBalancing || mode == Mode::kMixedFaults) {
+    replica->enable_balancing(*this, get_preferred_leader(), get_local_time());
+  }
   return replica;
+}
+
+NodeId ReplicaHost::get_preferred_leader() const {
+  NodeId id = get_id();
+  id.index = get_replica_group(id) % Scenario::kZoneCount;
+  return id;
+}
+
+raft::HostReport ReplicaHost::get_report() const {
+  return {.machine_id = get_id().index,
+          .wakeup_delay_us = static_cast<std::uint32_t>(wakeup_delay_ / 1us)};
 }
 
 void ReplicaHost::handle_exit(bool /*is_drained*/) {
@@ -102,7 +118,7 @@ void ReplicaHost::start_sync() {
   is_syncing_ = true;
   Random& random = get_context().random;
   const Duration latency = random.draw_duration(20us, get_context().scenario.max_sync_latency) +
-                           random.draw_duration(0ns, extra_sync_latency_);
+                           random.draw_duration(0ns, extra_sync_latency_) + fixed_sync_latency_;
   post_action(latency + std::exchange(transfer_time_, 0ns),
               [this, &random, last_write = store_.get_submitted_write()] {
                 store_.complete_writes(last_write);

@@ -3,6 +3,7 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/replica/leader_policy.h"
 #include "simulation/node_host.h"
 #include "support/memory_log_store.h"
 
@@ -14,7 +15,7 @@ namespace tallytree::simulation {
 
 // A root or shard replica with its disk. Writes become durable after a random sync latency, and
 // a stop drops a suffix of the unsynced ones.
-class ReplicaHost : public NodeHost, private raft::LogStore {
+class ReplicaHost : public NodeHost, private raft::LogStore, private HostMonitor {
  public:
   ReplicaHost(Context& context, const TreeConfig& config);
 
@@ -26,6 +27,10 @@ class ReplicaHost : public NodeHost, private raft::LogStore {
   void restore_old_disk();
   // Each sync that starts from now on takes up to `latency` longer.
   void set_extra_sync_latency(Duration latency) { extra_sync_latency_ = latency; }
+  // Each sync that starts from now on takes exactly `latency` longer.
+  void set_fixed_sync_latency(Duration latency) { fixed_sync_latency_ = latency; }
+  void set_wakeup_delay(Duration delay) { wakeup_delay_ = delay; }
+  [[nodiscard]] NodeId get_preferred_leader() const;
 
   void set_cloned(bool is_cloned) { is_cloned_ = is_cloned; }
 
@@ -53,6 +58,8 @@ class ReplicaHost : public NodeHost, private raft::LogStore {
   [[nodiscard]] bool is_compacting() const override { return store_.is_compacting(); }
   [[nodiscard]] std::uint64_t get_stored_size() const override { return store_.get_stored_size(); }
 
+  [[nodiscard]] raft::HostReport get_report() const override;
+
   void start_sync();
 
   ReplicaNode* replica_ = nullptr;  // Owned by NodeHost.
@@ -61,6 +68,8 @@ class ReplicaHost : public NodeHost, private raft::LogStore {
   bool is_cloned_ = false;
   bool is_syncing_ = false;
   Duration extra_sync_latency_{};
+  Duration fixed_sync_latency_{};
+  Duration wakeup_delay_{};
   // The time that the disk needs for the bytes of the next sync.
   Duration transfer_time_{};
   Timer compaction_timer_;

@@ -8,7 +8,6 @@ namespace tallytree::simulation {
 namespace {
 
 constexpr std::size_t kMaxParentCount = 3;
-constexpr int kOpenLoopGatewayCount = 8;
 
 Mode draw_mode(Random& random) {
   const int permille = random.draw_integer(0, 999);
@@ -63,6 +62,10 @@ std::vector<TreeConfig> draw_nodes(Random& random, int gateway_count) {
   if (random.draw_chance(35)) {
     add_level(Role::kCombiner, parent_level.size(), random.draw_integer(2, 3));
   }
+  if (tuning_random.draw_chance(20)) {
+    std::erase_if(nodes, [](const TreeConfig& node) { return node.id.role == Role::kCombiner; });
+    parent_level.clear();
+  }
   add_level(Role::kGateway, 0, gateway_count);
   return nodes;
 }
@@ -77,6 +80,10 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
     case Mode::kSlowLeader:
     case Mode::kLostGateway:
     case Mode::kLowBandwidth:
+    case Mode::kLatencyStep:
+    case Mode::kZones:
+    case Mode::kSharedCores:
+    case Mode::kBalancing:
       return {};
     case Mode::kSingleFault:
     case Mode::kPeakLoad:
@@ -110,7 +117,7 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode) {
   if (scenario.is_open_loop()) {
     draw_open_loop_plan(random, scenario);
     do {
-      scenario.nodes = draw_nodes(random, kOpenLoopGatewayCount);
+      scenario.nodes = draw_nodes(random, scenario.open_loop_plan.gateway_count);
     } while (!has_open_loop_topology(scenario));
     return scenario;
   }

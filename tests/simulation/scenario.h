@@ -44,10 +44,19 @@ enum class Mode : std::uint8_t {
   kLostGateway,
   // As kExcessLoad, where the bandwidth of a shard's disks or replication links limits it.
   kLowBandwidth,
+  // Every sync of a shard's disks takes 100 to 250 ms longer from some time on.
+  kLatencyStep,
+  // As kExcessLoad or kLowBandwidth, with the nodes in three zones that are 1 to 70 ms apart.
+  kZones,
+  // All nodes share cores, which the frames at the granted interval would exhaust.
+  kSharedCores,
+  // A leader restarts or its machine is contended, during a sale. This one tests LeaderPolicy.
+  kBalancing,
 };
 inline constexpr auto kModeNames = std::to_array<std::string_view>(
     {"mixed", "single", "cut", "none", "peak", "overload", "loss", "excess", "recovery", "crossed",
-     "slow_disks", "slow_leader", "lost_gateway", "low_bandwidth"});
+     "slow_disks", "slow_leader", "lost_gateway", "low_bandwidth", "latency_step", "zones",
+     "shared_cores", "balancing"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,
@@ -87,6 +96,9 @@ struct CpuCosts {
 };
 
 struct Scenario {
+  static constexpr int kZoneCount = 3;
+
+  [[nodiscard]] bool has_combiners() const { return !nodes.back().parents.empty(); }
   [[nodiscard]] bool is_open_loop() const { return mode >= Mode::kExcessLoad; }
   [[nodiscard]] bool has_single_fault() const {
     return mode == Mode::kSingleFault || mode == Mode::kPartialCut || mode == Mode::kPeakLoad;
@@ -100,10 +112,14 @@ struct Scenario {
   int gateways_per_host = 1;
 
   Duration max_network_latency{};
+  // Between two zones. The zone of a node is its index modulo kZoneCount.
+  Duration zone_round_trip{};
   Duration max_sync_latency{};
   // A connection is unwritable while more bytes than this are in transit.
   std::size_t send_buffer_size = 0;
   CpuCosts cpu_costs;
+  // See CorePool.
+  int shared_core_count = 0;
   // The time per byte on a link between two shard replicas, and on a shard replica's disk.
   Duration replication_byte_time{};
   Duration disk_byte_time{};

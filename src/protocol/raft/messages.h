@@ -87,7 +87,7 @@ struct SnapshotProgress {
   std::uint64_t piece_count = 0;
 };
 
-// A replica's machine; see LeaderBalancer.
+// A replica's machine; see LeaderPolicy.
 struct HostReport {
   std::uint64_t machine_id = 0;
   // The moving average of how much later than normal the machine wakes a sleeping thread.

@@ -7,7 +7,6 @@ namespace tallytree {
 ReplicaNode::ReplicaNode(const raft::ReplicaConfig& config, Environment& environment,
                          raft::LogStore& store, raft::StateMachine& state_machine, TimePoint now)
     : id_(config.id),
-      environment_(environment),
       tracer_(config.id, environment),
       replica_(config, environment, store, state_machine, now),
       combiners_(environment, *this) {}
@@ -19,7 +18,7 @@ void ReplicaNode::request_bootstrap(TimePoint now) {
 
 void ReplicaNode::enable_balancing(const HostMonitor& monitor, NodeId preferred_leader,
                                    TimePoint now) {
-  balancer_.emplace(replica_, environment_, monitor, replica_.find_peer(preferred_leader), now);
+  leader_policy_.enable_balancing(monitor, replica_.find_peer(preferred_leader), now);
 }
 
 void ReplicaNode::handle_connect(NodeId peer, TimePoint now) {
@@ -57,10 +56,7 @@ TimePoint ReplicaNode::flush(TimePoint now) {
   tracer_.record_commit(replica_.get_applied_index());
   const TimePoint role_deadline = flush_role(now);
   tracer_.record_proposal(replica_.get_last_index());
-  const TimePoint handover_deadline = flush_handover(now);
-  if (balancer_) {
-    balancer_->flush(now);
-  }
+  const TimePoint handover_deadline = flush_leader_policy(now);
   const TimePoint raft_deadline = replica_.flush(now);
   // A change of leadership since flush_role is announced by the next call.
   return replica_.get_leader_term() == leader_term_
@@ -83,12 +79,16 @@ NodeStatus ReplicaNode::get_status() const {
   return {.is_ready = replica.is_ready, .replica = replica};
 }
 
-TimePoint ReplicaNode::flush_handover(TimePoint now) {
+TimePoint ReplicaNode::flush_leader_policy(TimePoint now) {
   const Downlink::ChildCounts counts = combiners_.count_children(now);
-  NeighborStatus status{.reaches_combiners = 2 * counts.reachable > counts.known,
-                        .combiners_report_no_leader = 2 * counts.seeking > counts.connected};
+  NeighborStatus status{.has_gateways = counts.has_gateways,
+                        .reaches_children = counts.has_gateways
+                                                ? counts.reachable == counts.known
+                                                : 2 * counts.reachable > counts.known,
+                        .children_report_no_leader =
+                            counts.seeking > (counts.has_gateways ? 0 : counts.connected / 2)};
   describe_neighbors(status, now);
-  return handover_.flush(status, now);
+  return leader_policy_.flush(status, now);
 }
 
 void ReplicaNode::observe_leadership(TimePoint now) {

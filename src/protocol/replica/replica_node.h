@@ -3,8 +3,7 @@
 #include <optional>
 
 #include "protocol/raft/replica.h"
-#include "protocol/replica/handover.h"
-#include "protocol/replica/leader_balancer.h"
+#include "protocol/replica/leader_policy.h"
 #include "protocol/tree/downlink.h"
 
 namespace tallytree {
@@ -14,7 +13,7 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
  public:
   // Creates the group if all three replicas are empty.
   void request_bootstrap(TimePoint now);
-  // Starts a LeaderBalancer. `monitor` must outlive this node.
+  // See LeaderPolicy::enable_balancing. `monitor` must outlive this node.
   void enable_balancing(const HostMonitor& monitor, NodeId preferred_leader, TimePoint now);
 
   void handle_connect(NodeId peer, TimePoint now) override;
@@ -49,15 +48,13 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
  private:
   // Follows every call that can change the Raft state.
   void observe_leadership(TimePoint now);
-  [[nodiscard]] TimePoint flush_handover(TimePoint now);
+  [[nodiscard]] TimePoint flush_leader_policy(TimePoint now);
 
   NodeId id_;
-  Environment& environment_;
   ClaimTracer tracer_;
   raft::Replica replica_;
   Downlink combiners_;
-  Handover handover_{replica_};
-  std::optional<LeaderBalancer> balancer_;
+  LeaderPolicy leader_policy_{replica_};
   std::optional<raft::Term> leader_term_;
 };
 

@@ -157,6 +157,7 @@ Downlink::ChildCounts Downlink::count_children(TimePoint now) const {
     const bool is_reachable = child.link.receive_time > now - kRecentFrameAge;
     counts.reachable += is_reachable ? 1 : 0;
     counts.seeking += is_reachable && child.link.is_seeking_leader ? 1 : 0;
+    counts.has_gateways = counts.has_gateways || child.id.role == Role::kGateway;
   }
   return counts;
 }

@@ -82,6 +82,7 @@ class Downlink {
     // The children whose last frame is recent, and those of them that seek a leader.
     std::size_t reachable = 0;
     std::size_t seeking = 0;
+    bool has_gateways = false;
   };
   [[nodiscard]] ChildCounts count_children(TimePoint now) const;
   // Returns whether a child that reaches a gateway is connected and has missed no heartbeat.

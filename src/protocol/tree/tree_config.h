@@ -27,8 +27,8 @@ struct TreeTuning {
 // What a node needs to know about its position in the cluster.
 struct TreeConfig {
   NodeId id;
-  // Combiners in order of preference. Empty on a replica, and on a top-level combiner, whose
-  // parents are the replicas of the root and of every shard.
+  // Combiners in order of preference. Empty on a replica, and on a top-level combiner or gateway,
+  // whose parents are the replicas of the root and of every shard.
   std::vector<NodeId> parents;
   std::uint8_t shard_count = 1;
   Routing routing = Routing::kTree;

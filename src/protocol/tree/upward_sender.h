@@ -53,7 +53,7 @@ class UpwardSender {
   const SaleDirectory& directory_;
   Duration min_interval_;
   bool is_pyramid_;
-  // A shard replica keeps checking the root while idle, so that Handover has a current view.
+  // A shard replica keeps checking the root while idle, so that LeaderPolicy has a current view.
   bool is_shard_replica_;
   BatchClock batch_clock_;
   ClaimTracer* tracer_ = nullptr;

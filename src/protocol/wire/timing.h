@@ -137,6 +137,8 @@ inline constexpr Duration kHandoverDelay = 75ms;
 // A shard leader and the root leader both notice a cut between them. The shard moves first, since
 // a change of the root leader delays every shard.
 inline constexpr Duration kRootHandoverDelay = 2 * kHandoverDelay;
+// One gateway that is a direct child may merely be reconnecting to the leader.
+inline constexpr Duration kGatewayHandoverDelay = 3 * kHandoverDelay;
 // The bounds of the exponential backoff between two handovers by one replica.
 inline constexpr Duration kMinHandoverBackoff = 1s;
 inline constexpr Duration kMaxHandoverBackoff = 32 * kMinHandoverBackoff;
@@ -148,15 +150,13 @@ inline constexpr Duration kWakeupAveragingTime = 4s;
 // The average wakeup delays from which an idle leader, and a busy one, leaves its machine.
 inline constexpr Duration kMinWakeupDelay = 80us;
 inline constexpr Duration kSevereWakeupDelay = 1ms;
-// How long a replica must have led before it moves, and have had little work to count as idle.
-inline constexpr Duration kBalancingDelay = 1s;
-// The bounds of the exponential backoff before a former leader is a candidate again.
-inline constexpr Duration kMinBalancingBackoff = 5min;
-inline constexpr Duration kMaxBalancingBackoff = 64 * kMinBalancingBackoff;
-// A new leader that is cut off or has a slow disk hands over for that reason first.
-static_assert(kRootHandoverDelay < kBalancingDelay &&
-              2 * raft::kMaxElectionTimeout < kBalancingDelay &&
-              kMaxHandoverBackoff < kMinBalancingBackoff);
+// A group whose log grows by more than one entry per this time is running a sale.
+inline constexpr Duration kMinIdleEntryInterval = raft::kHeartbeatInterval / 4;
+// How long a follower's machine must be better, and a group without a sale to count as idle. A new
+// leader that is cut off or has a slow disk hands over for that reason first.
+inline constexpr Duration kBalancingDelay = kMinHandoverBackoff;
+// Bounds the exponential backoff before a former leader is a candidate again.
+inline constexpr Duration kMaxCandidacyBackoff = 512 * kWakeupAveragingTime;
 
 // The detection of lost root commits.
 

@@ -8,7 +8,7 @@ namespace tallytree {
 
 // Returns one replica of each Raft group, spread evenly over the hosts. A leader sends every entry
 // twice and serves all combiners, so a host with several is the first to saturate. `init`
-// creates each group at this replica, and a LeaderBalancer returns the leadership to it.
+// creates each group at this replica, and LeaderPolicy returns the leadership to it.
 std::set<NodeId> select_preferred_leaders(const ClusterConfig& cluster);
 
 }  // namespace tallytree

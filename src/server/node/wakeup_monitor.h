@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <thread>
 
-#include "protocol/replica/leader_balancer.h"
+#include "protocol/replica/leader_policy.h"
 
 namespace tallytree {
 

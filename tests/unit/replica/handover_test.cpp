@@ -1,7 +1,6 @@
-#include "protocol/replica/handover.h"
-
 #include <gtest/gtest.h>
 
+#include "protocol/replica/leader_policy.h"
 #include "unit/raft/scripted_replica.h"
 
 namespace tallytree {
@@ -20,13 +19,13 @@ class HandoverTest : public testing::Test {
   }
   void run_without_root(Duration duration) {
     for (const TimePoint end = node.now + duration; node.now < end; node.run_step()) {
-      EXPECT_GT(handover.flush({.has_lost_root = true, .reaches_combiners = true}, node.now),
+      EXPECT_GT(policy.flush({.has_lost_root = true, .reaches_children = true}, node.now),
                 node.now);
     }
   }
 
   raft::ScriptedReplica node{raft::make_disk(1, {1})};
-  Handover handover{*node.replica};
+  LeaderPolicy policy{*node.replica};
 };
 
 TEST_F(HandoverTest, TransfersToAFollowerThatStillReachesTheRoot) {

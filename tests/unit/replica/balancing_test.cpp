@@ -1,7 +1,6 @@
-#include "protocol/replica/leader_balancer.h"
-
 #include <gtest/gtest.h>
 
+#include "protocol/replica/leader_policy.h"
 #include "unit/raft/scripted_replica.h"
 
 namespace tallytree {
@@ -13,9 +12,9 @@ using raft::ReplicaIndex;
 constexpr ReplicaIndex kNoSuccessor = 0;
 
 // Replica 0 leads, on machine 0.
-class LeaderBalancerTest : public testing::Test, protected HostMonitor {
+class BalancingTest : public testing::Test, protected HostMonitor {
  protected:
-  LeaderBalancerTest() {
+  BalancingTest() {
     node.recover_unchanged();
     node.establish_leader();
   }
@@ -24,19 +23,21 @@ class LeaderBalancerTest : public testing::Test, protected HostMonitor {
 
   // Returns the replica that gets the leadership within `duration`, or kNoSuccessor.
   ReplicaIndex run_leader(std::optional<raft::PeerIndex> preferred_peer, Duration duration = 7s) {
-    balancer.emplace(*node.replica, node.environment, static_cast<HostMonitor&>(*this),
-                     preferred_peer, node.now);
+    policy.enable_balancing(*this, preferred_peer, node.now);
     for (const TimePoint end = node.now + duration; node.now < end;) {
-      const TimePoint step_start = node.now;
       for (const ReplicaIndex peer : {1, 2}) {
         const bool is_electable = peer == 1 || is_group_healthy;
-        node.receive_reply(
-            peer, {.match_index = 2, .is_electable = is_electable, .host_report = reports[peer]});
+        node.receive_reply(peer, {.match_index = node.replica->get_last_index(),
+                                  .is_electable = is_electable,
+                                  .host_report = reports[peer]});
       }
-      balancer->flush(node.now);
-      node.run_for(30ms);
-      node.environment.cpu_usage.running_time +=
-          node.now >= busy_time ? node.now - step_start : 0ms;
+      std::ignore = policy.flush({}, node.now);
+      if (node.now >= busy_time && node.replica->get_leader_term()) {
+        node.replica->propose("claims");
+        node.replica->propose("block");
+      }
+      node.run_for(kMinIdleEntryInterval);
+      node.complete_writes();
       for (const ReplicaIndex peer : {1, 2}) {
         const auto resignation = node.take_message(peer, &raft::Frame::resignation);
         if (resignation && resignation->action == raft::Resignation::Action::kStartVote) {
@@ -51,7 +52,7 @@ class LeaderBalancerTest : public testing::Test, protected HostMonitor {
   // Returns true if the replica, as a follower `delay` from now, offers its machine to the leader.
   bool is_candidate_after(Duration delay) {
     node.skip_time(delay);
-    balancer->flush(node.now);
+    std::ignore = policy.flush({}, node.now);
     node.receive_frame(1, {.term = 9, .append = raft::Append{.sequence = 1}});
     node.complete_writes();
     node.run_step();
@@ -59,33 +60,33 @@ class LeaderBalancerTest : public testing::Test, protected HostMonitor {
   }
 
   raft::ScriptedReplica node{raft::make_disk(1, {1})};
-  std::optional<LeaderBalancer> balancer;
+  LeaderPolicy policy{*node.replica};
   std::uint32_t own_delay_us = 0;
   std::array<std::optional<HostReport>, kReplicaCount> reports = {
       std::nullopt, HostReport{.machine_id = 1}, HostReport{.machine_id = 2}};
-  // From then on the leader runs all the time.
+  // From then on the log grows by two entries per step.
   TimePoint busy_time = kNever;
   bool is_group_healthy = true;
 };
 
-TEST_F(LeaderBalancerTest, ReturnsToThePreferredReplicaOnceTheDelaysAreMeasured) {
+TEST_F(BalancingTest, ReturnsToThePreferredReplicaOnceTheDelaysAreMeasured) {
   EXPECT_EQ(run_leader(1, kWakeupAveragingTime - 100ms), kNoSuccessor);
   EXPECT_EQ(run_leader(1), 2);
 }
 
-TEST_F(LeaderBalancerTest, ThePreferredReplicaStays) {
+TEST_F(BalancingTest, ThePreferredReplicaStays) {
   own_delay_us = 70;
   EXPECT_EQ(run_leader(std::nullopt), kNoSuccessor);
 }
 
-TEST_F(LeaderBalancerTest, DoesNotReturnToAMoreContendedMachine) {
+TEST_F(BalancingTest, DoesNotReturnToAMoreContendedMachine) {
   reports[2]->wakeup_delay_us = 50;
   EXPECT_EQ(run_leader(1), kNoSuccessor);
   own_delay_us = 50;
   EXPECT_EQ(run_leader(1), 2);
 }
 
-TEST_F(LeaderBalancerTest, LeavesAContendedMachineForTheLeastContendedOne) {
+TEST_F(BalancingTest, LeavesAContendedMachineForTheLeastContendedOne) {
   own_delay_us = 300;
   reports[1]->wakeup_delay_us = reports[2]->wakeup_delay_us = 110;
   EXPECT_EQ(run_leader(std::nullopt), kNoSuccessor);
@@ -94,7 +95,7 @@ TEST_F(LeaderBalancerTest, LeavesAContendedMachineForTheLeastContendedOne) {
   EXPECT_EQ(run_leader(std::nullopt), 2);
 }
 
-TEST_F(LeaderBalancerTest, ABusyLeaderMovesOnlyUnderSevereContention) {
+TEST_F(BalancingTest, ABusyLeaderMovesOnlyUnderSevereContention) {
   busy_time = node.now;
   own_delay_us = 900;
   EXPECT_EQ(run_leader(0), kNoSuccessor);
@@ -102,28 +103,28 @@ TEST_F(LeaderBalancerTest, ABusyLeaderMovesOnlyUnderSevereContention) {
   EXPECT_EQ(run_leader(0), 1);
 }
 
-TEST_F(LeaderBalancerTest, DoesNotMoveAtTheStartOfABurst) {
-  busy_time = node.now + kWakeupAveragingTime - 150ms;
+TEST_F(BalancingTest, DoesNotMoveAtTheStartOfABurst) {
+  busy_time = node.now + kWakeupAveragingTime + kBalancingDelay - 150ms;
   EXPECT_EQ(run_leader(0), kNoSuccessor);
 }
 
-TEST_F(LeaderBalancerTest, IgnoresFollowersOnItsOwnMachineAndThoseWithoutAReport) {
+TEST_F(BalancingTest, IgnoresFollowersOnItsOwnMachineAndThoseWithoutAReport) {
   own_delay_us = 5000;
   reports[1]->machine_id = 0;
   reports[2].reset();
   EXPECT_EQ(run_leader(0), kNoSuccessor);
 }
 
-TEST_F(LeaderBalancerTest, LeavesADegradedGroupAlone) {
+TEST_F(BalancingTest, LeavesADegradedGroupAlone) {
   is_group_healthy = false;
   EXPECT_EQ(run_leader(0), kNoSuccessor);
 }
 
-TEST_F(LeaderBalancerTest, AFormerLeaderIsNoCandidateDuringItsBackoff) {
+TEST_F(BalancingTest, AFormerLeaderIsNoCandidateDuringItsBackoff) {
   ASSERT_EQ(run_leader(std::nullopt), kNoSuccessor);
   ASSERT_TRUE(node.replica->transfer_leadership(node.now));
   EXPECT_FALSE(is_candidate_after(0s));
-  EXPECT_FALSE(is_candidate_after(kMinBalancingBackoff - 1s));
+  EXPECT_FALSE(is_candidate_after(kWakeupAveragingTime - 1s));
   EXPECT_TRUE(is_candidate_after(1s));
 }
 

@@ -1,0 +1,157 @@
+#include "protocol/replica/leader_policy.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/wire/timing.h"
+
+namespace tallytree {
+namespace {
+
+// The bits of AppendReply::flags.
+constexpr std::uint8_t kReachesRoot = 1;
+constexpr std::uint8_t kChildrenReportNoLeader = 2;
+constexpr std::uint8_t kShardReportsNoLeader = 4;
+
+// A leader leaves a machine whose wakeup delay exceeds this multiple of a follower's.
+constexpr int kContentionFactor = 3;
+constexpr int kCandidacyBackoffFactor = 8;
+
+std::uint8_t encode_flags(const NeighborStatus& status) {
+  return (status.reaches_root ? kReachesRoot : 0) |
+         (status.children_report_no_leader ? kChildrenReportNoLeader : 0) |
+         (status.shard_reports_no_leader ? kShardReportsNoLeader : 0);
+}
+
+Duration get_wakeup_delay(const raft::HostReport& report) {
+  return std::chrono::microseconds(report.wakeup_delay_us);
+}
+
+}  // namespace
+
+void LeaderPolicy::enable_balancing(const HostMonitor& monitor,
+                                    std::optional<raft::PeerIndex> preferred_peer, TimePoint now) {
+  monitor_ = &monitor;
+  preferred_peer_ = preferred_peer;
+  warmup_end_time_ = now + kWakeupAveragingTime;
+}
+
+TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
+  replica_.set_own_flags(encode_flags(status));
+  observe_replica(now);
+  TimePoint deadline = kNever;
+  for (raft::PeerIndex peer = 0; peer < raft::kPeerCount; ++peer) {
+    const std::optional<Advantage> advantage = find_advantage(status, peer, now);
+    if (!advantage) {
+      advantages_.erase(peer);
+      continue;
+    }
+    auto& [delay, start_time] = advantages_[peer];
+    start_time = std::exchange(delay, advantage->delay) == advantage->delay ? start_time : now;
+    const TimePoint transfer_time = std::max(start_time + delay, next_transfer_time_);
+    if (now < transfer_time) {
+      deadline = std::min(deadline, transfer_time);
+    } else if (replica_.has_follower_replied(peer, start_time + delay / 2)) {
+      // The report of a stalled follower may precede a failure that it shares with this leader.
+      start_transfer(peer, advantage->description, now);
+      return kNever;
+    }
+  }
+  // A leader is flushed at every heartbeat, so the end of the backoff needs no deadline.
+  if (replica_.is_slow_leader() && now >= next_transfer_time_) {
+    start_transfer(std::nullopt, "the followers sync far faster", now);
+    return kNever;
+  }
+  return deadline;
+}
+
+void LeaderPolicy::observe_replica(TimePoint now) {
+  for (; last_index_ < replica_.get_last_index() && idle_pacer_.can_send(now); ++last_index_) {
+    idle_pacer_.record_send(now, kMinIdleEntryInterval);
+  }
+  if (std::exchange(last_index_, replica_.get_last_index()) < replica_.get_last_index()) {
+    busy_time_ = now;
+  }
+  const bool is_leader = replica_.get_leader_term().has_value();
+  if (std::exchange(is_leader_, is_leader) && !is_leader) {
+    candidacy_backoff_ =
+        now < candidacy_time_ + kMaxCandidacyBackoff
+            ? std::min(kCandidacyBackoffFactor * candidacy_backoff_, kMaxCandidacyBackoff)
+            : kWakeupAveragingTime;
+    candidacy_time_ = now + candidacy_backoff_;
+  }
+  replica_.set_host_report(now >= std::max(warmup_end_time_, candidacy_time_)
+                               ? std::optional(monitor_->get_report())
+                               : std::nullopt);
+}
+
+std::optional<LeaderPolicy::Advantage> LeaderPolicy::find_advantage(const NeighborStatus& status,
+                                                                    raft::PeerIndex peer,
+                                                                    TimePoint now) const {
+  // Only a follower that reaches what this leader does not has an advantage, so a failure of the
+  // other level causes no transfer.
+  const std::uint8_t flags = replica_.get_follower_flags(peer, now);
+  if (status.has_lost_root && (flags & kReachesRoot) != 0) {
+    return Advantage{kHandoverDelay, "only a follower reaches the root"};
+  }
+  // A leader that is only slow still gets frames from the children that have timed it out.
+  if (!status.reaches_children && (flags & kChildrenReportNoLeader) != 0) {
+    return status.has_gateways
+               ? Advantage{kGatewayHandoverDelay, "a gateway reaches only a follower"}
+               : Advantage{kHandoverDelay, "most combiners reach only a follower"};
+  }
+  if ((flags & kShardReportsNoLeader) != 0) {
+    return Advantage{kRootHandoverDelay, "a shard reaches only a follower"};
+  }
+  if (find_better_host(now) == peer) {
+    return Advantage{kBalancingDelay, peer == preferred_peer_
+                                          ? "the preferred replica is available"
+                                          : "a follower's machine is less contended"};
+  }
+  return std::nullopt;
+}
+
+std::optional<raft::PeerIndex> LeaderPolicy::find_better_host(TimePoint now) const {
+  if (!is_leader_ || now < warmup_end_time_) {
+    return std::nullopt;
+  }
+  // A handover delays the requests in flight, so during a sale only severe contention causes one.
+  const bool is_idle = now - kBalancingDelay >= busy_time_;
+  const raft::HostReport own_report = monitor_->get_report();
+  const Duration own_delay = get_wakeup_delay(own_report);
+  const bool is_contended = own_delay >= (is_idle ? kMinWakeupDelay : kSevereWakeupDelay);
+  std::optional<raft::PeerIndex> successor;
+  Duration successor_delay = own_delay / kContentionFactor;
+  for (raft::PeerIndex peer = 0; peer < raft::kPeerCount; ++peer) {
+    const std::optional<raft::HostReport> report = replica_.get_follower_host_report(peer);
+    // Containers on one machine share its cores and its network.
+    if (!report || report->machine_id == own_report.machine_id) {
+      continue;
+    }
+    const Duration delay = get_wakeup_delay(*report);
+    // Half of the delay at which the preferred replica would leave again.
+    const bool is_return = is_idle && peer == preferred_peer_ &&
+                           delay < std::max(kMinWakeupDelay, kContentionFactor * own_delay) / 2;
+    if (is_return || (is_contended && delay < successor_delay)) {
+      successor = peer;
+      successor_delay = is_return ? Duration::zero() : delay;
+    }
+  }
+  return successor && replica_.get_status().healthy_replica_count > raft::kPeerCount ? successor
+                                                                                     : std::nullopt;
+}
+
+void LeaderPolicy::start_transfer(std::optional<raft::PeerIndex> successor, const char* reason,
+                                  TimePoint now) {
+  spdlog::warn("handing over the leadership: {}", reason);
+  transfer_backoff_ = now < next_transfer_time_ + kMaxHandoverBackoff
+                          ? std::min(2 * transfer_backoff_, kMaxHandoverBackoff)
+                          : kMinHandoverBackoff;
+  next_transfer_time_ = now + transfer_backoff_;
+  advantages_.clear();
+  replica_.transfer_leadership(now, successor);
+}
+
+}  // namespace tallytree

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <optional>
+
+#include "base/pacer.h"
+#include "protocol/raft/replica.h"
+
+namespace tallytree {
+
+// A replica's view of its links outside the Raft group.
+struct NeighborStatus {
+  // On a shard replica: the root leader has just answered, or has stopped answering.
+  bool reaches_root = false;
+  bool has_lost_root = false;
+  // The children are gateways. Each is then required, since it has no other path to this group;
+  // of combiners, a majority is.
+  bool has_gateways = false;
+  // The required children have just sent a frame.
+  bool reaches_children = false;
+  // Required children, or some shard's leader, report that they reach no leader of this group.
+  bool children_report_no_leader = false;
+  bool shard_reports_no_leader = false;
+};
+
+// Describes the machine of this process.
+class HostMonitor {
+ public:
+  virtual ~HostMonitor() = default;
+
+  // Called after every batch of events, so it must not make a system call.
+  [[nodiscard]] virtual raft::HostReport get_report() const = 0;
+};
+
+// Decides when a leader that still has its quorum hands over; Raft alone would never replace it.
+// Followers report their links and their machine with each AppendReply, and the leader hands over
+// to one whose advantage has lasted for the delay of its kind. See journal/leader-balancing.md.
+class LeaderPolicy {
+ public:
+  explicit LeaderPolicy(raft::Replica& replica) : replica_(replica) {}
+
+  // Makes a better machine and the group's preferred replica count as advantages. `monitor` must
+  // outlive this object. `preferred_peer` is unset on the preferred replica itself.
+  void enable_balancing(const HostMonitor& monitor, std::optional<raft::PeerIndex> preferred_peer,
+                        TimePoint now);
+  // May end the replica's leadership. Returns the time of the next required call.
+  [[nodiscard]] TimePoint flush(const NeighborStatus& status, TimePoint now);
+
+ private:
+  struct Advantage {
+    // How long it must last before the handover.
+    Duration delay{};
+    const char* description = nullptr;
+  };
+
+  void observe_replica(TimePoint now);
+  [[nodiscard]] std::optional<Advantage> find_advantage(const NeighborStatus& status,
+                                                        raft::PeerIndex peer, TimePoint now) const;
+  // Returns the follower whose machine should lead instead of this one.
+  [[nodiscard]] std::optional<raft::PeerIndex> find_better_host(TimePoint now) const;
+  void start_transfer(std::optional<raft::PeerIndex> successor, const char* reason, TimePoint now);
+
+  raft::Replica& replica_;
+  // By follower: the delay of its current advantage, and when that began.
+  boost::container::flat_map<raft::PeerIndex, std::pair<Duration, TimePoint>> advantages_;
+  // Bounds the transfers when no replica is best in every respect.
+  Duration transfer_backoff_{};
+  TimePoint next_transfer_time_ = TimePoint::min();
+
+  const HostMonitor* monitor_ = nullptr;
+  std::optional<raft::PeerIndex> preferred_peer_;
+  bool is_leader_ = false;
+  // The monitor's average is valid from this time on.
+  TimePoint warmup_end_time_ = kNever;
+  // A former leader does not report its machine until then, so that balancing does not undo a
+  // handover for another reason.
+  TimePoint candidacy_time_ = TimePoint::min();
+  Duration candidacy_backoff_{};
+  // The log has last grown faster than idle_pacer_ allows at busy_time_.
+  raft::LogIndex last_index_ = 0;
+  Pacer idle_pacer_;
+  TimePoint busy_time_ = TimePoint::min();
+};
+
+}  // namespace tallytree
