@@ -58,6 +58,12 @@ have no leader on the bad machine, and had a p99 of 205, 61 and 86 against 498, 
 
 After a power loss of all three replica hosts, one of them won two elections; its second leader returned to the preferred replica 5 s later.
 
+## One policy
+
+`Handover` and `LeaderBalancer` each had their own delays and backoff, and only the first was simulated. `LeaderPolicy` has both, and the mode
+`balancing` runs it. Two rules changed. Idleness was CPU time, so a sale below 20% of a core counted as idle and could lose its leader; it is now the
+log's growth. A former leader was excluded for 5 minutes, which left two leaders on one machine after any needless election; the backoff now starts at 4 s.
+
 ## Fewer shards
 
 The p99 is that of the worst leader's machine, so fewer leaders are better as long as each has headroom. Fewer shards also report to the root

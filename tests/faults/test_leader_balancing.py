@@ -31,4 +31,4 @@ def test_leader_returns_after_a_rolling_restart(experiment, tmp_path):
 
     experiment.wait_for_progress("steady")
     experiment.verify_history()
-    assert "to the preferred replica" in cluster.get_log_path(interim_leader).read_text()
+    assert "the preferred replica is available" in cluster.get_log_path(interim_leader).read_text()

@@ -61,7 +61,7 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
   }
   // A leader is flushed at every heartbeat, so the end of the backoff needs no deadline.
   if (replica_.is_slow_leader() && now >= next_transfer_time_) {
-    start_transfer(std::nullopt, "the followers sync far faster", now);
+    start_transfer(std::nullopt, "both followers sync far faster", now);
     return kNever;
   }
   return deadline;
