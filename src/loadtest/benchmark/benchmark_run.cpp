@@ -164,9 +164,23 @@ std::string format_roles(const std::vector<RoleUsage>& roles) {
   return text;
 }
 
+// Returns the CPU time of all nodes during the load, in microseconds, divided by `count`.
+double divide_cpu_time(const BenchmarkResult& result, std::uint64_t count) {
+  double seconds = 0;
+  for (const RoleUsage& usage : result.roles) {
+    seconds += usage.cpu_seconds;
+  }
+  return count == 0 ? 0 : 1e6 * seconds / static_cast<double>(count);
+}
+
+double get_cpu_us_per_grant(const BenchmarkResult& result) {
+  return divide_cpu_time(result, result.load.granted.count - result.load.granted.failed_count);
+}
+
 std::string format_cluster_figures(const BenchmarkResult& result) {
-  std::string text = fmt::format("cluster      {} elections; steal time {:.1f}%",
-                                 result.election_count, result.steal_percent);
+  std::string text = fmt::format(
+      "cluster      {} elections; steal time {:.1f}%; {:.2f} us of CPU per granted claim",
+      result.election_count, result.steal_percent, get_cpu_us_per_grant(result));
   if (!std::isnan(result.late_tree_percent)) {
     text += fmt::format("; from 1 s after the alarm, {:.1f}% of the claims reached the tree",
                         result.late_tree_percent);
@@ -237,6 +251,7 @@ BenchmarkResult run_benchmark(const Scenario& scenario, const BenchmarkOptions& 
   report["roles"] = boost::json::value_from(result.roles);
   report["election_count"] = result.election_count;
   report["late_tree_percent"] = result.late_tree_percent;
+  report["cpu_us_per_grant"] = get_cpu_us_per_grant(result);
   report["steal_percent"] = result.steal_percent;
   report["unexpected_exits"] = boost::json::value_from(result.unexpected_exits);
   write_report_files(options.files, std::move(report), history);
@@ -265,10 +280,11 @@ std::string format_summary_line(const BenchmarkResult& result) {
       "granted_p99_ms={:.2f} achieved_rate={:.0f} peak_messages_per_second={} "
       "granted_p999_ms={:.2f} "
       "stall_ms={:.1f} alarm_ms={:.1f} seats={} gaps={} valid={} violations={} "
-      "unexpected_exits={} {}{}\n",
+      "unexpected_exits={} cpu_us_per_grant={:.3f} cpu_us_per_attempt={:.3f} {}{}\n",
       load.granted.p99_ms, load.achieved_rate, get_peak_message_rate(result), load.granted.p999_ms,
       load.stall_ms, load.alarm_delay.max_ms, result.check.seat_count, result.check.gap_count,
       load.is_valid, count_violations(result.check), result.unexpected_exits.size(),
+      get_cpu_us_per_grant(result), divide_cpu_time(result, result.load.attempt_count),
       format_overload_pairs(result),
       result.check.has_holds
           ? fmt::format(" offer_p99_ms={:.1f} offer_event_p99_ms={:.1f}", result.check.offer_p99_ms,

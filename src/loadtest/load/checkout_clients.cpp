@@ -17,7 +17,7 @@ constexpr Duration kRetryDelay = 50ms;
 // Returns the last time in a grant's reply, which in either protocol is expires_at, or 0.
 WallTime find_expiry_time(ByteView reply) {
   const std::size_t last_index = reply.rfind('Z');
-  return last_index == ByteView::npos || last_index < kTimestampSize
+  return last_index == ByteView::npos || last_index + 1 < kTimestampSize
              ? 0
              : parse_timestamp(reply.substr(last_index + 1 - kTimestampSize, kTimestampSize))
                    .value_or(0);
@@ -37,7 +37,9 @@ CheckoutClients::CheckoutClients(ThreadContext& thread,
       send_timer_(thread.loop, [this] { send_due_requests(); }) {
   for (const GatewayTarget* gateway : gateways) {
     connections_.push_back(std::make_unique<RequestConnection<HoldRecord, CheckoutClients>>(
-        thread, *gateway, *this, ClientProtocol::kResp));
+        thread, *gateway, *this,
+        scenario_.generator.batch_size == 0 ? ClientProtocol::kResp
+                                            : scenario_.generator.protocol));
   }
 }
 
@@ -142,11 +144,16 @@ void CheckoutClients::schedule_request(HoldRecord record, RunTime due_at) {
 void CheckoutClients::send_due_requests() {
   const RunTime now = thread_.clock.read_time();
   const auto connection_count = static_cast<std::uint32_t>(connections_.size());
+  std::uint32_t connection_index = 0;
+  std::uint32_t request_count = 0;
   requests_.take_due_items(now, [&](const HoldRecord& request) {
+    if (request_count++ % std::max(scenario_.generator.batch_size, 1U) == 0) {
+      connections_[connection_index]->send_batches();
+      connection_index = random_.draw_below(connection_count);
+    }
     HoldRecord& record = records_.append(request);
     record.sent_at = now;
-    if (auto& connection = *connections_[random_.draw_below(connection_count)];
-        connection.is_connected()) {
+    if (auto& connection = *connections_[connection_index]; connection.is_connected()) {
       connection.send_request(record);
     } else {
       record.outcome = Outcome::kNotSent;
@@ -154,6 +161,7 @@ void CheckoutClients::send_due_requests() {
       handle_completion(record, connection.get_gateway().index, {});
     }
   });
+  connections_[connection_index]->send_batches();
   if (!requests_.is_empty()) {
     send_timer_.set_deadline(thread_.clock.get_time_point(requests_.get_due_time()) +
                              scenario_.generator.flush_interval);

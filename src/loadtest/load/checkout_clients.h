@@ -12,8 +12,9 @@
 namespace tallytree {
 
 // What one thread's clients do after a claim on a sale with holds: each confirms, releases or lets
-// its hold expire, and so does each waitlist entry once it is offered. They use RESP on connections
-// of their own, and start nothing after the last phase. Not thread-safe.
+// its hold expire, and so does each waitlist entry once it is offered. They use connections
+// of their own, with RESP for single requests, and start nothing after the last phase. Not
+// thread-safe.
 class CheckoutClients {
  public:
   // `gateways` is not empty. The first one also delivers the `offered` events.

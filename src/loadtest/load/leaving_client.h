@@ -6,12 +6,12 @@
 
 namespace tallytree {
 
-// Connects, writes one claim and closes the connection without reading. Not thread-safe.
+// Connects, writes `requests` and closes the connection without reading. Not thread-safe.
 class LeavingClient final : private net::StreamHandler {
  public:
-  LeavingClient(ThreadContext& thread, const GatewayTarget& gateway, const ClaimRecord& claim) {
+  LeavingClient(ThreadContext& thread, const GatewayTarget& gateway, ByteView requests) {
     open_stream(stream_, thread, gateway, thread.run.scenario.generator.protocol, *this);
-    thread.run.encoder.append_request(claim, stream_.value().get_output());
+    stream_.value().get_output() += requests;
   }
 
   [[nodiscard]] bool has_left() const { return !stream_; }

@@ -163,6 +163,11 @@ void LoadWorker::send_due_requests() {
     (sender == nullptr ? claim_senders_.front() : *sender).queued_records.push_back(delayed.claim);
   });
   next_send_at_ = flush_senders(claim_senders_);
+  if (scenario_.generator.batch_size != 0) {
+    for (const Sender<ClaimRecord>& sender : claim_senders_) {
+      sender.connection->send_batches();
+    }
+  }
   next_send_at_ = std::min(next_send_at_, flush_senders(read_senders_));
 }
 
@@ -189,6 +194,12 @@ void LoadWorker::flush_sender(Sender<Record>& sender) {
   }
   for (; sender.arrivals.get_next_time() <= now; sender.arrivals.advance(random_)) {
     send_arrival(sender, sender.arrivals.get_next_time(), now);
+  }
+  if (abandoned_claims_.has_unsent_records()) {
+    Bytes requests;
+    std::exchange(abandoned_claims_, {}).send_batches(thread_.run, requests);
+    leaving_clients_.emplace_back(
+        now, std::make_unique<LeavingClient>(thread_, sender.connection->get_gateway(), requests));
   }
   if (flush_interval_ > 0) {
     sender.next_flush_at =
@@ -279,7 +290,14 @@ void LoadWorker::abandon_claim(const GatewayTarget& gateway, const ClaimRecord& 
   ++progress_.attempt_count;
   if (leaving_clients_.size() < kMaxLeavingClientCount) {
     record.outcome = Outcome::kAbandoned;
-    leaving_clients_.emplace_back(now, std::make_unique<LeavingClient>(thread_, gateway, claim));
+    if (scenario_.generator.batch_size != 0) {
+      abandoned_claims_.add_record(record);
+    } else {
+      Bytes request;
+      thread_.run.encoder.append_request(claim, request);
+      leaving_clients_.emplace_back(now,
+                                    std::make_unique<LeavingClient>(thread_, gateway, request));
+    }
   }
   if (random_.draw_boolean(scenario_.traffic.return_fraction)) {
     repeat_claim(claim, to_run_time(scenario_.traffic.return_delay), gateway.index);

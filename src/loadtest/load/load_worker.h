@@ -110,6 +110,8 @@ class LoadWorker {
   std::vector<Sender<ReadRecord>> read_senders_;
   std::vector<std::unique_ptr<AlarmConnection>> alarm_connections_;
   std::deque<std::pair<RunTime, std::unique_ptr<LeavingClient>>> leaving_clients_;
+  // With generator.batch_size, the abandoned claims of one flush share a LeavingClient.
+  BatchQueue<ClaimRecord> abandoned_claims_;
   SingleClaimClients single_claim_clients_{
       thread_, random_,
       [this](ClaimRecord& claim, GatewayIndex gateway) { handle_completion(claim, gateway); }};

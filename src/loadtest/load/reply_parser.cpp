@@ -14,16 +14,14 @@
 namespace tallytree {
 namespace {
 
-constexpr std::size_t kMaxReplySize = 65'536;
-
-[[noreturn]] void throw_malformed_reply(ByteView input) {
-  throw std::runtime_error(
-      fmt::format("a gateway sent a malformed reply: {:?}", input.substr(0, 200)));
-}
+// Limits a RESP token and an HTTP header.
+constexpr std::size_t kMaxPartSize = std::size_t{1} << 16U;
+// The reply to a batch may have a different outcome for each of its elements.
+constexpr std::size_t kMaxBodySize = std::size_t{1} << 20U;
 
 // Returns false for an incomplete reply that may still become valid.
 bool report_incomplete_reply(ByteView input) {
-  if (input.size() > kMaxReplySize) {
+  if (input.size() > kMaxPartSize) {
     throw_malformed_reply(input);
   }
   return false;
@@ -74,6 +72,9 @@ bool parse_resp_token(ByteView& input, RespToken& token) {
   input.remove_prefix(size);
   return true;
 }
+
+// An element of a batch reply has its error as a simple string.
+bool is_error(const RespToken& token) { return token.type == '-' || token.type == '+'; }
 
 struct ErrorCode {
   ByteView resp_prefix;
@@ -143,10 +144,10 @@ bool parse_resp_claim(ByteView& input, ClaimRecord& claim) {
     claim.granted_quantity = 1;
     claim.outcome = Outcome::kGranted;
   } else if (constexpr ByteView kPrefix = "WAITLISTED ";
-             head.type == '-' && head.text.starts_with(kPrefix)) {
+             is_error(head) && head.text.starts_with(kPrefix)) {
     claim.seat = parse_integer<SeatCount>(head.text.substr(kPrefix.size()));
     claim.outcome = Outcome::kWaitlisted;
-  } else if (head.type == '-') {
+  } else if (is_error(head)) {
     claim.outcome = classify_error(head.text, &ErrorCode::resp_prefix);
     claim.seat = parse_retry_after(head.text, " retry_after_ms=");
   } else if (head.number == -1) {
@@ -227,41 +228,6 @@ bool read_hold_status(ByteView name, HoldRecord& record) {
     record.outcome = Outcome::kGranted;
   }
   return match != kHoldStatusNames.end();
-}
-
-struct HttpReply {
-  bool is_success = false;
-  bool is_accepted = false;
-  ByteView body;
-};
-
-bool parse_http_reply(ByteView& input, HttpReply& reply) {
-  constexpr ByteView kLengthHeader = "content-length:";
-  std::optional<std::size_t> body_size;
-  ByteView remainder = input;
-  for (bool is_header_end = false; !is_header_end;) {
-    const std::size_t line_size = remainder.find('\n');
-    if (line_size == ByteView::npos) {
-      return report_incomplete_reply(input);
-    }
-    if (line_size > kLengthHeader.size() && remainder[kLengthHeader.size() - 1] == ':' &&
-        strncasecmp(remainder.data(), kLengthHeader.data(), kLengthHeader.size()) == 0) {
-      body_size = parse_integer<std::size_t>(
-          remainder.substr(remainder.find_first_not_of(' ', kLengthHeader.size())));
-    }
-    is_header_end = line_size == 1;
-    remainder.remove_prefix(line_size + 1);
-  }
-  if (!body_size || !input.starts_with("HTTP/1.1 ")) {
-    throw_malformed_reply(input);
-  }
-  if (*body_size > remainder.size()) {
-    return report_incomplete_reply(input);
-  }
-  reply = {input.starts_with("HTTP/1.1 200"), input.starts_with("HTTP/1.1 202"),
-           remainder.substr(0, *body_size)};
-  input = remainder.substr(*body_size);
-  return true;
 }
 
 // Returns the text from the value that follows `quoted_name`, which includes the colon.
@@ -347,7 +313,78 @@ bool parse_repeated_claim(ByteView& input, ClaimRecord& claim) {
   return true;
 }
 
+template <typename Record>
+bool parse_single_resp_reply(ByteView& input, Record& record) {
+  if (input.starts_with('+')) {
+    throw_malformed_reply(input);
+  }
+  return parse_resp_element(input, record);
+}
+
+ByteView get_json_string(ByteView object, ByteView quoted_name) {
+  const ByteView value = get_json_field(object, quoted_name);
+  return value.starts_with('"') ? value.substr(1, value.find('"', 1) - 1) : ByteView();
+}
+
 }  // namespace
+
+void throw_malformed_reply(ByteView input) {
+  throw std::runtime_error(
+      fmt::format("a gateway sent a malformed reply: {:?}", input.substr(0, 200)));
+}
+
+bool parse_http_reply(ByteView& input, HttpReply& reply) {
+  constexpr ByteView kLengthHeader = "content-length:";
+  std::optional<std::size_t> body_size;
+  ByteView remainder = input;
+  for (bool is_header_end = false; !is_header_end;) {
+    const std::size_t line_size = remainder.find('\n');
+    if (line_size == ByteView::npos) {
+      return report_incomplete_reply(input);
+    }
+    if (line_size > kLengthHeader.size() && remainder[kLengthHeader.size() - 1] == ':' &&
+        strncasecmp(remainder.data(), kLengthHeader.data(), kLengthHeader.size()) == 0) {
+      body_size = parse_integer<std::size_t>(
+          remainder.substr(remainder.find_first_not_of(' ', kLengthHeader.size())));
+    }
+    is_header_end = line_size == 1;
+    remainder.remove_prefix(line_size + 1);
+  }
+  if (!body_size || *body_size > kMaxBodySize || !input.starts_with("HTTP/1.1 ")) {
+    throw_malformed_reply(input);
+  }
+  if (*body_size > remainder.size()) {
+    return false;
+  }
+  reply = {input.starts_with("HTTP/1.1 200"), input.starts_with("HTTP/1.1 202"),
+           remainder.substr(0, *body_size)};
+  input = remainder.substr(*body_size);
+  return true;
+}
+
+ByteView read_outcome(ByteView object, ClaimRecord& claim) {
+  constexpr ByteView kExpiryName = "\"expires_at\":";
+  const ByteView code = get_json_string(object, "\"code\":");
+  if (code == "granted") {
+    claim.outcome = Outcome::kGranted;
+    claim.granted_quantity = parse_integer<Quantity>(get_json_field(object, "\"quantity\":"));
+    return object.find(kExpiryName) == ByteView::npos ? ByteView()
+                                                      : get_json_string(object, kExpiryName);
+  }
+  claim.outcome = code == "waitlisted" ? Outcome::kWaitlisted : classify_http_error(object);
+  claim.seat = parse_retry_after(object, "\"retry_after_ms\":");
+  return {};
+}
+
+ByteView read_outcome(ByteView object, HoldRecord& record) {
+  const ByteView code = get_json_string(object, "\"code\":");
+  if (!read_hold_status(code == "ok" ? get_json_string(object, "\"status\":") : code, record)) {
+    record.outcome = classify_http_error(object);
+  } else if (is_expirable(record.status)) {
+    record.expires_at = parse_timestamp(get_json_string(object, "\"expires_at\":")).value_or(0);
+  }
+  return {};
+}
 
 bool parse_resp_reply(ByteView& input, RespReply& reply) {
   ByteView remainder = input;
@@ -368,10 +405,14 @@ bool parse_resp_reply(ByteView& input, RespReply& reply) {
   return true;
 }
 
+bool parse_resp_element(ByteView& input, ClaimRecord& claim) {
+  return parse_common_resp_claim(input, claim) ||
+         parse_repeated_claim<parse_resp_claim>(input, claim);
+}
+
 bool parse_reply(ClientProtocol protocol, ByteView& input, ClaimRecord& claim) {
   return protocol == ClientProtocol::kResp
-             ? parse_common_resp_claim(input, claim) ||
-                   parse_repeated_claim<parse_resp_claim>(input, claim)
+             ? parse_single_resp_reply(input, claim)
              : parse_repeated_claim<parse_http_record<ClaimRecord>>(input, claim);
 }
 
@@ -381,6 +422,10 @@ bool parse_reply(ClientProtocol protocol, ByteView& input, ReadRecord& read) {
 }
 
 bool parse_reply(ClientProtocol /*protocol*/, ByteView& input, HoldRecord& record) {
+  return parse_single_resp_reply(input, record);
+}
+
+bool parse_resp_element(ByteView& input, HoldRecord& record) {
   ByteView remainder = input;
   RespToken token;
   if (!parse_resp_token(remainder, token)) {
@@ -388,7 +433,7 @@ bool parse_reply(ClientProtocol /*protocol*/, ByteView& input, HoldRecord& recor
   }
   HoldRecord result = record;
   result.outcome = Outcome::kRejected;
-  if (token.type == '-' && !read_hold_status(token.text.substr(0, token.text.find(' ')), result)) {
+  if (is_error(token) && !read_hold_status(token.text.substr(0, token.text.find(' ')), result)) {
     result.outcome = classify_error(token.text, &ErrorCode::resp_prefix);
   }
   ByteView name;

@@ -35,5 +35,23 @@ struct RespReply {
 [[nodiscard]] bool parse_reply(ClientProtocol protocol, ByteView& input, ReadRecord& read);
 // Precondition: `protocol` is kResp.
 [[nodiscard]] bool parse_reply(ClientProtocol protocol, ByteView& input, HoldRecord& record);
+// As parse_reply, for one element of the reply to a batch, whose error is a simple string.
+[[nodiscard]] bool parse_resp_element(ByteView& input, ClaimRecord& claim);
+[[nodiscard]] bool parse_resp_element(ByteView& input, HoldRecord& record);
+
+struct HttpReply {
+  bool is_success = false;
+  bool is_accepted = false;
+  ByteView body;
+};
+
+[[nodiscard]] bool parse_http_reply(ByteView& input, HttpReply& reply);
+
+// These set the outcome and the reply's fields from an element of a batch reply's `outcomes`, or
+// from a problem document. They return the text of a grant's expires_at, or an empty view.
+ByteView read_outcome(ByteView object, ClaimRecord& claim);
+ByteView read_outcome(ByteView object, HoldRecord& record);
+
+[[noreturn]] void throw_malformed_reply(ByteView input);
 
 }  // namespace tallytree

@@ -1,7 +1,10 @@
 #pragma once
 
 #include <boost/circular_buffer.hpp>
+#include <functional>
+#include <memory>
 
+#include "loadtest/load/batch_queue.h"
 #include "loadtest/load/gateway_connection.h"
 #include "loadtest/load/reply_parser.h"
 
@@ -15,10 +18,19 @@ class RequestConnection final : public GatewayConnection {
  public:
   RequestConnection(ThreadContext& thread, const GatewayTarget& gateway, Listener& listener,
                     ClientProtocol protocol)
-      : GatewayConnection(thread, gateway, protocol), listener_(listener), protocol_(protocol) {}
+      : GatewayConnection(thread, gateway, protocol), listener_(listener), protocol_(protocol) {
+    if (kHasBatchRequest && thread.run.scenario.generator.batch_size != 0) {
+      batches_ = std::make_unique<BatchQueue<Record>>();
+    }
+  }
 
-  // `record` must keep its address until it completes. Precondition: is_connected().
+  // `record` must keep its address until it completes. Precondition: is_connected(). With
+  // generator.batch_size, send_batches must follow in the same iteration of the event loop.
   void send_request(Record& record) {
+    if (batches_) {
+      batches_->add_record(record);
+      return;
+    }
     if (in_flight_.full()) {
       in_flight_.set_capacity(2 * in_flight_.capacity());
     }
@@ -26,31 +38,58 @@ class RequestConnection final : public GatewayConnection {
     get_thread().run.encoder.append_request(record, get_output());
   }
 
-  [[nodiscard]] bool is_idle() const { return in_flight_.empty(); }
+  void send_batches() {
+    if (batches_ && batches_->has_unsent_records()) {
+      batches_->send_batches(get_thread().run, get_output());
+    }
+  }
+
+  [[nodiscard]] bool is_idle() const { return find_oldest_record() == nullptr; }
 
   // Replies keep request order, so one timeout fails the connection and every request on it.
   void check_timeout(RunTime now, RunTime timeout) {
-    if (!in_flight_.empty() && now > in_flight_.front()->sent_at + timeout) {
+    if (const Record* oldest = find_oldest_record();
+        oldest != nullptr && now > oldest->sent_at + timeout) {
       disconnect(Outcome::kTimedOut, "a request timed out");
     }
   }
 
  private:
   static constexpr std::size_t kInitialCapacity = 256;
+  static constexpr bool kHasBatchRequest = !std::is_same_v<Record, ReadRecord>;
+
+  [[nodiscard]] const Record* find_oldest_record() const {
+    if (batches_) {
+      return batches_->find_oldest_record();
+    }
+    return in_flight_.empty() ? nullptr : in_flight_.front();
+  }
 
   void handle_replies(ByteView& input) override {
     const RunTime now = get_thread().clock.read_reply_time();
+    if constexpr (kHasBatchRequest) {
+      if (batches_) {
+        batches_->read_replies(protocol_, input,
+                               std::bind_front(&RequestConnection::complete_request, this, now));
+      }
+    }
     for (ByteView start = input;
          !in_flight_.empty() && parse_reply(protocol_, input, *in_flight_.front()); start = input) {
       complete_oldest_request(now, {start.data(), start.size() - input.size()});
     }
-    if (in_flight_.empty() && !input.empty()) {
+    if (is_idle() && !input.empty()) {
       disconnect(Outcome::kDisconnected, "the gateway sent a reply without a request");
     }
   }
 
   void handle_disconnect(Outcome outcome) override {
     const RunTime now = get_thread().clock.read_reply_time();
+    if constexpr (kHasBatchRequest) {
+      if (batches_) {
+        batches_->fail_batches(outcome,
+                               std::bind_front(&RequestConnection::complete_request, this, now));
+      }
+    }
     while (!in_flight_.empty()) {
       in_flight_.front()->outcome = outcome;
       complete_oldest_request(now, {});
@@ -60,6 +99,10 @@ class RequestConnection final : public GatewayConnection {
   void complete_oldest_request(RunTime now, ByteView reply) {
     Record& record = *in_flight_.front();
     in_flight_.pop_front();
+    complete_request(now, record, reply);
+  }
+
+  void complete_request(RunTime now, Record& record, ByteView reply) {
     record.completed_at = now;
     listener_.handle_completion(record, get_gateway().index, reply);
   }
@@ -67,6 +110,8 @@ class RequestConnection final : public GatewayConnection {
   Listener& listener_;
   ClientProtocol protocol_;
   boost::circular_buffer<Record*> in_flight_{kInitialCapacity};
+  // Null without generator.batch_size. Otherwise it replaces in_flight_.
+  std::unique_ptr<BatchQueue<Record>> batches_;
 };
 
 }  // namespace tallytree

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <span>
 #include <string>
 #include <vector>
 
@@ -31,6 +32,9 @@ class RequestEncoder {
   void append_request(const ReadRecord& read, Bytes& output) const { output += reads_[read.sale]; }
   // Always uses RESP.
   void append_request(const HoldRecord& record, Bytes& output) const;
+  // These append one batch request. The records share their sale and their action.
+  void append_batch(std::span<ClaimRecord* const> claims, Bytes& output) const;
+  void append_batch(std::span<HoldRecord* const> records, Bytes& output) const;
 
  private:
   struct ClaimTemplate {
@@ -44,6 +48,17 @@ class RequestEncoder {
     return (std::uint64_t{key_index * 0x9E3779B9U} * key_size_count_) >> 32U;
   }
 
+  // Appends the key as an argument of a command, or as an element of a JSON array with its comma.
+  void append_batch_key(KeyId key, Bytes& output) const;
+  // Appends a request up to its first key, and returns the index at which its body starts.
+  std::size_t begin_http_batch(SaleIndex sale, std::string_view action, Bytes& output) const;
+
+  bool is_resp_;
+  // Whether a batch of claims lists their quantities.
+  bool has_quantities_;
+  std::string headers_;
+  std::vector<ClaimTemplate> batch_keys_;  // By key size.
+  std::vector<Bytes> batch_quantities_;    // By quantity - 1.
   std::vector<HistorySale> sales_;
   std::vector<std::string> keys_;  // By key size.
   std::size_t max_quantity_;

@@ -124,13 +124,14 @@ void read_retry(const TomlReader& table, RetryOptions& retry) {
 
 void read_generator(const TomlReader& table, GeneratorOptions& generator) {
   table.check_keys({"protocol", "threads", "connections_per_gateway", "flush_interval_ms",
-                    "poll_interval_ms", "max_lag_ms", "nice"});
+                    "poll_interval_ms", "max_lag_ms", "nice", "batch_size"});
   if (table.has_key("protocol")) {
     generator.protocol =
         static_cast<ClientProtocol>(read_choice(table, "protocol", {"resp", "http"}));
   }
   read_integer(table, "threads", 0, 64, generator.thread_count);
   read_integer(table, "connections_per_gateway", 1, 10'000, generator.connections_per_gateway);
+  read_integer(table, "batch_size", 0, 1000, generator.batch_size);
   read_milliseconds(table, "flush_interval_ms", 0, 100, generator.flush_interval);
   read_milliseconds(table, "poll_interval_ms", 0, 10, generator.poll_interval);
   read_milliseconds(table, "max_lag_ms", 0, 60'000, generator.max_lag);

@@ -73,6 +73,8 @@ struct GeneratorOptions {
   // 0 derives the count from the rate.
   std::uint32_t thread_count = 0;
   std::uint32_t connections_per_gateway = 1;
+  // The most keys in one batch request; 0 sends single requests.
+  std::uint32_t batch_size = 0;
   Duration flush_interval = 2ms;
   Duration poll_interval = 250us;
   Duration max_lag = 5ms;
