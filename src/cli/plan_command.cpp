@@ -45,6 +45,8 @@ void pin_roles_to_existing_hosts(const ClusterConfig& cluster, PlanOptions& opti
   for (const NodeConfig& node : cluster.nodes) {
     entries_by_role[node.id.role].insert(node.host + (node.zone.empty() ? "" : "@") + node.zone);
   }
+  // The first combiners of a cluster go to the hosts of its gateways.
+  entries_by_role.try_emplace(Role::kCombiner, entries_by_role.at(Role::kGateway));
   for (const auto& [role, entries] : entries_by_role) {
     options.pinned_hosts.try_emplace(role, entries.begin(), entries.end());
   }
@@ -59,7 +61,7 @@ void print_plan(const ClusterConfig& cluster, double peak_rate,
   const Shape shape = get_shape(cluster);
   fmt::print("Wrote {}\n", (directory / kConfigFileName).string());
   fmt::print("Gateways: {}, combiners: {}, shards: {}, nodes: {}, hosts: {}, routing: {}\n",
-             shape.gateway_count, fmt::join(shape.combiner_counts, "+"), shape.shard_count,
+             shape.gateway_count, fmt::join(get_combiner_option(shape), "+"), shape.shard_count,
              cluster.nodes.size(), hosts.size(), format_routing(cluster.routing));
   if (peak_rate > 0) {
     fmt::print("\nPredicted messages/s of the busiest node at {:.0f} attempts/s (limit {}):\n",
@@ -114,9 +116,9 @@ void print_changes(const ClusterConfig& cluster, const ClusterConfig& previous) 
   levels.push_back(list_nodes(cluster, Role::kRoot));
   for (const std::vector<NodeId>& level : levels) {
     for (const NodeId id : level) {
-      if (!is_new(id) &&
-          ((has_new_shard && id.role != Role::kGateway) ||
-           get_node_config(cluster, id).parents != get_node_config(previous, id).parents)) {
+      const NodeConfig& node = get_node_config(cluster, id);
+      if (!is_new(id) && ((has_new_shard && depends_on_shard_count(node)) ||
+                          node.parents != get_node_config(previous, id).parents)) {
         restarted_nodes.push_back(format_node_id(id));
       }
     }

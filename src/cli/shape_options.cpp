@@ -28,7 +28,7 @@ void add_shape_options(Command& command, ShapeOptions& options) {
   command.add_option("--shards", options.shard_count, "The number of shards; derived by default")
       .set_range(1, kMaxShardCount);
   command.add_option("--combiners", options.combiner_counts,
-                     "Combiners per level, lowest first, such as 100,13; derived by default");
+                     "Combiners per level, lowest first, such as 100,13, or 0; derived by default");
   command.add_option("--routing", options.routing, "tree (default) or pyramid");
   command
       .add_option("--parents", options.parent_count,

@@ -20,12 +20,13 @@ target = "shard_leader"
 
 
 @pytest.mark.parametrize("has_holds", [False, True], ids=["failed_shard", "holds_over_tls"])
-@pytest.mark.parametrize("protocol", ["resp", "http"])
-def test_batched_history_passes_check(tmp_path, protocol, has_holds):
+@pytest.mark.parametrize(("protocol", "combiner_count"), [("resp", 2), ("http", 0)])
+def test_batched_history_passes_check(tmp_path, protocol, combiner_count, has_holds):
     scenario_path, report_path = tmp_path / "scenario.toml", tmp_path / "report.json"
     scenario_path.write_text(SCENARIO + ("" if has_holds else FAULT))
     settings = [f"generator.protocol={protocol}", "generator.batch_size=16", "cluster.shards=2",
-                "generator.flush_interval_ms=50", *(HOLD_SETTINGS if has_holds else [])]
+                f"cluster.combiners={combiner_count}", "generator.flush_interval_ms=50",
+                *(HOLD_SETTINGS if has_holds else [])]
     run_tallytree("bench", scenario_path, "--json", report_path,
                   *(argument for setting in settings for argument in ("--set", setting)),
                   env={**os.environ, "TMPDIR": str(tmp_path)})

@@ -48,6 +48,26 @@ def test_gateways_combiners_and_shards_are_added_during_a_sale(plan_cluster):
                    "the new shard stores keys of the new sale")
 
 
+def test_cluster_without_combiners_gets_a_shard_and_then_combiners(plan_cluster):
+    cluster = plan_cluster("--combiners", 0, gateways=2, shards=1)
+    cluster.start_cluster()
+    for options in (("--shards", 2), ("--combiners", 2)):
+        assert not cluster.list_nodes("combiner")
+        with ClaimLoad(cluster):
+            new_nodes, restarted_nodes = parse_plan_steps(
+                cluster.run_plan("--extend", *options).stdout)
+            assert restarted_nodes[:2] == ["gateway-0", "gateway-1"]
+            cluster.send_signal(signal.SIGHUP)
+            cluster.start_nodes(*new_nodes)
+            cluster.run_command("init")
+            for node_id in restarted_nodes:
+                cluster.restart_node(node_id)
+            cluster.wait_until_healthy()
+        with ClaimLoad(cluster):
+            wait_until(lambda: get_node_status(cluster, "shard-1-0")["stored_key_count"] > 0,
+                       "the new shard stores keys of the new sale")
+
+
 def test_dead_replicas_move_to_a_new_host(cluster):
     new_host = generate_loopback_address()
     with ClaimLoad(cluster, retried_statuses=(503,)) as load:

@@ -19,6 +19,7 @@ struct PlanOptions {
   // 0 derives the count from peak_rate.
   std::uint32_t shard_count = 0;
   // The size of each combiner level, from the gateways' parents upwards. Derived if empty.
+  // {0} makes the gateways children of the root and the shards.
   std::vector<std::uint32_t> combiner_counts;
   Routing routing = Routing::kTree;
   TreeTuning tuning;

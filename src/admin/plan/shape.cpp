@@ -42,7 +42,12 @@ bool is_single_host(const PlanOptions& options) {
 }
 
 std::vector<std::uint32_t> derive_combiner_counts(const PlanOptions& options,
-                                                  const std::vector<std::uint32_t>& existing) {
+                                                  const Shape& existing_shape) {
+  const std::vector<std::uint32_t>& existing = existing_shape.combiner_counts;
+  if (existing_shape.gateway_count != 0 && existing.empty() &&
+      options.gateway_count <= kMaxTopLevelSize) {
+    return {};
+  }
   const std::uint32_t count_for_rate =
       divide_rounding_up(options.peak_rate, kAttemptsPerCombiner, kMinLevelSize,
                          std::clamp(options.gateway_count, kMinLevelSize, kMaxTopLevelSize));
@@ -96,7 +101,10 @@ Shape derive_shape(const PlanOptions& options, const Shape& existing) {
   }
   check_count("--shards", shape.shard_count, existing.shard_count, 1, kMaxShardCount);
   if (shape.combiner_counts.empty()) {
-    shape.combiner_counts = derive_combiner_counts(options, existing.combiner_counts);
+    shape.combiner_counts = derive_combiner_counts(options, existing);
+  } else if (shape.combiner_counts == get_combiner_option({})) {
+    shape.combiner_counts.clear();
+    check_count("--gateways with --combiners 0", shape.gateway_count, 0, 1, kMaxTopLevelSize);
   }
   const std::size_t level_count = shape.combiner_counts.size();
   const bool is_extension = !existing.combiner_counts.empty();
@@ -113,6 +121,10 @@ Shape derive_shape(const PlanOptions& options, const Shape& existing) {
                 is_extension ? existing.combiner_counts[level] : 0, kMinLevelSize, kMaxLevelSize);
   }
   return shape;
+}
+
+std::vector<std::uint32_t> get_combiner_option(const Shape& shape) {
+  return shape.combiner_counts.empty() ? std::vector<std::uint32_t>{0} : shape.combiner_counts;
 }
 
 Levels list_levels(const ClusterConfig& cluster) {

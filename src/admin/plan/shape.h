@@ -16,7 +16,7 @@ using Levels = std::vector<std::vector<NodeId>>;
 
 struct Shape {
   std::uint32_t gateway_count = 0;
-  // From the gateways' parents upwards.
+  // From the gateways' parents upwards. Empty if the cluster has no combiners.
   std::vector<std::uint32_t> combiner_counts;
   std::uint32_t shard_count = 0;
 };
@@ -24,6 +24,8 @@ struct Shape {
 // Applies the explicit counts of `options` and derives the others. A derived count is at least the
 // count in `existing`. Throws ConfigError if a count is out of range or smaller than in `existing`.
 [[nodiscard]] Shape derive_shape(const PlanOptions& options, const Shape& existing = {});
+// Returns the PlanOptions::combiner_counts that select the combiners of `shape`.
+[[nodiscard]] std::vector<std::uint32_t> get_combiner_option(const Shape& shape);
 [[nodiscard]] Levels list_levels(const ClusterConfig& cluster);
 [[nodiscard]] Shape get_shape(const ClusterConfig& cluster);
 

@@ -5,7 +5,6 @@ namespace tallytree::net {
 bool is_dial_allowed(NodeId dialer, NodeId listener) {
   switch (dialer.role) {
     case Role::kGateway:
-      return listener.role == Role::kCombiner;
     case Role::kCombiner:
       return listener.role != Role::kGateway;
     case Role::kShard:

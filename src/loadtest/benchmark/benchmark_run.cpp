@@ -9,6 +9,7 @@
 #include <list>
 #include <set>
 
+#include "admin/plan/shape.h"
 #include "loadtest/benchmark/fault_injector.h"
 #include "loadtest/benchmark/process_files.h"
 #include "loadtest/benchmark/temporary_cluster.h"
@@ -99,8 +100,8 @@ LoadResult run_load_with_faults(const Scenario& scenario, LocalCluster& cluster,
   return result;
 }
 
-// Each combiner counts from its first sample after the start of the period. The claims that the
-// gateways received are therefore averaged over those times.
+// Each parent of the gateways counts from its first sample after the start of the period. The
+// claims that the gateways received are therefore averaged over those times.
 double compute_late_tree_percent(const LoadResult& load, const ClusterConfig& cluster,
                                  const NodeMonitor& monitor) {
   const RunTime alarm_at = find_last_alarm_time(load.history);
@@ -108,15 +109,11 @@ double compute_late_tree_percent(const LoadResult& load, const ClusterConfig& cl
     return std::nan("");
   }
   const TimePoint start = load.clock.get_time_point(alarm_at + kAlarmSettleTime);
-  std::set<NodeId> combiners;
-  for (const NodeId gateway : list_nodes(cluster, Role::kGateway)) {
-    combiners.insert(get_node_config(cluster, gateway).parents.begin(),
-                     get_node_config(cluster, gateway).parents.end());
-  }
+  const Levels levels = list_levels(cluster);
   std::uint64_t tree_count = 0;
   std::vector<RunTime> sample_times;
-  for (const NodeId combiner : combiners) {
-    std::vector<ClaimCountSample> samples = monitor.get_claim_counts(combiner);
+  for (const NodeId parent : levels.size() > 1 ? levels[1] : list_nodes(cluster, Role::kShard)) {
+    std::vector<ClaimCountSample> samples = monitor.get_claim_counts(parent);
     std::erase_if(samples, [start](const ClaimCountSample& sample) { return sample.time < start; });
     if (!samples.empty() && samples.back().claim_count >= samples.front().claim_count) {
       tree_count += samples.back().claim_count - samples.front().claim_count;

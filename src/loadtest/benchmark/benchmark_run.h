@@ -27,7 +27,7 @@ struct BenchmarkResult {
   CheckResult check;
   std::vector<RoleUsage> roles;
   std::uint64_t election_count = 0;
-  // Of the claims sent from 1 s after the alarm, the percentage that reached a combiner. NaN if
+  // Of the claims sent from 1 s after the alarm, the percentage that left its gateway. NaN if
   // there were none.
   double late_tree_percent = 0;
   double steal_percent = 0;

@@ -38,7 +38,10 @@ NodeId select_node(const LocalCluster& cluster, const std::string& target) {
   if (target == "gateway") {
     return gateway.id;
   }
-  return target == "combiner" ? gateway.parents.at(0) : select_replica(cluster, target);
+  if (target == "combiner" && gateway.parents.empty()) {
+    throw std::runtime_error("cannot inject the fault: the cluster has no combiner");
+  }
+  return target == "combiner" ? gateway.parents.front() : select_replica(cluster, target);
 }
 
 std::vector<NodeId> select_nodes(const LocalCluster& cluster, const ScheduledFault& fault) {

@@ -103,19 +103,20 @@ void NodeMonitor::sample_status(std::span<const NodeId> nodes, Duration timeout)
 }
 
 void NodeMonitor::record_progress(const NodeReport& report) {
-  if (report.id.role == Role::kCombiner) {
+  if (report.id.role == Role::kCombiner || report.id.role == Role::kShard) {
     claim_counts_[report.id].push_back(
         {report.received_at, report.fields.at("claims_received").to_number<std::uint64_t>()});
-  } else if (is_replica(report.id)) {
+  }
+  if (is_replica(report.id)) {
     const auto terms =
         terms_.try_emplace({report.id.role, report.id.shard, 0}, report.term, report.term).first;
     raise_maximum(terms->second.second, report.term);
   }
 }
 
-std::vector<ClaimCountSample> NodeMonitor::get_claim_counts(NodeId combiner) const {
+std::vector<ClaimCountSample> NodeMonitor::get_claim_counts(NodeId id) const {
   const std::lock_guard lock(mutex_);
-  const auto samples = claim_counts_.find(combiner);
+  const auto samples = claim_counts_.find(id);
   return samples == claim_counts_.end() ? std::vector<ClaimCountSample>() : samples->second;
 }
 

@@ -43,8 +43,8 @@ class NodeMonitor {
   // Records the peaks that `nodes` track themselves and would lose in a restart.
   void sample_peaks(std::span<const NodeId> nodes);
   [[nodiscard]] std::vector<RoleUsage> get_usage() const;
-  // Returns the samples of a combiner, in order of time.
-  [[nodiscard]] std::vector<ClaimCountSample> get_claim_counts(NodeId combiner) const;
+  // Returns the samples of a combiner or shard replica, in order of time.
+  [[nodiscard]] std::vector<ClaimCountSample> get_claim_counts(NodeId id) const;
   // Returns the number of terms that the Raft groups have begun since their first sample.
   [[nodiscard]] std::uint64_t count_elections() const;
 

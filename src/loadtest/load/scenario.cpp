@@ -58,7 +58,7 @@ void read_cluster(const TomlReader& table, Scenario& scenario) {
   read_integer(table, "shards", 0, kMaxShardCount, plan.shard_count);
   read_integer(table, "parents", 0, 16, plan.parent_count);
   if (table.has_key("combiners") || table.has_key("upper_combiners")) {
-    plan.combiner_counts = {static_cast<std::uint32_t>(table.get_integer("combiners", 1, 1000))};
+    plan.combiner_counts = {static_cast<std::uint32_t>(table.get_integer("combiners", 0, 1000))};
   }
   if (table.has_key("upper_combiners")) {
     plan.combiner_counts.push_back(

@@ -41,6 +41,10 @@ std::uint8_t count_shards(const ClusterConfig& cluster) {
   return static_cast<std::uint8_t>(list_nodes(cluster, Role::kShard).size() / kReplicaCount);
 }
 
+bool depends_on_shard_count(const NodeConfig& node) {
+  return node.id.role != Role::kGateway || node.parents.empty();
+}
+
 std::vector<NodeId> list_nodes(const ClusterConfig& cluster, std::optional<Role> role) {
   std::vector<NodeId> ids;
   for (const NodeConfig& node : cluster.nodes) {

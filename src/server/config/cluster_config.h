@@ -69,6 +69,9 @@ struct NamedPort {
 // Returns the ports that apply to the role of `node`.
 [[nodiscard]] std::vector<NamedPort> list_ports(const NodeConfig& node);
 [[nodiscard]] std::uint8_t count_shards(const ClusterConfig& cluster);
+// Returns whether `node` must restart to use a new shard. A gateway below combiners need not: it
+// learns each sale's shard count from the root.
+[[nodiscard]] bool depends_on_shard_count(const NodeConfig& node);
 // Returns the ids of the nodes with `role`, or of all nodes.
 [[nodiscard]] std::vector<NodeId> list_nodes(const ClusterConfig& cluster,
                                              std::optional<Role> role = {});

@@ -82,9 +82,6 @@ NodeConfig read_node(const TomlReader& table) {
   for (const std::string& parent : table.get_strings("parents")) {
     node.parents.push_back(read_node_id(table, "parents", parent));
   }
-  if (role == Role::kGateway && node.parents.empty()) {
-    table.throw_error("parents", fmt::format("'parents' of {} must list a combiner", id));
-  }
   return node;
 }
 
@@ -130,6 +127,13 @@ void check_groups(const TomlReader& document, const ParsedNodes& nodes) {
 }
 
 void check_parents(const ParsedNodes& nodes, const ParsedNode& node) {
+  if (node.config.id.role == Role::kGateway && node.config.parents.empty() &&
+      std::ranges::any_of(nodes,
+                          [](const auto& other) { return other.first.role == Role::kCombiner; })) {
+    node.table.throw_error(
+        "parents", fmt::format("'parents' of {} must list a combiner, since the cluster has some",
+                               format_node_id(node.config.id)));
+  }
   std::set<NodeId> seen_parents;
   for (const NodeId parent : node.config.parents) {
     if (parent.role != Role::kCombiner || !nodes.contains(parent)) {

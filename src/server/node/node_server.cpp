@@ -61,10 +61,17 @@ net::TransportConfig create_transport_config(const ClusterConfig& cluster, const
           node.host};
 }
 
-ClientLimits create_client_limits(Role role, bool has_tls) {
-  const net::ResourceLimits process_limits = net::read_resource_limits();
-  return role == Role::kGateway ? create_gateway_limits(process_limits, has_tls)
-                                : create_operator_limits(process_limits);
+ClientLimits create_client_limits(const TreeConfig& tree, bool has_tls) {
+  net::ResourceLimits process_limits = net::read_resource_limits();
+  if (tree.id.role != Role::kGateway) {
+    return create_operator_limits(process_limits);
+  }
+  if (tree.parents.empty()) {
+    // Its connections to all replicas can exceed the reserve of create_gateway_limits.
+    process_limits.descriptor_count -=
+        std::min(list_dialed_peers(tree).size(), process_limits.descriptor_count / 2);
+  }
+  return create_gateway_limits(process_limits, has_tls);
 }
 
 http::Response create_json_response(int status, std::string body) {
@@ -88,7 +95,7 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
       transport_(loop, create_transport_config(cluster, node_config_, tree_config_),
                  certificates_.peer),
       started_at_(transport_.get_wall_time()),
-      clients_(loop, create_client_limits(options.id.role, certificates_.client.has_value())),
+      clients_(loop, create_client_limits(tree_config_, certificates_.client.has_value())),
       http_server_(clients_, tokens_),
       drain_timer_(loop, [] {}) {
   if (options.id.role == Role::kGateway) {

@@ -10,8 +10,7 @@ RestartSettings get_restart_settings(const ClusterConfig& cluster, NodeId id) {
   for (const NodeId parent : node.parents) {
     parents += format_node_id(parent) + " ";
   }
-  // A gateway learns each sale's shard count from the root.
-  const int shard_count = id.role == Role::kGateway ? 0 : count_shards(cluster);
+  const int shard_count = depends_on_shard_count(node) ? count_shards(cluster) : 0;
   return {{"listen", node.listen},
           {"http_port", fmt::to_string(node.http_port)},
           {"peer_port", fmt::to_string(node.peer_port)},

@@ -72,6 +72,28 @@ TEST(ShapeTest, CountsTheHostsOfPinnedRoles) {
   EXPECT_THAT(derive_with_pinned_hosts(1).combiner_counts, ElementsAre(16));
 }
 
+TEST(ShapeTest, LimitsTheGatewaysWithoutCombiners) {
+  EXPECT_THAT(derive_shape({.gateway_count = 50, .combiner_counts = {0}}).combiner_counts,
+              IsEmpty());
+  EXPECT_THROW(std::ignore = derive_shape({.gateway_count = 51, .combiner_counts = {0}}),
+               ConfigError);
+  EXPECT_THROW(std::ignore = derive_shape({.combiner_counts = {2, 0}}), ConfigError);
+  EXPECT_THROW(
+      std::ignore = derive_shape({.combiner_counts = {0}}, derive_shape({.combiner_counts = {2}})),
+      ConfigError);
+}
+
+TEST(PlannerTest, ExtensionAddsCombinersOnlyForTheMessageLimit) {
+  ClusterConfig cluster = create_plan({.combiner_counts = {0}});
+  extend_plan(cluster, {.gateway_count = 50});
+  EXPECT_THAT(list_nodes(cluster, Role::kCombiner), IsEmpty());
+  for (const RatePrediction& prediction : predict_message_rates(cluster, 1e7)) {
+    EXPECT_LT(prediction.message_rate, kMessageLimit) << prediction.role_name;
+  }
+  extend_plan(cluster, {.gateway_count = 60});
+  EXPECT_THAT(count_gateway_parents(cluster, 0), AllOf(SizeIs(3), Each(Pair(testing::_, 20))));
+}
+
 TEST(PlannerTest, PrefersAPrimaryOnTheHostOfTheGateway) {
   for (const int host_count : {4, 40, 56}) {
     const ClusterConfig cluster =
