@@ -105,6 +105,8 @@ void add_load_command(Command& program) {
                      "This generator's index, from 0");
   command.add_option("--host", options->setup.host,
                      "Use this host's gateways; by default every generator-count-th gateway");
+  command.add_flag("--all-gateways", options->setup.uses_all_gateways,
+                   "Use every gateway, as the clients of a compact cluster do");
   command
       .add_option("--start-at", options->start_seconds,
                   "The start in seconds since the Unix epoch, equal for all generators of a run")

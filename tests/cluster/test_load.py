@@ -97,14 +97,15 @@ def test_check_detects_seat_outside_history(shared_cluster, scenario_path, tmp_p
     assert [text.split(":")[0] for text in report["check"]["examples"]] == ["unclaimed_seat"]
 
 
-def test_check_merges_histories_of_two_generators(shared_cluster, scenario_path, tmp_path):
+@pytest.mark.parametrize("options", [[], ["--all-gateways"]])
+def test_check_merges_histories_of_two_generators(shared_cluster, scenario_path, tmp_path, options):
     paths = [tmp_path / f"history-{index}" for index in range(2)]
     start_time = time.time() + 5
 
     def run_generator(index):
         shared_cluster.run_command("load", scenario_path, "--generator-count", 2,
                                    "--generator-index", index, "--start-at", start_time,
-                                   "--history", paths[index])
+                                   "--history", paths[index], *options)
 
     with ThreadPoolExecutor() as executor:
         list(executor.map(run_generator, range(2)))
@@ -113,6 +114,8 @@ def test_check_merges_histories_of_two_generators(shared_cluster, scenario_path,
     exit_code, report = check_histories(shared_cluster, tmp_path, *paths,
                                         "--clock-uncertainty-ms", 1)
     assert (exit_code, report["check"]["is_history_complete"]) == (0, True)
+    assert report["offered_rate"] == pytest.approx(2100, rel=0.2)
+    assert report["alarm_delay"]["count"] == (18 if options else 9)
     exit_code, report = check_histories(shared_cluster, tmp_path, paths[1])
     assert (exit_code, report["check"]["is_history_complete"]) == (0, False)
 

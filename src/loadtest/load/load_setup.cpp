@@ -29,8 +29,12 @@ std::vector<GatewayTarget> select_gateways(const ClusterConfig& cluster, double 
   std::shared_ptr<const net::TlsConfig> tls;
   for (std::size_t index = 0; index < ids.size(); ++index) {
     const NodeConfig& node = get_node_config(cluster, ids[index]);
-    if (options.host.empty() ? index % options.generator_count != options.generator_index
-                             : node.host != options.host) {
+    const bool is_selected = options.host.empty()
+                                 ? index % options.generator_count == options.generator_index
+                                 : node.host == options.host;
+    if (options.uses_all_gateways) {
+      shares[index] /= options.generator_count;
+    } else if (!is_selected) {
       continue;
     }
     const HttpEndpoint endpoint = get_http_endpoint(cluster, node);
@@ -84,6 +88,9 @@ LoadPlan prepare_load(const ClusterClient& client, const std::string& token,
   }
   if (options.generator_count > 1 && !options.start_time) {
     throw ConfigError("--generator-count above 1 requires --start-at");
+  }
+  if (options.uses_all_gateways && !options.host.empty()) {
+    throw ConfigError("--all-gateways cannot be combined with --host");
   }
   if (!options.sale.empty() && scenario.sales.count != 1) {
     throw ConfigError(fmt::format("--sale requires sales.count = 1, got {}", scenario.sales.count));

@@ -14,6 +14,8 @@ struct LoadSetupOptions {
   // Selects the gateways of one host; by default those whose index modulo generator_count is
   // generator_index.
   std::string host;
+  // Each generator sends an equal part of every gateway's requests.
+  bool uses_all_gateways = false;
   std::uint32_t generator_index = 0;
   std::uint32_t generator_count = 1;
   // Determines the run id. Required if generator_count > 1.
