@@ -21,7 +21,29 @@ either: a lookup needs the root, and a shard cannot learn of a pause without it.
 
 Old log entries keep their own rules (`format2::ExpireClaims`, `format2::ControlCommand`). Otherwise a replay would accept a pause that was refused.
 
-## Measurements
+## Counting in retrospect
+
+The first version counted time until it noticed an outage, and 250 ms of a stopped leader. Every detection delay was thus taken from the
+customer, and a hold that ended within that delay expired during the outage.
+
+| Option | Result |
+|-|-|
+| Give back a fixed time for each noticed outage | Not built: it is too late for a hold that has expired, and flapping defers expiry forever |
+| Count only between two pieces of evidence, from the idle heartbeats | Not built: expiry is 0.5 s per level late, and a term of 0.5 s can count nothing |
+| The same, with heartbeats every 50 ms along one path to a gateway, and a ReadIndex and a Barrier every 50 ms, while timers run | Chosen |
+
+The time outside the outage that a hold of 6 s got, in `cluster_simulation --mode mixed` (the least of seeds 1 to 3,000 before; the most of 1 to 5,000 now):
+
+| Stopped | Least before | Most now; none is below 6 s |
+|-|-|-|
+| All gateways | 4.52 s | 6.18 s |
+| All combiners | 5.03 s | 6.32 s |
+| The shard | 5.75 s | 6.70 s |
+| The root | 5.81 s | 6.42 s |
+| All gateways, for 0.3 s in every 0.8 s or more | 4.80 s | 6.56 s |
+| The shard, likewise | 4.99 s | 9.97 s |
+
+## Paced expiry
 
 `tests/cluster/measure_mass_expiry.py`: 30 million holds on 2 shards, with a `waitlist_capacity` of 18 million. One run each on a busy
 32-core virtual machine, so these are indications.

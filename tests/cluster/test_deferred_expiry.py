@@ -1,6 +1,7 @@
 """A hold or an offer expires only after hold_seconds in which its customer could act."""
 
 import time
+from datetime import datetime
 
 import pytest
 
@@ -32,6 +33,21 @@ def test_outage_defers_holds_and_offers(cluster, role):
     assert change_hold(cluster, sale, "offered", "confirm",
                        expires_at=offer["expires_at"]).body["status"] == "confirmed"
     assert wait_for_status(cluster, sale, "waiting", "offered")["seats"] == [1]
+
+
+@pytest.mark.parametrize("role", ["gateway", "shard", "root"])
+def test_hold_gets_its_whole_time_despite_stopped_processes(cluster, role):
+    sale = cluster.create_sale(1, hold_seconds=2, waitlist_capacity=0)
+    cluster.claim_seat(sale, "holder")
+    start_time = time.time()
+    time.sleep(1)
+    with cluster.pause_nodes(*cluster.list_nodes(role)):
+        stop_time = time.time()
+        time.sleep(3)
+        resume_time = time.time()
+    state = wait_for_status(cluster, sale, "holder", "expired")
+    expiry_time = datetime.fromisoformat(state["returned_at"]).timestamp()
+    assert (stop_time - start_time) + (expiry_time - resume_time) >= 2
 
 
 def test_offer_does_not_expire_before_its_event(cluster):

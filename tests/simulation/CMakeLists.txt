@@ -17,7 +17,8 @@ set(required_events
     filter.closed filter.sold_out read.with_gaps read.with_unconfirmed
     claim.waitlisted claim.released claim.expired hold.confirmed hold.hold_mismatch entry.offered
     entry.confirmed entry.expired entry.released entry.voided
-    outage.pause outage.gateways outage.shard outage.root outage.other_shard outage.flapping)
+    outage.pause outage.gateways outage.shard outage.root outage.other_shard outage.flapping
+    outage.combiners outage.followers outage.flapping_gateways)
 if(NOT TALLYTREE_SANITIZERS)
   add_test(NAME simulation.seeds
            COMMAND cluster_simulation --count 5000 --jobs 4 --require ${required_events})

@@ -57,14 +57,20 @@ class FinalAudit {
   // In hold_outages.cpp.
   // Returns the first key of `sale` that belongs to `shard` and is not claimed yet, and claims it.
   std::string claim_on_shard(const SaleRecord& sale, std::uint8_t shard);
-  [[nodiscard]] HoldStatus look_up_status(const std::string& sale, const std::string& key);
-  // May replace `key`, which is of shard 0. Returns whether its hold or offer must have time left.
-  bool run_outage(const SaleRecord& sale, std::string& key);
+  [[nodiscard]] ClaimState look_up_claim(const std::string& sale, const std::string& key);
+  // Returns a key of shard 0 whose offer gets no event if shard 1 stops now.
+  std::string prepare_unannounced_offer(const SaleRecord& sale, const std::string& first_key);
+  void run_outage(const SaleRecord& sale, std::string_view outage);
+  // Kills or pauses `hosts` for `duration`.
+  void stop_hosts(const std::vector<NodeHost*>& hosts, Duration duration);
+  void wait_for_outage(Duration duration);
 
   Context& context_;
   Cluster& cluster_;
   // No expiry is deferred after this time.
   TrueTime start_time_{};
+  // The start and end of each outage of check_deferred_expiry.
+  std::vector<std::pair<TrueTime, TrueTime>> outages_;
 };
 
 }  // namespace tallytree::simulation

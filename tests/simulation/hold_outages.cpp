@@ -1,32 +1,60 @@
 // The part of FinalAudit that checks deferred expiry. Random faults are too short for that.
 #include "simulation/final_audit.h"
+#include "simulation/node_clock.h"
 
 namespace tallytree::simulation {
 namespace {
 
 constexpr std::uint32_t kHoldSeconds = 6;
-// The hold's age at the outage. It exceeds the tolerance, so a restarted timer fails the check.
-constexpr Duration kElapsedDuration = 3s;
+// The hold's ages at the outage. The first exceeds kMaxRecoveryDuration, so a restarted timer fails
+// the check. With the second, the hold would end before any timeout has noticed the outage.
+constexpr auto kElapsedDurations = std::to_array<Duration>({3s, kHoldSeconds * 1s - 100ms});
 constexpr Duration kOutageDuration = 8s;
 // Covers an election, the reconnections after an outage, and the heartbeats of each level.
 constexpr Duration kMaxRecoveryDuration = 2s;
-constexpr auto kOutageNames = std::to_array<std::string_view>(
-    {"pause", "gateways", "shard", "root", "flapping", "other_shard"});
+constexpr auto kOutageNames =
+    std::to_array<std::string_view>({"pause", "gateways", "combiners", "shard", "followers", "root",
+                                     "flapping", "flapping_gateways", "other_shard"});
 
-// Kills or pauses `hosts` for `duration`.
-template <class Host>
-void stop_hosts(Context& context, const std::vector<Host*>& hosts, Duration duration) {
-  const bool is_kill = context.random.draw_chance(50);
+template <class Host, class Predicate>
+std::vector<NodeHost*> select_hosts(const std::vector<Host*>& hosts, Predicate is_selected) {
+  std::vector<NodeHost*> selected;
+  std::copy_if(hosts.begin(), hosts.end(), std::back_inserter(selected), is_selected);
+  return selected;
+}
+
+std::vector<NodeHost*> list_failing_hosts(const Cluster& cluster, std::string_view outage) {
+  if (outage.ends_with("gateways") || outage == "combiners") {
+    const Role role = outage == "combiners" ? Role::kCombiner : Role::kGateway;
+    return select_hosts(cluster.get_hosts(),
+                        [role](const NodeHost* host) { return host->get_id().role == role; });
+  }
+  return select_hosts(
+      cluster.get_groups()[outage == "root"          ? 0
+                           : outage == "other_shard" ? 2
+                                                     : 1],
+      [outage](const ReplicaHost* host) { return outage != "followers" || !host->is_leader(); });
+}
+
+}  // namespace
+
+void FinalAudit::stop_hosts(const std::vector<NodeHost*>& hosts, Duration duration) {
+  const bool is_kill = context_.random.draw_chance(50);
   for (NodeHost* host : hosts) {
     is_kill ? host->kill_process(1ms, duration) : host->set_paused(true);
   }
-  context.scheduler.run_for(duration);
+  if (!hosts.empty()) {
+    wait_for_outage(duration);
+  }
   for (NodeHost* host : hosts) {
     is_kill ? host->start_process() : host->set_paused(false);
   }
 }
 
-}  // namespace
+void FinalAudit::wait_for_outage(Duration duration) {
+  outages_.emplace_back(context_.get_time(), context_.get_time() + duration);
+  context_.scheduler.run_for(duration);
+}
 
 std::string FinalAudit::claim_on_shard(const SaleRecord& sale, std::uint8_t shard) {
   const SaleHistory& history = cluster_.get_checker().get_sales().at(sale.name);
@@ -41,51 +69,47 @@ std::string FinalAudit::claim_on_shard(const SaleRecord& sale, std::uint8_t shar
   }
 }
 
-HoldStatus FinalAudit::look_up_status(const std::string& sale, const std::string& key) {
-  HoldStatus status{};
-  run_operation(LookUpKey{sale, key}, [&status](const OperationResult& result) {
-    status = std::get<ClaimState>(result.value).status;
+ClaimState FinalAudit::look_up_claim(const std::string& sale, const std::string& key) {
+  ClaimState state;
+  run_operation(LookUpKey{sale, key}, [&state](const OperationResult& result) {
+    state = std::get<ClaimState>(result.value);
   });
-  return status;
+  return state;
 }
 
-bool FinalAudit::run_outage(const SaleRecord& sale, std::string& key) {
-  const std::string_view outage = kOutageNames.at(
-      context_.random.draw_index(kOutageNames.size() - (sale.shard_count == 1 ? 1 : 0)));
+void FinalAudit::run_outage(const SaleRecord& sale, std::string_view outage) {
   context_.trace_event("the outage {} starts", outage);
   context_.statistics.record_event(fmt::format("outage.{}", outage));
-  const std::vector<Cluster::Group>& groups = cluster_.get_groups();
-  const auto ignore_result = [](const OperationResult& /*result*/) {};
   if (outage == "pause") {
+    const auto ignore_result = [](const OperationResult& /*result*/) {};
     run_operation(ControlSale{sale.name, SaleAction::kPause, "auditor"}, ignore_result);
-    context_.scheduler.run_for(kOutageDuration);
+    wait_for_outage(kOutageDuration);
     run_operation(ControlSale{sale.name, SaleAction::kResume, "auditor"}, ignore_result);
-  } else if (outage == "gateways") {
-    stop_hosts(context_, cluster_.get_gateways(), kOutageDuration);
-  } else if (outage == "other_shard") {
-    // Position 1 gets the first seat, and its shard never reports that offer.
-    const std::vector<std::string> holders = {key, claim_on_shard(sale, 0)};
-    claim_on_shard(sale, 1);
-    key = claim_on_shard(sale, 0);
-    context_.scheduler.schedule_after(1ms, [this, holders, name = sale.name, ignore_result] {
-      for (const std::string& holder : holders) {
-        cluster_.get_gateways().front()->submit_operation(
-            ChangeHold{name, holder, HoldAction::kRelease}, ignore_result);
-      }
-    });
-    stop_hosts(context_, groups[2], kOutageDuration);
-  } else if (outage == "flapping") {
+  } else if (outage.starts_with("flapping")) {
     // The service between these outages adds up to three times the hold.
     for (std::uint32_t count = 0; count < 6 * kHoldSeconds; ++count) {
-      stop_hosts(context_, groups[1], 300ms);
+      stop_hosts(list_failing_hosts(cluster_, outage), 300ms);
       cluster_.wait_until_healthy();
       context_.scheduler.run_for(500ms);
     }
-    return false;
   } else {
-    stop_hosts(context_, groups[outage == "root" ? 0 : 1], kOutageDuration);
+    stop_hosts(list_failing_hosts(cluster_, outage), kOutageDuration);
   }
-  return true;
+}
+
+// Position 1 gets the first seat, and its shard never reports that offer.
+std::string FinalAudit::prepare_unannounced_offer(const SaleRecord& sale,
+                                                  const std::string& first_key) {
+  const std::vector<std::string> holders = {first_key, claim_on_shard(sale, 0)};
+  claim_on_shard(sale, 1);
+  std::string key = claim_on_shard(sale, 0);
+  context_.scheduler.schedule_after(1ms, [this, holders, name = sale.name] {
+    for (const std::string& holder : holders) {
+      cluster_.get_gateways().front()->submit_operation(
+          ChangeHold{name, holder, HoldAction::kRelease}, [](const OperationResult& /*result*/) {});
+    }
+  });
+  return key;
 }
 
 void FinalAudit::check_deferred_expiry() {
@@ -95,19 +119,33 @@ void FinalAudit::check_deferred_expiry() {
   run_operation(CreateSale{"outage", settings, "auditor"}, [&sale](const OperationResult& result) {
     sale = std::get<SaleRecord>(result.value);
   });
-  const std::string first_key = claim_on_shard(sale, 0);
-  std::string key = first_key;
-  context_.scheduler.run_for(kElapsedDuration);
-  if (run_outage(sale, key)) {
-    cluster_.wait_until_healthy();
-    context_.scheduler.run_for(500ms);
-    require(is_expirable(look_up_status(sale.name, key)), "{} expired during an outage", key);
-    // Any other key has an offer, whose timer starts after the outage.
-    const Duration elapsed = key == first_key ? kElapsedDuration : Duration{};
-    context_.scheduler.run_for(kHoldSeconds * 1s - elapsed + kMaxRecoveryDuration);
+  const std::string_view outage = kOutageNames.at(
+      context_.random.draw_index(kOutageNames.size() - (sale.shard_count == 1 ? 1 : 0)));
+  std::string key = claim_on_shard(sale, 0);
+  TrueTime hold_time = context_.get_time();
+  context_.scheduler.run_for(
+      kElapsedDurations.at(outage == "other_shard" ? 0 : context_.random.draw_index(2)));
+  if (outage == "other_shard") {
+    key = prepare_unannounced_offer(sale, key);
+    hold_time = context_.get_time();
   }
-  require(look_up_status(sale.name, key) == HoldStatus::kExpired,
-          "{} has not expired after its outages", key);
+  const Duration elapsed = context_.get_time() - hold_time;
+  run_outage(sale, outage);
+  if (!outage.starts_with("flapping")) {
+    cluster_.wait_until_healthy();
+    context_.scheduler.run_for(500ms + kHoldSeconds * 1s - elapsed + kMaxRecoveryDuration);
+  }
+  const ClaimState state = look_up_claim(sale.name, key);
+  require(state.status == HoldStatus::kExpired, "{} has not expired after its outages", key);
+  const TrueTime expiry_time = (state.returned_at.value() - kStartWallTime) * 1us;
+  Duration usable_duration = expiry_time - hold_time;
+  for (const auto& [begin, end] : outages_) {
+    usable_duration -= std::clamp(expiry_time, begin, end) - begin;
+  }
+  context_.statistics.record_maximum(fmt::format("outage.{}.extra_ms", outage),
+                                     std::max(usable_duration - kHoldSeconds * 1s, 0ns) / 1ms);
+  require(usable_duration >= kHoldSeconds * 1s, "{} expired after {} outside the outage {}", key,
+          usable_duration, outage);
 }
 
 }  // namespace tallytree::simulation

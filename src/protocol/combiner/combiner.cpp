@@ -57,7 +57,7 @@ TimePoint Combiner::flush(TimePoint now) {
   }
   uplink_.record_watermark(downlink_.get_watermark());
   downlink_.record_watermark(uplink_.get_watermark());
-  uplink_.set_reaches_gateway(downlink_.reaches_gateway(now));
+  uplink_.set_gateway_time(downlink_.get_gateway_time());
   uplink_.set_grants_subscribed(downlink_.has_grant_subscribers());
   const TimePoint uplink_deadline = uplink_.flush(now, &downlink_.get_demands());
   const SaleDirectory& directory = uplink_.get_directory();
@@ -69,7 +69,8 @@ TimePoint Combiner::flush(TimePoint now) {
       .directory = directory.is_synchronized() ? &directory : nullptr,
       .message_rate = kMessageBudget - uplink_.get_message_rate(),
       .quotas = quotas_,
-      .grants = &uplink_.get_grants()};
+      .grants = &uplink_.get_grants(),
+      .needs_heartbeats = uplink_.needs_heartbeats()};
   return std::min({uplink_deadline, downlink_.flush(offer, now), filter_chunks_.flush(now)});
 }
 

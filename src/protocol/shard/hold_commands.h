@@ -39,6 +39,8 @@ struct ExpireClaims {};
 struct AdvanceTimers {
   // Since the previous AdvanceTimers; see TimerScheduler.
   std::int64_t service_time_us = 0;
+  // Extends the timers that start, because a later command may add this much of the past.
+  std::int64_t pending_time_us = 0;
   // That of the sale's record.
   SeatCount offered_position = 0;
   // Bounds the timers that start, and the indexes that expire apart from those of the last key.

@@ -60,9 +60,10 @@ void HoldLedger::apply(const AdvanceTimers& command, WallTime time) {
 }
 
 void HoldLedger::start_timers(const AdvanceTimers& command) {
-  const auto start_timer = [this](IndexRange range) {
-    timers_.running.push_range(
-        timers_.service_time_us + std::chrono::seconds(data_.hold_seconds) / 1us, range);
+  const auto start_timer = [this, &command](IndexRange range) {
+    timers_.running.push_range(timers_.service_time_us + command.pending_time_us +
+                                   std::chrono::seconds(data_.hold_seconds) / 1us,
+                               range);
   };
   for (SeatCount count = 0; count < command.max_count && !data_.new_ranges.is_empty(); ++count) {
     const IndexRange range = data_.new_ranges.pop_item().range;

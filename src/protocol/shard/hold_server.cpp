@@ -164,13 +164,16 @@ bool HoldServer::handle_assignments(const SaleServer& sale, const AssignmentRun&
   return true;
 }
 
-TimePoint HoldServer::flush(bool is_reachable) {
-  // Without the root, a customer cannot look up an offer, and this leader cannot learn of a pause.
-  timers_.advance_clock(is_reachable && root_.is_established(), context_.now);
+TimePoint HoldServer::flush() {
+  const TimePoint now = context_.now;
+  prober_.record_answers(now);
+  clock_.record_gateway(context_.combiners.get_gateway_time(), now);
+  clock_.advance_time(now);
   for (; !changed_sales_.empty(); changed_sales_.erase(changed_sales_.begin())) {
     update_sale(*changed_sales_.begin());
   }
-  return propose_batch();
+  const TimePoint probe_time = has_running_timers() ? prober_.send_probe(now) : kNever;
+  return std::min(probe_time, propose_batch());
 }
 
 void HoldServer::update_sale(SaleId sale_id) {
@@ -261,14 +264,12 @@ void HoldServer::report_streams(SaleId sale_id, const HoldLedger& holds, Progres
 }
 
 TimePoint HoldServer::propose_batch() {
-  if (unapplied_count_ > 0) {
+  if (unapplied_count_ > 0 || (queued_assignments_.empty() && !timers_.has_due_sale())) {
     return kNever;
   }
   const TimePoint now = context_.now;
-  const TimePoint due_time =
-      std::max(next_batch_time_, queued_assignments_.empty() ? timers_.get_deadline() : now);
-  if (now < due_time) {
-    return due_time;
+  if (now < next_batch_time_) {
+    return next_batch_time_;
   }
   for (std::size_t count = 0; count < kBatchIndexCount && !queued_assignments_.empty();
        queued_assignments_.pop_front()) {
@@ -282,6 +283,7 @@ TimePoint HoldServer::propose_batch() {
     if (find_holds(sale_id) != nullptr) {
       append_command(
           sale_id, AdvanceTimers{std::chrono::ceil<std::chrono::microseconds>(service_time).count(),
+                                 clock_.get_pending_time() / 1us,
                                  sales_.find_used_sale(sale_id)->get_record().offered_position,
                                  static_cast<SeatCount>(kBatchIndexCount / due_sales.size())});
       ++unapplied_count_;

@@ -6,6 +6,7 @@
 
 #include "protocol/shard/root_session.h"
 #include "protocol/shard/sale_table.h"
+#include "protocol/shard/service_prober.h"
 #include "protocol/shard/timer_scheduler.h"
 
 namespace tallytree {
@@ -42,8 +43,8 @@ class HoldServer {
   [[nodiscard]] std::vector<SaleServer*> handle_join_reply(const JoinReply& reply);
   // Returns false if `run` does not continue the sale's assignments.
   [[nodiscard]] bool handle_assignments(const SaleServer& sale, const AssignmentRun& run);
-  // `is_reachable` says whether both a gateway and the root reach this leader.
-  [[nodiscard]] TimePoint flush(bool is_reachable);
+  [[nodiscard]] bool has_running_timers() const { return timers_.has_running_timers(); }
+  [[nodiscard]] TimePoint flush();
 
  private:
   struct Progress {
@@ -74,7 +75,9 @@ class HoldServer {
   std::set<SaleId> changed_sales_;
   // Of the confirmations and releases that are not applied yet, in log order.
   std::deque<Origin> origins_;
-  TimerScheduler timers_;
+  ServiceClock clock_;
+  ServiceProber prober_{replica_, root_, clock_};
+  TimerScheduler timers_{clock_};
   // Counted in Progress::proposed_assignments already.
   std::deque<std::pair<SaleId, AssignSeats>> queued_assignments_;
   // The commands of the last batch that are not applied yet.

@@ -35,13 +35,13 @@ bool RootSession::defer_request(const Origin& origin, ByteView request, TimePoin
   if (deferred_requests_.size() >= kMaxDeferredRequestCount) {
     return false;
   }
-  deferred_requests_.push_back({origin, Bytes(request), now, next_barrier_number_});
-  needs_barrier_ = true;
+  deferred_requests_.push_back({origin, Bytes(request), now, request_barrier()});
   return true;
 }
 
 std::vector<RootSession::DeferredRequest> RootSession::take_confirmed_requests(
     const Barrier& barrier) {
+  confirmed_barrier_number_ = barrier.number;
   std::vector<DeferredRequest> requests;
   for (; !deferred_requests_.empty() && deferred_requests_.front().barrier_number <= barrier.number;
        deferred_requests_.pop_front()) {

@@ -42,6 +42,12 @@ class RootSession {
 
   // Returns false if too many requests are deferred.
   [[nodiscard]] bool defer_request(const Origin& origin, ByteView request, TimePoint now);
+  // Returns the number of a Barrier that is sent after this call.
+  [[nodiscard]] std::uint64_t request_barrier() {
+    needs_barrier_ = true;
+    return next_barrier_number_;
+  }
+  [[nodiscard]] std::uint64_t get_confirmed_barrier() const { return confirmed_barrier_number_; }
   // Returns the requests that were deferred before `barrier` was sent.
   [[nodiscard]] std::vector<DeferredRequest> take_confirmed_requests(const Barrier& barrier);
 
@@ -58,6 +64,7 @@ class RootSession {
   std::uint64_t join_id_ = 0;
   bool has_join_reply_ = false;
   std::uint64_t next_barrier_number_ = 1;
+  std::uint64_t confirmed_barrier_number_ = 0;
   bool needs_barrier_ = false;
   std::deque<DeferredRequest> deferred_requests_;
 };

@@ -83,7 +83,7 @@ TimePoint ShardLeader::flush() {
     sales_.expire_claims();
   }
   const TimePoint settle_deadline = settlements_.flush(has_reports);
-  const TimePoint hold_deadline = holds_.flush(is_reachable_ && is_serving());
+  const TimePoint hold_deadline = holds_.flush();
   root_.flush(state_, context_.now);
   return std::min({settle_deadline, hold_deadline, filters_.flush(),
                    context_.receipts.flush(context_.entries, context_.now),

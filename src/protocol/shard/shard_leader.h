@@ -36,8 +36,7 @@ class ShardLeader {
   // Combiners that keep to their windows exceed this limit only by replacing expired claims,
   // which would turn a long outage of the root into ever more gaps.
   void set_window(std::size_t window) { context_.max_waiting_claim_count = window + window / 4; }
-  // Holds and offers approach their expiry only while a gateway and the root reach this leader.
-  void set_reachable(bool is_reachable) { is_reachable_ = is_reachable; }
+  [[nodiscard]] bool has_running_timers() const { return holds_.has_running_timers(); }
   [[nodiscard]] RequestServer& get_request_server() { return requests_; }
   void handle_sale_change(const SaleRecord& record);
   void handle_root_messages(ByteView messages);
@@ -60,7 +59,6 @@ class ShardLeader {
   RootSession root_;
   bool is_serving_ = false;
   bool is_replaced_ = false;
-  bool is_reachable_ = false;
   SaleTable sales_;
   FilterServer filters_{context_, sales_};
   HoldServer holds_{context_, sales_, state_, root_, replica_};

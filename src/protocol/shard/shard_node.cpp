@@ -77,8 +77,6 @@ TimePoint ShardNode::flush_role(TimePoint now) {
   TimePoint deadline = kNever;
   if (leader_) {
     leader_->set_time(now);
-    leader_->set_reachable(root_.get_reachable_groups() != 0 &&
-                           get_combiners().reaches_gateway(now));
     capacity_.update(leader_->get_waiting_claim_count() > 0, now);
     leader_->set_window(capacity_.get_window());
     backlog_.set_window(capacity_.get_window(), now);
@@ -108,6 +106,7 @@ TimePoint ShardNode::flush_role(TimePoint now) {
   if (leader_ && leader_->is_serving()) {
     offer.service = {get_group_bit(quota.group), leader_->get_term()};
     offer.quotas = {&quota, 1};
+    offer.needs_heartbeats = leader_->has_running_timers();
   }
   deadline = std::min(deadline, get_combiners().flush(offer, now));
   // The next leader joins the root before it serves, and so checks for lost entries.

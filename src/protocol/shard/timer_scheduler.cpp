@@ -13,27 +13,27 @@ constexpr int kCheckpointsPerHold = 100;
 
 }  // namespace
 
-void TimerScheduler::advance_clock(bool is_available, TimePoint now) {
-  if (is_available && is_available_) {
-    // A leader flushes at every heartbeat, so it was not running during a longer interval.
-    service_time_ += std::min(now - now_, kMaxScheduleWait);
-  }
-  is_available_ = is_available;
-  now_ = now;
-}
-
 void TimerScheduler::update_sale(SaleId sale_id, const SaleTimers& timers) {
-  Sale& sale = sales_.try_emplace(sale_id, Sale{service_time_}).first->second;
+  const Duration service_time = clock_.get_service_time();
+  Sale& sale = sales_.try_emplace(sale_id, Sale{service_time}).first->second;
   due_times_.erase({sale.due_time, sale_id});
-  sale.logged_time += service_time_ - sale.pause_time.value_or(service_time_);
-  sale.pause_time = timers.is_paused ? std::optional(service_time_) : std::nullopt;
-  if (timers.is_paused || (!timers.has_unstarted_timers && !timers.remaining_time)) {
+  if (timers.is_paused) {
+    sale.pause_time = sale.pause_time.value_or(service_time);
+  } else if (const auto pause_time = std::exchange(sale.pause_time, std::nullopt)) {
+    // The pending time is a part of the pause too.
+    sale.logged_time += service_time + clock_.get_pending_time() - *pause_time;
+  }
+  running_count_ -= sale.is_running ? 1 : 0;
+  sale.is_running = !timers.is_paused && (timers.has_unstarted_timers || timers.remaining_time);
+  if (!sale.is_running) {
     return;
   }
-  // The interval doubles from the start of the term, so even a short term logs half of its time.
+  ++running_count_;
+  // A first timer starts at once. The interval between checkpoints doubles from the start of the
+  // term, so even a short term logs half of its time.
   const Duration interval =
       timers.has_unstarted_timers
-          ? kOfferEventInterval
+          ? (timers.remaining_time ? kOfferEventInterval : Duration())
           : std::clamp(sale.logged_time, kOfferEventInterval,
                        std::max(kMaxScheduleWait, timers.hold_duration / kCheckpointsPerHold));
   sale.due_time =
@@ -44,22 +44,22 @@ void TimerScheduler::update_sale(SaleId sale_id, const SaleTimers& timers) {
 void TimerScheduler::remove_sale(SaleId sale_id) {
   if (const auto entry = sales_.find(sale_id); entry != sales_.end()) {
     due_times_.erase({entry->second.due_time, sale_id});
+    running_count_ -= entry->second.is_running ? 1 : 0;
     sales_.erase(entry);
   }
 }
 
-TimePoint TimerScheduler::get_deadline() const {
-  return !is_available_ || due_times_.empty() ? kNever
-                                              : now_ + (due_times_.begin()->first - service_time_);
+bool TimerScheduler::has_due_sale() const {
+  return !due_times_.empty() && due_times_.begin()->first <= clock_.get_service_time();
 }
 
 std::vector<TimerScheduler::DueSale> TimerScheduler::take_due_sales(std::size_t max_count) {
+  const Duration service_time = clock_.get_service_time();
   std::vector<DueSale> due_sales;
-  for (; due_sales.size() < max_count && get_deadline() <= now_;
-       due_times_.erase(due_times_.begin())) {
+  for (; due_sales.size() < max_count && has_due_sale(); due_times_.erase(due_times_.begin())) {
     const SaleId sale_id = due_times_.begin()->second;
     due_sales.push_back(
-        {sale_id, service_time_ - std::exchange(sales_.at(sale_id).logged_time, service_time_)});
+        {sale_id, service_time - std::exchange(sales_.at(sale_id).logged_time, service_time)});
   }
   return due_sales;
 }

@@ -5,13 +5,14 @@
 #include <set>
 #include <vector>
 
+#include "protocol/shard/service_clock.h"
 #include "protocol/wire/sale.h"
 
 namespace tallytree {
 
-// Measures one shard leader's *service time*, in which customers can act on their holds and offers,
-// and decides when each sale logs its share in an AdvanceTimers. Only logged service time brings an
-// expiry nearer, so every other time is a deferral, whichever leader comes next.
+// Decides when each sale logs its share of the leader's service time in an AdvanceTimers. Only
+// logged service time brings an expiry nearer, so every other time is a deferral, whichever leader
+// comes next.
 class TimerScheduler {
  public:
   // A sale's timers as of its last applied AdvanceTimers.
@@ -27,28 +28,31 @@ class TimerScheduler {
     Duration service_time{};
   };
 
-  // Must be called at each flush of the leader. `is_available` says whether customers can act.
-  void advance_clock(bool is_available, TimePoint now);
+  // `clock` must outlive this object.
+  explicit TimerScheduler(const ServiceClock& clock) : clock_(clock) {}
+
   // Must be called when `timers` change, and when the sale's AdvanceTimers is applied.
   void update_sale(SaleId sale_id, const SaleTimers& timers);
   void remove_sale(SaleId sale_id);
 
-  [[nodiscard]] TimePoint get_deadline() const;
+  // Returns whether any sale waits for service time.
+  [[nodiscard]] bool has_running_timers() const { return running_count_ > 0; }
+  [[nodiscard]] bool has_due_sale() const;
   // Returns at most `max_count` sales, longest due first, each with its unlogged service time.
   [[nodiscard]] std::vector<DueSale> take_due_sales(std::size_t max_count);
 
  private:
-  // The times are values of service_time_.
+  // The times are values of the service time.
   struct Sale {
     // Excludes the sale's pauses: it advances by the length of each.
     Duration logged_time{};
     std::optional<Duration> pause_time;
     Duration due_time{};
+    bool is_running = false;
   };
 
-  Duration service_time_{};
-  TimePoint now_;
-  bool is_available_ = false;
+  const ServiceClock& clock_;
+  std::size_t running_count_ = 0;
   std::map<SaleId, Sale> sales_;
   std::set<std::pair<Duration, SaleId>> due_times_;
 };

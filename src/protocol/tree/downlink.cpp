@@ -96,7 +96,10 @@ void Downlink::record_header(Child& child, const UpHeader& header, TimePoint now
   link.grants.record_subscription(header.grant_subscription);
   grant_subscriber_count_ += link.grants.is_subscribed() ? 1 : 0;
   link.is_seeking_leader = header.is_seeking_leader;
-  link.reaches_gateway = header.reaches_gateway;
+  if (header.is_active && header.gateway_age_ms != kUnknownGatewayAge) {
+    link.gateway_time = now - header.gateway_age_ms * 1ms;
+    gateway_time_ = std::max(gateway_time_, link.gateway_time);
+  }
   link.receive_time = now;
   watermark_.merge(header.watermark);
   watermark_.merge({.directory_version = header.directory_version});
@@ -107,7 +110,12 @@ TimePoint Downlink::flush(const Offer& offer, TimePoint now) {
   const LinkShare share =
       divide_among_children(offer.message_rate, active_count_, connected_count_ - active_count_);
   TimePoint deadline = kNever;
+  bool needs_heartbeats = offer.needs_heartbeats;
   for (Child& child : children_) {
+    // The heartbeats of one child with a gateway suffice.
+    child.link.needs_heartbeats = needs_heartbeats && child.link.is_active;
+    needs_heartbeats = needs_heartbeats && !(child.link.is_active &&
+                                             child.link.gateway_time > now - kMaxServiceGap / 2);
     const Duration interval = std::max(share.active_interval, child.link.min_interval);
     TimePoint frame_time = get_frame_time(child, offer, interval, now);
     while (frame_time <= now && environment_.is_writable(child.id)) {
@@ -138,12 +146,6 @@ void Downlink::send_answer(const Origin& origin, const Answer& answer, std::uint
 Bytes& Downlink::get_outgoing_messages(LinkKey link) {
   TALLYTREE_ASSERT(is_connected(link));
   return children_[link % kMaxChildCount].messages;
-}
-
-bool Downlink::reaches_gateway(TimePoint now) const {
-  return std::any_of(children_.begin(), children_.end(), [now](const Child& child) {
-    return child.link.reaches_gateway && child.link.receive_time > now - 2 * kIdleHeartbeatInterval;
-  });
 }
 
 bool Downlink::has_unsent_answers() const {
@@ -177,6 +179,7 @@ TimePoint Downlink::get_frame_time(Child& child, const Offer& offer, Duration in
   const TimePoint answer_time = child.answer_clock.update_send_time(answer_interval, now);
   const bool is_due = (answer_time != kNever && child.answers.has_full_frame()) ||
                       !child.messages.empty() || child.link.announced_service != offer.service ||
+                      (child.link.needs_heartbeats && !child.link.sends_heartbeats) ||
                       needs_update(child, offer.directory);
   const TimePoint grant_time = child.link.grants.get_send_time(offer.grants);
   const TimePoint frame_time =
@@ -192,6 +195,7 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
   LinkState& link = child.link;
   link.echoed_frame_number = link.received_frame_number;
   link.announced_service = offer.service;
+  link.sends_heartbeats = link.needs_heartbeats;
   quotas_.clear();
   const bool has_min_quota =
       demands_.append_quotas(offer.quotas, child.demands, active_count_, quotas_);
@@ -200,6 +204,7 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
   DownHeader header{.echoed_frame_number = link.echoed_frame_number,
                     .service = offer.service,
                     .interval_us = static_cast<std::uint32_t>(interval / 1us),
+                    .needs_heartbeats = link.needs_heartbeats,
                     .quotas = quotas_,
                     .cut_count = watermark_.cut_count};
   if (needs_update(child, offer.directory)) {

@@ -41,6 +41,8 @@ class Downlink {
     std::span<const GroupQuota> quotas;
     // nullptr if the node has none.
     const GrantTable* grants = nullptr;
+    // See DownHeader.
+    bool needs_heartbeats = false;
   };
 
   Downlink(Environment& environment, DownlinkHandler& handler)
@@ -85,8 +87,8 @@ class Downlink {
     bool has_gateways = false;
   };
   [[nodiscard]] ChildCounts count_children(TimePoint now) const;
-  // Returns whether a child that reaches a gateway is connected and has missed no heartbeat.
-  [[nodiscard]] bool reaches_gateway(TimePoint now) const;
+  // Returns the latest time at which an active gateway is known to have been below this node.
+  [[nodiscard]] TimePoint get_gateway_time() const { return gateway_time_; }
 
  private:
   static constexpr LinkKey kMaxChildCount = 1U << 16U;
@@ -96,7 +98,10 @@ class Downlink {
     bool is_active = false;
     bool is_seeking_leader = false;
     bool has_directory = false;
-    bool reaches_gateway = false;
+    // The current value of DownHeader::needs_heartbeats, and the last one sent.
+    bool needs_heartbeats = false;
+    bool sends_heartbeats = false;
+    TimePoint gateway_time = TimePoint::min();
     TimePoint receive_time = TimePoint::min();
     Duration min_interval{};
     Duration batch_interval{};
@@ -138,6 +143,7 @@ class Downlink {
   std::size_t grant_subscriber_count_ = 0;
   DemandTable demands_;
   Watermark watermark_;
+  TimePoint gateway_time_ = TimePoint::min();
   Bytes quotas_;
   Bytes frame_;
 };

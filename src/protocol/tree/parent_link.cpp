@@ -12,7 +12,8 @@ TimePoint ParentLink::get_heartbeat_time(bool is_active, bool has_requests) cons
   if (!unechoed_send_times_.empty() || service_.groups == 0) {
     return kNever;
   }
-  return last_send_time_ + (has_requests ? kBusyHeartbeatInterval : kIdleHeartbeatInterval);
+  return last_send_time_ +
+         (has_requests || needs_heartbeats_ ? kBusyHeartbeatInterval : kIdleHeartbeatInterval);
 }
 
 TimePoint ParentLink::get_probe_time(bool is_seeking_leader) const {
@@ -46,6 +47,7 @@ void ParentLink::record_header(const DownHeader& header, TimePoint now) {
     is_suspected_ = false;
   }
   service_ = header.service;
+  needs_heartbeats_ = header.needs_heartbeats;
   granted_interval_ = std::chrono::microseconds(header.interval_us);
   for (Decoder decoder(header.quotas); !decoder.is_empty();) {
     const auto [group, quota] = decoder.read<GroupQuota>();

@@ -21,6 +21,7 @@ class ParentLink {
 
   [[nodiscard]] NodeId get_id() const { return id_; }
   [[nodiscard]] const Service& get_service() const { return service_; }
+  [[nodiscard]] bool needs_heartbeats() const { return needs_heartbeats_; }
   [[nodiscard]] Duration get_granted_interval() const { return granted_interval_; }
   [[nodiscard]] LaneQuota get_quota(GroupIndex group) const {
     return group < quotas_.size() ? quotas_[group] : kInitialQuota;
@@ -69,6 +70,7 @@ class ParentLink {
   NodeId id_;
   bool is_connected_ = false;
   bool is_suspected_ = false;
+  bool needs_heartbeats_ = false;
   Service service_;
   Duration granted_interval_ = kBackupInterval;
   // By group.

@@ -152,6 +152,12 @@ bool Uplink::has_responsive_parent(TimePoint now) const {
   });
 }
 
+bool Uplink::needs_heartbeats() const {
+  return std::ranges::any_of(router_.get_parents(), [](const Router::Parent& parent) {
+    return parent.active_groups != 0 && parent.link.needs_heartbeats();
+  });
+}
+
 void Uplink::list_quotas(std::vector<GroupQuota>& quotas) const {
   visit_groups(reachable_groups_ & ~get_group_bit(kRootGroup), [&](GroupIndex group) {
     quotas.push_back({group, quotas_[group]});

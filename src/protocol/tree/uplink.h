@@ -53,7 +53,9 @@ class Uplink {
   }
 
   // For a combiner. Sends no frame of its own.
-  void set_reaches_gateway(bool reaches_gateway) { sender_.set_reaches_gateway(reaches_gateway); }
+  void set_gateway_time(TimePoint time) { sender_.set_gateway_time(time); }
+  // Returns DownHeader::needs_heartbeats of any active parent.
+  [[nodiscard]] bool needs_heartbeats() const;
   // Adds what this node's children have seen to its next frames.
   void record_watermark(const Watermark& watermark) { sender_.record_watermark(watermark); }
   [[nodiscard]] const Watermark& get_watermark() const { return sender_.get_watermark(); }

@@ -18,6 +18,11 @@ Duration get_min_interval(const TreeConfig& config) {
   return get_min_parent_interval(config.routing == Routing::kPyramid ? config.parents.size() : 1);
 }
 
+std::uint16_t compute_age_ms(TimePoint time, TimePoint now) {
+  const Duration age = now - std::clamp(time, now - kUnknownGatewayAge * 1ms, now);
+  return static_cast<std::uint16_t>(std::chrono::ceil<std::chrono::milliseconds>(age).count());
+}
+
 }  // namespace
 
 UpwardSender::UpwardSender(const TreeConfig& config, Environment& environment, Router& router,
@@ -30,7 +35,7 @@ UpwardSender::UpwardSender(const TreeConfig& config, Environment& environment, R
       is_pyramid_(config.routing == Routing::kPyramid && !config.parents.empty()),
       is_shard_replica_(is_replica(config.id)),
       batch_clock_(environment),
-      reaches_gateway_(config.id.role == Role::kGateway) {}
+      gateway_time_(config.id.role == Role::kGateway ? kNever : TimePoint::min()) {}
 
 TimePoint UpwardSender::flush(const LaneTable::Totals& totals, const DemandTable* child_demands,
                               TimePoint now) {
@@ -140,7 +145,7 @@ std::size_t UpwardSender::send_frame(ParentIndex index, const DemandTable* child
       .batch_interval_us = static_cast<std::uint32_t>(batch_clock_.get_interval() / 1us),
       .is_active = is_active,
       .is_seeking_leader = is_seeking_leader(parent),
-      .reaches_gateway = reaches_gateway_,
+      .gateway_age_ms = compute_age_ms(gateway_time_, now),
       .watermark = watermark_,
       .grant_subscription = (parent.active_groups & ~kShardGroups) != 0 ? grant_subscription_ : 0,
       .demands = demands_,

@@ -30,7 +30,7 @@ class UpwardSender {
   // While disabled, every link is a backup link.
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
   [[nodiscard]] bool is_enabled() const { return is_enabled_; }
-  void set_reaches_gateway(bool reaches_gateway) { reaches_gateway_ = reaches_gateway; }
+  void set_gateway_time(TimePoint time) { gateway_time_ = time; }
   void record_watermark(const Watermark& watermark) { watermark_.merge(watermark); }
   [[nodiscard]] const Watermark& get_watermark() const { return watermark_; }
   // Goes to the parents that are active for the root, with their next frames.
@@ -59,7 +59,8 @@ class UpwardSender {
   ClaimTracer* tracer_ = nullptr;
   bool is_holding_requests_ = false;
   bool is_enabled_ = true;
-  bool reaches_gateway_ = false;
+  // kNever on a gateway.
+  TimePoint gateway_time_;
   Watermark watermark_;
   std::uint32_t grant_subscription_ = 0;
   Bytes outgoing_messages_;

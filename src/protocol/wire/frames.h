@@ -64,6 +64,8 @@ struct GroupQuota {
   LaneQuota quota;
 };
 
+inline constexpr std::uint16_t kUnknownGatewayAge = UINT16_MAX;
+
 // An upward frame is an UpHeader followed by RequestRuns.
 struct UpHeader {
   std::uint64_t frame_number = 0;
@@ -76,8 +78,8 @@ struct UpHeader {
   bool is_active = false;
   // Towards a replica: the child reaches no leader of that replica's group.
   bool is_seeking_leader = false;
-  // The child is a gateway, or has recently heard from a child that reaches one.
-  bool reaches_gateway = false;
+  // The time since the child last knew of an active gateway at or below it.
+  std::uint16_t gateway_age_ms = kUnknownGatewayAge;
   Watermark watermark;
   // Not 0 while the child needs GrantUpdates. Each new value asks for a complete one.
   std::uint32_t grant_subscription = 0;
@@ -133,6 +135,9 @@ struct DownHeader {
   Service service;
   // The child's share of the parent's message budget.
   std::uint32_t interval_us = 0;
+  // The child must send busy heartbeats, and ask the same of one child of its own, because a shard
+  // leader times holds by UpHeader::gateway_age_ms.
+  bool needs_heartbeats = false;
   // Consecutive GroupQuotas. Every other group keeps its quota.
   ByteView quotas;
   // Of the parent's Watermark, so it includes the cut of every block and grant in this frame.

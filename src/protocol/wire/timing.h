@@ -195,6 +195,10 @@ inline constexpr Duration kMaxScheduleWait = 250ms;
 // A replica whose wall clock differs from its group's by more is overruled and reported.
 inline constexpr Duration kMaxClockSkew = 1s;
 
+// Holds approach their expiry only while evidence of service arrives at least this often; see
+// ServiceClock. A shorter interruption only delays a request.
+inline constexpr Duration kMaxServiceGap = 5 * kBusyHeartbeatInterval;
+
 // A new offered position is a directory change, which reaches every node. The root publishes at
 // most one per sale in the first interval, and on average one of any sale in the second.
 inline constexpr Duration kOfferEventInterval = 20ms;

@@ -37,7 +37,7 @@ class HoldLedgerTest : public testing::Test {
   }
   void advance_timers(std::int64_t service_time_us, SeatCount offered_position = 0) {
     time += service_time_us;
-    apply_command(AdvanceTimers{service_time_us, offered_position, 100});
+    apply_command(AdvanceTimers{service_time_us, 0, offered_position, 100});
   }
   [[nodiscard]] const Ledger& get_ledger() const { return *state.get_ledgers().at(kSaleId); }
   [[nodiscard]] ClaimState get_claim(ByteView key) const {

@@ -9,13 +9,22 @@ constexpr SaleId kSaleId = 7;
 
 class TimerSchedulerTest : public testing::Test {
  public:
-  TimerSchedulerTest() { scheduler.advance_clock(true, now); }
+  TimerSchedulerTest() { advance_clock(true); }
+
+  void advance_clock(bool is_available) {
+    if (is_available) {
+      clock.record_gateway(now - evidence_delay, now);
+      clock.record_probe(now, now);
+    }
+    clock.advance_time(now);
+  }
 
   // Acts as a leader whose commands are applied at once.
   void run_leader(Duration duration, bool is_available = true) {
     for (const TimePoint end = now + duration; now < end;) {
       scheduler.update_sale(kSaleId, {is_paused, false, 600s - logged_time, 600s});
-      scheduler.advance_clock(is_available, now += 10ms);
+      now += 10ms;
+      advance_clock(is_available);
       for (const auto& sale : scheduler.take_due_sales(1)) {
         logged_time += sale.service_time;
         ++command_count;
@@ -23,7 +32,9 @@ class TimerSchedulerTest : public testing::Test {
     }
   }
 
-  TimerScheduler scheduler;
+  ServiceClock clock;
+  TimerScheduler scheduler{clock};
+  Duration evidence_delay{};
   TimePoint now;
   bool is_paused = false;
   Duration logged_time{};
@@ -52,10 +63,31 @@ TEST_F(TimerSchedulerTest, DefersByTheLengthOfPausesAndOutages) {
   EXPECT_EQ(logged_time, 600s);
 }
 
+TEST_F(TimerSchedulerTest, DoesNotCountThePartOfAPauseWhoseEvidenceArrivesLate) {
+  run_leader(100s);
+  is_paused = true;
+  evidence_delay = 200ms;
+  run_leader(700s);
+  is_paused = false;
+  evidence_delay = {};
+  run_leader(500s - 10ms);
+  EXPECT_LT(logged_time, 600s);
+  run_leader(10ms);
+  EXPECT_EQ(logged_time, 600s);
+}
+
 TEST_F(TimerSchedulerTest, DoesNotCountAStoppedProcess) {
   now += 700s;
   run_leader(1s);
-  EXPECT_LT(logged_time, 2s);
+  EXPECT_EQ(clock.get_service_time(), 1s - 10ms);
+}
+
+TEST_F(TimerSchedulerTest, CountsTimeWhateverTheLatencyOfItsEvidence) {
+  now += 700s;
+  evidence_delay = 1s;
+  run_leader(10s);
+  EXPECT_EQ(clock.get_service_time(), 9s - 10ms);
+  EXPECT_EQ(clock.get_pending_time(), 1s);
 }
 
 }  // namespace

@@ -1,0 +1,30 @@
+#include "protocol/shard/service_clock.h"
+
+#include <algorithm>
+
+namespace tallytree {
+
+void ServiceClock::Window::record_evidence(TimePoint time, TimePoint now) {
+  if (time <= end) {
+    return;
+  }
+  // Evidence that has waited for the end of an outage says nothing about the time until `now`.
+  if (!is_open(now) || time > end + kMaxServiceGap) {
+    start = now;
+  }
+  end = time;
+  arrival_time = now;
+}
+
+void ServiceClock::advance_time(TimePoint now) {
+  pending_time_ = {};
+  if (!gateways_.is_open(now) || !probes_.is_open(now)) {
+    return;
+  }
+  const TimePoint start = std::max({counted_until_, gateways_.start, probes_.start});
+  counted_until_ = std::max(start, std::min(gateways_.end, probes_.end));
+  service_time_ += counted_until_ - start;
+  pending_time_ = now - counted_until_;
+}
+
+}  // namespace tallytree

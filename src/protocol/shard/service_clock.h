@@ -1,0 +1,47 @@
+#pragma once
+
+#include "protocol/wire/timing.h"
+
+namespace tallytree {
+
+// Measures one shard leader's *service time*, in which customers can act on their holds and offers.
+// A time counts only in retrospect, once there is evidence from before and after it that a gateway,
+// a quorum and the root all reached this leader. How late an outage is noticed is thus irrelevant.
+class ServiceClock {
+ public:
+  // `gateway_time` is the latest time at which a gateway is known to have been connected.
+  void record_gateway(TimePoint gateway_time, TimePoint now) {
+    gateways_.record_evidence(gateway_time, now);
+  }
+  // Both a quorum and the root have answered a probe that started at `start_time`.
+  void record_probe(TimePoint start_time, TimePoint now) {
+    probes_.record_evidence(start_time, now);
+  }
+  // Adds the time that the evidence recorded so far covers.
+  void advance_time(TimePoint now);
+
+  [[nodiscard]] Duration get_service_time() const { return service_time_; }
+  // Returns how much of the past may still be added when later evidence arrives.
+  [[nodiscard]] Duration get_pending_time() const { return pending_time_; }
+
+ private:
+  // The last interval in which evidence of one kind had no gap above kMaxServiceGap.
+  struct Window {
+    void record_evidence(TimePoint time, TimePoint now);
+    [[nodiscard]] bool is_open(TimePoint now) const { return now <= arrival_time + kMaxServiceGap; }
+
+    TimePoint start = kNever;
+    TimePoint end = TimePoint::min();
+    // Of the evidence for `end`.
+    TimePoint arrival_time = TimePoint::min();
+  };
+
+  Window gateways_;
+  Window probes_;
+  // No earlier time is added any more.
+  TimePoint counted_until_ = TimePoint::min();
+  Duration service_time_{};
+  Duration pending_time_{};
+};
+
+}  // namespace tallytree
