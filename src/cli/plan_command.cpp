@@ -4,12 +4,14 @@
 #include <memory>
 #include <set>
 
+#include "admin/plan/capacity.h"
 #include "admin/plan/placement.h"
 #include "admin/plan/plan_directory.h"
 #include "admin/plan/planner.h"
 #include "admin/plan/rate_prediction.h"
 #include "admin/plan/shape.h"
 #include "cli/commands.h"
+#include "cli/machine_options.h"
 #include "cli/shape_options.h"
 #include "protocol/wire/protocol_node.h"
 
@@ -18,6 +20,7 @@ namespace {
 
 struct PlanCommandOptions {
   ShapeOptions shape;
+  MachineOptions machines;
   std::map<Role, std::vector<std::string>> pinned_hosts;
   std::filesystem::path output_directory;
   bool is_extension = false;
@@ -52,8 +55,8 @@ void pin_roles_to_existing_hosts(const ClusterConfig& cluster, PlanOptions& opti
   }
 }
 
-void print_plan(const ClusterConfig& cluster, double peak_rate,
-                const std::filesystem::path& directory) {
+void print_plan(const ClusterConfig& cluster, double peak_rate, const PlanCommandOptions& options) {
+  const std::filesystem::path& directory = options.output_directory;
   std::set<std::string_view> hosts;
   for (const NodeConfig& node : cluster.nodes) {
     hosts.insert(node.host);
@@ -64,6 +67,7 @@ void print_plan(const ClusterConfig& cluster, double peak_rate,
              shape.gateway_count, fmt::join(get_combiner_option(shape), "+"), shape.shard_count,
              cluster.nodes.size(), hosts.size(), format_routing(cluster.routing));
   if (peak_rate > 0) {
+    fmt::print("{}", format_capacity(options.machines, cluster, peak_rate));
     fmt::print("\nPredicted messages/s of the busiest node at {:.0f} attempts/s (limit {}):\n",
                peak_rate, kMessageLimit);
     fmt::print("{:<18}{:>6}{:>12}\n", "ROLE", "NODES", "MESSAGES/S");
@@ -167,26 +171,37 @@ void change_plan(const PlanCommandOptions& options) {
     if (plan.hosts.empty()) {
       pin_roles_to_existing_hosts(cluster, plan);
     }
+    if (options.machines.core_count > 0 && options.shape.gateway_count == 0) {
+      plan.gateway_count = std::max(plan.gateway_count, derive_gateway_count(plan));
+    }
     extend_plan(cluster, plan);
   }
+  check_machines(options.machines, cluster, plan.peak_rate);
   write_changed_plan(cluster, previous, options.output_directory);
-  print_plan(cluster, plan.peak_rate, options.output_directory);
+  print_plan(cluster, plan.peak_rate, options);
   print_changed_ports(cluster, previous);
   print_changes(cluster, previous);
 }
 
 int run_plan(const PlanCommandOptions& options) {
+  if (options.machines.core_count > 0 && options.shape.peak_rate == 0) {
+    throw ConfigError("--cores requires --peak-rate");
+  }
   if (options.is_extension || !options.moves.empty()) {
     change_plan(options);
     return 0;
   }
+  PlanOptions plan = create_plan_options(options, {});
   if (options.shape.gateway_count == 0) {
-    throw ConfigError("--gateways is required for a new plan");
+    if (options.machines.core_count == 0) {
+      throw ConfigError("--gateways is required for a new plan without --cores");
+    }
+    plan.gateway_count = derive_gateway_count(plan);
   }
-  const PlanOptions plan = create_plan_options(options, {});
   ClusterConfig cluster = create_plan(plan);
+  check_machines(options.machines, cluster, plan.peak_rate);
   write_new_plan(cluster, options.output_directory);
-  print_plan(cluster, plan.peak_rate, options.output_directory);
+  print_plan(cluster, plan.peak_rate, options);
   return 0;
 }
 
@@ -198,6 +213,7 @@ void add_plan_command(Command& program) {
       program.add_subcommand("plan", "Write or change a cluster's configuration and secrets");
   command.add_option("--out", options->output_directory, "The plan's directory").set_required();
   add_shape_options(command, options->shape);
+  add_machine_options(command, options->machines);
   for (const Role role : {Role::kRoot, Role::kShard, Role::kCombiner, Role::kGateway}) {
     command.add_option(fmt::format("--{}-hosts", format_role(role)), options->pinned_hosts[role],
                        fmt::format("Replaces --hosts for {} nodes", format_role(role)));

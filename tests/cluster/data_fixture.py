@@ -264,7 +264,8 @@ def main():
     output_directory = Path(sys.argv[1])
     version = run_tallytree("--version").stdout.split()[-1]
     with tempfile.TemporaryDirectory() as directory:
-        run_tallytree("plan", "--gateways", 3, "--shards", 2, "--plaintext-clients", "--hosts",
+        run_tallytree("plan", "--gateways", 3, "--combiners", 2, "--shards", 2,
+                      "--plaintext-clients", "--hosts",
                       "192.0.2.1@a,192.0.2.2@b,192.0.2.3@c", "--base-port", BASE_PORT,
                       "--out", f"{directory}/plan")
         shutil.copyfile(f"{directory}/plan/cluster.toml",

@@ -59,6 +59,8 @@ class Cluster:
         self.command_prefix = []
         # Maps a node id to additional environment variables of its process.
         self.node_environments = {}
+        if "--combiners" not in plan_arguments:
+            plan_arguments += ("--combiners", 2)
         self.run_plan("--gateways", gateways, "--shards", shards, "--hosts", self.host,
                       "--base-port", BASE_PORT, *plan_arguments)
 

@@ -157,7 +157,8 @@ def test_bench_injects_fault_into_confined_nodes(scenario_path, tmp_path, fault)
         file.write(f"[[fault]]\nat_seconds = 0.3\nduration_seconds = 0.8\n{fault}")
     report_path = tmp_path / "report.json"
     run_tallytree("bench", scenario_path, "--json", report_path, "--set", "sales.capacity=100000",
-                  "--set", "traffic.max_key_bytes=255", env={**os.environ, "TMPDIR": str(tmp_path)})
+                  "--set", "traffic.max_key_bytes=255", "--set", "cluster.combiners=2",
+                  env={**os.environ, "TMPDIR": str(tmp_path)})
     report = json.loads(report_path.read_text())
     assert report["check"]["seat_count"] > 0 and len(report["faults"]) == 1
     min_stall_ms = {"pause": 300, "slow_sync": 300, "cut": 50, "starve": 0}

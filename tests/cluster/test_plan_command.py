@@ -16,7 +16,7 @@ HOSTS = "one.example@a,two.example@b,192.0.2.3@c"
 @pytest.fixture
 def directory(tmp_path):
     run_tallytree("plan", "--gateways", 5, "--peak-rate", 1_000_000, "--hosts", HOSTS,
-                  "--out", tmp_path)
+                  "--combiners", 2, "--out", tmp_path)
     return tmp_path
 
 
@@ -50,6 +50,15 @@ def test_full_size_plan_prints_its_shape_and_rates_below_the_limit(tmp_path):
     assert all(0 < rate < 20_000 for rate in rates.values())
     assert max(port for node in read_nodes(tmp_path).values()
                for key, port in node.items() if key.endswith("_port")) < 16384
+
+
+def test_machine_size_selects_the_shape_and_an_extension(tmp_path):
+    machines = ["--cores", 8, "--memory-gib", 32, "--out", tmp_path]
+    output = run_tallytree("plan", "--hosts", HOSTS, "--peak-rate", "1e6", *machines).stdout
+    assert "Gateways: 3, combiners: 0, shards: 2" in output
+    assert "With 8 cores each" in output and "With 32 GiB each" in output
+    output = run_tallytree("plan", "--extend", "--peak-rate", "3e6", *machines).stdout
+    assert "Gateways: 6, combiners: 0, shards: 6" in output
 
 
 def test_secrets_are_private_and_each_host_gets_only_its_own_keys(directory):
@@ -170,6 +179,11 @@ def test_old_ca_stays_trusted_while_a_certificate_needs_it(directory):
     ("--gateways -1", "--gateways"),
     ("--gateways 2 --peak-rate 3M", "--peak-rate"),
     ("--gateways 2 --peak-rate nan", "--peak-rate"),
+    ("--cores 8", "--cores requires --peak-rate"),
+    ("--cores 2 --peak-rate 3e6 --hosts a,b,c", "hosts with 2 cores cannot serve 3000000"),
+    ("--cores 8 --peak-rate 3e6 --hosts a,b,c --gateways 800", "with these 861 nodes"),
+    ("--cores 64 --peak-rate 3e6 --hosts a,b,c --shards 1", "each has one thread"),
+    ("--memory-gib 4 --hosts a,b,c --gateways 800", "GiB before they store a key"),
     ("--gateways 2 --combiners 1", "--combiners must be from 2 to 1000, got 1"),
     ("--gateways 2 --routing ring", "--routing must be tree or pyramid"),
     ("--gateways 2 --hosts a,b,a", "duplicate host 'a'"),

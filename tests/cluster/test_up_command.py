@@ -92,7 +92,7 @@ def test_printed_commands_claim_a_seat_that_survives_a_restart(up, start_up):
     assert grant["seat"] == 1
     assert (up.directory / "secrets/admin.token").read_text().strip() not in up.read_output()
     pids = up.read_pids().values()
-    assert len(pids) == 10
+    assert len(pids) == 8
     assert up.stop_process() == 0
     assert not any(map(is_running, pids)) and not up.read_pids()
     assert "stopped" in (up.directory / "logs/gateway-0.log").read_text()
@@ -214,7 +214,7 @@ def test_each_host_runs_from_its_own_directory(start_up, tmp_path):
         if node["role"] == "gateway":
             with redis.Redis(node["host"], node["resp_port"], password=token) as client:
                 assert client.execute_command("SALE.CLAIM", "concert", "order-1") == 1
-    assert sorted(len(up.read_pids()) for up in processes) == [3, 4, 4]
+    assert sorted(len(up.read_pids()) for up in processes) == [3, 3, 3]
 
 
 @pytest.mark.usefixtures("require_namespaces")

@@ -44,8 +44,12 @@ bool is_single_host(const PlanOptions& options) {
 std::vector<std::uint32_t> derive_combiner_counts(const PlanOptions& options,
                                                   const Shape& existing_shape) {
   const std::vector<std::uint32_t>& existing = existing_shape.combiner_counts;
-  if (existing_shape.gateway_count != 0 && existing.empty() &&
-      options.gateway_count <= kMaxTopLevelSize) {
+  const bool has_combiner_option = options.routing == Routing::kPyramid ||
+                                   options.parent_count != 0 ||
+                                   options.pinned_hosts.contains(Role::kCombiner);
+  const bool is_new_plan = existing_shape.gateway_count == 0;
+  if (existing.empty() && options.gateway_count <= kMaxTopLevelSize &&
+      !(is_new_plan && has_combiner_option)) {
     return {};
   }
   const std::uint32_t count_for_rate =

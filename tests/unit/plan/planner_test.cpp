@@ -52,7 +52,9 @@ TEST(ShapeTest, DerivesCountsFromGatewaysAndRate) {
   EXPECT_THAT(local.combiner_counts, ElementsAre(16));
   const Shape smallest = derive_shape({.gateway_count = 1, .peak_rate = 1});
   EXPECT_EQ(smallest.shard_count, 1);
-  EXPECT_THAT(smallest.combiner_counts, ElementsAre(2));
+  EXPECT_THAT(smallest.combiner_counts, IsEmpty());
+  EXPECT_THAT(derive_shape({.routing = Routing::kPyramid}).combiner_counts, ElementsAre(2));
+  EXPECT_THAT(derive_shape({.gateway_count = 51}).combiner_counts, ElementsAre(3));
   EXPECT_THAT(derive_shape({.gateway_count = 2000, .hosts = create_hosts(3, 1)}).combiner_counts,
               ElementsAre(100, 13));
 }
@@ -149,7 +151,7 @@ TEST(PlannerTest, WarnsIfReplicasShareAHostOrZone) {
 }
 
 TEST(PlannerTest, GivesEachNodeItsOwnHostIfThereAreEnough) {
-  const ClusterConfig cluster = create_plan({.hosts = create_hosts(12, 3)});
+  const ClusterConfig cluster = create_plan({.combiner_counts = {2}, .hosts = create_hosts(12, 3)});
   std::set<std::string> hosts;
   for (const NodeConfig& node : cluster.nodes) {
     EXPECT_TRUE(hosts.insert(node.host).second) << node.host;

@@ -1,0 +1,31 @@
+// Estimates the CPU and memory that a plan needs, for clients that batch or pipeline their requests
+// and a sale with holds. journal/sizing.md compares the estimates with runs.
+#pragma once
+
+#include <cstdint>
+
+#include "admin/plan/plan_options.h"
+#include "server/config/cluster_config.h"
+
+namespace tallytree {
+
+// Each of these concerns the busiest host, after the loss of any one host that the cluster
+// survives.
+
+// Returns the cores that the host needs for `rate` attempts per second.
+[[nodiscard]] double estimate_core_count(const ClusterConfig& cluster, double rate);
+// Returns the attempts per second that hosts with `core_count` cores serve.
+[[nodiscard]] double estimate_host_rate(const ClusterConfig& cluster, double core_count);
+// Returns the attempts per second at which the thread of a gateway, combiner or shard leader is
+// saturated, whatever the number of cores.
+[[nodiscard]] double estimate_thread_rate(const ClusterConfig& cluster);
+
+// Returns the bytes that the host needs before it stores a key.
+[[nodiscard]] double estimate_base_memory_size(const ClusterConfig& cluster);
+// Returns the keys of 36 bytes that the cluster stores on hosts with `memory_size` bytes.
+[[nodiscard]] double estimate_key_count(const ClusterConfig& cluster, double memory_size);
+
+// Returns the gateways for options.peak_rate: equally many on each host, and enough without one.
+[[nodiscard]] std::uint32_t derive_gateway_count(const PlanOptions& options);
+
+}  // namespace tallytree

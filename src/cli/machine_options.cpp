@@ -1,0 +1,89 @@
+#include "cli/machine_options.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "admin/plan/capacity.h"
+
+namespace tallytree {
+namespace {
+
+constexpr double kGibibyte = 1 << 30U;
+constexpr double kMaxMachineSize = 100'000;
+
+// Keeps two significant digits, since an estimate has no more.
+double round_down(double value) {
+  const double unit = std::pow(10, std::floor(std::log10(std::max(value, 10.0))) - 1);
+  return std::floor(value / unit) * unit;
+}
+
+double round_up_to_tenths(double value) { return std::ceil(10 * value) / 10; }
+
+std::string describe_thread_limit(const ClusterConfig& cluster, double peak_rate) {
+  return fmt::format(
+      "the nodes of this plan serve about {:.0f} attempts/s on any hosts, not {:.0f}, because each "
+      "has one thread; raise --gateways, --combiners or --shards",
+      round_down(estimate_thread_rate(cluster)), peak_rate);
+}
+
+}  // namespace
+
+void add_machine_options(Command& command, MachineOptions& options) {
+  command
+      .add_option("--cores", options.core_count,
+                  "Each host's cores. Refuses a rate that they cannot serve without one host")
+      .set_range(1, kMaxMachineSize);
+  command
+      .add_option("--memory-gib", options.memory_gib,
+                  "Each host's memory. Refuses nodes that do not fit, and prints the keys that do")
+      .set_range(0.1, kMaxMachineSize);
+}
+
+void check_machines(const MachineOptions& options, const ClusterConfig& cluster, double peak_rate) {
+  if (options.core_count > 0) {
+    if (const double rate = estimate_host_rate(cluster, options.core_count); rate < peak_rate) {
+      throw ConfigError(fmt::format(
+          "hosts with {} cores cannot serve {:.0f} attempts/s: with room for the loss of one, they "
+          "serve about {:.0f} with these {} nodes. Add hosts, or use hosts with {} cores",
+          options.core_count, peak_rate, round_down(rate), cluster.nodes.size(),
+          std::ceil(estimate_core_count(cluster, peak_rate))));
+    }
+    if (estimate_thread_rate(cluster) < peak_rate) {
+      throw ConfigError(describe_thread_limit(cluster, peak_rate));
+    }
+  }
+  if (const double base_gib = estimate_base_memory_size(cluster) / kGibibyte;
+      options.memory_gib > 0 && options.memory_gib < base_gib) {
+    throw ConfigError(
+        fmt::format("--memory-gib is {}, but a host's nodes need {} GiB before they store a key",
+                    options.memory_gib, round_up_to_tenths(base_gib)));
+  }
+}
+
+std::string format_capacity(const MachineOptions& options, const ClusterConfig& cluster,
+                            double peak_rate) {
+  const double thread_rate = estimate_thread_rate(cluster);
+  std::string text = fmt::format(
+      "With batched requests and room for the loss of one host, the busiest needs about {} cores,\n"
+      "and {} GiB before it stores a key.\n",
+      round_up_to_tenths(estimate_core_count(cluster, peak_rate)),
+      round_up_to_tenths(estimate_base_memory_size(cluster) / kGibibyte));
+  if (thread_rate < peak_rate) {
+    text += fmt::format("warning: {}\n", describe_thread_limit(cluster, peak_rate));
+  }
+  if (options.core_count > 0) {
+    text += fmt::format(
+        "With {} cores each, this plan serves about {:.0f} attempts/s.\n", options.core_count,
+        round_down(std::min(thread_rate, estimate_host_rate(cluster, options.core_count))));
+  }
+  if (options.memory_gib > 0) {
+    text += fmt::format("With {} GiB each, it stores about {:.0f} keys of 36 bytes.\n",
+                        options.memory_gib,
+                        round_down(estimate_key_count(cluster, options.memory_gib * kGibibyte)));
+  }
+  return text;
+}
+
+}  // namespace tallytree

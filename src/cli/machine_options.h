@@ -1,0 +1,23 @@
+#pragma once
+
+#include <string>
+
+#include "cli/command.h"
+#include "server/config/cluster_config.h"
+
+namespace tallytree {
+
+// The size of each host of a plan. 0 means that the option is absent.
+struct MachineOptions {
+  double core_count = 0;
+  double memory_gib = 0;
+};
+
+void add_machine_options(Command& command, MachineOptions& options);
+// Throws ConfigError if such hosts cannot run `cluster` at `peak_rate` attempts per second.
+void check_machines(const MachineOptions& options, const ClusterConfig& cluster, double peak_rate);
+// Returns lines that state what the hosts need, and what those of `options` can serve.
+[[nodiscard]] std::string format_capacity(const MachineOptions& options,
+                                          const ClusterConfig& cluster, double peak_rate);
+
+}  // namespace tallytree
