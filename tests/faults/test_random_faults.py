@@ -14,7 +14,7 @@ from harness.experiment import MIXED_TRAFFIC, READ_TRAFFIC, run_experiment
 from harness.scenarios import prepare_sell_outs, run_random_faults, start_sell_outs
 
 ROUND_COUNT = 4
-SHAPES = {"tree": Shape(), "intervals": Shape(pacing="intervals"),
+SHAPES = {"tree": Shape(), "no_combiners": Shape(combiner_counts=(0,)),
           "pyramid": Shape(routing="pyramid"),
           "two_levels": Shape(combiner_counts=(3, 2), shard_count=3)}
 

@@ -72,7 +72,7 @@ def run_random_faults(experiment: Experiment, sales: list[str]) -> None:
     nodes = [cluster.find_replica(role, generator.choice(("leader", "leader", "follower")), shard)
              for role, shard in [("root", 0), *(("shard", shard) for shard in shards)]]
     nodes += [generator.choice(cluster.deployment.get_nodes(role))
-              for role in ("combiner", "gateway")]
+              for role in ("combiner", "gateway") if cluster.deployment.get_nodes(role)]
     faults = [_choose_fault(experiment, node)
               for node in generator.sample(nodes, generator.randint(2, len(nodes)))]
     cluster.record_message_peaks()
