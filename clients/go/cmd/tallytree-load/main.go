@@ -1,0 +1,177 @@
+// Command tallytree-load claims seats of an existing sale with one call per claim, checks every
+// answer, and prints a JSON report. It exits with 1 after a failed call or a wrong answer.
+//
+// The token is read from TALLYTREE_TOKEN.
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallytree"
+)
+
+var (
+	gatewayURLs = flag.String("gateways", "http://127.0.0.1:7400", "comma-separated gateway `URLs`")
+	caPath      = flag.String("ca", "", "the PEM `file` of the certificate authority of https gateways")
+	saleName    = flag.String("sale", "", "the `name` of an open sale")
+	concurrency = flag.Int("concurrency", 10000, "the number of concurrent calls in a closed loop")
+	rate        = flag.Float64("rate", 0, "claims per second in an open loop, instead of -concurrency")
+	duration    = flag.Duration("duration", 10*time.Second, "the measured time")
+	warmup      = flag.Duration("warmup", time.Second, "the time before it, in which answers are only checked")
+	confirms    = flag.Bool("confirm", false, "confirm each hold; the latency remains the claim's")
+	isUnbatched = flag.Bool("unbatched", false, "send one net/http request per claim, without retries, for comparison")
+)
+
+type claimFunction func(key string) (tallytree.Result, error)
+
+type generator struct {
+	client    *tallytree.Client
+	claim     claimFunction
+	keyPrefix string
+	startTime time.Time
+	checker   *checker
+	recorder  *recorder
+}
+
+func (g *generator) runClaim(index int64, scheduledTime time.Duration) {
+	key := g.keyPrefix + strconv.FormatInt(index, 10)
+	before := g.checker.getSnapshot()
+	result, err := g.claim(key)
+	if err != nil {
+		g.recorder.recordFailure(scheduledTime-*warmup, err)
+		return
+	}
+	g.recorder.recordReply(scheduledTime-*warmup, time.Since(g.startTime)-scheduledTime, result.Status)
+	g.checker.checkClaim(key, before, result)
+	if *confirms && !result.ExpiresAt.IsZero() {
+		state, err := g.client.Confirm(context.Background(), *saleName, key, result.ExpiresAt)
+		if err != nil {
+			g.recorder.recordFailure(scheduledTime-*warmup, err)
+		} else if state.Status != tallytree.Confirmed || state.Seat != result.Seat {
+			g.checker.addViolation("key %s has seat %d, but its confirmation got %+v", key, result.Seat, state)
+		}
+	}
+}
+
+func (g *generator) runClosedLoop() {
+	var group sync.WaitGroup
+	for worker := 0; worker < *concurrency; worker++ {
+		group.Add(1)
+		go func(index int64) {
+			defer group.Done()
+			for now := time.Since(g.startTime); now < *warmup+*duration; now = time.Since(g.startTime) {
+				g.runClaim(index, now)
+				index += int64(*concurrency)
+			}
+		}(int64(worker))
+	}
+	group.Wait()
+}
+
+// runOpenLoop returns the longest delay between a claim's scheduled time and its goroutine's creation.
+func (g *generator) runOpenLoop() time.Duration {
+	const dispatcherCount = 4
+	var group sync.WaitGroup
+	var maxLag atomic.Int64
+	for dispatcher := int64(0); dispatcher < dispatcherCount; dispatcher++ {
+		group.Add(1)
+		go func(index int64) {
+			defer group.Done()
+			for ; ; index += dispatcherCount {
+				scheduledTime := time.Duration(float64(index) / *rate * float64(time.Second))
+				if scheduledTime >= *warmup+*duration {
+					return
+				}
+				lag := time.Since(g.startTime) - scheduledTime
+				time.Sleep(-lag)
+				if scheduledTime >= *warmup {
+					storeMaximum(&maxLag, int64(lag))
+				}
+				group.Add(1)
+				go func(index int64) {
+					defer group.Done()
+					g.runClaim(index, scheduledTime)
+				}(index)
+			}
+		}(dispatcher)
+	}
+	group.Wait()
+	return time.Duration(maxLag.Load())
+}
+
+func loadConfig() (tallytree.Config, error) {
+	config := tallytree.Config{Gateways: strings.Split(*gatewayURLs, ","), Token: os.Getenv("TALLYTREE_TOKEN")}
+	if *caPath != "" {
+		certificates, err := os.ReadFile(*caPath)
+		if err != nil {
+			return config, err
+		}
+		config.TLS = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !config.TLS.RootCAs.AppendCertsFromPEM(certificates) {
+			return config, fmt.Errorf("%s has no PEM certificate", *caPath)
+		}
+	}
+	return config, nil
+}
+
+func runLoad() (report, error) {
+	config, err := loadConfig()
+	if err != nil {
+		return report{}, err
+	}
+	client, err := tallytree.NewClient(config)
+	if err != nil {
+		return report{}, err
+	}
+	defer client.Close()
+	reading, err := client.Read(context.Background(), *saleName)
+	if err != nil {
+		return report{}, err
+	}
+	load := &generator{client: client, keyPrefix: fmt.Sprintf("%x-%x-", os.Getpid(), time.Now().UnixNano()),
+		checker: newChecker(reading.Capacity), recorder: newRecorder(*duration), startTime: time.Now()}
+	load.claim = func(key string) (tallytree.Result, error) { return client.Claim(context.Background(), *saleName, key) }
+	if *isUnbatched {
+		load.claim = newUnbatchedClaim(config, *saleName)
+	}
+	var maxLag time.Duration
+	if *rate > 0 {
+		maxLag = load.runOpenLoop()
+	} else {
+		load.runClosedLoop()
+	}
+	result := load.recorder.buildReport(*duration, maxLag)
+	result.StartUnixSeconds = float64(load.startTime.Add(*warmup).UnixMilli()) / 1000
+	load.checker.checkSamples(client, *saleName)
+	result.ViolationCount, result.Violations = load.checker.violations.count, load.checker.violations.examples
+	return result, nil
+}
+
+func main() {
+	log.SetFlags(0)
+	if flag.Parse(); flag.NArg() > 0 || *saleName == "" || *duration <= 0 || *warmup < 0 || *concurrency < 1 || *rate < 0 {
+		flag.Usage()
+		os.Exit(2)
+	}
+	result, err := runLoad()
+	if err == nil {
+		err = json.NewEncoder(os.Stdout).Encode(result)
+	}
+	if err != nil {
+		log.Fatal(err)
+	} else if result.FailureCount+result.ViolationCount > 0 {
+		os.Exit(1)
+	}
+}

@@ -1,0 +1,61 @@
+package tallytree
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ErrClosed reports a call on a closed Client.
+var ErrClosed = errors.New("tallytree: the client is closed")
+
+// unexpectedResponse is the code of a reply that is no problem document, such as a proxy's.
+const unexpectedResponse = "unexpected_response"
+
+// APIError is a refusal that a retry cannot fix.
+type APIError struct {
+	// Code is a problem code of the HTTP API, such as unknown_sale or key_reused. An argument that
+	// the client refuses to send has invalid_request.
+	Code   string `json:"code"`
+	Detail string `json:"detail"`
+}
+
+func (e *APIError) Error() string {
+	if e.Detail == "" {
+		return "tallytree: " + e.Code
+	}
+	return "tallytree: " + e.Code + ": " + e.Detail
+}
+
+// UnknownOutcomeError reports a call that ended after its request was sent, so the key may hold a
+// seat. Repeat the call with the same key, or void the key.
+type UnknownOutcomeError struct {
+	Sale, Key string
+	// Cause is the context's error, ErrClosed, or the failure of the last attempt.
+	Cause error
+}
+
+func (e *UnknownOutcomeError) Error() string {
+	return fmt.Sprintf("tallytree: unknown outcome for key %q of sale %q: %v", e.Key, e.Sale, e.Cause)
+}
+
+func (e *UnknownOutcomeError) Unwrap() error { return e.Cause }
+
+// qualifyError turns a refusal that says nothing about the other attempts of a call into an
+// *UnknownOutcomeError, if there were any.
+func qualifyError(err error, hasOtherAttempts bool) error {
+	if refusal, ok := err.(*APIError); ok && hasOtherAttempts {
+		switch refusal.Code {
+		case "unauthorized", "forbidden", "memory_full", unexpectedResponse:
+			return &UnknownOutcomeError{Cause: err}
+		}
+	}
+	return err
+}
+
+// attachKey copies an *UnknownOutcomeError with sale and key set, and returns other errors unchanged.
+func attachKey(err error, sale, key string) error {
+	if unknown, ok := err.(*UnknownOutcomeError); ok {
+		return &UnknownOutcomeError{sale, key, unknown.Cause}
+	}
+	return err
+}

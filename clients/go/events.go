@@ -1,0 +1,135 @@
+package tallytree
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// Above the 15 s between the comments of an idle event stream.
+const streamTimeout = 20 * time.Second
+
+// Event is a change of a sale.
+type Event struct {
+	// Type is the name of a state, such as "sold_out" (the alarm), or "offered". A feed also has
+	// "remaining" and "synchronized".
+	Type  string `json:"type"`
+	Sale  string `json:"sale"`
+	State string `json:"state"`
+	// ThroughPosition is set with "offered".
+	ThroughPosition int64 `json:"through_position"`
+	// Capacity and Remaining are set in a feed.
+	Capacity  int64 `json:"capacity"`
+	Remaining int64 `json:"remaining"`
+}
+
+// Subscribe calls handle with the current state of sale and then with each event, until handle
+// returns false, the sale is deleted or ctx is done. It reconnects through any gateway, and omits
+// the events that a reconnection repeats.
+func (c *Client) Subscribe(ctx context.Context, sale string, handle func(Event) bool) error {
+	if err := validateSale(sale); err != nil {
+		return err
+	}
+	var state string
+	var throughPosition int64
+	hasAlarm := false
+	return c.followStream(ctx, "/v1/sales/"+sale+"/events", func(event Event) bool {
+		event.Sale = sale
+		if event.Type == "offered" {
+			if event.ThroughPosition <= throughPosition {
+				return true
+			}
+			throughPosition = event.ThroughPosition
+		} else if event.Type == state || event.Type == "sold_out" && hasAlarm {
+			return true
+		} else {
+			state, hasAlarm = event.Type, hasAlarm || event.Type == "sold_out"
+		}
+		return handle(event) && event.Type != "deleted"
+	})
+}
+
+// SubscribeFeed is like Subscribe for the live feed of all sales whose name starts with prefix.
+// After a reconnection, the state of each sale and "synchronized" are repeated.
+func (c *Client) SubscribeFeed(ctx context.Context, prefix string, handle func(Event) bool) error {
+	if prefix == "" {
+		return c.followStream(ctx, "/v1/events", handle)
+	}
+	return c.followStream(ctx, "/v1/events?prefix="+url.QueryEscape(prefix), handle)
+}
+
+func (c *Client) followStream(parent context.Context, path string, handle func(Event) bool) error {
+	ctx, cancel := c.deriveContext(parent)
+	defer cancel()
+	var target *gateway
+	var delays backoff
+	for {
+		target, _ = c.gateways.selectGateway(target)
+		err := c.gateways.readStream(ctx, target, path, func(event Event) bool {
+			delays = backoff{}
+			return handle(event)
+		})
+		failure, isTransient := err.(*transientError)
+		if !isTransient {
+			return err
+		} else if isCertificateError(err) && c.gateways.isEveryGatewayUntrusted() {
+			return failure.cause
+		} else if !sleepFor(ctx, delays.drawDelay(failure)) {
+			return c.checkContext(parent)
+		}
+	}
+}
+
+// readStream returns nil once handle returns false.
+func (p *gatewayPool) readStream(parent context.Context, target *gateway, path string, handle func(Event) bool) error {
+	ctx, cancel := context.WithCancel(parent)
+	defer cancel()
+	// A silent gateway closes no connection, so only probes detect it.
+	go func() {
+		defer cancel()
+		for sleepFor(ctx, minProbeTimeout) {
+			if health := p.checkHealth(target, backgroundProbeInterval); health != ready {
+				if _, otherHealth := p.selectGateway(target); otherHealth < health || health == unreachable {
+					return
+				}
+			}
+		}
+	}()
+	idleTimer := time.AfterFunc(attemptTimeout, cancel)
+	defer idleTimer.Stop()
+	reply, err := p.openResponse(ctx, target, request{method: http.MethodGet, path: path})
+	if err != nil {
+		return &transientError{cause: err}
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		_, err := readBody(reply)
+		return err
+	}
+	var event Event
+	for lines := bufio.NewScanner(reply.Body); lines.Scan(); {
+		idleTimer.Reset(streamTimeout)
+		switch field, value, _ := strings.Cut(lines.Text(), ": "); {
+		case field == "event":
+			event.Type = value
+		case field == "data":
+			if err := json.Unmarshal([]byte(value), &event); err != nil {
+				return &transientError{cause: err}
+			}
+		case field == "" && strings.HasPrefix(value, "state "):
+			event.Type = strings.TrimPrefix(value, "state ")
+			event.State = event.Type
+		case lines.Text() == "" && event.Type != "":
+			if !handle(event) {
+				return nil
+			}
+			event = Event{}
+		}
+	}
+	return &transientError{cause: io.ErrUnexpectedEOF}
+}

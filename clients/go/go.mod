@@ -1,0 +1,3 @@
+module tallytree
+
+go 1.19

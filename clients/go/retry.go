@@ -1,0 +1,105 @@
+package tallytree
+
+import (
+	"context"
+	"encoding/json"
+	"hash/maphash"
+	"time"
+)
+
+const (
+	minBackoff = 50 * time.Millisecond
+	maxBackoff = time.Second
+)
+
+// transientError is the failure of an attempt whose outcome is unknown.
+type transientError struct {
+	cause        error
+	retryAfterMs int
+}
+
+func (e *transientError) Error() string { return e.cause.Error() }
+
+func (e *transientError) Unwrap() error { return e.cause }
+
+// drawRandom returns a number in [0, limit). Before Go 1.20, math/rand's default source yields the
+// same sequence in every process.
+func drawRandom(limit int64) int64 {
+	return int64(new(maphash.Hash).Sum64() % uint64(limit))
+}
+
+// backoff yields random delays whose limit doubles from minBackoff to maxBackoff.
+type backoff struct{ limit time.Duration }
+
+func (b *backoff) drawDelay(failure *transientError) time.Duration {
+	b.limit = clampDuration(2*b.limit, minBackoff, maxBackoff)
+	return time.Duration(failure.retryAfterMs)*time.Millisecond + time.Duration(drawRandom(int64(b.limit)))
+}
+
+func clampDuration(value, low, high time.Duration) time.Duration {
+	if value < low {
+		return low
+	} else if value > high {
+		return high
+	}
+	return value
+}
+
+// sleepFor returns false if ctx is done before delay has passed.
+func sleepFor(ctx context.Context, delay time.Duration) bool {
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+// retryRequest sends the result of buildRequest until handleBody returns anything but a
+// *transientError, or buildRequest returns false.
+func (c *Client) retryRequest(parent context.Context, buildRequest func() (request, bool),
+	handleBody func(body []byte, hasOtherAttempts bool) error) error {
+	if err := c.checkContext(parent); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(parent, c.retryTimeout)
+	defer cancel()
+	var delays backoff
+	var reply response
+	for isFirst := true; ; isFirst = false {
+		request, isNeeded := buildRequest()
+		if !isNeeded {
+			return nil
+		}
+		reply = c.gateways.sendWithFailover(ctx, request, reply.gateway)
+		err, hasOtherAttempts := reply.err, !isFirst || reply.hasOtherCopies
+		if err == nil {
+			err = handleBody(reply.body, hasOtherAttempts)
+		}
+		failure, isTransient := err.(*transientError)
+		if !isTransient {
+			return qualifyError(err, hasOtherAttempts)
+		}
+		c.gateways.checkReadiness(reply.gateway)
+		if c.gateways.isEveryGatewayUntrusted() || !sleepFor(ctx, delays.drawDelay(failure)) {
+			if err = c.checkContext(parent); err == nil {
+				err = failure.cause
+			}
+			return &UnknownOutcomeError{Cause: err}
+		}
+	}
+}
+
+// fetchDocument sends an unbatched request with retries, and decodes the reply into document.
+func (c *Client) fetchDocument(parent context.Context, method, path string, document any) error {
+	ctx, cancel := c.deriveContext(parent)
+	defer cancel()
+	buildRequest := func() (request, bool) { return request{method: method, path: path}, true }
+	return c.retryRequest(ctx, buildRequest, func(body []byte, _ bool) error {
+		if err := json.Unmarshal(body, document); err != nil {
+			return &transientError{cause: err}
+		}
+		return nil
+	})
+}

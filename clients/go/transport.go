@@ -1,0 +1,118 @@
+package tallytree
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// Above the gateway's own deadline of 2 s.
+	attemptTimeout = 3 * time.Second
+	// Above the reply for 1,000 offers of 1,000 seats.
+	maxReplyBytes = 16 << 20
+)
+
+type request struct {
+	method, path string
+	body         []byte
+}
+
+type response struct {
+	gateway *gateway
+	// statusCode is 0 if the gateway did not answer.
+	statusCode int
+	body       []byte
+	// hasOtherCopies is true if the request was also sent on another connection.
+	hasOtherCopies bool
+	// err is nil, a *transientError or an *APIError.
+	err error
+}
+
+func (r response) isTransient() bool {
+	_, ok := r.err.(*transientError)
+	return ok
+}
+
+func (r response) classifyHealth() health {
+	switch {
+	case !r.isTransient():
+		return ready
+	case r.statusCode != 0:
+		return unready
+	case isCertificateError(r.err):
+		return untrusted
+	}
+	return unreachable
+}
+
+func isCertificateError(err error) bool {
+	return errors.As(err, &x509.UnknownAuthorityError{}) || errors.As(err, &x509.HostnameError{}) ||
+		errors.As(err, &x509.CertificateInvalidError{})
+}
+
+func newTransport(config *tls.Config) *http.Transport {
+	return &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: attemptTimeout}).DialContext,
+		TLSClientConfig:     config.Clone(),
+		TLSHandshakeTimeout: attemptTimeout,
+		MaxIdleConnsPerHost: 1024,
+		IdleConnTimeout:     time.Minute,
+		DisableCompression:  true,
+	}
+}
+
+// openResponse returns once the response's headers have arrived.
+func (p *gatewayPool) openResponse(ctx context.Context, target *gateway, request request) (*http.Response, error) {
+	message, err := http.NewRequestWithContext(ctx, request.method, target.url+request.path,
+		bytes.NewReader(request.body))
+	if err != nil {
+		return nil, err
+	}
+	message.Header.Set("Authorization", p.authorization)
+	if request.body != nil {
+		message.Header.Set("Content-Type", "application/json")
+	}
+	return p.transport.RoundTrip(message)
+}
+
+func (p *gatewayPool) sendRequest(parent context.Context, target *gateway, request request) response {
+	ctx, cancel := context.WithTimeout(parent, attemptTimeout)
+	defer cancel()
+	reply, err := p.openResponse(ctx, target, request)
+	if err != nil {
+		return response{gateway: target, err: &transientError{cause: err}}
+	}
+	defer reply.Body.Close()
+	body, err := readBody(reply)
+	return response{gateway: target, statusCode: reply.StatusCode, body: body, err: err}
+}
+
+// readBody returns the body of a successful reply, a *transientError or an *APIError.
+func readBody(reply *http.Response) ([]byte, error) {
+	body, err := io.ReadAll(io.LimitReader(reply.Body, maxReplyBytes))
+	if err != nil {
+		return nil, &transientError{cause: err}
+	} else if reply.StatusCode == http.StatusOK {
+		return body, nil
+	}
+	var problem struct {
+		APIError
+		RetryAfterMs int `json:"retry_after_ms"`
+	}
+	if json.Unmarshal(body, &problem) != nil || problem.Code == "" {
+		problem.APIError = APIError{unexpectedResponse, "HTTP " + reply.Status}
+	}
+	if status := reply.StatusCode; status == http.StatusTooManyRequests || status == http.StatusRequestTimeout ||
+		status >= http.StatusInternalServerError && problem.Code != "data_loss" && problem.Code != "memory_full" {
+		return nil, &transientError{&problem.APIError, problem.RetryAfterMs}
+	}
+	return nil, &problem.APIError
+}

@@ -1,0 +1,51 @@
+package tallytree
+
+import "fmt"
+
+// One invalid argument would make the gateway refuse the whole batch.
+const (
+	maxSaleLength = 64
+	maxKeyLength  = 255
+	maxQuantity   = 1000
+	minYear       = 1971
+	maxYear       = 2200
+)
+
+func newArgumentError(format string, values ...any) error {
+	return &APIError{Code: "invalid_request", Detail: fmt.Sprintf(format, values...)}
+}
+
+func isValidName(name string, maxLength int, isAllowed func(byte) bool) bool {
+	if name == "" || name == "." || name == ".." || len(name) > maxLength {
+		return false
+	}
+	for index := 0; index < len(name); index++ {
+		if !isAllowed(name[index]) {
+			return false
+		}
+	}
+	return true
+}
+
+func isSaleCharacter(c byte) bool {
+	return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' ||
+		c == '.' || c == '_' || c == ':' || c == '-'
+}
+
+func isPrintable(c byte) bool { return ' ' <= c && c <= '~' }
+
+func validateSale(sale string) error {
+	if !isValidName(sale, maxSaleLength, isSaleCharacter) {
+		return newArgumentError(`sale is %q; expected 1 to %d characters of A-Za-z0-9._:-, not "." or ".."`,
+			sale, maxSaleLength)
+	}
+	return nil
+}
+
+func validateKey(sale, key string) error {
+	if !isValidName(key, maxKeyLength, isPrintable) {
+		return newArgumentError(`key is %q; expected 1 to %d printable ASCII characters, not "." or ".."`,
+			key, maxKeyLength)
+	}
+	return validateSale(sale)
+}
