@@ -7,8 +7,8 @@ const (
 	maxSaleLength = 64
 	maxKeyLength  = 255
 	maxQuantity   = 1000
-	minYear       = 1971
-	maxYear       = 2200
+	minYear       = 1970
+	maxYear       = 9999
 )
 
 func newArgumentError(format string, values ...any) error {

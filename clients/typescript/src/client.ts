@@ -1,0 +1,211 @@
+import type { ConnectionOptions } from "node:tls";
+
+import { type AbandonedClaimHandler, type Arguments, Batcher, type Operation } from "./batching.js";
+import { ApiError, ClosedError, convertFailure, createTransientFailure } from "./errors.js";
+import { followStream } from "./events.js";
+import { GatewayPool } from "./gateways.js";
+import { convertFields, type Fields, Outcome } from "./results.js";
+import { retryExchange } from "./retry.js";
+import { parseObject, type Request, Transport } from "./transport.js";
+import type * as types from "./types.js";
+import {
+  createArgumentError,
+  validateExpiry,
+  validateKey,
+  validateQuantity,
+  validateSale,
+} from "./validation.js";
+
+/** The largest delay of setTimeout. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+
+export interface Config {
+  /** URLs such as https://10.0.0.1:7400. One may front several gateways. */
+  gateways: readonly string[];
+  token: string;
+  /** For https URLs, such as `{ ca }`. By default, Node's certificate authorities are trusted. */
+  tls?: ConnectionOptions;
+  /** Bounds the retries of a call. The default is 30 s. */
+  retryTimeoutMs?: number;
+  /**
+   * Receives the seats or positions that arrive for a claim whose signal was aborted. They stay
+   * with the key, since the caller may repeat the claim. The default emits a process warning.
+   */
+  onAbandonedClaim?: (sale: string, key: string, result: types.Grant | types.WaitlistEntry) => void;
+}
+
+export interface CallOptions {
+  signal?: AbortSignal;
+}
+
+export interface ClaimOptions extends CallOptions {
+  /** The number of adjacent seats; 1 by default. The claim that takes the last seat can get fewer. */
+  quantity?: number;
+}
+
+function warnOfAbandonedClaim(sale: string, key: string, result: Fields): void {
+  process.emitWarning(
+    `the cancelled claim of key "${key}" in sale "${sale}" got ${JSON.stringify(result)}; ` +
+      "repeat it or void the key",
+    "AbandonedClaimWarning",
+  );
+}
+
+/**
+ * Merges concurrent calls into batches, retries unknown outcomes with the same key, and fails over
+ * between gateways. Share one per process, so that its batches are large.
+ *
+ * An expected refusal, such as "sold_out", is a result. A call rejects with an UnknownOutcomeError
+ * if its request may have taken effect, and otherwise with an ApiError, a ClosedError or the
+ * signal's reason.
+ */
+export class Client {
+  readonly #lifetime = new AbortController();
+  readonly #pool: GatewayPool;
+  readonly #batcher: Batcher;
+  readonly #retryTimeoutMs: number;
+
+  /** Validates `config`. Connections are opened on demand. */
+  constructor(config: Config) {
+    const { token, retryTimeoutMs = 30_000 } = config;
+    if (typeof token !== "string" || !/^[ -~]+$/.test(token.trim())) {
+      throw new ApiError("invalid_request", "expected a token of printable ASCII characters");
+    } else if (!(retryTimeoutMs > 0)) {
+      throw createArgumentError("retryTimeoutMs", retryTimeoutMs, "a positive number");
+    }
+    const transport = new Transport(token.trim(), config.tls);
+    this.#pool = new GatewayPool(config.gateways, transport, this.#lifetime.signal);
+    this.#retryTimeoutMs = Math.min(retryTimeoutMs, MAX_TIMEOUT_MS);
+    this.#batcher = new Batcher(
+      (exchange) => retryExchange(this.#pool, this.#retryTimeoutMs, exchange),
+      (config.onAbandonedClaim as AbandonedClaimHandler | undefined) ?? warnOfAbandonedClaim,
+    );
+  }
+
+  /** Ends all calls and subscriptions with a ClosedError, and closes the connections. */
+  close(): void {
+    this.#lifetime.abort(new ClosedError());
+    this.#pool.transport.close();
+  }
+
+  /** Store `key` before the call; a repeated claim gets the same seats. */
+  async claim(sale: string, key: string, options: ClaimOptions = {}): Promise<types.ClaimResult> {
+    const { quantity = 1 } = options;
+    validateQuantity(quantity);
+    return this.#submitCall(sale, "claim", { key, quantity }, options);
+  }
+
+  /** Makes the hold or offer with the given `expiresAt` permanent. */
+  async confirm(
+    sale: string,
+    key: string,
+    expiresAt: types.Timestamp,
+    options: CallOptions = {},
+  ): Promise<types.ConfirmResult> {
+    validateExpiry(expiresAt);
+    return this.#submitCall(sale, "confirm", { key, expiresAt }, options);
+  }
+
+  /** Returns held or offered seats, or leaves the waitlist. Confirmed seats stay confirmed. */
+  async release(
+    sale: string,
+    key: string,
+    options: CallOptions = {},
+  ): Promise<types.ReleaseResult> {
+    return this.#submitCall(sale, "release", { key }, options);
+  }
+
+  /** Returns the current state of `key` without claiming a seat. */
+  async lookup(sale: string, key: string, options: CallOptions = {}): Promise<types.LookupResult> {
+    return this.#submitCall(sale, "lookup", { key }, options);
+  }
+
+  /** Cancels `key` permanently, including a claim that is still in flight. */
+  async void(sale: string, key: string, options: CallOptions = {}): Promise<types.VoidResult> {
+    validateKey(sale, key);
+    const path = `/v1/sales/${sale}/claims/${encodeURIComponent(key)}/void`;
+    try {
+      const { seat, quantity } = await this.#fetchDocument(
+        { method: "POST", path },
+        sale,
+        key,
+        options,
+      );
+      const outcome = new Outcome({ code: "voided", quantity: seat ? quantity : null });
+      return outcome.buildResult(seat as number | undefined) as unknown as types.VoidResult;
+    } catch (error) {
+      if (error instanceof ApiError && error.code === "confirmed") {
+        return { status: "confirmed" };
+      }
+      throw error;
+    }
+  }
+
+  /** Returns the exact counts of a sale. It takes a round trip through every shard. */
+  async read(sale: string, options: CallOptions = {}): Promise<types.Reading> {
+    validateSale(sale);
+    const request = { method: "GET", path: `/v1/sales/${sale}` } as const;
+    return (await this.#fetchDocument(request, sale, "", options)) as unknown as types.Reading;
+  }
+
+  /**
+   * Yields the current state of `sale` and then each event, until the sale is deleted. Reconnects
+   * through any gateway, and omits the events that a reconnection repeats.
+   */
+  async *subscribe(sale: string, options: CallOptions = {}): AsyncGenerator<types.SaleEvent, void> {
+    validateSale(sale);
+    let state = "";
+    let throughPosition = 0;
+    let hasAlarm = false;
+    for await (const fields of followStream(
+      this.#pool,
+      `/v1/sales/${sale}/events`,
+      options.signal,
+    )) {
+      const event = { ...fields, sale } as types.SaleEvent;
+      if (event.type === "offered") {
+        if (event.throughPosition > throughPosition) {
+          throughPosition = event.throughPosition;
+          yield event;
+        }
+      } else if (event.type !== state && !(event.type === "sold_out" && hasAlarm)) {
+        state = event.type;
+        hasAlarm ||= state === "sold_out";
+        yield event;
+        if (state === "deleted") {
+          return;
+        }
+      }
+    }
+  }
+
+  /**
+   * Yields the live feed of all sales whose name starts with `prefix`. After a reconnection, the
+   * state of each sale and "synchronized" are repeated.
+   */
+  subscribeFeed(prefix = "", options: CallOptions = {}): AsyncGenerator<types.FeedEvent, void> {
+    const path = `/v1/events${prefix && `?prefix=${encodeURIComponent(prefix)}`}`;
+    return followStream(this.#pool, path, options.signal) as AsyncGenerator<types.FeedEvent, void>;
+  }
+
+  #submitCall<Result>(sale: string, operation: Operation, values: Arguments, options: CallOptions) {
+    validateKey(sale, values.key);
+    return this.#batcher.submitCall(sale, operation, values, options.signal) as Promise<Result>;
+  }
+
+  async #fetchDocument(request: Request, sale: string, key: string, options: CallOptions) {
+    let document: Fields = {};
+    const handleBody = (body: string) => {
+      document = convertFields(parseObject(body));
+      return document.sale
+        ? undefined
+        : createTransientFailure(new Error("the reply names no sale"));
+    };
+    const exchange = { buildRequest: () => request, handleBody };
+    const failure = await retryExchange(this.#pool, this.#retryTimeoutMs, exchange, options.signal);
+    if (failure) {
+      throw convertFailure(failure, sale, key);
+    }
+    return document;
+  }
+}

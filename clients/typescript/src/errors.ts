@@ -1,0 +1,67 @@
+/** A refusal that an immediate retry cannot fix. */
+export class ApiError extends Error {
+  override readonly name = "ApiError";
+
+  /**
+   * @param code A problem code of the HTTP API, such as unknown_sale or key_reused. An argument
+   *   that the client refuses to send has invalid_request.
+   */
+  constructor(
+    readonly code: string,
+    detail?: string,
+  ) {
+    super(detail ? `${code}: ${detail}` : code);
+  }
+}
+
+/**
+ * The call ended after its request was sent, so the key may hold a seat. Repeat the call with the
+ * same key, or void the key. `cause` is the signal's reason, a ClosedError or the last failure.
+ */
+export class UnknownOutcomeError extends Error {
+  override readonly name = "UnknownOutcomeError";
+
+  constructor(
+    readonly sale: string,
+    readonly key: string,
+    cause: unknown,
+  ) {
+    super(`unknown outcome for key "${key}" of sale "${sale}": ${String(cause)}`, { cause });
+  }
+}
+
+export class ClosedError extends Error {
+  override readonly name = "ClosedError";
+
+  constructor() {
+    super("the client is closed");
+  }
+}
+
+/** The code of a reply that is no problem document, such as a proxy's. */
+export const UNEXPECTED_RESPONSE = "unexpected_response";
+const INCONCLUSIVE_CODES = ["unauthorized", "forbidden", "memory_full", UNEXPECTED_RESPONSE];
+
+/** Why an attempt or a call failed. */
+export interface Failure {
+  cause: unknown;
+  /** True if the request may have taken effect. */
+  isOutcomeUnknown: boolean;
+  /** The least delay before a retry. It is absent if no retry is due. */
+  retryAfterMs?: number;
+}
+
+export function createTransientFailure(cause: unknown, retryAfterMs = 0): Failure {
+  return { cause, isOutcomeUnknown: true, retryAfterMs };
+}
+
+/** Some refusals say nothing about the other attempts of a call, if there were any. */
+export function qualifyRefusal(cause: ApiError, hasOtherAttempts: boolean): Failure {
+  return { cause, isOutcomeUnknown: hasOtherAttempts && INCONCLUSIVE_CODES.includes(cause.code) };
+}
+
+export function convertFailure(failure: Failure, sale: string, key: string): unknown {
+  return failure.isOutcomeUnknown
+    ? new UnknownOutcomeError(sale, key, failure.cause)
+    : failure.cause;
+}

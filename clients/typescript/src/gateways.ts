@@ -1,0 +1,154 @@
+import { randomInt } from "node:crypto";
+
+import { AbortScope } from "./cancellation.js";
+import { classifyHealth, Gateway, Health } from "./health.js";
+import type { Request, Response, Transport } from "./transport.js";
+import { createArgumentError } from "./validation.js";
+
+/** A gateway with a pending request is probed once it has been silent for this long. */
+const REQUEST_PROBE_INTERVAL_MS = 20;
+/** The interval of probes for a gateway that has an event stream or is not ready. */
+export const BACKGROUND_PROBE_INTERVAL_MS = 500;
+const HEALTH_POLL_INTERVAL_MS = 10;
+/**
+ * A gateway queues a claim for up to 500 ms, and holds a partial reply for up to 250 ms. After
+ * that, the fault may be one that probes miss, such as one gateway behind a load balancer.
+ */
+export const HEDGE_DELAY_MS = 750;
+const MAX_COPY_COUNT = 4;
+const PROBE_REQUEST: Request = { method: "GET", path: "/readyz/gateway" };
+
+export interface Attempt {
+  response: Response;
+  gateway: Gateway;
+  /** True if the request was also sent on another connection. */
+  hasOtherCopies: boolean;
+}
+
+function parseGateway(address: string): Gateway {
+  const url = URL.canParse(address) ? new URL(address) : undefined;
+  if (url?.protocol !== "http:" && url?.protocol !== "https:") {
+    throw createArgumentError("gateway", address, "an http or https URL");
+  }
+  return new Gateway(url.href.replace(/\/+$/, ""), url.hostname);
+}
+
+/** Balances requests over the gateways, and fails over between them. */
+export class GatewayPool {
+  readonly #gateways: Gateway[];
+
+  constructor(
+    addresses: readonly string[],
+    readonly transport: Transport,
+    readonly lifetime: AbortSignal,
+  ) {
+    if (!(addresses instanceof Array) || addresses.length === 0) {
+      throw createArgumentError("gateways", addresses, "an array of URLs");
+    }
+    const gateways = addresses.map(parseGateway);
+    this.#gateways = [...gateways.splice(randomInt(gateways.length)), ...gateways];
+  }
+
+  /**
+   * Prefers the best health, then a host and a URL other than those of `previous`, then the fewest
+   * requests in flight, and then the gateway that was selected least recently.
+   */
+  selectGateway(previous?: Gateway): Gateway {
+    const now = performance.now();
+    const costs = this.#gateways.map((candidate) => {
+      if (candidate.observedHealth !== Health.Ready) {
+        this.checkHealth(candidate, BACKGROUND_PROBE_INTERVAL_MS);
+      }
+      const similarity = Number(candidate === previous) + Number(candidate.host === previous?.host);
+      return (3 * candidate.getHealth(now) + similarity) * 2 ** 24 + candidate.inFlightCount;
+    });
+    const [best] = this.#gateways.splice(costs.indexOf(Math.min(...costs)), 1) as [Gateway];
+    this.#gateways.push(best);
+    return best;
+  }
+
+  getBestHealth(): Health {
+    const now = performance.now();
+    return Math.min(...this.#gateways.map((gateway) => gateway.getHealth(now)));
+  }
+
+  /** Also probes `target` if nothing was heard from it for `probeIntervalMs`. */
+  checkHealth(target: Gateway, probeIntervalMs: number): Health {
+    const now = performance.now();
+    if (target.beginProbe(now, probeIntervalMs)) {
+      void this.transport
+        .sendRequest(target.url, PROBE_REQUEST, this.lifetime)
+        .then((response) => target.endProbe(performance.now(), response));
+    }
+    return target.getHealth(now);
+  }
+
+  /**
+   * Probes a gateway whose reply calls for a retry. One that refuses everything at once has the
+   * fewest requests in flight, and would otherwise attract the most.
+   */
+  checkReadiness(target: Gateway): void {
+    if (performance.now() - target.probeStartTime >= REQUEST_PROBE_INTERVAL_MS) {
+      this.checkHealth(target, 0);
+    }
+  }
+
+  async #sendCopy(target: Gateway, request: Request, signal: AbortSignal): Promise<Response> {
+    target.inFlightCount++;
+    const response = await this.transport.sendRequest(target.url, request, signal);
+    target.inFlightCount--;
+    if (response.statusCode !== 0) {
+      target.contactTime = performance.now();
+    } else if (!signal.aborted) {
+      target.observedHealth = classifyHealth(response);
+    }
+    return response;
+  }
+
+  /**
+   * Returns the first response that needs no retry, or the last failure. Sends a copy whenever a
+   * healthier gateway exists, and after HEDGE_DELAY_MS. Earlier copies stay in flight, so a wrong
+   * suspicion delays nothing.
+   */
+  sendWithFailover(request: Request, signal: AbortSignal, previous?: Gateway): Promise<Attempt> {
+    const scope = new AbortScope(signal);
+    const startTime = performance.now();
+    let target = previous;
+    let copyCount = 0;
+    let failureCount = 0;
+    let timer: NodeJS.Timeout;
+    return new Promise<Attempt>((resolve) => {
+      const startCopy = async () => {
+        const gateway = (target = this.selectGateway(target));
+        copyCount++;
+        const response = await this.#sendCopy(gateway, request, scope.signal);
+        if (response.statusCode === 0) {
+          failOverIfDue();
+        }
+        if (!response.failure || ++failureCount === copyCount) {
+          resolve({ response, gateway, hasOtherCopies: copyCount > 1 });
+        }
+      };
+      const failOverIfDue = () => {
+        if (!target || copyCount === MAX_COPY_COUNT || scope.signal.aborted) {
+          return;
+        }
+        const health = this.checkHealth(target, REQUEST_PROBE_INTERVAL_MS);
+        const isLate = copyCount === 1 && performance.now() - startTime >= HEDGE_DELAY_MS;
+        if (isLate || (health !== Health.Ready && this.getBestHealth() < health)) {
+          void startCopy();
+        }
+      };
+      const pollHealth = () => {
+        failOverIfDue();
+        timer = setTimeout(pollHealth, HEALTH_POLL_INTERVAL_MS);
+      };
+      void startCopy();
+      timer = setTimeout(pollHealth, REQUEST_PROBE_INTERVAL_MS);
+    }).finally(() => {
+      clearTimeout(timer);
+      // Closes the connections of the unanswered copies.
+      scope.abort();
+    });
+  }
+}

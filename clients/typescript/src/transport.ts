@@ -1,0 +1,114 @@
+import * as http from "node:http";
+import * as https from "node:https";
+import { text } from "node:stream/consumers";
+import type { ConnectionOptions, TLSSocket } from "node:tls";
+
+import { addAbortListener } from "./cancellation.js";
+import { ApiError, createTransientFailure, type Failure, UNEXPECTED_RESPONSE } from "./errors.js";
+
+/** Above the gateway's own deadline of 2 s. */
+export const ATTEMPT_TIMEOUT_MS = 3000;
+
+export interface Request {
+  method: "GET" | "POST";
+  path: string;
+  body?: string;
+}
+
+/** Has `body` after a success, `refusal` after a definite error, and otherwise `failure`. */
+export interface Response {
+  /** 0 if the gateway did not answer. */
+  statusCode: number;
+  body?: string;
+  /** Replaces `body` for an event stream. */
+  stream?: http.IncomingMessage;
+  refusal?: ApiError;
+  failure?: Failure;
+  isCertificateRejected?: boolean;
+}
+
+/** Returns an empty object unless `json` is a JSON object. */
+export function parseObject(json: string): Record<string, unknown> {
+  try {
+    return { ...(JSON.parse(json) as object) };
+  } catch {
+    return {};
+  }
+}
+
+export async function readResponse(message: http.IncomingMessage): Promise<Response> {
+  const statusCode = message.statusCode ?? 0;
+  const body = await text(message);
+  if (statusCode === 200) {
+    return { statusCode, body };
+  }
+  const problem = parseObject(body) as { code?: string; detail?: string; retry_after_ms?: number };
+  const refusal = problem.code
+    ? new ApiError(problem.code, problem.detail)
+    : new ApiError(UNEXPECTED_RESPONSE, `HTTP ${statusCode}`);
+  const isDefinite =
+    statusCode < 500
+      ? statusCode !== 408 && statusCode !== 429
+      : refusal.code === "data_loss" || refusal.code === "memory_full";
+  return isDefinite
+    ? { statusCode, refusal }
+    : { statusCode, failure: createTransientFailure(refusal, problem.retry_after_ms) };
+}
+
+/** The connection pools of a client. Idle connections do not keep the process alive. */
+export class Transport {
+  readonly #httpAgent: http.Agent;
+  readonly #httpsAgent: https.Agent;
+  readonly #headers: http.OutgoingHttpHeaders;
+
+  constructor(token: string, tls: ConnectionOptions | undefined) {
+    const options = { keepAlive: true, maxFreeSockets: 1024, timeout: 60_000 };
+    this.#httpAgent = new http.Agent(options);
+    this.#httpsAgent = new https.Agent({ ...options, ...tls });
+    this.#headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
+  }
+
+  /**
+   * Returns the result of `read`, or a transient failure. Closes the connection if `signal` is
+   * aborted or the attempt times out before that.
+   */
+  sendRequest(
+    url: string,
+    request: Request,
+    signal: AbortSignal,
+    read = readResponse,
+  ): Promise<Response> {
+    const isSecure = url.startsWith("https:");
+    const outgoing = (isSecure ? https : http).request(url + request.path, {
+      method: request.method,
+      headers: this.#headers,
+      agent: isSecure ? this.#httpsAgent : this.#httpAgent,
+    });
+    const abort = (message: string) => outgoing.destroy(new Error(`${url}: ${message}`));
+    const timer = setTimeout(abort, ATTEMPT_TIMEOUT_MS, `no reply in ${ATTEMPT_TIMEOUT_MS} ms`);
+    const removeListener = addAbortListener(signal, () => abort("the request was aborted"));
+    return new Promise<Response>((resolve) => {
+      const fail = (cause: unknown) => {
+        const socket = outgoing.socket as TLSSocket | null;
+        const isCertificateRejected = Boolean(socket?.authorizationError);
+        resolve({ statusCode: 0, failure: createTransientFailure(cause), isCertificateRejected });
+      };
+      outgoing.on("error", fail);
+      outgoing.on("response", (message) => {
+        read(message).then(resolve, fail);
+      });
+      outgoing.end(request.body);
+      if (signal.aborted) {
+        abort("the request was aborted");
+      }
+    }).finally(() => {
+      clearTimeout(timer);
+      removeListener();
+    });
+  }
+
+  close(): void {
+    this.#httpAgent.destroy();
+    this.#httpsAgent.destroy();
+  }
+}

@@ -1,0 +1,119 @@
+/** An RFC 3339 time. It stays a string because a Date would drop its microseconds. */
+export type Timestamp = string;
+
+/** `quantity` adjacent seats from `seat`. `expiresAt` is set if they must be confirmed. */
+export interface Grant {
+  status: "granted";
+  seat: number;
+  quantity: number;
+  seats: number[];
+  grantedAt: Timestamp;
+  expiresAt?: Timestamp;
+}
+
+/** `quantity` waitlist positions from `position`. */
+export interface WaitlistEntry {
+  status: "waitlisted";
+  position: number;
+  quantity: number;
+  grantedAt: Timestamp;
+}
+
+/** The fields of a key in a sale with holds. It has either `seat` or `position`. */
+export interface KeyFields {
+  seat?: number;
+  position?: number;
+  quantity: number;
+  /** The seats that were granted or offered. An offer can have fewer than `quantity`. */
+  seats: number[];
+  grantedAt: Timestamp;
+  offeredAt?: Timestamp;
+  expiresAt?: Timestamp;
+  returnedAt?: Timestamp;
+}
+
+export interface Hold extends KeyFields {
+  status: "held" | "offered";
+  expiresAt: Timestamp;
+}
+
+export interface Confirmed extends KeyFields {
+  status: "confirmed";
+}
+
+export interface Waiting extends KeyFields {
+  status: "waiting";
+  position: number;
+}
+
+/** Final for the key. The other fields are missing if the gateway's reply is a refusal. */
+export interface Returned extends Partial<KeyFields> {
+  status: "released" | "expired" | "voided";
+}
+
+/** The key has neither a seat nor a position. `final` is true if it can never get one. */
+export interface NoSeat {
+  status: "no_seat";
+  final: boolean;
+}
+
+export interface Refusal<Status extends string> {
+  status: Status;
+}
+
+/** "not_open" means scheduled or paused; the other refusals are final for the key. */
+export type ClaimResult =
+  Grant | WaitlistEntry | Returned | Refusal<"sold_out" | "closed" | "not_open">;
+/** A Grant is the state of a key in a sale without holds. */
+export type LookupResult = Grant | Hold | Confirmed | Waiting | Returned | NoSeat;
+export type ConfirmResult = Confirmed | Returned | NoSeat | Refusal<"hold_mismatch">;
+export type ReleaseResult = Returned | NoSeat | Refusal<"confirmed">;
+export type VoidResult = (Returned & { status: "voided" }) | Refusal<"confirmed">;
+
+export type SaleState = "scheduled" | "open" | "paused" | "sold_out" | "closed" | "failed";
+
+/** The settings and counts of a sale, as the HTTP API defines them. */
+export interface Reading {
+  sale: string;
+  saleId: number;
+  state: SaleState;
+  capacity: number;
+  maxQuantity: number;
+  opensAt?: Timestamp;
+  closesAt?: Timestamp;
+  count: number;
+  granted: number;
+  remaining: number;
+  gaps: number;
+  unconfirmed: number;
+  voided: number;
+  // Only a sale with holds has the fields below.
+  holdSeconds?: number;
+  waitlistCapacity?: number;
+  held?: number;
+  confirmed?: number;
+  offered?: number;
+  returned?: number;
+  released?: number;
+  expired?: number;
+  positions?: number;
+  waiting?: number;
+  throughPosition?: number;
+}
+
+/** The event "sold_out" is the alarm. */
+export type SaleEvent =
+  | { type: SaleState | "deleted"; sale: string }
+  | { type: "offered"; sale: string; throughPosition: number };
+
+export type FeedEvent =
+  | {
+      type: SaleState | "remaining";
+      sale: string;
+      state: SaleState;
+      capacity: number;
+      remaining: number;
+    }
+  | { type: "offered"; sale: string; throughPosition: number }
+  | { type: "deleted"; sale: string }
+  | { type: "synchronized" };

@@ -1,0 +1,43 @@
+// One invalid argument would make the gateway refuse the whole batch.
+
+import { ApiError } from "./errors.js";
+
+const MAX_QUANTITY = 1000;
+const TIMESTAMP_PATTERN = /^((?:19[7-9]|[2-9]\d\d)\d-\d\d-\d\dT\d\d:\d\d:\d\d)(?:\.\d{1,9})?Z$/;
+
+export function createArgumentError(name: string, value: unknown, expected: string): ApiError {
+  return new ApiError(
+    "invalid_request",
+    `${name} is ${JSON.stringify(value)}; expected ${expected}`,
+  );
+}
+
+function validateName(name: string, value: unknown, pattern: RegExp, expected: string): void {
+  if (typeof value !== "string" || !pattern.test(value) || value === "." || value === "..") {
+    throw createArgumentError(name, value, `${expected}, not "." or ".."`);
+  }
+}
+
+export function validateSale(sale: string): void {
+  validateName("sale", sale, /^[\w.:-]{1,64}$/, "1 to 64 characters of A-Za-z0-9._:-");
+}
+
+export function validateKey(sale: string, key: string): void {
+  validateSale(sale);
+  validateName("key", key, /^[ -~]{1,255}$/, "1 to 255 printable ASCII characters");
+}
+
+export function validateQuantity(quantity: number): void {
+  if (!Number.isInteger(quantity) || quantity < 1 || quantity > MAX_QUANTITY) {
+    throw createArgumentError("quantity", quantity, `an integer from 1 to ${MAX_QUANTITY}`);
+  }
+}
+
+export function validateExpiry(expiresAt: string): void {
+  const seconds = TIMESTAMP_PATTERN.exec(expiresAt)?.[1] ?? "";
+  // Date accepts a day past the end of the month, which the round trip detects.
+  const time = new Date(`${seconds}Z`);
+  if (Number.isNaN(time.getTime()) || !time.toISOString().startsWith(seconds)) {
+    throw createArgumentError("expiresAt", expiresAt, "that of a hold or offer");
+  }
+}
