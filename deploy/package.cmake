@@ -6,10 +6,9 @@ install(DIRECTORY ${deploy_directory}/systemd/ DESTINATION lib/systemd/system)
 install(FILES ${deploy_directory}/alerts.yml DESTINATION share/doc/tallytree/deploy)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/tallytree)
 # These keep their paths relative to docs/, whose commands and links name them.
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION share/doc/tallytree
-        USE_SOURCE_PERMISSIONS
-        FILES_MATCHING PATTERN "checkout.*" PATTERN "*.cfg"
-        PATTERN node_modules EXCLUDE PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples ${PROJECT_SOURCE_DIR}/clients
+        DESTINATION share/doc/tallytree USE_SOURCE_PERMISSIONS
+        PATTERN node_modules EXCLUDE PATTERN dist EXCLUDE PATTERN __pycache__ EXCLUDE)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/bench/scenarios DESTINATION share/doc/tallytree/bench)
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
         DESTINATION share/doc/tallytree)

@@ -273,6 +273,7 @@ func TestProbeTimeoutFollowsTheLatency(t *testing.T) {
 func TestUntrustedCertificatesEndTheRetries(t *testing.T) {
 	f := newFixtureWith(t, 2, Config{}, (*httptest.Server).StartTLS)
 	f.expectEqual(isCertificateError(receiveValue(t, f.startClaim(background, "1")).err), true)
+	f = newFixtureWith(t, 2, Config{}, (*httptest.Server).StartTLS)
 	f.expectEqual(isCertificateError(f.client.Subscribe(background, "sale", nil)), true)
 }
 

@@ -79,7 +79,9 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 			return err
 		} else if isCertificateError(err) && c.gateways.isEveryGatewayUntrusted() {
 			return failure.cause
-		} else if !sleepFor(ctx, delays.drawDelay(failure)) {
+		}
+		c.gateways.checkReadiness(target)
+		if !sleepFor(ctx, delays.drawDelay(failure)) {
 			return c.checkContext(parent)
 		}
 	}

@@ -6,7 +6,7 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
-from local_cluster import Cluster
+from local_cluster import REPOSITORY, Cluster
 
 
 @contextmanager
@@ -27,6 +27,11 @@ def manage_cluster(directory, *plan_arguments, **shape):
 def require_namespaces():
     if subprocess.run(["unshare", "--map-root-user", "--net", "true"]).returncode != 0:
         pytest.skip("user and network namespaces are unavailable")
+
+
+@pytest.fixture(scope="session")
+def build_clients():
+    subprocess.run([REPOSITORY / "tools/build_clients"], check=True)
 
 
 @pytest.fixture

@@ -8,7 +8,8 @@ from api_clients import read_sale
 from local_cluster import TIMEOUT_SECONDS, wait_until
 from test_clients import DIRECT_ENVIRONMENT, EXAMPLE_COMMANDS, format_address
 
-pytestmark = pytest.mark.parametrize("language", EXAMPLE_COMMANDS)
+pytestmark = [pytest.mark.parametrize("language", EXAMPLE_COMMANDS),
+              pytest.mark.usefixtures("build_clients")]
 
 
 def check_out_order(cluster, language, sale, key="order"):

@@ -16,9 +16,11 @@ import pytest
 from api_clients import EventStream, connect_redis, format_future_time, list_seats, read_sale
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS, wait_until
 
+pytestmark = pytest.mark.usefixtures("build_clients")
 EXAMPLES = REPOSITORY / "examples"
 EXAMPLE_COMMANDS = {"python": [sys.executable, EXAMPLES / "checkout.py"],
-                    "node": ["node", EXAMPLES / "checkout.mjs"]}
+                    "node": ["node", EXAMPLES / "checkout.mjs"],
+                    "go": [REPOSITORY / "build/clients/checkout"]}
 REDIS_CLIENTS = REPOSITORY / "tests/cluster/redis_clients"
 # The clients connect directly, whatever proxy the environment names.
 DIRECT_ENVIRONMENT = {name: value for name, value in os.environ.items()
@@ -186,7 +188,6 @@ def test_example_confirms_releases_and_takes_an_offer(shared_cluster, language):
     sale = shared_cluster.create_sale(2, hold_seconds=3600, waitlist_capacity=2)
 
     def check_out_orders(*keys):
-        # fetch refuses port 6000, which is that of gateway-0.
         url = f"http://{format_address(shared_cluster.get_address('gateway-1'))}"
         with start_program(*EXAMPLE_COMMANDS[language], url, sale, *keys,
                            TALLYTREE_TOKEN=shared_cluster.read_token("client")) as process:
@@ -230,10 +231,15 @@ def test_example_waits_for_the_opening(shared_cluster, language, state, action, 
 @pytest.mark.parametrize("language", EXAMPLE_COMMANDS)
 def test_example_waits_for_retry_after(language):
     replies = [(429, b'{"code":"overloaded","retry_after_ms":700}'), (502, b"<html>"),
-               (200, b'{"seat":7,"quantity":1}')]
+               (200, b'{"seat":7,"quantity":1}' if language == "python" else
+                b'{"results":[[0,7]],"outcomes":[{"code":"granted","quantity":1}]}')]
     request_times = []
 
     class MockGateway(BaseHTTPRequestHandler):
+        def do_GET(self):
+            self.send_response(200)
+            self.end_headers()
+
         def do_POST(self):
             request_times.append(time.monotonic())
             self.rfile.read(int(self.headers["Content-Length"]))

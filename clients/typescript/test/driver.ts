@@ -1,0 +1,73 @@
+// Exposes the client to the conformance suite, tests/cluster/client_driver.py, which describes the
+// protocol.
+
+import { createInterface } from "node:readline";
+
+import { ApiError, Client, UnknownOutcomeError } from "tallytree";
+
+interface Command {
+  id: number;
+  operation: "claim" | "confirm" | "release" | "lookup" | "void" | "read" | "subscribe" | "feed";
+  sale: string;
+  key: string;
+  quantity: number;
+  expires_at: string;
+  timeout_ms: number;
+}
+
+function writeMessage(id: number, message: object): void {
+  console.log(JSON.stringify([id, message]));
+}
+
+function describeError(error: unknown): object {
+  if (error instanceof UnknownOutcomeError) {
+    return { error: "unknown_outcome", key: error.key };
+  }
+  return { error: error instanceof ApiError ? error.code : "other" };
+}
+
+async function runCommand(client: Client, command: Command): Promise<object> {
+  const { operation, sale, key, quantity } = command;
+  const options = { signal: AbortSignal.timeout(command.timeout_ms), quantity };
+  switch (operation) {
+    case "confirm":
+      return client.confirm(sale, key, command.expires_at, options);
+    case "read":
+      return client.read(sale, options);
+    case "subscribe":
+    case "feed":
+      for await (const event of client[operation === "feed" ? "subscribeFeed" : operation](
+        sale,
+        options,
+      )) {
+        writeMessage(command.id, event);
+      }
+      return {};
+    default:
+      return client[operation](sale, key, options);
+  }
+}
+
+function createClient(line: string): Client {
+  const { ca, ...config } = JSON.parse(line) as { gateways: string[]; token: string; ca: string };
+  return new Client({
+    ...config,
+    tls: { ca },
+    onAbandonedClaim: (sale, key, result) => {
+      writeMessage(0, { sale, key, seat: result.status === "granted" && result.seat });
+    },
+  });
+}
+
+let client: Client | undefined;
+for await (const line of createInterface(process.stdin)) {
+  if (client) {
+    const command = JSON.parse(line) as Command;
+    void runCommand(client, command)
+      .catch(describeError)
+      .then((message) => writeMessage(command.id, message));
+  } else {
+    client = createClient(line);
+  }
+}
+client?.close();

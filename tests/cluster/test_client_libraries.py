@@ -1,0 +1,258 @@
+"""The conformance suite: each client library against a real cluster, with and without faults."""
+
+import json
+import os
+import subprocess
+from contextlib import ExitStack, contextmanager
+
+import pytest
+
+from api_clients import format_future_time, list_seats, read_sale
+from client_driver import (ABANDONED_CLAIMS_ID, install_go_driver, install_typescript_driver,
+                           normalize_fields, start_driver)
+from local_cluster import REPOSITORY, TIMEOUT_SECONDS, wait_until
+
+pytestmark = pytest.mark.usefixtures("build_clients")
+SPECIAL_KEY = ' "a/b?c#d%2F\\<&>;+ '
+
+
+def list_urls(cluster, scheme="http"):
+    return ["{}://{}:{}".format(scheme, *cluster.get_address(node_id))
+            for node_id in cluster.list_nodes("gateway")]
+
+
+@pytest.fixture(scope="module", params=[install_go_driver, install_typescript_driver],
+                ids=["go", "typescript"])
+def driver_command(request, build_clients, tmp_path_factory):
+    return request.param(tmp_path_factory.mktemp("shop"))
+
+
+@pytest.fixture
+def connect_client(driver_command):
+    with ExitStack() as stack:
+        yield lambda cluster, **settings: stack.enter_context(start_driver(driver_command, **{
+            "gateways": list_urls(cluster), "token": cluster.read_token("client"), "ca": "",
+            **settings}))
+
+
+@pytest.fixture
+def client(connect_client, shared_cluster):
+    return connect_client(shared_cluster)
+
+
+def fetch_key_state(cluster, sale, key):
+    """Returns the reply of a single HTTP lookup in the form of a library's result."""
+    body = cluster.send_with_retries("GET", f"/v1/sales/{sale}/claims/{key}").body
+    return normalize_fields(body | {"sale": None})
+
+
+def select_fields(message, *names):
+    return [message.get(name) for name in names]
+
+
+def test_sale_without_holds(shared_cluster, client):
+    sale = shared_cluster.create_sale(4, max_quantity=3, opens_at=format_future_time(3600))
+    assert client.run_call("claim", sale, "a") == {"status": "not_open"}
+    shared_cluster.run_command("sale", "open", sale)
+    assert client.run_call("lookup", sale, "a") == {"status": "no_seat"}
+    grant = client.run_call("claim", sale, "a", quantity=2)
+    assert grant == fetch_key_state(shared_cluster, sale, "a") | {
+        "status": "granted", "seat": 1, "seats": [1, 2]}
+    assert client.run_call("claim", sale, "a", quantity=2) == grant
+    assert client.run_call("lookup", sale, "a") == grant
+    assert client.run_call("claim", sale, SPECIAL_KEY, quantity=3)["seats"] == [3, 4]
+    assert [row["key"] for row in list_seats(shared_cluster, sale)] == 2 * ["a"] + 2 * [SPECIAL_KEY]
+    assert client.run_call("claim", sale, "b") == {"status": "sold_out"}
+    assert client.run_call("lookup", sale, "b") == {"status": "no_seat", "final": True}
+    assert client.run_call("read", sale) == normalize_fields(read_sale(shared_cluster, sale))
+
+
+def test_sale_with_holds(shared_cluster, client):
+    sale = shared_cluster.create_sale(3, max_quantity=2, hold_seconds=3600, waitlist_capacity=2)
+    events = client.start_call("subscribe", sale)
+    assert client.receive_message(events)["type"] == "open"
+    expires_at = client.run_call("claim", sale, "paid")["expires_at"]
+    assert client.run_call("lookup", sale, "paid") == fetch_key_state(shared_cluster, sale, "paid")
+    assert client.run_call("confirm", sale, "paid", expires_at="2030-01-01T00:00:00Z") == {
+        "status": "hold_mismatch"}
+    confirmation = client.run_call("confirm", sale, "paid", expires_at=expires_at)
+    assert select_fields(confirmation, "status", "seats") == ["confirmed", [1]]
+    assert client.run_call("release", sale, "paid") == {"status": "confirmed"}
+
+    expires_at = client.run_call("claim", sale, "unpaid", quantity=2)["expires_at"]
+    assert client.receive_message(events)["type"] == "sold_out"
+    entry = client.run_call("claim", sale, "next", quantity=2)
+    assert select_fields(entry, "status", "position", "quantity", "seat") == [
+        "waitlisted", 1, 2, None]
+    assert client.run_call("lookup", sale, "next")["status"] == "waiting"
+    assert client.run_call("release", sale, "unpaid")["status"] == "released"
+    assert client.run_call("claim", sale, "unpaid", quantity=2) == {"status": "released"}
+    assert client.run_call("confirm", sale, "unpaid", expires_at=expires_at) == {
+        "status": "released"}
+
+    assert select_fields(client.receive_message(events), "type", "through_position") == [
+        "offered", 2]
+    offer = client.run_call("lookup", sale, "next")
+    assert offer == fetch_key_state(shared_cluster, sale, "next")
+    confirmation = client.run_call("confirm", sale, "next", expires_at=offer["expires_at"])
+    assert select_fields(confirmation, "status", "seats") == ["confirmed", [2, 3]]
+    assert client.run_call("read", sale) == normalize_fields(read_sale(shared_cluster, sale))
+
+
+def test_void(shared_cluster, connect_client):
+    client = connect_client(shared_cluster, token=shared_cluster.read_token("admin"))
+    sale = shared_cluster.create_sale(5)
+    client.run_call("claim", sale, SPECIAL_KEY)
+    for key, seats in (SPECIAL_KEY, [1]), ("unclaimed", None):
+        assert select_fields(client.run_call("void", sale, key), "status", "seats") == [
+            "voided", seats]
+        assert client.run_call("claim", sale, key) == {"status": "voided"}
+
+
+def test_refusals_affect_only_their_own_calls(shared_cluster, client):
+    sale = shared_cluster.create_sale(100, max_quantity=2)
+    client.run_call("claim", sale, "a")
+    calls = [(client.start_call(operation, *arguments, quantity=quantity), expected_error)
+             for _ in range(20) for operation, *arguments, quantity, expected_error in [
+                 ("claim", sale, "a", 2, "key_reused"), ("claim", sale, "b", 3, "invalid_request"),
+                 ("claim", sale, "é", 1, "invalid_request"), ("claim", sale, "c", 2, None),
+                 ("release", sale, "a", 1, "no_holds"), ("claim", "none", "a", 1, "unknown_sale"),
+                 ("read", "none", 1, "unknown_sale"), ("subscribe", "none", 1, "unknown_sale")]]
+    for command_id, expected_error in calls:
+        assert client.receive_message(command_id).get("error") == expected_error
+    assert read_sale(shared_cluster, sale)["granted"] == 3
+
+
+def test_feed_and_deletion(shared_cluster, client):
+    sale = shared_cluster.create_sale(2)
+    feed, events = client.start_call("feed", sale), client.start_call("subscribe", sale)
+    assert select_fields(client.receive_message(feed), "type", "sale", "remaining") == [
+        "open", sale, 2]
+    assert client.receive_message(feed) == {"type": "synchronized"}
+    assert client.receive_message(events)["type"] == "open"
+    client.run_call("claim", sale, "a")
+    assert select_fields(client.receive_message(feed), "type", "remaining") == ["remaining", 1]
+    shared_cluster.run_command("sale", "close", sale)
+    assert client.receive_message(events)["type"] == "closed"
+    assert client.run_call("claim", sale, "b") == {"status": "closed"}
+    shared_cluster.send_with_retries("DELETE", f"/v1/sales/{sale}")
+    assert client.receive_message(events)["type"] == "deleted"
+    assert client.receive_message(events) == {}
+
+
+def test_tls(plan_cluster, connect_client):
+    cluster = plan_cluster()
+    cluster.start_cluster()
+    sale = cluster.create_sale(1)
+    cluster.config_path.write_text(f"tls_on_loopback = true\n{cluster.config_path.read_text()}")
+    cluster.kill_nodes("gateway-1")
+    cluster.start_nodes("gateway-1")
+    urls = [list_urls(cluster, "https")[1]]
+    client = connect_client(cluster, gateways=urls,
+                            ca=(cluster.secrets_directory / "ca.crt").read_text())
+    assert client.run_call("claim", sale, "a")["seat"] == 1
+    assert client.run_call("subscribe", sale)["type"] in ("open", "sold_out")
+    assert connect_client(cluster, gateways=urls).run_call("subscribe", sale) == {"error": "other"}
+
+
+def test_wrong_token(shared_cluster, connect_client):
+    client = connect_client(shared_cluster, token="wrong", gateways=list_urls(shared_cluster)[:1])
+    assert client.run_call("claim", "sale", "a") == {"error": "unauthorized"}
+
+
+def test_no_seat_of_a_cancelled_claim_is_lost_silently(shared_cluster, client):
+    """The seat is reported to the caller, or else the ledger lists it as undelivered."""
+    sale = shared_cluster.create_sale(10)
+    client.run_call("claim", sale, "first")
+    with shared_cluster.pause_nodes(*shared_cluster.list_nodes("root")):
+        assert client.run_call("claim", sale, "cancelled", timeout_ms=200) == {
+            "error": "unknown_outcome", "key": "cancelled"}
+    wait_until(lambda: read_sale(shared_cluster, sale)["granted"] == 2, "the claim has a seat")
+    reports = client.get_queue(ABANDONED_CLAIMS_ID)
+    wait_until(lambda: not reports.empty() or read_sale(shared_cluster, sale)["gaps"] == 1,
+               "the seat is reported")
+    assert reports.empty() or reports.get() == {"sale": sale, "key": "cancelled", "seat": 2}
+    assert client.run_call("claim", sale, "cancelled")["seat"] == 2
+
+
+def list_leaders(cluster):
+    return [node_id for node_id in cluster.list_nodes("root") + cluster.list_nodes("shard")
+            if cluster.send_request("GET", "/v1/status", node_id=node_id).body["raft_state"]
+            == "leader"]
+
+
+@contextmanager
+def kill_and_restart(cluster, *node_ids):
+    cluster.kill_nodes(*node_ids)
+    yield
+    cluster.start_nodes(*node_ids)
+
+
+FAULTS = {
+    "killed gateway": lambda cluster: kill_and_restart(cluster, "gateway-0"),
+    "silent gateways": lambda cluster: cluster.pause_nodes("gateway-0", "gateway-1"),
+    "killed leaders": lambda cluster: kill_and_restart(cluster, *list_leaders(cluster)),
+    "silent machine": lambda cluster: cluster.pause_nodes("gateway-2", *list_leaders(cluster)),
+}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_every_call_succeeds_under_a_fault(cluster, connect_client, fault):
+    """The fault starts while claims are in flight, and lasts beyond the alarm."""
+    capacity = 2500
+    sale = cluster.create_sale(capacity, hold_seconds=3600, waitlist_capacity=0)
+    client = connect_client(cluster)
+    subscriptions = [client.start_call("subscribe", sale) for _ in range(6)]
+    assert {client.receive_message(events)["type"] for events in subscriptions} == {"open"}
+    keys = [f"order-{index}" for index in range(3000)]
+    fault_context = FAULTS[fault](cluster)
+
+    with ExitStack() as stack:
+        calls = []
+        for index, key in enumerate(keys):
+            # Each tenth key is claimed twice.
+            calls += [(key, client.start_call("claim", sale, key))
+                      for _ in range(1 + (index % 10 == 0))]
+            if index == 1000:
+                stack.enter_context(fault_context)
+        results = {}
+        for key, command_id in calls:
+            result = client.receive_message(command_id)
+            assert result.get("status") in ("granted", "sold_out"), result
+            assert results.setdefault(key, result) == result
+        grants = {key: result for key, result in results.items() if "seat" in result}
+        assert sorted(grant["seat"] for grant in grants.values()) == list(range(1, capacity + 1))
+        assert {client.receive_message(events)["type"] for events in subscriptions} == {"sold_out"}
+        confirmations = [client.start_call("confirm", sale, key, expires_at=grant["expires_at"])
+                         for key, grant in grants.items()]
+        assert {client.receive_message(call)["status"] for call in confirmations} == {"confirmed"}
+
+    cluster.wait_until_healthy()
+    assert cluster.export_seats(sale) == {key: grant["seat"] for key, grant in grants.items()}
+    wait_until(lambda: select_fields(client.run_call("read", sale), "count", "confirmed", "gaps")
+               == [capacity, capacity, None], "every seat counts as delivered")
+    assert all(client.get_queue(events).empty() for events in subscriptions)
+
+
+def test_claim_outlasts_an_outage_of_every_gateway(shared_cluster, client):
+    sale = shared_cluster.create_sale(1)
+    with kill_and_restart(shared_cluster, *shared_cluster.list_nodes("gateway")):
+        claim, events = client.start_call("claim", sale, "a"), client.start_call("subscribe", sale)
+        assert client.run_call("claim", sale, "b", timeout_ms=300)["error"] == "unknown_outcome"
+    assert client.receive_message(claim)["seat"] == 1
+    wait_until(lambda: client.receive_message(events)["type"] == "sold_out", "the alarm arrives")
+    shared_cluster.wait_until_healthy()
+
+
+@pytest.mark.parametrize("options", [["-concurrency", "200", "-confirm"], ["-rate", "2000"],
+                                     ["-concurrency", "4", "-unbatched"]])
+def test_load_program_reports_every_claim(shared_cluster, options):
+    sale = shared_cluster.create_sale(10_000_000, hold_seconds=3600, waitlist_capacity=0)
+    report = json.loads(subprocess.check_output(
+        [REPOSITORY / "build/clients/tallytree-load", "-sale", sale, "-duration", "500ms",
+         "-warmup", "0s", "-gateways", ",".join(list_urls(shared_cluster)), *options],
+        env=os.environ | {"TALLYTREE_TOKEN": shared_cluster.read_token("client")},
+        timeout=TIMEOUT_SECONDS))
+    reading = read_sale(shared_cluster, sale)
+    assert report["granted_count"] == reading["granted"] > 0
+    assert reading["confirmed"] == reading["granted"] * ("-confirm" in options)
