@@ -16,7 +16,7 @@ namespace {
 
 constexpr int kConnectionCount = 8;
 
-enum class Protocol : std::uint8_t { kResp, kHttp };
+enum class Protocol : std::uint8_t { kResp, kHttp, kTracedHttp, kHttpBatch };
 
 class ImmediatePort : public ClientPort {
  public:
@@ -55,21 +55,34 @@ class ImmediatePort : public ClientPort {
   ClaimResult result_{Status::kGranted, 1, 1'000'000, 1'800'000'000'000'000};
 };
 
+Bytes encode_http_request(std::string_view path, std::string_view fields, std::string_view body) {
+  return fmt::format(
+      "POST /v1/sales/{} HTTP/1.1\r\nHost: 127.0.0.1:8080\r\nAuthorization: Bearer {}\r\n"
+      "{}Content-Length: {}\r\n\r\n{}",
+      path, kClientToken, fields, body.size(), body);
+}
+
 Bytes encode_claims(Protocol protocol, std::int64_t count, std::int64_t sale_count) {
   Bytes requests;
   for (std::int64_t index = 0; index < count; ++index) {
     const std::string sale = fmt::format("stadium-{}", index * 7 % sale_count);
     const std::string key = fmt::format("3f2b8c1e-9d4a-4b7e-8a15-{:012x}", index);
-    requests += protocol == Protocol::kResp
-                    ? fmt::format("*3\r\n$10\r\nSALE.CLAIM\r\n${}\r\n{}\r\n$36\r\n{}\r\n",
-                                  sale.size(), sale, key)
-                    : fmt::format(
-                          "POST /v1/sales/{}/claims HTTP/1.1\r\nHost: 127.0.0.1:8080\r\n"
-                          "Authorization: Bearer {}\r\nIdempotency-Key: {}\r\n"
-                          "Content-Length: 0\r\n\r\n",
-                          sale, kClientToken, key);
+    if (protocol == Protocol::kResp) {
+      requests += fmt::format("*3\r\n$10\r\nSALE.CLAIM\r\n${}\r\n{}\r\n$36\r\n{}\r\n", sale.size(),
+                              sale, key);
+    } else if (protocol == Protocol::kHttpBatch) {
+      requests += fmt::format("{}\"{}\"", index == 0 ? "" : ",", key);
+    } else {
+      Bytes fields = fmt::format("Idempotency-Key: {}\r\n", key);
+      if (protocol == Protocol::kTracedHttp) {
+        fields += fmt::format("Traceparent: 00-{0:032x}-{0:016x}-01\r\n", index);
+      }
+      requests += encode_http_request(sale + "/claims", fields, "");
+    }
   }
-  return requests;
+  return protocol == Protocol::kHttpBatch
+             ? encode_http_request("stadium/batch/claim", "", R"({"keys":[)" + requests + "]}")
+             : requests;
 }
 
 void receive_replies(const net::Socket& socket, char terminator, std::int64_t count) {
@@ -97,7 +110,12 @@ void run_clients(Protocol protocol, std::uint16_t port, const Bytes& requests, s
       send(socket.get_descriptor(), requests.data(), requests.size(), 0);
     }
     for (const net::Socket& socket : sockets) {
-      receive_replies(socket, protocol == Protocol::kResp ? '\n' : '}', depth);
+      if (protocol == Protocol::kHttpBatch) {
+        // One for each result, and one for each of the two arrays.
+        receive_replies(socket, ']', depth + 2);
+      } else {
+        receive_replies(socket, protocol == Protocol::kResp ? '\n' : '}', depth);
+      }
     }
   }
 }
@@ -147,6 +165,8 @@ void add_arguments(benchmark::internal::Benchmark* benchmark) {
 
 BENCHMARK_CAPTURE(serve_claims, resp, Protocol::kResp)->Apply(add_arguments);
 BENCHMARK_CAPTURE(serve_claims, http, Protocol::kHttp)->Apply(add_arguments);
+BENCHMARK_CAPTURE(serve_claims, traced_http, Protocol::kTracedHttp)->Apply(add_arguments);
+BENCHMARK_CAPTURE(serve_claims, http_batch, Protocol::kHttpBatch)->Apply(add_arguments);
 BENCHMARK(format_seats);
 
 }  // namespace

@@ -53,6 +53,8 @@ std::vector<Bytes> create_seeds() {
       "GET /v1/sales?limit=1 HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n",
       "\x05PUT /v1/sales/a HTTP/1.1\r\nHost: h\r\nExpect: 100-continue\r\n"
       "Transfer-Encoding: chunked\r\n\r\n2;x=y\r\n{}\r\n0\r\nTrailer: v\r\n\r\n",
+      "\x01POST /a HTTP/1.1\r\nHost: h\r\nTraceparent: 1\r\nContent-Length: 1\r\n\r\na"
+      "POST /b HTTP/1.1\r\nHost: h\r\nTraceparent: 2 3\r\nContent-Length: 2\r\n\r\nbc",
       "\x02\r\nHEAD http://h/healthz HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"};
 }
 

@@ -6,11 +6,13 @@
 
 #include "server/http/request_parser.h"
 
+#include <algorithm>
 #include <boost/beast/http/basic_parser.hpp>
 #include <functional>
 #include <optional>
 #include <string>
 #include <utility>
+#include <vector>
 
 #include "server/http/request_target.h"
 #include "server/http/request_template.h"
@@ -22,8 +24,11 @@ namespace {
 namespace beast = boost::beast;
 using beast::error_code;
 using Text = beast::string_view;
+using VariableKind = RequestTemplate::VariableKind;
 
 constexpr std::size_t kMaxIdleStorageSize = 1024;
+// Enough for a client that mixes claims, confirmations, releases and reads on one connection.
+constexpr std::size_t kMaxTemplateCount = 4;
 
 constexpr Problem kTargetTooLong{414, "too_large", "the request line exceeds 16384 bytes"};
 constexpr Problem kHeaderTooLarge{431, "too_large", "the request header exceeds 16384 bytes"};
@@ -62,6 +67,34 @@ Bytes lower_minor_version(ByteView input) {
   return copy;
 }
 
+// Returns nullopt for a field whose value a template must compare.
+std::optional<VariableKind> find_variable_kind(beast::http::field field) {
+  using Field = beast::http::field;
+  switch (field) {
+    case Field::connection:
+    case Field::expect:
+    case Field::host:
+    case Field::if_match:
+    case Field::if_none_match:
+    case Field::proxy_connection:
+    case Field::transfer_encoding:
+    case Field::upgrade:
+      return std::nullopt;
+    case Field::authorization:
+      return VariableKind::kAuthorization;
+    case Field::content_length:
+      return VariableKind::kContentLength;
+    default:
+      return VariableKind::kIgnored;
+  }
+}
+
+std::size_t select_body_limit(const LargeBodyPolicy& allows_large_body, const Request& request) {
+  return allows_large_body && request.method == Method::kPost && allows_large_body(request.path)
+             ? kMaxLargeBodySize
+             : kMaxBodySize;
+}
+
 // Copies of a request's parts. The strings keep their capacity between requests.
 struct RequestStorage {
   std::string target;
@@ -90,7 +123,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
   [[nodiscard]] const Problem& get_body_problem() const {
     return body_limit_ == kMaxBodySize ? kBodyTooLarge : kLargeBodyTooLarge;
   }
-  [[nodiscard]] bool has_request_line() const { return !target_in_input_.empty(); }
+  [[nodiscard]] bool has_request_line() const { return has_request_line_; }
   [[nodiscard]] bool is_head() const { return verb_ == beast::http::verb::head; }
   [[nodiscard]] const std::optional<Problem>& get_problem() const { return problem_; }
 
@@ -114,14 +147,11 @@ class MessageParser final : public beast::http::basic_parser<true> {
     return request;
   }
 
-  // Precondition: `bytes` is the whole request, and was parsed at this address.
-  void store_template(ByteView bytes, RequestTemplate& request_template) const {
-    // The key is in another buffer if its value was folded or the version was lowered.
-    const std::less<> is_before;
-    if (!key_in_input_.empty() && is_before(bytes.data(), key_in_input_.data()) &&
-        is_before(key_in_input_.data(), bytes.data() + bytes.size())) {
-      request_template.assign(bytes, target_in_input_, key_in_input_);
-    }
+  // Returns nullptr if no template can describe the request. The values refer to the input.
+  [[nodiscard]] const RequestTemplate::Variables* find_variables() const {
+    return chunked() || content_length_count_ > 1 || variables_.size() == variables_.capacity()
+               ? nullptr
+               : &variables_;
   }
 
  private:
@@ -130,11 +160,12 @@ class MessageParser final : public beast::http::basic_parser<true> {
     verb_ = verb;
     is_http_1_0_ = version == 10;
     storage_.target.assign(target.data(), target.size());
-    target_in_input_ = target;
-    if (allows_large_body_ && verb == beast::http::verb::post && is_valid_target(target)) {
-      Request request;
+    has_request_line_ = true;
+    variables_.push_back({VariableKind::kTarget, target});
+    if (is_valid_target(target)) {
+      Request request{.method = convert_method(verb)};
       set_target(target, request);
-      body_limit_ = allows_large_body_(request.path) ? kMaxLargeBodySize : kMaxBodySize;
+      body_limit_ = select_body_limit(allows_large_body_, request);
       body_limit(body_limit_);
     }
     // The authority form and the asterisk form are valid, and match no route.
@@ -151,7 +182,10 @@ class MessageParser final : public beast::http::basic_parser<true> {
     if (is_header_done()) {
       return;
     }
-    if (field == beast::http::field::host) {
+    std::optional<VariableKind> kind = find_variable_kind(field);
+    if (field == beast::http::field::content_length) {
+      ++content_length_count_;
+    } else if (field == beast::http::field::host) {
       ++host_count_;
       if (!is_valid_authority(value)) {
         problem_ = Problem{400, "invalid_request", "the Host header must be HOST or HOST:PORT"};
@@ -173,7 +207,12 @@ class MessageParser final : public beast::http::basic_parser<true> {
     } else if (equals_ignoring_case(name, "idempotency-key")) {
       ++idempotency_key_count_;
       storage_.idempotency_key.assign(value.data(), value.size());
-      key_in_input_ = value;
+      kind = VariableKind::kIdempotencyKey;
+    }
+    // An ignored field without a value stays a literal.
+    if (kind && (kind != VariableKind::kIgnored || !value.empty()) &&
+        variables_.size() < variables_.capacity()) {
+      variables_.push_back({*kind, value});
     }
   }
 
@@ -203,12 +242,13 @@ class MessageParser final : public beast::http::basic_parser<true> {
   RequestStorage& storage_;
   const LargeBodyPolicy& allows_large_body_;
   std::size_t body_limit_ = kMaxBodySize;
-  std::string_view target_in_input_;
-  std::string_view key_in_input_;
+  RequestTemplate::Variables variables_;
   beast::http::verb verb_ = beast::http::verb::unknown;
+  bool has_request_line_ = false;
   bool is_http_1_0_ = false;
   bool expects_continue_ = false;
   Preconditions preconditions_;
+  int content_length_count_ = 0;
   int host_count_ = 0;
   int authorization_count_ = 0;
   int idempotency_key_count_ = 0;
@@ -220,14 +260,8 @@ class MessageParser final : public beast::http::basic_parser<true> {
 class RequestParser::Implementation {
  public:
   ParseResult parse(ByteView input) {
-    // `request` still holds the other fields of the template's request.
-    if (const auto match = template_.match(input);
-        match && (match->target.starts_with('/') || is_valid_target(match->target))) {
-      set_target(match->target, request);
-      request.idempotency_key = match->key;
-      return {ParseStatus::kComplete, match->size};
-    }
-    return parse_with_beast(input);
+    const std::size_t size = message_ ? 0 : parse_with_templates(input);
+    return size != 0 ? ParseResult{ParseStatus::kComplete, size} : parse_with_beast(input);
   }
 
   [[nodiscard]] bool has_partial_request() const { return message_.has_value(); }
@@ -236,9 +270,12 @@ class RequestParser::Implementation {
     if (!message_ && storage_.get_capacity() > kMaxIdleStorageSize) {
       // Assigning an empty string would keep the capacity.
       std::exchange(storage_, {});
-      template_.clear();
     }
-    return storage_.get_capacity();
+    std::size_t size = storage_.get_capacity();
+    for (const RequestTemplate& request_template : templates_) {
+      size += request_template.get_memory_size();
+    }
+    return size;
   }
 
   LargeBodyPolicy allows_large_body;
@@ -246,8 +283,43 @@ class RequestParser::Implementation {
   Problem problem;
 
  private:
+  // Returns the size of the complete request at the start of `input`, or 0 if it needs Beast.
+  std::size_t parse_with_templates(ByteView input) {
+    for (const RequestTemplate& request_template : templates_) {
+      const auto match = request_template.match_header(input.substr(0, kMaxHeaderSize), request);
+      if (!match) {
+        continue;
+      }
+      const auto [header_size, target, body_size] = *match;
+      if (body_size > input.size() - header_size ||
+          (!target.starts_with('/') && !is_valid_target(target))) {
+        return 0;
+      }
+      set_target(target, request);
+      request.body = input.substr(header_size, body_size);
+      return body_size <= kMaxBodySize || body_size <= select_body_limit(allows_large_body, request)
+                 ? header_size + body_size
+                 : 0;
+    }
+    return 0;
+  }
+
+  // `bytes` is the whole of `request`, and was parsed at this address.
+  void store_template(ByteView bytes) {
+    const RequestTemplate::Variables* variables = message_->find_variables();
+    const ByteView header = bytes.substr(0, bytes.size() - request.body.size());
+    if (variables == nullptr || !RequestTemplate::is_eligible(header, *variables)) {
+      return;
+    }
+    if (templates_.size() < kMaxTemplateCount) {
+      templates_.emplace_back();
+    }
+    // The newest template is tried first, and replaces the oldest.
+    std::rotate(templates_.begin(), templates_.end() - 1, templates_.end());
+    templates_.front().assign(header, *variables, request);
+  }
+
   ParseResult parse_with_beast(ByteView input) {
-    template_.clear();
     const bool is_new_message = !message_;
     std::size_t offset = 0;
     if (is_new_message) {
@@ -265,7 +337,7 @@ class RequestParser::Implementation {
     if (status == ParseStatus::kComplete) {
       request = message_->create_request();
       if (is_new_message) {
-        message_->store_template(input.substr(0, offset), template_);
+        store_template(input.substr(0, offset));
       }
       message_.reset();
     }
@@ -334,7 +406,7 @@ class RequestParser::Implementation {
 
   RequestStorage storage_;
   std::optional<MessageParser> message_;
-  RequestTemplate template_;
+  std::vector<RequestTemplate> templates_;
   // The bytes that the header, or later the body, may still take.
   std::size_t remaining_size_ = 0;
   std::string detail_;

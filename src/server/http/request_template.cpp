@@ -1,76 +1,107 @@
 #include "server/http/request_template.h"
 
+#include <algorithm>
 #include <bit>
 #include <climits>
-#include <cstdint>
 #include <cstring>
+#include <functional>
 
-#include "server/auth/constant_time.h"
+#include "server/pipeline/text.h"
 
 namespace tallytree::http {
 namespace {
 
-// With these, a matching request is far below kMaxHeaderSize.
-constexpr std::size_t kMaxTemplateSize = 1024;
-constexpr std::size_t kMaxVariableSize = 512;
+constexpr std::size_t kMaxLiteralSize = 1024;
 
-// Removes the leading visible ASCII characters from `text` and returns them.
-std::string_view take_visible_prefix(ByteView& text) {
+// Returns the size of the prefix of `text` whose characters are between `min` and '~'.
+std::size_t measure_printable_prefix(ByteView text, char min) {
   constexpr std::uint64_t kOnes = 0x0101010101010101;
-  const std::size_t limit = std::min(text.size(), kMaxVariableSize);
   std::size_t size = 0;
-  for (std::uint64_t word = 0; size + sizeof(word) <= limit; size += sizeof(word)) {
+  for (std::uint64_t word = 0; size + sizeof(word) <= text.size(); size += sizeof(word)) {
     std::memcpy(&word, &text[size], sizeof(word));
-    // The lowest set bit is in the first byte that is below '!' or above '~'.
+    // The lowest set bit is in the first byte that is out of range.
     static_assert(std::endian::native == std::endian::little);
-    if (const std::uint64_t flags = ((word - kOnes * '!') | (word + kOnes) | word) & (kOnes * 0x80);
+    if (const std::uint64_t flags = ((word - kOnes * min) | (word + kOnes) | word) & (kOnes * 0x80);
         flags != 0) {
-      size += static_cast<std::size_t>(std::countr_zero(flags)) / CHAR_BIT;
-      break;
+      return size + static_cast<std::size_t>(std::countr_zero(flags)) / CHAR_BIT;
     }
   }
-  while (size < limit && text[size] >= '!' && text[size] <= '~') {
+  while (size < text.size() && text[size] >= min && text[size] <= '~') {
     ++size;
   }
-  const std::string_view prefix = text.substr(0, size);
-  text.remove_prefix(size);
-  return prefix;
-}
-
-// `expected` may hold another client's token, since a proxy shares its connections.
-bool take_prefix(ByteView& text, ByteView expected) {
-  if (!equals_in_constant_time(text.substr(0, expected.size()), expected)) {
-    return false;
-  }
-  text.remove_prefix(expected.size());
-  return true;
+  return size;
 }
 
 }  // namespace
 
-void RequestTemplate::assign(ByteView request, std::string_view target, std::string_view key) {
-  is_set_ = request.size() <= kMaxTemplateSize;
-  if (is_set_) {
-    before_target_.assign(request.data(), target.data());
-    before_key_.assign(target.data() + target.size(), key.data());
-    after_key_.assign(key.data() + key.size(), request.data() + request.size());
+bool RequestTemplate::is_eligible(ByteView header, const Variables& variables) {
+  std::size_t literal_size = header.size();
+  for (const Variable& variable : variables) {
+    // A value is in another buffer if it was folded or the version was lowered.
+    const std::less<> is_before;
+    if (variable.value.empty() || !is_before(header.data(), variable.value.data()) ||
+        !is_before(variable.value.data(), header.data() + header.size())) {
+      return false;
+    }
+    literal_size -= variable.value.size();
   }
+  return literal_size <= kMaxLiteralSize;
 }
 
-std::optional<RequestTemplate::Match> RequestTemplate::match(ByteView input) const {
-  if (!is_set_ || !input.starts_with(before_target_)) {
+void RequestTemplate::assign(ByteView header, const Variables& variables, const Request& request) {
+  literals_.clear();
+  segments_.clear();
+  for (const auto& [kind, value] : variables) {
+    const auto literal_size = static_cast<std::uint16_t>(value.data() - header.data());
+    literals_.append(header.substr(0, literal_size));
+    segments_.push_back({literal_size, kind});
+    header.remove_prefix(literal_size + value.size());
+  }
+  literals_.append(header);
+  method_ = request.method;
+  style_ = request.style;
+  is_http_1_0_ = request.is_http_1_0;
+  preconditions_ = request.preconditions;
+}
+
+std::optional<RequestTemplate::Match> RequestTemplate::match_header(ByteView input,
+                                                                    Request& request) const {
+  // By VariableKind.
+  std::array<std::string_view, static_cast<std::size_t>(VariableKind::kIgnored) + 1> values;
+  const auto get_value = [&values](VariableKind kind) -> std::string_view& {
+    return values[static_cast<std::size_t>(kind)];
+  };
+  ByteView literals = literals_;
+  ByteView rest = input;
+  for (const auto [literal_size, kind] : segments_) {
+    if (!rest.starts_with(ByteView(literals.data(), literal_size))) {
+      return std::nullopt;
+    }
+    literals.remove_prefix(literal_size);
+    rest.remove_prefix(literal_size);
+    const std::string_view value(
+        rest.data(), measure_printable_prefix(rest, kind == VariableKind::kTarget ? '!' : ' '));
+    // The parser would trim these spaces.
+    if (value.empty() || value.front() == ' ' || value.back() == ' ') {
+      return std::nullopt;
+    }
+    get_value(kind) = value;
+    rest.remove_prefix(value.size());
+  }
+  const std::string_view length = get_value(VariableKind::kContentLength);
+  const auto body_size = length.empty() ? 0 : parse_unsigned(length, 0, UINT64_MAX);
+  if (!rest.starts_with(literals) || !body_size) {
     return std::nullopt;
   }
-  ByteView rest = input.substr(before_target_.size());
-  const std::string_view target = take_visible_prefix(rest);
-  if (target.empty() || !take_prefix(rest, before_key_)) {
-    return std::nullopt;
-  }
-  const std::string_view key = take_visible_prefix(rest);
-  if (key.empty() || !take_prefix(rest, after_key_)) {
-    return std::nullopt;
-  }
-  return Match{input.size() - rest.size(), target, key};
+  const std::string_view key = get_value(VariableKind::kIdempotencyKey);
+  request.method = method_;
+  request.style = style_;
+  request.is_http_1_0 = is_http_1_0_;
+  request.preconditions = preconditions_;
+  request.authorization = get_value(VariableKind::kAuthorization);
+  request.idempotency_key = key.empty() ? std::nullopt : std::optional(key);
+  return Match{input.size() - rest.size() + literals.size(), get_value(VariableKind::kTarget),
+               *body_size};
 }
 
 }  // namespace tallytree::http

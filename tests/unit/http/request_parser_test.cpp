@@ -56,9 +56,11 @@ TEST(RequestParserTest, ParsesPipelinedRequestsWithoutCarryingFieldsOver) {
 TEST(RequestParserTest, TemplateAgreesWithParserOnEveryOneByteChange) {
   const Bytes request =
       "POST /v1/sales/show/claims?q HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer token\r\n"
-      "Idempotency-Key: 0123456789abcdefghij \r\nContent-Length: 2\r\n\r\n{}";
+      "Idempotency-Key: 0123456789abcdefghij \r\nUser-Agent: a/1 (b)\r\nX-Empty:\r\n"
+      "Connection: keep-alive\r\nContent-Length: 2\r\n\r\n{}";
   for (std::size_t index = 0; index < request.size(); ++index) {
-    for (const char byte : {'\0', '\t', '\n', '\r', ' ', '!', '?', '~', '\x7F', '\x80', '\xFF'}) {
+    for (const char byte :
+         {'\0', '\t', '\n', '\r', ' ', '!', '+', '1', '?', '~', '\x7F', '\x80', '\xFF'}) {
       for (const std::size_t replaced_size : {0, 1}) {
         const Bytes input = fmt::format("{0}{1}{0}{0}", request,
                                         Bytes(request).replace(index, replaced_size, 1, byte));
@@ -66,6 +68,49 @@ TEST(RequestParserTest, TemplateAgreesWithParserOnEveryOneByteChange) {
       }
     }
   }
+}
+
+// A template leaves the body in the input, whereas Beast's callbacks copy it.
+TEST(RequestParserTest, UsesTemplatesForAlternatingRequestsWithVaryingValues) {
+  RequestParser parser;
+  for (const std::size_t size : {1, 20, 600}) {
+    const Bytes value(size, 'v');
+    for (const Bytes& header :
+         {kPost + "Traceparent: " + value, kPost + "Idempotency-Key: " + value,
+          "PUT /" + value + " HTTP/1.1\r\nHost: h"}) {
+      const Bytes input =
+          fmt::format("{0}\r\nAuthorization: Bearer {1}\r\nContent-Length: {2}\r\n\r\n{1}", header,
+                      value, size);
+      ASSERT_EQ(parser.parse(input).consumed_size, input.size());
+      const Request& request = parser.get_request();
+      EXPECT_EQ(request.authorization, "Bearer " + value);
+      EXPECT_EQ(request.idempotency_key.has_value(), header.find("Key") != Bytes::npos);
+      EXPECT_EQ(request.body, value);
+      EXPECT_EQ(request.body.data() == &input[input.size() - size], size > 1);
+    }
+  }
+}
+
+TEST(RequestParserTest, EnforcesLimitsOnARequestThatFitsATemplate) {
+  const auto create_request = [](std::size_t value_size, std::size_t body_size) {
+    return fmt::format("{}X: {}\r\nContent-Length: {}\r\n\r\n{}", kPost, Bytes(value_size, 'x'),
+                       body_size, Bytes(body_size, 'x'));
+  };
+  const Bytes first = create_request(1, 0);
+  const std::size_t max_value_size = kMaxHeaderSize - first.size() + 1;
+  expect_requests(first + create_request(max_value_size, 0), {"/a|||-|", "/a|||-|"});
+  expect_requests(first + create_request(max_value_size + 1, 0), {"/a|||-|", "431"});
+  expect_requests(first + create_request(1, kMaxBodySize + 1), {"/a|||-|", "413"});
+}
+
+TEST(RequestParserTest, DoesNotMatchATemplateInsideABody) {
+  const Bytes inner = kPost + "\r\n";
+  RequestParser parser;
+  ASSERT_EQ(parser.parse(inner).status, ParseStatus::kComplete);
+  ASSERT_EQ(parser.parse(fmt::format("{}Content-Length: {}\r\n\r\n", kPost, inner.size())).status,
+            ParseStatus::kIncomplete);
+  ASSERT_EQ(parser.parse(inner).status, ParseStatus::kComplete);
+  EXPECT_EQ(parser.get_request().body, inner);
 }
 
 TEST(RequestParserTest, DecodesChunksAndIgnoresTrailers) {
