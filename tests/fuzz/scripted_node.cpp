@@ -145,29 +145,24 @@ void ScriptedNode::submit_request(std::uint8_t request_index) {
   if (gateway == nullptr) {
     return;
   }
-  using Claim = std::pair<std::string_view, Quantity>;
-  static const std::array<std::variant<Claim, Operation>, kClientRequestCount> kRequests = {
+  using Batch = std::pair<KeyAction, std::vector<BatchElement>>;
+  static const std::array<std::variant<Batch, Operation>, kClientRequestCount> kRequests = {
       CreateSale{"s", {.capacity = 6, .max_quantity = 2}, "admin"},
-      Claim{"a", 1},
-      Claim{"b", 2},
-      Claim{"a", 1},
-      ReadSale{"s"},
-      ControlSale{"s", SaleAction::kPause, "admin"},
-      ControlSale{"s", SaleAction::kResume, "admin"},
-      LookUpKey{"s", "a"},
-      VoidKey{"s", "b", "admin"},
-      Claim{"c", 2},
-      Claim{"d", 2},
-      Claim{"e", 1},
-      ListSeats{"s", 0, 10, false},
-      ListSales{},
-      ResolveSale{"unknown"},
+      Batch{KeyAction::kClaim, {{"a"}}}, Batch{KeyAction::kClaim, {{"b", 2}}},
+      Batch{KeyAction::kClaim, {{"a"}, {"a", 2}, {"f", 3}}}, ReadSale{"s"},
+      ControlSale{"s", SaleAction::kPause, "admin"}, ControlSale{"s", SaleAction::kResume, "admin"},
+      Batch{KeyAction::kLookUp, {{"a"}, {"b"}, {"f"}}}, VoidKey{"s", "b", "admin"},
+      // The sale sells out in this batch.
+      Batch{KeyAction::kClaim, {{"c", 2}, {"d", 2}, {"e", 2}}},
+      Batch{KeyAction::kConfirm, {{"a"}, {"c"}}}, Batch{KeyAction::kClaim, {{"e", 1}}},
+      ListSeats{"s", 0, 10, false}, ListSales{}, ResolveSale{"unknown"},
       ControlSale{"s", SaleAction::kDelete, "admin"}};
   const RequestToken token = is_completed_.size();
-  is_completed_.push_back(false);
-  if (const auto* claim = std::get_if<Claim>(&kRequests[request_index])) {
-    gateway->submit_claim(token, "s", claim->first, claim->second, now_);
+  if (const auto* batch = std::get_if<Batch>(&kRequests[request_index])) {
+    is_completed_.resize(token + batch->second.size());
+    gateway->submit_batch(token, {batch->first, "s", batch->second}, now_);
   } else {
+    is_completed_.push_back(false);
     gateway->submit_operation(token, std::get<Operation>(kRequests[request_index]), now_);
   }
 }

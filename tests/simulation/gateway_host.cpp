@@ -1,6 +1,7 @@
 #include "simulation/gateway_host.h"
 
 #include <array>
+#include <set>
 #include <utility>
 
 #include "protocol/gateway/gateway.h"
@@ -105,10 +106,44 @@ void GatewayHost::submit_claim(const Claim& claim, ClaimCallback callback,
   const RequestToken token = ++last_token_;
   get_context().trace_event("{} #{} claims {}/{} x{}", get_id(), token, claim.sale, claim.key,
                             claim.quantity);
-  pending_requests_.emplace_back(Request{get_active_time(), checker_.begin_claim(claim),
-                                         std::move(callback), std::move(connection)});
+  pending_requests_.emplace_back(
+      Request{get_active_time(), checker_.begin_claim(claim), std::move(callback),
+              open_batch_ ? open_batch_->connection : std::move(connection)});
   add_input_cost(get_context().scenario.cpu_costs.gateway_claim);
-  port_->submit_claim(token, claim.sale, claim.key, claim.quantity, get_local_time());
+  submit_element(KeyAction::kClaim, claim.sale, {claim.key, claim.quantity});
+  request_flush();
+}
+
+void GatewayHost::submit_element(KeyAction action, std::string_view sale, BatchElement element) {
+  if (!open_batch_) {
+    port_->submit_batch(last_token_, {action, sale, {&element, 1}}, get_local_time());
+    return;
+  }
+  open_batch_->action = action;
+  open_batch_->sale = sale;
+  element.key = open_batch_->keys.emplace_back(element.key);
+  open_batch_->elements.push_back(element);
+}
+
+void GatewayHost::submit_as_batch(const std::function<void()>& submit_requests) {
+  Context& context = get_context();
+  const RequestToken first_token = last_token_ + 1;
+  const OpenBatch& batch = open_batch_.emplace(OpenBatch{});
+  submit_requests();
+  if (std::set(batch.keys.begin(), batch.keys.end()).size() < batch.keys.size()) {
+    context.statistics.record_event("batch.duplicate");
+  }
+  if (batch.keys.size() > kMaxRequestRunCount) {
+    context.statistics.record_event("batch.large");
+  }
+  if (batch.action == KeyAction::kClaim && has_client_faults_ && !last_fallible_token_ &&
+      context.random.draw_chance(context.scenario.departure_percent)) {
+    context.statistics.record_event("batch.client_left");
+    post_action(context.random.draw_skewed_duration(20ms),
+                [connection = batch.connection] { connection->is_closed = true; });
+  }
+  port_->submit_batch(first_token, {batch.action, batch.sale, batch.elements}, get_local_time());
+  open_batch_.reset();
   request_flush();
 }
 
@@ -121,15 +156,11 @@ void GatewayHost::submit_operation(const Operation& operation, OperationCallback
       Request{.start_time = get_active_time(),
               .operation = std::make_unique<StartedOperation>(StartedOperation{
                   checker_.begin_operation(operation), operation, std::move(callback)})});
-  const auto submit_key = [&](KeyAction action, std::string_view sale,
-                              const BatchElement& element) {
-    port_->submit_batch(token, {action, sale, {&element, 1}}, get_local_time());
-  };
   if (const auto* lookup = std::get_if<LookUpKey>(&operation)) {
-    submit_key(KeyAction::kLookUp, lookup->sale, {lookup->key});
+    submit_element(KeyAction::kLookUp, lookup->sale, {lookup->key});
   } else if (const auto* change = std::get_if<ChangeHold>(&operation)) {
-    submit_key(change->action == HoldAction::kConfirm ? KeyAction::kConfirm : KeyAction::kRelease,
-               change->sale, {.key = change->key, .expires_at = change->expires_at});
+    submit_element(get_key_action(*change), change->sale,
+                   {.key = change->key, .expires_at = change->expires_at});
   } else {
     port_->submit_operation(token, operation, get_local_time());
   }
@@ -204,8 +235,6 @@ void GatewayHost::complete_claim(RequestToken token, const ClaimResult& result) 
       get_status().filtered_claim_count > filtered_claim_count_;
   if (is_filtered) {
     ++filtered_claim_count_;
-    require(get_status().filtered_claim_count == filtered_claim_count_,
-            "{} counts a filtered claim that it has not answered", get_id());
     require(records_.at(request.claim.sale->name).state != SaleState::kDeleted,
             "{} answers from a filter of {} after it has seen the deletion", get_id(),
             request.claim.sale->name);
@@ -213,6 +242,14 @@ void GatewayHost::complete_claim(RequestToken token, const ClaimResult& result) 
                                                                       : "filter.closed");
   }
   checker_.check_claim(request.claim, result, is_filtered);
+  if (ClientConnection* connection = request.connection.get()) {
+    if (connection->has_grant && result.status == Status::kSoldOut) {
+      context.statistics.record_event("batch.sold_out_in_part");
+    } else if (connection->has_grant && result.status == Status::kUnavailable) {
+      context.statistics.record_event("batch.failed_in_part");
+    }
+    connection->has_grant = connection->has_grant || result.status == Status::kGranted;
+  }
   if (result.status != Status::kGranted) {
     if (request.connection) {
       request.connection->retry_after =
@@ -231,6 +268,15 @@ void GatewayHost::complete_claim(RequestToken token, const ClaimResult& result) 
   }
   post_action(random.draw_duration(0ns, is_stalled ? 900ms : kMaxFlushDelay),
               [this, token, delivery = result.delivery] { finish_write(token, delivery); });
+}
+
+void GatewayHost::complete_claims(RequestToken token, ElementMask elements,
+                                  const ClaimResult& result) {
+  const std::uint64_t previous_count = filtered_claim_count_;
+  ClientHandler::complete_claims(token, elements, result);
+  require(filtered_claim_count_ == previous_count ||
+              get_status().filtered_claim_count == filtered_claim_count_,
+          "{} counts a filtered claim that it has not answered", get_id());
 }
 
 void GatewayHost::finish_write(RequestToken token, const Delivery& delivery) {

@@ -20,7 +20,13 @@ struct ClientConnection {
   bool is_closed = false;
   // Set by the gateway before the callback: the reply's retry_after_ms.
   Duration retry_after{};
+  // Set by the gateway for a batch: whether one of its claims is granted.
+  bool has_grant = false;
 };
+
+[[nodiscard]] inline KeyAction get_key_action(const ChangeHold& change) {
+  return change.action == HoldAction::kConfirm ? KeyAction::kConfirm : KeyAction::kRelease;
+}
 
 // A gateway together with the client connections that the HTTP and RESP servers would hold. Passes
 // every request and completion to the Checker, and checks that each completes once and in time.
@@ -39,6 +45,9 @@ class GatewayHost : public NodeHost, public ClientHandler {
   void submit_claim(const Claim& claim, ClaimCallback callback,
                     std::shared_ptr<ClientConnection> connection = nullptr);
   void submit_operation(const Operation& operation, OperationCallback callback);
+  // Sends the requests that `submit_requests` submits as one batch, on one connection. They must
+  // have the same sale and KeyAction.
+  void submit_as_batch(const std::function<void()>& submit_requests);
 
   // While true, clients leave and stall as the scenario says.
   void set_client_faults(bool has_client_faults) { has_client_faults_ = has_client_faults; }
@@ -58,6 +67,8 @@ class GatewayHost : public NodeHost, public ClientHandler {
   [[nodiscard]] Duration get_max_claim_latency() const { return max_claim_latency_; }
 
   void complete_claim(RequestToken token, const ClaimResult& result) override;
+  void complete_claims(RequestToken token, ElementMask elements,
+                       const ClaimResult& result) override;
   [[nodiscard]] bool is_claim_awaited(RequestToken token) const override;
   void complete_operation(RequestToken token, const OperationResult& result) override;
   void handle_sale_change(const SaleRecord& record) override;
@@ -69,6 +80,14 @@ class GatewayHost : public NodeHost, public ClientHandler {
     Step start = 0;
     Operation operation;
     OperationCallback callback;
+  };
+  struct OpenBatch {
+    KeyAction action = KeyAction::kClaim;
+    std::string sale;
+    // The elements refer to these.
+    std::deque<std::string> keys;
+    std::vector<BatchElement> elements;
+    std::shared_ptr<ClientConnection> connection = std::make_shared<ClientConnection>();
   };
   // Has either `claim_callback` or `operation`.
   struct Request {
@@ -90,6 +109,7 @@ class GatewayHost : public NodeHost, public ClientHandler {
   // Returns the index in pending_requests_. Throws Violation if the request has completed.
   [[nodiscard]] std::size_t get_request_index(RequestToken token) const;
   [[nodiscard]] Request take_request(RequestToken token, Status status);
+  void submit_element(KeyAction action, std::string_view sale, BatchElement element);
   void finish_write(RequestToken token, const Delivery& delivery);
 
   Checker& checker_;
@@ -97,6 +117,7 @@ class GatewayHost : public NodeHost, public ClientHandler {
   // The last one is the current process. The Checker points to them.
   std::deque<GatewayProcess> processes_;
   RequestToken last_token_ = 0;
+  std::optional<OpenBatch> open_batch_;
   // One element for each token from the oldest pending one to last_token_.
   boost::container::deque<std::optional<Request>, void,
                           boost::container::deque_options_t<boost::container::block_size<32>>>

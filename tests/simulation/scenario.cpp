@@ -172,6 +172,9 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode) {
   // The few seeds that run with --mode overload must keep the capacities that cause a refusal.
   scenario.has_holds = filter_random.draw_chance(30) && !is_peak && mode != Mode::kOverload;
   scenario.gateways_per_host = filter_random.draw_element({1, 2, 1000});
+  if (filter_random.draw_chance(25)) {
+    scenario.max_batch_delay = is_large ? 20ms : 300ms;
+  }
   return scenario;
 }
 

@@ -142,6 +142,8 @@ struct Scenario {
   int stall_percent = 0;
   // The percentage of keys that are sent through two gateways at once.
   int duplicate_percent = 0;
+  // Unless 0, clients collect a sale's requests of one action for up to this long, into a batch.
+  Duration max_batch_delay{};
   // The number of new keys, and of retries, that follow the claim that covers a sale's capacity.
   int late_claim_count = 0;
   bool has_reads = false;

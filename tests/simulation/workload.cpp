@@ -209,18 +209,49 @@ void Workload::submit_claim(const Claim& claim) {
       start_checkout(sale, claim.key);
     }
   };
-  GatewayHost* gateway = draw_gateway();
-  if (gateway == nullptr) {
-    handle_reply(Status::kUnavailable);
+  auto submit = [this, claim = claim, &sale, handle_reply](GatewayHost* gateway) {
+    if (gateway == nullptr) {
+      handle_reply(Status::kUnavailable);
+      return;
+    }
+    const bool had_unclaimed_seats = sale.requested_count < sale.settings.capacity;
+    gateway->submit_claim(claim, handle_reply);
+    if (had_unclaimed_seats && sale.requested_count >= sale.settings.capacity) {
+      handle_last_claim_();
+      // These meet the transfer of the winners' filters, and the faults that follow the last claim.
+      add_late_claims(sale, context_.scenario.late_claim_count);
+    }
+  };
+  submit_key_request(claim.sale, KeyAction::kClaim, std::move(submit));
+}
+
+void Workload::submit_key_request(const std::string& sale, KeyAction action, Submitter submit) {
+  const Duration max_delay = context_.scenario.max_batch_delay;
+  if (max_delay == 0ns) {
+    submit(draw_gateway());
     return;
   }
-  const bool had_unclaimed_seats = sale.requested_count < sale.settings.capacity;
-  gateway->submit_claim(claim, std::move(handle_reply));
-  if (had_unclaimed_seats && sale.requested_count >= sale.settings.capacity) {
-    handle_last_claim_();
-    // These meet the transfer of the winners' filters, and the faults that follow the last claim.
-    add_late_claims(sale, context_.scenario.late_claim_count);
+  const auto [entry, is_new] = open_batches_.try_emplace({sale, action});
+  std::vector<Submitter>& requests = entry->second;
+  requests.push_back(std::move(submit));
+  if (requests.size() == kMaxBatchSize) {
+    submit_batch(std::exchange(requests, {}));
   }
+  if (is_new) {
+    context_.scheduler.schedule_after(random_.draw_duration(0ns, max_delay), [this, entry = entry] {
+      submit_batch(open_batches_.extract(entry).mapped());
+    });
+  }
+}
+
+void Workload::submit_batch(const std::vector<Submitter>& requests) {
+  GatewayHost* gateway = requests.empty() ? nullptr : draw_gateway();
+  const auto submit_requests = [&requests, gateway] {
+    for (const Submitter& submit : requests) {
+      submit(gateway);
+    }
+  };
+  gateway == nullptr ? submit_requests() : gateway->submit_as_batch(submit_requests);
 }
 
 void Workload::schedule_operation(Duration delay, const Operation& operation, int repeat_count) {
@@ -247,10 +278,19 @@ void Workload::submit_operation(const Operation& operation, int repeat_count) {
       schedule_operation(0ns, operation, repeat_count - 1);
     }
   };
-  if (GatewayHost* gateway = draw_gateway()) {
-    gateway->submit_operation(operation, handle_reply);
+  const auto submit = [operation, handle_reply](GatewayHost* gateway) {
+    if (gateway != nullptr) {
+      gateway->submit_operation(operation, handle_reply);
+    } else {
+      handle_reply({Status::kUnavailable});
+    }
+  };
+  if (const auto* lookup = std::get_if<LookUpKey>(&operation)) {
+    submit_key_request(lookup->sale, KeyAction::kLookUp, submit);
+  } else if (const auto* change = std::get_if<ChangeHold>(&operation)) {
+    submit_key_request(change->sale, get_key_action(*change), submit);
   } else {
-    handle_reply({Status::kUnavailable});
+    submit(draw_gateway());
   }
 }
 

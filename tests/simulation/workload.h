@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <string>
+#include <vector>
 
 #include "simulation/cluster.h"
 
@@ -47,6 +49,12 @@ class Workload {
   void schedule_operation(Duration delay, const Operation& operation, int repeat_count = 0);
   void submit_operation(const Operation& operation, int repeat_count);
 
+  // Submits a request to a gateway, or fails it if that is null.
+  using Submitter = std::function<void(GatewayHost*)>;
+  // Calls `submit` at once, or with the other requests of its batch.
+  void submit_key_request(const std::string& sale, KeyAction action, Submitter submit);
+  void submit_batch(const std::vector<Submitter>& requests);
+
   [[nodiscard]] GatewayHost* draw_gateway();
   [[nodiscard]] Duration draw_time() { return draw_busy_time(random_, context_.scenario); }
   [[nodiscard]] Duration draw_backoff() { return 1ms + random_.draw_skewed_duration(1s); }
@@ -57,6 +65,7 @@ class Workload {
   Scheduler::Action handle_last_claim_;
   Scheduler::Action handle_deletion_;
   TrueTime checkout_end_time_{};
+  std::map<std::pair<std::string, KeyAction>, std::vector<Submitter>> open_batches_;
   std::size_t unfinished_count_ = 0;
   std::size_t unfinished_operation_count_ = 0;
 };

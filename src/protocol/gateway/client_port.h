@@ -9,6 +9,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/bit_mask.h"
 #include "protocol/wire/holds.h"
 
 namespace tallytree {
@@ -18,13 +19,17 @@ class GrantTable;
 // Chosen by the caller to match a completion to its request.
 using RequestToken = std::uint64_t;
 
-// Identifies one reply that carries seats. Opaque to the client protocols.
+// Selects elements of one batch: bit N is the one whose token is N after a given token.
+using ElementMask = std::uint64_t;
+
+// Identifies the seats of `claim_count` claims in one reply. Opaque to the client protocols.
 struct Delivery {
   SaleId sale_id = 0;
   std::uint64_t delivery_id = 0;
   LedgerIndex first_index = 0;
   Quantity quantity = 0;
   std::uint8_t shard = 0;
+  std::uint8_t claim_count = 1;
 };
 
 // The fields from `quantity` to `delivery` are set if status is kGranted. With kWaitlisted, `seat`
@@ -39,7 +44,19 @@ struct ClaimResult {
   std::uint16_t retry_after_ms = 0;
   // Unless 0, the seats expire this long after granted_at.
   std::uint32_t hold_seconds = 0;
+
+  // Returns the result of the Nth element alone, if this is the result of several.
+  [[nodiscard]] ClaimResult select_element(unsigned rank) const {
+    ClaimResult result = *this;
+    result.seat += rank * quantity;
+    result.delivery.first_index += rank * quantity;
+    result.delivery.claim_count = 1;
+    return result;
+  }
 };
+
+// Returns the state of a first grant that is confirmed.
+[[nodiscard]] ClaimState create_confirmed_state(const ClaimResult& grant);
 
 enum class SaleExistence : std::uint8_t {
   kOptional,
@@ -145,8 +162,13 @@ class ClientHandler {
 
   // A kGranted result obliges the handler to call report_delivery exactly once.
   virtual void complete_claim(RequestToken token, const ClaimResult& result) = 0;
-  // Returns false if the client of a pending claim has left. The claim is then not sent, unless it
-  // already was, and still completes.
+  // These two complete several elements, of which the Nth gets result.select_element(N). By default
+  // they call complete_claim, and complete_operation with create_confirmed_state, for each.
+  virtual void complete_claims(RequestToken token, ElementMask elements, const ClaimResult& result);
+  virtual void complete_confirmations(RequestToken token, ElementMask elements,
+                                      const ClaimResult& result);
+  // Returns false if the client of a pending claim has left. The claims of its batch are then not
+  // sent, unless they already were, and still complete.
   [[nodiscard]] virtual bool is_claim_awaited(RequestToken /*token*/) const { return true; }
   virtual void complete_operation(RequestToken token, const OperationResult& result) = 0;
   // Called for a new sale and for each later version of its record; states can be skipped. The

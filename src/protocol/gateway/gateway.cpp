@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <functional>
 
-#include "base/invariant.h"
 #include "protocol/gateway/request_source.h"
+#include "protocol/wire/key_hasher.h"
 
 namespace tallytree {
 
@@ -79,14 +79,6 @@ NodeStatus Gateway::get_status() const {
   return status;
 }
 
-template <class T>
-ByteView Gateway::encode_request(const T& request) {
-  const std::size_t size = get_encoded_size(kVariantTag<Request, T>, request);
-  TALLYTREE_ASSERT(size <= request_.size());
-  write_encoded(request_.data(), kVariantTag<Request, T>, request);
-  return {request_.data(), size};
-}
-
 void Gateway::submit_batch(RequestToken first_token, const KeyBatch& batch, TimePoint start_time) {
   const std::size_t claim_count = batch.action == KeyAction::kClaim ? batch.elements.size() : 0;
   claims_received_ += claim_count;
@@ -108,64 +100,108 @@ void Gateway::route_buffered_claims() {
 
 void Gateway::route_batch(RequestToken token, const KeyBatch& batch, TimePoint start_time) {
   const SaleRecord* record = find_sale(batch.sale);
-  for (const BatchElement& element : batch.elements) {
-    if (record == nullptr) {
-      start_unresolved_request(tasks_, token, start_time, batch.action, std::string(batch.sale),
+  if (record == nullptr) {
+    for (const BatchElement& element : batch.elements) {
+      start_unresolved_request(tasks_, token++, start_time, batch.action, std::string(batch.sale),
                                element);
-    } else if (batch.action == KeyAction::kClaim) {
-      route_claim(token, *record, element, start_time);
-    } else {
-      route_key_request(token, *record, batch.action, element, start_time);
     }
-    ++token;
-  }
-}
-
-void Gateway::route_key_request(RequestToken token, const SaleRecord& record, KeyAction action,
-                                const BatchElement& element, TimePoint start_time) {
-  if (record.state == SaleState::kDeleted) {
-    client_handler_->complete_operation(token, {Status::kUnknownSale});
     return;
   }
-  const LaneIndex lane = get_request_lane(select_key_group(record, element.key));
-  const ByteView request = action == KeyAction::kLookUp
-                               ? encode_request(LookupRequest{record.id, element.key})
-                               : encode_request(HoldRequest{record.id, get_hold_action(action),
-                                                            element.key, element.expires_at});
-  uplink_.submit_request(lane, {.link = kOperationSource, .lane = lane, .sequence = token}, request,
-                         start_time);
+  if (record->state == SaleState::kDeleted && batch.action != KeyAction::kClaim) {
+    for (std::size_t index = 0; index < batch.elements.size(); ++index) {
+      client_handler_->complete_operation(token + index, {Status::kUnknownSale});
+    }
+    return;
+  }
+  for (std::size_t offset = 0; offset < batch.elements.size(); offset += kMaxRequestRunCount) {
+    const std::size_t count = std::min(kMaxRequestRunCount, batch.elements.size() - offset);
+    route_elements(token + offset, *record,
+                   {batch.action, batch.sale, batch.elements.subspan(offset, count)}, start_time);
+  }
 }
 
-void Gateway::route_claim(RequestToken token, const SaleRecord& record, const BatchElement& element,
-                          TimePoint start_time) {
-  const std::string_view key = element.key;
-  const Quantity quantity = element.quantity;
+void Gateway::route_elements(RequestToken token, const SaleRecord& record, const KeyBatch& batch,
+                             TimePoint start_time) {
+  boost::container::static_vector<HashedKey, kMaxRequestRunCount> keys;
+  for (const BatchElement& element : batch.elements) {
+    keys.push_back({&record.hash_key, element.key});
+  }
+  hash_claim_keys({keys.data(), keys.size()});
+  const bool is_claim = batch.action == KeyAction::kClaim;
+  boost::container::static_vector<MemberMask, kMaxShardCount> members(record.shard_count);
+  ElementMask refused_elements = 0;
+  Status refused_status = Status::kUnavailable;
+  const auto complete_refused = [&] {
+    if (refused_elements != 0) {
+      client_handler_->complete_claims(token, std::exchange(refused_elements, 0),
+                                       {.status = refused_status});
+    }
+  };
+  std::uint64_t used_shards = 0;
+  for (unsigned index = 0; index < keys.size(); ++index) {
+    const std::uint64_t key_hash = keys[index].key_hash;
+    if (const auto refusal =
+            is_claim ? find_local_refusal(record, batch.elements[index].quantity, key_hash)
+                     : std::nullopt) {
+      if (*refusal != refused_status) {
+        complete_refused();
+      }
+      refused_status = *refusal;
+      refused_elements |= create_mask(index, 1);
+    } else {
+      const std::uint8_t shard = select_shard(key_hash, record.shard_count);
+      members[shard] |= create_mask(index, 1);
+      used_shards |= create_mask(shard, 1);
+    }
+  }
+  complete_refused();
+  visit_bits(used_shards, [&](unsigned shard) {
+    const unsigned first = std::countr_zero(members[shard]);
+    submit_members({.link = is_claim ? create_claim_link(start_time) : kOperationSource,
+                    .lane = get_request_lane(get_shard_group(static_cast<std::uint8_t>(shard))),
+                    .sequence = token + first},
+                   members[shard] >> first, record,
+                   {batch.action, batch.sale, batch.elements.subspan(first)}, start_time);
+  });
+}
+
+std::optional<Status> Gateway::find_local_refusal(const SaleRecord& record, Quantity quantity,
+                                                  std::uint64_t key_hash) {
   if (const auto refusal = find_claim_refusal(record, quantity)) {
-    client_handler_->complete_claim(token, {.status = *refusal});
-    return;
+    return refusal;
   }
   // The alarm alone decides nothing: the key may belong to a winner who retries.
-  const std::uint64_t key_hash = hash_claim_key(record.hash_key, key);
   if (const auto refusal = filters_.find_refusal(record, key_hash)) {
-    client_handler_->complete_claim(token, {.status = *refusal});
-    return;
+    return refusal;
   }
-  const std::uint8_t shard = select_shard(key_hash, record.shard_count);
-  if (should_fail_fast(record.id, shard)) {
-    client_handler_->complete_claim(token, {.status = Status::kUnavailable});
-    return;
+  return should_fail_fast(record.id, select_shard(key_hash, record.shard_count))
+             ? std::optional(Status::kUnavailable)
+             : std::nullopt;
+}
+
+void Gateway::submit_members(Origin origin, MemberMask members, const SaleRecord& record,
+                             const KeyBatch& batch, TimePoint start_time) {
+  const auto submit_set = [&](const auto& create_request) {
+    uplink_.submit_set(
+        origin, members, [&](unsigned index) { return create_request(batch.elements[index]); },
+        start_time);
+  };
+  if (batch.action == KeyAction::kClaim) {
+    visit_bits(members, [&](unsigned /*index*/) { origin.is_traced |= tracer_.sample_claim(); });
+    if (origin.is_traced) {
+      tracer_.start_claim(origin, uplink_.get_next_trace_id(origin.lane));
+    }
+    submit_set([id = record.id, opening_count = record.opening_count](const BatchElement& element) {
+      return ClaimRequest{id, element.quantity, element.key, opening_count};
+    });
+  } else if (batch.action == KeyAction::kLookUp) {
+    submit_set([&](const BatchElement& element) { return LookupRequest{record.id, element.key}; });
+  } else {
+    submit_set(
+        [id = record.id, action = get_hold_action(batch.action)](const BatchElement& element) {
+          return HoldRequest{id, action, element.key, element.expires_at};
+        });
   }
-  const LaneIndex lane = get_request_lane(get_shard_group(shard));
-  const ByteView request =
-      encode_request(ClaimRequest{record.id, quantity, key, record.opening_count});
-  const Origin origin{.link = create_claim_link(start_time),
-                      .lane = lane,
-                      .is_traced = tracer_.sample_claim(),
-                      .sequence = token};
-  if (origin.is_traced) {
-    tracer_.start_claim(origin, uplink_.get_next_trace_id(lane));
-  }
-  uplink_.submit_request(lane, origin, request, start_time);
 }
 
 void Gateway::submit_operation(RequestToken token, Operation operation, TimePoint start_time) {
@@ -176,7 +212,7 @@ void Gateway::submit_operation(RequestToken token, Operation operation, TimePoin
   const SaleRecord* record = read == nullptr ? nullptr : find_sale(read->sale);
   if (record != nullptr && record->state != SaleState::kDeleted) {
     const LaneIndex lane = get_request_lane(kRootGroup);
-    const ByteView request = encode_request(ReadRequest{record->id});
+    const Bytes request = encode(kVariantTag<Request, ReadRequest>, ReadRequest{record->id});
     uplink_.submit_request(lane, {.link = kOperationSource, .lane = lane, .sequence = token},
                            request, tasks_.get_time());
     return;
@@ -196,17 +232,11 @@ void Gateway::handle_answer(const Origin& origin, ByteView request, const Answer
   const GroupIndex group = get_lane_group(origin.lane);
   const LinkKey source = get_request_source(origin);
   if (origin.is_traced) {
-    tracer_.finish_claim(origin, answer.status == Status::kGranted, tasks_.get_time());
+    tracer_.finish_claim(origin, false, tasks_.get_time());
   }
-  if (source == kClaimSource && answer.status == Status::kVersionConflict) {
+  if (source == kClaimSource) {
     resubmit_claim(tasks_, origin.sequence, get_claim_start_time(origin, tasks_.get_time()), group,
                    std::get<ClaimRequest>(decode<Request>(request)));
-  } else if (source == kClaimSource && answer.status == Status::kOverloaded) {
-    const auto wait_ms = static_cast<std::uint16_t>(uplink_.estimate_wait(origin.lane) / 1ms);
-    client_handler_->complete_claim(origin.sequence,
-                                    {.status = answer.status, .retry_after_ms = wait_ms});
-  } else if (source == kClaimSource) {
-    client_handler_->complete_claim(origin.sequence, create_claim_result(group, answer));
   } else if (source == kOperationSource && group == kRootGroup) {
     client_handler_->complete_operation(origin.sequence, create_read_result(answer));
   } else if (source == kOperationSource) {
@@ -217,6 +247,32 @@ void Gateway::handle_answer(const Origin& origin, ByteView request, const Answer
     receipts_.handle_answer(origin, request, answer);
   } else if (!tasks_.handle_answer(origin, answer) && answer.grant) {
     handle_unmatched_grant(group, *answer.grant);
+  }
+}
+
+void Gateway::handle_answer_set(const Origin& origin, MemberMask members, const Answer& answer) {
+  const GroupIndex group = get_lane_group(origin.lane);
+  ClaimResult result = create_claim_result(group, answer);
+  if (get_request_source(origin) == kClaimSource) {
+    if (origin.is_traced && members % 2 != 0) {
+      tracer_.finish_claim(origin, answer.status == Status::kGranted, tasks_.get_time());
+    }
+    if (answer.status == Status::kOverloaded) {
+      result.retry_after_ms = static_cast<std::uint16_t>(uplink_.estimate_wait(origin.lane) / 1ms);
+    }
+    result.delivery.claim_count = static_cast<std::uint8_t>(std::popcount(members));
+    client_handler_->complete_claims(origin.sequence, members, result);
+  } else if (is_confirmation(result)) {
+    client_handler_->complete_confirmations(origin.sequence, members, result);
+  } else {
+    OperationResult element_result = create_key_result(group, answer);
+    unsigned rank = 0;
+    visit_bits(members, [&](unsigned index) {
+      if (answer.grant) {
+        element_result.value = result.select_element(rank++);
+      }
+      client_handler_->complete_operation(origin.sequence + index, element_result);
+    });
   }
 }
 

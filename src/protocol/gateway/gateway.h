@@ -43,16 +43,19 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
 
  private:
   void route_batch(RequestToken token, const KeyBatch& batch, TimePoint start_time);
-  void route_claim(RequestToken token, const SaleRecord& record, const BatchElement& element,
-                   TimePoint start_time);
-  // Precondition: `action` is not kClaim.
-  void route_key_request(RequestToken token, const SaleRecord& record, KeyAction action,
-                         const BatchElement& element, TimePoint start_time);
-  // The result is valid until the next call.
-  template <class T>
-  [[nodiscard]] ByteView encode_request(const T& request);
+  // Adds one set of requests to the lane of each shard. Precondition: `batch` has at most
+  // kMaxRequestRunCount elements.
+  void route_elements(RequestToken token, const SaleRecord& record, const KeyBatch& batch,
+                      TimePoint start_time);
+  // Returns the status of a claim that needs no shard.
+  [[nodiscard]] std::optional<Status> find_local_refusal(const SaleRecord& record,
+                                                         Quantity quantity, std::uint64_t key_hash);
+  // Bit N of `members` selects batch.elements[N], and bit 0 is set.
+  void submit_members(Origin origin, MemberMask members, const SaleRecord& record,
+                      const KeyBatch& batch, TimePoint start_time);
   void route_buffered_claims();
   void handle_answer(const Origin& origin, ByteView request, const Answer& answer) override;
+  void handle_answer_set(const Origin& origin, MemberMask members, const Answer& answer) override;
   void handle_unmatched_grant(GroupIndex group, const Grant& grant) override;
   [[nodiscard]] bool is_abandoned(const Origin& origin) const override;
   void handle_sale_change(const SaleRecord& record) override;
@@ -76,7 +79,6 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   OutageTracker outages_;
   bool is_draining_ = false;
   std::uint64_t claims_received_ = 0;
-  std::array<char, sizeof(Request) + kMaxKeySize> request_{};
   ClaimBuffer buffered_claims_;
 };
 

@@ -46,9 +46,14 @@ void read_sale(TaskRunner& runner, const TaskPointer& task, SaleId sale_id) {
 void send_key_request(TaskRunner& runner, const TaskPointer& task, const SaleRecord& record,
                       std::string_view key, const Request& request) {
   const GroupIndex group = select_key_group(record, key);
-  runner.send_request(task, group, request, [&runner, task, group](const Answer& answer) {
-    runner.finish_task(*task, create_key_result(group, answer));
-  });
+  const bool is_hold_request = std::holds_alternative<HoldRequest>(request);
+  runner.send_request(
+      task, group, request, [&runner, task, group, is_hold_request](const Answer& answer) {
+        const ClaimResult claim = create_claim_result(group, answer);
+        runner.finish_task(*task, is_hold_request && is_confirmation(claim)
+                                      ? OperationResult{Status::kOk, create_confirmed_state(claim)}
+                                      : create_key_result(group, answer));
+      });
 }
 
 // kVersionConflict proves a later opening, so the next attempt need not wait for the directory.

@@ -30,5 +30,9 @@ void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time
 [[nodiscard]] OperationResult create_read_result(const Answer& answer);
 // `group` is the shard group that sent `answer`.
 [[nodiscard]] ClaimResult create_claim_result(GroupIndex group, const Answer& answer);
+// `result` is that of a HoldRequest. Returns true if it is a confirmed first grant.
+[[nodiscard]] inline bool is_confirmation(const ClaimResult& result) {
+  return result.status == Status::kOk && result.quantity > 0;
+}
 
 }  // namespace tallytree

@@ -23,12 +23,15 @@ void ReceiptQueue::add_delivery(const Delivery& delivery, bool is_written) {
     return;
   }
   has_queued_receipts_ = true;
-  const IndexRange range{delivery.first_index, delivery.quantity};
   if (!is_written) {
-    gone_.emplace_back(get_lane(delivery.shard),
-                       GoneReceipt{delivery.sale_id, range, delivery.delivery_id});
+    for (SeatCount rank = 0; rank < delivery.claim_count; ++rank) {
+      const IndexRange range{delivery.first_index + rank * delivery.quantity, delivery.quantity};
+      gone_.emplace_back(get_lane(delivery.shard),
+                         GoneReceipt{delivery.sale_id, range, delivery.delivery_id});
+    }
     return;
   }
+  const IndexRange range{delivery.first_index, SeatCount{delivery.quantity} * delivery.claim_count};
   if (delivery.shard >= written_.size()) {
     written_.resize(delivery.shard + std::size_t{1});
   }

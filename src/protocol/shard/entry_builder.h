@@ -5,9 +5,9 @@
 #include <utility>
 
 #include "protocol/raft/replica.h"
-#include "protocol/shard/key_hasher.h"
 #include "protocol/shard/origin_run.h"
 #include "protocol/shard/shard_operations.h"
+#include "protocol/wire/key_hasher.h"
 #include "protocol/wire/timing.h"
 
 namespace tallytree {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 
-#include "protocol/shard/key_hasher.h"
+#include "protocol/wire/key_hasher.h"
 
 namespace tallytree {
 namespace {

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "protocol/wire/holds.h"
+#include "protocol/wire/requests.h"
 
 namespace tallytree {
 
@@ -52,8 +53,15 @@ struct AssignSeats {
   std::vector<Assignment> assignments;
 };
 
+// ConfirmClaim or ReleaseClaim for keys that the leader has looked up, with a matching expires_at.
+struct ChangeRecords {
+  HoldAction action = HoldAction::kConfirm;
+  // The ledger indexes of each key.
+  std::vector<IndexRange> records;
+};
+
 using HoldCommand = std::variant<EnableHolds, ConfirmClaim, ReleaseClaim, VoidClaim,
-                                 format2::ExpireClaims, AssignSeats, AdvanceTimers>;
+                                 format2::ExpireClaims, AssignSeats, AdvanceTimers, ChangeRecords>;
 
 struct TimedHoldCommand {
   WallTime time = 0;

@@ -102,12 +102,18 @@ HoldCounts HoldLedger::count_prefix(LedgerIndex length, SeatCount last_position)
 
 void HoldLedger::apply(const ConfirmClaim& command, WallTime /*time*/) {
   const auto record = ledger_.find_record(command.key);
-  if (!record || record->first_index >= get_length() ||
-      !is_expirable(data_.statuses[record->first_index.get_value()]) ||
-      find_expiry_time(ledger_, record->first_index) != command.expires_at) {
+  if (record && record->first_index < get_length() &&
+      find_expiry_time(ledger_, record->first_index) == command.expires_at) {
+    confirm_record(*record);
+  }
+}
+
+void HoldLedger::confirm_record(const KeyRecord& record) {
+  if (record.first_index >= get_length() ||
+      !is_expirable(data_.statuses[record.first_index.get_value()])) {
     return;
   }
-  const IndexRange range = get_logged_range(*record);
+  const IndexRange range = get_logged_range(record);
   for (LedgerIndex index = range.first_index; index < range.get_end(); ++index) {
     if (is_expirable(data_.statuses[index.get_value()])) {
       set_status(index, HoldStatus::kConfirmed);
@@ -116,10 +122,22 @@ void HoldLedger::apply(const ConfirmClaim& command, WallTime /*time*/) {
 }
 
 void HoldLedger::apply(const ReleaseClaim& command, WallTime time) {
-  const auto record = ledger_.find_record(command.key);
-  if (record && record->first_index < get_length() &&
-      data_.statuses[record->first_index.get_value()] != HoldStatus::kConfirmed) {
-    return_range(get_logged_range(*record), HoldStatus::kReleased, time);
+  if (const auto record = ledger_.find_record(command.key)) {
+    release_record(*record, time);
+  }
+}
+
+void HoldLedger::release_record(const KeyRecord& record, WallTime time) {
+  if (record.first_index < get_length() &&
+      data_.statuses[record.first_index.get_value()] != HoldStatus::kConfirmed) {
+    return_range(get_logged_range(record), HoldStatus::kReleased, time);
+  }
+}
+
+void HoldLedger::apply(const ChangeRecords& command, WallTime time) {
+  for (const IndexRange& range : command.records) {
+    const KeyRecord record{range.first_index, static_cast<Quantity>(range.count)};
+    command.action == HoldAction::kConfirm ? confirm_record(record) : release_record(record, time);
   }
 }
 

@@ -94,6 +94,11 @@ class HoldLedger {
   void apply(const format2::ExpireClaims& command, WallTime time);
   void apply(const AdvanceTimers& command, WallTime time);
   void apply(const AssignSeats& command, WallTime time);
+  void apply(const ChangeRecords& command, WallTime time);
+
+  // These two have no effect on a record without a logged block.
+  void confirm_record(const KeyRecord& record);
+  void release_record(const KeyRecord& record, WallTime time);
 
   [[nodiscard]] IndexRange get_logged_range(const KeyRecord& record) const;
   void add_block(const Block& block);

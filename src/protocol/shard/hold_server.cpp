@@ -17,6 +17,12 @@ std::optional<KeyRecord> find_served_record(const Ledger& ledger, ByteView key) 
   return record && record->first_index < ledger.get_served_length() ? record : std::nullopt;
 }
 
+bool is_confirmed(const Ledger& ledger, const KeyRecord& record) {
+  return record.first_index < ledger.logged_block_length &&
+         get_hold_status(ledger, record.first_index) == HoldStatus::kConfirmed &&
+         !ledger.is_voided(record.key);
+}
+
 bool has_returns(const Ledger& ledger, const StreamPrefix& prefix) {
   return ledger.holds ? ledger.holds->get_returns().has_prefix(prefix) : prefix.length == 0;
 }
@@ -61,10 +67,47 @@ void HoldServer::handle_request(const SaleServer& sale, const Origin& origin,
     return;
   }
   enable_holds(sale);
-  origins_.push_back(origin);
+  pending_changes_.push_back({origin});
   append_command(record.id, request.action == HoldAction::kConfirm
                                 ? HoldCommand(ConfirmClaim{request.key, request.expires_at})
                                 : HoldCommand(ReleaseClaim{request.key}));
+}
+
+std::uint64_t HoldServer::handle_requests(const SaleServer& sale, const Origin& origin,
+                                          std::span<const HoldRequest> requests) {
+  const Ledger& ledger = sale.get_ledger();
+  boost::container::static_vector<HashedKey, kMaxRequestRunCount> keys;
+  for (const HoldRequest& request : requests) {
+    keys.push_back({&ledger.hash_key, request.key});
+  }
+  hash_claim_keys({keys.data(), keys.size()});
+  for (const HashedKey& key : keys) {
+    ledger.keys.prefetch_key(key.key_hash);
+  }
+  for (const HashedKey& key : keys) {
+    ledger.keys.prefetch_record(key.key_hash);
+  }
+  ChangeRecords command{requests.front().action};
+  command.records.reserve(requests.size());
+  std::uint64_t other_requests = 0;
+  for (unsigned index = 0; index < requests.size(); ++index) {
+    const auto record = ledger.keys.find_key(keys[index].key_hash, keys[index].key);
+    // An expires_at never changes once it exists, so this check need not wait for the commit.
+    if (!record || record->first_index >= ledger.get_served_length() ||
+        (command.action == HoldAction::kConfirm &&
+         find_expiry_time(ledger, record->first_index) != requests[index].expires_at)) {
+      other_requests |= create_mask(index, 1);
+      continue;
+    }
+    command.records.push_back({record->first_index, record->quantity});
+    pending_changes_.push_back(
+        {origin.advance_by(index), *record, ledger.create_grant(sale.get_id(), *record)});
+  }
+  if (!command.records.empty()) {
+    enable_holds(sale);
+    append_command(sale.get_id(), std::move(command));
+  }
+  return other_requests;
 }
 
 void HoldServer::answer_lookup(const SaleServer& sale, const Origin& origin, ByteView key) {
@@ -81,11 +124,13 @@ void HoldServer::answer_lookup(const SaleServer& sale, const Origin& origin, Byt
 void HoldServer::handle_applied_operation(const HoldOperation& operation) {
   const HoldCommand command = decode<TimedHoldCommand>(operation.command).command;
   if (const auto* confirmation = std::get_if<ConfirmClaim>(&command)) {
-    answer_change(operation.sale_id, confirmation->key, HoldAction::kConfirm);
+    answer_changes(operation.sale_id, HoldAction::kConfirm, 1, confirmation->key);
     return;
   }
   if (const auto* release = std::get_if<ReleaseClaim>(&command)) {
-    answer_change(operation.sale_id, release->key, HoldAction::kRelease);
+    answer_changes(operation.sale_id, HoldAction::kRelease, 1, release->key);
+  } else if (const auto* change = std::get_if<ChangeRecords>(&command)) {
+    answer_changes(operation.sale_id, change->action, change->records.size());
   } else if (std::holds_alternative<AdvanceTimers>(command) ||
              std::holds_alternative<AssignSeats>(command)) {
     --unapplied_count_;
@@ -219,19 +264,29 @@ void HoldServer::append_command(SaleId sale_id, HoldCommand command) {
   context_.entries.append_urgent(HoldOperation{sale_id, encoded});
 }
 
-void HoldServer::answer_change(SaleId sale_id, ByteView key, HoldAction action) {
-  const Origin origin = origins_.front();
-  origins_.pop_front();
+void HoldServer::answer_changes(SaleId sale_id, HoldAction action, std::size_t count,
+                                ByteView key) {
   const SaleServer* sale = sales_.find_used_sale(sale_id);
-  if (sale == nullptr) {
-    context_.combiners.send_answer(origin, {Status::kUnknownSale});
-    return;
+  for (; count > 0; --count, pending_changes_.pop_front()) {
+    const auto& [origin, record, grant] = pending_changes_.front();
+    if (sale == nullptr) {
+      context_.combiners.send_answer(origin, {Status::kUnknownSale});
+    } else if (key.empty() && action == HoldAction::kConfirm &&
+               !is_position_number(grant.first_seat) && is_confirmed(sale->get_ledger(), record)) {
+      context_.combiners.send_answer(origin, {Status::kOk, grant});
+    } else {
+      answer_change(*sale, origin, key.empty() ? record.key : key, action);
+    }
   }
-  const Ledger& ledger = sale->get_ledger();
+}
+
+void HoldServer::answer_change(const SaleServer& sale, const Origin& origin, ByteView key,
+                               HoldAction action) {
+  const Ledger& ledger = sale.get_ledger();
   const auto record = ledger.find_record(key);
   if (!record || record->first_index >= ledger.logged_block_length) {
     // A block that has arrived since is ordered after this request.
-    const Status status = sale->look_up_key(key).status;
+    const Status status = sale.look_up_key(key).status;
     context_.combiners.send_answer(origin, {status == Status::kGranted ? Status::kNoSeat : status});
     return;
   }

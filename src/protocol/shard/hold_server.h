@@ -31,6 +31,11 @@ class HoldServer {
   // Returns true if the answer to `request` may depend on a block that has not arrived.
   [[nodiscard]] static bool needs_barrier(const SaleServer& sale, const HoldRequest& request);
   void handle_request(const SaleServer& sale, const Origin& origin, const HoldRequest& request);
+  // Logs those of `requests` whose keys have a block, and for a confirmation that expires_at, by
+  // ledger index, so that no replica looks them up again. Returns a mask of the others, which need
+  // handle_request. Precondition: they have one sale and action, and its ledger has holds.
+  [[nodiscard]] std::uint64_t handle_requests(const SaleServer& sale, const Origin& origin,
+                                              std::span<const HoldRequest> requests);
   // Also for a sale without holds.
   void answer_lookup(const SaleServer& sale, const Origin& origin, ByteView key);
   void handle_applied_operation(const HoldOperation& operation);
@@ -55,9 +60,18 @@ class HoldServer {
     std::uint64_t logged_return_count = 0;
   };
 
+  // A confirmation or release that is not applied yet. Only that of ChangeRecords has the rest.
+  struct PendingChange {
+    Origin origin;
+    KeyRecord record;
+    Grant grant;
+  };
+
   Progress& enable_holds(const SaleServer& sale);
   void append_command(SaleId sale_id, HoldCommand command);
-  void answer_change(SaleId sale_id, ByteView key, HoldAction action);
+  // Answers the next `count` of pending_changes_, whose keys are `key` unless that is empty.
+  void answer_changes(SaleId sale_id, HoldAction action, std::size_t count, ByteView key = {});
+  void answer_change(const SaleServer& sale, const Origin& origin, ByteView key, HoldAction action);
   // Returns nullptr if the sale is deleted, failed or suspect.
   [[nodiscard]] const HoldLedger* find_holds(SaleId sale_id) const;
   void report_streams(SaleId sale_id, const HoldLedger& holds, Progress& progress);
@@ -73,8 +87,8 @@ class HoldServer {
   // The sales whose EnableHolds is logged or proposed.
   std::map<SaleId, Progress> progress_;
   std::set<SaleId> changed_sales_;
-  // Of the confirmations and releases that are not applied yet, in log order.
-  std::deque<Origin> origins_;
+  // In log order.
+  std::deque<PendingChange> pending_changes_;
   ServiceClock clock_;
   ServiceProber prober_{replica_, root_, clock_};
   TimerScheduler timers_{clock_};

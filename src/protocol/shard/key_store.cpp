@@ -35,6 +35,16 @@ std::optional<std::uint32_t> KeyStore::compute_prefix_checksum(LedgerIndex lengt
   return length <= length_ ? std::optional(checksum) : std::nullopt;
 }
 
+void KeyStore::prefetch_record(std::uint64_t key_hash) const {
+  if (const auto location = index_.find(key_hash, [](KeyIndex::Location) { return true; })) {
+    const Chunk& chunk = chunks_[*location >> kMemoryBlockSizeBits];
+    const std::size_t offset = *location % kMemoryBlockSize;
+    prefetch_address(chunk.get_data() + offset);
+    prefetch_address(chunk.get_data() +
+                     std::min<std::size_t>(offset + kCacheLineSize - 1, chunk.capacity));
+  }
+}
+
 std::optional<KeyRecord> KeyStore::find_key(std::uint64_t key_hash, ByteView key) const {
   const auto location = index_.find(
       key_hash, [this, key](KeyIndex::Location other) { return read_record(other).key == key; });

@@ -28,11 +28,16 @@ void Ledger::void_key(ByteView key, std::optional<WallTime> time) {
 }
 
 const Block& Ledger::find_block(LedgerIndex index) const {
-  return index >= last_block.range.first_index
-             ? last_block
-             : *std::partition_point(blocks.begin(), blocks.end(), [index](const Block& other) {
-                 return other.range.get_end() <= index;
-               });
+  if (index >= last_block.range.first_index) {
+    return last_block;
+  }
+  if (found_block == nullptr || index < found_block->range.first_index ||
+      index >= found_block->range.get_end()) {
+    found_block = &*std::partition_point(blocks.begin(), blocks.end(), [index](const Block& other) {
+      return other.range.get_end() <= index;
+    });
+  }
+  return *found_block;
 }
 
 SeatNumber Ledger::get_number(LedgerIndex index) const {

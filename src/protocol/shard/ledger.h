@@ -70,6 +70,8 @@ struct Ledger {
   DeliveryMap deliveries;
   // Null unless the sale has holds.
   std::unique_ptr<HoldLedger> holds;
+  // The last result of a search in `blocks`, or null. Keys that act together are often neighbors.
+  mutable const Block* found_block = nullptr;
 };
 
 using LedgerMap = boost::unordered_flat_map<SaleId, std::unique_ptr<Ledger>>;

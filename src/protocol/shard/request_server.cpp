@@ -83,6 +83,8 @@ std::size_t RequestServer::handle_prefix(const Origin& origin, std::span<const B
   if (!is_directory_confirmed) {
     if (const std::size_t count = is_request_of_type<ClaimRequest>(requests.front())
                                       ? handle_claims(origin, requests)
+                                  : is_request_of_type<HoldRequest>(requests.front())
+                                      ? handle_hold_requests(origin, requests)
                                       : handle_receipts(origin, requests)) {
       return count;
     }
@@ -134,6 +136,36 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
                    {requests[index], claim, claim.sale_id, server, keys[index].key_hash}, false);
   }
   return claims.size();
+}
+
+std::size_t RequestServer::handle_hold_requests(const Origin& origin,
+                                                std::span<const ByteView> requests) {
+  const auto first = decode<HoldRequest>(requests.front().substr(1));
+  const SaleServer* sale = sales_.find_used_sale(first.sale_id);
+  if (sale == nullptr || !sale->get_ledger().holds || sale->get_ledger().is_deletion_prepared ||
+      sale->is_suspect() || sale->get_record().state == SaleState::kFailed ||
+      first.action > HoldAction::kRelease) {
+    return 0;
+  }
+  boost::container::static_vector<HoldRequest, kMaxRequestRunCount> changes;
+  for (const ByteView request : requests) {
+    if (changes.size() == kMaxRequestRunCount || !is_request_of_type<HoldRequest>(request)) {
+      break;
+    }
+    const auto change = decode<HoldRequest>(request.substr(1));
+    if (change.sale_id != first.sale_id || change.action != first.action ||
+        !is_valid_key(change.key)) {
+      break;
+    }
+    changes.push_back(change);
+  }
+  if (!changes.empty()) {
+    visit_bits(holds_.handle_requests(*sale, origin, {changes.data(), changes.size()}),
+               [&](unsigned index) {
+                 handle_single_request(origin.advance_by(index), requests[index], false);
+               });
+  }
+  return changes.size();
 }
 
 std::size_t RequestServer::handle_receipts(const Origin& origin,

@@ -50,9 +50,10 @@ class RequestServer {
   // throws.
   std::size_t handle_prefix(const Origin& origin, std::span<const ByteView> requests,
                             bool is_directory_confirmed);
-  // Each of the next two handles a prefix of `requests`, and returns its length. That is 0 unless
+  // Each of the next three handles a prefix of `requests`, and returns its length. That is 0 unless
   // the first request is of that kind and needs nothing that only handle_request does.
   std::size_t handle_claims(const Origin& origin, std::span<const ByteView> requests);
+  std::size_t handle_hold_requests(const Origin& origin, std::span<const ByteView> requests);
   std::size_t handle_receipts(const Origin& origin, std::span<const ByteView> requests);
   void handle_single_request(const Origin& origin, ByteView request, bool is_directory_confirmed);
   void handle_request(const Origin& origin, const DecodedRequest& decoded,

@@ -5,9 +5,9 @@
 #include <vector>
 
 #include "protocol/raft/state_machine.h"
-#include "protocol/shard/key_hasher.h"
 #include "protocol/shard/ledger.h"
 #include "protocol/shard/shard_operations.h"
+#include "protocol/wire/key_hasher.h"
 
 namespace tallytree {
 

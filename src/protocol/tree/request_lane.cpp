@@ -19,9 +19,8 @@ bool is_read(ByteView request) {
   return is_request_of_type<ReadRequest>(request) || is_request_of_type<SyncRequest>(request);
 }
 
-// Precondition: 0 < count <= 64 - first.
-std::uint64_t create_mask(unsigned first, unsigned count) {
-  return ~std::uint64_t{0} >> (64 - count) << first;
+unsigned count_bits_below(std::uint64_t mask, unsigned index) {
+  return std::popcount(mask & ((std::uint64_t{1} << index) - 1));
 }
 
 // Calls visit(first, count) for each range of consecutive set bits.
@@ -137,7 +136,9 @@ std::size_t RequestLane::append_unsent(Bytes& frame, ParentIndex parent, std::si
 bool RequestLane::check_sendable(std::size_t position, TimePoint now) {
   const Slot& slot = slots_[position];
   if (now < get_expiry_time(slot) &&
-      (slot.was_sent || slot.has_merged_origins || !handler_->is_abandoned(slot.origin))) {
+      (slot.was_sent || slot.has_merged_origins ||
+       !handler_->is_abandoned(
+           slot.origin.advance_by(slot.members == 0 ? 0 : std::countr_zero(slot.members))))) {
     return true;
   }
   complete_slot(position, slot.unanswered, {Status::kUnavailable});
@@ -189,6 +190,7 @@ std::optional<Duration> RequestLane::complete_run(const AnswerRun& run, ParentIn
        position < slots_.size() && offset < run.count; ++position) {
     const Slot& slot = slots_[position];
     const SequenceNumber sequence = run.first_sequence + offset;
+    answer_position_ = position;
     if (slot.sequence > sequence) {
       const auto skipped = std::min<SequenceNumber>(slot.sequence - sequence, run.count - offset);
       report_unmatched(run, offset, offset + skipped);
@@ -259,9 +261,13 @@ void RequestLane::answer_queued_requests(const LocalAnswerFinder& find_answer, b
     if (slot.parent == kAnswered || (slot.was_sent && !includes_sent) || slot.is_run) {
       continue;
     }
-    if (const auto status = find_answer(slot.origin, get_request(position))) {
-      complete_slot(position, slot.unanswered, {*status});
-    }
+    // The handler may add slots and requests.
+    visit_bits(slot.unanswered, [&](unsigned offset) {
+      if (const auto status =
+              find_answer(get_origin(slots_[position], offset), get_request(position, offset))) {
+        complete_slot(position, create_mask(offset, 1), {*status});
+      }
+    });
   }
   release_answered();
 }
@@ -281,6 +287,22 @@ ByteView RequestLane::get_request(std::size_t position) const {
   return request;
 }
 
+ByteView RequestLane::get_request(std::size_t position, unsigned offset) const {
+  Decoder decoder(get_encoded_requests(position, position + 1));
+  for (; offset > 0; --offset) {
+    (void)decoder.read<ByteView>();
+  }
+  return decoder.read<ByteView>();
+}
+
+Origin RequestLane::get_origin(const Slot& slot, unsigned offset) {
+  const MemberMask members =
+      clear_lowest_bits(slot.members, count_bits_below(slot.unanswered, offset));
+  Origin origin = slot.origin.advance_by(members == 0 ? 0 : std::countr_zero(members));
+  origin.is_traced = origin.is_traced && origin.sequence == slot.origin.sequence;
+  return origin;
+}
+
 TimePoint RequestLane::get_expiry_time(const Slot& slot) const {
   return slot.was_sent ? slot.deadline : slot.deadline - min_remaining_time_;
 }
@@ -292,7 +314,11 @@ std::size_t RequestLane::find_slot(SequenceNumber sequence) const {
   if (head_ == slots_.size() || !ends_before(head_)) {
     return head_;
   }
-  // Every slot has at least one request, and at a gateway exactly one.
+  if (answer_position_ > head_ && answer_position_ < slots_.size() &&
+      sequence - slots_[answer_position_].sequence < slots_[answer_position_].count) {
+    return answer_position_;
+  }
+  // Every slot has at least one request, and without batches at a gateway exactly one.
   std::size_t count =
       std::min<SequenceNumber>(sequence - slots_[head_].sequence, slots_.size() - head_ - 1) + 1;
   if (slots_[head_ + count - 1].sequence == sequence) {
@@ -312,8 +338,14 @@ void RequestLane::complete_slot(std::size_t position, std::uint64_t mask, const 
   const int count = std::popcount(mask);
   pending_count_ -= count;
   sent_count_ -= slot.parent == kUnsent ? 0 : count;
+  slot.parent = slot.unanswered == mask ? kAnswered : slot.parent;
+  if (slot.members != 0) {
+    visit_ranges(mask, [&](unsigned first, unsigned range_count) {
+      complete_members(position, first, range_count, advance_answer(answer, grant_offset + first));
+    });
+    return;
+  }
   slot.unanswered &= ~mask;
-  slot.parent = slot.unanswered == 0 ? kAnswered : slot.parent;
   if (!slot.is_run) {
     complete_request(position, advance_answer(answer, grant_offset));
     return;
@@ -340,6 +372,33 @@ void RequestLane::complete_request(std::size_t position, const Answer& answer) {
     for (const Origin& origin : origins) {
       handler_->handle_answer(origin, get_request(position), answer);
     }
+  }
+}
+
+void RequestLane::complete_members(std::size_t position, unsigned first, unsigned count,
+                                   const Answer& answer) {
+  // The handler may add slots.
+  const auto take_members = [this, position](unsigned offset, unsigned member_count) {
+    Slot& slot = slots_[position];
+    const std::uint64_t mask = create_mask(offset, member_count);
+    MemberMask members = slot.members;
+    if (mask != slot.unanswered) {
+      members = clear_lowest_bits(members, count_bits_below(slot.unanswered, offset));
+      members ^= clear_lowest_bits(members, member_count);
+    }
+    slot.members ^= members;
+    slot.unanswered ^= mask;
+    return members;
+  };
+  if (answer.status != Status::kVersionConflict) {
+    const Origin origin = slots_[position].origin;
+    handler_->handle_answer_set(origin, take_members(first, count), answer);
+    return;
+  }
+  for (unsigned offset = first; offset < first + count; ++offset) {
+    const Origin origin = get_origin(slots_[position], offset);
+    take_members(offset, 1);
+    handler_->handle_answer(origin, get_request(position, offset), answer);
   }
 }
 

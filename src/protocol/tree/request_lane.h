@@ -12,6 +12,9 @@
 
 namespace tallytree {
 
+// Selects up to kMaxRequestRunCount requests: bit N is the one with Origin::advance_by(N).
+using MemberMask = std::uint64_t;
+
 // Receives the answers to a node's upward requests.
 class AnswerHandler {
  public:
@@ -21,6 +24,10 @@ class AnswerHandler {
   virtual void handle_answer(const Origin& origin, ByteView request, const Answer& answer) = 0;
   // Answers `count` consecutive requests of submit_run, like an AnswerRun.
   virtual void handle_answer_run(const Origin& /*origin*/, std::uint32_t /*count*/,
+                                 const Answer& /*answer*/) {}
+  // Answers requests of submit_set; the Nth of `members` gets the grant advanced by N. An answer
+  // with kVersionConflict goes to handle_answer instead, because its request must be sent again.
+  virtual void handle_answer_set(const Origin& /*origin*/, MemberMask /*members*/,
                                  const Answer& /*answer*/) {}
   // Receives a grant whose request has expired or was answered through another parent.
   virtual void handle_unmatched_grant(GroupIndex /*group*/, const Grant& /*grant*/) {}
@@ -62,6 +69,10 @@ class RequestLane {
   void submit_request(const Origin& origin, ByteView request, TimePoint deadline, TimePoint now);
   // Copies the bytes of `run` without looking at its requests.
   void submit_run(const ReceivedRun& run, TimePoint now);
+  // Adds the alternative of Request that create_request(N) returns for each bit N of `members`.
+  template <class Factory>
+  void submit_set(const Origin& origin, MemberMask members, const Factory& create_request,
+                  TimePoint deadline, TimePoint now);
   // Appends unsent requests to `frame` as RequestRuns, until `window` requests are unanswered or
   // the frame is full. Returns their number.
   std::size_t append_unsent(Bytes& frame, ParentIndex parent, std::size_t window, TimePoint now);
@@ -74,7 +85,7 @@ class RequestLane {
   void expire_requests(std::size_t window, TimePoint now);
   // Refuses the newest requests that were never sent, until at most `max_count` are pending.
   void trim_queue(std::size_t max_count);
-  // Completes each request of submit_request that `find_answer` answers. Without `includes_sent`,
+  // Completes each request that `find_answer` answers, except in runs. Without `includes_sent`,
   // only those that were never sent.
   void answer_queued_requests(const LocalAnswerFinder& find_answer, bool includes_sent = false);
 
@@ -82,7 +93,7 @@ class RequestLane {
   static constexpr ParentIndex kUnsent = 0xFF;
   static constexpr ParentIndex kAnswered = 0xFE;
 
-  // One request of submit_request, or one run of submit_run.
+  // One request of submit_request, one run of submit_run, or one set of submit_set.
   struct Slot {
     Origin origin;
     TimePoint deadline;
@@ -98,12 +109,18 @@ class RequestLane {
     // An earlier parent may have logged a copy.
     bool was_rewound = false;
     bool has_merged_origins = false;
+    // Of a set: the members that have no answer, which correspond to the bits of `unanswered`.
+    MemberMask members = 0;
   };
 
   void add_slot(const Slot& slot, TimePoint now);
   [[nodiscard]] ByteView get_encoded_requests(std::size_t begin, std::size_t end) const;
-  // Precondition: the slot is not a run.
+  // Precondition: the slot has one request.
   [[nodiscard]] ByteView get_request(std::size_t position) const;
+  // Returns request `offset` of the slot.
+  [[nodiscard]] ByteView get_request(std::size_t position, unsigned offset) const;
+  // Precondition: request `offset` of the slot, which is not a run, has no answer.
+  [[nodiscard]] static Origin get_origin(const Slot& slot, unsigned offset);
   [[nodiscard]] TimePoint get_expiry_time(const Slot& slot) const;
   // Returns the first position whose slot ends after `sequence`.
   [[nodiscard]] std::size_t find_slot(SequenceNumber sequence) const;
@@ -116,6 +133,8 @@ class RequestLane {
   void complete_slot(std::size_t position, std::uint64_t mask, const Answer& answer,
                      std::uint32_t grant_offset = 0);
   void complete_request(std::size_t position, const Answer& answer);
+  // Answers `count` consecutive requests of a set, from request `first` on.
+  void complete_members(std::size_t position, unsigned first, unsigned count, const Answer& answer);
   void report_unmatched(const AnswerRun& run, std::uint32_t begin, std::uint32_t end);
   void release_answered();
 
@@ -126,6 +145,8 @@ class RequestLane {
   std::vector<Slot> slots_;
   std::size_t head_ = 0;
   std::size_t send_position_ = 0;
+  // A hint for find_slot, since consecutive AnswerRuns often belong to one slot.
+  std::size_t answer_position_ = 0;
   SequenceNumber next_sequence_ = 0;
   // The stream of requests from first_stream_offset_ on.
   Bytes requests_;
@@ -144,5 +165,32 @@ class RequestLane {
   using MergedOrigins = boost::container::small_vector<Origin, 4>;
   boost::unordered_flat_map<SequenceNumber, MergedOrigins> merged_origins_;
 };
+
+template <class Factory>
+void RequestLane::submit_set(const Origin& origin, MemberMask members,
+                             const Factory& create_request, TimePoint deadline, TimePoint now) {
+  using Alternative = decltype(create_request(0U));
+  static constexpr std::uint8_t kTag = kVariantTag<Request, Alternative>;
+  std::uint8_t count = 0;
+  std::size_t size = 0;
+  visit_bits(members, [&](unsigned index) {
+    ++count;
+    size += get_encoded_size(LengthPrefixed{kTag, create_request(index)});
+  });
+  const std::size_t offset = requests_.size();
+  add_slot({.origin = origin,
+            .deadline = deadline,
+            .sequence = next_sequence_,
+            .stream_offset = first_stream_offset_ + offset,
+            .unanswered = create_mask(0, count),
+            .count = count,
+            .members = members},
+           now);
+  requests_.resize(offset + size);
+  char* output = &requests_[offset];
+  visit_bits(members, [&](unsigned index) {
+    output = write_encoded(output, LengthPrefixed{kTag, create_request(index)});
+  });
+}
 
 }  // namespace tallytree

@@ -126,16 +126,35 @@ void Uplink::submit_run(const ReceivedRun& run, TimePoint now) {
   }
 }
 
-std::optional<Status> Uplink::find_refusal(RequestLane& lane) {
+MemberMask Uplink::admit_members(RequestLane& lane, const Origin& origin, MemberMask members) {
+  MemberMask admitted = 0;
+  std::size_t admitted_count = 0;
+  Status status = Status::kOk;
+  visit_bits(members, [&](unsigned index) {
+    if (const auto refusal = find_refusal(lane, admitted_count)) {
+      status = *refusal;
+    } else {
+      admitted |= create_mask(index, 1);
+      ++admitted_count;
+    }
+  });
+  if (admitted != members) {
+    handler_.handle_answer_set(origin, members ^ admitted, {status});
+  }
+  return admitted;
+}
+
+inline std::optional<Status> Uplink::find_refusal(RequestLane& lane, std::size_t added_count) {
+  const std::size_t pending_count = lane.get_pending_count() + added_count;
   const GroupIndex group = get_lane_group(lane.get_index());
   if ((routed_groups_ & get_group_bit(group)) == 0) {
     return Status::kUnavailable;
   }
   // Claims queue at the gateway, and a combiner holds only what its children's windows allow.
-  const bool is_admitted = is_gateway_ && is_claim_lane(lane.get_index())
-                               ? lane.get_admission().admit_request(
-                                     lane.get_pending_count(), quotas_[group], max_claim_count_)
-                               : lane.get_pending_count() < kMaxPendingCount;
+  const bool is_admitted =
+      is_gateway_ && is_claim_lane(lane.get_index())
+          ? lane.get_admission().admit_request(pending_count, quotas_[group], max_claim_count_)
+          : pending_count < kMaxPendingCount;
   return is_admitted ? std::nullopt : std::optional(Status::kOverloaded);
 }
 

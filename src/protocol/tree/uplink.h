@@ -36,6 +36,16 @@ class Uplink {
   void submit_request(LaneIndex lane, const Origin& origin, ByteView request, TimePoint now);
   // Likewise for each request of a child's run in the request lane of a shard.
   void submit_run(const ReceivedRun& run, TimePoint now);
+  // Likewise for each of `members` in origin.lane; see RequestLane::submit_set.
+  template <class Factory>
+  void submit_set(const Origin& origin, MemberMask members, const Factory& create_request,
+                  TimePoint now) {
+    RequestLane& lane = lanes_.get_or_create_lane(origin.lane);
+    if (const MemberMask admitted = admit_members(lane, origin, members); admitted != 0) {
+      lane.submit_set(origin, admitted, create_request, now + kRequestTimeout - get_reply_margin(),
+                      now);
+    }
+  }
   void answer_queued_requests(LaneIndex lane, const LocalAnswerFinder& find_answer,
                               bool includes_sent = false) {
     lanes_.get_or_create_lane(lane).answer_queued_requests(find_answer, includes_sent);
@@ -91,8 +101,11 @@ class Uplink {
   // Sends the requests of `groups` that the parent holds again.
   void abandon_parent(ParentIndex index, GroupMask groups);
   void apply_directory_update(ParentLink& link, DirectoryUpdate& update);
-  // Returns the status with which `lane` refuses more requests, or nullopt.
-  [[nodiscard]] std::optional<Status> find_refusal(RequestLane& lane);
+  // Returns the status with which `lane` refuses a request after `added_count` others, or nullopt.
+  [[nodiscard]] std::optional<Status> find_refusal(RequestLane& lane, std::size_t added_count = 0);
+  // Answers the members that `lane` refuses, and returns the others.
+  [[nodiscard]] MemberMask admit_members(RequestLane& lane, const Origin& origin,
+                                         MemberMask members);
   // Returns when the parent is suspected unless it echoes, or kNever.
   [[nodiscard]] TimePoint get_hedge_time(const Router::Parent& parent) const;
   void hedge_requests(TimePoint now);

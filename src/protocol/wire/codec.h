@@ -31,6 +31,18 @@ class DecodeError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Encodes like a string that holds the encoding of a variant's alternative, without the copy.
+template <class T>
+struct LengthPrefixed {
+  std::uint8_t tag;
+  T value;
+};
+template <class T>
+LengthPrefixed(std::uint8_t, T) -> LengthPrefixed<T>;
+
+template <class... T>
+[[nodiscard]] inline std::size_t get_encoded_size(const T&... values);
+
 namespace codec_detail {
 
 template <class T, template <class...> class Template>
@@ -84,6 +96,10 @@ inline void visit_encoding(Write& write, const T& value) {
     for (const auto& element : value) {
       visit_encoding(write, element);
     }
+  } else if constexpr (kIsInstance<T, LengthPrefixed>) {
+    write_length(get_encoded_size(value.tag, value.value));
+    visit_encoding(write, value.tag);
+    visit_encoding(write, value.value);
   } else if constexpr (kIsInstance<T, std::optional>) {
     visit_encoding(write, value.has_value());
     if (value) {
@@ -108,14 +124,15 @@ template <class... T>
   return total_size;
 }
 
-// Precondition: `output` has room for get_encoded_size(values...) bytes.
+// Returns the end of the output. Precondition: it has room for get_encoded_size(values...) bytes.
 template <class... T>
-[[gnu::flatten]] inline void write_encoded(char* output, const T&... values) {
+[[gnu::flatten]] inline char* write_encoded(char* output, const T&... values) {
   auto copy_bytes = [&output](const void* data, std::size_t size) {
     std::memcpy(output, data, size);
     output += size;
   };
   (codec_detail::visit_encoding(copy_bytes, values), ...);
+  return output;
 }
 
 // Appends the encodings of `values` to `output`.

@@ -2,11 +2,11 @@
 // replica, and shard to root.
 #pragma once
 
-#include <bit>
 #include <cstdint>
 #include <optional>
 #include <vector>
 
+#include "base/bit_mask.h"
 #include "base/node_id.h"
 #include "protocol/wire/raft_types.h"
 #include "protocol/wire/requests.h"
@@ -27,9 +27,7 @@ inline constexpr GroupIndex kRootGroup = 0;
 // Calls visit(group) for each of `groups`, in ascending order.
 template <class Visitor>
 void visit_groups(GroupMask groups, Visitor&& visit) {
-  for (; groups != 0; groups &= groups - 1) {
-    visit(static_cast<GroupIndex>(std::countr_zero(groups)));
-  }
+  visit_bits(groups, [&visit](unsigned group) { visit(static_cast<GroupIndex>(group)); });
 }
 
 // A lane is one child's numbered stream of requests to one group. Receipts have a lane of their

@@ -59,7 +59,8 @@ struct VoidRequest {
   ByteView actor;
 };
 
-// Answered once committed; with a ClaimState if the status is kOk.
+// Answered once committed. With kOk, the answer has a ClaimState, or a Grant if the key is a
+// confirmed first grant, so that consecutive seats share an AnswerRun.
 struct HoldRequest {
   SaleId sale_id = 0;
   HoldAction action = HoldAction::kConfirm;

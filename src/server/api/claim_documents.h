@@ -10,20 +10,33 @@ namespace tallytree {
 
 // Precondition of these two: `result` is a success.
 [[nodiscard]] inline bool has_position(const KeyResult& result) {
-  return result.state ? result.state->position != 0 : result.claim.status == Status::kWaitlisted;
+  return result.state != nullptr ? result.state->position != 0
+                                 : result.claim.status == Status::kWaitlisted;
 }
 // Returns the first position if there is one, and otherwise the first seat.
 [[nodiscard]] inline SeatCount get_first_number(const KeyResult& result) {
-  if (!result.state) {
+  if (result.state == nullptr) {
     return result.claim.seat;
   }
   return has_position(result) ? result.state->position : result.state->seats.front().get_value();
 }
 
+// Calls visit(element) with the success `result` narrowed to its Nth element. A confirmation that
+// is stored as its grant gets its ClaimState.
+template <class Visitor>
+void visit_success(KeyAction action, const KeyResult& result, unsigned rank, const Visitor& visit) {
+  KeyResult element{result.claim.select_element(rank), result.state};
+  std::optional<ClaimState> state;
+  if (action == KeyAction::kConfirm && result.state == nullptr) {
+    element.state = &state.emplace(create_confirmed_state(element.claim));
+  }
+  visit(element);
+}
+
 // Writes the fields of a success that different keys can have in common.
 template <class Writer>
 void write_shared_fields(const KeyResult& result, Writer& writer) {
-  if (const ClaimState* state = result.state.get()) {
+  if (const ClaimState* state = result.state) {
     writer.add_number("quantity", state->quantity);
     writer.add_time("granted_at", state->granted_at);
     writer.add_text("status", format_hold_status(state->status));
@@ -45,7 +58,7 @@ template <class Writer>
 void write_claim(std::string_view sale, const KeyResult& result, Writer writer) {
   const std::optional<std::uint64_t> number = get_first_number(result);
   writer.add_text("sale", sale);
-  if (result.state) {
+  if (result.state != nullptr) {
     writer.add_number("seat", has_position(result) ? std::nullopt : number);
     writer.add_number("position", has_position(result) ? number : std::nullopt);
     writer.add_seats("seats", result.state->seats);

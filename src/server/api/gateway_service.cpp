@@ -23,7 +23,7 @@ std::uint16_t GatewayService::listen_resp(const net::Endpoint& endpoint,
 }
 
 void GatewayService::complete_claim(RequestToken token, const ClaimResult& result) {
-  clients_.complete_claim(token, result);
+  clients_.complete_claims(token, 1, result);
 }
 
 void GatewayService::complete_operation(RequestToken token, const OperationResult& result) {

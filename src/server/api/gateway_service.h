@@ -25,6 +25,14 @@ class GatewayService : public ClientHandler {
   std::uint16_t listen_resp(const net::Endpoint& endpoint, const net::TlsContext* tls);
 
   void complete_claim(RequestToken token, const ClaimResult& result) override;
+  void complete_claims(RequestToken token, ElementMask elements,
+                       const ClaimResult& result) override {
+    clients_.complete_claims(token, elements, result);
+  }
+  void complete_confirmations(RequestToken token, ElementMask elements,
+                              const ClaimResult& result) override {
+    clients_.complete_confirmations(token, elements, result);
+  }
   [[nodiscard]] bool is_claim_awaited(RequestToken token) const override {
     return clients_.is_claim_awaited(token);
   }

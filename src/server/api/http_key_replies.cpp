@@ -39,7 +39,7 @@ void append_json_response(int status, unsigned style, ByteView body, Bytes& outp
 }
 
 void append_single_response(const BatchResults& results, Bytes& output) {
-  const KeyResult& result = results[0];
+  const KeyResult& result = results.get_results().front();
   const unsigned style = results.get_encoding().style;
   if (!result.is_success()) {
     thread_local ClaimErrorCache errors(encode_error_end);
@@ -51,13 +51,17 @@ void append_single_response(const BatchResults& results, Bytes& output) {
   }
   thread_local Bytes body;
   body.clear();
-  write_claim(results.get_sale(), result, JsonDocumentWriter(body));
+  visit_success(results.get_action(), result, 0, [&results](const KeyResult& element) {
+    write_claim(results.get_sale(), element, JsonDocumentWriter(body));
+  });
   body.push_back('\n');
-  append_json_response(results.is_claim() && has_position(result) ? 202 : 200, style, body, output);
+  append_json_response(
+      results.get_action() == KeyAction::kClaim && has_position(result) ? 202 : 200, style, body,
+      output);
 }
 
 bool has_same_outcome(const KeyResult& left, const KeyResult& right) {
-  if (left.state && right.state) {
+  if (left.state != nullptr && right.state != nullptr) {
     const auto list_fields = [](const ClaimState& state) {
       return std::tie(state.status, state.quantity, state.position, state.granted_at,
                       state.offered_at, state.expires_at, state.returned_at);
@@ -68,15 +72,17 @@ bool has_same_outcome(const KeyResult& left, const KeyResult& right) {
     return std::tie(claim.status, claim.granted_at, claim.quantity, claim.hold_seconds,
                     claim.retry_after_ms);
   };
-  return !left.state && !right.state && list_fields(left.claim) == list_fields(right.claim);
+  return left.state == right.state && list_fields(left.claim) == list_fields(right.claim);
 }
 
 // Numbers the outcomes of a batch. Equal ones mostly get the same index.
 class OutcomeTable {
  public:
-  std::size_t add_result(const KeyResult& result) {
-    const WallTime time = result.state ? result.state->granted_at : result.claim.granted_at;
-    const Quantity quantity = result.state ? result.state->quantity : result.claim.quantity;
+  std::uint16_t add_result(const KeyResult& result) {
+    const WallTime time =
+        result.state != nullptr ? result.state->granted_at : result.claim.granted_at;
+    const Quantity quantity =
+        result.state != nullptr ? result.state->quantity : result.claim.quantity;
     const auto hash = static_cast<std::uint64_t>(time) + quantity +
                       static_cast<std::uint64_t>(result.claim.status);
     std::uint16_t& index = cached_indexes_[hash % cached_indexes_.size()];
@@ -93,12 +99,7 @@ class OutcomeTable {
   boost::container::static_vector<const KeyResult*, kMaxBatchSize> outcomes_;
 };
 
-void append_outcome(const KeyResult& result, bool is_claim, Bytes& output) {
-  if (!result.is_success()) {
-    thread_local ClaimErrorCache errors(encode_error_outcome);
-    output.append(errors.get_encoding(result.claim).text);
-    return;
-  }
+void append_success(const KeyResult& result, bool is_claim, Bytes& output) {
   JsonDocumentWriter writer(output);
   if (is_claim) {
     writer.add_text("code", has_position(result) ? "waitlisted" : "granted");
@@ -106,30 +107,47 @@ void append_outcome(const KeyResult& result, bool is_claim, Bytes& output) {
     writer.add_text("code", "ok");
     writer.add_text("number", has_position(result) ? "position" : "seat");
   }
-  if (result.state && has_position(result)) {
+  if (result.state != nullptr && has_position(result)) {
     writer.add_seats("seats", result.state->seats);
   }
   write_shared_fields(result, writer);
   writer.finish_document();
 }
 
+void append_outcome(const KeyResult& result, KeyAction action, Bytes& output) {
+  if (!result.is_success()) {
+    thread_local ClaimErrorCache errors(encode_error_outcome);
+    output.append(errors.get_encoding(result.claim).text);
+    return;
+  }
+  visit_success(action, result, 0, [&](const KeyResult& element) {
+    append_success(element, action == KeyAction::kClaim, output);
+  });
+}
+
 void append_batch_response(const BatchResults& results, Bytes& output) {
   OutcomeTable table;
   TextBuffer<kMaxBatchSize * sizeof("[999,4294967295],") + 2 * kMaxSaleNameSize> buffer;
   buffer << R"({"sale":")" << results.get_sale() << R"(","results":[)";
-  for (std::size_t index = 0; index < results.size(); ++index) {
-    const KeyResult& result = results[index];
-    buffer << "[" << table.add_result(result);
+  const std::span<const KeyResult> stored = results.get_results();
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): set at each result's first element.
+  std::array<std::uint16_t, kMaxBatchSize> outcome_indexes;
+  results.visit_elements([&](std::size_t index, unsigned rank) {
+    const KeyResult& result = stored[index];
+    if (rank == 0) {
+      outcome_indexes[index] = table.add_result(result);
+    }
+    buffer << "[" << outcome_indexes[index];
     if (result.is_success()) {
-      buffer << "," << get_first_number(result);
+      buffer << "," << get_first_number(result) + rank * result.claim.quantity;
     }
     buffer << "],";
-  }
+  });
   thread_local Bytes body;
   body.assign(buffer.get_text()).back() = ']';
   body.append(R"(,"outcomes":[)");
   for (const KeyResult* result : table.get_outcomes()) {
-    append_outcome(*result, results.is_claim(), body);
+    append_outcome(*result, results.get_action(), body);
     body.push_back(',');
   }
   body.back() = ']';

@@ -33,21 +33,23 @@ void append_reply(const BatchResults& results, Bytes& output) {
   if (encoding.is_list) {
     writer.add_array_header(results.size());
   }
-  for (std::size_t index = 0; index < results.size(); ++index) {
-    const KeyResult& result = results[index];
+  results.visit_elements([&, stored = results.get_results()](std::size_t index, unsigned rank) {
+    const KeyResult& result = stored[index];
     const Status status = result.claim.status;
     if (kShape == RespShape::kDocument && result.is_success()) {
-      write_claim(results.get_sale(), result, RespDocumentWriter(output, version));
+      visit_success(results.get_action(), result, rank, [&](const KeyResult& element) {
+        write_claim(results.get_sale(), element, RespDocumentWriter(output, version));
+      });
     } else if (kShape == RespShape::kSeat && status == Status::kGranted) {
-      writer.add_integer(result.claim.seat);
+      writer.add_integer(result.claim.select_element(rank).seat);
     } else if (status == Status::kGranted) {
-      write_seat_range(result.claim, writer);
+      write_seat_range(result.claim.select_element(rank), writer);
     } else if (kShape != RespShape::kDocument && status == Status::kSoldOut) {
       kShape == RespShape::kSeat ? writer.add_null() : writer.add_null_array();
     } else {
-      append_error(result.claim, encoding.is_list, output);
+      append_error(result.claim.select_element(rank), encoding.is_list, output);
     }
-  }
+  });
 }
 
 }  // namespace

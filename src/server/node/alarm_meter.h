@@ -19,6 +19,14 @@ class AlarmMeter final : public ClientHandler {
   void complete_claim(RequestToken token, const ClaimResult& result) override {
     handler_.complete_claim(token, result);
   }
+  void complete_claims(RequestToken token, ElementMask elements,
+                       const ClaimResult& result) override {
+    handler_.complete_claims(token, elements, result);
+  }
+  void complete_confirmations(RequestToken token, ElementMask elements,
+                              const ClaimResult& result) override {
+    handler_.complete_confirmations(token, elements, result);
+  }
   [[nodiscard]] bool is_claim_awaited(RequestToken token) const override {
     return handler_.is_claim_awaited(token);
   }

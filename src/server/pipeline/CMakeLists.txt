@@ -1,1 +1,1 @@
-add_tallytree_library(pipeline tallytree_auth tallytree_net tallytree_wire)
+add_tallytree_library(pipeline tallytree_auth tallytree_gateway tallytree_net)

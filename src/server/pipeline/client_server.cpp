@@ -77,16 +77,25 @@ ClientConnection* ClientServer::find_connection(RequestToken token) const {
   return last_connection_;
 }
 
-void ClientServer::complete_claim(RequestToken token, const ClaimResult& result) {
+void ClientServer::complete_claims(RequestToken token, ElementMask elements,
+                                   const ClaimResult& result) {
   ClientConnection* connection = find_connection(token);
-  if (connection != nullptr && connection->dispatcher_.complete_claim(token, result)) {
+  if (connection != nullptr && connection->dispatcher_.complete_elements(token, elements, result)) {
     if (result.status == Status::kOverloaded) {
-      connection->charge_refusal();
+      visit_bits(elements, [connection](unsigned /*index*/) { connection->charge_refusal(); });
     }
     return;
   }
   if (result.status == Status::kGranted) {
     context_.port->report_delivery(result.delivery, false);
+  }
+}
+
+void ClientServer::complete_confirmations(RequestToken token, ElementMask elements,
+                                          ClaimResult result) {
+  if (ClientConnection* connection = find_connection(token)) {
+    result.status = Status::kGranted;
+    connection->dispatcher_.complete_elements(token, elements, result);
   }
 }
 

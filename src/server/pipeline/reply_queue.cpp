@@ -1,20 +1,28 @@
 #include "server/pipeline/reply_queue.h"
 
+#include <algorithm>
+
 #include "base/invariant.h"
 
 namespace tallytree {
+namespace {
+
+// The limits on elements bound the memory of shorter lists.
+constexpr std::size_t kMaxUncountedSeatCount = 16;
+
+}  // namespace
 
 ReplyQueue::Reply& ReplyQueue::add_reply(std::size_t element_count, bool is_pending) {
-  const ReplyId id = get_next_id();
   Reply& reply = replies_.append_default();
-  reply.first_element_id = first_element_id_ + static_cast<ElementId>(elements_.size());
+  reply.first_element_id = first_element_id_ + static_cast<ElementId>(element_count_);
   reply.element_count = static_cast<std::uint16_t>(element_count);
   reply.pending_count = is_pending ? reply.element_count : 0;
   pending_count_ += reply.pending_count;
-  for (std::size_t index = 0; index < element_count; ++index) {
-    Element& element = elements_.append_default();
-    element.reply_id = id;
-    element.is_pending = is_pending;
+  element_count_ += element_count;
+  if (element_count > 1) {
+    reply.overflow = std::make_unique<Overflow>();
+    reply.overflow->key_locks.resize(element_count);
+    reply.overflow->results.reserve(std::min<std::size_t>(element_count, 16));
   }
   return reply;
 }
@@ -43,10 +51,50 @@ void ReplyQueue::add_text(Bytes bytes) {
   add_reply(1, false).text = std::make_unique<Text>(Text{.bytes = std::move(bytes)});
 }
 
+std::optional<ReplyId> ReplyQueue::find_pending_reply(ElementId id) const {
+  if (!contains_element(id)) {
+    return std::nullopt;
+  }
+  // Exact while every reply has one element.
+  const ElementId offset = id - first_element_id_;
+  auto reply = replies_.begin() +
+               static_cast<std::ptrdiff_t>(std::min<std::size_t>(offset, replies_.size() - 1));
+  const auto starts_by_offset = [this, offset](const Reply& other) {
+    return other.first_element_id - first_element_id_ <= offset;
+  };
+  if (!starts_by_offset(*reply)) {
+    reply = std::partition_point(replies_.begin(), reply, starts_by_offset) - 1;
+  }
+  return reply->pending_count == 0
+             ? std::nullopt
+             : std::optional(first_id_ + static_cast<ReplyId>(reply - replies_.begin()));
+}
+
+void ReplyQueue::add_result(Reply& reply, const KeyResult& result, std::uint16_t count) {
+  TALLYTREE_ASSERT(count <= reply.pending_count &&
+                   result.first_index + std::bit_width(result.elements) <= reply.element_count);
+  (reply.element_count > 1 ? reply.overflow->results.emplace_back() : reply.result) = result;
+  reply.has_success = reply.has_success || result.is_success();
+  reply.pending_count -= count;
+  pending_count_ -= count;
+}
+
+const ClaimState& ReplyQueue::store_state(Reply& reply, const ClaimState& state) {
+  if (reply.overflow == nullptr) {
+    reply.overflow = std::make_unique<Overflow>();
+  }
+  if (state.seats.size() > kMaxUncountedSeatCount) {
+    reply.overflow->text_size += state.seats.size() * sizeof(SeatNumber);
+    text_size_ += state.seats.size() * sizeof(SeatNumber);
+  }
+  return reply.overflow->states.emplace_front(state);
+}
+
 void ReplyQueue::complete_operation(ReplyId id, const OperationResult& result) {
-  const Reply* reply = find_pending(id);
+  Reply* reply = find_pending(id);
   TALLYTREE_ASSERT(reply != nullptr && !reply->is_batch());
-  complete_element(get_element(reply->first_element_id));
+  reply->pending_count = 0;
+  --pending_count_;
   // The encoder may add replies, which moves `reply` but not `text`.
   Text& text = *reply->text;
   text.bytes = text.encoder(result);
@@ -57,8 +105,7 @@ void ReplyQueue::encode_head(Bytes& output) {
   const Reply& reply = replies_.front();
   if (reply.is_batch()) {
     reply.encoding.append_reply(
-        {reply, elements_, reply.encoding.has_sale_name ? sale_names_.take_string() : ByteView()},
-        output);
+        {reply, reply.encoding.has_sale_name ? sale_names_.take_string() : ByteView()}, output);
   } else {
     output.append(reply.text->bytes);
     text_size_ -= reply.text->bytes.size();
@@ -66,11 +113,10 @@ void ReplyQueue::encode_head(Bytes& output) {
 }
 
 std::size_t ReplyQueue::remove_head() {
-  const ElementId count = replies_.front().element_count;
-  for (ElementId index = 0; index < count; ++index) {
-    text_size_ -= get_seat_list_size(elements_.front().result);
-    elements_.pop_front();
-  }
+  const Reply& reply = replies_.front();
+  const ElementId count = reply.element_count;
+  text_size_ -= reply.overflow ? reply.overflow->text_size : 0;
+  element_count_ -= count;
   first_element_id_ += count;
   replies_.pop_front();
   ++first_id_;
@@ -88,7 +134,7 @@ bool ReplyQueue::has_claims() const {
 
 void ReplyQueue::clear() {
   const ReplyId next_id = get_next_id();
-  const ElementId next_element_id = first_element_id_ + static_cast<ElementId>(elements_.size());
+  const ElementId next_element_id = first_element_id_ + static_cast<ElementId>(element_count_);
   *this = ReplyQueue();
   first_id_ = next_id;
   first_element_id_ = next_element_id;
@@ -96,7 +142,6 @@ void ReplyQueue::clear() {
 
 void ReplyQueue::release_memory() {
   replies_.release_memory();
-  elements_.release_memory();
   sale_names_.release_memory();
 }
 

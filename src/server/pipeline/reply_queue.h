@@ -1,10 +1,14 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
+#include <forward_list>
 #include <functional>
 #include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
+#include <vector>
 
 #include "protocol/gateway/client_port.h"
 #include "server/pipeline/lock_table.h"
@@ -16,15 +20,19 @@ namespace tallytree {
 using ReplyId = std::uint32_t;
 using ElementId = std::uint32_t;
 
-// The outcome of one element of a batch.
+// The outcome of one or more elements of a batch.
 struct KeyResult {
   // For another action than kClaim, `delivery` is not reported.
   ClaimResult claim;
   // Not null if claim.status is kOk.
-  std::unique_ptr<ClaimState> state;
+  const ClaimState* state = nullptr;
+  // Bit N selects the element first_index + N.
+  ElementMask elements = 1;
+  std::uint16_t first_index = 0;
 
   [[nodiscard]] bool is_success() const {
-    return claim.status == Status::kGranted || claim.status == Status::kWaitlisted || state;
+    return claim.status == Status::kGranted || claim.status == Status::kWaitlisted ||
+           state != nullptr;
   }
 };
 
@@ -45,17 +53,27 @@ struct BatchEncoding {
 using OperationEncoder = std::function<Bytes(const OperationResult&)>;
 
 // One connection's replies in request order, whatever the order of completion. A batch has one
-// element per key, and any other reply has one. Any add call invalidates references to replies and
-// elements. Performs no I/O.
+// element per key, and any other reply has one. Any add call invalidates references to replies.
+// Performs no I/O.
 class ReplyQueue {
  public:
   struct Text {
     OperationEncoder encoder;
     Bytes bytes;
   };
+  // What does not fit into a Reply.
+  struct Overflow {
+    // These two are empty for a single element.
+    std::vector<KeyResult> results;
+    std::vector<LockId> key_locks;
+    std::forward_list<ClaimState> states;
+    // This reply's part of get_text_size.
+    std::size_t text_size = 0;
+  };
   struct Reply {
     // Null for a batch, which uses `encoding` and `action`.
     std::unique_ptr<Text> text;
+    std::unique_ptr<Overflow> overflow;
     BatchEncoding encoding;
     TimePoint arrival_time;
     ElementId first_element_id = 0;
@@ -65,23 +83,27 @@ class ReplyQueue {
     bool has_success = false;
 
     // For RequestOrder.
-    bool can_conflict : 1 = false;
-    bool has_locks : 1 = false;
+    bool has_locks = false;
     LockMode sale_mode = LockMode::kRead;
     std::optional<LockMode> key_mode;
     std::uint16_t blocker_count = 0;
     LockId sale_lock = 0;
 
+    // Those of a single element.
+    LockId key_lock = 0;
+    KeyResult result;
+
     [[nodiscard]] bool is_batch() const { return text == nullptr; }
     [[nodiscard]] bool is_claim() const { return action == KeyAction::kClaim; }
     // Includes waitlist positions.
     [[nodiscard]] bool has_seats() const { return is_claim() && has_success; }
-  };
-  struct Element {
-    KeyResult result;
-    LockId key_lock = 0;
-    ReplyId reply_id = 0;
-    bool is_pending = false;
+    // In the order of completion.
+    [[nodiscard]] std::span<const KeyResult> get_results() const {
+      return element_count > 1 ? overflow->results : std::span(&result, pending_count == 0 ? 1 : 0);
+    }
+    [[nodiscard]] std::span<LockId> get_key_locks() {
+      return element_count > 1 ? overflow->key_locks : std::span(&key_lock, 1);
+    }
   };
 
   ReplyId add_batch(const KeyBatch& batch, const BatchEncoding& encoding, TimePoint now);
@@ -89,28 +111,21 @@ class ReplyQueue {
   void add_text(Bytes bytes);
 
   [[nodiscard]] bool contains(ReplyId id) const { return id - first_id_ < replies_.size(); }
-  // Precondition of these two: `id` is in the queue.
+  // Precondition: `id` is in the queue.
   [[nodiscard]] Reply& get_reply(ReplyId id) { return replies_[id - first_id_]; }
-  [[nodiscard]] Element& get_element(ElementId id) { return elements_[id - first_element_id_]; }
-  // These two return nullptr if `id` is complete or removed.
+  // Returns nullptr if `id` is complete or removed.
   [[nodiscard]] Reply* find_pending(ReplyId id) {
     return contains(id) && get_reply(id).pending_count != 0 ? &get_reply(id) : nullptr;
   }
-  [[nodiscard]] Element* find_pending_element(ElementId id) {
-    return contains_element(id) && get_element(id).is_pending ? &get_element(id) : nullptr;
-  }
   [[nodiscard]] bool contains_element(ElementId id) const {
-    return id - first_element_id_ < elements_.size();
+    return id - first_element_id_ < element_count_;
   }
-  // Precondition: `element` is pending, and has its result if it belongs to a batch.
-  void complete_element(Element& element) {
-    Reply& reply = get_reply(element.reply_id);
-    element.is_pending = false;
-    reply.has_success = reply.has_success || element.result.is_success();
-    --reply.pending_count;
-    --pending_count_;
-    text_size_ += get_seat_list_size(element.result);
-  }
+  // Returns the reply of an element, or nullopt if that reply is complete or removed.
+  [[nodiscard]] std::optional<ReplyId> find_pending_reply(ElementId id) const;
+  // Precondition: `reply` is a batch, and the `count` elements of `result` are pending.
+  void add_result(Reply& reply, const KeyResult& result, std::uint16_t count);
+  // Returns a copy that lives as long as `reply`.
+  [[nodiscard]] const ClaimState& store_state(Reply& reply, const ClaimState& state);
   // Precondition: `id` is a pending operation.
   void complete_operation(ReplyId id, const OperationResult& result);
 
@@ -125,10 +140,10 @@ class ReplyQueue {
   // Calls visit(delivery) for each grant of `reply`.
   template <class Visitor>
   void visit_deliveries(const Reply& reply, const Visitor& visit) {
-    for (ElementId offset = 0; reply.has_seats() && offset < reply.element_count; ++offset) {
-      const ClaimResult& claim = get_element(reply.first_element_id + offset).result.claim;
-      if (claim.status == Status::kGranted) {
-        visit(claim.delivery);
+    for (const KeyResult& result :
+         reply.has_seats() ? reply.get_results() : std::span<const KeyResult>()) {
+      if (result.claim.status == Status::kGranted) {
+        visit(result.claim.delivery);
       }
     }
   }
@@ -139,7 +154,7 @@ class ReplyQueue {
   }
   [[nodiscard]] ElementId get_first_element_id() const { return first_element_id_; }
   // These two count elements.
-  [[nodiscard]] std::size_t get_count() const { return elements_.size(); }
+  [[nodiscard]] std::size_t get_count() const { return element_count_; }
   [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
   // Returns the total size of the encoded replies and of long lists of seats. Batches are encoded
   // only when they leave.
@@ -150,20 +165,13 @@ class ReplyQueue {
   void release_memory();
 
  private:
-  // The limits on elements bound the memory of shorter lists.
-  static constexpr std::size_t kMaxUncountedSeatCount = 16;
-
-  [[nodiscard]] static std::size_t get_seat_list_size(const KeyResult& result) {
-    const std::size_t count = result.state ? result.state->seats.size() : 0;
-    return count > kMaxUncountedSeatCount ? count * sizeof(SeatNumber) : 0;
-  }
   Reply& add_reply(std::size_t element_count, bool is_pending);
 
   RingQueue<Reply> replies_;
-  RingQueue<Element> elements_;
   ReplyId first_id_ = 0;
   ElementId first_element_id_ = 0;
   ByteQueue sale_names_;
+  std::size_t element_count_ = 0;
   std::size_t pending_count_ = 0;
   std::size_t text_size_ = 0;
 };
@@ -171,21 +179,38 @@ class ReplyQueue {
 // The complete batch at the head of a ReplyQueue.
 class BatchResults {
  public:
-  BatchResults(const ReplyQueue::Reply& reply, const RingQueue<ReplyQueue::Element>& elements,
-               std::string_view sale)
-      : reply_(reply), elements_(elements), sale_(sale) {}
+  BatchResults(const ReplyQueue::Reply& reply, std::string_view sale)
+      : reply_(reply), sale_(sale) {}
 
   [[nodiscard]] std::size_t size() const { return reply_.element_count; }
-  [[nodiscard]] const KeyResult& operator[](std::size_t index) const {
-    return elements_[index].result;
+  [[nodiscard]] std::span<const KeyResult> get_results() const { return reply_.get_results(); }
+  // Calls visit(result_index, rank) for each element in order. It is the Nth of that result.
+  template <class Visitor>
+  void visit_elements(const Visitor& visit) const {
+    struct Source {
+      std::uint16_t result_index;
+      std::uint16_t rank;
+    };
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): the results cover size() elements.
+    std::array<Source, kMaxBatchSize> sources;
+    std::uint16_t result_index = 0;
+    for (const KeyResult& result : get_results()) {
+      std::uint16_t rank = 0;
+      visit_bits(result.elements, [&](unsigned index) {
+        sources[result.first_index + index] = {result_index, rank++};
+      });
+      ++result_index;
+    }
+    for (const Source& source : std::span(sources).first(size())) {
+      visit(source.result_index, source.rank);
+    }
   }
   [[nodiscard]] std::string_view get_sale() const { return sale_; }
   [[nodiscard]] const BatchEncoding& get_encoding() const { return reply_.encoding; }
-  [[nodiscard]] bool is_claim() const { return reply_.is_claim(); }
+  [[nodiscard]] KeyAction get_action() const { return reply_.action; }
 
  private:
   const ReplyQueue::Reply& reply_;
-  const RingQueue<ReplyQueue::Element>& elements_;
   std::string_view sale_;
 };
 

@@ -1,6 +1,7 @@
 #include "server/pipeline/request_dispatcher.h"
 
 #include <algorithm>
+#include <bitset>
 #include <boost/container/small_vector.hpp>
 
 #include "protocol/wire/codec.h"
@@ -85,45 +86,50 @@ void RequestDispatcher::start_ready_requests() {
   }
 }
 
-bool RequestDispatcher::complete_claim(RequestToken token, const ClaimResult& result) {
-  ReplyQueue::Element* element = replies_.find_pending_element(get_element_id(token));
-  if (element == nullptr) {
-    return false;
+bool RequestDispatcher::complete_elements(RequestToken token, ElementMask elements,
+                                          const ClaimResult& result) {
+  const ElementId element_id = get_element_id(token);
+  const auto id = replies_.find_pending_reply(element_id);
+  if (id) {
+    add_result(*id, {.claim = result,
+                     .elements = elements,
+                     .first_index = get_element_index(replies_.get_reply(*id), element_id)});
   }
-  element->result.claim = result;
-  complete_element(*element);
-  return true;
+  return id.has_value();
 }
 
 void RequestDispatcher::complete_operation(RequestToken token, const OperationResult& result) {
-  ReplyQueue::Element* element = replies_.find_pending_element(get_element_id(token));
-  if (element == nullptr) {
+  const ElementId element_id = get_element_id(token);
+  const auto id = replies_.find_pending_reply(element_id);
+  if (!id) {
     return;
   }
-  if (const ReplyId id = element->reply_id; !replies_.get_reply(id).is_batch()) {
-    replies_.complete_operation(id, result);
-    order_.finish_request(id);
+  ReplyQueue::Reply& reply = replies_.get_reply(*id);
+  if (!reply.is_batch()) {
+    replies_.complete_operation(*id, result);
+    order_.finish_request(*id);
     reply_task_.schedule();
     return;
   }
-  element->result.claim.status = result.status;
+  KeyResult key_result{.claim = {result.status},
+                       .first_index = get_element_index(reply, element_id)};
   if (const auto* claim = std::get_if<ClaimResult>(&result.value)) {
-    element->result.claim = *claim;
+    key_result.claim = *claim;
   } else if (const auto* state = std::get_if<ClaimState>(&result.value)) {
-    element->result.state = std::make_unique<ClaimState>(*state);
+    key_result.state = &replies_.store_state(reply, *state);
   }
-  complete_element(*element);
+  add_result(*id, key_result);
 }
 
-void RequestDispatcher::complete_element(ReplyQueue::Element& element) {
-  const ReplyQueue::Reply& reply = replies_.get_reply(element.reply_id);
-  if (reply.encoding.is_list && !reply.has_success && element.result.is_success()) {
-    add_deadline(batch_deadlines_, element.reply_id,
-                 context_.limits.batch_timeout - kMinExpiryInterval);
+void RequestDispatcher::add_result(ReplyId id, const KeyResult& result) {
+  ReplyQueue::Reply& reply = replies_.get_reply(id);
+  if (reply.encoding.is_list && !reply.has_success && result.is_success()) {
+    add_deadline(batch_deadlines_, id, context_.limits.batch_timeout - kMinExpiryInterval);
   }
-  replies_.complete_element(element);
+  const auto count = static_cast<std::uint16_t>(std::popcount(result.elements));
+  replies_.add_result(reply, result, count);
   if (reply.is_claim()) {
-    ++context_.statistics.claim_counts[static_cast<std::size_t>(element.result.claim.status)];
+    context_.statistics.claim_counts[static_cast<std::size_t>(result.claim.status)] += count;
   }
   if (reply.pending_count != 0) {
     return;
@@ -132,7 +138,7 @@ void RequestDispatcher::complete_element(ReplyQueue::Element& element) {
     context_.statistics.claim_latency.record_duration(context_.loop.get_now() - reply.arrival_time,
                                                       reply.element_count);
   }
-  order_.finish_request(element.reply_id);
+  order_.finish_request(id);
   reply_task_.schedule();
 }
 
@@ -179,10 +185,17 @@ void RequestDispatcher::expire_request(ReplyId id) {
     return;
   }
   has_expired_request_ = true;
+  std::bitset<kMaxBatchSize> is_complete;
+  for (const KeyResult& result : reply->get_results()) {
+    visit_bits(result.elements,
+               [&](unsigned index) { is_complete.set(result.first_index + index); });
+  }
   const RequestToken first_token = create_token(*reply);
-  const RequestToken end_token = first_token + reply->element_count;
-  for (RequestToken token = first_token; token != end_token; ++token) {
-    complete_operation(token, {Status::kUnavailable});
+  const std::size_t element_count = reply->element_count;
+  for (std::size_t index = 0; index < element_count; ++index) {
+    if (!is_complete[index]) {
+      complete_operation(first_token + index, {Status::kUnavailable});
+    }
   }
 }
 

@@ -35,11 +35,11 @@ class RequestDispatcher {
   // or has expired here, so this rarely needs the cache miss of reading it.
   [[nodiscard]] bool is_claim_awaited(RequestToken token) const {
     const ElementId id = get_element_id(token);
-    return has_expired_request_ ? replies_.find_pending_element(id) != nullptr
+    return has_expired_request_ ? replies_.find_pending_reply(id).has_value()
                                 : replies_.contains_element(id);
   }
-  // Returns false if the claim is no longer pending.
-  bool complete_claim(RequestToken token, const ClaimResult& result);
+  // Returns false if the batch is no longer pending. A confirmation's status is kGranted.
+  bool complete_elements(RequestToken token, ElementMask elements, const ClaimResult& result);
   // Has no effect if the request is no longer pending.
   void complete_operation(RequestToken token, const OperationResult& result);
 
@@ -66,8 +66,12 @@ class RequestDispatcher {
   using DeferredRequest = std::variant<Bytes, std::unique_ptr<Operation>>;
 
   void defer_request(ReplyId id, DeferredRequest request);
-  // Precondition: `element` is a pending element of a batch, and has its result.
-  void complete_element(ReplyQueue::Element& element);
+  // Precondition: `id` is a batch, and the elements of `result` are pending.
+  void add_result(ReplyId id, const KeyResult& result);
+  [[nodiscard]] static std::uint16_t get_element_index(const ReplyQueue::Reply& reply,
+                                                       ElementId id) {
+    return static_cast<std::uint16_t>(id - reply.first_element_id);
+  }
   void add_deadline(RingQueue<Deadline>& deadlines, ReplyId id, Duration timeout);
   void check_deadlines();
   void expire_request(ReplyId id);

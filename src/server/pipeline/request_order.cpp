@@ -1,6 +1,6 @@
 #include "server/pipeline/request_order.h"
 
-#include <array>
+#include <algorithm>
 #include <utility>
 
 namespace tallytree {
@@ -16,15 +16,15 @@ bool RequestOrder::admit_batch(ReplyId id, const KeyBatch& batch) {
   ReplyQueue::Reply& reply = replies_.get_reply(id);
   reply.sale_lock = hash_sale_lock(batch.sale);
   reply.key_mode = kKeyLockModes.at(static_cast<std::size_t>(batch.action));
-  ElementId element_id = reply.first_element_id;
-  for (const BatchElement& element : batch.elements) {
-    replies_.get_element(element_id++).key_lock = hash_key_lock(reply.sale_lock, element.key);
-  }
+  std::ranges::transform(batch.elements, reply.get_key_locks().begin(),
+                         [sale_lock = reply.sale_lock](const BatchElement& element) {
+                           return hash_key_lock(sale_lock, element.key);
+                         });
   if (batch.action == KeyAction::kClaim && !barrier_ids_.empty()) {
     barrier_ids_.append(id);
     ++reply.blocker_count;
   }
-  lock_request(id, batch.action != KeyAction::kClaim);
+  lock_request(id);
   return reply.blocker_count == 0;
 }
 
@@ -37,24 +37,29 @@ bool RequestOrder::admit_operation(ReplyId id, const Operation& operation) {
         }
         if constexpr (requires { request.key; }) {
           reply.key_mode = LockMode::kExclusive;
-          replies_.get_element(reply.first_element_id).key_lock =
-              hash_key_lock(reply.sale_lock, request.key);
+          reply.key_lock = hash_key_lock(reply.sale_lock, request.key);
         } else if constexpr (requires { request.actor; }) {
           reply.sale_mode = LockMode::kExclusive;
         }
       },
       operation);
   barrier_ids_.append(id);
-  lock_request(id, reply.key_mode || reply.sale_mode == LockMode::kExclusive);
+  lock_request(id);
   return reply.blocker_count == 0;
 }
 
-void RequestOrder::lock_request(ReplyId id, bool can_conflict) {
-  replies_.get_reply(id).can_conflict = can_conflict;
-  conflicting_count_ += can_conflict ? 1 : 0;
+std::size_t* RequestOrder::find_mode_count(const ReplyQueue::Reply& reply) {
+  const auto mode = reply.sale_mode == LockMode::kExclusive ? reply.sale_mode : reply.key_mode;
+  return mode ? &mode_counts_[static_cast<std::size_t>(*mode)] : nullptr;
+}
+
+void RequestOrder::lock_request(ReplyId id) {
+  if (std::size_t* count = find_mode_count(replies_.get_reply(id))) {
+    used_mode_count_ += (*count)++ == 0 ? 1 : 0;
+  }
   ReplyId next_id = std::exchange(first_unlocked_id_, std::nullopt).value_or(id);
   next_id = replies_.contains(next_id) ? next_id : replies_.get_first_id();
-  if (conflicting_count_ == 0) {
+  if (used_mode_count_ <= 1 && mode_counts_[static_cast<std::size_t>(LockMode::kExclusive)] == 0) {
     first_unlocked_id_ = next_id;
     return;
   }
@@ -71,21 +76,21 @@ void RequestOrder::acquire_locks(ReplyId id) {
   reply->has_locks = true;
   reply->blocker_count += locks_.acquire_lock(reply->sale_lock, reply->sale_mode, id) ? 0 : 1;
   if (const auto mode = reply->key_mode) {
-    for (ElementId offset = 0; offset < reply->element_count; ++offset) {
-      const LockId lock = replies_.get_element(reply->first_element_id + offset).key_lock;
+    for (const LockId lock : reply->get_key_locks()) {
       reply->blocker_count += locks_.acquire_lock(lock, *mode, id) ? 0 : 1;
     }
   }
 }
 
 void RequestOrder::finish_request(ReplyId id) {
-  const ReplyQueue::Reply& reply = replies_.get_reply(id);
+  ReplyQueue::Reply& reply = replies_.get_reply(id);
+  if (std::size_t* count = find_mode_count(reply)) {
+    used_mode_count_ -= --*count == 0 ? 1 : 0;
+  }
   if (reply.has_locks) {
-    conflicting_count_ -= reply.can_conflict ? 1 : 0;
     locks_.release_lock(reply.sale_lock, next_owners_);
-    for (ElementId offset = 0; reply.key_mode && offset < reply.element_count; ++offset) {
-      locks_.release_lock(replies_.get_element(reply.first_element_id + offset).key_lock,
-                          next_owners_);
+    for (const LockId lock : reply.key_mode ? reply.get_key_locks() : std::span<LockId>()) {
+      locks_.release_lock(lock, next_owners_);
     }
     for (const ReplyId owner : next_owners_) {
       remove_blocker(owner);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <vector>
 
@@ -36,15 +37,20 @@ class RequestOrder {
   void release_memory();
 
  private:
-  // Claims and reads never conflict, so they take their locks only once another request needs them.
-  void lock_request(ReplyId id, bool can_conflict);
+  // Requests take their locks only once some that are pending could conflict, which needs
+  // pipelining and different actions.
+  void lock_request(ReplyId id);
+  // Returns nullptr for a request that conflicts only with an exclusive one.
+  [[nodiscard]] std::size_t* find_mode_count(const ReplyQueue::Reply& reply);
   void acquire_locks(ReplyId id);
   void remove_blocker(ReplyId id);
 
   ReplyQueue& replies_;
   LockTable locks_;
-  // The pending requests with Reply::can_conflict.
-  std::size_t conflicting_count_ = 0;
+  // The pending requests, by LockMode of their keys. kExclusive includes changes of a sale.
+  std::array<std::size_t, static_cast<std::size_t>(LockMode::kExclusive) + 1> mode_counts_{};
+  // The counts that are not 0.
+  std::size_t used_mode_count_ = 0;
   // The oldest request that may not have taken its locks.
   std::optional<ReplyId> first_unlocked_id_;
   // Operations and the claims behind them, in order. Invariant: the first is a pending operation.

@@ -35,7 +35,42 @@ TEST_F(BatchTest, HttpReplyKeepsTheOrderOfKeysAndSharesOutcomes) {
                R"({"code":"granted","quantity":2,"granted_at":"2027-01-15T08:00:00.000123Z"},)"
                R"({"code":"sold_out"},{"code":"overloaded","retry_after_ms":50}]})"
                "\n"));
-  EXPECT_EQ(port.reports, (Reports{{11, true}, {13, true}}));
+  EXPECT_EQ(port.reports, (Reports{{13, true}, {11, true}}));
+}
+
+TEST_F(BatchTest, ResultsOfSeveralElementsAreInterleavedInKeyOrder) {
+  TestClient client = connect_resp();
+  client.send_bytes(
+      "SALE.CLAIM show z\nSALE.MCLAIMN show a 2 b 1 c 2 d 1 e 2\nSALE.CLAIM show y\n");
+  wait_for_claims(7);
+  grant_claim(6, 99);
+  server->service.complete_claims(port.claims[2].token, 0b101, {Status::kWaitlisted, 1, 7});
+  server->service.complete_claims(
+      port.claims[1].token, 0b10101,
+      {Status::kGranted, 2, 11, 0, {.delivery_id = 5, .claim_count = 3}});
+  grant_claim(0, 1);
+  EXPECT_EQ(client.receive_until(":99\r\n"),
+            ":1\r\n*5\r\n*2\r\n:11\r\n:2\r\n+WAITLISTED 7\r\n*2\r\n:13\r\n:2\r\n+WAITLISTED 8\r\n"
+            "*2\r\n:15\r\n:2\r\n:99\r\n");
+  EXPECT_EQ(port.reports, (Reports{{1, true}, {5, true}, {99, true}}));
+}
+
+TEST_F(BatchTest, ConfirmationsOfConsecutiveSeatsShareAnOutcome) {
+  TestClient client = connect_http();
+  client.send_bytes(encode_batch(
+      "confirm",
+      R"({"keys":["a","b"],"expires_at":["1970-01-01T00:01:00Z","1970-01-01T00:01:00Z"]})"));
+  wait_for_operations(2);
+  server->service.complete_confirmations(
+      port.operations[0].token, 0b11,
+      {.status = Status::kOk, .quantity = 2, .seat = 11, .hold_seconds = 60});
+  EXPECT_THAT(client.receive_until("}\n"),
+              EndsWith(R"("results":[[0,11],[0,13]],"outcomes":[{"code":"ok","number":"seat",)"
+                       R"("quantity":2,"granted_at":"1970-01-01T00:00:00.000000Z",)"
+                       R"("status":"confirmed","offered_at":null,)"
+                       R"("expires_at":"1970-01-01T00:01:00.000000Z","returned_at":null}]})"
+                       "\n"));
+  EXPECT_TRUE(port.reports.empty());
 }
 
 TEST_F(BatchTest, MalformedBatchSubmitsNoElement) {

@@ -75,9 +75,9 @@ TEST(RequestParserTest, UsesTemplatesForAlternatingRequestsWithVaryingValues) {
   RequestParser parser;
   for (const std::size_t size : {1, 20, 600}) {
     const Bytes value(size, 'v');
-    for (const Bytes& header :
-         {kPost + "Traceparent: " + value, kPost + "Idempotency-Key: " + value,
-          "PUT /" + value + " HTTP/1.1\r\nHost: h"}) {
+    for (const Bytes& header : {fmt::format("{}Traceparent: {}", kPost, value),
+                                fmt::format("{}Idempotency-Key: {}", kPost, value),
+                                fmt::format("PUT /{} HTTP/1.1\r\nHost: h", value)}) {
       const Bytes input =
           fmt::format("{0}\r\nAuthorization: Bearer {1}\r\nContent-Length: {2}\r\n\r\n{1}", header,
                       value, size);

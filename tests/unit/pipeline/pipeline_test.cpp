@@ -14,9 +14,7 @@ ReplyId add_claim(ReplyQueue& queue, std::string_view sale) {
   return queue.add_batch({KeyAction::kClaim, sale, {&element, 1}}, kEncoding, {});
 }
 
-void complete_claim(ReplyQueue& queue, ReplyId id) {
-  queue.complete_element(queue.get_element(queue.get_reply(id).first_element_id));
-}
+void complete_claim(ReplyQueue& queue, ReplyId id) { queue.add_result(queue.get_reply(id), {}, 1); }
 
 Bytes encode_operation(const OperationResult&) { return "[operation]"; }
 

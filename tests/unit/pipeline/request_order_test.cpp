@@ -30,10 +30,9 @@ class RequestOrderTest : public testing::Test {
     return id;
   }
   void complete_request(ReplyId id) {
-    const ReplyQueue::Reply& reply = replies.get_reply(id);
-    for (ElementId offset = 0; offset < reply.element_count; ++offset) {
-      replies.complete_element(replies.get_element(reply.first_element_id + offset));
-    }
+    ReplyQueue::Reply& reply = replies.get_reply(id);
+    replies.add_result(reply, {.elements = create_mask(0, reply.element_count)},
+                       reply.element_count);
     order.finish_request(id);
   }
 
@@ -93,6 +92,17 @@ TEST_F(RequestOrderTest, DefersAClaimUntilEveryEarlierOperationIsComplete) {
   EXPECT_THAT(take_started_ids(), IsEmpty());
   complete_request(first_read);
   EXPECT_THAT(take_started_ids(), ElementsAre(claim));
+}
+
+TEST_F(RequestOrderTest, DefersAReleaseBehindConfirmationsThatStartedWithoutLocks) {
+  const ReplyId first = add_batch(KeyAction::kConfirm, {{"a"}, {"b"}});
+  const ReplyId second = add_batch(KeyAction::kConfirm, {{"b"}});
+  EXPECT_FALSE(replies.get_reply(second).has_locks);
+  const ReplyId release = add_batch(KeyAction::kRelease, {{"b"}});
+  complete_request(second);
+  EXPECT_THAT(take_started_ids(), ElementsAre(first, second));
+  complete_request(first);
+  EXPECT_THAT(take_started_ids(), ElementsAre(release));
 }
 
 TEST_F(RequestOrderTest, ADeferredRequestDelaysNoOtherKey) {

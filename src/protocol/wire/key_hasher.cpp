@@ -1,4 +1,4 @@
-#include "protocol/shard/key_hasher.h"
+#include "protocol/wire/key_hasher.h"
 
 #include <algorithm>
 #include <array>
