@@ -120,6 +120,15 @@ def test_check_merges_histories_of_two_generators(shared_cluster, scenario_path,
     assert (exit_code, report["check"]["is_history_complete"]) == (0, False)
 
 
+def test_check_refuses_history_of_unfinished_run(shared_cluster, scenario_path, tmp_path):
+    path = tmp_path / "history"
+    result = shared_cluster.run_command("load", scenario_path, "--history", path, "--start-at", 1,
+                                        check=False)
+    assert "the start time passed" in result.stderr
+    result = shared_cluster.run_command("check", path, check=False)
+    assert result.returncode == 1 and "its run did not finish" in result.stderr
+
+
 def test_load_reports_missed_schedule(shared_cluster, scenario_path):
     result = shared_cluster.run_command(
         "load", scenario_path, "--set", "generator.max_lag_ms=0",

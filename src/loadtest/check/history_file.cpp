@@ -91,6 +91,9 @@ History parse_history(std::istream& file, std::uintmax_t file_size) {
   std::string header;
   std::getline(file, header);
   auto history = boost::json::value_to<History>(boost::json::parse(header));
+  if (history.sales.empty()) {
+    throw std::runtime_error("the history is empty, because its run did not finish");
+  }
   history.claims = read_section<ClaimRecord>(file, file_size, history.sales.size());
   history.reads = read_section<ReadRecord>(file, file_size, history.sales.size());
   history.subscriptions = read_section<SubscriptionRecord>(file, file_size, history.sales.size());
