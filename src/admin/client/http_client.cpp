@@ -10,11 +10,11 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <cctype>
-#include <future>
 #include <map>
 #include <mutex>
 #include <thread>
 
+#include "admin/client/concurrent_tasks.h"
 #include "admin/client/host_resolver.h"
 #include "base/ip_address.h"
 #include "io/net/socket.h"
@@ -185,16 +185,9 @@ std::vector<HttpResponse> HttpClient::send_requests(std::span<const HttpCall> ca
       std::min<std::size_t>(calls.size() / kCallsPerThread, std::thread::hardware_concurrency()), 1,
       kMaxThreadCount);
   std::atomic<std::size_t> next_index = 0;
-  std::vector<std::future<void>> workers;
-  workers.reserve(thread_count);
-  for (std::size_t index = 0; index < thread_count; ++index) {
-    workers.push_back(std::async(index == 0 ? std::launch::deferred : std::launch::async, [&] {
-      state_->run_calls(calls, timeout, kMaxConnectionCount / thread_count, responses, next_index);
-    }));
-  }
-  for (std::future<void>& worker : workers) {
-    worker.get();
-  }
+  run_concurrently(thread_count, thread_count, [&](std::size_t /*index*/) {
+    state_->run_calls(calls, timeout, kMaxConnectionCount / thread_count, responses, next_index);
+  });
   return responses;
 }
 

@@ -3,12 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <atomic>
 #include <charconv>
-#include <future>
 #include <thread>
 #include <utility>
 
+#include "admin/client/concurrent_tasks.h"
 #include "admin/client/ledger_export.h"
 #include "loadtest/check/key_text.h"
 #include "server/api/timestamp.h"
@@ -187,18 +186,9 @@ ExportedLedger fetch_ledger(const ClusterClient& client, const std::string& sale
 std::vector<ExportedLedger> fetch_ledgers(const ClusterClient& client, const History& history) {
   const KeyParser key_parser(history.run_id);
   std::vector<ExportedLedger> ledgers(history.sales.size());
-  std::atomic<std::size_t> next_sale = 0;
-  std::vector<std::future<void>> tasks;
-  while (tasks.size() < std::min(kMaxConcurrentSaleCount, ledgers.size())) {
-    tasks.push_back(std::async(std::launch::async, [&] {
-      for (std::size_t sale = next_sale++; sale < ledgers.size(); sale = next_sale++) {
-        ledgers[sale] = fetch_ledger(client, history.sales[sale].name, key_parser);
-      }
-    }));
-  }
-  for (std::future<void>& task : tasks) {
-    task.get();
-  }
+  run_concurrently(ledgers.size(), kMaxConcurrentSaleCount, [&](std::size_t sale) {
+    ledgers[sale] = fetch_ledger(client, history.sales[sale].name, key_parser);
+  });
   return ledgers;
 }
 

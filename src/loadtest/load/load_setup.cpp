@@ -5,11 +5,14 @@
 #include <algorithm>
 #include <random>
 
+#include "admin/client/concurrent_tasks.h"
 #include "admin/client/ledger_export.h"
 #include "loadtest/load/traffic_model.h"
 
 namespace tallytree {
 namespace {
+
+constexpr std::size_t kMaxConcurrentCreationCount = 32;
 
 std::uint64_t select_run_id(const LoadSetupOptions& options) {
   if (options.start_time) {
@@ -67,14 +70,14 @@ std::vector<HistorySale> create_sales(const ClusterClient& client, const SaleOpt
           ? ""
           : fmt::format(R"(,"hold_seconds":{},"waitlist_capacity":{})", options.hold_seconds,
                         options.waitlist_capacity);
-  std::vector<HistorySale> sales;
-  for (std::uint32_t index = 0; index < options.count; ++index) {
-    sales.push_back({fmt::format("load-{:08x}-{}", run_id >> 32U, index), options.capacity});
+  std::vector<HistorySale> sales(options.count);
+  run_concurrently(sales.size(), kMaxConcurrentCreationCount, [&](std::size_t index) {
+    sales[index] = {fmt::format("load-{:08x}-{}", run_id >> 32U, index), options.capacity};
     client.call_api({.method = "PUT",
-                     .target = format_sale_path(sales.back().name),
+                     .target = format_sale_path(sales[index].name),
                      .body = fmt::format(R"({{"capacity":{},"max_quantity":{}{}}})",
                                          options.capacity, options.max_quantity, hold_settings)});
-  }
+  });
   return sales;
 }
 
