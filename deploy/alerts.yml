@@ -91,6 +91,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} rewrote a removed or corrupted data file."
           description: "The node's log names the file. Find what removed it, or replace the disk."
+      - alert: TallytreeMemoryHigh
+        expr: tallytree_memory_used_bytes / tallytree_memory_budget_bytes >= 0.7
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses {{ $value | humanizePercentage }} of its memory budget."
+          description: "Export and delete finished sales, or add memory."
+      - alert: TallytreeMemoryFull
+        expr: tallytree_memory_used_bytes >= tallytree_memory_budget_bytes
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has reached its memory budget, so new keys or sales are refused."
+          description: "Export and delete finished sales, or add memory; see 'Memory' in docs/operations.md."
       - alert: TallytreeClockSkew
         expr: abs(tallytree_clock_skew_seconds) > 1
         for: 1m

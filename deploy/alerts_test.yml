@@ -65,6 +65,10 @@ tests:
       - {series: 'tallytree_raft_term{instance="a",group="root"}', values: 2x40}
       - {series: 'tallytree_raft_state{instance="a",group="root",state="leader"}', values: 1x40}
       - {series: 'tallytree_raft_healthy_replicas{instance="a",group="root"}', values: 2x40}
+      - {series: 'tallytree_memory_used_bytes{instance="a",group="root"}', values: 70x40}
+      - {series: 'tallytree_memory_budget_bytes{instance="a",group="root"}', values: 100x40}
+      - {series: 'tallytree_memory_used_bytes{instance="b",group="shard-0"}', values: 69x39 100}
+      - {series: 'tallytree_memory_budget_bytes{instance="b",group="shard-0"}', values: 100x40}
       - {series: 'tallytree_clock_skew_seconds{instance="a",group="root"}', values: -30x40}
       - {series: 'tallytree_clock_skew_seconds{instance="b",group="shard-0"}', values: 0.5x40}
       - {series: 'tallytree_raft_term{instance="b",group="shard-0"}', values: 2+1x40}
@@ -76,6 +80,8 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="TallytreeGroupDegraded",group="root"}', value: 1}
+          - {labels: '{alertname="TallytreeMemoryHigh",group="root"}', value: 1}
+          - {labels: '{alertname="TallytreeMemoryFull",group="shard-0"}', value: 1}
           - {labels: '{alertname="TallytreeClockSkew",group="root"}', value: 1}
           - {labels: '{alertname="TallytreeFrequentElections",group="shard-0"}', value: 1}
           - {labels: '{alertname="TallytreeGroupWithoutLeader",group="shard-0"}', value: 1}

@@ -608,7 +608,7 @@ components:
     Problem:
       description: >-
         400 invalid_request, 401 unauthorized, 403 forbidden, 412 precondition_failed, 413, 414 or 431
-        too_large, 429 overloaded, 500 data_loss or 503 unavailable.
+        too_large, 429 overloaded, 500 data_loss, 503 unavailable or 507 memory_full.
       headers:
         Retry-After:
           description: Present with status 429 and 503.
@@ -768,7 +768,7 @@ components:
         code:
           enum: [invalid_request, unauthorized, forbidden, not_found, unknown_sale, no_seat,
                  method_not_allowed, not_open, sale_exists, invalid_state, too_many_sales, sold_out,
-                 closed, voided, too_large, key_reused, overloaded, data_loss, unavailable,
+                 closed, voided, too_large, key_reused, overloaded, data_loss, unavailable, memory_full,
                  released, expired, confirmed, hold_mismatch, no_holds, precondition_failed]
         detail: {type: string}
         final: {type: boolean, description: With no_seat; true if the key can never get a seat.}

@@ -28,6 +28,11 @@ class BlockPool {
     resident_blocks_.push_back(block);
   }
 
+  std::size_t get_released_size() {
+    const std::lock_guard lock(mutex_);
+    return released_blocks_.size() * kMemoryBlockSize;
+  }
+
   // Returns whether a block has been allocated since the previous call.
   bool poll_use() {
     const std::lock_guard lock(mutex_);
@@ -93,6 +98,8 @@ MemoryBlock allocate_block(std::size_t size) {
   }
   return {get_pool()->allocate(), [pool = get_pool()](void* block) { pool->deallocate(block); }};
 }
+
+std::size_t get_released_pool_size() { return get_pool()->get_released_size(); }
 
 struct BlockPoolRebalancer::Thread {
   std::jthread thread;

@@ -16,6 +16,9 @@ using MemoryBlock = std::shared_ptr<void>;
 // claim; see journal/key-index.md.
 [[nodiscard]] MemoryBlock allocate_block(std::size_t size);
 
+// Returns the size of the pool's free blocks that are mapped and not resident. Thread-safe.
+[[nodiscard]] std::size_t get_released_pool_size();
+
 // While it exists, a thread keeps about `reserve_size` bytes of the pool's free blocks resident, so
 // that allocating takes no page fault, and returns the other free blocks to the system. It replaces
 // the first half of the reserve only once allocations pause.

@@ -35,6 +35,7 @@ inline std::string_view get_status_name(Status status) {
                                                                   "confirmed",
                                                                   "hold_mismatch",
                                                                   "no_holds",
+                                                                  "memory_full",
                                                                   "overloaded",
                                                                   "unavailable"});
   static_assert(kNames.size() == static_cast<std::size_t>(Status::kUnavailable) + 1);

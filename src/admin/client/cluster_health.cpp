@@ -164,6 +164,13 @@ std::vector<std::string> list_problems(Reports reports) {
                                      format_node_id(report.id), skew,
                                      report.clock_skew_seconds > 0 ? "ahead of" : "behind"));
     }
+    if (report.memory_budget > 0 && report.used_memory_size >= report.memory_budget) {
+      problems.push_back(fmt::format(
+          "{} has reached its memory budget of {} MiB, so new {} are refused; delete finished "
+          "sales or add memory",
+          format_node_id(report.id), report.memory_budget >> 20U,
+          report.id.role == Role::kRoot ? "sales" : "keys and sales"));
+    }
     if (report.messages_per_second.value_or(0) > kMessageLimit) {
       problems.push_back(
           fmt::format("{} exceeds {} messages/s", format_node_id(report.id), kMessageLimit));

@@ -10,7 +10,8 @@
 namespace tallytree {
 namespace {
 
-// The same as in deploy/alerts.yml.
+// Both are the same as in deploy/alerts.yml.
+constexpr std::uint64_t kMemoryWarningPercent = 70;
 constexpr std::chrono::days kExpiryWarningTime{14};
 
 // By the node's clock. Returns the maximum if the node did not answer.
@@ -85,6 +86,12 @@ std::vector<std::string> list_warnings(std::span<const NodeReport> reports) {
       warnings.push_back(fmt::format("{} has a certificate that expires in {} days and {} hours",
                                      format_node_id(report.id), validity / 24h,
                                      validity % 24h / 1h));
+    }
+    if (report.used_memory_size < report.memory_budget &&
+        100 * report.used_memory_size >= kMemoryWarningPercent * report.memory_budget) {
+      warnings.push_back(fmt::format("{} uses {} MiB of its memory budget of {} MiB",
+                                     format_node_id(report.id), report.used_memory_size >> 20U,
+                                     report.memory_budget >> 20U));
     }
     if (const auto names = get_strings(report, "restart_required"); !names.empty()) {
       warnings.push_back(fmt::format("{} needs a restart to apply {}", format_node_id(report.id),

@@ -7,11 +7,12 @@ namespace tallytree::net {
 // What the operating system allows this process.
 struct ResourceLimits {
   std::size_t descriptor_count = 0;
-  // The least of the physical memory, the limits of the process's cgroup and its ancestors,
-  // RLIMIT_AS and RLIMIT_DATA.
+  // The lowest of the MemoryLimits.
   std::size_t memory_size = 0;
 };
 
+// `resource` is an argument of getrlimit.
+[[nodiscard]] std::size_t read_soft_limit(int resource);
 [[nodiscard]] ResourceLimits read_resource_limits();
 
 }  // namespace tallytree::net

@@ -14,6 +14,7 @@ namespace {
 constexpr std::uint8_t kReachesRoot = 1;
 constexpr std::uint8_t kChildrenReportNoLeader = 2;
 constexpr std::uint8_t kShardReportsNoLeader = 4;
+constexpr std::uint8_t kMemoryFull = 8;
 
 // A leader leaves a machine whose wakeup delay exceeds this multiple of a follower's.
 constexpr int kContentionFactor = 3;
@@ -22,7 +23,8 @@ constexpr int kCandidacyBackoffFactor = 8;
 std::uint8_t encode_flags(const NeighborStatus& status) {
   return (status.reaches_root ? kReachesRoot : 0) |
          (status.children_report_no_leader ? kChildrenReportNoLeader : 0) |
-         (status.shard_reports_no_leader ? kShardReportsNoLeader : 0);
+         (status.shard_reports_no_leader ? kShardReportsNoLeader : 0) |
+         (status.is_memory_full ? kMemoryFull : 0);
 }
 
 Duration get_wakeup_delay(const raft::HostReport& report) {
@@ -30,6 +32,14 @@ Duration get_wakeup_delay(const raft::HostReport& report) {
 }
 
 }  // namespace
+
+bool has_full_follower(const raft::Replica& replica, TimePoint now) {
+  std::uint8_t flags = 0;
+  for (raft::PeerIndex peer = 0; peer < raft::kPeerCount; ++peer) {
+    flags |= replica.get_follower_flags(peer, now);
+  }
+  return (flags & kMemoryFull) != 0;
+}
 
 void LeaderPolicy::enable_balancing(const HostMonitor& monitor,
                                     std::optional<raft::PeerIndex> preferred_peer, TimePoint now) {

@@ -8,7 +8,7 @@
 
 namespace tallytree {
 
-// A replica's view of its links outside the Raft group.
+// What a follower reports to its leader: mainly its links outside the Raft group.
 struct NeighborStatus {
   // On a shard replica: the root leader has just answered, or has stopped answering.
   bool reaches_root = false;
@@ -21,7 +21,12 @@ struct NeighborStatus {
   // Required children, or some shard's leader, report that they reach no leader of this group.
   bool children_report_no_leader = false;
   bool shard_reports_no_leader = false;
+  // This replica is at its memory budget.
+  bool is_memory_full = false;
 };
+
+// Returns whether a healthy follower of `replica` has reported is_memory_full.
+[[nodiscard]] bool has_full_follower(const raft::Replica& replica, TimePoint now);
 
 // Describes the machine of this process.
 class HostMonitor {

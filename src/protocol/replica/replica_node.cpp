@@ -86,7 +86,8 @@ TimePoint ReplicaNode::flush_leader_policy(TimePoint now) {
                                                 ? counts.reachable == counts.known
                                                 : 2 * counts.reachable > counts.known,
                         .children_report_no_leader =
-                            counts.seeking > (counts.has_gateways ? 0 : counts.connected / 2)};
+                            counts.seeking > (counts.has_gateways ? 0 : counts.connected / 2),
+                        .is_memory_full = is_memory_full_()};
   describe_neighbors(status, now);
   return leader_policy_.flush(status, now);
 }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <functional>
 #include <optional>
+#include <utility>
 
 #include "protocol/raft/replica.h"
 #include "protocol/replica/leader_policy.h"
@@ -15,6 +17,8 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   void request_bootstrap(TimePoint now);
   // See LeaderPolicy::enable_balancing. `monitor` must outlive this node.
   void enable_balancing(const HostMonitor& monitor, NodeId preferred_leader, TimePoint now);
+  // `check` returns whether this replica is at its memory budget. Every flush calls it.
+  void set_memory_check(std::function<bool()> check) { is_memory_full_ = std::move(check); }
 
   void handle_connect(NodeId peer, TimePoint now) override;
   void handle_disconnect(NodeId peer, TimePoint now) override;
@@ -35,6 +39,10 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
 
   [[nodiscard]] raft::Replica& get_replica() { return replica_; }
   [[nodiscard]] Downlink& get_combiners() { return combiners_; }
+  // Returns whether this replica, or a follower that it leads, is at its memory budget.
+  [[nodiscard]] bool is_group_memory_full(TimePoint now) const {
+    return is_memory_full_() || has_full_follower(replica_, now);
+  }
 
   // Called when this replica starts or stops leading; `term` is nullopt if it no longer leads.
   virtual void change_leadership(std::optional<raft::Term> term, TimePoint now) = 0;
@@ -56,6 +64,7 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   Downlink combiners_;
   LeaderPolicy leader_policy_{replica_};
   std::optional<raft::Term> leader_term_;
+  std::function<bool()> is_memory_full_ = [] { return false; };
 };
 
 }  // namespace tallytree

@@ -204,6 +204,8 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
     });
   } else if (const auto* returns = std::get_if<ReturnReport>(&message)) {
     transfers_.handle_report(shard, *returns);
+  } else if (const auto* memory = std::get_if<MemoryReport>(&message)) {
+    full_groups_[get_shard_group(shard)] = memory->is_full;
   } else if (const auto* loss = std::get_if<LossReport>(&message)) {
     spdlog::critical("shard {} has lost committed keys of sale_id {}; stopping that sale", shard,
                      loss->sale_id);
@@ -282,6 +284,12 @@ void RootLeader::propose_cut(TimePoint now) {
   propose(RootCommand(std::move(cut)));
 }
 
+bool RootLeader::exceeds_memory_budget(const RootCommand& command) const {
+  const auto* creation = std::get_if<CreateCommand>(&command);
+  return creation != nullptr && full_groups_.any() &&
+         context_.state.get_directory().find_by_name(creation->name) == nullptr;
+}
+
 void RootLeader::propose_admin_commands(TimePoint now) {
   const auto set_time = [&](auto& command) {
     if constexpr (requires { command.time; }) {
@@ -291,6 +299,10 @@ void RootLeader::propose_admin_commands(TimePoint now) {
   for (; !queued_commands_.empty() &&
          queued_commands_.front().read_number <= context_.replica.get_confirmed_read();
        queued_commands_.pop_front()) {
+    if (exceeds_memory_budget(queued_commands_.front().command)) {
+      answer_with_version(queued_commands_.front().origin, {Status::kMemoryFull});
+      continue;
+    }
     std::visit(set_time, queued_commands_.front().command);
     propose(queued_commands_.front().command);
     proposed_commands_.push_back(std::move(queued_commands_.front()));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <bitset>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
@@ -33,6 +34,8 @@ class RootLeader final : private RootObserver {
   [[nodiscard]] raft::Term get_term() const override { return term_; }
   void handle_request(const Origin& origin, ByteView request, TimePoint now);
   void handle_shard_messages(std::uint8_t shard, LinkKey link, ByteView messages);
+  // While this is set, or a shard reports the same, new sales are refused.
+  void set_memory_full(bool is_full) { full_groups_[kRootGroup] = is_full; }
   [[nodiscard]] TimePoint flush(TimePoint now);
 
  private:
@@ -65,6 +68,7 @@ class RootLeader final : private RootObserver {
   void propose_detected_loss();
   void start_reads(TimePoint now);
   void propose_cut(TimePoint now);
+  [[nodiscard]] bool exceeds_memory_budget(const RootCommand& command) const;
   void propose_admin_commands(TimePoint now);
   [[nodiscard]] TimePoint propose_schedule(TimePoint now);
   [[nodiscard]] TimePoint propose_tick(TimePoint now);
@@ -91,6 +95,8 @@ class RootLeader final : private RootObserver {
   TimePoint next_schedule_proposal_time_;
   TimePoint next_tick_time_;
   RootTick published_tick_;
+  // By GroupIndex: the groups with a replica at its memory budget.
+  std::bitset<kMaxShardCount + 1> full_groups_;
 };
 
 }  // namespace tallytree

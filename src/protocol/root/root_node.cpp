@@ -62,6 +62,9 @@ void RootNode::change_leadership(std::optional<raft::Term> term, TimePoint /*now
 }
 
 TimePoint RootNode::flush_role(TimePoint now) {
+  if (leader_) {
+    leader_->set_memory_full(is_group_memory_full(now));
+  }
   const TimePoint leader_deadline = leader_ ? leader_->flush(now) : kNever;
   const Service service =
       leader_ ? Service{get_group_bit(kRootGroup), leader_->get_term()} : Service();

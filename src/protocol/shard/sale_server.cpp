@@ -34,7 +34,7 @@ void SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t key_has
 
 bool SaleServer::try_log_claim(const Origin& origin, const ClaimRequest& claim,
                                std::uint64_t key_hash) {
-  if (!is_selling() || has_held_claims_ ||
+  if (!is_selling() || has_held_claims_ || context_.is_memory_full ||
       context_.waiting_claim_count >= context_.max_waiting_claim_count || must_hold_claims() ||
       predates_opening(claim)) {
     return false;
@@ -83,6 +83,8 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
     hold_claim(origin, claim);
   } else if (predates_opening(claim)) {
     context_.combiners.send_answer(origin, {Status::kVersionConflict});
+  } else if (record_.state == SaleState::kOpen && context_.is_memory_full) {
+    answer_unlogged(origin, Status::kMemoryFull);
   } else if (record_.state == SaleState::kOpen) {
     log_claim(origin, claim, key_hash);
   } else if (is_state_confirmed) {

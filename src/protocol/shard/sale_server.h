@@ -36,6 +36,8 @@ struct LeaderContext {
   std::size_t waiting_claim_count = 0;
   // At this many, new keys are refused.
   std::size_t max_waiting_claim_count = SIZE_MAX;
+  // A replica of the shard is at its memory budget.
+  bool is_memory_full = false;
   // Temporary storage for encoding one request.
   Bytes request_buffer;
 };

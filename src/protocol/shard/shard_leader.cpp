@@ -24,6 +24,12 @@ ShardLeader::ShardLeader(const Dependencies& dependencies, std::uint8_t shard, r
   state_.set_observer(&commits_);
 }
 
+void ShardLeader::set_memory_full(bool is_full) {
+  if (std::exchange(context_.is_memory_full, is_full) != is_full) {
+    root_.send_message(MemoryReport{is_full});
+  }
+}
+
 void ShardLeader::handle_sale_change(const SaleRecord& record) {
   if (SaleServer* sale = sales_.find_used_sale(record.id)) {
     sale->handle_state_change();
@@ -95,6 +101,7 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
     return;
   }
   is_serving_ = true;
+  root_.send_message(MemoryReport{context_.is_memory_full});
   settlements_.discard_requests();
   for (const ReportedKeys& reported : reply.reported_keys) {
     SaleServer* sale = sales_.find_sale(reported.sale_id);

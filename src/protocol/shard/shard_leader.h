@@ -37,6 +37,8 @@ class ShardLeader {
   // which would turn a long outage of the root into ever more gaps.
   void set_window(std::size_t window) { context_.max_waiting_claim_count = window + window / 4; }
   [[nodiscard]] bool has_running_timers() const { return holds_.has_running_timers(); }
+  // While set, new keys are refused, and the root refuses new sales.
+  void set_memory_full(bool is_full);
   [[nodiscard]] RequestServer& get_request_server() { return requests_; }
   void handle_sale_change(const SaleRecord& record);
   void handle_root_messages(ByteView messages);

@@ -78,6 +78,7 @@ TimePoint ShardNode::flush_role(TimePoint now) {
   if (leader_) {
     leader_->set_time(now);
     capacity_.update(leader_->get_waiting_claim_count() > 0, now);
+    leader_->set_memory_full(is_group_memory_full(now));
     leader_->set_window(capacity_.get_window());
     backlog_.set_window(capacity_.get_window(), now);
     backlog_.end_slice([this, now](const ReceivedRun& run) { return start_run(run, true, now); });

@@ -99,8 +99,13 @@ struct LossReport {
   SaleId sale_id = 0;
 };
 
-using ShardMessage =
-    std::variant<Join, Report, Barrier, SettleReply, LossReport, ReceiptCount, ReturnReport>;
+// Whether a replica of the shard is at its memory budget. Sent after each JoinReply and change.
+struct MemoryReport {
+  bool is_full = false;
+};
+
+using ShardMessage = std::variant<Join, Report, Barrier, SettleReply, LossReport, ReceiptCount,
+                                  ReturnReport, MemoryReport>;
 
 // From the root.
 

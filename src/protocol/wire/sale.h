@@ -203,6 +203,7 @@ enum class Status : std::uint8_t {
   kConfirmed,     // A release found confirmed seats.
   kHoldMismatch,  // A confirmation found no hold or offer with its expires_at.
   kNoHolds,       // The sale has neither hold_seconds nor waitlist_capacity.
+  kMemoryFull,    // A new key or sale, while a replica is at its memory budget.
   kOverloaded,
   kUnavailable,
 };

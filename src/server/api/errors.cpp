@@ -53,6 +53,10 @@ ApiError describe_error(Status status) {
               {409, "hold_mismatch", "the key has no hold or offer with this expires_at"}};
     case Status::kNoHolds:
       return {"ERR", {409, "no_holds", "the sale has neither hold_seconds nor waitlist_capacity"}};
+    case Status::kMemoryFull:
+      return {"OOM",
+              {507, "memory_full",
+               "a replica is at its memory budget, so new keys and sales are refused"}};
     case Status::kOverloaded:
       return {"OVERLOADED", {429, "overloaded", "the gateway is overloaded; retry the request"}};
     case Status::kOk:

@@ -47,6 +47,8 @@ struct ClusterConfig {
   std::filesystem::path client_ca_file;
   Routing routing = Routing::kTree;
   TreeTuning tuning;
+  // Of each replica, in bytes. 0 selects the default of MemoryMonitor.
+  std::uint64_t memory_budget = 0;
   // Sorted by id.
   std::vector<NodeConfig> nodes;
 };

@@ -206,7 +206,8 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   // Files of version 0.1.0 have `pacing`, which has no effect.
   document.check_keys({"cluster_id", "secrets_directory", "plaintext_clients", "tls_on_loopback",
                        "routing", "pacing", "hedge_delay_ms", "client_certificate_file",
-                       "client_key_file", "client_tls_name", "client_ca_file", "node"});
+                       "client_key_file", "client_tls_name", "client_ca_file", "memory_budget_mib",
+                       "node"});
   const auto read_path = [&](std::string_view key, const char* default_value) {
     const std::string text = document.get_string(key, default_value);
     const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
@@ -242,6 +243,8 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   }
   cluster.client_tls_name = document.get_string("client_tls_name", "");
   cluster.client_ca_file = read_path("client_ca_file", "");
+  cluster.memory_budget =
+      static_cast<std::uint64_t>(document.get_integer("memory_budget_mib", 0, INT32_MAX, 0)) << 20U;
   cluster.nodes = read_nodes(document);
   return cluster;
 }

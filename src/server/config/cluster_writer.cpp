@@ -76,6 +76,9 @@ std::string format_cluster_config(const ClusterConfig& cluster,
   if (cluster.tuning.hedge_delay != TreeTuning().hedge_delay) {
     output << fmt::format("hedge_delay_ms = {}\n", cluster.tuning.hedge_delay / 1ms);
   }
+  if (cluster.memory_budget != 0) {
+    output << fmt::format("memory_budget_mib = {}\n", cluster.memory_budget >> 20U);
+  }
   writer.write_string("client_certificate_file",
                       format_path(cluster.client_certificate_file, directory));
   writer.write_string("client_key_file", format_path(cluster.client_key_file, directory));

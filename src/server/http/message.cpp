@@ -13,7 +13,7 @@ namespace {
 constexpr ByteView kCloseHeader = "Connection: close\r\n";
 
 std::string_view get_reason_phrase(int status) {
-  constexpr std::array<std::pair<int, std::string_view>, 21> kPhrases = {{
+  constexpr std::array<std::pair<int, std::string_view>, 22> kPhrases = {{
       {200, "OK"},
       {201, "Created"},
       {202, "Accepted"},
@@ -35,6 +35,7 @@ std::string_view get_reason_phrase(int status) {
       {500, "Internal Server Error"},
       {501, "Not Implemented"},
       {503, "Service Unavailable"},
+      {507, "Insufficient Storage"},
   }};
   for (const auto& entry : kPhrases) {
     if (entry.first == status) {

@@ -24,6 +24,7 @@ constexpr auto kClaimOutcomes = std::to_array<std::pair<Status, std::string_view
     {Status::kUnknownSale, "unknown_sale"},
     {Status::kInvalidQuantity, "invalid_quantity"},
     {Status::kDataLoss, "data_loss"},
+    {Status::kMemoryFull, "memory_full"},
     {Status::kOverloaded, "overloaded"},
     {Status::kUnavailable, "unavailable"},
 });
@@ -144,6 +145,10 @@ void add_replica_metrics(const NodeSnapshot& snapshot, const ReplicaStatus& repl
                    to_sample(replica.clock_skew_us) / 1e6, {{"group", group}});
   add_gauge("tallytree_stored_bytes", "Size of the snapshot and the log after it.",
             snapshot.stored_size);
+  add_gauge("tallytree_memory_used_bytes", "Resident memory that no file backs.",
+            snapshot.memory.used_size);
+  add_gauge("tallytree_memory_budget_bytes", "Used memory at which new keys and sales are refused.",
+            snapshot.memory.budget_size);
   output.add_counter("tallytree_storage_repairs_total",
                      "Rewrites of the data directory after a removed or corrupted file.",
                      to_sample(snapshot.storage_repair_count), {{"group", group}});

@@ -142,6 +142,9 @@ void NodeServer::create_replica(const ClusterConfig& cluster) {
       replica->enable_balancing(wakeup_monitor_.emplace(), leader, loop_.update_now());
     }
   }
+  replica->set_memory_check([&monitor = memory_monitor_.emplace(cluster.memory_budget)] {
+    return monitor.get_usage().is_full();
+  });
   http_server_.add_route(http::Method::kPost, "/v1/init", Access::kAdmin,
                          [this, node = replica.get()](const http::Request& /*request*/) {
                            node->request_bootstrap(loop_.get_now());
@@ -219,6 +222,7 @@ NodeSnapshot NodeServer::create_snapshot() const {
       .traces = node_->get_trace_log(),
       .stored_size = store_ ? store_->get_stored_size() : 0,
       .storage_repair_count = store_ ? store_->get_repair_count() : 0,
+      .memory = memory_monitor_ ? memory_monitor_->get_usage() : MemoryUsage(),
       .peer_certificate_expiry = certificates_.peer_expiry,
       .client_certificate_expiry = certificates_.client_expiry,
       .wall_time = std::time(nullptr),
@@ -306,6 +310,9 @@ void NodeServer::reload_cluster_config() {
     std::ignore = load_node_certificates(cluster, node, has_client_tls);
   }
   transport_.update_endpoints(list_peer_endpoints(cluster, tree));
+  if (memory_monitor_) {
+    memory_monitor_->set_configured_budget(cluster.memory_budget);
+  }
   settings_.client_certificate_file = cluster.client_certificate_file;
   settings_.client_key_file = cluster.client_key_file;
   // Peers check this node's certificate against the new host.

@@ -12,6 +12,7 @@
 #include "server/config/cluster_config.h"
 #include "server/http/server.h"
 #include "server/node/alarm_meter.h"
+#include "server/node/memory_monitor.h"
 #include "server/node/node_certificates.h"
 #include "server/node/node_driver.h"
 #include "server/node/node_snapshot.h"
@@ -70,8 +71,9 @@ class NodeServer {
   TokenStore tokens_;
   net::PeerTransport transport_;
   WallTime started_at_;
-  // Only on a replica.
+  // Both only on a replica.
   std::unique_ptr<raft::LogStore> store_;
+  std::optional<MemoryMonitor> memory_monitor_;
   // Only on a replica whose group has several hosts.
   std::optional<WakeupMonitor> wakeup_monitor_;
   std::unique_ptr<ProtocolNode> node_;

@@ -12,6 +12,7 @@
 #include "protocol/wire/claim_trace.h"
 #include "protocol/wire/protocol_node.h"
 #include "server/auth/secret_digests.h"
+#include "server/node/memory_monitor.h"
 #include "server/pipeline/client_server.h"
 
 namespace tallytree {
@@ -47,6 +48,7 @@ struct NodeSnapshot {
   // Only on a replica.
   std::uint64_t stored_size = 0;
   std::uint64_t storage_repair_count = 0;
+  MemoryUsage memory;
   // Only on a root replica, and only for metrics.
   std::vector<SaleSummary> sales;
 

@@ -39,6 +39,7 @@ void run_node(const NodeOptions& options) {
   // A write beyond RLIMIT_FSIZE then fails with a StorageError that names the file.
   std::ignore = std::signal(SIGXFSZ, SIG_IGN);
   net::raise_descriptor_limit();
+  limit_malloc_arenas();
 
   HeapReserve heap;
   net::EventLoop loop;

@@ -59,6 +59,8 @@ std::string format_status_json(const NodeSnapshot& snapshot) {
       {"clock_skew_seconds", get_replica_field(static_cast<double>(replica.clock_skew_us) / 1e6)},
       {"stored_bytes", get_replica_field(snapshot.stored_size)},
       {"storage_repairs", get_replica_field(snapshot.storage_repair_count)},
+      {"memory_used_bytes", get_replica_field(snapshot.memory.used_size)},
+      {"memory_budget_bytes", get_replica_field(snapshot.memory.budget_size)},
       {"active_parents", active_parents},
       {"connected_peers", snapshot.peer_count},
       {"duplicate_peers", duplicate_peers},

@@ -1,0 +1,67 @@
+#include "server/node/memory_monitor.h"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "base/block_pool.h"
+#include "base/time.h"
+#include "io/net/resource_limits.h"
+
+namespace tallytree {
+namespace {
+
+// A shard at its planned peak adds 3 MB of keys in this time.
+constexpr Duration kSampleInterval = 100ms;
+// malloc_trim blocks the main thread's allocations while it runs.
+constexpr Duration kTrimInterval = 2s;
+
+// A follower that receives a snapshot holds its state twice. The last fifth is for the log's tail,
+// filters, voids and offers, which are not refused.
+std::uint64_t compute_default_budget(const net::MemoryReading& reading) {
+  return (reading.used_size + reading.available_size) / 5 * 2;
+}
+
+}  // namespace
+
+void limit_malloc_arenas() {
+  if (std::min(net::read_soft_limit(RLIMIT_AS), net::read_soft_limit(RLIMIT_DATA)) !=
+      RLIM_INFINITY) {
+    mallopt(M_ARENA_MAX, 2);  // NOLINT(concurrency-mt-unsafe)
+  }
+}
+
+MemoryMonitor::MemoryMonitor(std::uint64_t configured_budget)
+    : configured_budget_(configured_budget) {
+  update_usage();
+  thread_ = std::jthread([this](const std::stop_token& stop_token) { monitor_usage(stop_token); });
+}
+
+void MemoryMonitor::update_usage() {
+  const net::MemoryReading reading = limits_.read_memory(get_released_pool_size());
+  const std::uint64_t configured_budget = configured_budget_;
+  used_size_ = reading.used_size;
+  budget_size_ = configured_budget != 0 ? configured_budget : compute_default_budget(reading);
+}
+
+void MemoryMonitor::monitor_usage(const std::stop_token& stop_token) {
+  TimePoint trim_time;
+  for (bool was_full = false; !stop_token.stop_requested(); update_usage()) {
+    const MemoryUsage usage = get_usage();
+    if (usage.is_full() != was_full) {
+      was_full = usage.is_full();
+      spdlog::warn("{} the memory budget: {} of {} MiB used", was_full ? "reached" : "back below",
+                   usage.used_size >> 20U, usage.budget_size >> 20U);
+    }
+    // Free heap memory, such as that of a deleted sale, is resident until it is trimmed.
+    if (const TimePoint now = std::chrono::steady_clock::now(); was_full && now >= trim_time) {
+      malloc_trim(0);
+      trim_time = now + kTrimInterval;
+    }
+    std::this_thread::sleep_for(kSampleInterval);
+  }
+}
+
+}  // namespace tallytree
