@@ -175,6 +175,11 @@ TimePoint Downlink::get_frame_time(Child& child, const Offer& offer, Duration in
   if (child.link.received_frame_number == 0) {
     return kNever;
   }
+  // A new leader does not wait for the interval of the echoes that it sent as a follower.
+  if (offer.service.groups != 0 && child.link.announced_service &&
+      child.link.announced_service->groups == 0) {
+    return now;
+  }
   const Duration answer_interval = std::max(interval, child.link.batch_interval);
   const TimePoint answer_time = child.answer_clock.update_send_time(answer_interval, now);
   const bool is_due = (answer_time != kNever && child.answers.has_full_frame()) ||
