@@ -11,13 +11,7 @@ import (
 	"time"
 )
 
-const (
-	maxBatchSize = 1000
-	// This many batches of a queue can be in flight before a call waits for others.
-	immediateBatchCount = 4
-	// An older batch no longer counts as in flight, so a failed shard delays no call for another.
-	maxQueueDelay = 100 * time.Millisecond
-)
+const maxBatchSize = 1000
 
 // The states of a call.
 const (
@@ -35,10 +29,11 @@ type arguments struct {
 
 type call struct {
 	arguments
-	state  atomic.Int32
-	result Result
-	err    error
-	done   chan struct{}
+	previous *call
+	state    atomic.Int32
+	result   Result
+	err      error
+	done     chan struct{}
 }
 
 var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
@@ -53,23 +48,6 @@ func (c *call) complete(result Result, err error) bool {
 	return true
 }
 
-type queueID struct{ sale, operation string }
-
-type callQueue struct {
-	calls         []*call
-	inFlightCount int
-}
-
-// isBatchDue doubles the minimum batch size with each further batch in flight. A call therefore
-// waits for only a fraction of a round trip at any steady rate, and no timer is needed.
-func (q *callQueue) isBatchDue() bool {
-	minSize := 1
-	for count := immediateBatchCount; count <= q.inFlightCount && minSize < maxBatchSize; count++ {
-		minSize *= 2
-	}
-	return len(q.calls) >= minSize || len(q.calls) == maxBatchSize
-}
-
 func (c *Client) submitCall(ctx context.Context, id queueID, arguments arguments) (Result, error) {
 	if err := validateKey(id.sale, arguments.key); err != nil {
 		return Result{}, err
@@ -80,7 +58,7 @@ func (c *Client) submitCall(ctx context.Context, id queueID, arguments arguments
 	pending := callPool.Get().(*call)
 	pending.arguments = arguments
 	pending.state.Store(callQueued)
-	c.updateQueue(id, func(queue *callQueue) { queue.calls = append(queue.calls, pending) })
+	c.enqueueCall(id, pending)
 	select {
 	case <-pending.done:
 	case <-ctx.Done():
@@ -97,34 +75,8 @@ func (c *Client) submitCall(ctx context.Context, id queueID, arguments arguments
 	return result, err
 }
 
-// updateQueue applies update to the queue of id, and starts a batch if one is due.
-func (c *Client) updateQueue(id queueID, update func(*callQueue)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	queue := c.queues[id]
-	if queue == nil {
-		queue = &callQueue{}
-		c.queues[id] = queue
-	}
-	update(queue)
-	if queue.isBatchDue() {
-		go c.runBatch(id, queue.calls)
-		queue.calls = make([]*call, 0, len(queue.calls))
-		queue.inFlightCount++
-	} else if queue.inFlightCount == 0 {
-		delete(c.queues, id)
-	}
-}
-
 // runBatch completes each call that is not cancelled. A retry carries only the unanswered ones.
 func (c *Client) runBatch(id queueID, calls []*call) {
-	releaseSlot := func() { c.updateQueue(id, func(queue *callQueue) { queue.inFlightCount-- }) }
-	slotTimer := time.AfterFunc(maxQueueDelay, releaseSlot)
-	defer func() {
-		if slotTimer.Stop() {
-			releaseSlot()
-		}
-	}()
 	buildRequest := func() (request, bool) {
 		calls = markSent(calls)
 		return request{http.MethodPost, "/v1/sales/" + id.sale + "/batch/" + id.operation, encodeBatch(calls)}, len(calls) > 0
@@ -184,6 +136,7 @@ func (c *Client) completeCalls(id queueID, calls []*call, body []byte, hasOtherA
 		Results  [][2]int64 `json:"results"`
 		Outcomes []outcome  `json:"outcomes"`
 	}
+	reply.Results = make([][2]int64, 0, len(calls))
 	if err := json.Unmarshal(body, &reply); err != nil {
 		return calls, &transientError{cause: err}
 	}

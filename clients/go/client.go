@@ -40,8 +40,8 @@ type Client struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	mutex  sync.Mutex
-	queues map[queueID]*callQueue
+	// queues maps a queueID to its *callQueue.
+	queues sync.Map
 }
 
 // NewClient validates config. Connections are opened on demand.
@@ -59,7 +59,7 @@ func NewClient(config Config) (*Client, error) {
 		config.OnAbandonedClaim = logAbandonedClaim
 	}
 	return &Client{gateways: gateways, retryTimeout: config.RetryTimeout, lifetime: lifetime,
-		cancel: cancel, onAbandonedClaim: config.OnAbandonedClaim, queues: map[queueID]*callQueue{}}, nil
+		cancel: cancel, onAbandonedClaim: config.OnAbandonedClaim}, nil
 }
 
 func logAbandonedClaim(sale, key string, result Result) {

@@ -53,27 +53,44 @@ func (f *fixture) expectUnknownOutcome(done <-chan completion, key string) error
 
 // blockQueue makes later claims wait for a full batch, and returns a function that ends this.
 func (f *fixture) blockQueue() func() {
-	addInFlight := func(count int) {
-		f.client.updateQueue(queueID{"sale", "claim"}, func(queue *callQueue) { queue.inFlightCount += count })
+	queue := f.client.getQueue(queueID{"sale", "claim"})
+	queue.inFlightCount.Add(100)
+	return func() {
+		queue.inFlightCount.Add(-100)
+		f.client.flushQueue(queue)
 	}
-	addInFlight(100)
-	return func() { addInFlight(-100) }
 }
 
-func (f *fixture) waitUntilQueued(callCount int) {
-	f.waitUntil("the calls are queued", func() (isQueued bool) {
-		f.client.updateQueue(queueID{"sale", "claim"}, func(queue *callQueue) { isQueued = len(queue.calls) == callCount })
-		return isQueued
-	})
+func (f *fixture) waitUntilQueued(callCount int32) {
+	queue := f.client.getQueue(queueID{"sale", "claim"})
+	f.waitUntil("the calls are queued", func() bool { return queue.callCount.Load() == callCount })
 }
 
 func TestMinimumBatchSizeDoublesWithBatchesInFlight(t *testing.T) {
-	for inFlightCount, minSize := range map[int]int{0: 1, 3: 1, 4: 2, 6: 8, 12: 512, 13: 1000, 100: 1000} {
-		for callCount, expected := range map[int]bool{minSize - 1: false, minSize: true} {
-			if queue := (callQueue{make([]*call, callCount), inFlightCount}); queue.isBatchDue() != expected {
-				t.Errorf("isBatchDue is %v with %d calls and %d batches in flight", !expected, callCount, inFlightCount)
-			}
+	for inFlightCount, expected := range map[int32]int32{0: 1, 3: 1, 4: 2, 6: 8, 12: 512, 100: 512} {
+		if minSize := computeMinBatchSize(inFlightCount); minSize != expected {
+			t.Errorf("got %d for %d batches in flight; expected %d", minSize, inFlightCount, expected)
 		}
+	}
+}
+
+func TestNoCallIsLostWhileIdleQueuesAreRemoved(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	// A batch of a closed client ends at once, so its queue is often idle.
+	f.client.Close()
+	finished := make(chan bool)
+	for worker := 0; worker < 4; worker++ {
+		go func() {
+			for count := 0; count < 5000; count++ {
+				pending := &call{done: make(chan struct{}, 1)}
+				f.client.enqueueCall(queueID{"sale", "claim"}, pending)
+				<-pending.done
+			}
+			finished <- true
+		}()
+	}
+	for worker := 0; worker < 4; worker++ {
+		receiveValue(t, finished)
 	}
 }
 
@@ -88,20 +105,29 @@ func TestEachConcurrentCallGetsItsOwnResult(t *testing.T) {
 		f.expectSeat(done, index+1)
 	}
 	f.waitUntil("no queue is left", func() bool {
-		f.client.mutex.Lock()
-		defer f.client.mutex.Unlock()
-		return len(f.client.queues) == 0
+		_, exists := f.client.queues.Load(queueID{"sale", "claim"})
+		return !exists
 	})
 }
 
-func TestLargestBatchFitsTheBodyLimit(t *testing.T) {
+func TestBatchesFitTheGatewaysLimits(t *testing.T) {
 	f := newFixture(t, 1, Config{})
-	defer f.blockQueue()()
-	for index := 0; index < maxBatchSize; index++ {
+	unblockQueue := f.blockQueue()
+	// A delayed flush lets the queue grow beyond one batch.
+	queue := f.client.getQueue(queueID{"sale", "claim"})
+	queue.flushMutex.Lock()
+	for index := 0; index <= maxBatchSize; index++ {
 		f.startClaim(background, strings.Repeat("<", maxKeyLength))
 	}
-	request := f.receiveRequest()
-	f.expectEqual([]any{len(request.Keys), request.bodySize < 1<<20}, []any{maxBatchSize, true})
+	f.waitUntilQueued(maxBatchSize + 1)
+	queue.flushMutex.Unlock()
+	unblockQueue()
+	fitsBySize := map[int]bool{}
+	for len(fitsBySize) < 2 {
+		request := f.receiveRequest()
+		fitsBySize[len(request.Keys)] = request.bodySize < 1<<20
+	}
+	f.expectEqual(fitsBySize, map[int]bool{1: true, maxBatchSize: true})
 }
 
 func TestUnansweredBatchesDoNotBlockLaterCalls(t *testing.T) {

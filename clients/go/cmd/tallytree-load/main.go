@@ -12,6 +12,7 @@ import (
 	"flag"
 	"fmt"
 	"log"
+	"math"
 	"os"
 	"strconv"
 	"strings"
@@ -26,8 +27,8 @@ var (
 	gatewayURLs = flag.String("gateways", "http://127.0.0.1:7400", "comma-separated gateway `URLs`")
 	caPath      = flag.String("ca", "", "the PEM `file` of the certificate authority of https gateways")
 	saleName    = flag.String("sale", "", "the `name` of an open sale")
-	concurrency = flag.Int("concurrency", 10000, "the number of concurrent calls in a closed loop")
-	rate        = flag.Float64("rate", 0, "claims per second in an open loop, instead of -concurrency")
+	concurrency = flag.Int("concurrency", 10000, "the number of concurrent calls; with -rate, their limit")
+	rate        = flag.Float64("rate", 0, "claims per second in an open loop, whose latency starts at the scheduled time")
 	duration    = flag.Duration("duration", 10*time.Second, "the measured time")
 	warmup      = flag.Duration("warmup", time.Second, "the time before it, in which answers are only checked")
 	confirms    = flag.Bool("confirm", false, "confirm each hold; the latency remains the claim's")
@@ -80,32 +81,47 @@ func (g *generator) runClosedLoop() {
 	group.Wait()
 }
 
-// runOpenLoop returns the longest delay between a claim's scheduled time and its goroutine's creation.
+// runOpenLoop returns the longest delay between a claim's scheduled time and its dispatch, which
+// grows while every worker is busy.
 func (g *generator) runOpenLoop() time.Duration {
-	const dispatcherCount = 4
+	const maxDispatcherCount = 8
+	dispatcherCount := int64(math.Min(maxDispatcherCount, float64(*concurrency)))
+	computeTime := func(index int64) time.Duration { return time.Duration(float64(index) / *rate * float64(time.Second)) }
 	var group sync.WaitGroup
 	var maxLag atomic.Int64
-	for dispatcher := int64(0); dispatcher < dispatcherCount; dispatcher++ {
-		group.Add(1)
-		go func(index int64) {
-			defer group.Done()
-			for ; ; index += dispatcherCount {
-				scheduledTime := time.Duration(float64(index) / *rate * float64(time.Second))
-				if scheduledTime >= *warmup+*duration {
-					return
-				}
-				lag := time.Since(g.startTime) - scheduledTime
-				time.Sleep(-lag)
-				if scheduledTime >= *warmup {
-					storeMaximum(&maxLag, int64(lag))
-				}
-				group.Add(1)
-				go func(index int64) {
-					defer group.Done()
-					g.runClaim(index, scheduledTime)
-				}(index)
+	runWorker := func(index int64, indexes <-chan int64) {
+		defer group.Done()
+		for isOpen := true; isOpen; index, isOpen = <-indexes {
+			g.runClaim(index, computeTime(index))
+		}
+	}
+	runDispatcher := func(index int64) {
+		defer group.Done()
+		// Reusing an idle worker avoids growing a new goroutine's stack for each claim.
+		indexes := make(chan int64)
+		defer close(indexes)
+		for workerCount := int64(0); computeTime(index) < *warmup+*duration; index += dispatcherCount {
+			lag := time.Since(g.startTime) - computeTime(index)
+			time.Sleep(-lag)
+			if computeTime(index) >= *warmup {
+				storeMaximum(&maxLag, int64(lag))
 			}
-		}(dispatcher)
+			select {
+			case indexes <- index:
+			default:
+				if workerCount < int64(*concurrency)/dispatcherCount {
+					workerCount++
+					group.Add(1)
+					go runWorker(index, indexes)
+				} else {
+					indexes <- index
+				}
+			}
+		}
+	}
+	for index := int64(0); index < dispatcherCount; index++ {
+		group.Add(1)
+		go runDispatcher(index)
 	}
 	group.Wait()
 	return time.Duration(maxLag.Load())
