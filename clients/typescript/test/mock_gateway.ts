@@ -56,7 +56,8 @@ export async function createFixture(test: TestContext, gatewayCount = 1, config?
   test.after(() => {
     client.close();
     for (const { server } of gateways) {
-      server.close().closeAllConnections();
+      server.close();
+      server.closeAllConnections();
     }
   });
   const received = on(requests, "request");
