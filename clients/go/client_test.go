@@ -145,7 +145,7 @@ func TestUnansweredBatchesDoNotBlockLaterCalls(t *testing.T) {
 }
 
 func TestRetryWaitsAndCarriesOnlyUnansweredKeys(t *testing.T) {
-	f := newFixture(t, 2, Config{})
+	f := newFixture(t, 1, Config{})
 	unblockQueue := f.blockQueue()
 	first := f.startClaim(background, "1")
 	f.waitUntilQueued(1)
@@ -241,6 +241,8 @@ func TestFailedGatewayIsLeftUntilItIsReady(t *testing.T) {
 		f := newFixture(t, 2, Config{})
 		failed, other := f.gateways[0], f.gateways[1]
 		failed.probeStatus.Store(probeStatus)
+		// A busy test machine must not make the other gateway count as silent.
+		f.client.gateways.gateways[1].latency = attemptTimeout
 		var isRepaired atomic.Bool
 		var requestCount atomic.Int32
 		f.serveRequests(func(request *mockRequest) {

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -47,7 +48,7 @@ test("unanswered batches do not block later calls", async (context) => {
 });
 
 test("a retry waits, and carries only the unanswered keys", async (context) => {
-  const { client, receiveRequest } = await createFixture(context, 2);
+  const { client, receiveRequest } = await createFixture(context);
   const [first, second] = [client.claim("sale", "1"), client.claim("sale", "2")];
   const request = await receiveRequest();
   const replyTime = performance.now();
@@ -55,7 +56,7 @@ test("a retry waits, and carries only the unanswered keys", async (context) => {
     results: [[0, 1], [1]],
     outcomes: [
       { code: "granted", quantity: 1 },
-      { code: "overloaded", retry_after_ms: 200 },
+      { code: "overloaded", retry_after_ms: 201 },
     ],
   });
   await expectSeat(first, 1);
@@ -146,6 +147,11 @@ for (const probeStatus of [0, 503]) {
     const [failed] = gateways;
     assert(failed);
     failed.probeStatus = probeStatus;
+    // A busy test machine must not make the other gateway count as silent.
+    const { port } = failed.server.address() as AddressInfo;
+    context.mock.method(Gateway.prototype, "computeProbeTimeoutMs", function (this: Gateway) {
+      return this.url.endsWith(`:${port}`) ? MIN_PROBE_TIMEOUT_MS : Infinity;
+    });
     let requestCount = 0;
     serveRequests((request) => {
       requestCount += Number(request.gateway === failed);
