@@ -209,7 +209,7 @@ paths:
     parameters: [{$ref: "#/components/parameters/sale"}, {$ref: "#/components/parameters/key"}]
     post:
       operationId: voidKey
-      summary: Cancels a key for good, whether it was seen or not. Needs the admin role.
+      summary: Cancels a key for good, whether it was seen or not. Needs the client or admin role.
       responses:
         "200":
           description: The key is voided. The last three fields are null if it holds no seat.
@@ -227,6 +227,7 @@ paths:
                   quantity: {type: [integer, "null"], minimum: 1}
                   granted_at: {$ref: "#/components/schemas/OptionalTime"}
         "404": {$ref: "#/components/responses/UnknownSale"}
+        "409": {$ref: "#/components/responses/Problem", description: "For the client role, confirmed or too_many_voids."}
         default: {$ref: "#/components/responses/Problem"}
 
   /v1/sales/{sale}/events:
@@ -768,7 +769,7 @@ components:
         code:
           enum: [invalid_request, unauthorized, forbidden, not_found, unknown_sale, no_seat,
                  method_not_allowed, not_open, sale_exists, invalid_state, too_many_sales, sold_out,
-                 closed, voided, too_large, key_reused, overloaded, data_loss, unavailable, memory_full,
+                 closed, voided, too_many_voids, too_large, key_reused, overloaded, data_loss, unavailable, memory_full,
                  released, expired, confirmed, hold_mismatch, no_holds, precondition_failed]
         detail: {type: string}
         final: {type: boolean, description: With no_seat; true if the key can never get a seat.}

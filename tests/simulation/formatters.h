@@ -36,6 +36,7 @@ inline std::string_view get_status_name(Status status) {
                                                                   "hold_mismatch",
                                                                   "no_holds",
                                                                   "memory_full",
+                                                                  "too_many_voids",
                                                                   "overloaded",
                                                                   "unavailable"});
   static_assert(kNames.size() == static_cast<std::size_t>(Status::kUnavailable) + 1);

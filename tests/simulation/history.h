@@ -79,7 +79,10 @@ struct KeyHistory {
   SmallSet<SeatCount> seats;  // From grants and from seat pages.
   Fact refused;               // sold_out, closed or a final no_seat.
   Fact void_requested;
+  Fact admin_void_requested;
   Fact voided;
+  // A reply has shown seats that only an admin can void.
+  Fact confirmed;
 
   // A client may have received the seats: a complete write, or one with an unknown outcome.
   Fact exposed;

@@ -14,6 +14,13 @@ bool is_void_requested(const SaleHistory& sale, const Holder& holder) {
   return key != nullptr && key->void_requested.is_known();
 }
 
+// Without hold_seconds, a client's void can precede the logged block of a seat that a reply shows.
+bool can_void_confirmed_seats(const SaleHistory& sale, const Holder& holder) {
+  return is_void_requested(sale, holder) &&
+         (sale.settings.hold_seconds == 0 ||
+          sale.keys.get_value(holder.key).admin_void_requested.is_known());
+}
+
 // Returns whether a key can have the status `later` after the status `earlier`.
 bool can_follow(HoldStatus earlier, HoldStatus later) {
   if (later == earlier || later == kVoided) {
@@ -291,7 +298,7 @@ void HoldChecker::check_holders(const SaleHistory& sale, SeatCount seat) {
               "two live holders: seat {} of {} belongs to {} after its offer to {}", seat,
               sale.name, previous.key, successor);
       require(context_.has_lost_data || !previous.get_fact(kConfirmed).is_known() ||
-                  is_void_requested(sale, previous),
+                  can_void_confirmed_seats(sale, previous),
               "the confirmed seat {} of {} moved from {} to {} without a void", seat, sale.name,
               previous.key, successor);
       require(context_.has_lost_data || may_have_returned(sale, previous),

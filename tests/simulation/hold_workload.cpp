@@ -58,7 +58,9 @@ void Workload::continue_checkout(const LookUpKey& lookup, const ClaimState& stat
                        ChangeHold{lookup.sale, lookup.key, HoldAction::kConfirm, expires_at});
   }
   if (random_.draw_chance(state.status == HoldStatus::kWaiting ? 5 : 30)) {
-    schedule_operation(delay, ChangeHold{lookup.sale, lookup.key, HoldAction::kRelease});
+    schedule_operation(delay, context_.scenario.has_voids && random_.draw_chance(30)
+                                  ? Operation(VoidKey{lookup.sale, lookup.key, "client", true})
+                                  : ChangeHold{lookup.sale, lookup.key, HoldAction::kRelease});
   }
   if (random_.draw_chance(state.status == HoldStatus::kWaiting ? 85 : 40)) {
     schedule_operation(delay + random_.draw_duration(0ns, 400ms), lookup);

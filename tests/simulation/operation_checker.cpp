@@ -53,9 +53,17 @@ Step Checker::begin_operation(const Operation& operation) {
   } else if (const auto* edit = std::get_if<EditSale>(&operation)) {
     record_edit(sales_.at(edit->sale), edit->edit);
   } else if (const auto* void_key = std::get_if<VoidKey>(&operation)) {
-    sales_.at(void_key->sale)
-        .keys.get_or_create_value(void_key->key)
-        .void_requested.record_step(step_);
+    SaleHistory& sale = sales_.at(void_key->sale);
+    KeyHistory& key = sale.keys.get_or_create_value(void_key->key);
+    if (!void_key->is_conditional) {
+      key.admin_void_requested.record_step(step_);
+    }
+    // A client's void of a key that is already confirmed is no cause for anything.
+    const bool is_confirmed =
+        sale.settings.hold_seconds == 0 ? key.granted.is_known() : key.confirmed.is_known();
+    if (!void_key->is_conditional || !is_confirmed) {
+      key.void_requested.record_step(step_);
+    }
   } else if (const auto* change = std::get_if<ChangeHold>(&operation)) {
     holds_.begin_change(sales_.at(change->sale), *change);
   } else if (const auto* control = std::get_if<ControlSale>(&operation)) {
@@ -93,6 +101,10 @@ void Checker::check_hold_result(const Operation& operation, Step start,
   }
   if (const auto* change = std::get_if<ChangeHold>(&operation)) {
     holds_.check_change(sales_.at(change->sale), *change, start, result);
+  } else if (const auto* voiding = std::get_if<VoidKey>(&operation);
+             voiding != nullptr && result.status == Status::kConfirmed) {
+    holds_.check_change(sales_.at(voiding->sale),
+                        {voiding->sale, voiding->key, HoldAction::kRelease}, start, result);
   } else if (const auto* lookup = std::get_if<LookUpKey>(&operation)) {
     holds_.check_lookup(sales_.at(lookup->sale), lookup->key, start, result);
   } else if (const auto* page = std::get_if<SeatPage>(&result.value);
@@ -284,6 +296,9 @@ void Checker::check_key_result(SaleHistory& sale, KeyHistory& key, Step start,
             key.key);
     key.refused.record_step(step_);
   } else {
+    if (state != nullptr && state->status == HoldStatus::kConfirmed) {
+      key.confirmed.record_step(step_);
+    }
     require(!key.voided.is_known_before(start), "void is not final: a lookup of {}/{} found a seat",
             sale.name, key.key);
     if (!has_holds(sale.settings)) {
@@ -301,9 +316,14 @@ void Checker::check_result(const VoidKey& request, Step start, const OperationRe
   if (check_common_status(sale, start, result.status)) {
     return;
   }
-  require(result.status == Status::kOk, "void of {}/{} got {}", sale.name, request.key,
-          result.status);
   KeyHistory& key = sale.keys.get_or_create_value(request.key);
+  if (request.is_conditional && result.status == Status::kConfirmed) {
+    require(key.claimed.is_known() && !key.voided.is_known_before(start),
+            "the void of {}/{} got confirmed for a key without seats", sale.name, key.key);
+    return;
+  }
+  require(result.status == Status::kOk && key.void_requested.is_known(), "void of {}/{} got {}",
+          sale.name, request.key, result.status);
   key.voided.record_step(step_);
   const auto* grant = std::get_if<ClaimResult>(&result.value);
   if (grant != nullptr && grant->quantity > 0 && grant->status != Status::kWaitlisted) {

@@ -138,7 +138,8 @@ void Workload::add_queries(const std::vector<Claim>& claims) {
     schedule_operation(draw_time(), ReadSale{sale}, random_.draw_integer(0, 1));
   }
   for (int count = scenario.has_voids ? random_.draw_integer(1, 5) : 0; count > 0; --count) {
-    schedule_operation(draw_time(), VoidKey{sale, random_.draw_element(claims).key, kActor});
+    schedule_operation(draw_time(), VoidKey{sale, random_.draw_element(claims).key, kActor,
+                                            random_.draw_chance(50)});
   }
   for (int count = random_.draw_element({0, 2, 8}); count > 0; --count) {
     schedule_operation(draw_time(), LookUpKey{sale, random_.draw_element(claims).key});

@@ -117,6 +117,8 @@ struct VoidKey {  // kOk, with a ClaimResult that has no delivery if the key hol
   std::string sale;
   std::string key;
   std::string actor;
+  // Gets kConfirmed for a key with confirmed seats, and kTooManyVoids beyond the limit.
+  bool is_conditional = false;
 };
 struct ChangeHold {  // kOk, with a ClaimState.
   std::string sale;

@@ -229,7 +229,9 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const LookUpKey&
 void run_operation(TaskRunner& runner, const TaskPointer& task, const VoidKey& operation) {
   use_any_record(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
     send_key_request(runner, task, record, operation.key,
-                     VoidRequest{record.id, operation.key, operation.actor});
+                     operation.is_conditional
+                         ? Request(ClientVoidRequest{record.id, operation.key})
+                         : Request(VoidRequest{record.id, operation.key, operation.actor}));
   });
 }
 

@@ -38,6 +38,18 @@ void CommitHandler::handle_applied_receipts(std::size_t mask_count) {
   });
 }
 
+void CommitHandler::answer_void(SaleServer* sale, ByteView key) {
+  const Origin origin = context_.entries.pop_origin();
+  if (sale == nullptr) {
+    context_.combiners.send_answer(origin, {Status::kUnknownSale});
+  } else if (const Ledger& ledger = sale->get_ledger(); ledger.is_voided(key)) {
+    sale->answer_void(origin, key);
+  } else {
+    context_.combiners.send_answer(
+        origin, {ledger.find_record(key) ? Status::kConfirmed : Status::kTooManyVoids});
+  }
+}
+
 void CommitHandler::handle_applied_operation(const ShardOperation& operation) {
   if (std::holds_alternative<PrepareDeletion>(operation)) {
     context_.combiners.send_answer(context_.entries.pop_origin(), {Status::kOk});
@@ -52,14 +64,13 @@ void CommitHandler::handle_applied_operation(const ShardOperation& operation) {
     holds_.handle_change(sale->get_record().id);
   }
   if (const auto* request = std::get_if<TimedVoid>(&operation)) {
-    const Origin origin = context_.entries.pop_origin();
-    if (sale == nullptr) {
-      context_.combiners.send_answer(origin, {Status::kUnknownSale});
-      return;
+    if (sale != nullptr) {
+      spdlog::info("admin action accepted: action=void sale={} token={:?}", sale->get_record().name,
+                   request->actor);
     }
-    spdlog::info("admin action accepted: action=void sale={} token={:?}", sale->get_record().name,
-                 request->actor);
-    sale->answer_void(origin, request->key);
+    answer_void(sale, request->key);
+  } else if (const auto* client_void = std::get_if<ClientVoid>(&operation)) {
+    answer_void(sale, client_void->key);
   } else if (sale == nullptr) {
     return;
   } else if (const auto* gap = std::get_if<DeclareGap>(&operation)) {

@@ -28,6 +28,9 @@ class CommitHandler final : public ShardObserver {
   void handle_applied_operation(const ShardOperation& operation) override;
 
  private:
+  // `sale` is nullptr if it is deleted.
+  void answer_void(SaleServer* sale, ByteView key);
+
   LeaderContext& context_;
   SaleTable& sales_;
   HoldServer& holds_;

@@ -141,11 +141,11 @@ void HoldLedger::apply(const ChangeRecords& command, WallTime time) {
   }
 }
 
-void HoldLedger::apply(const VoidClaim& command, WallTime time) {
-  const auto record = ledger_.find_record(command.key);
+void HoldLedger::void_claim(ByteView key, WallTime time) {
+  const auto record = ledger_.find_record(key);
   if (record && record->first_index < get_length()) {
     return_range(get_logged_range(*record), HoldStatus::kVoided, time);
-  } else if (record && !ledger_.is_voided(command.key)) {
+  } else if (record && !ledger_.is_voided(key)) {
     data_.pending_voids.push_back({time, {record->first_index, record->quantity}});
   }
 }

@@ -59,6 +59,8 @@ class HoldLedger {
   static void apply_command(Ledger& ledger, ByteView command);
   // Must be called when the ledger's logged_block_length has grown.
   void add_logged_blocks();
+  // Must be called before `key` enters the ledger's VoidList.
+  void void_claim(ByteView key, WallTime time);
   // Must be called once when the key of `record` enters the ledger's VoidList.
   void count_voided_key(const KeyRecord& record);
 
@@ -90,7 +92,7 @@ class HoldLedger {
   void apply(const EnableHolds& /*command*/, WallTime /*time*/) {}
   void apply(const ConfirmClaim& command, WallTime time);
   void apply(const ReleaseClaim& command, WallTime time);
-  void apply(const VoidClaim& command, WallTime time);
+  void apply(const VoidClaim& command, WallTime time) { void_claim(command.key, time); }
   void apply(const format2::ExpireClaims& command, WallTime time);
   void apply(const AdvanceTimers& command, WallTime time);
   void apply(const AssignSeats& command, WallTime time);

@@ -41,12 +41,24 @@ Status get_action_status(HoldAction action, HoldStatus status) {
 
 }  // namespace
 
-void HoldServer::prepare_void(const SaleServer& sale, ByteView key) {
+void HoldServer::append_void(const SaleServer& sale, ByteView key, std::optional<ByteView> actor) {
+  if (!is_valid_key(key)) {
+    throw DecodeError("void request has an invalid key");
+  }
   // A scheduled sale has no keys, and its settings can still change.
   const SaleRecord& record = sale.get_record();
   if (has_holds(record.settings) && record.state != SaleState::kScheduled) {
     enable_holds(sale);
-    append_command(record.id, VoidClaim{key});
+    if (actor) {
+      append_command(record.id, VoidClaim{key});
+    }
+  }
+  const WallTime time = replica_.get_clock().estimate_time(context_.now);
+  if (actor) {
+    context_.entries.append_urgent(TimedVoid{record.id, key, *actor, time});
+  } else {
+    context_.entries.append_urgent(
+        ClientVoid{record.id, key, time, kMaxUnknownVoidCount / record.shard_count});
   }
 }
 

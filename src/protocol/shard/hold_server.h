@@ -26,8 +26,8 @@ class HoldServer {
       enable_holds(sale);
     }
   }
-  // Must be called before the leader logs a void.
-  void prepare_void(const SaleServer& sale, ByteView key);
+  // Logs a void. An admin's has an `actor`, and a client's is conditional.
+  void append_void(const SaleServer& sale, ByteView key, std::optional<ByteView> actor);
   // Returns true if the answer to `request` may depend on a block that has not arrived.
   [[nodiscard]] static bool needs_barrier(const SaleServer& sale, const HoldRequest& request);
   void handle_request(const SaleServer& sale, const Origin& origin, const HoldRequest& request);

@@ -27,6 +27,19 @@ void Ledger::void_key(ByteView key, std::optional<WallTime> time) {
                 record ? IndexRange{record->first_index, record->quantity} : IndexRange());
 }
 
+void Ledger::void_unconfirmed_key(ByteView key, WallTime time, std::uint32_t max_unknown_count) {
+  const auto record = find_record(key);
+  const bool is_confirmed = record && record->first_index < logged_block_length &&
+                            get_hold_status(*this, record->first_index) == HoldStatus::kConfirmed;
+  if (is_confirmed || (!record && voids.get_unknown_count() >= max_unknown_count)) {
+    return;
+  }
+  if (holds) {
+    holds->void_claim(key, time);
+  }
+  void_key(key, time);
+}
+
 const Block& Ledger::find_block(LedgerIndex index) const {
   if (index >= last_block.range.first_index) {
     return last_block;

@@ -46,6 +46,8 @@ struct Ledger {
   [[nodiscard]] SeatNumber get_number(LedgerIndex index) const;
   // No claim adds the key afterwards, so its indexes are final.
   void void_key(ByteView key, std::optional<WallTime> time);
+  // Applies a ClientVoid.
+  void void_unconfirmed_key(ByteView key, WallTime time, std::uint32_t max_unknown_count);
   // Ignores a block that the ledger has. Returns false if `block` does not continue the ledger.
   bool add_block(const Block& block);
   // Returns the seats of `record`, without a delivery id. Precondition: it is in the served prefix.

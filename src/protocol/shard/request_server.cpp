@@ -16,7 +16,8 @@ SaleId get_request_sale_id(const Request& request) {
       [](const auto& alternative) -> SaleId {
         using Type = std::decay_t<decltype(alternative)>;
         if constexpr (kVariantTag<Request, Type> < kVariantTag<Request, ReadRequest> ||
-                      std::is_same_v<Type, FilterRequest> || std::is_same_v<Type, HoldRequest>) {
+                      std::is_same_v<Type, FilterRequest> || std::is_same_v<Type, HoldRequest> ||
+                      std::is_same_v<Type, ClientVoidRequest>) {
           return alternative.sale_id;
         } else if constexpr (std::is_same_v<Type, ReceiptBatch>) {
           return 0;
@@ -288,9 +289,10 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
     }
     combiners.send_answer(origin, {Status::kOk});
   } else if (const auto* voiding = std::get_if<VoidRequest>(&request)) {
-    holds_.prepare_void(sale, voiding->key);
-    context_.entries.append_urgent(TimedVoid{voiding->sale_id, voiding->key, voiding->actor,
-                                             replica_.get_clock().estimate_time(context_.now)});
+    holds_.append_void(sale, voiding->key, voiding->actor);
+    context_.entries.push_origin(origin);
+  } else if (const auto* client_void = std::get_if<ClientVoidRequest>(&request)) {
+    holds_.append_void(sale, client_void->key, std::nullopt);
     context_.entries.push_origin(origin);
   } else if (const auto* hold = std::get_if<HoldRequest>(&request)) {
     holds_.handle_request(sale, origin, *hold);

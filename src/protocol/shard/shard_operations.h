@@ -55,6 +55,16 @@ struct TimedVoid {
   WallTime time = 0;
 };
 
+// Voids the key, unless its seats are confirmed, or it has no record and the ledger has already
+// voided `max_unknown_count` such keys. Without hold_seconds, a seat with a logged block is
+// confirmed.
+struct ClientVoid {
+  SaleId sale_id = 0;
+  ByteView key;
+  WallTime time = 0;
+  std::uint32_t max_unknown_count = 0;
+};
+
 // Bit N of `mask` acknowledges the ledger index 64 * word_index + N. Disk format 1 logged each
 // WrittenReceipt instead.
 struct ReceiptMask {
@@ -63,9 +73,10 @@ struct ReceiptMask {
   std::uint64_t mask = 0;
 };
 
-using ShardOperation = std::variant<LoggedClaim, WrittenReceipt, SaleBlock, DeclareGap, ReviveGap,
-                                    VoidRequest, CreateLedger, DeleteLedger, RootTick, NextClaim,
-                                    PrepareDeletion, HoldOperation, TimedVoid, ReceiptMask>;
+using ShardOperation =
+    std::variant<LoggedClaim, WrittenReceipt, SaleBlock, DeclareGap, ReviveGap, VoidRequest,
+                 CreateLedger, DeleteLedger, RootTick, NextClaim, PrepareDeletion, HoldOperation,
+                 TimedVoid, ReceiptMask, ClientVoid>;
 
 template <class Operation>
 [[nodiscard]] bool starts_with_operation(ByteView operations) {

@@ -27,6 +27,8 @@ class VoidList {
   // Returns nullopt if the key is not voided, or its void has no time.
   [[nodiscard]] std::optional<WallTime> find_time(ByteView key) const;
   [[nodiscard]] const KeyMap& get_keys() const { return keys_; }
+  // Returns the number of keys without a record.
+  [[nodiscard]] std::size_t get_unknown_count() const { return keys_.size() - ranges_.size(); }
   // Returns the number of voided indexes below `end`. Takes time in proportion to the keys above.
   [[nodiscard]] SeatCount count_prefix(LedgerIndex end) const;
   // Returns the first voided index in [begin, end), or `end`.

@@ -59,6 +59,12 @@ struct VoidRequest {
   ByteView actor;
 };
 
+// Like a VoidRequest, but answered with kConfirmed or kTooManyVoids if it has no effect.
+struct ClientVoidRequest {
+  SaleId sale_id = 0;
+  ByteView key;
+};
+
 // Answered once committed. With kOk, the answer has a ClaimState, or a Grant if the key is a
 // confirmed first grant, so that consecutive seats share an AnswerRun.
 struct HoldRequest {
@@ -135,9 +141,10 @@ struct EditRequest {
   ByteView actor;
 };
 
-using Request = std::variant<ClaimRequest, WrittenReceipt, GoneReceipt, LookupRequest, VoidRequest,
-                             PageRequest, PrepareDeletion, ReadRequest, SyncRequest, CreateRequest,
-                             ControlRequest, ReceiptBatch, FilterRequest, EditRequest, HoldRequest>;
+using Request =
+    std::variant<ClaimRequest, WrittenReceipt, GoneReceipt, LookupRequest, VoidRequest, PageRequest,
+                 PrepareDeletion, ReadRequest, SyncRequest, CreateRequest, ControlRequest,
+                 ReceiptBatch, FilterRequest, EditRequest, HoldRequest, ClientVoidRequest>;
 
 inline constexpr std::size_t kMaxRequestSize = 4096;
 

@@ -31,6 +31,8 @@ inline constexpr std::uint32_t kMaxHoldSeconds = 30 * 24 * 3600;
 // Between nodes, waitlist position N has the number kPositionBase + N. A number thus means the same
 // to a node whose copy of the sale's capacity is stale.
 inline constexpr SeatNumber kPositionBase(kMaxCapacity);
+// The voided keys of one sale that have never claimed. Each shard has an equal share.
+inline constexpr std::uint32_t kMaxUnknownVoidCount = 100'000;
 inline constexpr std::size_t kMaxLiveSaleCount = 10'000;
 // Includes deleted sales, whose names are never reused.
 inline constexpr std::size_t kMaxSaleNameCount = 1'000'000;
@@ -200,10 +202,11 @@ enum class Status : std::uint8_t {
   kWaitlisted,       // Towards clients only: kGranted with a position.
   kReleased,
   kExpired,
-  kConfirmed,     // A release found confirmed seats.
+  kConfirmed,     // A release or a client's void found confirmed seats.
   kHoldMismatch,  // A confirmation found no hold or offer with its expires_at.
   kNoHolds,       // The sale has neither hold_seconds nor waitlist_capacity.
   kMemoryFull,    // A new key or sale, while a replica is at its memory budget.
+  kTooManyVoids,  // A client's void of an unknown key exceeds kMaxUnknownVoidCount.
   kOverloaded,
   kUnavailable,
 };

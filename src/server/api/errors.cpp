@@ -7,7 +7,7 @@ namespace tallytree {
 static_assert(kMaxSaleNameSize == 64 && kMaxKeySize == 255 && kMaxCapacity == 2'000'000'000 &&
                   kMaxQuantity == 1000 && kMaxLiveSaleCount == 10'000 &&
                   kMaxSaleNameCount == 1'000'000 && kMaxHoldSeconds == 2'592'000 &&
-                  kMaxWaitlistCapacity == 100'000'000,
+                  kMaxWaitlistCapacity == 100'000'000 && kMaxUnknownVoidCount == 100'000,
               "the error messages, docs/api.md and docs/openapi.yaml state these limits");
 static_assert(kMaxBatchSize == 1000, "kInvalidBatchSize and the same documents state this limit");
 
@@ -46,8 +46,9 @@ ApiError describe_error(Status status) {
     case Status::kExpired:
       return {"EXPIRED", {410, "expired", "the key's hold or offer has expired"}};
     case Status::kConfirmed:
-      return {"CONFIRMED",
-              {409, "confirmed", "the key's seats are confirmed; only a void returns them"}};
+      return {
+          "CONFIRMED",
+          {409, "confirmed", "the key's seats are confirmed; only an admin's void returns them"}};
     case Status::kHoldMismatch:
       return {"HOLDMISMATCH",
               {409, "hold_mismatch", "the key has no hold or offer with this expires_at"}};
@@ -57,6 +58,10 @@ ApiError describe_error(Status status) {
       return {"OOM",
               {507, "memory_full",
                "a replica is at its memory budget, so new keys and sales are refused"}};
+    case Status::kTooManyVoids:
+      return {
+          "ERR",
+          {409, "too_many_voids", "the limit is about 100000 voided keys that have never claimed"}};
     case Status::kOverloaded:
       return {"OVERLOADED", {429, "overloaded", "the gateway is overloaded; retry the request"}};
     case Status::kOk:

@@ -160,7 +160,8 @@ void void_key(const Request& request, Connection& connection) {
   const std::string sale(get_sale_name(request));
   const std::string key(get_path_key(request));
   check_empty_body(request.body);
-  connection.submit_operation(VoidKey{sale, key, request.credential->get_name()},
+  connection.submit_operation(VoidKey{sale, key, request.credential->get_name(),
+                                      !request.credential->has_access(Access::kAdmin)},
                               create_encoder(request, [sale, key](const OperationResult& result) {
                                 return format_voided_key(sale, key, result);
                               }));
@@ -238,7 +239,7 @@ void add_sale_routes(http::Server& server, ClientServer& clients, EventHub& even
             control_sale<SaleAction::kClose>);
   add_route(server, Method::kDelete, "/v1/sales/{sale}", Access::kAdmin,
             control_sale<SaleAction::kDelete>);
-  add_route(server, Method::kPost, "/v1/sales/{sale}/claims/{key}/void", Access::kAdmin, void_key);
+  add_route(server, Method::kPost, "/v1/sales/{sale}/claims/{key}/void", Access::kClient, void_key);
   add_route(server, Method::kGet, "/v1/sales/{sale}/seats", Access::kAuditor, list_seats,
             Query::kAllowed);
   add_route(server, Method::kGet, "/v1/sales/{sale}/waitlist", Access::kAuditor, list_waitlist,

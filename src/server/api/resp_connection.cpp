@@ -37,7 +37,7 @@ const RespConnection::Command* RespConnection::find_command(std::string_view nam
       {"sale.mlookup", 3, kAny, Access::kLookup, &Self::submit_keys<kLookUp, false, true>},
       {"sale.mconfirm", 4, kAny, Access::kClient, &Self::submit_keys<kConfirm, true, true>},
       {"sale.mrelease", 3, kAny, Access::kClient, &Self::submit_keys<kRelease, false, true>},
-      {"sale.void", 3, 3, Access::kAdmin, &Self::void_key},
+      {"sale.void", 3, 3, Access::kClient, &Self::void_key},
       {"sale.create", 3, 13, Access::kAdmin, &Self::create_sale},
       {"subscribe", 2, kAny, Access::kAnyToken, &Self::subscribe, Command::kSubscribed},
       {"unsubscribe", 1, kAny, Access::kAnyToken, &Self::unsubscribe, Command::kSubscribed},

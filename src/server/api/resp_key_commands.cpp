@@ -55,7 +55,8 @@ void RespConnection::submit_key_command(KeyAction action, bool has_value, bool i
 
 void RespConnection::void_key() {
   const VoidKey operation{std::string(get_argument(1)), std::string(get_argument(2)),
-                          get_credential()->get_name()};
+                          get_credential()->get_name(),
+                          !get_credential()->has_access(Access::kAdmin)};
   if (!check_sale_name(operation.sale)) {
     return;
   }

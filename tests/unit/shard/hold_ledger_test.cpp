@@ -94,6 +94,20 @@ TEST_F(HoldLedgerTest, ExpiresALargeBlockInPartsOfWholeKeys) {
   }
 }
 
+TEST_F(HoldLedgerTest, ClientVoidsOnlyUnconfirmedKeysAndALimitedNumberOfUnknownOnes) {
+  grant_numbers("paid", 1, 1);
+  grant_numbers("held", 1, 2);
+  apply_command(ConfirmClaim{"paid", time + kHoldUs});
+  for (const ByteView key : {"unknown", "excess", "paid", "held"}) {
+    apply_operation(ClientVoid{kSaleId, key, time, 1});
+  }
+  EXPECT_EQ(get_claim("paid").status, kConfirmed);
+  EXPECT_EQ(get_claim("held").status, kVoided);
+  EXPECT_EQ(get_ledger().holds->get_returns().get_length(), 1);
+  EXPECT_TRUE(get_ledger().is_voided("unknown"));
+  EXPECT_FALSE(get_ledger().is_voided("excess"));
+}
+
 TEST_F(HoldLedgerTest, ReplaysAnExpiryOfFormat2ByWallTime) {
   grant_numbers("a", 1, 1);
   time += kHoldUs;
