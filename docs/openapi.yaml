@@ -31,7 +31,9 @@ paths:
     put:
       operationId: createSale
       summary: Creates a sale, or replaces the settings of a scheduled one. Needs the admin role.
-      description: A request that would remove closes_at, hold_seconds or waitlist_capacity gets 409 sale_exists.
+      description: >-
+        hold_seconds other than 0 needs a waitlist_capacity that is not null. A request that would remove
+        closes_at, hold_seconds or waitlist_capacity gets 409 sale_exists.
       requestBody:
         required: true
         content:
@@ -42,6 +44,7 @@ paths:
               required: [capacity]
               properties:
                 capacity: {$ref: "#/components/schemas/Capacity"}
+                first_seat: {$ref: "#/components/schemas/FirstSeat", default: 1}
                 max_quantity: {$ref: "#/components/schemas/Quantity", default: 1}
                 opens_at: {type: [string, "null"], format: date-time}
                 closes_at: {type: [string, "null"], format: date-time}
@@ -68,7 +71,8 @@ paths:
               properties:
                 capacity:
                   $ref: "#/components/schemas/Capacity"
-                  description: Can only increase after the opening, and is final at the last seat.
+                  description: Can only increase after the opening. After the last seat, the new seats go to the waitlist.
+                first_seat: {$ref: "#/components/schemas/FirstSeat", description: Cannot change.}
                 max_quantity: {$ref: "#/components/schemas/Quantity", description: Cannot change.}
                 opens_at:
                   type: [string, "null"]
@@ -238,7 +242,8 @@ paths:
       responses:
         "200":
           description: >-
-            Server-sent events, each named after the new state, or `offered`. Until it has the alarm, a gateway
+            Server-sent events, each named after the new state, or `offered`, `holds_paused` or `holds_resumed`.
+            Until it has the alarm, a gateway
             that is cut off from the root ends the stream, and answers a new request with 503.
           content:
             text/event-stream:
@@ -257,8 +262,8 @@ paths:
       responses:
         "200":
           description: >-
-            Server-sent events: each sale's state, then `synchronized`, then each new state, `offered`
-            in a sale with a waitlist and, a few times a second, `remaining`. A gateway that is cut
+            Server-sent events: each sale's state, then `synchronized`, then each new state, `offered`,
+            `holds_paused` and `holds_resumed` in a sale with holds and, a few times a second, `remaining`. A gateway that is cut
             off from the root ends the stream, and answers a new request with 503.
           content:
             text/event-stream:
@@ -357,7 +362,16 @@ paths:
       parameters:
         - {$ref: "#/components/parameters/after"}
         - {$ref: "#/components/parameters/limit"}
-        - {$ref: "#/components/parameters/status"}
+        - name: status
+          in: query
+          description: >-
+            Lists only the rows with one of these statuses; all but voided need holds. unsold, by itself,
+            lists the seats without a holder among the next `limit`.
+          explode: false
+          schema:
+            type: array
+            minItems: 1
+            items: {enum: [held, confirmed, waiting, offered, released, expired, voided, unsold]}
         - name: gaps
           in: query
           description: Lists only the seats that are not acknowledged.
@@ -639,18 +653,19 @@ components:
         final: {type: boolean, description: With no_seat.}
         retry_after_ms: {type: integer, description: With overloaded and unavailable.}
     Capacity: {type: integer, minimum: 1, maximum: 2000000000}
+    FirstSeat: {type: integer, minimum: 1, maximum: 2000000000}
     Quantity: {type: integer, minimum: 1, maximum: 1000}
     Count: {type: integer, minimum: 0, maximum: 2000000000}
     HoldSeconds:
       type: [integer, "null"]
       minimum: 0
       maximum: 2592000
-      description: Seats return unless confirmed in this time; 0 is never. Final at the opening.
+      description: Seats return unless confirmed in this time; 0 is never. After the opening, it cannot change to or from 0.
     WaitlistCapacity:
       type: [integer, "null"]
       minimum: 0
       maximum: 100000000
-      description: The number of positions after the last seat. Final at the opening.
+      description: The number of positions after the last seat. After the opening, it can only increase, and not from 0.
     HoldStatus: {enum: [held, confirmed, waiting, offered, released, expired, voided]}
     OptionalNumber: {type: [integer, "null"], minimum: 1}
     State: {enum: [scheduled, open, paused, sold_out, closed, failed]}
@@ -660,12 +675,13 @@ components:
     Sale:
       type: object
       additionalProperties: false
-      required: [sale, sale_id, state, capacity, max_quantity, opens_at, closes_at]
+      required: [sale, sale_id, state, capacity, first_seat, max_quantity, opens_at, closes_at]
       properties:
         sale: {$ref: "#/components/schemas/SaleName"}
         sale_id: {type: integer, format: int64}
         state: {$ref: "#/components/schemas/State"}
         capacity: {$ref: "#/components/schemas/Capacity"}
+        first_seat: {$ref: "#/components/schemas/FirstSeat"}
         max_quantity: {$ref: "#/components/schemas/Quantity"}
         opens_at: {$ref: "#/components/schemas/OptionalTime"}
         closes_at: {$ref: "#/components/schemas/OptionalTime"}
@@ -677,17 +693,18 @@ components:
       description: The fields from hold_seconds on are present in a sale with holds.
       additionalProperties: false
       required: [sale, sale_id, state, capacity, count, granted, gaps, unconfirmed, remaining,
-                 max_quantity, voided, opens_at, closes_at]
+                 first_seat, max_quantity, voided, opens_at, closes_at]
       properties:
         sale: {$ref: "#/components/schemas/SaleName"}
         sale_id: {type: integer, format: int64}
         state: {$ref: "#/components/schemas/State"}
         capacity: {$ref: "#/components/schemas/Capacity"}
+        first_seat: {$ref: "#/components/schemas/FirstSeat"}
         count: {$ref: "#/components/schemas/Count", description: granted - gaps.}
         granted: {$ref: "#/components/schemas/Count"}
         gaps: {$ref: "#/components/schemas/Count"}
         unconfirmed: {$ref: "#/components/schemas/Count"}
-        remaining: {$ref: "#/components/schemas/Count", description: capacity - granted.}
+        remaining: {$ref: "#/components/schemas/Count", description: capacity - granted - added.}
         voided: {$ref: "#/components/schemas/Count"}
         max_quantity: {$ref: "#/components/schemas/Quantity"}
         opens_at: {$ref: "#/components/schemas/OptionalTime"}
@@ -695,6 +712,7 @@ components:
         hold_seconds: {$ref: "#/components/schemas/HoldSeconds"}
         waitlist_capacity: {$ref: "#/components/schemas/WaitlistCapacity"}
         paused_at: {$ref: "#/components/schemas/OptionalTime"}
+        added: {$ref: "#/components/schemas/Count", description: To the capacity after the last seat.}
         held: {$ref: "#/components/schemas/Count"}
         confirmed: {$ref: "#/components/schemas/Count"}
         offered: {$ref: "#/components/schemas/Count"}
@@ -726,7 +744,7 @@ components:
         granted_at: {$ref: "#/components/schemas/Time"}
         status: {$ref: "#/components/schemas/HoldStatus"}
         position: {$ref: "#/components/schemas/OptionalNumber", description: Of a waitlist entry.}
-        seats: {type: array, items: {type: integer, minimum: 1}}
+        seats: {type: array, items: {type: integer, minimum: 1}, description: A partial offer has fewer than were claimed.}
         offered_at: {$ref: "#/components/schemas/OptionalTime"}
         expires_at: {$ref: "#/components/schemas/OptionalTime"}
         returned_at: {$ref: "#/components/schemas/OptionalTime"}
@@ -743,9 +761,12 @@ components:
         returned_at: {$ref: "#/components/schemas/OptionalTime"}
     Seat:
       type: object
-      description: A sale with holds has one for each holder, with status, position and returned_at.
+      description: >-
+        A sale with holds has one for each holder, with status, position, returned_at and expires_at.
+        With status=unsold it has only seat, and otherwise always key.
       additionalProperties: false
-      required: [seat, key, granted_at, delivery, voided]
+      required: [seat]
+      dependentRequired: {key: [granted_at, delivery, voided]}
       properties:
         seat: {type: integer, minimum: 1}
         key: {$ref: "#/components/schemas/Key"}
@@ -758,6 +779,7 @@ components:
         status: {$ref: "#/components/schemas/HoldStatus"}
         position: {$ref: "#/components/schemas/OptionalNumber"}
         returned_at: {$ref: "#/components/schemas/OptionalTime"}
+        expires_at: {$ref: "#/components/schemas/OptionalTime"}
     Problem:
       type: object
       additionalProperties: false
@@ -777,7 +799,7 @@ components:
           enum: [scheduled, open, paused, sold_out, closed, deleted, failed]
           description: With sale_exists and invalid_state; the sale's current state.
         field:
-          enum: [capacity, max_quantity, opens_at, closes_at, hold_seconds, waitlist_capacity]
+          enum: [capacity, max_quantity, opens_at, closes_at, hold_seconds, waitlist_capacity, first_seat]
           description: With sale_exists and invalid_state; the setting that cannot take its value.
         retry_after_ms:
           type: integer

@@ -20,6 +20,7 @@ struct SaleOptions {
   std::string key;
   std::uint32_t capacity = 0;
   std::uint32_t max_quantity = 1;
+  std::uint32_t first_seat = 1;
   std::string opens_at;
   std::string closes_at;
   // These two are empty unless given, since 0 is a value.
@@ -118,19 +119,23 @@ void add_hold_options(Command& command, SaleOptions& options) {
       .set_range(0, kMaxHoldSeconds);
   command
       .add_option("--waitlist-capacity", options.waitlist_capacity,
-                  "The number of waitlist positions, which get the seats that return")
+                  "The number of waitlist positions, which get the seats that return; a new sale "
+                  "needs it with --hold-seconds")
       .set_range(0, kMaxWaitlistCapacity);
 }
 
 void add_create_command(Command command) {
   SaleOptions& options = bind_sale_request(command, [](const SaleOptions& values) {
-    return create_settings_request("PUT", values, {{"max_quantity", values.max_quantity}});
+    return create_settings_request(
+        "PUT", values, {{"max_quantity", values.max_quantity}, {"first_seat", values.first_seat}});
   });
   command.add_option("--capacity", options.capacity, "The number of seats")
       .set_required()
       .set_range(1, kMaxCapacity);
   command.add_option("--max-quantity", options.max_quantity, "The most seats in one claim")
       .set_range(1, kMaxQuantity);
+  command.add_option("--first-seat", options.first_seat, "The number of the first seat")
+      .set_range(1, kMaxCapacity);
   command.add_option(
       "--opens-at", options.opens_at,
       "An RFC 3339 time such as 2030-05-01T09:00:00Z; a new sale opens at once by default");
@@ -144,7 +149,8 @@ void add_edit_command(Command command) {
   });
   command
       .add_option("--capacity", options.capacity,
-                  "The number of seats; can only increase after the opening")
+                  "The number of seats; can only increase after the opening, and after the last "
+                  "seat for the waitlist")
       .set_range(1, kMaxCapacity);
   command.add_option("--opens-at", options.opens_at,
                      "A future RFC 3339 time, for a scheduled sale");

@@ -105,7 +105,8 @@ void add_export_command(Command command, ExportKind kind) {
   command.add_option("sale", options->selection.sale, "The sale's name").set_required();
   command.add_option("--status", options->selection.statuses,
                      fmt::format("Only rows with one of these comma-separated statuses, of which a "
-                                 "sale without holds has only the last: {}",
+                                 "sale without holds has only the last: {}. With unsold, `export` "
+                                 "lists the seats that have no holder",
                                  fmt::join(kHoldStatusNames, ", ")));
   const CommandOption format = command.add_option("--format", options->format, "csv or jsonl");
   command.add_flag("--json", options->is_json, "The same as --format jsonl").exclude_option(format);

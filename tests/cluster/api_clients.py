@@ -103,6 +103,6 @@ class EventStream:
             if line.startswith(b"event: "):
                 name = line.split()[1].decode()
                 self.data = json.loads(self.response.readline().removeprefix(b"data: "))
-                assert name == "offered" or self.data["state"] == name
+                assert name.startswith(("offered", "holds_")) or self.data["state"] == name
                 return name
         return None

@@ -25,13 +25,21 @@ def load_configuration(cluster, path):
     cluster.run_command("secrets", "rotate-certificates")
 
 
+def add_fields_missing_in_0_2_0(sale):
+    sale["settings"]["first_seat"] = sale.get("counter", {})["first_seat"] = 1
+    if "hold_seconds" in sale["settings"]:
+        sale["settings"]["paused_at"] = sale["counter"]["paused_at"] = None
+        sale["counter"]["added"] = 0
+        for row in sale["seats"]:
+            row["expires_at"] = sale["lookups"][row["key"]]["expires_at"]
+
+
 def start_fixture(cluster, name):
     """Starts the cluster on data-NAME.tar.xz, and returns the archive's expected.json."""
     load_configuration(cluster, FIXTURE_DIRECTORY / f"cluster-{name.split('-')[0]}.toml")
     expected = load_fixture(cluster, FIXTURE_DIRECTORY / f"data-{name}.tar.xz")
     for sale in expected["sales"].values():
-        if "hold_seconds" in sale["settings"]:
-            sale["settings"]["paused_at"] = sale["counter"]["paused_at"] = None
+        add_fields_missing_in_0_2_0(sale)
     cluster.start_nodes(*cluster.nodes)
     cluster.wait_until_ready(*cluster.nodes)
     return expected

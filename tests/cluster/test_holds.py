@@ -34,7 +34,7 @@ def wait_for_status(cluster, sale, key, status):
 def read_counts(cluster, sale):
     """Returns the counts of a sale with holds that are not 0."""
     reading = read_sale(cluster, sale)
-    assert reading["granted"] == sum(
+    assert reading["granted"] + reading["added"] == sum(
         reading[name] for name in ("held", "confirmed", "offered", "returned"))
     names = ("held", "confirmed", "offered", "returned", "waiting", "released", "expired")
     return {name: reading[name] for name in names if reading[name]}
@@ -128,7 +128,7 @@ def test_close_stops_offers_and_allows_deletion(shared_cluster):
     cluster.claim_seat(sale, "a")
     cluster.claim_seat(sale, "b")
     assert events.read_event() == "sold_out"
-    for method, suffix, body in (("DELETE", "", None), ("PATCH", "", {"capacity": 2})):
+    for method, suffix, body in (("DELETE", "", None), ("PATCH", "", {"capacity": 3})):
         response = cluster.send_with_retries(method, f"/v1/sales/{sale}{suffix}", body)
         assert (*get_error(response), response.body["state"]) == (409, "invalid_state", "sold_out")
     cluster.run_command("sale", "edit", sale, "--closes-at", format_future_time(1))
@@ -196,7 +196,7 @@ def test_resp_commands(shared_cluster):
 def test_command_line_and_export(shared_cluster):
     cluster, sale = shared_cluster, "cli-holds"
     cluster.run_command("sale", "create", sale, "--capacity", 1, "--hold-seconds", 5,
-                        "--opens-at", format_future_time(3600))
+                        "--waitlist-capacity", 0, "--opens-at", format_future_time(3600))
     edited = cluster.run_json_command("sale", "edit", sale, "--hold-seconds", LONG_HOLD_SECONDS,
                                       "--waitlist-capacity", 5)
     assert (edited["hold_seconds"], edited["waitlist_capacity"]) == (LONG_HOLD_SECONDS, 5)
@@ -229,7 +229,7 @@ def test_invalid_requests_are_refused(shared_cluster):
     for suffix in ("waitlist", "seats?status=held"):
         response = cluster.send_with_retries("GET", f"/v1/sales/{plain_sale}/{suffix}")
         assert get_error(response) == (409, "no_holds")
-    sale = cluster.create_sale(1, hold_seconds=LONG_HOLD_SECONDS)
+    sale = cluster.create_sale(1, hold_seconds=LONG_HOLD_SECONDS, waitlist_capacity=0)
     assert get_error(change_hold(cluster, sale, "a", "release")) == (404, "no_seat")
     assert get_error(change_hold(cluster, sale, "a", "confirm")) == (400, "invalid_request")
     assert cluster.send_request("GET", f"/v1/sales/{sale}/seats?status=paid").status == 400

@@ -66,6 +66,7 @@ def test_every_documented_response_occurs_and_matches_its_schema(shared_cluster)
         assert response.headers.get_content_type() == "text/event-stream"
         seen_responses.add((operation_id, str(response.status)))
     call("listSeats", query="?status=held")
+    call("listSeats", query="?status=unsold")
     call("listWaitlist")
     call("deleteSale")
 

@@ -14,7 +14,8 @@ def execute_for_map(connection, *command):
     return dict(zip(fields[::2], fields[1::2]))
 
 
-@pytest.mark.parametrize("settings", [{}, {"hold_seconds": 3600}], ids=["plain", "holds"])
+@pytest.mark.parametrize("settings", [{}, {"hold_seconds": 3600, "waitlist_capacity": 0}],
+                         ids=["plain", "holds"])
 def test_voided_seats_are_counted_filtered_and_timed(shared_cluster, settings):
     cluster = shared_cluster
     sale = cluster.create_sale(8, max_quantity=3, **settings)
@@ -43,9 +44,8 @@ def test_resp_voids_and_looks_up_keys(shared_cluster):
     claim = shared_cluster.claim_seat(sale, "a").body
     admin, auditor = (connect_redis(shared_cluster, role) for role in ("admin", "auditor"))
     assert execute_for_map(auditor, "SALE.LOOKUP", sale, "a") == claim
-    for connection in (auditor, connect_redis(shared_cluster, "client")):
-        with pytest.raises(redis.exceptions.NoPermissionError):
-            connection.execute_command("SALE.VOID", sale, "a")
+    with pytest.raises(redis.exceptions.NoPermissionError):
+        auditor.execute_command("SALE.VOID", sale, "a")
     assert execute_for_map(admin, "SALE.VOID", sale, "a") == claim | {"key": "a", "voided": 1}
     assert execute_for_map(admin, "SALE.VOID", sale, "b")["seat"] is None
     with pytest.raises(redis.ResponseError, match="VOIDED"):

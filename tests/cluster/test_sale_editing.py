@@ -58,7 +58,9 @@ def test_mistyped_capacity_is_corrected_before_the_opening(shared_cluster):
 def test_repeated_creation_removes_no_setting(shared_cluster, field):
     opens_at = format_future_time(3600)
     value, default = (format_future_time(7200), None) if field == "closes_at" else (600, 0)
-    sale = shared_cluster.create_sale(1000, opens_at=opens_at, **{field: value})
+    optional_settings = {"waitlist_capacity": 0} if field == "hold_seconds" else {}
+    optional_settings[field] = value
+    sale = shared_cluster.create_sale(1000, opens_at=opens_at, **optional_settings)
     response = send_settings(shared_cluster, "PUT", sale, capacity=100, opens_at=opens_at)
     assert get_conflict(response) == ("sale_exists", "scheduled", field)
     result = shared_cluster.run_command("sale", "create", sale, "--capacity", 100,
@@ -70,7 +72,7 @@ def test_repeated_creation_removes_no_setting(shared_cluster, field):
             connection.execute_command("SALE.CREATE", sale, 100, "OPENSAT", opens_at)
     assert read_sale(shared_cluster, sale).items() >= {"capacity": 1000, field: value}.items()
 
-    settings = {"capacity": 100, "opens_at": opens_at, field: value}
+    settings = {"capacity": 100, "opens_at": opens_at, **optional_settings}
     assert send_settings(shared_cluster, "PUT", sale, **settings).status == 200
     assert read_sale(shared_cluster, sale).items() >= settings.items()
     assert send_settings(shared_cluster, "PATCH", sale, **{field: default}).status == 200

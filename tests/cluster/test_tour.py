@@ -94,11 +94,11 @@ def list_waiting_customers(customers):
 
 
 def is_sale_settled(customers, reading):
-    """Returns whether no hold is open and the returned seats cannot complete the next entry."""
+    """Returns whether no hold is open and no returned seat can still be offered."""
     waiting = list_waiting_customers(customers)
     return (reading["held"] == reading["offered"] == 0
             and reading["waiting"] == sum(len(customer.positions) for customer in waiting)
-            and (not waiting or reading["returned"] < len(waiting[0].positions)))
+            and (not waiting or reading["returned"] == 0))
 
 
 def reconcile_sale(cluster, sale, customers):

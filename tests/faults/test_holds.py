@@ -14,6 +14,7 @@ capacity = 4000
 max_quantity = 3
 hold_seconds = 1
 waitlist_capacity = 4000
+first_seat = 5001
 [checkout]
 release_fraction = 0.3
 expiry_fraction = 0.2

@@ -23,6 +23,8 @@ void Checker::add_sale(const std::string& name, const SaleSettings& settings) {
   sales_[name].name = name;
   sales_[name].settings = settings;
   sales_[name].requested_capacities = {settings.capacity};
+  sales_[name].max_capacity = settings.capacity;
+  sales_[name].requested_hold_seconds = {settings.hold_seconds};
   sales_[name].min_capacity.raise_value(0, settings.capacity);
 }
 

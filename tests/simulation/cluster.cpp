@@ -98,6 +98,14 @@ void Cluster::initialize_groups() {
   wait_until_healthy();
 }
 
+std::uint64_t Cluster::sum_terms() const {
+  std::uint64_t sum = 0;
+  for (const Group& group : groups_) {
+    sum += get_highest_term(group).get_value();
+  }
+  return sum;
+}
+
 void Cluster::wait_until_healthy() {
   const TrueTime deadline = context_.get_time() + kRecoveryTimeout;
   for (std::string problem; !(problem = describe_health_problem()).empty();) {

@@ -23,6 +23,8 @@ class Cluster {
   // Returns a stopped host with the id of `original` and a copy of its disk. It is in no list.
   [[nodiscard]] ReplicaHost& add_clone(const ReplicaHost& original);
 
+  // Precondition: every replica is alive.
+  [[nodiscard]] std::uint64_t sum_terms() const;
   [[nodiscard]] Checker& get_checker() { return checker_; }
   [[nodiscard]] const std::vector<NodeHost*>& get_hosts() const { return hosts_; }
   [[nodiscard]] const std::vector<GatewayHost*>& get_gateways() const { return gateways_; }

@@ -28,10 +28,11 @@ void FinalAudit::resume_sales() {
 void FinalAudit::check_sales() {
   context_.trace_event("the final audit starts");
   start_time_ = context_.get_time();
+  start_term_sum_ = cluster_.sum_terms();
   context_.scheduler.run_for(kSettleDuration);
   for (const SaleHistory* sale : list_live_sales()) {
     SaleSettings other_settings = sale->settings;
-    other_settings.capacity = *sale->requested_capacities.rbegin() + 1;
+    other_settings.capacity = sale->max_capacity + 1;
     run_operation(CreateSale{sale->name, other_settings, "auditor"}, [](const auto&) {});
     check_ledger(*sale, false);
     check_grant_table(*sale);
@@ -43,6 +44,7 @@ void FinalAudit::check_sales() {
     if (has_holds(sale->settings)) {
       check_holds(*sale);
     }
+    check_unsold_seats(*sale);
   }
 }
 
@@ -111,7 +113,8 @@ void FinalAudit::check_ledger(const SaleHistory& sale, bool is_retried) {
     require(list_seats(sale, true).size() == reading.gaps + reading.unconfirmed,
             "the gap report of {} differs from its ledger", sale.name);
   }
-  require(reading.granted < reading.settings.capacity || reading.state == SaleState::kSoldOut ||
+  require(reading.granted + reading.added_count < reading.settings.capacity ||
+              reading.state == SaleState::kSoldOut ||
               (has_holds(sale.settings) && reading.state == SaleState::kClosed),
           "{} has no seat left and is not sold out", sale.name);
   require(!is_unfinished(SaleRecord{.settings = reading.settings, .state = reading.state}) ||

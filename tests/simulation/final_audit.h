@@ -53,6 +53,8 @@ class FinalAudit {
   // Returns once no seat is held, offered or in transit.
   void confirm_live_seats(const SaleHistory& sale);
   void check_holds(const SaleHistory& sale);
+  // Also for a sale without holds.
+  void check_unsold_seats(const SaleHistory& sale);
 
   // In hold_outages.cpp.
   // Returns the first key of `sale` that belongs to `shard` and is not claimed yet, and claims it.
@@ -67,8 +69,9 @@ class FinalAudit {
 
   Context& context_;
   Cluster& cluster_;
-  // No expiry is deferred after this time.
+  // After this time, only a later term defers an expiry.
   TrueTime start_time_{};
+  std::uint64_t start_term_sum_ = 0;
   // The start and end of each outage of check_deferred_expiry.
   std::vector<std::pair<TrueTime, TrueTime>> outages_;
 };

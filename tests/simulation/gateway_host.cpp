@@ -47,6 +47,42 @@ std::string format_result(const OperationResult& result) {
   return std::string(get_status_name(result.status));
 }
 
+// The Checker numbers every sale's seats from 1, so these remove the offset of first_seat.
+void remove_offset(ClaimResult& result, SeatCount offset) {
+  result.seat -= result.status != Status::kWaitlisted && result.quantity > 0 ? offset : 0;
+}
+
+void remove_offset(OperationResult& result, SeatCount offset, bool is_waitlist) {
+  if (auto* claim = std::get_if<ClaimResult>(&result.value)) {
+    remove_offset(*claim, offset);
+  } else if (auto* state = std::get_if<ClaimState>(&result.value)) {
+    for (SeatNumber& seat : state->seats) {
+      seat = seat - offset;
+    }
+  } else if (auto* page = std::get_if<SeatPage>(&result.value)) {
+    for (SeatRow& row : page->rows) {
+      row.seat = row.seat - (is_waitlist ? 0 : offset);
+      if (row.hold && row.hold->offered_seat != 0) {
+        row.hold->offered_seat = row.hold->offered_seat - offset;
+      }
+    }
+    if (page->next_after && !is_waitlist) {
+      *page->next_after -= offset;
+    }
+  }
+}
+
+SeatCount get_seat_offset(const Checker& checker, const Operation& operation) {
+  return std::visit(
+      [&checker](const auto& request) -> SeatCount {
+        if constexpr (requires { request.sale; }) {
+          return checker.get_sales().at(request.sale).settings.first_seat - 1;
+        }
+        return 0;
+      },
+      operation);
+}
+
 }  // namespace
 
 GatewayHost::GatewayHost(Context& context, const TreeConfig& config, Checker& checker)
@@ -161,6 +197,11 @@ void GatewayHost::submit_operation(const Operation& operation, OperationCallback
   } else if (const auto* change = std::get_if<ChangeHold>(&operation)) {
     submit_element(get_key_action(*change), change->sale,
                    {.key = change->key, .expires_at = change->expires_at});
+  } else if (const auto* page = std::get_if<ListSeats>(&operation);
+             page != nullptr && page->after > 0 && !page->is_waitlist) {
+    ListSeats request = *page;
+    request.after += get_seat_offset(checker_, operation);
+    port_->submit_operation(token, request, get_local_time());
   } else {
     port_->submit_operation(token, operation, get_local_time());
   }
@@ -241,7 +282,9 @@ void GatewayHost::complete_claim(RequestToken token, const ClaimResult& result) 
     context.statistics.record_event(result.status == Status::kSoldOut ? "filter.sold_out"
                                                                       : "filter.closed");
   }
-  checker_.check_claim(request.claim, result, is_filtered);
+  ClaimResult renumbered = result;
+  remove_offset(renumbered, request.claim.sale->settings.first_seat - 1);
+  checker_.check_claim(request.claim, renumbered, is_filtered);
   if (ClientConnection* connection = request.connection.get()) {
     if (connection->has_grant && result.status == Status::kSoldOut) {
       context.statistics.record_event("batch.sold_out_in_part");
@@ -309,8 +352,12 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
   const auto request = take_request(token, result.status).operation;
   get_context().statistics.record_event(
       fmt::format("{}.{}", get_operation_name(request->operation), result.status));
-  checker_.check_operation(request->operation, request->start, result);
-  request->callback(result);
+  OperationResult renumbered = result;
+  const auto* page = std::get_if<ListSeats>(&request->operation);
+  remove_offset(renumbered, get_seat_offset(checker_, request->operation),
+                page != nullptr && page->is_waitlist);
+  checker_.check_operation(request->operation, request->start, renumbered);
+  request->callback(renumbered);
 }
 
 void GatewayHost::handle_sale_change(const SaleRecord& record) {

@@ -118,11 +118,18 @@ struct SaleHistory {
   }
 
   std::string name;
-  // The highest capacity that the sale can have by now, and the earliest times that any request
-  // can have set.
+  // The highest capacities and hold_seconds that the sale can have by now, and the earliest times
+  // that any request can have set.
   SaleSettings settings;
   bool has_edit = false;
+  // Without the seats that are added after the last one.
   std::set<SeatCount> requested_capacities;
+  // With them.
+  SeatCount max_capacity = 0;
+  std::set<std::uint32_t> requested_hold_seconds;
+  // The value of the only edit of hold_seconds, once that has succeeded in the opened sale.
+  std::uint32_t edited_hold_seconds = 0;
+  Fact hold_edit;
   // The sale's first capacity, and then those that were seen after its opening.
   Watermark min_capacity;
   SaleId id = 0;

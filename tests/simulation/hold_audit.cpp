@@ -11,9 +11,15 @@ using enum HoldStatus;
 
 // Exceeds a seat's way from one shard through the root to another, and the delay of an expiry.
 constexpr Duration kTransferDuration = 400ms;
+// The service time that a leader has not logged when it hands over; see docs/holds.md.
+constexpr Duration kLeaderChangeDeferral = 250ms;
 constexpr int kMaxConfirmationPassCount = 100;
 constexpr HoldStatusMask kExpirableStatuses =
     (1U << static_cast<unsigned>(kHeld)) | (1U << static_cast<unsigned>(kOffered));
+
+SeatCount count_returned_seats(const SaleReading& reading) {
+  return reading.granted + reading.added_count - reading.holds.get_live_count();
+}
 
 }  // namespace
 
@@ -48,15 +54,21 @@ void FinalAudit::confirm_live_seats(const SaleHistory& sale) {
   for (int pass = 0; pass < kMaxConfirmationPassCount; ++pass) {
     const SaleReading previous = read_sale(sale);
     context_.scheduler.run_for(kTransferDuration);
-    const WallTime overdue_time = get_true_wall_time(context_.get_time() - kTransferDuration);
+    const Duration deferral =
+        kLeaderChangeDeferral * static_cast<int>(cluster_.sum_terms() - start_term_sum_);
+    const WallTime overdue_time =
+        get_true_wall_time(context_.get_time() - kTransferDuration - deferral);
     const std::vector<Row> rows =
         list_rows({.sale = sale.name, .limit = kMaxCapacity, .statuses = kExpirableStatuses});
-    if (rows.empty() && read_sale(sale).holds == previous.holds) {
+    const bool awaits_partial_offer =
+        previous.holds[kWaiting] > 0 && count_returned_seats(previous) > 0 &&
+        previous.state != SaleState::kClosed && sale.settings.hold_seconds != 0 &&
+        sale.settings.hold_seconds <= 2;
+    if (rows.empty() && read_sale(sale).holds == previous.holds && !awaits_partial_offer) {
       return;
     }
     for (std::size_t index = 0; index < rows.size(); ++index) {
-      const WallTime expires_at =
-          compute_expiry_time(rows[index].granted_at, sale.settings.hold_seconds).value();
+      const WallTime expires_at = rows[index].hold.value().expires_at.value();
       require(std::max(expires_at, deferred_expiry_time) > overdue_time, "{}/{} has not expired",
               sale.name, rows[index].key);
       context_.random.draw_element(cluster_.get_gateways())
@@ -70,6 +82,20 @@ void FinalAudit::confirm_live_seats(const SaleHistory& sale) {
     wait_until_idle();
   }
   require(false, "no progress: the seats of {} keep moving", sale.name);
+}
+
+void FinalAudit::check_unsold_seats(const SaleHistory& sale) {
+  const SeatCount capacity = read_sale(sale).settings.capacity;
+  const SeatCount limit = 1 + capacity / context_.random.draw_integer(1, 3);
+  std::vector<int> counts(capacity + 1);
+  for (const Row& row : list_rows({.sale = sale.name, .limit = limit})) {
+    counts.at(row.seat) += (row.hold ? is_returned(row.hold->status) : row.is_voided) ? 0 : 1;
+  }
+  for (const Row& row : list_rows({.sale = sale.name, .limit = limit, .is_unsold_only = true})) {
+    ++counts.at(row.seat);
+  }
+  require(std::all_of(counts.begin() + 1, counts.end(), [](int count) { return count == 1; }),
+          "the unsold seats of {} are not those without a holder", sale.name);
 }
 
 void FinalAudit::check_holds(const SaleHistory& sale) {
@@ -92,7 +118,7 @@ void FinalAudit::check_holds(const SaleHistory& sale) {
           fmt::to_string(fmt::join(counts.counts, " ")),
           fmt::to_string(fmt::join(reading.holds.counts, " ")));
   require(!cluster_.get_checker().get_holds().get_history(sale.name).waitlist_full.is_known() ||
-              positions.size() == sale.settings.waitlist_capacity,
+              positions.size() == reading.settings.waitlist_capacity,
           "{} answered sold_out with free positions", sale.name);
 
   const auto first = std::find_if(positions.begin(), positions.end(), is_waiting);
@@ -102,7 +128,7 @@ void FinalAudit::check_holds(const SaleHistory& sale) {
             "passed over: {}/{} waits, and a later entry was offered", sale.name, first->key);
     const auto quantity = static_cast<SeatCount>(std::count_if(
         first, positions.end(), [first](const Row& row) { return row.key == first->key; }));
-    const SeatCount returned_count = reading.granted - counts.get_live_count();
+    const SeatCount returned_count = count_returned_seats(reading);
     require(returned_count < quantity || reading.state == SaleState::kClosed,
             "lost seat: {} has {} returned seats, and {} waits for {}", sale.name, returned_count,
             first->key, quantity);

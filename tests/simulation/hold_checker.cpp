@@ -52,9 +52,15 @@ void HoldChecker::check_claim(const SaleHistory& sale, const std::string& key, S
   Holder& holder = get_holder(sale, key);
   const Status status = result.status;
   if (status == Status::kGranted) {
-    require(result.hold_seconds == sale.settings.hold_seconds, "{}/{} is held for {} s", sale.name,
-            key, result.hold_seconds);
-    holder.expires_at = compute_expiry_time(result.granted_at, result.hold_seconds);
+    const auto expires_at = compute_expiry_time(result.granted_at, result.hold_seconds);
+    const bool follows_edit =
+        sale.hold_edit.is_known_before(sale.keys.get_value(key).claimed.get_step());
+    require(follows_edit ? result.hold_seconds == sale.edited_hold_seconds
+                         : sale.requested_hold_seconds.contains(result.hold_seconds),
+            "{}/{} is held for {} s", sale.name, key, result.hold_seconds);
+    require(context_.has_lost_data || !holder.expires_at || holder.expires_at == expires_at,
+            "expires_at of {}/{} changed", sale.name, key);
+    holder.expires_at = expires_at;
     holder.last_live_start = std::max(holder.last_live_start, start);
     for (SeatCount offset = 0; offset < result.quantity; ++offset) {
       record_seat(sale, holder, 0, result.seat + offset);
@@ -144,11 +150,11 @@ void HoldChecker::check_page(const SaleHistory& sale, const ListSeats& request, 
 void HoldChecker::check_reading(const SaleHistory& sale, Step start, const SaleReading& reading) {
   HoldHistory& history = sales_[sale.name];
   const HoldCounts& counts = reading.holds;
-  require(counts.get_live_count() <= reading.granted,
+  require(counts.get_live_count() <= reading.granted + reading.added_count,
           "a read of {} has {} live seats of {} granted", sale.name, counts.get_live_count(),
           reading.granted);
   require(counts.position_count >= history.position_count.get_value_before(start) &&
-              counts.position_count <= sale.settings.waitlist_capacity &&
+              counts.position_count <= reading.settings.waitlist_capacity &&
               counts[kWaiting] <= counts.position_count &&
               reading.offered_position <= counts.position_count,
           "a read of {} has {} positions, {} waiting, and offers through {}", sale.name,
@@ -170,7 +176,11 @@ void HoldChecker::record_offered_position(const SaleHistory& sale, SeatCount pos
 
 void HoldChecker::check_state(const SaleHistory& sale, Holder& holder, Step start,
                               const ClaimState& state) {
-  if (state.position != 0) {
+  if (state.position != 0 && !state.seats.empty() && state.quantity < holder.quantity) {
+    require(holder.position == state.position && sale.settings.hold_seconds != 0,
+            "{}/{} has a wrong partial offer", sale.name, holder.key);
+    context_.statistics.record_event("entry.partial");
+  } else if (state.position != 0 && (state.seats.empty() || holder.quantity != 0)) {
     record_entry(sale, holder, state.position, state.quantity);
   }
   require(state.seats.size() == state.quantity || (state.seats.empty() && !is_live(state.status)),
@@ -224,8 +234,8 @@ void HoldChecker::record_position(const SaleHistory& sale, Holder& holder, SeatC
 
 void HoldChecker::record_seat(const SaleHistory& sale, Holder& holder, SeatCount position,
                               SeatCount seat) {
-  require(seat >= 1 && seat <= sale.settings.capacity, "seat {} of {} is outside the capacity",
-          seat, sale.name);
+  require(seat >= 1 && seat <= sale.max_capacity, "seat {} of {} is outside the capacity", seat,
+          sale.name);
   require(position == 0 || holder.offered_seats.emplace(position, seat).first->second == seat,
           "position {} of {} was offered two seats", position, sale.name);
   SeatHolder& entry = sales_[sale.name].seats[seat][position];

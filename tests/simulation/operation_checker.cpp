@@ -19,6 +19,13 @@ void check_granted_count(const SaleHistory& sale, Step start, const SaleReading&
 
 void record_edit(SaleHistory& sale, const SaleEdit& edit) {
   sale.has_edit = true;
+  sale.max_capacity = std::max(sale.max_capacity, edit.capacity.value_or(0));
+  sale.settings.waitlist_capacity =
+      std::max(sale.settings.waitlist_capacity, edit.waitlist_capacity.value_or(0));
+  if (edit.hold_seconds) {
+    sale.requested_hold_seconds.insert(*edit.hold_seconds);
+    sale.settings.hold_seconds = *sale.requested_hold_seconds.rbegin();
+  }
   if (edit.capacity && !sale.sold_out.is_known()) {
     sale.requested_capacities.insert(*edit.capacity);
     sale.settings.capacity = std::max(sale.settings.capacity, *edit.capacity);
@@ -108,7 +115,8 @@ void Checker::check_hold_result(const Operation& operation, Step start,
   } else if (const auto* lookup = std::get_if<LookUpKey>(&operation)) {
     holds_.check_lookup(sales_.at(lookup->sale), lookup->key, start, result);
   } else if (const auto* page = std::get_if<SeatPage>(&result.value);
-             page != nullptr && !context_.has_lost_data) {
+             page != nullptr && !context_.has_lost_data &&
+             !std::get<ListSeats>(operation).is_unsold_only) {
     const auto& request = std::get<ListSeats>(operation);
     holds_.check_page(sales_.at(request.sale), request, start, *page);
   }
@@ -126,7 +134,7 @@ void Checker::check_sale_change(const SaleRecord& record) {
     // The record of a deleted sale may lack its settings.
     record_sell_out(sale, record.state == SaleState::kDeleted
                               ? std::nullopt
-                              : std::optional(record.settings.capacity));
+                              : std::optional(record.settings.capacity - record.added_count));
     if (!sale.alarm.is_known()) {
       check_winners_informed(sale);
     }
@@ -190,13 +198,23 @@ void Checker::check_result(const EditSale& request, Step start, const OperationR
     require(conflict.field != SettingsField::kCapacity || !is_unfinished(*conflict.state) ||
                 request.edit.capacity < conflict.settings.capacity,
             "{} refused an increase of its capacity", sale.name);
+    require(conflict.field != SettingsField::kHoldSeconds || conflict.state == SaleState::kClosed,
+            "{} refused an edit of hold_seconds", sale.name);
     return;
   }
   const auto& record = get_value<SaleRecord>(result, "edit");
   require(!sale.opened.is_known_before(start) || record.settings.capacity >= request.edit.capacity,
           "the capacity of {} is {} after an edit", sale.name, record.settings.capacity);
   check_record(sale, start, record);
-  context_.statistics.record_event(request.edit.capacity ? "edit.capacity" : "edit.closes_at");
+  if (request.edit.hold_seconds && sale.opened.is_known_before(start)) {
+    sale.edited_hold_seconds = *request.edit.hold_seconds;
+    sale.hold_edit.record_step(step_);
+  }
+  context_.statistics.record_event(request.edit.capacity
+                                       ? (record.added_count > 0 ? "edit.added" : "edit.capacity")
+                                   : request.edit.hold_seconds      ? "edit.hold_seconds"
+                                   : request.edit.waitlist_capacity ? "edit.waitlist_capacity"
+                                                                    : "edit.closes_at");
 }
 
 void Checker::check_result(const ControlSale& request, Step start, const OperationResult& result) {
@@ -341,7 +359,7 @@ void Checker::check_result(const ListSeats& request, Step start, const Operation
   }
   SeatPage page = get_value<SeatPage>(result, "seat page");
   // The HoldChecker has the other rows.
-  if (request.is_waitlist || request.statuses != kEveryHoldStatus) {
+  if (request.is_waitlist || request.is_unsold_only || request.statuses != kEveryHoldStatus) {
     return;
   }
   std::erase_if(page.rows, [](const SeatRow& row) { return row.hold && row.hold->position != 0; });
@@ -357,10 +375,12 @@ void Checker::check_result(const ListSeats& request, Step start, const Operation
     check_row(sale, start, row);
   }
   if (page.next_after) {
-    require(
-        *page.next_after > request.after &&
-            (request.is_gaps_only ? *page.next_after >= last_seat : *page.next_after == last_seat),
-        "a page of {} ends at seat {} with next_after {}", sale.name, last_seat, *page.next_after);
+    require(*page.next_after > request.after &&
+                (request.is_gaps_only || last_seat >= sale.min_capacity.get_value()
+                     ? *page.next_after >= last_seat
+                     : *page.next_after == last_seat),
+            "a page of {} ends at seat {} with next_after {}", sale.name, last_seat,
+            *page.next_after);
   } else {
     const SeatCount granted = sale.granted_count.get_value_before(start);
     require(request.is_gaps_only || last_seat >= granted,
@@ -384,8 +404,9 @@ void Checker::check_row(SaleHistory& sale, Step start, const SeatRow& row) {
 
 void Checker::check_reading(SaleHistory& sale, Step start, const SaleReading& reading) {
   record_sale_id(sale, reading.sale_id);
-  check_capacity(sale, start, reading.state, reading.settings.capacity);
-  require(reading.granted <= reading.settings.capacity &&
+  const SeatCount capacity = reading.settings.capacity - reading.added_count;
+  check_capacity(sale, start, reading.state, capacity);
+  require((reading.added_count == 0 ? reading.granted <= capacity : reading.granted == capacity) &&
               reading.gaps + reading.unconfirmed <= reading.granted,
           "a read of {} has capacity {}, granted {}, gaps {} and unconfirmed {}", sale.name,
           reading.settings.capacity, reading.granted, reading.gaps, reading.unconfirmed);
@@ -399,7 +420,7 @@ void Checker::check_reading(SaleHistory& sale, Step start, const SaleReading& re
   require(count >= sale.read_count.get_value_before(start), "count of {} fell from {} to {}",
           sale.name, sale.read_count.get_value_before(start), count);
   check_granted_count(sale, start, reading);
-  require(reading.state != SaleState::kSoldOut || reading.granted == reading.settings.capacity,
+  require(reading.state != SaleState::kSoldOut || reading.granted == capacity,
           "{} is sold out with {} of {} granted", sale.name, reading.granted,
           reading.settings.capacity);
 
@@ -426,7 +447,8 @@ void Checker::check_reading(SaleHistory& sale, Step start, const SaleReading& re
 void Checker::check_record(SaleHistory& sale, Step start, const SaleRecord& record) {
   record_sale_id(sale, record.id);
   if (record.state != SaleState::kDeleted) {
-    check_capacity(sale, start, get_seat_state(record), record.settings.capacity);
+    check_capacity(sale, start, get_seat_state(record),
+                   record.settings.capacity - record.added_count);
   }
   check_state(sale, start, get_seat_state(record));
 }

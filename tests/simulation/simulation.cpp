@@ -32,7 +32,7 @@ class Simulation {
 
   void run_phases() {
     cluster_.initialize_groups();
-    const std::uint64_t first_term_sum = sum_terms();
+    const std::uint64_t first_term_sum = cluster_.sum_terms();
     run_monitor();
     if (context_.scenario.is_open_loop()) {
       return run_open_loop_test(context_, cluster_);
@@ -52,7 +52,7 @@ class Simulation {
     audit_.check_sales();
     require(context_.scheduler.run_until([this] { return !find_missing_alarm(); }, kAlarmTimeout),
             "a gateway has no alarm at the end");
-    require(context_.scenario.mode != Mode::kNoFaults || sum_terms() == first_term_sum,
+    require(context_.scenario.mode != Mode::kNoFaults || cluster_.sum_terms() == first_term_sum,
             "a leader changed without a fault");
     record_maxima();
     if (context_.scenario.mode == Mode::kMixedFaults && context_.scenario.has_holds &&
@@ -148,14 +148,6 @@ class Simulation {
       }
     }
     return missing;
-  }
-
-  [[nodiscard]] std::uint64_t sum_terms() const {
-    std::uint64_t sum = 0;
-    for (const Cluster::Group& group : cluster_.get_groups()) {
-      sum += get_highest_term(group).get_value();
-    }
-    return sum;
   }
 
   void record_maxima() {

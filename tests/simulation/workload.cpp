@@ -51,6 +51,7 @@ void Workload::add_sale(const std::string& sale) {
   }
   settings.capacity = random_.draw_element<SeatCount>(
       {1, 2, demand / 2, 3 * demand / 4, demand - 1, demand, demand + 1, 10 * demand});
+  settings.first_seat = random_.draw_element<SeatCount>({1, 1, 2, 1'000'000'000});
   if (scenario.has_holds) {
     draw_hold_settings(settings, demand);
   }
@@ -84,6 +85,15 @@ void Workload::add_edits(const std::string& sale, SaleSettings settings) {
   for (int count = edits_capacity ? random_.draw_element({0, 1, 3}) : 0; count > 0; --count) {
     const SeatCount capacity = settings.capacity + random_.draw_element<SeatCount>({0, 1, 2, 10});
     schedule_operation(draw_time(), EditSale{sale, {.capacity = capacity}, kActor});
+  }
+  if (edits_capacity && settings.waitlist_capacity != 0 && random_.draw_chance(50)) {
+    const SeatCount capacity =
+        settings.waitlist_capacity + random_.draw_element<SeatCount>({1, 50});
+    schedule_operation(draw_time(), EditSale{sale, {.waitlist_capacity = capacity}, kActor});
+  }
+  if (edits_capacity && settings.hold_seconds != 0 && random_.draw_chance(50)) {
+    const std::uint32_t seconds = settings.hold_seconds == 2 ? 1 : 2 * settings.hold_seconds;
+    schedule_operation(draw_time(), EditSale{sale, {.hold_seconds = seconds}, kActor});
   }
   if (random_.draw_chance(30)) {
     const Duration time = draw_time();

@@ -18,6 +18,7 @@ namespace {
 constexpr std::uint64_t kRangeSize = 25'000;
 constexpr unsigned kMaxConcurrentRangeCount = 8;
 constexpr Duration kPageTimeout = 30s;
+constexpr std::string_view kUnsoldFilter = "unsold";
 
 // The seats from after + 1 to last_seat.
 struct SeatRange {
@@ -73,6 +74,15 @@ std::optional<std::string_view> select_void_time(const boost::json::object& fiel
   return time == nullptr ? "" : get_optional_text(*time);
 }
 
+void append_row(std::string& output, ExportRow row, const boost::json::object& fields,
+                const ExportOptions& options) {
+  row.voided_at = select_void_time(fields, options);
+  if (row.hold && (options.has_expiry_column || options.format != SeatFormat::kCsv)) {
+    row.expires_at = get_optional_text(fields.at("expires_at"));
+  }
+  append_seat_row(output, row, options.format);
+}
+
 // Fetches one page from range.after. The result covers a non-empty prefix of `range`.
 RangeOutput fetch_page(const ClusterClient& client, const ExportOptions& options, SeatRange range) {
   const HttpRequest request{
@@ -90,9 +100,11 @@ RangeOutput fetch_page(const ClusterClient& client, const ExportOptions& options
   bool is_contiguous = true;
   std::uint64_t first_grant_count = 0;
   for (const boost::json::value& element : page.at("seats").as_array()) {
-    if (ExportRow row = parse_row(element); row.seat <= range.last_seat) {
-      row.voided_at = select_void_time(element.as_object(), options);
-      append_seat_row(output.text, row, options.format);
+    if (options.statuses == kUnsoldFilter) {
+      append_unsold_row(output.text, element.at("seat").to_number<std::uint64_t>(), options.format);
+      ++output.row_count;
+    } else if (const ExportRow row = parse_row(element); row.seat <= range.last_seat) {
+      append_row(output.text, row, element.as_object(), options);
       ++output.row_count;
       first_grant_count += row.hold && row.hold->number != 0 ? 0 : 1;
       is_contiguous = is_contiguous && row.seat == range.after + first_grant_count;
@@ -127,6 +139,10 @@ struct SaleSummary {
   // Nullopt if the sale stopped with data_loss.
   std::optional<std::uint64_t> granted;
   bool has_holds = false;
+  // first_seat - 1.
+  std::uint64_t offset = 0;
+  // The seats that can have a row, including added ones.
+  std::uint64_t seat_count = kMaxCapacity;
 };
 
 SaleSummary read_summary(const ClusterClient& client, const ExportOptions& options) {
@@ -139,7 +155,13 @@ SaleSummary read_summary(const ClusterClient& client, const ExportOptions& optio
   }
   check_success(request, response);
   const boost::json::object reading = boost::json::parse(response.body).as_object();
-  return {reading.at("granted").to_number<std::uint64_t>(), reading.contains("hold_seconds")};
+  const auto get_count = [&reading](std::string_view name, std::uint64_t default_count) {
+    return reading.contains(name) ? reading.at(name).to_number<std::uint64_t>() : default_count;
+  };
+  const auto granted = reading.at("granted").to_number<std::uint64_t>();
+  return {granted, reading.contains("hold_seconds"), get_count("first_seat", 1) - 1,
+          options.statuses == kUnsoldFilter ? get_count("capacity", 0)
+                                            : granted + get_count("added", 0)};
 }
 
 }  // namespace
@@ -147,27 +169,25 @@ SaleSummary read_summary(const ClusterClient& client, const ExportOptions& optio
 ExportResult export_ledger(const ClusterClient& client, const ExportOptions& options,
                            const ExportSink& write_output) {
   const SaleSummary summary = read_summary(client, options);
-  const std::optional<std::uint64_t> granted = summary.granted;
-  const std::uint64_t last_seat = granted.value_or(kMaxCapacity);
-  write_output(get_seat_header(options.format, summary.has_holds, has_void_time_column(options)), 0,
-               granted.value_or(0));
-  ExportResult result{.has_data_loss = !granted};
+  const std::uint64_t total_count = summary.granted ? summary.seat_count : 0;
+  const bool is_csv_list = options.statuses == kUnsoldFilter && options.format == SeatFormat::kCsv;
+  write_output(is_csv_list ? "seat\n"
+                           : get_seat_header(options.format, summary.has_holds,
+                                             has_void_time_column(options)),
+               0, total_count);
+  ExportResult result{.has_data_loss = !summary.granted};
   const auto write_range = [&](const RangeOutput& output) {
-    write_output(output.text, output.last_seat, granted.value_or(0));
+    write_output(output.text, output.last_seat - summary.offset, total_count);
     result.row_count += output.row_count;
     return output.last_seat;
   };
-  if (options.is_gap_report || !options.statuses.empty() || result.has_data_loss) {
-    // A sparse page can span any number of seats, so concurrent ranges would scan them repeatedly.
-    for (std::uint64_t after = 0; after < last_seat;) {
-      after = write_range(fetch_page(client, options, {after, last_seat, true}));
-    }
-    return result;
-  }
+  // Every seat up to this one has a row. Added seats, which may have none, follow it.
+  const bool is_sparse = options.is_gap_report || !options.statuses.empty();
+  const std::uint64_t last_seat = summary.offset + (is_sparse ? 0 : summary.granted.value_or(0));
   const std::size_t concurrency =
       std::clamp(std::thread::hardware_concurrency(), 2U, kMaxConcurrentRangeCount);
   std::deque<std::future<RangeOutput>> pending_ranges;
-  for (std::uint64_t after = 0; after < last_seat || !pending_ranges.empty();) {
+  for (std::uint64_t after = summary.offset; after < last_seat || !pending_ranges.empty();) {
     if (after < last_seat && pending_ranges.size() < concurrency) {
       const SeatRange range{after, std::min(after + kRangeSize, last_seat)};
       pending_ranges.push_back(std::async(std::launch::async, fetch_range, std::cref(client),
@@ -177,6 +197,11 @@ ExportResult export_ledger(const ClusterClient& client, const ExportOptions& opt
       write_range(pending_ranges.front().get());
       pending_ranges.pop_front();
     }
+  }
+  // A sparse page can span any number of seats, so concurrent ranges would scan them repeatedly.
+  const std::uint64_t end_seat = summary.offset + summary.seat_count;
+  for (std::uint64_t after = last_seat; after < end_seat;) {
+    after = write_range(fetch_page(client, options, {after, end_seat, true}));
   }
   return result;
 }

@@ -16,9 +16,12 @@ struct ExportOptions {
   // Selects only the seats whose delivery is a gap or unconfirmed.
   bool is_gap_report = false;
   // Selects only the rows with one of these comma-separated statuses. All but "voided" need holds.
+  // "unsold" alone selects the seats without a holder, which have only their number.
   std::string statuses;
   // Exports the surviving seats of a sale that stopped with data_loss, instead of throwing.
   bool accepts_data_loss = false;
+  // Appends expires_at, without a header, to the CSV rows of a sale with holds.
+  bool has_expiry_column = false;
 };
 
 struct ExportResult {
@@ -27,8 +30,8 @@ struct ExportResult {
   bool has_data_loss = false;
 };
 
-// Receives consecutive parts of the output on the calling thread, with the last seat that the
-// output covers so far and the number of granted seats, which is 0 after data loss.
+// Receives consecutive parts of the output on the calling thread, with the number of seats that the
+// output covers so far and the number that it will cover, which is 0 after data loss.
 using ExportSink =
     std::function<void(std::string_view text, std::uint64_t last_seat, std::uint64_t granted)>;
 

@@ -141,7 +141,14 @@ void append_seat_row(std::string& output, const ExportRow& row, SeatFormat forma
   if (row.voided_at) {
     line.add_text("voided_at", *row.voided_at);
   }
+  if (row.expires_at) {
+    line.add_text("expires_at", *row.expires_at);
+  }
   line.end_line();
+}
+
+void append_unsold_row(std::string& output, std::uint64_t seat, SeatFormat format) {
+  LineWriter(output, format).add_number("seat", seat).end_line();
 }
 
 void append_waitlist_row(std::string& output, const WaitlistRow& row, SeatFormat format) {

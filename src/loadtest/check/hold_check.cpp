@@ -166,7 +166,7 @@ class HoldChecker {
                                row.position));
       }
       if (!row.is_foreign) {
-        check_status(holds, row);
+        check_status(row);
       }
     }
     context_.result.returned_count += holds.holders.size() - live_count;
@@ -177,11 +177,11 @@ class HoldChecker {
     }
   }
 
-  void check_status(const ExportedHolds& holds, const HolderRow& row) {
+  void check_status(const HolderRow& row) {
     KeyEvidence& key = keys_[pack_key(row.key)];
     key.has_holder_row = true;
     const bool is_complete = context_.result.is_history_complete;
-    const auto expires_at = compute_expiry_time(row.granted_at, holds.hold_seconds);
+    const std::optional<WallTime> expires_at = row.expires_at;
     if (key.final_status && key.final_status != row.status && row.status != kVoided) {
       report_key(
           key.final_status == kConfirmed ? Violation::kConfirmationLost : Violation::kWrongStatus,
@@ -202,7 +202,8 @@ class HoldChecker {
     std::vector<WallTime> due_times(holds.waitlist.size() + 1);
     for (std::size_t index = 1; index < holds.holders.size(); ++index) {
       if (const SeatCount position = holds.holders[index].position;
-          position != 0 && position < due_times.size()) {
+          position != 0 && position < due_times.size() &&
+          holds.holders[index - 1].seat == holds.holders[index].seat) {
         due_times[position] =
             std::max(holds.holders[index - 1].returned_at, holds.waitlist[position - 1].granted_at);
       }

@@ -25,10 +25,11 @@ struct HolderRow {
   HoldStatus status = HoldStatus::kHeld;
   WallTime granted_at = 0;
   WallTime returned_at = 0;
+  // Not set for a waitlist position.
+  std::optional<WallTime> expires_at;
 };
 
 struct ExportedHolds {
-  std::uint32_t hold_seconds = 0;
   SeatCount waitlist_capacity = 0;
   // The through_position before the export.
   SeatCount offered_position = 0;

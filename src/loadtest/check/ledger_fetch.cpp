@@ -56,12 +56,15 @@ HolderRow take_hold_fields(std::string_view& line) {
 }
 
 // `line` is seat,key,granted_at,delivery,voided, and then the fields of a sale with holds.
-void add_seat_row(std::string_view line, const KeyParser& key_parser, ExportedLedger& ledger) {
+void add_seat_row(std::string_view line, const KeyParser& key_parser, SeatCount offset,
+                  ExportedLedger& ledger) {
+  const auto expires_at = ledger.holds ? parse_timestamp(take_last_field(line)) : std::nullopt;
   HolderRow holder = ledger.holds ? take_hold_fields(line) : HolderRow();
   take_last_field(line);
   const std::string_view delivery = take_last_field(line);
   const std::string_view granted_at = take_last_field(line);
   LedgerRow row = parse_number_and_key(line, key_parser);
+  row.seat -= offset;
   if (delivery != "acknowledged") {
     row.delivery = delivery == "gap" ? DeliveryState::kGap : DeliveryState::kUnconfirmed;
   }
@@ -71,17 +74,22 @@ void add_seat_row(std::string_view line, const KeyParser& key_parser, ExportedLe
   if (ledger.holds) {
     ledger.holds->holders.push_back({row.seat, holder.position, row.key, row.is_foreign,
                                      holder.status, parse_timestamp(granted_at).value_or(0),
-                                     holder.returned_at});
+                                     holder.returned_at, expires_at});
   }
 }
 
 // `line` is position,key,granted_at,status,seat,returned_at.
-HolderRow parse_waitlist_row(std::string_view line, const KeyParser& key_parser) {
+HolderRow parse_waitlist_row(std::string_view line, const KeyParser& key_parser, SeatCount offset) {
   const HolderRow fields = take_hold_fields(line);
   const WallTime granted_at = parse_timestamp(take_last_field(line)).value_or(0);
   const LedgerRow row = parse_number_and_key(line, key_parser);
-  return {fields.position, row.seat,   row.key,           row.is_foreign,
-          fields.status,   granted_at, fields.returned_at};
+  return {fields.position - (fields.position == 0 ? 0 : offset),
+          row.seat,
+          row.key,
+          row.is_foreign,
+          fields.status,
+          granted_at,
+          fields.returned_at};
 }
 
 // Returns a sink that calls `handle_line` with each line of an export but its header.
@@ -108,6 +116,10 @@ class Reading {
 
   [[nodiscard]] SeatCount get_count(std::string_view name) const {
     return fields_.at(name).to_number<SeatCount>();
+  }
+  // For a field that earlier releases, which benchmarks compare with, lack.
+  [[nodiscard]] SeatCount get_count(std::string_view name, SeatCount default_count) const {
+    return fields_.contains(name) ? get_count(name) : default_count;
   }
   [[nodiscard]] bool has_holds() const { return fields_.contains("hold_seconds"); }
   // Returns whether the first waiting entry, whatever its quantity, can be offered.
@@ -153,22 +165,25 @@ ExportedLedger fetch_ledger(const ClusterClient& client, const std::string& sale
     ExportedLedger ledger{.granted = first.get_count("granted"), .gaps = first.get_count("gaps")};
     ledger.rows.reserve(ledger.granted);
     if (first.has_holds()) {
-      ledger.holds = {.hold_seconds = first.get_count("hold_seconds"),
-                      .waitlist_capacity = first.get_count("waitlist_capacity"),
+      ledger.holds = {.waitlist_capacity = first.get_count("waitlist_capacity"),
                       .offered_position = first.get_count("through_position"),
                       .is_stalled = are_offers_stalled(client, sale, first)};
     }
-    export_ledger(client, {.sale = sale}, create_line_sink([&](std::string_view line) {
-                    add_seat_row(line, key_parser, ledger);
+    const SeatCount offset = first.get_count("first_seat", 1) - 1;
+    export_ledger(client, {.sale = sale, .has_expiry_column = true},
+                  create_line_sink([&](std::string_view line) {
+                    add_seat_row(line, key_parser, offset, ledger);
                   }));
     if (ledger.holds) {
-      export_waitlist(client, {.sale = sale}, create_line_sink([&](std::string_view line) {
-                        ledger.holds->waitlist.push_back(parse_waitlist_row(line, key_parser));
-                      }));
+      export_waitlist(
+          client, {.sale = sale}, create_line_sink([&](std::string_view line) {
+            ledger.holds->waitlist.push_back(parse_waitlist_row(line, key_parser, offset));
+          }));
     }
     const Reading last(client, sale);
     if (ledger.holds && first == last) {
-      ledger.holds->live_count = ledger.granted - last.get_count("returned");
+      ledger.holds->live_count =
+          ledger.granted + last.get_count("added", 0) - last.get_count("returned");
     }
     // A difference that remains in the last export is returned, and reported as a violation.
     if (last.get_count("granted") == ledger.granted && last.get_count("gaps") == ledger.gaps &&

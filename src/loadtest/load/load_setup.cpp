@@ -65,18 +65,20 @@ std::vector<GatewayTarget> select_gateways(const ClusterConfig& cluster, double 
 std::vector<HistorySale> create_sales(const ClusterClient& client, const SaleOptions& options,
                                       std::uint64_t run_id) {
   // Without them the request is also valid for release 0.1.0, which benchmarks compare with.
-  const std::string hold_settings =
-      options.hold_seconds == 0 && options.waitlist_capacity == 0
-          ? ""
-          : fmt::format(R"(,"hold_seconds":{},"waitlist_capacity":{})", options.hold_seconds,
-                        options.waitlist_capacity);
+  std::string later_settings = options.hold_seconds == 0 && options.waitlist_capacity == 0
+                                   ? ""
+                                   : fmt::format(R"(,"hold_seconds":{},"waitlist_capacity":{})",
+                                                 options.hold_seconds, options.waitlist_capacity);
+  if (options.first_seat != 1) {
+    later_settings += fmt::format(R"(,"first_seat":{})", options.first_seat);
+  }
   std::vector<HistorySale> sales(options.count);
   run_concurrently(sales.size(), kMaxConcurrentCreationCount, [&](std::size_t index) {
     sales[index] = {fmt::format("load-{:08x}-{}", run_id >> 32U, index), options.capacity};
     client.call_api({.method = "PUT",
                      .target = format_sale_path(sales[index].name),
                      .body = fmt::format(R"({{"capacity":{},"max_quantity":{}{}}})",
-                                         options.capacity, options.max_quantity, hold_settings)});
+                                         options.capacity, options.max_quantity, later_settings)});
   });
   return sales;
 }

@@ -322,6 +322,7 @@ void LoadWorker::retry_claim(ClaimRecord& claim, GatewayIndex previous_gateway) 
 
 void LoadWorker::handle_completion(ClaimRecord& claim, GatewayIndex gateway, ByteView reply) {
   const bool is_granted = claim.outcome == Outcome::kGranted;
+  claim.seat -= is_granted ? scenario_.sales.first_seat - 1 : 0;
   if (is_granted || claim.outcome == Outcome::kSoldOut || claim.outcome == Outcome::kWaitlisted) {
     if (checkout_clients_ && claim.outcome != Outcome::kSoldOut) {
       checkout_clients_->start_checkout(claim, reply);

@@ -75,14 +75,15 @@ void read_cluster(const TomlReader& table, Scenario& scenario) {
 }
 
 void read_sales(const TomlReader& table, SaleOptions& sales) {
-  table.check_keys(
-      {"count", "capacity", "skew", "max_quantity", "hold_seconds", "waitlist_capacity"});
+  table.check_keys({"count", "capacity", "skew", "max_quantity", "hold_seconds",
+                    "waitlist_capacity", "first_seat"});
   read_integer(table, "count", 1, 1000, sales.count);
   sales.capacity = static_cast<SeatCount>(table.get_integer("capacity", 1, kMaxCapacity));
   read_number(table, "skew", 4, sales.skew);
   read_integer(table, "max_quantity", 1, 16, sales.max_quantity);
   read_integer(table, "hold_seconds", 0, kMaxHoldSeconds, sales.hold_seconds);
   read_integer(table, "waitlist_capacity", 0, kMaxWaitlistCapacity, sales.waitlist_capacity);
+  read_integer(table, "first_seat", 1, kMaxCapacity, sales.first_seat);
 }
 
 void read_checkout(const TomlReader& table, CheckoutOptions& checkout) {

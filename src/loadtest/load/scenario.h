@@ -32,6 +32,8 @@ struct SaleOptions {
   Quantity max_quantity = 1;
   std::uint32_t hold_seconds = 0;
   SeatCount waitlist_capacity = 0;
+  // Histories and checks number the seats from 1 all the same.
+  SeatCount first_seat = 1;
 };
 
 // What the holder of a hold or an offer does. The rest confirm.

@@ -136,6 +136,9 @@ struct ListSeats {  // kOk, with a SeatPage.
   HoldStatusMask statuses = kEveryHoldStatus;
   // Lists positions instead of seats. `after` and next_after are then positions.
   bool is_waitlist = false;
+  // Lists the seats without a holder among the next `limit`, as rows that have only a seat.
+  // Excludes the other filters.
+  bool is_unsold_only = false;
 };
 using Operation = std::variant<CreateSale, ControlSale, ResolveSale, ReadSale, ListSales, LookUpKey,
                                VoidKey, ListSeats, EditSale, ChangeHold>;

@@ -19,7 +19,8 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
                 .statuses = operation.statuses},
         number_base_(operation.is_waitlist ? kPositionBase : 0),
         is_sparse_(operation.is_gaps_only || operation.statuses != kEveryHoldStatus),
-        position_(number_base_ + operation.after) {}
+        is_unsold_only_(operation.is_unsold_only),
+        position_(std::max(number_base_ + operation.after, get_last_seat(record.settings, 0))) {}
 
   // The read fixes the last seat, and makes every shard wait for the receipts up to it.
   void start() {
@@ -33,15 +34,16 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
     if (answer.status == Status::kOk) {
       const auto reading = decode<SaleReading>(answer.body);
       record_.settings = reading.settings;
-      last_seat_ =
-          number_base_ + (number_base_ == 0 ? reading.granted : reading.holds.position_count);
+      last_grant_ = number_base_ == 0 ? get_last_seat(reading.settings, reading.granted)
+                                      : number_base_ + reading.holds.position_count;
+      last_seat_ = number_base_ == 0 ? last_grant_ + reading.added_count : last_grant_;
       // Each shard has already logged the return that precedes one of these offers, so the page
       // shows no seat with two live holders.
       filter_.last_offered_position = reading.offered_position;
-    } else if (answer.status == Status::kDataLoss) {
+    } else if (answer.status == Status::kDataLoss && !is_unsold_only_) {
       // The seats that survived are still listed, for reconciliation.
-      last_seat_ = number_base_ + (number_base_ == 0 ? record_.settings.capacity
-                                                     : record_.settings.waitlist_capacity);
+      last_seat_ = number_base_ == 0 ? get_last_seat(record_.settings, record_.settings.capacity)
+                                     : number_base_ + record_.settings.waitlist_capacity;
       filter_.last_offered_position = kMaxWaitlistCapacity;
       is_sparse_ = true;
     } else {
@@ -54,16 +56,45 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
       runner_.finish_task(*task_, {Status::kNoHolds});
       return;
     }
+    if (is_unsold_only_) {
+      filter_.statuses = has_holds(record_.settings) ? kLiveStatuses : kVoidedStatus;
+      first_seat_ = position_ + 1;
+      last_held_seat_ = last_seat_;
+      last_seat_ =
+          std::min(position_ + limit_, get_last_seat(record_.settings, record_.settings.capacity));
+    }
     request_rows();
+  }
+
+  // page_ has the live holders in a sale with holds, and otherwise the voided seats.
+  void finish_unsold_page() {
+    SeatPage unsold;
+    auto row = page_.rows.begin();
+    for (SeatNumber seat = first_seat_; seat <= last_seat_; ++seat) {
+      row = std::find_if(row, page_.rows.end(),
+                         [seat](const SeatRow& other) { return other.seat >= seat; });
+      const bool has_row = row != page_.rows.end() && row->seat == seat;
+      // A seat that was granted after the read has no holder as of the read.
+      if (seat > last_held_seat_ || has_row != has_holds(record_.settings)) {
+        unsold.rows.push_back({.seat = seat});
+      }
+    }
+    if (last_seat_ < get_last_seat(record_.settings, record_.settings.capacity)) {
+      unsold.next_after = last_seat_.get_value();
+    }
+    runner_.finish_task(*task_, {Status::kOk, std::move(unsold)});
   }
 
   void request_rows() {
     if (position_ >= last_seat_ || page_.rows.size() >= limit_) {
-      finish_page();
+      is_unsold_only_ ? finish_unsold_page() : finish_page();
       return;
     }
     const auto missing_count = static_cast<SeatCount>(limit_ - page_.rows.size());
-    step_end_ = is_sparse_ ? last_seat_ : std::min(last_seat_, position_ + missing_count);
+    // An added seat has no row before its first offer.
+    step_end_ = is_sparse_ || position_ >= last_grant_
+                    ? last_seat_
+                    : std::min(last_seat_, position_ + missing_count);
     PageRequest request = filter_;
     request.after = position_;
     request.last = step_end_;
@@ -124,10 +155,16 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
   SeatNumber number_base_;
   // Some seats have no row.
   bool is_sparse_;
+  bool is_unsold_only_;
   // page_ has every row up to position_. The current step extends that to step_end_.
   SeatNumber position_;
   SeatNumber step_end_ = 0;
   SeatNumber last_seat_ = 0;
+  // Of the first grants or positions.
+  SeatNumber last_grant_ = 0;
+  // With is_unsold_only_: the page's first seat, and the last one that can have a holder.
+  SeatNumber first_seat_ = 0;
+  SeatNumber last_held_seat_ = 0;
   std::size_t missing_shard_count_ = 0;
   SeatPage page_;
   // The storage of the rows' keys.

@@ -15,7 +15,8 @@ std::vector<SettingsField> list_differences(const SaleSettings& left, const Sale
   const std::array<bool, kFieldCount> differences = {
       left.capacity != right.capacity,         left.max_quantity != right.max_quantity,
       left.opens_at != right.opens_at,         left.closes_at != right.closes_at,
-      left.hold_seconds != right.hold_seconds, left.waitlist_capacity != right.waitlist_capacity};
+      left.hold_seconds != right.hold_seconds, left.waitlist_capacity != right.waitlist_capacity,
+      left.first_seat != right.first_seat};
   std::vector<SettingsField> fields;
   for (std::size_t index = 0; index < kFieldCount; ++index) {
     if (differences.at(index)) {
@@ -25,20 +26,46 @@ std::vector<SettingsField> list_differences(const SaleSettings& left, const Sale
   return fields;
 }
 
+bool is_editable(const SaleRecord& record, SettingsField field, const SaleSettings& settings) {
+  const bool is_scheduled = record.state == SaleState::kScheduled;
+  const SaleSettings& current = record.settings;
+  switch (field) {
+    case SettingsField::kCapacity:
+      return is_unfinished(record) &&
+             (!record.has_granted_last_seat || current.waitlist_capacity != 0);
+    case SettingsField::kOpensAt:
+      return is_scheduled;
+    case SettingsField::kClosesAt:
+      return is_unfinished(record);
+    case SettingsField::kHoldSeconds:
+      return is_scheduled ||
+             (is_unfinished(record) && current.hold_seconds != 0 && settings.hold_seconds != 0);
+    case SettingsField::kWaitlistCapacity:
+      return is_scheduled || (is_unfinished(record.state) && current.waitlist_capacity != 0 &&
+                              record.can_extend_waitlist);
+    case SettingsField::kQuantityLimit:
+    case SettingsField::kFirstSeat:
+    case SettingsField::kNone:
+      break;
+  }
+  return false;
+}
+
 // Returns the rule that a change of `field` to its value in `settings` breaks.
 std::optional<ConflictRule> find_broken_rule(const SaleRecord& record, SettingsField field,
                                              const SaleSettings& settings, WallTime time) {
-  const bool is_scheduled = record.state == SaleState::kScheduled;
-  const bool is_editable = field == SettingsField::kCapacity ? is_unfinished(get_seat_state(record))
-                           : field == SettingsField::kClosesAt
-                               ? is_unfinished(record)
-                               : is_scheduled && field != SettingsField::kQuantityLimit;
-  if (!is_editable) {
+  if (!is_editable(record, field, settings)) {
     return ConflictRule::kImmutable;
   }
-  if (field == SettingsField::kCapacity && !is_scheduled &&
-      settings.capacity < record.settings.capacity) {
+  const SaleSettings& current = record.settings;
+  if (record.state != SaleState::kScheduled &&
+      ((field == SettingsField::kCapacity && settings.capacity < current.capacity) ||
+       (field == SettingsField::kWaitlistCapacity &&
+        settings.waitlist_capacity < current.waitlist_capacity))) {
     return ConflictRule::kCannotDecrease;
+  }
+  if (field == SettingsField::kCapacity && !has_valid_seat_numbers(settings)) {
+    return ConflictRule::kSeatOutOfRange;
   }
   if ((field == SettingsField::kOpensAt && settings.opens_at <= time) ||
       (field == SettingsField::kClosesAt && has_time_passed(settings.closes_at, time))) {
@@ -79,6 +106,14 @@ std::optional<SaleConflict> find_edit_conflict(const SaleRecord& record,
                         record.state, record.settings};
   }
   return std::nullopt;
+}
+
+bool is_refused_by_format2(const SaleRecord& record, const SaleSettings& settings) {
+  const SaleSettings& current = record.settings;
+  return record.state != SaleState::kScheduled &&
+         (settings.hold_seconds != current.hold_seconds ||
+          settings.waitlist_capacity != current.waitlist_capacity ||
+          (record.has_granted_last_seat && settings.capacity != current.capacity));
 }
 
 std::optional<SaleConflict> find_repetition_conflict(const SaleRecord& record,

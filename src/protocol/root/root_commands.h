@@ -95,6 +95,13 @@ struct TransferCommand {
   std::vector<ShardReturns> reports;
 };
 
+namespace format2 {
+// It passes a vacated position only when it has a seat for a later one.
+struct TransferCommand {
+  tallytree::TransferCommand transfer;
+};
+}  // namespace format2
+
 // Updates the offered_position of the sale's record.
 struct PublishOffersCommand {
   SaleId sale_id = 0;
@@ -103,7 +110,7 @@ struct PublishOffersCommand {
 using RootCommand =
     std::variant<format1::CutCommand, format1::CreateCommand, format2::ControlCommand,
                  ScheduleCommand, AlarmCommand, FailSaleCommand, FailDirectoryCommand, TickCommand,
-                 CutCommand, CreateCommand, EditCommand, TransferCommand, PublishOffersCommand,
-                 ControlCommand>;
+                 CutCommand, format2::CreateCommand, format2::EditCommand, format2::TransferCommand,
+                 PublishOffersCommand, ControlCommand, CreateCommand, EditCommand, TransferCommand>;
 
 }  // namespace tallytree

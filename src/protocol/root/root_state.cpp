@@ -238,7 +238,7 @@ void RootState::apply_command(const format1::CreateCommand& command) {
                                command.id_offset};
   const SaleRecord* existing = data_.directory.find_by_name(command.name);
   if (existing == nullptr) {
-    apply_command(creation);
+    report_result(create_sale(creation, true));
     return;
   }
   SaleRecord edited = *existing;
@@ -247,6 +247,19 @@ void RootState::apply_command(const format1::CreateCommand& command) {
       edited.settings == creation.settings && existing->version == command.expected_version) {
     change_state(std::move(edited), get_initial_state(creation));
   }
+}
+
+void RootState::apply_command(const format2::CreateCommand& command) {
+  report_result(create_sale(
+      {command.time, command.name, format2::migrate_settings(command.settings),
+       command.expected_version, command.hash_key, command.shard_count, command.id_offset},
+      true));
+}
+
+void RootState::apply_command(const format2::EditCommand& command) {
+  const SaleEdit edit{command.capacity,  command.max_quantity, command.opens_at,
+                      command.closes_at, command.hold_seconds, command.waitlist_capacity};
+  report_result(edit_sale({command.time, command.sale_id, edit, command.expected_version}, true));
 }
 
 void RootState::apply_command(const format2::ControlCommand& command) {
@@ -349,7 +362,9 @@ void RootState::serve_report(const ShardReport& shard_report, WallTime time) {
     const SeatCount count = std::min(report.ledger_length - prefix.served_length,
                                      record.settings.capacity - allocation.granted);
     add_block(prefix, shard_report,
-              {{prefix.served_length, count}, SeatNumber(allocation.granted + 1), time});
+              {{prefix.served_length, count},
+               get_last_seat(record.settings, allocation.granted) + 1,
+               time});
     allocation.granted += count;
     if (allocation.granted < record.settings.capacity) {
       return;
@@ -385,7 +400,7 @@ void RootState::finish_seats(SaleRecord record, WallTime time) {
   change_state(std::move(record), state);
 }
 
-CommandResult RootState::create_sale(const CreateCommand& command) {
+CommandResult RootState::create_sale(const CreateCommand& command, bool is_format2) {
   if (const SaleRecord* existing = data_.directory.find_by_name(command.name)) {
     if (const auto conflict = find_repetition_conflict(*existing, command.settings, command.time)) {
       return {Status::kSaleExists, conflict};
@@ -410,19 +425,32 @@ CommandResult RootState::create_sale(const CreateCommand& command) {
                 .name = command.name,
                 .settings = command.settings,
                 .hash_key = command.hash_key,
-                .shard_count = command.shard_count},
+                .shard_count = command.shard_count,
+                .can_extend_waitlist = !is_format2},
                get_initial_state(command));
   return {Status::kCreated};
 }
 
-CommandResult RootState::edit_sale(const EditCommand& command) {
+CommandResult RootState::edit_sale(const EditCommand& command, bool is_format2) {
   const SaleRecord* record = data_.directory.find_by_id(command.sale_id);
   if (record == nullptr || record->state == SaleState::kDeleted) {
     return {Status::kUnknownSale};
   }
   const SaleSettings settings = merge_edit(record->settings, command.edit);
+  if (is_format2 && is_refused_by_format2(*record, settings)) {
+    return {Status::kInvalidState};
+  }
   if (const auto conflict = find_edit_conflict(*record, settings, command.time)) {
     return {Status::kInvalidState, conflict};
+  }
+  if (const auto conflict = find_addition_conflict(*record, settings)) {
+    return {Status::kInvalidState, conflict};
+  }
+  if (!is_format2 && !has_holds(record->settings) && settings.hold_seconds != 0 &&
+      !command.edit.waitlist_capacity) {
+    return {Status::kInvalidState,
+            SaleConflict{ConflictRule::kNeedsWaitlistCapacity, SettingsField::kWaitlistCapacity,
+                         record->state, record->settings}};
   }
   return {change_settings(*record, settings, command.expected_version)};
 }
@@ -480,10 +508,19 @@ Status RootState::change_settings(SaleRecord record, const SaleSettings& setting
   }
   TALLYTREE_ASSERT(is_unfinished(record) &&
                    (record.has_granted_last_seat
-                        ? settings.capacity == record.settings.capacity
+                        ? settings.capacity >= record.settings.capacity
                         : settings.capacity > data_.allocations.at(record.id).granted));
+  if (settings.hold_seconds != record.settings.hold_seconds) {
+    record.former_holds = list_former_holds(record);
+  }
+  const SeatCount added_count =
+      record.has_granted_last_seat ? settings.capacity - record.settings.capacity : 0;
+  record.added_count += added_count;
   record.settings = settings;
-  store_change(std::move(record));
+  store_change(record);
+  if (added_count > 0) {
+    add_seats(record, added_count);
+  }
   return Status::kOk;
 }
 

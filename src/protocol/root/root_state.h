@@ -99,9 +99,11 @@ class RootState final : public raft::StateMachine {
 
   void apply_command(const CutCommand& command);
   void apply_command(const format1::CutCommand& command);
-  void apply_command(const CreateCommand& command) { report_result(create_sale(command)); }
+  void apply_command(const CreateCommand& command) { report_result(create_sale(command, false)); }
+  void apply_command(const format2::CreateCommand& command);
   void apply_command(const format1::CreateCommand& command);
-  void apply_command(const EditCommand& command) { report_result(edit_sale(command)); }
+  void apply_command(const EditCommand& command) { report_result(edit_sale(command, false)); }
+  void apply_command(const format2::EditCommand& command);
   void apply_command(const ControlCommand& command) { report_result(control_sale(command, false)); }
   void apply_command(const format2::ControlCommand& command);
   void apply_command(const ScheduleCommand& command);
@@ -109,7 +111,10 @@ class RootState final : public raft::StateMachine {
   void apply_command(const FailSaleCommand& command);
   void apply_command(const FailDirectoryCommand& command);
   void apply_command(const TickCommand& /*command*/) { ++data_.tick.count; }
-  void apply_command(const TransferCommand& command);
+  void apply_command(const TransferCommand& command) { transfer_seats(command, false); }
+  void apply_command(const format2::TransferCommand& command) {
+    transfer_seats(command.transfer, true);
+  }
   void apply_command(const PublishOffersCommand& command);
 
   void report_result(const CommandResult& result);
@@ -122,9 +127,17 @@ class RootState final : public raft::StateMachine {
   // Precondition: the sale has granted its last seat.
   void serve_positions(const SaleRecord& record, const ShardReport& shard_report, WallTime time);
   SeatTransfers& create_transfers(const SaleRecord& record);
+  void transfer_seats(const TransferCommand& command, bool is_format2);
   void assign_seats(const SaleRecord& record);
-  [[nodiscard]] CommandResult create_sale(const CreateCommand& command);
-  [[nodiscard]] CommandResult edit_sale(const EditCommand& command);
+  // Returns why the waitlist cannot take the seats that `settings` adds after the last one.
+  [[nodiscard]] std::optional<SaleConflict> find_addition_conflict(
+      const SaleRecord& record, const SaleSettings& settings) const;
+  // Queues the last `count` seats of the capacity for the waitlist.
+  void add_seats(const SaleRecord& record, SeatCount count);
+  // Returns the former_holds of `record` for an edit of its hold_seconds.
+  [[nodiscard]] std::vector<FormerHold> list_former_holds(const SaleRecord& record) const;
+  [[nodiscard]] CommandResult create_sale(const CreateCommand& command, bool is_format2);
+  [[nodiscard]] CommandResult edit_sale(const EditCommand& command, bool is_format2);
   [[nodiscard]] CommandResult control_sale(const ControlCommand& command, bool is_format2);
   // Pauses or resumes a sale with holds that has opened.
   [[nodiscard]] Status change_pause(SaleRecord record, const ControlCommand& command);

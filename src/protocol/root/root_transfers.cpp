@@ -16,7 +16,7 @@ SeatTransfers& RootState::create_transfers(const SaleRecord& record) {
   return transfers;
 }
 
-void RootState::apply_command(const TransferCommand& command) {
+void RootState::transfer_seats(const TransferCommand& command, bool is_format2) {
   std::vector<const SaleRecord*> records;
   for (const auto& [shard, report] : command.reports) {
     const SaleRecord* record = data_.directory.find_by_id(report.sale_id);
@@ -28,6 +28,9 @@ void RootState::apply_command(const TransferCommand& command) {
   // After all reports, so that no seat goes to a position that one of them vacates.
   for (const SaleRecord* record : records) {
     assign_seats(*record);
+    if (!is_format2) {
+      data_.transfers.at(record->id).pass_vacated_positions();
+    }
   }
 }
 
@@ -45,11 +48,58 @@ void RootState::apply_command(const PublishOffersCommand& command) {
 }
 
 void RootState::assign_seats(const SaleRecord& record) {
-  data_.transfers.at(record.id).assign_seats(
-      is_unfinished(record) ? record.settings.waitlist_capacity : 0);
+  SeatCount max_position = is_unfinished(record) ? record.settings.waitlist_capacity : 0;
+  if (max_position != 0 && record.can_extend_waitlist && is_unfinished(record.state)) {
+    max_position = kMaxWaitlistCapacity;
+  }
+  data_.transfers.at(record.id).assign_seats(max_position);
   if (entry_observer_ != nullptr) {
     entry_observer_->handle_transfer_change(record.id);
   }
+}
+
+std::optional<SaleConflict> RootState::find_addition_conflict(const SaleRecord& record,
+                                                              const SaleSettings& settings) const {
+  if (!record.has_granted_last_seat) {
+    return std::nullopt;
+  }
+  const SeatTransfers* transfers = find_transfers(record.id);
+  const SeatCount unused_count =
+      transfers == nullptr ? settings.waitlist_capacity
+                           : transfers->count_unused_positions(settings.waitlist_capacity);
+  if (settings.capacity - record.settings.capacity <= unused_count) {
+    return std::nullopt;
+  }
+  return SaleConflict{ConflictRule::kTooFewPositions, SettingsField::kCapacity,
+                      get_seat_state(record), record.settings, unused_count};
+}
+
+void RootState::add_seats(const SaleRecord& record, SeatCount count) {
+  SeatTransfers& transfers = create_transfers(record);
+  const SeatNumber last_seat = get_last_seat(record.settings, record.settings.capacity);
+  for (SeatNumber seat = last_seat - count + 1; seat <= last_seat; ++seat) {
+    transfers.unassigned_seats.push_back(seat);
+  }
+  assign_seats(record);
+}
+
+std::vector<FormerHold> RootState::list_former_holds(const SaleRecord& record) const {
+  std::vector<FormerHold> holds;
+  for (const Allocation::ShardPrefix& prefix : data_.allocations.at(record.id).shards) {
+    for (const Block& block : prefix.retained_blocks) {
+      if (!is_position_number(block.first_seat)) {
+        holds.push_back({block.first_seat + block.range.count - 1,
+                         get_block_hold_seconds(record, block.first_seat)});
+      }
+    }
+  }
+  std::ranges::sort(holds, {}, &FormerHold::last_seat);
+  // Of consecutive blocks with one value, the last covers the others.
+  holds.erase(holds.begin(),
+              std::unique(holds.rbegin(), holds.rend(), [](const auto& left, const auto& right) {
+                return left.hold_seconds == right.hold_seconds;
+              }).base());
+  return holds;
 }
 
 void RootState::serve_positions(const SaleRecord& record, const ShardReport& shard_report,

@@ -6,7 +6,8 @@ namespace tallytree {
 
 void assert_valid_change(const SaleRecord& previous, const SaleRecord& next) {
   TALLYTREE_ASSERT(next.version > previous.version && previous.state != SaleState::kDeleted);
-  TALLYTREE_ASSERT(next.hash_key == previous.hash_key && next.shard_count == previous.shard_count);
+  TALLYTREE_ASSERT(next.settings.first_seat == previous.settings.first_seat &&
+                   next.hash_key == previous.hash_key && next.shard_count == previous.shard_count);
   TALLYTREE_ASSERT(is_unfinished(previous) || !is_unfinished(next));
   TALLYTREE_ASSERT(next.has_granted_last_seat || !previous.has_granted_last_seat);
   TALLYTREE_ASSERT(next.has_alarm_fired || !previous.has_alarm_fired);
@@ -24,7 +25,7 @@ void assert_valid_allocation(const SaleRecord& record, const Allocation& allocat
   }
   if (record.has_granted_last_seat) {
     // The prefixes also include the positions of the waitlist.
-    TALLYTREE_ASSERT(allocation.granted == record.settings.capacity &&
+    TALLYTREE_ASSERT(allocation.granted + record.added_count == record.settings.capacity &&
                      served_count >= allocation.granted);
   } else {
     TALLYTREE_ASSERT(served_count == allocation.granted && !record.has_alarm_fired);

@@ -41,22 +41,43 @@ void SeatTransfers::add_report(std::uint8_t shard, const ReturnReport& report) {
   }
 }
 
+std::optional<std::pair<std::uint8_t, Assignment>> SeatTransfers::pass_position() {
+  auto& [shard, range] = open_positions.front();
+  const std::pair position(shard, Assignment{range.first_index, ++passed_position});
+  ++range.first_index;
+  if (--range.count == 0) {
+    open_positions.pop_front();
+  }
+  if (vacated_positions.empty() || vacated_positions.front() > passed_position) {
+    return position;
+  }
+  TALLYTREE_ASSERT(vacated_positions.front() == passed_position);
+  std::pop_heap(vacated_positions.begin(), vacated_positions.end(), std::greater());
+  vacated_positions.pop_back();
+  return std::nullopt;
+}
+
+void SeatTransfers::pass_vacated_positions() {
+  while (passed_position > 0 && !open_positions.empty() && !vacated_positions.empty() &&
+         vacated_positions.front() == passed_position + 1) {
+    pass_position();
+  }
+}
+
+SeatCount SeatTransfers::count_unused_positions(SeatCount capacity) const {
+  return capacity -
+         static_cast<SeatCount>(std::min<std::uint64_t>(
+             capacity, passed_position + vacated_positions.size() + unassigned_seats.size()));
+}
+
 void SeatTransfers::assign_seats(SeatCount max_position) {
   while (!unassigned_seats.empty() && !open_positions.empty() && passed_position < max_position) {
-    auto& [shard, range] = open_positions.front();
-    const Assignment assignment{range.first_index, ++passed_position, unassigned_seats.front()};
-    if (!vacated_positions.empty() && vacated_positions.front() <= passed_position) {
-      TALLYTREE_ASSERT(vacated_positions.front() == passed_position);
-      std::pop_heap(vacated_positions.begin(), vacated_positions.end(), std::greater());
-      vacated_positions.pop_back();
-    } else {
+    if (auto position = pass_position()) {
+      auto& [shard, assignment] = *position;
+      assignment.seat = unassigned_seats.front();
       shards[shard].assignments.append_item(assignment.get_item());
       shards[shard].retained_assignments.push_back(assignment);
       unassigned_seats.pop_front();
-    }
-    ++range.first_index;
-    if (--range.count == 0) {
-      open_positions.pop_front();
     }
   }
   const SeatCount max_seat_count = max_position - std::min(max_position, passed_position);

@@ -35,10 +35,19 @@ struct SeatTransfers {
   // Gives each unassigned seat to the first position that has none and is not vacated. Discards the
   // seats that no position up to `max_position` can get.
   void assign_seats(SeatCount max_position);
+  // Passes the vacated positions that directly follow a passed one, so that an event covers the
+  // whole entry of a partial offer.
+  void pass_vacated_positions();
+  // Returns how many of `capacity` positions, granted or not, no seat can reach at present.
+  [[nodiscard]] SeatCount count_unused_positions(SeatCount capacity) const;
   // Returns the last position up to which the shards have logged every assignment.
   [[nodiscard]] SeatCount get_offered_position() const;
   // Returns at least the encoded size, in time proportional to the number of shards.
   [[nodiscard]] std::uint64_t estimate_size() const;
+
+  // Passes the first open position. Returns its shard and its assignment without a seat, or nullopt
+  // if it is vacated.
+  std::optional<std::pair<std::uint8_t, Assignment>> pass_position();
 
   std::vector<ShardStreams> shards;
   SeatCount position_count = 0;

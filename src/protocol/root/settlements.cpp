@@ -130,7 +130,8 @@ void Settlements::start_settlement(const SaleRecord& record, std::vector<Origin>
                                                 .reading = {.sale_id = record.id,
                                                             .state = get_seat_state(record),
                                                             .settings = record.settings,
-                                                            .paused_at = record.paused_at},
+                                                            .paused_at = record.paused_at,
+                                                            .added_count = record.added_count},
                                                 .shards_without_reply = shards,
                                                 .unsettled_shards = shards,
                                                 .readers = std::move(readers)});
@@ -220,7 +221,12 @@ void Settlements::answer_readers(const Settlement& settlement) {
   }
   if (reading.granted > reading.settings.capacity) {
     // The settlement of a paused sale also counts later seats, which may follow an edit.
-    reading.settings = state_.get_directory().find_by_id(reading.sale_id)->settings;
+    const SaleRecord& record = *state_.get_directory().find_by_id(reading.sale_id);
+    reading.settings.capacity = record.settings.capacity - record.added_count;
+  }
+  if (reading.holds.position_count > reading.settings.waitlist_capacity) {
+    reading.settings.waitlist_capacity =
+        state_.get_directory().find_by_id(reading.sale_id)->settings.waitlist_capacity;
   }
   const Bytes body = encode(reading);
   send_answers(settlement.readers, {.status = Status::kOk, .body = body});

@@ -11,8 +11,15 @@
 
 namespace tallytree {
 
-// Precedes a leader's first block and first other command of the sale. No effect if repeated.
+// Precedes a leader's first block and first other command of the sale. A repetition changes the
+// hold_seconds of later offers.
 struct EnableHolds {
+  std::uint32_t hold_seconds = 0;
+};
+
+// Precedes the first block, and each whose hold_seconds differs from that of the previous one.
+struct SetBlockHold {
+  LedgerIndex first_index = 0;
   std::uint32_t hold_seconds = 0;
 };
 
@@ -36,7 +43,8 @@ struct ExpireClaims {};
 }  // namespace format2
 
 // Adds to the ledger's service time, then starts the timers of new holds and of announced offers,
-// then expires what has had hold_seconds of service time and an expires_at up to the time.
+// then expires what has had hold_seconds of service time and an expires_at up to the time. An
+// entry that has been incomplete for hold_seconds gets a *partial offer* of the seats that it has.
 struct AdvanceTimers {
   // Since the previous AdvanceTimers; see TimerScheduler.
   std::int64_t service_time_us = 0;
@@ -46,6 +54,8 @@ struct AdvanceTimers {
   SeatCount offered_position = 0;
   // Bounds the timers that start, and the indexes that expire apart from those of the last key.
   SeatCount max_count = 0;
+  // False after the close.
+  bool can_offer = false;
 };
 
 struct AssignSeats {
@@ -60,8 +70,9 @@ struct ChangeRecords {
   std::vector<IndexRange> records;
 };
 
-using HoldCommand = std::variant<EnableHolds, ConfirmClaim, ReleaseClaim, VoidClaim,
-                                 format2::ExpireClaims, AssignSeats, AdvanceTimers, ChangeRecords>;
+using HoldCommand =
+    std::variant<EnableHolds, ConfirmClaim, ReleaseClaim, VoidClaim, format2::ExpireClaims,
+                 AssignSeats, AdvanceTimers, ChangeRecords, SetBlockHold>;
 
 struct TimedHoldCommand {
   WallTime time = 0;

@@ -13,27 +13,63 @@ constexpr std::int64_t kMaxRecheckDelayUs = 250'000;
 // A format2::ExpireClaims starts no further range after this many indexes.
 constexpr SeatCount kFormat2ExpiredCount = 8192;
 
-}  // namespace
-
-bool HoldLedger::has_unstarted_timers(SeatCount offered_position) const {
-  return !data_.new_ranges.is_empty() || timers_.unannounced.has_key_up_to(offered_position);
+// Returns the service_time_us at which a timer that `command` starts has run for `hold_seconds`.
+std::int64_t compute_end_time(const HoldLedger::Timers& timers, const AdvanceTimers& command,
+                              std::uint32_t hold_seconds) {
+  return timers.service_time_us + command.pending_time_us +
+         std::chrono::seconds(hold_seconds) / 1us;
 }
 
-std::optional<Duration> HoldLedger::find_remaining_time() const {
-  if (timers_.running.is_empty()) {
+}  // namespace
+
+bool HoldLedger::has_unstarted_timers(SeatCount offered_position, bool can_offer) const {
+  const auto entry = can_offer ? find_incomplete_entry() : std::nullopt;
+  return !data_.new_ranges.is_empty() || timers_.unannounced.has_key_up_to(offered_position) ||
+         (entry && entry->first_index != timers_.incomplete_index);
+}
+
+std::optional<Duration> HoldLedger::find_remaining_time(bool can_offer) const {
+  std::optional<std::int64_t> end_us;
+  if (const auto entry = can_offer ? find_incomplete_entry() : std::nullopt;
+      entry && entry->first_index == timers_.incomplete_index) {
+    end_us = timers_.partial_offer_time_us;
+  }
+  if (!timers_.running.is_empty()) {
+    end_us = std::min(timers_.running.items.front().key, end_us.value_or(INT64_MAX));
+  }
+  return end_us ? std::optional<Duration>((*end_us - timers_.service_time_us) * 1us) : std::nullopt;
+}
+
+// Seats arrive in the order of the positions, so no other entry is incomplete.
+std::optional<IndexRange> HoldLedger::find_incomplete_entry() const {
+  const LedgerIndex end = data_.assigned_length;
+  if (!ledger_.has_expiry || end == 0 ||
+      data_.statuses[end.get_value() - 1] != HoldStatus::kWaiting) {
     return std::nullopt;
   }
-  return (timers_.running.items.front().key - timers_.service_time_us) * 1us;
+  return get_logged_range(KeyStore::Cursor(ledger_.keys).seek_index(end - 1));
+}
+
+void HoldLedger::advance_incomplete_entry(const AdvanceTimers& command, WallTime time) {
+  const auto entry = command.can_offer ? find_incomplete_entry() : std::nullopt;
+  if (entry && entry->first_index != timers_.incomplete_index) {
+    timers_.incomplete_index = entry->first_index;
+    timers_.partial_offer_time_us = compute_end_time(timers_, command, data_.hold_seconds);
+  } else if (entry && timers_.partial_offer_time_us <= timers_.service_time_us) {
+    offer_entry(*entry, time);
+  }
 }
 
 void HoldLedger::add_timer(IndexRange range, WallTime start_time) {
-  if (const auto expires_at = compute_expiry_time(start_time, data_.hold_seconds)) {
+  if (const auto expires_at =
+          compute_expiry_time(start_time, ledger_.get_hold_seconds(range.first_index))) {
     data_.new_ranges.push_range(*expires_at, range);
   }
 }
 
 void HoldLedger::apply(const AdvanceTimers& command, WallTime time) {
   timers_.service_time_us += command.service_time_us;
+  advance_incomplete_entry(command, time);
   start_timers(command);
   for (SeatCount count = 0;
        count < command.max_count && timers_.running.has_key_up_to(timers_.service_time_us);) {
@@ -61,9 +97,8 @@ void HoldLedger::apply(const AdvanceTimers& command, WallTime time) {
 
 void HoldLedger::start_timers(const AdvanceTimers& command) {
   const auto start_timer = [this, &command](IndexRange range) {
-    timers_.running.push_range(timers_.service_time_us + command.pending_time_us +
-                                   std::chrono::seconds(data_.hold_seconds) / 1us,
-                               range);
+    timers_.running.push_range(
+        compute_end_time(timers_, command, ledger_.get_hold_seconds(range.first_index)), range);
   };
   for (SeatCount count = 0; count < command.max_count && !data_.new_ranges.is_empty(); ++count) {
     const IndexRange range = data_.new_ranges.pop_item().range;

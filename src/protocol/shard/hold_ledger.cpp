@@ -8,7 +8,7 @@
 
 namespace tallytree {
 
-HoldLedger::HoldLedger(const Ledger& ledger, Data data, Timers timers, ReturnLog returns)
+HoldLedger::HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog returns)
     : ledger_(ledger),
       data_(std::move(data)),
       timers_(std::move(timers)),
@@ -17,6 +17,9 @@ HoldLedger::HoldLedger(const Ledger& ledger, Data data, Timers timers, ReturnLog
       data_.positions.size() > get_length().get_value() ||
       get_length() > ledger.get_served_length() || data_.assigned_length > get_length()) {
     throw DecodeError("the holds of a ledger do not match its logged blocks");
+  }
+  if (ledger.hold_durations.empty()) {
+    ledger.set_hold_seconds(0, data_.hold_seconds);
   }
   for (LedgerIndex index = 0; index < get_length(); ++index) {
     counts_[data_.statuses[index.get_value()]] += is_counted(index) ? 1 : 0;
@@ -35,7 +38,6 @@ void HoldLedger::apply_command(Ledger& ledger, ByteView command) {
   const auto timed = decode<TimedHoldCommand>(command);
   if (const auto* enabling = std::get_if<EnableHolds>(&timed.command);
       enabling != nullptr && !ledger.holds) {
-    ledger.hold_seconds = enabling->hold_seconds;
     ledger.holds =
         std::make_unique<HoldLedger>(ledger, Data{enabling->hold_seconds}, Timers(), ReturnLog());
   }
@@ -98,6 +100,10 @@ HoldCounts HoldLedger::count_prefix(LedgerIndex length, SeatCount last_position)
   }
   counts.position_count = length - std::min(length, get_seat_length());
   return counts;
+}
+
+void HoldLedger::apply(const SetBlockHold& command, WallTime /*time*/) {
+  ledger_.set_hold_seconds(command.first_index, command.hold_seconds);
 }
 
 void HoldLedger::apply(const ConfirmClaim& command, WallTime /*time*/) {
@@ -181,7 +187,7 @@ void HoldLedger::add_block(const Block& block) {
   const IndexRange range = block.range;
   const bool is_waitlist = is_position_number(block.first_seat);
   TALLYTREE_ASSERT(range.first_index == get_length() && (is_waitlist || data_.positions.empty()));
-  const HoldStatus status = get_initial_status(block.first_seat, data_.hold_seconds);
+  const HoldStatus status = get_initial_status(block.first_seat, ledger_.has_expiry);
   data_.statuses.resize(range.get_end().get_value(), status);
   counts_[status] += range.count;
   if (!is_waitlist) {
@@ -201,7 +207,12 @@ void HoldLedger::add_block(const Block& block) {
 }
 
 void HoldLedger::offer_entry(IndexRange range, WallTime time) {
-  for (LedgerIndex index = range.first_index; index < range.get_end(); ++index) {
+  if (ledger_.get_hold_seconds(range.first_index) != data_.hold_seconds) {
+    ledger_.set_hold_seconds(range.first_index, data_.hold_seconds);
+  }
+  const LedgerIndex end = data_.assigned_length;
+  return_range({end, range.get_end() - end}, HoldStatus::kReleased, time);
+  for (LedgerIndex index = range.first_index; index < end; ++index) {
     Position& position = data_.positions[index - get_seat_length()];
     TALLYTREE_ASSERT(position.seat != 0 &&
                      data_.statuses[index.get_value()] == HoldStatus::kWaiting);

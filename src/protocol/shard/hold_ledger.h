@@ -21,7 +21,7 @@ class HoldLedger {
   struct Position {
     // 0 until it is assigned.
     SeatNumber seat = 0;
-    // 0 until every position of the entry has a seat.
+    // 0 until the entry is offered this seat.
     WallTime offered_at = 0;
   };
   struct TimedRange {
@@ -30,6 +30,7 @@ class HoldLedger {
   };
   // Stored in snapshots.
   struct Data {
+    // Of the next offer.
     std::uint32_t hold_seconds = 0;
     // By ledger index. The last positions.size() indexes are positions.
     std::vector<HoldStatus> statuses;
@@ -50,10 +51,14 @@ class HoldLedger {
     RangeQueue unannounced;
     // By the service_time_us of their expiry.
     RangeQueue running;
+    // The first index of the last entry that was incomplete, and the service_time_us of its partial
+    // offer.
+    std::optional<LedgerIndex> incomplete_index;
+    std::int64_t partial_offer_time_us = 0;
   };
 
   // `ledger` owns this object.
-  HoldLedger(const Ledger& ledger, Data data, Timers timers, ReturnLog returns);
+  HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog returns);
 
   // Applies the command of a HoldOperation.
   static void apply_command(Ledger& ledger, ByteView command);
@@ -77,9 +82,9 @@ class HoldLedger {
   [[nodiscard]] const Position* find_position(LedgerIndex index) const;
   // Returns the status of an index whose seat or position has returned, and otherwise nullopt.
   [[nodiscard]] std::optional<Status> find_refusal(LedgerIndex index) const;
-  [[nodiscard]] bool has_unstarted_timers(SeatCount offered_position) const;
+  [[nodiscard]] bool has_unstarted_timers(SeatCount offered_position, bool can_offer) const;
   // Returns the service time until the first running timer ends.
-  [[nodiscard]] std::optional<Duration> find_remaining_time() const;
+  [[nodiscard]] std::optional<Duration> find_remaining_time(bool can_offer) const;
   // Returns the seat and the ledger index of every offer that was ever made.
   [[nodiscard]] const std::set<std::pair<SeatNumber, LedgerIndex>>& get_offers() const {
     return offers_;
@@ -89,7 +94,10 @@ class HoldLedger {
   [[nodiscard]] HoldCounts count_prefix(LedgerIndex length, SeatCount last_position) const;
 
  private:
-  void apply(const EnableHolds& /*command*/, WallTime /*time*/) {}
+  void apply(const EnableHolds& command, WallTime /*time*/) {
+    data_.hold_seconds = command.hold_seconds;
+  }
+  void apply(const SetBlockHold& command, WallTime time);
   void apply(const ConfirmClaim& command, WallTime time);
   void apply(const ReleaseClaim& command, WallTime time);
   void apply(const VoidClaim& command, WallTime time) { void_claim(command.key, time); }
@@ -104,6 +112,11 @@ class HoldLedger {
 
   [[nodiscard]] IndexRange get_logged_range(const KeyRecord& record) const;
   void add_block(const Block& block);
+  // Returns the indexes of the entry that has only some of its seats, if it can get a partial
+  // offer.
+  [[nodiscard]] std::optional<IndexRange> find_incomplete_entry() const;
+  void advance_incomplete_entry(const AdvanceTimers& command, WallTime time);
+  // Offers the entry the seats that it has, and vacates its other positions.
   void offer_entry(IndexRange range, WallTime time);
   void add_timer(IndexRange range, WallTime start_time);
   void start_timers(const AdvanceTimers& command);
@@ -117,7 +130,7 @@ class HoldLedger {
   // Such an index counts under its status and also as kVoided.
   [[nodiscard]] bool is_voided_after_return(LedgerIndex index) const;
 
-  const Ledger& ledger_;
+  Ledger& ledger_;
   Data data_;
   Timers timers_;
   ReturnLog returns_;

@@ -13,27 +13,27 @@ const HoldLedger::Position* find_offer(const Ledger& ledger, LedgerIndex index) 
 
 }  // namespace
 
-HoldStatus get_initial_status(SeatNumber number, std::uint32_t hold_seconds) {
+HoldStatus get_initial_status(SeatNumber number, bool has_expiry) {
   if (is_position_number(number)) {
     return HoldStatus::kWaiting;
   }
-  return hold_seconds == 0 ? HoldStatus::kConfirmed : HoldStatus::kHeld;
+  return has_expiry ? HoldStatus::kHeld : HoldStatus::kConfirmed;
 }
 
 HoldStatus get_hold_status(const Ledger& ledger, LedgerIndex index) {
   return ledger.holds && index < ledger.holds->get_length()
              ? ledger.holds->get_data().statuses[index.get_value()]
-             : get_initial_status(ledger.get_number(index), ledger.hold_seconds);
+             : get_initial_status(ledger.get_number(index), ledger.has_expiry);
 }
 
 std::optional<WallTime> find_expiry_time(const Ledger& ledger, LedgerIndex index) {
   if (const HoldLedger::Position* offer = find_offer(ledger, index)) {
-    return compute_expiry_time(offer->offered_at, ledger.hold_seconds);
+    return compute_expiry_time(offer->offered_at, ledger.get_hold_seconds(index));
   }
   const Block& block = ledger.find_block(index);
   return is_position_number(block.first_seat)
              ? std::nullopt
-             : compute_expiry_time(block.granted_at, ledger.hold_seconds);
+             : compute_expiry_time(block.granted_at, ledger.get_hold_seconds(index));
 }
 
 ClaimState describe_claim(const Ledger& ledger, const KeyRecord& record) {
@@ -54,6 +54,7 @@ ClaimState describe_claim(const Ledger& ledger, const KeyRecord& record) {
       state.offered_at = offer->offered_at;
     }
   }
+  state.quantity = state.seats.empty() ? state.quantity : static_cast<Quantity>(state.seats.size());
   return state;
 }
 
@@ -63,7 +64,8 @@ HoldDetails describe_row(const Ledger& ledger, LedgerIndex index) {
   return {.status = get_hold_status(ledger, index),
           .position = is_position_number(number) ? number - kPositionBase : 0,
           .offered_seat = offer == nullptr ? 0 : offer->seat,
-          .returned_at = ledger.holds->get_returns().find_time(index)};
+          .returned_at = ledger.holds->get_returns().find_time(index),
+          .expires_at = find_expiry_time(ledger, index)};
 }
 
 void add_offer_rows(const Ledger& ledger, const PageRequest& request, std::vector<SeatRow>& rows) {

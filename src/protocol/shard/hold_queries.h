@@ -8,7 +8,7 @@
 
 namespace tallytree {
 
-[[nodiscard]] HoldStatus get_initial_status(SeatNumber number, std::uint32_t hold_seconds);
+[[nodiscard]] HoldStatus get_initial_status(SeatNumber number, bool has_expiry);
 // Each `index` is in the ledger's served prefix.
 [[nodiscard]] HoldStatus get_hold_status(const Ledger& ledger, LedgerIndex index);
 // Returns nullopt for a position without an offer, and in a sale without hold_seconds.

@@ -147,6 +147,10 @@ void HoldServer::handle_applied_operation(const HoldOperation& operation) {
              std::holds_alternative<AssignSeats>(command)) {
     --unapplied_count_;
   }
+  if (const auto entry = progress_.find(operation.sale_id);
+      entry != progress_.end() && std::holds_alternative<AdvanceTimers>(command)) {
+    entry->second.may_offer = false;
+  }
   handle_change(operation.sale_id);
 }
 
@@ -245,25 +249,50 @@ void HoldServer::update_sale(SaleId sale_id) {
   } else if (const HoldLedger* holds = find_holds(sale_id)) {
     report_streams(sale_id, *holds, entry->second);
     const SaleRecord& record = sale->get_record();
-    timers_.update_sale(sale_id,
-                        {is_paused(record), holds->has_unstarted_timers(record.offered_position),
-                         holds->find_remaining_time(), record.settings.hold_seconds * 1s});
+    const bool can_offer = is_unfinished(record);
+    timers_.update_sale(
+        sale_id,
+        {is_paused(record), holds->has_unstarted_timers(record.offered_position, can_offer),
+         holds->find_remaining_time(can_offer), record.settings.hold_seconds * 1s});
   }
+}
+
+bool HoldServer::has_late_offer(const SaleRecord& record) const {
+  const auto entry =
+      record.state == SaleState::kClosed ? progress_.find(record.id) : progress_.end();
+  return entry != progress_.end() && entry->second.may_offer;
 }
 
 HoldServer::Progress& HoldServer::enable_holds(const SaleServer& sale) {
   const SaleRecord& record = sale.get_record();
   const auto [entry, is_new] = progress_.try_emplace(record.id);
-  if (is_new) {
-    Ledger& ledger = state_.create_ledger(record.id, record.hash_key);
-    ledger.hold_seconds = record.settings.hold_seconds;
-    if (ledger.holds) {
-      entry->second.proposed_assignments = ledger.holds->get_data().assignments;
-    } else {
-      append_command(record.id, EnableHolds{record.settings.hold_seconds});
-    }
+  Progress& progress = entry->second;
+  if (const HoldLedger* holds = is_new ? sale.get_ledger().holds.get() : nullptr) {
+    progress.proposed_assignments = holds->get_data().assignments;
+    progress.hold_seconds = holds->get_data().hold_seconds;
   }
-  return entry->second;
+  if (std::exchange(progress.hold_seconds, record.settings.hold_seconds) !=
+      record.settings.hold_seconds) {
+    append_command(record.id, EnableHolds{record.settings.hold_seconds});
+  }
+  return progress;
+}
+
+void HoldServer::set_block_hold(const SaleServer& sale, const Block& block) {
+  enable_holds(sale);
+  const SaleRecord& record = sale.get_record();
+  Ledger& ledger = state_.create_ledger(record.id, record.hash_key);
+  const LedgerIndex index = block.range.first_index;
+  if (!sale.is_next_block(block)) {
+    return;
+  }
+  const std::uint32_t hold_seconds = get_block_hold_seconds(record, block.first_seat);
+  // The offers of a waitlist set their own values, but index 0 must have one.
+  if (index == 0 || (!is_position_number(block.first_seat) &&
+                     ledger.get_hold_seconds(index - 1) != hold_seconds)) {
+    ledger.set_hold_seconds(index, hold_seconds);
+    append_command(record.id, SetBlockHold{index, hold_seconds});
+  }
 }
 
 void HoldServer::append_command(SaleId sale_id, HoldCommand command) {
@@ -348,11 +377,14 @@ TimePoint HoldServer::propose_batch() {
   const auto due_sales = timers_.take_due_sales(kBatchSaleCount);
   for (const auto& [sale_id, service_time] : due_sales) {
     if (find_holds(sale_id) != nullptr) {
+      const SaleServer& sale = *sales_.find_used_sale(sale_id);
+      const bool can_offer = is_unfinished(sale.get_record());
+      enable_holds(sale).may_offer = can_offer;
       append_command(
-          sale_id, AdvanceTimers{std::chrono::ceil<std::chrono::microseconds>(service_time).count(),
-                                 clock_.get_pending_time() / 1us,
-                                 sales_.find_used_sale(sale_id)->get_record().offered_position,
-                                 static_cast<SeatCount>(kBatchIndexCount / due_sales.size())});
+          sale_id,
+          AdvanceTimers{std::chrono::ceil<std::chrono::microseconds>(service_time).count(),
+                        clock_.get_pending_time() / 1us, sale.get_record().offered_position,
+                        static_cast<SeatCount>(kBatchIndexCount / due_sales.size()), can_offer});
       ++unapplied_count_;
     }
   }

@@ -20,10 +20,10 @@ class HoldServer {
              raft::Replica& replica)
       : context_(context), sales_(sales), state_(state), root_(root), replica_(replica) {}
 
-  // Must be called before the leader takes a block of `sale`.
-  void prepare_block(const SaleServer& sale) {
+  // Must be called before the leader takes `block`.
+  void prepare_block(const SaleServer& sale, const Block& block) {
     if (has_holds(sale.get_record().settings)) {
-      enable_holds(sale);
+      set_block_hold(sale, block);
     }
   }
   // Logs a void. An admin's has an `actor`, and a client's is conditional.
@@ -48,12 +48,19 @@ class HoldServer {
   [[nodiscard]] std::vector<SaleServer*> handle_join_reply(const JoinReply& reply);
   // Returns false if `run` does not continue the sale's assignments.
   [[nodiscard]] bool handle_assignments(const SaleServer& sale, const AssignmentRun& run);
+  // Returns true if the sale is closed, and a command from before the close may still make an
+  // offer.
+  [[nodiscard]] bool has_late_offer(const SaleRecord& record) const;
   [[nodiscard]] bool has_running_timers() const { return timers_.has_running_timers(); }
   [[nodiscard]] TimePoint flush();
 
  private:
   struct Progress {
     StreamPrefix proposed_assignments;
+    // That of the last EnableHolds.
+    std::optional<std::uint32_t> hold_seconds;
+    // The AdvanceTimers that is not applied yet may make a partial offer.
+    bool may_offer = false;
     // What the current session has told the root, and how many returns the root has logged.
     std::uint64_t reported_assignment_count = 0;
     std::uint64_t reported_return_count = 0;
@@ -67,7 +74,9 @@ class HoldServer {
     Grant grant;
   };
 
+  // Logs an EnableHolds unless the last one has the sale's hold_seconds.
   Progress& enable_holds(const SaleServer& sale);
+  void set_block_hold(const SaleServer& sale, const Block& block);
   void append_command(SaleId sale_id, HoldCommand command);
   // Answers the next `count` of pending_changes_, whose keys are `key` unless that is empty.
   void answer_changes(SaleId sale_id, HoldAction action, std::size_t count, ByteView key = {});

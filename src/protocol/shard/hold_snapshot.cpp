@@ -75,7 +75,6 @@ void HoldLoader::add_piece(ByteView piece, Ledger& ledger) {
     value = migrate_value(*std::move(old_value), returns_);
   }
   if (value) {
-    ledger.hold_seconds = value->data.hold_seconds;
     ledger.holds = std::make_unique<HoldLedger>(
         ledger, std::move(value->data), std::move(value->timers), std::exchange(returns_, {}));
   }

@@ -69,7 +69,7 @@ Grant Ledger::create_grant(SaleId sale_id, const KeyRecord& record) const {
           .first_seat = block.first_seat + (index - block.range.first_index),
           .first_index = index,
           .quantity = quantity,
-          .hold_seconds = hold_seconds};
+          .hold_seconds = get_hold_seconds(index)};
 }
 
 Bytes Ledger::encode_page(const PageRequest& request) const {

@@ -2,6 +2,7 @@
 
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
+#include <map>
 #include <memory>
 
 #include "protocol/shard/delivery_map.h"
@@ -44,6 +45,14 @@ struct Ledger {
   [[nodiscard]] const Block& find_block(LedgerIndex index) const;
   // Returns the seat of `index`, or the number of its position.
   [[nodiscard]] SeatNumber get_number(LedgerIndex index) const;
+  [[nodiscard]] std::uint32_t get_hold_seconds(LedgerIndex index) const {
+    return has_expiry ? std::prev(hold_durations.upper_bound(index))->second : 0;
+  }
+  // Precondition: the first call has first_index 0.
+  void set_hold_seconds(LedgerIndex first_index, std::uint32_t hold_seconds) {
+    hold_durations[first_index] = hold_seconds;
+    has_expiry = hold_seconds != 0;
+  }
   // No claim adds the key afterwards, so its indexes are final.
   void void_key(ByteView key, std::optional<WallTime> time);
   // Applies a ClientVoid.
@@ -59,8 +68,8 @@ struct Ledger {
   alignas(kCacheLineSize) HashKey hash_key;
   // A copy of blocks.back(), which saves a cache miss; empty while there is none.
   Block last_block{.first_seat = 1};
-  // That of the sale. A leader sets it before it adds the first block.
-  std::uint32_t hold_seconds = 0;
+  // True if hold_durations has a value other than 0.
+  bool has_expiry = false;
   // Set by PrepareDeletion: the root may have deleted the sale without this shard's knowledge.
   bool is_deletion_prepared = false;
   KeyStore keys;
@@ -70,6 +79,9 @@ struct Ledger {
   // The length of the prefix whose blocks are committed in the shard's own log.
   LedgerIndex logged_block_length = 0;
   DeliveryMap deliveries;
+  // Maps a ledger index to the hold_seconds of the blocks or offers from there on. A leader sets a
+  // block's value before it adds the block.
+  std::map<LedgerIndex, std::uint32_t> hold_durations;
   // Null unless the sale has holds.
   std::unique_ptr<HoldLedger> holds;
   // The last result of a search in `blocks`, or null. Keys that act together are often neighbors.

@@ -24,7 +24,7 @@ struct LedgerHeader {
 // Only disk format 1 has the vector of strings.
 using Piece = std::variant<LedgerHeader, std::vector<Block>, std::vector<DeliveryMap::Word>,
                            std::vector<std::string>, RootTick, PrepareDeletion, format2::HoldHeader,
-                           std::vector<VoidedKey>, HoldHeader>;
+                           std::vector<VoidedKey>, HoldHeader, std::vector<SetBlockHold>>;
 
 template <class Container>
 void append_element_pieces(std::vector<SharedBytes>& pieces, const Container& container) {
@@ -117,6 +117,15 @@ class LedgerLoader final : public raft::SnapshotLoader {
     }
   }
 
+  void add_content(const std::vector<SetBlockHold>& durations) {
+    for (const auto& [first_index, hold_seconds] : durations) {
+      if (ledger_->hold_durations.empty() && first_index != 0) {
+        throw DecodeError("shard snapshot has no hold_seconds for ledger index 0");
+      }
+      ledger_->set_hold_seconds(first_index, hold_seconds);
+    }
+  }
+
   void add_content(const PrepareDeletion& /*preparation*/) { ledger_->is_deletion_prepared = true; }
 
   void add_content(const HoldHeader& header) { hold_pieces_.expect_pieces(header); }
@@ -149,6 +158,11 @@ std::vector<SharedBytes> create_ledger_snapshot(const LedgerMap& ledgers, RootTi
       voided_keys.push_back({key, time});
     }
     append_element_pieces(pieces, voided_keys);
+    std::vector<SetBlockHold> durations;
+    for (const auto& [first_index, hold_seconds] : ledger->hold_durations) {
+      durations.push_back({first_index, hold_seconds});
+    }
+    append_element_pieces(pieces, durations);
     if (ledger->holds) {
       const HoldSnapshot holds = create_hold_snapshot(*ledger->holds);
       pieces.push_back(share_bytes(encode(Piece(holds.header))));

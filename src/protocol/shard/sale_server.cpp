@@ -212,7 +212,7 @@ bool SaleServer::handle_block(const Block& block) {
   if (!ledger_.add_block(block)) {
     return false;
   }
-  if (block.range.first_index == proposed_block_length_) {
+  if (is_next_block(block)) {
     proposed_block_length_ = block.range.get_end();
     context_.entries.append_deferrable(SaleBlock{id_, block});
   }
@@ -291,9 +291,12 @@ bool SaleServer::must_hold_claims() const {
   const std::uint64_t unserved_count =
       proposed_seat_count_ + (ledger_.keys.get_length() - ledger_.get_served_length());
   const SaleSettings& settings = record_.settings;
-  return last_known_seat.get_value() + unserved_count >=
-         (is_position_number(last_known_seat) ? kPositionBase.get_value() : settings.capacity) +
-             settings.waitlist_capacity;
+  const SeatNumber last_seat =
+      is_position_number(last_known_seat)
+          ? kPositionBase
+          : get_last_seat(settings, settings.capacity - record_.added_count);
+  return std::max(last_known_seat, get_last_seat(settings, 0)).get_value() + unserved_count >=
+         last_seat.get_value() + settings.waitlist_capacity;
 }
 
 std::optional<Status> SaleServer::find_final_refusal(LedgerIndex index) const {

@@ -54,6 +54,10 @@ class SaleServer {
   [[nodiscard]] DeliveryTracker& get_deliveries() { return deliveries_; }
   // Returns whether every logged key has its block or never gets one.
   [[nodiscard]] bool is_drained() const;
+  // Returns whether handle_block would log `block`.
+  [[nodiscard]] bool is_next_block(const Block& block) const {
+    return block.range.first_index == proposed_block_length_;
+  }
   // The ledger contradicts the root: either this leader is deposed, or the shard has lost data.
   [[nodiscard]] bool is_suspect() const { return is_suspect_; }
   void mark_suspect() { is_suspect_ = true; }

@@ -114,7 +114,7 @@ void SettlementServer::flush_watch(SaleServer& sale, Watch& watch) {
 bool SettlementServer::prepare_reply(const SaleServer& sale, OpenRequest& open) const {
   SettleRequest& request = open.request;
   if (open.read_number > replica_.get_confirmed_read() || sale.is_suspect() ||
-      (request.is_draining && !sale.is_drained())) {
+      holds_.has_late_offer(sale.get_record()) || (request.is_draining && !sale.is_drained())) {
     return false;
   }
   // After a resume, a prefix that kept growing would never settle.

@@ -4,6 +4,7 @@
 #include <deque>
 #include <memory>
 
+#include "protocol/shard/hold_server.h"
 #include "protocol/shard/root_session.h"
 #include "protocol/shard/sale_table.h"
 
@@ -15,8 +16,8 @@ class SettlementServer {
  public:
   // The references must outlive this object.
   SettlementServer(LeaderContext& context, SaleTable& sales, raft::Replica& replica,
-                   RootSession& root)
-      : context_(context), sales_(sales), replica_(replica), root_(root) {}
+                   RootSession& root, const HoldServer& holds)
+      : context_(context), sales_(sales), replica_(replica), root_(root), holds_(holds) {}
 
   void handle_request(const SettleRequest& request);
   // The root repeats its open requests in a new session.
@@ -51,6 +52,7 @@ class SettlementServer {
   SaleTable& sales_;
   raft::Replica& replica_;
   RootSession& root_;
+  const HoldServer& holds_;
   boost::container::flat_map<SaleId, std::unique_ptr<Watch>> watches_;
   TimePoint next_check_time_;
 };

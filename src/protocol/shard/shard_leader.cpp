@@ -139,7 +139,7 @@ void ShardLeader::handle_root_message(const SaleBlock& block) {
   if (sale == nullptr || sale->is_suspect()) {
     return;
   }
-  holds_.prepare_block(*sale);
+  holds_.prepare_block(*sale, block.block);
   if (!sale->handle_block(block.block)) {
     suspect_loss(*sale);
   } else if (is_sealed(sale->get_record().state)) {

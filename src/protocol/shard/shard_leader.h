@@ -67,7 +67,7 @@ class ShardLeader {
   RequestServer requests_{{context_, sales_, directory_, replica_, root_, filters_, holds_}};
   CommitHandler commits_{context_, sales_, holds_};
   ReadQueue<SaleId> suspect_sales_;
-  SettlementServer settlements_{context_, sales_, replica_, root_};
+  SettlementServer settlements_{context_, sales_, replica_, root_, holds_};
   TimePoint next_expiry_time_;
 };
 

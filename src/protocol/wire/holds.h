@@ -92,6 +92,7 @@ enum class HoldAction : std::uint8_t { kConfirm, kRelease };
 // What a lookup, a confirmation and a release return on a sale with holds.
 struct ClaimState {
   HoldStatus status = HoldStatus::kHeld;
+  // After a partial offer, that of the offer.
   Quantity quantity = 0;
   // The first position; 0 for a first grant.
   SeatCount position = 0;

@@ -163,7 +163,7 @@ struct Grant {
   SeatNumber first_seat = 0;
   LedgerIndex first_index = 0;
   Quantity quantity = 0;
-  // That of the sale, whose record may be stale at the gateway.
+  // That of the block. The sale's may have changed since.
   std::uint32_t hold_seconds = 0;
 
   friend bool operator==(const Grant&, const Grant&) = default;

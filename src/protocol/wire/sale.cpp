@@ -6,6 +6,7 @@
 #include <array>
 #include <bit>
 #include <functional>
+#include <utility>
 
 #include "base/node_id.h"
 
@@ -49,7 +50,8 @@ bool is_valid_settings(const SaleSettings& settings) {
   return settings.capacity >= 1 && settings.capacity <= kMaxCapacity &&
          settings.max_quantity >= 1 && settings.max_quantity <= kMaxQuantity &&
          settings.hold_seconds <= kMaxHoldSeconds &&
-         settings.waitlist_capacity <= kMaxWaitlistCapacity;
+         settings.waitlist_capacity <= kMaxWaitlistCapacity && settings.first_seat >= 1 &&
+         settings.first_seat <= kMaxCapacity && has_valid_seat_numbers(settings);
 }
 
 SaleSettings merge_edit(SaleSettings settings, const SaleEdit& edit) {
@@ -59,11 +61,16 @@ SaleSettings merge_edit(SaleSettings settings, const SaleEdit& edit) {
   settings.closes_at = edit.closes_at.value_or(settings.closes_at);
   settings.hold_seconds = edit.hold_seconds.value_or(settings.hold_seconds);
   settings.waitlist_capacity = edit.waitlist_capacity.value_or(settings.waitlist_capacity);
+  settings.first_seat = edit.first_seat.value_or(settings.first_seat);
   return settings;
 }
 
 bool is_valid_edit(const SaleEdit& edit) {
-  return is_valid_settings(merge_edit({.capacity = 1}, edit));
+  // The root checks the combination of capacity and first_seat.
+  SaleSettings settings = merge_edit({.capacity = 1}, edit);
+  const SeatCount first_seat = std::exchange(settings.first_seat, 1);
+  return is_valid_settings(settings) &&
+         is_valid_settings({.capacity = 1, .first_seat = first_seat});
 }
 
 bool is_valid_conflict(const SaleConflict& conflict) {
@@ -75,8 +82,14 @@ bool is_valid_conflict(const SaleConflict& conflict) {
 bool is_valid_record(const SaleRecord& record) {
   return is_valid_sale_name(record.name) && is_valid_settings(record.settings) &&
          record.state <= SaleState::kFailed && record.shard_count >= 1 &&
-         record.shard_count <= kMaxShardCount &&
+         record.shard_count <= kMaxShardCount && record.added_count < record.settings.capacity &&
          record.final_lengths.size() == (is_sealed(record.state) ? record.shard_count : 0U);
+}
+
+std::uint32_t get_block_hold_seconds(const SaleRecord& record, SeatNumber first_seat) {
+  const auto former =
+      std::ranges::lower_bound(record.former_holds, first_seat, {}, &FormerHold::last_seat);
+  return former == record.former_holds.end() ? record.settings.hold_seconds : former->hold_seconds;
 }
 
 std::string_view format_sale_state(SaleState state) {

@@ -14,7 +14,8 @@ namespace tallytree {
 
 using SaleId = StrongInteger<struct SaleIdTag, std::uint64_t>;
 using SeatCount = std::uint32_t;
-// The number of a seat, from 1, or that of a waitlist position; see kPositionBase.
+// The number of a seat, from the sale's first_seat, or that of a waitlist position; see
+// kPositionBase.
 using SeatNumber = StrongInteger<struct SeatNumberTag, SeatCount>;
 // An index into one shard's ledger of one sale, from 0. The length of a ledger or of a prefix is
 // the index of its end.
@@ -65,6 +66,7 @@ struct SaleSettings {
   // 0 disables each.
   std::uint32_t hold_seconds = 0;
   SeatCount waitlist_capacity = 0;
+  SeatCount first_seat = 1;
 
   friend bool operator==(const SaleSettings&, const SaleSettings&) = default;
 };
@@ -72,6 +74,14 @@ struct SaleSettings {
 // Returns whether seats of the sale can return.
 [[nodiscard]] inline bool has_holds(const SaleSettings& settings) {
   return settings.hold_seconds != 0 || settings.waitlist_capacity != 0;
+}
+
+// Returns the number of the last of the sale's first `count` seats.
+[[nodiscard]] inline SeatNumber get_last_seat(const SaleSettings& settings, SeatCount count) {
+  return SeatNumber(settings.first_seat - 1 + count);
+}
+[[nodiscard]] inline bool has_valid_seat_numbers(const SaleSettings& settings) {
+  return get_last_seat(settings, settings.capacity) <= kPositionBase;
 }
 
 [[nodiscard]] inline bool is_position_number(SeatNumber number) { return number > kPositionBase; }
@@ -90,6 +100,7 @@ enum class SettingsField : std::uint8_t {
   kClosesAt,
   kHoldSeconds,
   kWaitlistCapacity,
+  kFirstSeat,
   kNone,
 };
 
@@ -102,6 +113,7 @@ struct SaleEdit {
   std::optional<std::optional<WallTime>> closes_at;
   std::optional<std::uint32_t> hold_seconds;
   std::optional<SeatCount> waitlist_capacity;
+  std::optional<SeatCount> first_seat;
 
   friend bool operator==(const SaleEdit&, const SaleEdit&) = default;
 };
@@ -111,7 +123,10 @@ enum class ConflictRule : std::uint8_t {
   kCannotDecrease,
   kNotInFuture,
   kTimesOutOfOrder,
-  kNeedsEdit,  // An edit could make this change, but a repeated creation cannot.
+  kSeatOutOfRange,         // The last seat's number would exceed kMaxCapacity.
+  kTooFewPositions,        // For the seats that are added after the last one.
+  kNeedsWaitlistCapacity,  // An edit that enables hold_seconds must state it.
+  kNeedsEdit,              // An edit could make this change, but a repeated creation cannot.
 };
 
 // Why an admin request got kSaleExists or kInvalidState.
@@ -122,6 +137,14 @@ struct SaleConflict {
   // The sale's current state and settings; nullopt if it does not exist.
   std::optional<SaleState> state;
   SaleSettings settings;
+  // With kTooFewPositions.
+  SeatCount unused_position_count = 0;
+};
+
+// The hold_seconds of the first grants up to `last_seat`, which an edit has replaced.
+struct FormerHold {
+  SeatNumber last_seat = 0;
+  std::uint32_t hold_seconds = 0;
 };
 
 // The root's replicated description of a sale. Every node holds a copy in its SaleDirectory.
@@ -151,7 +174,18 @@ struct SaleRecord {
   std::uint64_t control_version = 0;
   // Set from a pause to the resume in a sale with holds, also across the last seat and the close.
   std::optional<WallTime> paused_at;
+  // The part of the capacity that was added after the last seat. Only offers transfer these seats.
+  SeatCount added_count = 0;
+  // Ascending. Covers only the blocks that their shards may not have logged.
+  std::vector<FormerHold> former_holds;
+  // False if disk format 1 or 2 stored the sale: the root has then discarded the returned seats
+  // that exceeded waitlist_capacity.
+  bool can_extend_waitlist = false;
 };
+
+// Returns the hold_seconds of the block that starts at `first_seat` and that its shard has not
+// logged.
+[[nodiscard]] std::uint32_t get_block_hold_seconds(const SaleRecord& record, SeatNumber first_seat);
 
 [[nodiscard]] inline bool is_paused(const SaleRecord& record) {
   return record.state == SaleState::kPaused || record.paused_at;
@@ -242,6 +276,10 @@ inline constexpr auto kHoldStatusNames = std::to_array<std::string_view>(
 using HoldStatusMask = std::uint8_t;
 inline constexpr HoldStatusMask kEveryHoldStatus = (1U << kHoldStatusNames.size()) - 1;
 inline constexpr HoldStatusMask kVoidedStatus = 1U << static_cast<unsigned>(HoldStatus::kVoided);
+inline constexpr HoldStatusMask kLiveStatuses =
+    (1U << static_cast<unsigned>(HoldStatus::kHeld)) |
+    (1U << static_cast<unsigned>(HoldStatus::kConfirmed)) |
+    (1U << static_cast<unsigned>(HoldStatus::kOffered));
 [[nodiscard]] inline bool has_status(HoldStatusMask mask, HoldStatus status) {
   return (mask & (1U << static_cast<unsigned>(status))) != 0;
 }
@@ -277,6 +315,7 @@ struct SaleReading {
   HoldCounts holds;
   SeatCount offered_position = 0;
   std::optional<WallTime> paused_at;
+  SeatCount added_count = 0;
 
   friend bool operator==(const SaleReading&, const SaleReading&) = default;
 };
@@ -288,6 +327,7 @@ struct HoldDetails {
   // 0 unless the position was offered.
   SeatNumber offered_seat = 0;
   std::optional<WallTime> returned_at;
+  std::optional<WallTime> expires_at;
 };
 
 // A first grant or an offer of `seat`, or a waitlist position if `seat` is the number of one.

@@ -11,6 +11,17 @@ static_assert(kMaxSaleNameSize == 64 && kMaxKeySize == 255 && kMaxCapacity == 2'
               "the error messages, docs/api.md and docs/openapi.yaml state these limits");
 static_assert(kMaxBatchSize == 1000, "kInvalidBatchSize and the same documents state this limit");
 
+std::string_view find_creation_error(const SaleEdit& edit) {
+  const SaleSettings settings = merge_edit({}, edit);
+  if (settings.hold_seconds != 0 && !edit.waitlist_capacity) {
+    return kMissingWaitlistCapacity;
+  }
+  if (!has_valid_seat_numbers(settings)) {
+    return kSeatOutOfRange;
+  }
+  return has_ordered_times(settings) ? "" : kTimesOutOfOrder;
+}
+
 ApiError describe_error(Status status) {
   switch (status) {
     case Status::kSoldOut:

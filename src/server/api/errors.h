@@ -27,10 +27,21 @@ inline constexpr std::string_view kInvalidHoldSeconds =
     "hold_seconds must be an integer from 0 to 2592000";
 inline constexpr std::string_view kInvalidWaitlistCapacity =
     "waitlist_capacity must be an integer from 0 to 100000000";
+inline constexpr std::string_view kInvalidFirstSeat =
+    "first_seat must be an integer from 1 to 2000000000";
+inline constexpr std::string_view kSeatOutOfRange =
+    "first_seat + capacity - 1 must be at most 2000000000";
+inline constexpr std::string_view kMissingWaitlistCapacity =
+    "hold_seconds needs a waitlist_capacity, because a returned seat goes only to the waitlist; "
+    "with 0, it stays unsold";
 inline constexpr std::string_view kInvalidExpiresAt =
     "expires_at must be the RFC 3339 time at which the hold or offer expires";
 inline constexpr std::string_view kTimesOutOfOrder = "closes_at must be after opens_at";
 inline constexpr std::string_view kTooManySubscriptions = "this gateway has too many subscriptions";
+
+// Returns why `edit` cannot be the settings of a new sale, or an empty string. Precondition: it has
+// a capacity.
+[[nodiscard]] std::string_view find_creation_error(const SaleEdit& edit);
 
 struct ApiError {
   std::string_view resp_prefix;

@@ -23,6 +23,10 @@ class SaleWatcher {
     for (const SaleState state : states_.list_new_states(record)) {
       text += format_state_event(record, state);
     }
+    if (states_.take_pause_change(record)) {
+      text += format_pause_event(record.name, record.id, get_seat_state(record),
+                                 states_.is_holds_paused());
+    }
     if (offers_.take_new_offers(record)) {
       text += format_offered_event(record.name, record.id, record.offered_position);
     }

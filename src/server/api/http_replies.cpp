@@ -52,7 +52,8 @@ void append_sale(const SaleRecord& record, Bytes& output) {
   buffer << R"({"sale":")" << record.name << R"(","sale_id":)" << record.id.get_value()
          << R"(,"state":")" << format_sale_state(get_seat_state(record)) << "\"";
   CountFields fields = {{"capacity", record.settings.capacity},
-                        {"max_quantity", record.settings.max_quantity}};
+                        {"max_quantity", record.settings.max_quantity},
+                        {"first_seat", record.settings.first_seat}};
   add_hold_settings(record.settings, fields);
   write_count_fields(fields, buffer);
   write_time_fields(record.settings, record.paused_at, buffer);
@@ -74,11 +75,16 @@ void append_seat_row(const SeatRow& row, Bytes& output) {
             << (row.is_voided ? R"(,"voided":true)" : R"(,"voided":false)");
   if (row.hold) {
     write_hold_fields(*row.hold, "position", row.hold->position, after_key);
+    write_time_field("expires_at", row.hold->expires_at, after_key);
   }
   if (row.is_voided) {
     write_time_field("voided_at", row.voided_at, after_key);
   }
   output.append(after_key.get_text()).append("},");
+}
+
+void append_unsold_row(const SeatRow& row, Bytes& output) {
+  output += fmt::format(R"({{"seat":{}}},)", row.seat.get_value());
 }
 
 void append_waitlist_row(const SeatRow& row, Bytes& output) {
@@ -172,6 +178,10 @@ Bytes format_sale_list(const std::vector<SaleRecord>& records) {
 
 Bytes format_seat_page(const SeatPage& page) { return format_page(page, "seats", append_seat_row); }
 
+Bytes format_unsold_page(const SeatPage& page) {
+  return format_page(page, "seats", append_unsold_row);
+}
+
 Bytes format_waitlist_page(const SeatPage& page) {
   return format_page(page, "positions", append_waitlist_row);
 }
@@ -180,6 +190,12 @@ Bytes format_offered_event(std::string_view sale, SaleId sale_id, SeatCount offe
   return fmt::format(
       "event: offered\ndata: {{\"sale\":\"{}\",\"sale_id\":{},\"through_position\":{}}}\n\n", sale,
       sale_id, offered_position);
+}
+
+Bytes format_pause_event(std::string_view sale, SaleId sale_id, SaleState state, bool is_paused) {
+  return fmt::format("event: {}\ndata: {{\"sale\":\"{}\",\"sale_id\":{},\"state\":\"{}\"}}\n\n",
+                     is_paused ? "holds_paused" : "holds_resumed", sale, sale_id,
+                     format_sale_state(state));
 }
 
 Bytes format_state_event(const SaleRecord& record, SaleState state) {

@@ -20,7 +20,10 @@ namespace tallytree {
 [[nodiscard]] Bytes format_sale(const SaleRecord& record);
 [[nodiscard]] Bytes format_sale_list(const std::vector<SaleRecord>& records);
 [[nodiscard]] Bytes format_seat_page(const SeatPage& page);
+[[nodiscard]] Bytes format_unsold_page(const SeatPage& page);
 [[nodiscard]] Bytes format_waitlist_page(const SeatPage& page);
+[[nodiscard]] Bytes format_pause_event(std::string_view sale, SaleId sale_id, SaleState state,
+                                       bool is_paused);
 [[nodiscard]] Bytes format_offered_event(std::string_view sale, SaleId sale_id,
                                          SeatCount offered_position);
 // Returns one server-sent event, named after `state`.

@@ -93,7 +93,7 @@ HoldStatusMask parse_status_list(std::string_view text) {
   for (const std::string& name : names) {
     const auto* match = std::find(kHoldStatusNames.begin(), kHoldStatusNames.end(), name);
     if (match == kHoldStatusNames.end()) {
-      throw InvalidRequest(fmt::format("status must be a comma-separated list of: {}",
+      throw InvalidRequest(fmt::format("status must be unsold, or a comma-separated list of: {}",
                                        fmt::join(kHoldStatusNames, ", ")));
     }
     mask |= 1U << static_cast<unsigned>(match - kHoldStatusNames.begin());
@@ -181,6 +181,8 @@ SaleEdit parse_edit_body(ByteView body) {
     } else if (name == "waitlist_capacity") {
       edit.waitlist_capacity =
           get_optional_count(value, kMaxWaitlistCapacity, kInvalidWaitlistCapacity);
+    } else if (name == "first_seat") {
+      edit.first_seat = get_positive_integer(value, kMaxCapacity, kInvalidFirstSeat);
     } else {
       return false;
     }
@@ -190,14 +192,21 @@ SaleEdit parse_edit_body(ByteView body) {
 }
 
 SaleSettings parse_settings_body(ByteView body) {
-  const SaleSettings settings = merge_edit({}, parse_edit_body(body));
-  if (settings.capacity == 0) {
+  SaleEdit edit = parse_edit_body(body);
+  if (!edit.capacity) {
     throw InvalidRequest("the body must be a JSON object with the field capacity");
   }
-  if (!has_ordered_times(settings)) {
-    throw InvalidRequest(kTimesOutOfOrder);
+  // A serializer writes null for a field that its caller has not set.
+  parse_object(body, [&](std::string_view name, const json::value& value) {
+    if (name == "waitlist_capacity" && value.is_null()) {
+      edit.waitlist_capacity.reset();
+    }
+    return true;
+  });
+  if (const std::string_view error = find_creation_error(edit); !error.empty()) {
+    throw InvalidRequest(error);
   }
-  return settings;
+  return merge_edit({}, edit);
 }
 
 WallTime parse_confirmation_body(ByteView body) {
@@ -224,6 +233,8 @@ ListSeats parse_seats_request(const http::Request& request, bool is_waitlist) {
       operation.after = parse_query_number(name, value, 0, kMaxCapacity);
     } else if (name == "limit") {
       operation.limit = parse_query_number(name, value, 1, kMaxSeatLimit);
+    } else if (name == "status" && value == "unsold" && !is_waitlist) {
+      operation.is_unsold_only = true;
     } else if (name == "status") {
       operation.statuses = parse_status_list(value);
     } else if (name == "gaps" && !is_waitlist) {
@@ -236,6 +247,10 @@ ListSeats parse_seats_request(const http::Request& request, bool is_waitlist) {
     }
     return true;
   });
+  if (operation.is_unsold_only &&
+      (operation.is_gaps_only || operation.statuses != kEveryHoldStatus)) {
+    throw InvalidRequest("status=unsold cannot be combined with another filter");
+  }
   return operation;
 }
 

@@ -168,10 +168,12 @@ void void_key(const Request& request, Connection& connection) {
 }
 
 void list_seats(const Request& request, Connection& connection) {
-  connection.submit_exclusive_operation(parse_seats_request(request, false),
-                                        create_encoder(request, [](const OperationResult& result) {
-                                          return format_seat_page(std::get<SeatPage>(result.value));
-                                        }));
+  const ListSeats operation = parse_seats_request(request, false);
+  const auto format_page = operation.is_unsold_only ? format_unsold_page : format_seat_page;
+  connection.submit_exclusive_operation(
+      operation, create_encoder(request, [format_page](const OperationResult& result) {
+        return format_page(std::get<SeatPage>(result.value));
+      }));
 }
 
 void list_waitlist(const Request& request, Connection& connection) {

@@ -159,6 +159,7 @@ void LiveFeed::load_sales(std::span<const SaleRecord> records) {
   for (const SaleRecord& record : records) {
     Sale& sale = sales.emplace_back(record.name, Sale()).second;
     sale.watcher.list_new_states(record);
+    (void)sale.watcher.take_pause_change(record);
     sale.update_record(record);
   }
   sales_.adopt_sequence(std::move(sales));
@@ -178,6 +179,10 @@ bool LiveFeed::apply_changes(EventBatch& events) {
     for (const SaleState state : sale.watcher.list_new_states(record)) {
       sale.append_event(record.name, state, events.begin_sale(record.name));
       sale.has_new_count = false;
+    }
+    if (sale.watcher.take_pause_change(record)) {
+      events.begin_sale(record.name) +=
+          format_pause_event(record.name, sale.id, sale.state, sale.watcher.is_holds_paused());
     }
     if (record.state == SaleState::kDeleted) {
       sales_.erase(entry);
@@ -237,6 +242,9 @@ Bytes LiveFeed::format_snapshot(std::string_view prefix) const {
       sale.append_event(name, SaleState::kSoldOut, text);
     }
     sale.append_event(name, sale.state, text);
+    if (sale.watcher.is_holds_paused()) {
+      text += format_pause_event(name, sale.id, sale.state, true);
+    }
     sale.append_offered_event(name, text);
   }
   return text.append(kSynchronizedEvent);

@@ -25,21 +25,25 @@ inline void add_hold_settings(const SaleSettings& settings, CountFields& fields)
 
 // Returns the fields of a read that follow sale, sale_id and state.
 inline CountFields list_count_fields(const SaleReading& reading) {
-  CountFields fields = {{"capacity", reading.settings.capacity},
-                        {"count", reading.granted - reading.gaps},
-                        {"granted", reading.granted},
-                        {"gaps", reading.gaps},
-                        {"unconfirmed", reading.unconfirmed},
-                        {"remaining", reading.settings.capacity - reading.granted},
-                        {"max_quantity", reading.settings.max_quantity},
-                        {"voided", reading.holds[HoldStatus::kVoided]}};
+  CountFields fields = {
+      {"capacity", reading.settings.capacity},
+      {"count", reading.granted - reading.gaps},
+      {"granted", reading.granted},
+      {"gaps", reading.gaps},
+      {"unconfirmed", reading.unconfirmed},
+      {"remaining", reading.settings.capacity - reading.granted - reading.added_count},
+      {"max_quantity", reading.settings.max_quantity},
+      {"first_seat", reading.settings.first_seat},
+      {"voided", reading.holds[HoldStatus::kVoided]}};
   add_hold_settings(reading.settings, fields);
   if (has_holds(reading.settings)) {
     using enum HoldStatus;
     for (const HoldStatus status : {kHeld, kConfirmed, kOffered, kWaiting, kReleased, kExpired}) {
       fields.push_back({format_hold_status(status), reading.holds[status]});
     }
-    fields.push_back({"returned", reading.granted - reading.holds.get_live_count()});
+    fields.push_back({"added", reading.added_count});
+    fields.push_back(
+        {"returned", reading.granted + reading.added_count - reading.holds.get_live_count()});
     fields.push_back({"positions", reading.holds.position_count});
     fields.push_back({"through_position", reading.offered_position});
   }

@@ -60,6 +60,10 @@ class RespConnection final : public ClientConnection {
   // Sale commands.
   void read_sale();
   void create_sale();
+  void edit_sale();
+  void list_unsold_seats();
+  // Adds the options from `first_index` on to `edit`. Returns false after replying with an error.
+  bool parse_sale_options(std::size_t first_index, SaleEdit& edit);
   bool check_sale_name(std::string_view name);
   // The arguments after the sale are keys. With kHasValue, a quantity or a time follows each.
   template <KeyAction kAction, bool kHasValue, bool kIsList>

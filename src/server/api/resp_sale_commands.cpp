@@ -17,6 +17,7 @@ namespace {
 
 constexpr std::string_view kAlarmPrefix = "soldout:";
 constexpr std::string_view kOfferPrefix = "offered:";
+constexpr SeatCount kUnsoldPageSize = 10'000;
 
 void append_error(Status status, Bytes& output) {
   output += encode_resp_error(describe_error(status));
@@ -62,7 +63,7 @@ Bytes encode_reading(std::string_view sale, const OperationResult& result, resp:
   return last_reply;
 }
 
-Bytes encode_creation(const OperationResult& result) {
+Bytes encode_change(const OperationResult& result) {
   if (result.status == Status::kOk || result.status == Status::kCreated) {
     return "+OK\r\n";
   }
@@ -75,34 +76,58 @@ Bytes encode_creation(const OperationResult& result) {
   return output;
 }
 
-// Applies one option of SALE.CREATE. Returns an error message, or an empty string.
-std::string_view apply_option(std::string_view name, std::string_view value,
-                              SaleSettings& settings) {
+// Stores `text` in `field`. Returns `error` unless it is an integer from `min` to `max`.
+template <class Integer>
+std::string_view parse_count(std::string_view text, Integer min, Integer max,
+                             std::optional<Integer>& field, std::string_view error) {
+  const auto number = parse_unsigned(text, min, max);
+  field = static_cast<Integer>(number.value_or(0));
+  return number ? "" : error;
+}
+
+// Applies one option of SALE.CREATE or SALE.EDIT. Returns an error message, or an empty string.
+std::string_view apply_option(std::string_view name, std::string_view value, SaleEdit& edit) {
+  if (equals_ignoring_case(name, "capacity") && !edit.capacity) {
+    return parse_count(value, 1U, kMaxCapacity, edit.capacity, kInvalidCapacity);
+  }
   if (equals_ignoring_case(name, "maxquantity")) {
-    settings.max_quantity =
-        static_cast<Quantity>(parse_unsigned(value, 1, kMaxQuantity).value_or(0));
-    return settings.max_quantity == 0 ? kInvalidMaxQuantity : "";
+    return parse_count(value, Quantity{1}, kMaxQuantity, edit.max_quantity, kInvalidMaxQuantity);
   }
   if (equals_ignoring_case(name, "opensat")) {
-    settings.opens_at = parse_timestamp(value);
-    return settings.opens_at ? "" : kInvalidOpensAt;
+    return edit.opens_at.emplace(parse_timestamp(value)) ? "" : kInvalidOpensAt;
   }
   if (equals_ignoring_case(name, "closesat")) {
-    settings.closes_at = parse_timestamp(value);
-    return settings.closes_at ? "" : kInvalidClosesAt;
+    return edit.closes_at.emplace(parse_timestamp(value)) || equals_ignoring_case(value, "never")
+               ? ""
+               : kInvalidClosesAt;
   }
   if (equals_ignoring_case(name, "holdseconds")) {
-    const auto seconds = parse_unsigned(value, 0, kMaxHoldSeconds);
-    settings.hold_seconds = static_cast<std::uint32_t>(seconds.value_or(0));
-    return seconds ? "" : kInvalidHoldSeconds;
+    return parse_count(value, 0U, kMaxHoldSeconds, edit.hold_seconds, kInvalidHoldSeconds);
   }
   if (equals_ignoring_case(name, "waitlistcapacity")) {
-    const auto capacity = parse_unsigned(value, 0, kMaxWaitlistCapacity);
-    settings.waitlist_capacity = static_cast<SeatCount>(capacity.value_or(0));
-    return capacity ? "" : kInvalidWaitlistCapacity;
+    return parse_count(value, 0U, kMaxWaitlistCapacity, edit.waitlist_capacity,
+                       kInvalidWaitlistCapacity);
   }
-  return "the options of SALE.CREATE are MAXQUANTITY, OPENSAT, CLOSESAT, HOLDSECONDS and "
-         "WAITLISTCAPACITY";
+  if (equals_ignoring_case(name, "firstseat")) {
+    return parse_count(value, 1U, kMaxCapacity, edit.first_seat, kInvalidFirstSeat);
+  }
+  return "the options are MAXQUANTITY, OPENSAT, CLOSESAT, HOLDSECONDS, WAITLISTCAPACITY, FIRSTSEAT "
+         "and, for SALE.EDIT, CAPACITY";
+}
+
+Bytes encode_unsold_page(const OperationResult& result, resp::Version version) {
+  if (result.status != Status::kOk) {
+    return encode_resp_error(describe_error(result.status));
+  }
+  const auto& page = std::get<SeatPage>(result.value);
+  Bytes output;
+  resp::ReplyWriter writer(output, version);
+  writer.add_array_header(2).add_integer(page.next_after.value_or(0));
+  writer.add_array_header(page.rows.size());
+  for (const SeatRow& row : page.rows) {
+    writer.add_integer(row.seat.get_value());
+  }
+  return output;
 }
 
 std::string_view get_channel_sale(std::string_view channel) {
@@ -160,26 +185,58 @@ void RespConnection::read_sale() {
                    });
 }
 
+bool RespConnection::parse_sale_options(std::size_t first_index, SaleEdit& edit) {
+  for (std::size_t index = first_index; index < get_argument_count(); index += 2) {
+    const std::string_view value = index + 1 < get_argument_count() ? get_argument(index + 1) : "";
+    if (const auto error = apply_option(get_argument(index), value, edit); !error.empty()) {
+      add_error("ERR", error);
+      return false;
+    }
+  }
+  return true;
+}
+
 void RespConnection::create_sale() {
   if (!check_sale_name(get_argument(1))) {
     return;
   }
-  const auto capacity = parse_unsigned(get_argument(2), 1, kMaxCapacity);
-  if (!capacity) {
-    return add_error("ERR", kInvalidCapacity);
+  SaleEdit edit;
+  if (const auto error = apply_option("capacity", get_argument(2), edit); !error.empty()) {
+    return add_error("ERR", error);
   }
-  SaleSettings settings{.capacity = static_cast<SeatCount>(*capacity)};
-  for (std::size_t index = 3; index < get_argument_count(); index += 2) {
-    const std::string_view value = index + 1 < get_argument_count() ? get_argument(index + 1) : "";
-    if (const auto error = apply_option(get_argument(index), value, settings); !error.empty()) {
-      return add_error("ERR", error);
-    }
+  if (!parse_sale_options(3, edit)) {
+    return;
   }
-  if (!has_ordered_times(settings)) {
-    return add_error("ERR", kTimesOutOfOrder);
+  if (const auto error = find_creation_error(edit); !error.empty()) {
+    return add_error("ERR", error);
   }
-  submit_operation(CreateSale{std::string(get_argument(1)), settings, get_credential()->get_name()},
-                   encode_creation);
+  submit_operation(
+      CreateSale{std::string(get_argument(1)), merge_edit({}, edit), get_credential()->get_name()},
+      encode_change);
+}
+
+void RespConnection::edit_sale() {
+  if (SaleEdit edit; check_sale_name(get_argument(1)) && parse_sale_options(2, edit)) {
+    submit_operation(EditSale{std::string(get_argument(1)), edit, get_credential()->get_name()},
+                     encode_change);
+  }
+}
+
+void RespConnection::list_unsold_seats() {
+  if (!check_sale_name(get_argument(1))) {
+    return;
+  }
+  const auto after = parse_unsigned(get_argument(2), 0, kMaxCapacity);
+  if (!after) {
+    return add_error("ERR", "the cursor must be an integer from 0 to 2000000000");
+  }
+  submit_exclusive_operation(ListSeats{.sale = std::string(get_argument(1)),
+                                       .after = static_cast<SeatCount>(*after),
+                                       .limit = kUnsoldPageSize,
+                                       .is_unsold_only = true},
+                             [version = version_](const OperationResult& result) {
+                               return encode_unsold_page(result, version);
+                             });
 }
 
 void RespConnection::refuse_increment() {

@@ -12,8 +12,9 @@ namespace tallytree {
 namespace {
 
 std::string_view get_field_name(SettingsField field) {
-  constexpr auto kNames = std::to_array<std::string_view>(
-      {"capacity", "max_quantity", "opens_at", "closes_at", "hold_seconds", "waitlist_capacity"});
+  constexpr auto kNames =
+      std::to_array<std::string_view>({"capacity", "max_quantity", "opens_at", "closes_at",
+                                       "hold_seconds", "waitlist_capacity", "first_seat"});
   static_assert(kNames.size() == static_cast<std::size_t>(SettingsField::kNone));
   return kNames.at(static_cast<std::size_t>(field));
 }
@@ -62,6 +63,15 @@ std::string describe_rule(const SaleConflict& conflict) {
           name, conflict.field == SettingsField::kOpensAt ? "open" : "close");
     case ConflictRule::kTimesOutOfOrder:
       return std::string(kTimesOutOfOrder);
+    case ConflictRule::kSeatOutOfRange:
+      return std::string(kSeatOutOfRange);
+    case ConflictRule::kTooFewPositions:
+      return fmt::format(
+          "seats that are added after the last one go to the waitlist, which has {} unused "
+          "positions",
+          conflict.unused_position_count);
+    case ConflictRule::kNeedsWaitlistCapacity:
+      return std::string(kMissingWaitlistCapacity);
     case ConflictRule::kNeedsEdit:
       if (conflict.state == SaleState::kScheduled) {
         return fmt::format(
@@ -71,8 +81,16 @@ std::string describe_rule(const SaleConflict& conflict) {
       }
       return fmt::format("to change {}, use `sale edit` (PATCH /v1/sales/{{sale}})", name);
   }
-  if (conflict.field == SettingsField::kQuantityLimit) {
+  if (conflict.field == SettingsField::kQuantityLimit ||
+      conflict.field == SettingsField::kFirstSeat) {
     return fmt::format("{} never changes", name);
+  }
+  if (conflict.state < SaleState::kClosed && conflict.field == SettingsField::kHoldSeconds) {
+    return "hold_seconds cannot change to or from 0 after the opening";
+  }
+  if (conflict.state < SaleState::kClosed && conflict.field == SettingsField::kWaitlistCapacity) {
+    return "waitlist_capacity cannot change from 0, after the last position, or in a sale that "
+           "0.2.0 created";
   }
   return fmt::format(
       "{} cannot change {}", name,

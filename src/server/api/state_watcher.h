@@ -34,11 +34,23 @@ class StateWatcher {
     }
     return states;
   }
+  // Returns true if is_holds_paused has changed. Must follow list_new_states.
+  [[nodiscard]] bool take_pause_change(const SaleRecord& record) {
+    if (is_outdated(record) || record.state >= SaleState::kDeleted) {
+      return false;
+    }
+    const bool is_paused = record.paused_at && get_seat_state(record) != SaleState::kPaused;
+    return std::exchange(is_holds_paused_, is_paused) != is_paused;
+  }
+  // Returns whether the sale has a pause that its state does not show, after the last seat or the
+  // close.
+  [[nodiscard]] bool is_holds_paused() const { return is_holds_paused_; }
 
  private:
   std::optional<SaleState> state_;
   std::uint64_t version_ = 0;
   bool has_alarm_fired_ = false;
+  bool is_holds_paused_ = false;
 };
 
 }  // namespace tallytree

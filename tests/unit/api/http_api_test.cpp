@@ -152,20 +152,22 @@ TEST_F(HttpApiTest, PassesSettingsAndActor) {
       run_operation(
           "PUT /v1/sales/show", {Status::kCreated, record},
           R"({"capacity":5,"max_quantity":2,"opens_at":"2027-01-15T09:00:00.000123+01:00"})"),
-      AllOf(StartsWith("HTTP/1.1 201"),
-            HasSubstr(
-                R"({"sale":"show","sale_id":7,"state":"scheduled","capacity":5,)"
-                R"("max_quantity":2,"opens_at":"2027-01-15T08:00:00.000123Z","closes_at":null})")));
+      AllOf(
+          StartsWith("HTTP/1.1 201"),
+          HasSubstr(
+              R"({"sale":"show","sale_id":7,"state":"scheduled","capacity":5,)"
+              R"("max_quantity":2,"first_seat":1,"opens_at":"2027-01-15T08:00:00.000123Z","closes_at":null})")));
   EXPECT_EQ(get_operation<CreateSale>().settings, record.settings);
   EXPECT_EQ(get_operation<CreateSale>().actor, "alice");
 }
 
 TEST_F(HttpApiTest, DerivesCountAndRemaining) {
-  EXPECT_THAT(run_operation("GET /v1/sales/show",
-                            {Status::kOk, SaleReading{7, SaleState::kSealed, {100}, 60, 3, 2}}),
-              HasSubstr(R"({"sale":"show","sale_id":7,"state":"open","capacity":100,"count":57,)"
-                        R"("granted":60,"gaps":3,"unconfirmed":2,"remaining":40,)"
-                        R"("max_quantity":1,"voided":0,"opens_at":null,"closes_at":null})"));
+  EXPECT_THAT(
+      run_operation("GET /v1/sales/show",
+                    {Status::kOk, SaleReading{7, SaleState::kSealed, {100}, 60, 3, 2}}),
+      HasSubstr(R"({"sale":"show","sale_id":7,"state":"open","capacity":100,"count":57,)"
+                R"("granted":60,"gaps":3,"unconfirmed":2,"remaining":40,)"
+                R"("max_quantity":1,"first_seat":1,"voided":0,"opens_at":null,"closes_at":null})"));
 }
 
 TEST_F(HttpApiTest, DecodesKeyInPath) {

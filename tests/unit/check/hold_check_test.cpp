@@ -24,12 +24,11 @@ class HoldCheckTest : public testing::Test {
                       create_record(1, kConfirm, kConfirmed),
                       {.completed_at = 6000, .key_index = 1, .action = kOfferEvent}}};
     holds = {
-        .hold_seconds = 1,
         .waitlist_capacity = 2,
         .offered_position = 1,
         .live_count = 1,
-        .holders = {{1, 0, {0, 1}, false, kReleased, 100, 1000},
-                    {1, 1, {1, 1}, false, kConfirmed, 3000}},
+        .holders = {{1, 0, {0, 1}, false, kReleased, 100, 1000, 1'000'100},
+                    {1, 1, {1, 1}, false, kConfirmed, 3000, 0, 1'003'000}},
         .waitlist = {{1, 1, {1, 1}, false, kConfirmed, 200}, {0, 2, {2, 1}, false, kWaiting, 300}}};
   }
 

@@ -95,6 +95,31 @@ TEST_F(RootStateTest, ReplaysAPauseOfFormat2ByItsOwnRules) {
   EXPECT_FALSE(is_paused(get_sale()));
 }
 
+TEST_F(RootStateTest, ReplaysTheEditsAndSalesOfFormat2ByTheirOwnRules) {
+  apply(format2::CreateCommand{0, "tour", {1, 1, {}, {}, 9, 2}, 0, {}, 2});
+  report_length(0, 1);
+  const SaleRecord record = get_sale();
+  for (format2::EditCommand edit : {format2::EditCommand{.capacity = 2}, {.hold_seconds = 10}}) {
+    edit.sale_id = record.id;
+    edit.expected_version = record.version;
+    EXPECT_EQ(apply(edit), Status::kInvalidState);
+  }
+  EXPECT_EQ(edit_sale({.waitlist_capacity = 3}), Status::kInvalidState);
+  EXPECT_EQ(edit_sale({.capacity = 2, .hold_seconds = 10}), Status::kOk);
+}
+
+TEST_F(RootStateTest, RemembersHoldSecondsOnlyForBlocksThatAreNotLogged) {
+  create_sale("tour", {.capacity = 99, .hold_seconds = 1, .first_seat = 101});
+  report_length(1, 1);
+  for (SeatCount count = 1; count < 50; ++count) {
+    edit_sale({.hold_seconds = count + 1});
+    apply(CutCommand{0, {{0, {get_sale().id, LedgerIndex(count), LedgerIndex(count - 1)}}}});
+  }
+  EXPECT_EQ(get_sale().former_holds.size(), 2);
+  EXPECT_EQ(get_block_hold_seconds(get_sale(), 101), 1);
+  EXPECT_EQ(get_block_hold_seconds(get_sale(), 150), 50);
+}
+
 TEST_F(RootStateTest, EstimatesTheSnapshotSizeOfReturnedSeats) {
   constexpr SeatCount kSeatCount = 100'000;
   create_sale("tour", {.capacity = kSeatCount, .waitlist_capacity = kSeatCount});
@@ -237,7 +262,7 @@ TEST_F(RootStateTest, OpensAScheduledSaleEarlyOnlyOnRequest) {
     EXPECT_EQ(apply(CreateCommand{20, "tour", {2, 1, opens_at}, get_sale().version}),
               Status::kSaleExists);
     EXPECT_THAT(conflict, FieldsAre(ConflictRule::kNotInFuture, SettingsField::kOpensAt,
-                                    SaleState::kScheduled, _));
+                                    SaleState::kScheduled, _, _));
     EXPECT_EQ(edit_sale({.opens_at = std::make_optional(opens_at)}, 20), Status::kInvalidState);
   }
   EXPECT_EQ(control_sale(SaleAction::kOpen, get_sale().version), Status::kOk);
@@ -263,8 +288,8 @@ TEST_F(RootStateTest, OnlyIncreasesTheCapacityFromTheOpeningToTheLastSeat) {
   EXPECT_THAT(blocks, ElementsAre(FieldsAre(0, 1, 3)));
   EXPECT_EQ(edit_sale({.capacity = 3}), Status::kOk);
   EXPECT_EQ(edit_sale({.capacity = 4}), Status::kInvalidState);
-  EXPECT_THAT(conflict,
-              FieldsAre(ConflictRule::kImmutable, SettingsField::kCapacity, SaleState::kSealed, _));
+  EXPECT_THAT(conflict, FieldsAre(ConflictRule::kImmutable, SettingsField::kCapacity,
+                                  SaleState::kSealed, _, _));
 }
 
 TEST_F(RootStateTest, RefusesADelayedCopyOfAnEdit) {

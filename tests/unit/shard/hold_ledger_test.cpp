@@ -37,7 +37,7 @@ class HoldLedgerTest : public testing::Test {
   }
   void advance_timers(std::int64_t service_time_us, SeatCount offered_position = 0) {
     time += service_time_us;
-    apply_command(AdvanceTimers{service_time_us, 0, offered_position, 100});
+    apply_command(AdvanceTimers{service_time_us, 0, offered_position, 100, true});
   }
   [[nodiscard]] const Ledger& get_ledger() const { return *state.get_ledgers().at(kSaleId); }
   [[nodiscard]] ClaimState get_claim(ByteView key) const {
@@ -78,6 +78,25 @@ TEST_F(HoldLedgerTest, TimesAnOfferFromTheEventForItsLastPosition) {
   EXPECT_EQ(get_claim("pair").status, kOffered);
   advance_timers(1, 5);
   EXPECT_EQ(get_claim("pair").status, kExpired);
+}
+
+TEST_F(HoldLedgerTest, OffersAnIncompleteEntryWhatItHasAndVacatesTheRest) {
+  grant_numbers("trio", 3, kPositionBase + 4);
+  apply_command(AssignSeats{0, {{0, 4, 8}}});
+  advance_timers(0);
+  advance_timers(kHoldUs - 1);
+  EXPECT_EQ(get_claim("trio").status, kWaiting);
+  advance_timers(1);
+  EXPECT_THAT(get_claim("trio").seats, testing::ElementsAre(8));
+  // This seat was in transit.
+  apply_command(AssignSeats{1, {{1, 5, 9}}});
+  std::vector<SeatNumber> numbers;
+  for (const ReturnLog& log = get_ledger().holds->get_returns();
+       numbers.size() < log.get_length();) {
+    numbers.push_back(log.get_return(numbers.size()).number);
+  }
+  EXPECT_THAT(numbers, testing::ElementsAre(kPositionBase + 5, kPositionBase + 6, 9));
+  EXPECT_EQ(get_claim("trio").status, kOffered);
 }
 
 TEST_F(HoldLedgerTest, ExpiresALargeBlockInPartsOfWholeKeys) {
