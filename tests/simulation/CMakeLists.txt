@@ -52,6 +52,10 @@ if(NOT TALLYTREE_SANITIZERS)
            COMMAND cluster_simulation --mode low_bandwidth --count 12 --jobs 4 --require
                    bandwidth.disk bandwidth.replication)
   set_tests_properties(simulation.low_bandwidth PROPERTIES PROCESSORS 4)
+  add_test(NAME simulation.latency_step
+           COMMAND cluster_simulation --mode latency_step --count 8 --jobs 4)
+  add_test(NAME simulation.zones COMMAND cluster_simulation --mode zones --count 12 --jobs 4)
+  set_tests_properties(simulation.latency_step simulation.zones PROPERTIES PROCESSORS 4)
   add_test(NAME simulation.balancing
            COMMAND cluster_simulation --mode balancing --count 16 --require trigger.leader_restart
                    trigger.contended_leader)

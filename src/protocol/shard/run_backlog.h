@@ -24,15 +24,18 @@ class RunBacklog {
     // The window of a new leader is a guess, so its slices are also limited by their duration.
     const Duration elapsed = now - std::exchange(slice_time_, now);
     if (timed_count_ > 0 && elapsed > 0ns) {
-      const std::size_t count = timed_count_ * kWindowDuration / (kSlicesPerWindow * elapsed);
+      const std::size_t count = timed_count_ * kTargetDelay / (kSlicesPerWindow * elapsed);
       max_count_ = std::clamp(count, kMinSliceCount, std::min(2 * max_count_, kMaxSliceCount));
     }
     slice_count_ = std::min(window / kSlicesPerWindow, max_count_);
   }
 
+  // Also limits each slice to `max_count` claims, rounded up to a whole run.
+  void set_start_limit(std::size_t max_count) { start_limit_ = max_count; }
+
   // Returns false if `run` fits the current slice and must be started now; otherwise copies it.
   [[nodiscard]] bool defer_run(const ReceivedRun& run) {
-    if (runs_.empty() && started_count_ < slice_count_) {
+    if (runs_.empty() && started_count_ < std::min(slice_count_, start_limit_)) {
       started_count_ += run.count;
       return false;
     }
@@ -61,13 +64,15 @@ class RunBacklog {
   template <class Start>
   void end_slice(Start&& start) {
     const std::size_t previous_count = started_count_;
-    for (; !runs_.empty() && started_count_ < slice_count_; runs_.erase(runs_.begin())) {
+    for (; !runs_.empty() && started_count_ < std::min(slice_count_, start_limit_);
+         runs_.erase(runs_.begin())) {
       auto& [run, requests] = runs_.begin()->second;
       run.requests = requests;
       deferred_count_ -= run.count;
       started_count_ += start(run) ? run.count : 0;
     }
-    timed_count_ = runs_.empty() ? 0 : started_count_ - previous_count;
+    timed_count_ =
+        runs_.empty() || start_limit_ < slice_count_ ? 0 : started_count_ - previous_count;
     started_count_ = 0;
   }
 
@@ -86,6 +91,7 @@ class RunBacklog {
   boost::container::flat_map<LinkKey, TimePoint> latest_deadlines_;
   std::size_t deferred_count_ = 0;
   std::size_t slice_count_ = 0;
+  std::size_t start_limit_ = SIZE_MAX;
   std::size_t started_count_ = 0;
   std::size_t max_count_ = kMinSliceCount;
   // The claims that the last end_slice started, if the next one follows without idle time.

@@ -322,6 +322,7 @@ void SaleServer::answer_originals() {
   const LedgerIndex served_length = ledger_.get_served_length();
   while (!originals_.empty() && originals_.front().first_index < served_length) {
     OriginalRun& run = originals_.front();
+    context_.root_latency.record_sample(context_.now - run.start_time, context_.now);
     const auto voided = voided_indexes_.lower_bound(run.first_index);
     const LedgerIndex end_index =
         voided == voided_indexes_.end() ? served_length : std::min(*voided, served_length);

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/windowed_minimum.h"
 #include "protocol/replica/read_queue.h"
 #include "protocol/shard/delivery_tracker.h"
 #include "protocol/shard/receipt_merger.h"
@@ -38,6 +39,8 @@ struct LeaderContext {
   std::size_t max_waiting_claim_count = SIZE_MAX;
   // A replica of the shard is at its memory budget.
   bool is_memory_full = false;
+  // From the commit of a key to its block. The root handles only lengths, so it has no queue.
+  WindowedMinimum root_latency{kMaxQueueDelay};
   // Temporary storage for encoding one request.
   Bytes request_buffer;
 };

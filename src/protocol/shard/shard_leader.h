@@ -29,6 +29,7 @@ class ShardLeader {
   // Returns true once the root has reported a leader of a later term.
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
   [[nodiscard]] std::size_t get_waiting_claim_count() const { return context_.waiting_claim_count; }
+  [[nodiscard]] Duration get_root_latency() const { return context_.root_latency.get_minimum(); }
   [[nodiscard]] std::size_t get_filter_memory_size() const { return filters_.get_memory_size(); }
 
   // Sets the time of the calls that follow.

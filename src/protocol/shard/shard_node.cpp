@@ -13,7 +13,7 @@ ShardNode::ShardNode(const TreeConfig& config, const raft::ReplicaConfig& replic
       shard_(config.id.shard),
       shard_count_(config.shard_count),
       root_(config, environment, *this),
-      capacity_(environment) {
+      controller_(environment) {
   root_.set_enabled(false);
   root_.set_tracer(get_tracer());
   get_combiners().set_tracer(get_tracer());
@@ -63,7 +63,7 @@ NodeStatus ShardNode::get_status() const {
 void ShardNode::change_leadership(std::optional<raft::Term> term, TimePoint now) {
   leader_.reset();
   backlog_ = {};
-  commits_ = {};
+  controller_.start_term();
   root_.get_outgoing_messages().clear();
   root_.set_enabled(term.has_value());
   if (term) {
@@ -77,16 +77,8 @@ TimePoint ShardNode::flush_role(TimePoint now) {
   TimePoint deadline = kNever;
   if (leader_) {
     leader_->set_time(now);
-    capacity_.update(leader_->get_waiting_claim_count() > 0, now);
     leader_->set_memory_full(is_group_memory_full(now));
-    leader_->set_window(capacity_.get_window());
-    backlog_.set_window(capacity_.get_window(), now);
-    backlog_.end_slice([this, now](const ReceivedRun& run) { return start_run(run, true, now); });
-    backlog_.trim_runs(get_max_relay_count(create_quota(capacity_.get_window())),
-                       [this](const Origin& origin, std::uint32_t count) {
-                         get_combiners().send_answer(origin, {Status::kOverloaded}, count);
-                       });
-    deadline = backlog_.is_empty() ? kNever : now + 1ns;
+    start_deferred_runs(now);
   }
   // The uplink's flush can end the session, and the leader then has a Join to send.
   for (std::optional<std::uint64_t> session; session != root_.get_session_number();) {
@@ -98,11 +90,15 @@ TimePoint ShardNode::flush_role(TimePoint now) {
     deadline = std::min(deadline, root_.flush(now));
   }
   if (leader_) {
-    commits_.update(get_replica().get_last_index(), get_replica().get_applied_index(), now);
+    controller_.record_proposal(get_replica().get_last_index(), now);
+    backlog_.set_start_limit(controller_.get_start_limit());
+    // A limit of 0 rises at a commit, which causes a flush.
+    if (!backlog_.is_empty() && controller_.get_start_limit() > 0) {
+      deadline = std::min(deadline, now + 1ns);
+    }
   }
   get_combiners().record_watermark(root_.get_watermark());
-  const GroupQuota quota{get_shard_group(shard_),
-                         commits_.limit_quota(create_quota(capacity_.get_window()), now)};
+  const GroupQuota quota{get_shard_group(shard_), controller_.get_quota()};
   Downlink::Offer offer{.message_rate = get_shard_child_rate(shard_count_)};
   if (leader_ && leader_->is_serving()) {
     offer.service = {get_group_bit(quota.group), leader_->get_term()};
@@ -115,6 +111,23 @@ TimePoint ShardNode::flush_role(TimePoint now) {
     get_replica().transfer_leadership(now);
   }
   return deadline;
+}
+
+void ShardNode::start_deferred_runs(TimePoint now) {
+  controller_.update_quota(
+      {.applied_index = get_replica().get_applied_index(),
+       .demand = get_combiners().get_demands().get_total(get_shard_group(shard_)),
+       .root_latency = leader_->get_root_latency(),
+       .has_waiting_claims = leader_->get_waiting_claim_count() > 0},
+      now);
+  leader_->set_window(controller_.get_quota().window);
+  backlog_.set_window(compute_quota(controller_.get_cpu_rate(), 0ns).window, now);
+  backlog_.set_start_limit(controller_.get_start_limit());
+  backlog_.end_slice([this, now](const ReceivedRun& run) { return start_run(run, true, now); });
+  backlog_.trim_runs(get_max_relay_count(controller_.get_quota()),
+                     [this](const Origin& origin, std::uint32_t count) {
+                       get_combiners().send_answer(origin, {Status::kOverloaded}, count);
+                     });
 }
 
 void ShardNode::describe_neighbors(NeighborStatus& status, TimePoint now) const {
@@ -137,14 +150,13 @@ void ShardNode::handle_run(const ReceivedRun& run, TimePoint now) {
 
 bool ShardNode::start_run(const ReceivedRun& run, bool is_deferred, TimePoint now) {
   // A claim that is logged too late for its answer becomes a gap.
-  if (run.deadline - now < kWindowDuration) {
+  if (run.deadline - now < controller_.get_quota().window_ms * 1ms) {
     get_combiners().send_answer(run.origin, {Status::kOverloaded}, run.count);
     return false;
   }
   claims_received_ += run.count_requests<ClaimRequest>();
   get_tracer().start_run(run);
-  capacity_.record_requests(run.count);
-  commits_.record_requests(run.count);
+  controller_.record_claims(run.count);
   const auto requests = run.split();
   RequestServer& server = leader_->get_request_server();
   if (is_deferred) {

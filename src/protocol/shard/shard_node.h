@@ -4,10 +4,9 @@
 #include <optional>
 
 #include "protocol/replica/replica_node.h"
+#include "protocol/shard/rate_controller.h"
 #include "protocol/shard/run_backlog.h"
 #include "protocol/shard/shard_leader.h"
-#include "protocol/tree/capacity_meter.h"
-#include "protocol/tree/commit_meter.h"
 
 namespace tallytree {
 
@@ -28,6 +27,7 @@ class ShardNode final : private boost::base_from_member<ShardState>,
   void change_leadership(std::optional<raft::Term> term, TimePoint now) override;
   [[nodiscard]] TimePoint flush_role(TimePoint now) override;
   void handle_run(const ReceivedRun& run, TimePoint now) override;
+  void start_deferred_runs(TimePoint now);
   // Returns false if the run is refused.
   bool start_run(const ReceivedRun& run, bool is_deferred, TimePoint now);
   void describe_neighbors(NeighborStatus& status, TimePoint now) const override;
@@ -44,8 +44,7 @@ class ShardNode final : private boost::base_from_member<ShardState>,
   Uplink root_;
   std::optional<ShardLeader> leader_;
   RunBacklog backlog_;
-  CapacityMeter capacity_;
-  CommitMeter commits_;
+  RateController controller_;
   std::uint64_t claims_received_ = 0;
 };
 

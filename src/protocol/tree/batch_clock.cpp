@@ -30,15 +30,17 @@ void BatchClock::record_batch(std::size_t request_count, Duration granted_interv
   const Duration cost_interval =
       std::max(kCpuWaitFactor * mean_cpu_wait_, mean_round_trip_ / kMaxBatchesPerRoundTrip);
   interval_ = std::max(granted_interval, std::min(cost_interval, kMaxBatchInterval));
-  pacer_.record_send(now, interval_);
+  // A heartbeat carries requests ahead of the pacer, and charging it would accumulate a debt.
+  if (pacer_.can_send(now)) {
+    pacer_.record_send(now, interval_);
+  }
   is_busy_ = request_count > 1 || now - batch_time_ < 2 * interval_;
   batch_time_ = now;
   is_released_ = false;
 }
 
 void BatchClock::record_round_trip(Duration round_trip) {
-  mean_round_trip_ +=
-      (std::min(round_trip, kWindowDuration) - mean_round_trip_) / kRoundTripSmoothing;
+  mean_round_trip_ += (std::min(round_trip, kTargetDelay) - mean_round_trip_) / kRoundTripSmoothing;
   // One fast round trip proves that the saturation has ended.
   mean_round_trip_ = std::min(mean_round_trip_, round_trip);
 }

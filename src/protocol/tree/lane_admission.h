@@ -18,11 +18,9 @@ class LaneAdmission {
     // A refusal's reply waits behind the queued claims of its connection. With so many arrivals the
     // window stays full without a queue, and replies then wait only for the window.
     const std::size_t held_refusal_count =
-        pending_count < quota.window ? 0 : refusal_count_ * kMaxQueueDelay / kWindowDuration;
-    // A window moves once per round trip, so a long round trip shortens the queue.
+        pending_count < quota.window ? 0 : refusal_count_ * kMaxQueueDelay / kTargetDelay;
     const bool is_admitted = pending_count + held_refusal_count < max_reply_count &&
-                             pending_count * get_window_duration() <
-                                 std::size_t{quota.max_pending_count} * kWindowDuration;
+                             pending_count < quota.max_pending_count;
     refusal_count_ += is_admitted ? 0 : 1;
     return is_admitted;
   }
@@ -31,38 +29,22 @@ class LaneAdmission {
   [[nodiscard]] Duration estimate_wait(std::size_t pending_count, LaneQuota quota) const {
     const std::size_t count = pending_count + refusal_count_;
     const std::size_t queued_count = count - std::min<std::size_t>(count, quota.window);
-    return std::min<Duration>(kMaxQueueDelay, queued_count * get_window_duration() / quota.window);
+    return std::min<Duration>(kMaxQueueDelay,
+                              queued_count * Duration(quota.window_ms * 1ms) / quota.window);
   }
 
   // Counting refusals as demand lets a gateway whose queue is full still gain a larger quota.
   [[nodiscard]] std::size_t count_recent_refusals(TimePoint now) {
-    if (now - refusal_period_start_ >= kWindowDuration) {
-      refusal_count_ = now - refusal_period_start_ < 2 * kWindowDuration ? refusal_count_ / 2 : 0;
+    if (now - refusal_period_start_ >= kTargetDelay) {
+      refusal_count_ = now - refusal_period_start_ < 2 * kTargetDelay ? refusal_count_ / 2 : 0;
       refusal_period_start_ = now;
     }
     return refusal_count_;
   }
 
-  void record_round_trip(Duration round_trip, TimePoint now) {
-    if (now - round_trip_period_start_ >= kWindowDuration) {
-      previous_round_trip_ = std::exchange(current_round_trip_, round_trip);
-      round_trip_period_start_ = now;
-    }
-    current_round_trip_ = std::min(current_round_trip_, round_trip);
-  }
-
  private:
-  // The minimum over two periods ignores the single long round trip of a failover.
-  [[nodiscard]] Duration get_window_duration() const {
-    return std::clamp(std::min(previous_round_trip_, current_round_trip_), kWindowDuration,
-                      kMaxQueueDelay);
-  }
-
   std::size_t refusal_count_ = 0;
   TimePoint refusal_period_start_;
-  Duration previous_round_trip_{};
-  Duration current_round_trip_{};
-  TimePoint round_trip_period_start_;
 };
 
 }  // namespace tallytree

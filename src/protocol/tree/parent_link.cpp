@@ -42,6 +42,7 @@ void ParentLink::record_header(const DownHeader& header, TimePoint now) {
   }
   while (unechoed_send_times_.size() > sent_frame_count_ - header.echoed_frame_number) {
     echo_margin_.record_delay(now - get_silence_start(), now);
+    min_round_trip_ = std::min(min_round_trip_, now - unechoed_send_times_.front());
     unechoed_send_times_.pop_front();
     last_echo_time_ = now;
     is_suspected_ = false;
@@ -51,13 +52,14 @@ void ParentLink::record_header(const DownHeader& header, TimePoint now) {
   granted_interval_ = std::chrono::microseconds(header.interval_us);
   for (Decoder decoder(header.quotas); !decoder.is_empty();) {
     const auto [group, quota] = decoder.read<GroupQuota>();
-    if (group >= kLaneCount / 2 || quota.window == 0) {
-      throw DecodeError("quota has an invalid group or a window of 0");
+    if (group >= kLaneCount / 2 || quota.window == 0 || quota.window_ms == 0 ||
+        quota.window_ms * 1ms > kMaxQueueDelay) {
+      throw DecodeError("quota has an invalid group, window or window_ms");
     }
     if (group >= quotas_.size()) {
       quotas_.resize(group + std::size_t{1}, kInitialQuota);
     }
-    quotas_[group] = quota;
+    quotas_[group] = extend_quota(quota, min_round_trip_);
   }
 }
 

@@ -79,6 +79,8 @@ class ParentLink {
   std::uint64_t sent_frame_count_ = 0;
   TimePoint last_send_time_;
   TimePoint last_echo_time_;
+  // Over the life of the connection.
+  Duration min_round_trip_ = kMaxQueueDelay;
   TimeoutMargin echo_margin_;
   bool was_active_ = false;
   bool was_seeking_leader_ = false;

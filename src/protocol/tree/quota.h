@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <chrono>
 #include <cstdint>
 
 #include "protocol/wire/frames.h"
@@ -10,30 +11,46 @@
 
 namespace tallytree {
 
+using Seconds = std::chrono::duration<double>;
+
+// The bounds of a window of kTargetDelay. The upper one bounds every lane's memory.
 inline constexpr std::uint32_t kMinWindow = 2048;
-// Bounds every lane's memory, whatever the rate.
 inline constexpr std::uint32_t kMaxWindow = 512 * 1024;
+// The corresponding rates, in claims per second.
+inline constexpr double kMinRate = kMinWindow / Seconds(kTargetDelay).count();
+inline constexpr double kMaxRate = kMaxWindow / Seconds(kTargetDelay).count();
 
 // Over all lanes of one gateway. It is below the number of requests at which the gateway stops
 // reading from its clients, so that they get a refusal instead of no reply.
 inline constexpr std::uint32_t kMaxGatewayClaimCount = 192 * 1024;
 
-// Returns the quota whose requests are answered within kMaxQueueDelay if `window` is in
-// kWindowDuration.
-[[nodiscard]] constexpr LaneQuota create_quota(std::uint32_t window) {
-  return {window, static_cast<std::uint32_t>(window * kMaxQueueDelay / kWindowDuration)};
+// Returns the quota of a shard that serves `rate` claims per second, where `base_latency` is the
+// time from the start of a claim to its answer without any queue.
+[[nodiscard]] constexpr LaneQuota compute_quota(double rate, Duration base_latency) {
+  rate = std::clamp(rate, kMinRate, kMaxRate);
+  const Duration duration = std::min(kTargetDelay + base_latency, kMaxQueueDelay);
+  return {static_cast<std::uint32_t>(rate * Seconds(duration).count()),
+          static_cast<std::uint32_t>(rate * Seconds(kMaxQueueDelay).count()),
+          static_cast<std::uint16_t>(duration / 1ms)};
+}
+
+// Returns `quota` with the same rate, and a window that also covers a link's `round_trip`.
+[[nodiscard]] constexpr LaneQuota extend_quota(LaneQuota quota, Duration round_trip) {
+  const std::int64_t window_ms = std::min(quota.window_ms * 1ms + round_trip, kMaxQueueDelay) / 1ms;
+  return {static_cast<std::uint32_t>(quota.window * window_ms / quota.window_ms),
+          quota.max_pending_count, static_cast<std::uint16_t>(window_ms)};
 }
 
 // Returns the most claims that a combiner or a shard leader keeps waiting. It should hold only its
 // window, but gets more under a quota that then shrinks, and the gateways' queues wait behind it.
 [[nodiscard]] constexpr std::size_t get_max_relay_count(LaneQuota quota) {
-  return std::size_t{quota.max_pending_count} * 2 / 3;
+  return std::max(std::size_t{quota.max_pending_count} * 2 / 3, std::size_t{quota.window} * 3 / 2);
 }
 
 // Every child gets at least this, so that its first requests need not wait for a quota.
-inline constexpr LaneQuota kMinQuota = create_quota(8);
+inline constexpr LaneQuota kMinQuota{8, 8 * kMaxQueueDelay / kTargetDelay, kTargetDelay / 1ms};
 // Applies until a parent has sent a quota: the requests wait for it and are not refused.
-inline constexpr LaneQuota kInitialQuota{kMinQuota.window, 8192};
+inline constexpr LaneQuota kInitialQuota{kMinQuota.window, 8192, kMinQuota.window_ms};
 
 // Returns the part of `quota` for a child with `demand`, where `total_demand` is the sum over
 // `child_count` children.
@@ -54,7 +71,7 @@ inline constexpr LaneQuota kInitialQuota{kMinQuota.window, 8192};
         static_cast<std::uint32_t>(quota.max_pending_count * demand / total_demand);
   }
   return {std::max(quota.window, kMinQuota.window),
-          std::max(quota.max_pending_count, kMinQuota.max_pending_count)};
+          std::max(quota.max_pending_count, kMinQuota.max_pending_count), quota.window_ms};
 }
 
 }  // namespace tallytree

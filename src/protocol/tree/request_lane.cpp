@@ -181,7 +181,6 @@ std::optional<Duration> RequestLane::complete_run(const AnswerRun& run, ParentIn
   std::optional<Duration> round_trip;
   if (timed_send_time_ != kNever && timed_sequence_ - run.first_sequence < run.count) {
     round_trip = now - std::exchange(timed_send_time_, kNever);
-    admission_.record_round_trip(*round_trip, now);
   }
   // A parent that has been replaced may refuse its copy while the other copy gets a seat.
   const bool is_refusal = run.answer.status >= Status::kOverloaded;

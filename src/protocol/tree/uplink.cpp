@@ -7,7 +7,7 @@ namespace tallytree {
 namespace {
 
 // Bounds the lanes that have no quota, and those of a combiner whose children ignore theirs.
-constexpr std::size_t kMaxPendingCount = 2 * std::size_t{kMaxWindow};
+constexpr std::size_t kMaxPendingCount = 4 * std::size_t{kMaxWindow};
 
 std::vector<NodeId> list_parents(const TreeConfig& config) {
   std::vector<NodeId> peers = list_dialed_peers(config);

@@ -55,6 +55,8 @@ struct LaneQuota {
   std::uint32_t window = 0;
   // The most requests, sent or queued, that a gateway admits.
   std::uint32_t max_pending_count = 0;
+  // The round trip up to which `window` sustains the granted rate.
+  std::uint16_t window_ms = 0;
 };
 
 struct GroupQuota {

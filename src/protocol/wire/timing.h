@@ -10,11 +10,9 @@ namespace tallytree {
 // A request without an answer after this time completes with kUnavailable. The rest of the 2 s that
 // clients are promised is for writing the reply; see also Uplink::get_reply_margin.
 inline constexpr Duration kRequestTimeout = 1900ms;
-// A shard leader's window holds the claims that it serves in this time. Claims move at the full
-// rate while their round trip from the gateway is shorter.
-inline constexpr Duration kWindowDuration = 150ms;
-// A log entry has queued if its commit takes this much longer than one without load.
-inline constexpr Duration kMinCommitQueueDelay = kWindowDuration / 3;
+// A shard leader's window holds the claims that it serves in this time plus the latency without
+// load, so this is the queueing delay above a gateway during an overload.
+inline constexpr Duration kTargetDelay = 150ms;
 // A gateway refuses a claim that it expects to take longer than this.
 inline constexpr Duration kMaxQueueDelay = 500ms;
 // A gateway sends no new claim with less than this time left.
@@ -30,7 +28,7 @@ inline constexpr Duration kClaimExpiryInterval = 500ms;
 // gateways take less than a tenth of a core.
 inline constexpr Duration kContendedRefusalInterval = 400us;
 // How long it then stops reading a connection. Its queue lasts longer, so no shard becomes idle.
-inline constexpr Duration kMaxRefusalDebt = kWindowDuration;
+inline constexpr Duration kMaxRefusalDebt = kTargetDelay;
 
 // Reads.
 
@@ -205,12 +203,12 @@ inline constexpr Duration kOfferEventInterval = 20ms;
 inline constexpr Duration kOfferEventIntervalPerSale = 5ms;
 
 // A claim that is admitted is sent, and one that is sent has time for its round trip.
-static_assert(kWindowDuration < kMaxQueueDelay &&
+static_assert(kTargetDelay < kMaxQueueDelay &&
               kMaxQueueDelay < kRequestTimeout - kMinRemainingTime);
-static_assert(kWindowDuration < kMinRemainingTime);
-static_assert(kWindowDuration + kMaxRefusalDebt < kMaxQueueDelay);
+static_assert(kTargetDelay < kMinRemainingTime);
+static_assert(kTargetDelay + kMaxRefusalDebt < kMaxQueueDelay);
 // Batching alone neither exhausts a window nor lets a delivery time out.
-static_assert(3 * kMaxBatchInterval <= kWindowDuration && 2 * kWindowDuration < kDeliveryTimeout);
+static_assert(3 * kMaxBatchInterval <= kTargetDelay && 2 * kTargetDelay < kDeliveryTimeout);
 // A healthy parent is never suspected, and a healthy child always counts as reachable.
 static_assert(2 * kMaxEchoDelay <= kDefaultHedgeDelay && kDefaultHedgeDelay < kEchoTimeout);
 static_assert(kBusyHeartbeatInterval + kMaxEchoDelay < kRecentFrameAge);
@@ -228,7 +226,7 @@ static_assert(2 * (raft::kMaxElectionTimeout + raft::kMaxGracePeriod) + kMaxTime
 static_assert(raft::kHeartbeatInterval < kHandoverDelay &&
               raft::kMaxElectionTimeout < kMinHandoverBackoff);
 // A receipt that is refused once is still logged before its delivery times out.
-static_assert(kReceiptRetryInterval + 2 * kWindowDuration + kMaxEntryDeferral < kDeliveryTimeout);
+static_assert(kReceiptRetryInterval + 2 * kTargetDelay + kMaxEntryDeferral < kDeliveryTimeout);
 static_assert(kMinFilterSliceInterval < kMaxFilterSliceInterval);
 // A failing shard gets fewer requests than a healthy one, and no chunk expires in flight.
 static_assert(kMinChunkInterval < kChunkRetryInterval && kRequestTimeout < kFilterRetentionPeriod);

@@ -51,7 +51,7 @@ TEST_F(BatchClockTest, LengthensTheIntervalWhileWakeupsWaitForACore) {
 
 TEST_F(BatchClockTest, ForgetsTheRoundTripsBeforeAnIdlePeriod) {
   clock.record_batch(20, kInterval, now);
-  clock.record_round_trip(kWindowDuration);
+  clock.record_round_trip(kTargetDelay);
   clock.record_batch(20, kInterval, now + 1s);
   EXPECT_EQ(clock.get_interval(), kInterval);
 }

@@ -1,14 +1,12 @@
 #include <gtest/gtest.h>
 
-#include "protocol/tree/capacity_meter.h"
 #include "protocol/tree/demand_table.h"
 #include "protocol/tree/lane_admission.h"
-#include "unit/tree/cpu_environment.h"
 
 namespace tallytree {
 namespace {
 
-constexpr LaneQuota kQuota = create_quota(3000);
+constexpr LaneQuota kQuota = compute_quota(20'000, 0ms);
 
 TEST(QuotaTest, GivesEachChildItsDemandAndAPartOfTheRest) {
   const LaneQuota quota = divide_quota(kQuota, 400, 1000, 10);
@@ -21,6 +19,13 @@ TEST(QuotaTest, DividesBothLimitsByDemandUnderOverload) {
   EXPECT_EQ(quota.window, 300);
   EXPECT_EQ(quota.max_pending_count, 1000);
   EXPECT_EQ(divide_quota(kQuota, 0, 30'000, 10).window, kMinQuota.window);
+}
+
+TEST(QuotaTest, LatencyLengthensTheWindowAndKeepsThePendingLimit) {
+  const LaneQuota quota = extend_quota(compute_quota(20'000, 100ms), 50ms);
+  EXPECT_EQ(quota.window, 6000);
+  EXPECT_EQ(quota.max_pending_count, kQuota.max_pending_count);
+  EXPECT_EQ(extend_quota(quota, 1s).window, quota.max_pending_count);
 }
 
 TEST(DemandTableTest, ReplacesAChildsDemandsAndRejectsUnorderedOnes) {
@@ -42,7 +47,7 @@ TEST(LaneAdmissionTest, RefusesAtTheLimitAndCountsThatAsDemandForAWhile) {
   EXPECT_EQ(admission.count_recent_refusals(now), 0);
   EXPECT_TRUE(admission.admit_request(9999, kQuota, kMaxGatewayClaimCount));
   EXPECT_FALSE(admission.admit_request(10'000, kQuota, kMaxGatewayClaimCount));
-  EXPECT_EQ(admission.estimate_wait(9999, kQuota), kMaxQueueDelay - kWindowDuration);
+  EXPECT_EQ(admission.estimate_wait(9999, kQuota), kMaxQueueDelay - kTargetDelay);
   EXPECT_EQ(admission.count_recent_refusals(now), 1);
   EXPECT_EQ(admission.count_recent_refusals(now + 1s), 0);
 }
@@ -56,48 +61,6 @@ TEST(LaneAdmissionTest, AdmitsOnlyTheWindowWhileRefusalsWouldFillTheReplyQueues)
   }
   EXPECT_FALSE(admission.admit_request(kQuota.window, kQuota, kMaxReplyCount));
   EXPECT_TRUE(admission.admit_request(kQuota.window - 1, kQuota, kMaxReplyCount));
-}
-
-TEST(LaneAdmissionTest, ShortensTheQueueForALastingLongRoundTripOnly) {
-  LaneAdmission admission;
-  const TimePoint now(1h);
-  admission.record_round_trip(10ms, now);
-  admission.record_round_trip(2 * kWindowDuration, now + 1s);
-  EXPECT_TRUE(admission.admit_request(9999, kQuota, kMaxGatewayClaimCount));
-  admission.record_round_trip(2 * kWindowDuration, now + 2s);
-  EXPECT_TRUE(admission.admit_request(4999, kQuota, kMaxGatewayClaimCount));
-  EXPECT_FALSE(admission.admit_request(5000, kQuota, kMaxGatewayClaimCount));
-}
-
-class CapacityMeterTest : public testing::Test {
- public:
-  void run_for_one_second(std::size_t rate, int busy_percent, bool is_stalled = false) {
-    for (const TimePoint end = now + 1s; now < end;) {
-      now += kCpuSampleInterval;
-      environment.usage.running_time += kCpuSampleInterval * busy_percent / 100;
-      meter.record_requests(rate * kCpuSampleInterval / 1s);
-      meter.update(is_stalled, now);
-    }
-  }
-
-  CpuEnvironment environment;
-  CapacityMeter meter{environment};
-  TimePoint now;
-};
-
-TEST_F(CapacityMeterTest, MeasuresTheRatePerBusySecondAndNotTheGoodput) {
-  run_for_one_second(1'000'000, 100);
-  EXPECT_NEAR(meter.get_window(), 150'000, 3000);
-  run_for_one_second(100'000, 10);
-  EXPECT_NEAR(meter.get_window(), 150'000, 3000);
-}
-
-TEST_F(CapacityMeterTest, FollowsASlowerLeaderAndKeepsItsWindowDuringAnOutage) {
-  run_for_one_second(100'000, 100);
-  const std::uint32_t window = meter.get_window();
-  EXPECT_NEAR(window, 15'000, 500);
-  run_for_one_second(0, 1, true);
-  EXPECT_EQ(meter.get_window(), window);
 }
 
 }  // namespace

@@ -1,0 +1,111 @@
+#include "protocol/shard/log_meter.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "protocol/tree/quota.h"
+
+namespace tallytree {
+
+void LogMeter::record_proposal(raft::LogIndex last_index, TimePoint now) {
+  const bool has_entry = std::exchange(proposed_index_, last_index) < last_index;
+  const std::uint64_t count = std::exchange(started_count_, 0);
+  if (count == 0) {
+    return;
+  }
+  if (has_entry) {
+    proposals_.push_back({last_index, now, count});
+    uncommitted_count_ += count;
+  }
+  if (state_ == State::kDrained) {
+    state_ = has_entry ? State::kProbing : State::kOpen;
+  }
+}
+
+void LogMeter::record_commits(raft::LogIndex applied_index, std::uint64_t demand, TimePoint now) {
+  for (; !proposals_.empty() && proposals_.front().index <= applied_index; proposals_.pop_front()) {
+    record_commit(proposals_.front(), now);
+  }
+  if (proposals_.empty()) {
+    state_ = state_ == State::kDraining ? State::kDrained : state_;
+  } else if (state_ == State::kOpen && base_latency_ &&
+             now - proposals_.front().time >
+                 get_latency_limit() + (bandwidth_ ? kTargetDelay : Duration())) {
+    state_ = State::kDraining;
+  }
+  if (state_ == State::kOpen && !bandwidth_) {
+    period_ = {};
+  } else if (state_ == State::kOpen && period_.busy_time >= kMaxQueueDelay) {
+    // The window exceeds what the bandwidth needs, so it finds a higher one. Only a probe lowers
+    // it.
+    bandwidth_ = std::max(*bandwidth_, std::exchange(period_, {}).get_rate());
+  }
+  if (bandwidth_ && demand > get_window()) {
+    saturation_time_ = now;
+  } else if (now - saturation_time_ > kTargetDelay + get_latency_limit()) {
+    bandwidth_.reset();
+  }
+}
+
+std::size_t LogMeter::get_start_limit() const {
+  if (state_ != State::kOpen) {
+    return state_ == State::kDrained ? 1 : 0;
+  }
+  return bandwidth_ ? get_window() - std::min(get_window(), uncommitted_count_) : SIZE_MAX;
+}
+
+Duration LogMeter::get_window_latency() const {
+  return std::max(base_latency_.value_or(0ns), get_latency_limit() - kTargetDelay);
+}
+
+double LogMeter::get_rate_limit() const {
+  const bool is_lasting = saturation_time_ - saturation_start_time_ >= kMaxQueueDelay;
+  return is_lasting ? bandwidth_.value_or(kMaxRate) : kMaxRate;
+}
+
+void LogMeter::record_commit(const Proposal& proposal, TimePoint now) {
+  const Duration latency = now - proposal.time;
+  const Duration busy_time = now - std::max(std::exchange(commit_time_, now), proposal.time);
+  uncommitted_count_ -= proposal.claim_count;
+  if (state_ == State::kProbing) {
+    return finish_probe(latency, now);
+  }
+  // The base falls slowly, so that the occasional fast sync of a slow disk causes no probe.
+  const Duration base_latency = base_latency_.value_or(latency);
+  base_latency_ = base_latency - std::chrono::duration_cast<Duration>(
+                                     std::max(base_latency - latency, Duration()) *
+                                     std::min(Seconds(busy_time) / kMaxQueueDelay, 1.0));
+  period_ = {period_.claim_count + proposal.claim_count, period_.busy_time + busy_time,
+             std::max(period_.max_latency, latency)};
+}
+
+void LogMeter::finish_probe(Duration latency, TimePoint now) {
+  spdlog::debug("log probe: {} ms, after commits of up to {} ms at {:.0f} claims/s", latency / 1ms,
+                period_.max_latency / 1ms, period_.get_rate());
+  state_ = State::kOpen;
+  base_latency_ = latency;
+  if (period_.max_latency > get_latency_limit()) {
+    saturation_start_time_ = bandwidth_ ? saturation_start_time_ : now;
+    saturation_time_ = now;
+    bandwidth_ = period_.get_rate();
+  }
+  period_ = {};
+}
+
+double LogMeter::Period::get_rate() const {
+  return static_cast<double>(claim_count) / Seconds(std::max<Duration>(busy_time, 1us)).count();
+}
+
+// With group commit, an entry waits for up to two syncs without any queue.
+Duration LogMeter::get_latency_limit() const {
+  return 2 * base_latency_.value_or(0ns) + kTargetDelay / 3;
+}
+
+std::uint64_t LogMeter::get_window() const {
+  return compute_quota(bandwidth_.value_or(0), get_window_latency()).window;
+}
+
+}  // namespace tallytree

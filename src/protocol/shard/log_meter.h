@@ -1,0 +1,78 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <deque>
+#include <optional>
+
+#include "base/time.h"
+#include "protocol/wire/raft_types.h"
+
+namespace tallytree {
+
+// Measures the base latency and the bandwidth of a shard's log, and bounds the queue in it.
+//
+// A late commit means either a queue or a longer latency. To distinguish them, the leader starts no
+// claim until the log has drained, and then commits one small entry, the probe. The probe's latency
+// is the new base. Only if it is far below that of the drained entries is their rate the bandwidth.
+// See journal/flow-control.md.
+class LogMeter {
+ public:
+  void record_claims(std::size_t count) { started_count_ += count; }
+  // Called after each flush, with the last index of the leader's log.
+  void record_proposal(raft::LogIndex last_index, TimePoint now);
+  // Called before each flush. `demand` is the number of claims that the children hold or refuse.
+  void record_commits(raft::LogIndex applied_index, std::uint64_t demand, TimePoint now);
+
+  // Returns the most claims that the leader may start before its next proposal.
+  [[nodiscard]] std::size_t get_start_limit() const;
+  // Returns what a window must cover besides kTargetDelay, so that it limits no commit without a
+  // queue. Up to 100 ms, that is the base latency.
+  [[nodiscard]] Duration get_window_latency() const;
+  // Returns the bandwidth in claims per second, once the demand has exceeded it for kMaxQueueDelay.
+  // Otherwise returns kMaxRate, so a single slow sync causes no refusal.
+  [[nodiscard]] double get_rate_limit() const;
+
+ private:
+  enum class State : std::uint8_t { kOpen, kDraining, kDrained, kProbing };
+
+  struct Proposal {
+    raft::LogIndex index = 0;
+    TimePoint time;
+    std::uint64_t claim_count = 0;
+  };
+  // The commits over which a rate is measured.
+  struct Period {
+    [[nodiscard]] double get_rate() const;
+
+    std::uint64_t claim_count = 0;
+    // The time with uncommitted claims.
+    Duration busy_time{};
+    Duration max_latency{};
+  };
+
+  void record_commit(const Proposal& proposal, TimePoint now);
+  void finish_probe(Duration latency, TimePoint now);
+  // Returns the longest latency of a commit that has not queued.
+  [[nodiscard]] Duration get_latency_limit() const;
+  // Returns the most uncommitted claims. Precondition: bandwidth_ is set.
+  [[nodiscard]] std::uint64_t get_window() const;
+
+  State state_ = State::kOpen;
+  // The uncommitted entries with claims, in the order of the log.
+  std::deque<Proposal> proposals_;
+  raft::LogIndex proposed_index_ = 0;
+  // The claims since the last proposal, and those in proposals_.
+  std::uint64_t started_count_ = 0;
+  std::uint64_t uncommitted_count_ = 0;
+  TimePoint commit_time_;
+  Period period_;
+  std::optional<Duration> base_latency_;
+  // In claims per second. Set while the log is the bottleneck.
+  std::optional<double> bandwidth_;
+  // When bandwidth_ was set, and when the demand last exceeded its window.
+  TimePoint saturation_start_time_;
+  TimePoint saturation_time_;
+};
+
+}  // namespace tallytree

@@ -1,0 +1,53 @@
+#include "protocol/shard/rate_controller.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace tallytree {
+namespace {
+
+// An idle leader has measured nothing, so the estimate includes this much work at this rate.
+constexpr double kPriorBusyFraction = 0.05;
+constexpr double kPriorRate = 1e6;
+
+}  // namespace
+
+void RateController::update_quota(const Inputs& inputs, TimePoint now) {
+  if (now - sample_time_ >= kCpuSampleInterval) {
+    sample_cpu_usage(inputs.has_waiting_claims, now);
+  }
+  log_.record_commits(inputs.applied_index, inputs.demand, now);
+  quota_ = compute_quota(std::min(get_cpu_rate(), log_.get_rate_limit()),
+                         log_.get_window_latency() + inputs.root_latency);
+  if (log_.get_rate_limit() < get_cpu_rate()) {
+    // One sync of a saturated log can hold a whole window, and a claim waits for it after the
+    // queue.
+    const std::uint32_t sync_count = compute_quota(log_.get_rate_limit(), 0ns).window;
+    quota_.max_pending_count = std::max(quota_.window, quota_.max_pending_count - sync_count);
+  }
+}
+
+double RateController::get_cpu_rate() const {
+  // The prior fades as the leader gets busy, and has no weight from half of the time on.
+  const double idleness = std::max(1 - 2 * busy_fraction_, 0.0);
+  const double prior_fraction = kPriorBusyFraction * idleness * idleness;
+  return (claim_rate_ + prior_fraction * kPriorRate) / (busy_fraction_ + prior_fraction);
+}
+
+void RateController::sample_cpu_usage(bool has_waiting_claims, TimePoint now) {
+  const Seconds elapsed = now - std::exchange(sample_time_, now);
+  const CpuUsage usage = environment_.read_cpu_usage();
+  const Duration total_busy_time = usage.running_time + usage.waiting_time;
+  const Seconds busy_time = total_busy_time - std::exchange(sampled_busy_time_, total_busy_time);
+  const auto claim_count = static_cast<double>(std::exchange(claim_count_, 0));
+  // A leader wakes for every heartbeat, so one that was idle for longer was suspended.
+  if ((has_waiting_claims && claim_count == 0) || elapsed - busy_time > kTargetDelay) {
+    return;
+  }
+  const double weight = 1 - std::exp(-elapsed / kCpuAveragingTime);
+  claim_rate_ += weight * (claim_count / elapsed.count() - claim_rate_);
+  busy_fraction_ += weight * (std::clamp(busy_time / elapsed, 0.0, 1.0) - busy_fraction_);
+}
+
+}  // namespace tallytree

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "protocol/shard/log_meter.h"
+#include "protocol/tree/quota.h"
+#include "protocol/wire/protocol_node.h"
+
+namespace tallytree {
+
+// Decides a shard leader's quota. Its rate is the lower of the CPU rate and the log's bandwidth,
+// and its window covers kTargetDelay plus the latencies without load. See journal/flow-control.md.
+//
+// The CPU rate is the number of claims per second of running or waiting for a core. Unlike goodput,
+// it does not fall when the leader is given less work.
+class RateController {
+ public:
+  struct Inputs {
+    raft::LogIndex applied_index = 0;
+    // The number of claims that the children hold or have recently refused.
+    std::uint64_t demand = 0;
+    Duration root_latency{};
+    // Claims wait for the log or the root, so a period without new claims is an outage.
+    bool has_waiting_claims = false;
+  };
+
+  explicit RateController(Environment& environment) : environment_(environment) {}
+
+  // Each flush calls update_quota, then record_claims for the claims that it starts, and then
+  // record_proposal with the last index of the log.
+  void update_quota(const Inputs& inputs, TimePoint now);
+  void record_claims(std::size_t count) {
+    claim_count_ += count;
+    log_.record_claims(count);
+  }
+  void record_proposal(raft::LogIndex last_index, TimePoint now) {
+    log_.record_proposal(last_index, now);
+  }
+  // Forgets the log of the previous term. The CPU rate still applies.
+  void start_term() { log_ = {}; }
+
+  [[nodiscard]] LaneQuota get_quota() const { return quota_; }
+  // In claims per second.
+  [[nodiscard]] double get_cpu_rate() const;
+  // Returns the most claims that the leader may start before its next proposal.
+  [[nodiscard]] std::size_t get_start_limit() const { return log_.get_start_limit(); }
+
+ private:
+  void sample_cpu_usage(bool has_waiting_claims, TimePoint now);
+
+  Environment& environment_;
+  LogMeter log_;
+  LaneQuota quota_ = kInitialQuota;
+  TimePoint sample_time_;
+  Duration sampled_busy_time_{};
+  std::size_t claim_count_ = 0;
+  // Moving averages: claims per second, and the fraction of the time that the leader was busy.
+  double claim_rate_ = 0;
+  double busy_fraction_ = 0;
+};
+
+}  // namespace tallytree

@@ -1,0 +1,146 @@
+#include "protocol/shard/rate_controller.h"
+
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "unit/tree/cpu_environment.h"
+
+namespace tallytree {
+namespace {
+
+constexpr LaneQuota kCpuQuota = compute_quota(1e6, 0ms);
+
+// A leader with a CPU cost per claim and a log with a bandwidth and a latency, below gateways that
+// keep to its quota.
+class RateControllerTest : public testing::Test {
+ public:
+  // Returns the claims that committed per second.
+  double run_for(Duration duration, std::size_t offered_rate) {
+    std::size_t committed_count = 0;
+    for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
+      for (; !entries.empty() && entries.front().commit_time <= now; entries.pop_front()) {
+        committed_count += entries.front().count;
+        uncommitted_count -= entries.front().count;
+        ++inputs.applied_index;
+      }
+      inputs.demand = queued_count + uncommitted_count;
+      inputs.has_waiting_claims = uncommitted_count > 0;
+      controller.update_quota(inputs, now);
+      admit_claims(offered_rate / 1000);
+      start_claims();
+    }
+    return static_cast<double>(committed_count) / Seconds(duration).count();
+  }
+
+  void admit_claims(std::size_t count) {
+    const std::size_t limit = controller.get_quota().max_pending_count;
+    const std::size_t room = limit - std::min(limit, uncommitted_count);
+    queued_count += count;
+    refused_count += queued_count - std::min(queued_count, room);
+    queued_count = std::min(queued_count, room);
+  }
+
+  void start_claims() {
+    const std::size_t window = controller.get_quota().window;
+    const std::size_t count =
+        std::min({queued_count, window - std::min(window, uncommitted_count),
+                  controller.get_start_limit(), static_cast<std::size_t>(1ms / claim_cost)});
+    if (count > 0) {
+      const auto signed_count = static_cast<Duration::rep>(count);
+      log_idle_time = std::max(log_idle_time, now) + Duration(1s) * signed_count / log_bandwidth;
+      entries.push_back({log_idle_time + log_latency, count});
+      queued_count -= count;
+      uncommitted_count += count;
+      environment.usage.running_time += claim_cost * signed_count;
+      controller.record_claims(count);
+    }
+    controller.record_proposal(inputs.applied_index + entries.size(), now);
+  }
+
+  struct Entry {
+    TimePoint commit_time;
+    std::size_t count = 0;
+  };
+
+  Duration claim_cost = 1us;
+  Duration::rep log_bandwidth = 2'000'000;
+  Duration log_latency = 2ms;
+
+  CpuEnvironment environment;
+  RateController controller{environment};
+  RateController::Inputs inputs;
+  TimePoint now{1s};
+  TimePoint log_idle_time;
+  std::deque<Entry> entries;
+  std::size_t queued_count = 0;
+  std::size_t uncommitted_count = 0;
+  std::size_t refused_count = 0;
+};
+
+TEST_F(RateControllerTest, StepInDemandIsServedWithoutARefusal) {
+  run_for(2s, 1000);
+  EXPECT_NEAR(controller.get_quota().max_pending_count, kCpuQuota.max_pending_count, 5000);
+  EXPECT_NEAR(run_for(1s, 900'000), 900'000, 9000);
+  EXPECT_EQ(refused_count, 0);
+}
+
+TEST_F(RateControllerTest, RateFollowsAStepInTheCpuCost) {
+  run_for(1s, 2'000'000);
+  claim_cost = 10us;
+  run_for(1s, 2'000'000);
+  EXPECT_NEAR(controller.get_cpu_rate(), 100'000, 1000);
+  claim_cost = 1us;
+  run_for(1s, 2'000'000);
+  EXPECT_NEAR(controller.get_cpu_rate(), 1'000'000, 10'000);
+}
+
+TEST_F(RateControllerTest, OutageLeavesTheCpuRate) {
+  claim_cost = 10us;
+  run_for(1s, 100'000);
+  log_idle_time = now + 1h;
+  run_for(2s, 100'000);
+  EXPECT_NEAR(controller.get_cpu_rate(), 100'000, 1000);
+}
+
+TEST_F(RateControllerTest, RateFollowsAStepInTheLogBandwidth) {
+  run_for(1s, 1'000'000);
+  log_bandwidth = 200'000;
+  run_for(1s, 1'000'000);
+  for (int second = 0; second < 20; ++second) {
+    EXPECT_NEAR(run_for(1s, 1'000'000), 200'000, 4000);
+    EXPECT_NEAR(controller.get_quota().window, 30'000, 3000);
+  }
+  log_bandwidth = 2'000'000;
+  run_for(500ms, 1'000'000);
+  EXPECT_NEAR(run_for(1s, 1'000'000), 1'000'000, 10'000);
+}
+
+TEST_F(RateControllerTest, OneSlowSyncCausesNoRefusal) {
+  run_for(1s, 100'000);
+  log_idle_time = now + 400ms;
+  EXPECT_NEAR(run_for(2s, 100'000), 100'000, 1000);
+  EXPECT_EQ(refused_count, 0);
+}
+
+TEST_F(RateControllerTest, StepInTheCommitLatencyKeepsTheRate) {
+  for (const Duration latency : {2ms, 160ms, 360ms, 2ms}) {
+    log_latency = latency;
+    run_for(2s, 950'000);
+    EXPECT_NEAR(run_for(1s, 950'000), 950'000, 50'000) << latency / 1ms;
+    EXPECT_GT(controller.get_quota().window_ms * 1ms, latency);
+  }
+  EXPECT_NEAR(controller.get_quota().window_ms, kTargetDelay / 1ms, 10);
+}
+
+TEST_F(RateControllerTest, StepInTheRootLatencyLengthensTheWindow) {
+  run_for(1s, 700'000);
+  const LaneQuota previous_quota = controller.get_quota();
+  inputs.root_latency = 100ms;
+  run_for(1s, 700'000);
+  EXPECT_NEAR(controller.get_quota().window, previous_quota.window + 100'000, 2000);
+  EXPECT_NEAR(controller.get_quota().max_pending_count, previous_quota.max_pending_count, 2000);
+}
+
+}  // namespace
+}  // namespace tallytree
