@@ -31,7 +31,7 @@ LinkShare divide_among_children(double rate, std::size_t active_count, std::size
 }
 
 Duration get_report_interval(std::size_t shard_count) {
-  return std::max(kRaftInterval, divide_rate(kRootReportRate, shard_count));
+  return divide_rate(kRootReportRate, shard_count);
 }
 
 double get_shard_child_rate(std::size_t shard_count) {

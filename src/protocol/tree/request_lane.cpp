@@ -111,10 +111,6 @@ std::size_t RequestLane::append_unsent(Bytes& frame, ParentIndex parent, std::si
         std::chrono::abs(slot.deadline - slots_[begin].deadline) > kMaxRunDeadlineSpread) {
       close_run();
     }
-    if (timed_send_time_ == kNever || slots_[head_].sequence > timed_sequence_) {
-      timed_sequence_ = slot.sequence;
-      timed_send_time_ = now;
-    }
     mark_sent(slot, parent);
     if (is_whole) {
       begin = run_count == 0 ? send_position_ : begin;
@@ -172,16 +168,10 @@ void RequestLane::rewind(ParentIndex parent) {
       send_position_ = std::min(send_position_, position);
     }
   }
-  timed_send_time_ = kNever;
   release_answered();
 }
 
-std::optional<Duration> RequestLane::complete_run(const AnswerRun& run, ParentIndex parent,
-                                                  TimePoint now) {
-  std::optional<Duration> round_trip;
-  if (timed_send_time_ != kNever && timed_sequence_ - run.first_sequence < run.count) {
-    round_trip = now - std::exchange(timed_send_time_, kNever);
-  }
+void RequestLane::complete_run(const AnswerRun& run, ParentIndex parent) {
   // A parent that has been replaced may refuse its copy while the other copy gets a seat.
   const bool is_refusal = run.answer.status >= Status::kOverloaded;
   std::uint32_t offset = 0;
@@ -214,7 +204,6 @@ std::optional<Duration> RequestLane::complete_run(const AnswerRun& run, ParentIn
   }
   report_unmatched(run, offset, run.count);
   release_answered();
-  return round_trip;
 }
 
 void RequestLane::report_unmatched(const AnswerRun& run, std::uint32_t begin, std::uint32_t end) {

@@ -79,8 +79,7 @@ class RequestLane {
   // Marks the unanswered requests that were sent to `parent` as unsent.
   void rewind(ParentIndex parent);
 
-  // Returns the round trip of a request in `run`, about once per round trip.
-  std::optional<Duration> complete_run(const AnswerRun& run, ParentIndex parent, TimePoint now);
+  void complete_run(const AnswerRun& run, ParentIndex parent);
   // Completes the expired requests. Those that waited behind a full `window` get kOverloaded.
   void expire_requests(std::size_t window, TimePoint now);
   // Refuses the newest requests that were never sent, until at most `max_count` are pending.
@@ -157,9 +156,6 @@ class RequestLane {
   // Of the oldest slot or of the oldest unsent one. A child's run can expire before an older slot,
   // and then only leaves late, since that child enforces its own deadline.
   TimePoint expiry_time_ = kNever;
-  // The request whose round trip is being measured, and when it was sent, or kNever.
-  SequenceNumber timed_sequence_ = 0;
-  TimePoint timed_send_time_ = kNever;
   LaneAdmission admission_;
   boost::unordered_flat_map<Bytes, SequenceNumber> unsent_reads_;
   using MergedOrigins = boost::container::small_vector<Origin, 4>;

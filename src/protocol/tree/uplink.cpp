@@ -55,10 +55,7 @@ void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
     if (!is_receipt_lane(run.lane)) {
       sender_.record_answers(now);
     }
-    const auto round_trip = lanes_.get_lanes()[run.lane].complete_run(run, index, now);
-    if (round_trip && is_claim_lane(run.lane)) {
-      sender_.record_round_trip(*round_trip);
-    }
+    lanes_.get_lanes()[run.lane].complete_run(run, index);
   }
   if (header.directory_update) {
     apply_directory_update(state.link, *header.directory_update);

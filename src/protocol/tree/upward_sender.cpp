@@ -34,7 +34,6 @@ UpwardSender::UpwardSender(const TreeConfig& config, Environment& environment, R
       min_interval_(get_min_interval(config)),
       is_pyramid_(config.routing == Routing::kPyramid && !config.parents.empty()),
       is_shard_replica_(is_replica(config.id)),
-      batch_clock_(environment),
       gateway_time_(config.id.role == Role::kGateway ? kNever : TimePoint::min()) {}
 
 TimePoint UpwardSender::flush(const LaneTable::Totals& totals, const DemandTable* child_demands,

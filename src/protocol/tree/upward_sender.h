@@ -22,7 +22,6 @@ class UpwardSender {
 
   [[nodiscard]] Duration get_interval(const ParentLink& link) const;
   [[nodiscard]] bool is_holding_requests() const { return is_holding_requests_; }
-  void record_round_trip(Duration round_trip) { batch_clock_.record_round_trip(round_trip); }
   void record_answers(TimePoint now) { batch_clock_.record_answers(now); }
   void set_tracer(ClaimTracer& tracer) { tracer_ = &tracer; }
   [[nodiscard]] ClaimTracer* get_tracer() const { return tracer_; }

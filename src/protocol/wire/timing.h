@@ -39,9 +39,10 @@ inline constexpr Duration kUnconfirmedCountLifetime = kDeliveryTimeout / 10;
 
 // Batching.
 
-// Shorter intervals between frames cost CPU time and gain little latency.
-inline constexpr Duration kMinLinkInterval = 500us;
+// The least time between two rounds of replication.
 inline constexpr Duration kRaftInterval = 1500us;
+// More frames than rounds cost CPU time and gain little latency.
+inline constexpr Duration kMinLinkInterval = kRaftInterval;
 // A shard leader proposes an entry that no answer depends on after at most this time.
 inline constexpr Duration kMaxEntryDeferral = 20ms;
 // The interval of a link whose child currently uses another parent.

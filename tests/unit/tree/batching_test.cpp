@@ -1,8 +1,10 @@
 #include <gtest/gtest.h>
 
+#include <utility>
+
 #include "protocol/tree/answer_clock.h"
 #include "protocol/tree/batch_clock.h"
-#include "unit/tree/cpu_environment.h"
+#include "protocol/wire/timing.h"
 
 namespace tallytree {
 namespace {
@@ -11,8 +13,7 @@ constexpr Duration kInterval = 4ms;
 
 class BatchClockTest : public testing::Test {
  public:
-  CpuEnvironment environment;
-  BatchClock clock{environment};
+  BatchClock clock;
   TimePoint now{1h};
 };
 
@@ -32,39 +33,22 @@ TEST_F(BatchClockTest, LetsABusyNodeWaitForAnswersThatArriveLateEnough) {
   EXPECT_LE(clock.get_send_time(true), now + kInterval);
 }
 
-TEST_F(BatchClockTest, LengthensTheIntervalWhileWakeupsWaitForACore) {
-  const auto run_batches = [this](Duration wait) {
-    for (int count = 0; count < 40; ++count) {
-      now += kCpuSampleInterval;
-      environment.usage.waiting_time += wait;
-      ++environment.usage.wait_count;
-      clock.record_batch(20, kInterval, now);
+TEST_F(BatchClockTest, FollowsAStepInTheInterval) {
+  for (const Duration interval : {kInterval, 10 * kInterval, kInterval}) {
+    TimePoint previous_time;
+    for (int count = 0; count < 2 * Pacer::kBurstCount; ++count) {
+      previous_time = std::exchange(now, std::max(now, clock.get_send_time(false)));
+      clock.record_batch(20, interval, now);
     }
-  };
-  run_batches(2ms);
-  EXPECT_GT(clock.get_interval(), kInterval);
-  run_batches(1s);
-  EXPECT_EQ(clock.get_interval(), kMaxBatchInterval);
-  run_batches(10us);
-  EXPECT_EQ(clock.get_interval(), kInterval);
-}
-
-TEST_F(BatchClockTest, ForgetsTheRoundTripsBeforeAnIdlePeriod) {
-  clock.record_batch(20, kInterval, now);
-  clock.record_round_trip(kTargetDelay);
-  clock.record_batch(20, kInterval, now + 1s);
-  EXPECT_EQ(clock.get_interval(), kInterval);
-}
-
-TEST_F(BatchClockTest, LengthensTheIntervalWithTheRoundTrip) {
-  for (int count = 0; count < 40; ++count) {
-    clock.record_round_trip(60ms);
+    EXPECT_EQ(now - previous_time, interval);
   }
-  clock.record_batch(20, kInterval, now);
-  EXPECT_EQ(std::chrono::round<std::chrono::milliseconds>(clock.get_interval()), 15ms);
-  clock.record_round_trip(8ms);
-  clock.record_batch(20, kInterval, now);
-  EXPECT_EQ(clock.get_interval(), kInterval);
+}
+
+TEST_F(BatchClockTest, ChargesNoBatchThatAHeartbeatCarries) {
+  for (int count = 0; count < 100; ++count) {
+    clock.record_batch(20, kInterval, now);
+  }
+  EXPECT_LE(clock.get_send_time(false), now + kInterval);
 }
 
 TEST(AnswerClockTest, SendsACompleteBatchAtOnceAndAPartOfOneWithinTheInterval) {

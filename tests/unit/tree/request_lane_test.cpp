@@ -51,7 +51,7 @@ class RequestLaneTest : public testing::Test, public AnswerHandler {
   }
   void grant_block(SequenceNumber first_sequence, std::uint32_t count, SeatNumber first_seat) {
     const Grant grant{.first_seat = first_seat, .quantity = 1};
-    lane.complete_run({2, first_sequence, count, {Status::kGranted, grant}}, 0, {});
+    lane.complete_run({2, first_sequence, count, {Status::kGranted, grant}}, 0);
   }
 
   // Returns the first sequence number and the request count of each run in the next frame.
@@ -143,7 +143,7 @@ TEST_F(RequestLaneTest, MergesAReadOnlyWithAnUnsentRead) {
   EXPECT_THAT(send_frame(0), ElementsAre(Pair(0, 2)));
   lane.rewind(0);
   submit(13, ReadRequest{1});
-  lane.complete_run({2, 0, 1, {Status::kOk}}, 0, {});
+  lane.complete_run({2, 0, 1, {Status::kOk}}, 0);
   EXPECT_THAT(seats, ElementsAre(Pair(10, 0), Pair(11, 0)));
   EXPECT_EQ(lane.get_pending_count(), 2);
 }
@@ -227,7 +227,7 @@ TEST_F(RequestLaneTest, IgnoresTheRefusalOfAReplacedParent) {
   send_frame(0);
   lane.rewind(0);
   send_frame(1);
-  lane.complete_run({2, 0, 1, {Status::kOverloaded}}, 0, {});
+  lane.complete_run({2, 0, 1, {Status::kOverloaded}}, 0);
   EXPECT_THAT(seats, IsEmpty());
   grant_block(0, 1, 7);
   EXPECT_THAT(seats, ElementsAre(Pair(0, 7)));
