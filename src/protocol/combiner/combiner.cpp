@@ -24,7 +24,7 @@ Combiner::Combiner(const TreeConfig& config, Environment& environment)
           }) {
   uplink_.set_tracer(tracer_);
   downlink_.set_tracer(tracer_);
-  downlink_.set_hedge_delay(config.tuning.hedge_delay);
+  downlink_.set_echo_delay(get_echo_delay(config.tuning.get_combiner_timeout()));
 }
 
 void Combiner::handle_connect(NodeId peer, TimePoint /*now*/) {

@@ -48,11 +48,9 @@ class Downlink {
   Downlink(Environment& environment, DownlinkHandler& handler)
       : environment_(environment), handler_(handler) {}
 
+  // The time within which a frame is echoed, if no answer leaves earlier.
+  void set_echo_delay(Duration echo_delay) { echo_delay_ = echo_delay; }
   // `tracer` outlives this object.
-  // Children that hedge after `hedge_delay` must not suspect a healthy parent. 0 disables hedging.
-  void set_hedge_delay(Duration hedge_delay) {
-    echo_delay_ = hedge_delay > 0s ? std::min(kMaxEchoDelay, hedge_delay / 2) : kMaxEchoDelay;
-  }
   void set_tracer(ClaimTracer& tracer) { tracer_ = &tracer; }
   void handle_connect(NodeId child);
   void handle_disconnect(NodeId child);

@@ -5,6 +5,27 @@
 
 namespace tallytree {
 
+ParentLink::ParentLink(NodeId id, Duration min_timeout)
+    : id_(id),
+      min_timeout_(min_timeout),
+      timeout_(min_timeout - get_echo_delay(min_timeout),
+               kEchoTimeout + kMaxTimeoutMargin - kMaxEchoDelay) {}
+
+TimePoint ParentLink::get_echo_deadline() const {
+  if (unechoed_send_times_.empty()) {
+    return kNever;
+  }
+  // The timeout does not decay during a silence.
+  const TimePoint start_time = get_silence_start();
+  return start_time + get_normal_silence() + timeout_.get_timeout(start_time);
+}
+
+void ParentLink::record_silence(Duration silence, TimePoint now) {
+  if (silence > get_normal_silence()) {
+    timeout_.record_delay(silence - get_normal_silence(), now);
+  }
+}
+
 TimePoint ParentLink::get_heartbeat_time(bool is_active, bool has_requests) const {
   if (sent_frame_count_ == 0 || is_active != was_active_) {
     return last_send_time_;
@@ -24,7 +45,7 @@ TimePoint ParentLink::get_probe_time(bool is_seeking_leader) const {
 }
 
 void ParentLink::reset_connection(bool is_connected) {
-  *this = ParentLink(id_);
+  *this = ParentLink(id_, min_timeout_);
   is_connected_ = is_connected;
 }
 
@@ -41,11 +62,11 @@ void ParentLink::record_header(const DownHeader& header, TimePoint now) {
     throw DecodeError("echoed_frame_number exceeds the number of frames sent");
   }
   while (unechoed_send_times_.size() > sent_frame_count_ - header.echoed_frame_number) {
-    echo_margin_.record_delay(now - get_silence_start(), now);
-    min_round_trip_ = std::min(min_round_trip_, now - unechoed_send_times_.front());
+    const Duration round_trip = std::min(now - unechoed_send_times_.front(), kTargetDelay);
+    min_round_trip_ = std::min(min_round_trip_.value_or(round_trip), round_trip);
+    record_silence(now - get_silence_start(), now);
     unechoed_send_times_.pop_front();
     last_echo_time_ = now;
-    is_suspected_ = false;
   }
   service_ = header.service;
   needs_heartbeats_ = header.needs_heartbeats;
@@ -59,7 +80,7 @@ void ParentLink::record_header(const DownHeader& header, TimePoint now) {
     if (group >= quotas_.size()) {
       quotas_.resize(group + std::size_t{1}, kInitialQuota);
     }
-    quotas_[group] = extend_quota(quota, min_round_trip_);
+    quotas_[group] = extend_quota(quota, min_round_trip_.value_or(0ns));
   }
 }
 

@@ -3,13 +3,15 @@
 #include <algorithm>
 #include <boost/circular_buffer.hpp>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "base/node_id.h"
 #include "base/pacer.h"
+#include "base/timeout_estimator.h"
 #include "protocol/tree/message_budget.h"
 #include "protocol/tree/quota.h"
-#include "protocol/wire/timeout_margin.h"
+#include "protocol/tree/tree_config.h"
 
 namespace tallytree {
 
@@ -17,7 +19,8 @@ namespace tallytree {
 // when the next frame may leave.
 class ParentLink {
  public:
-  explicit ParentLink(NodeId id) : id_(id) {}
+  // `min_timeout` is the lower bound of the measured timeout on an echo.
+  ParentLink(NodeId id, Duration min_timeout);
 
   [[nodiscard]] NodeId get_id() const { return id_; }
   [[nodiscard]] const Service& get_service() const { return service_; }
@@ -32,14 +35,10 @@ class ParentLink {
     return is_claim_lane(lane) ? get_quota(get_lane_group(lane)).window : SIZE_MAX;
   }
 
-  // Returns when the parent will have owed an echo for `timeout`, plus a margin if its echoes were
-  // recently late; kNever if it owes none.
-  [[nodiscard]] TimePoint get_echo_deadline(Duration timeout = kEchoTimeout) const {
-    return unechoed_send_times_.empty() ? kNever
-                                        : get_silence_start() + timeout + echo_margin_.get_margin();
-  }
+  // Returns when the parent is left unless it echoes; kNever if it owes no echo.
+  [[nodiscard]] TimePoint get_echo_deadline() const;
   [[nodiscard]] bool is_usable(TimePoint now) const {
-    return service_.groups != 0 && !is_suspected_ && now < get_echo_deadline();
+    return service_.groups != 0 && now < get_echo_deadline();
   }
 
   // Returns the earliest time for a frame; kNever while disconnected or out of window.
@@ -52,8 +51,8 @@ class ParentLink {
   [[nodiscard]] TimePoint get_probe_time(bool is_seeking_leader) const;
 
   void reset_connection(bool is_connected);
-  // Makes the parent unusable until its next echo.
-  void mark_suspected() { is_suspected_ = true; }
+  // Lengthens the timeout if `silence` exceeds what a healthy parent needs for an echo.
+  void record_silence(Duration silence, TimePoint now);
   // Returns the number of the frame.
   std::uint64_t record_send(bool is_active, Duration interval, TimePoint now);
   void record_header(const DownHeader& header, TimePoint now);
@@ -62,14 +61,17 @@ class ParentLink {
   [[nodiscard]] std::vector<SaleRecord> assemble_update(DirectoryUpdate& update);
 
  private:
+  [[nodiscard]] Duration get_normal_silence() const {
+    return min_round_trip_.value_or(0ns) + get_echo_delay(min_timeout_);
+  }
   // Precondition: the parent owes an echo.
   [[nodiscard]] TimePoint get_silence_start() const {
     return std::max(unechoed_send_times_.front(), last_echo_time_);
   }
 
   NodeId id_;
+  Duration min_timeout_;
   bool is_connected_ = false;
-  bool is_suspected_ = false;
   bool needs_heartbeats_ = false;
   Service service_;
   Duration granted_interval_ = kBackupInterval;
@@ -80,8 +82,9 @@ class ParentLink {
   TimePoint last_send_time_;
   TimePoint last_echo_time_;
   // Over the life of the connection.
-  Duration min_round_trip_ = kMaxQueueDelay;
-  TimeoutMargin echo_margin_;
+  std::optional<Duration> min_round_trip_;
+  // Of the silence beyond get_normal_silence.
+  TimeoutEstimator timeout_;
   bool was_active_ = false;
   bool was_seeking_leader_ = false;
   boost::circular_buffer<TimePoint> unechoed_send_times_{kMaxUnechoedFrameCount};

@@ -5,10 +5,11 @@
 
 namespace tallytree {
 
-Router::Router(Routing routing, std::span<const NodeId> parents) : routing_(routing) {
+Router::Router(Routing routing, std::span<const NodeId> parents, Duration min_timeout)
+    : routing_(routing) {
   parents_.reserve(parents.size());
   for (const NodeId id : parents) {
-    parents_.push_back({ParentLink(id)});
+    parents_.push_back({ParentLink(id, min_timeout)});
   }
 }
 
@@ -18,17 +19,6 @@ std::optional<ParentIndex> Router::find_parent(NodeId peer) const {
   });
   return parent == parents_.end() ? std::nullopt
                                   : std::optional<ParentIndex>(parent - parents_.begin());
-}
-
-const Router::Parent* Router::find_stable_substitute(const Parent& parent, TimePoint now) const {
-  for (const Parent& other : parents_) {
-    if (&other != &parent && other.offered_groups != 0 &&
-        (parent.offered_groups & ~other.offered_groups) == 0 &&
-        now - other.stable_since >= kReturnDelay) {
-      return &other;
-    }
-  }
-  return nullptr;
 }
 
 TimePoint Router::select_parents(bool is_busy, TimePoint now) {
@@ -60,9 +50,9 @@ TimePoint Router::select_parents(bool is_busy, TimePoint now) {
       }
       deadline = std::min(
           {deadline, parent.link.get_echo_deadline(),
-           parent.outranked_since == kNever || now >= parent.outranked_since + kOutrankedTimeout
+           parent.group_loss_time == kNever || now >= parent.group_loss_time + kRerouteDelay
                ? kNever
-               : parent.outranked_since + kOutrankedTimeout});
+               : parent.group_loss_time + kRerouteDelay});
     }
   }
   return deadline;
@@ -92,13 +82,12 @@ void Router::update_offers(TimePoint now) {
 GroupMask Router::update_kept_groups(Parent& parent, TimePoint now) const {
   // When a leader fails, every combiner loses it and finds the next at about the same time, and
   // moving would gain nothing.
-  const GroupMask outranked_groups =
+  const GroupMask lost_groups =
       parent.offered_groups == 0 ? 0
                                  : parent.active_groups & offered_groups_ & ~parent.offered_groups;
-  parent.outranked_since = outranked_groups == 0 ? kNever : std::min(parent.outranked_since, now);
-  const bool has_grace_period =
-      outranked_groups != 0 && now < parent.outranked_since + kOutrankedTimeout;
-  return parent.active_groups & (parent.offered_groups | (has_grace_period ? outranked_groups : 0));
+  parent.group_loss_time = lost_groups == 0 ? kNever : std::min(parent.group_loss_time, now);
+  const bool has_grace_period = lost_groups != 0 && now < parent.group_loss_time + kRerouteDelay;
+  return parent.active_groups & (parent.offered_groups | (has_grace_period ? lost_groups : 0));
 }
 
 }  // namespace tallytree

@@ -27,19 +27,18 @@ class Router {
     // When offered_groups last gained a group.
     TimePoint stable_since = kNever;
     // Since when another parent has offered an active group that this one does not.
-    TimePoint outranked_since = kNever;
+    TimePoint group_loss_time = kNever;
   };
 
   // `parents` is in order of preference, with the replicas of a group adjacent.
-  Router(Routing routing, std::span<const NodeId> parents);
+  // `min_timeout` is that of each ParentLink.
+  Router(Routing routing, std::span<const NodeId> parents, Duration min_timeout);
 
   [[nodiscard]] std::span<Parent> get_parents() { return parents_; }
   [[nodiscard]] std::span<const Parent> get_parents() const { return parents_; }
   [[nodiscard]] std::optional<ParentIndex> find_parent(NodeId peer) const;
   // Returns the groups that any parent offers.
   [[nodiscard]] GroupMask get_offered_groups() const { return offered_groups_; }
-  // Returns another parent that has offered all that `parent` does for kReturnDelay, or nullptr.
-  [[nodiscard]] const Parent* find_stable_substitute(const Parent& parent, TimePoint now) const;
 
   // Updates every Parent. A node that `is_busy` returns to a preferred parent only once that is
   // stable. Returns when the result can next change without a frame being sent or received.

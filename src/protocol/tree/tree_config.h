@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -12,17 +13,24 @@ enum class Routing : std::uint8_t {
   // One parent at a time; the others are backups.
   kTree,
   // A random parent for each frame. This evens out uneven gateways, but delays more of them behind
-  // a slow combiner, so it is
-  // off: use it when a few gateways saturate their combiner. See journal/routing-and-levels.md.
+  // a slow combiner, so it is off: use it when a few gateways saturate their combiner. See
+  // journal/routing-and-levels.md.
   kPyramid,
 };
 
 struct TreeTuning {
-  // Unless 0, a child leaves a combiner that has been silent for this long, instead of waiting for
-  // kEchoTimeout, if the next combiner's windows have room for every unanswered claim. See
-  // journal/routing-and-levels.md.
+  // Returns the least silence after which a child leaves a combiner.
+  [[nodiscard]] Duration get_combiner_timeout() const {
+    return hedge_delay > 0s ? std::min(hedge_delay, kEchoTimeout) : kEchoTimeout;
+  }
+
   Duration hedge_delay = kDefaultHedgeDelay;
 };
+
+// Returns the time within which a parent echoes a frame, if its children wait for `min_timeout`.
+[[nodiscard]] constexpr Duration get_echo_delay(Duration min_timeout) {
+  return std::min(kMaxEchoDelay, min_timeout / 2);
+}
 
 // What a node needs to know about its position in the cluster.
 struct TreeConfig {

@@ -24,8 +24,9 @@ Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler
       max_claim_count_(kMaxGatewayClaimCount / config.shard_count),
       routed_groups_(~GroupMask{0} >>
                      (config.parents.empty() ? kMaxShardCount - config.shard_count : 0)),
-      hedge_delay_(config.parents.empty() ? Duration() : config.tuning.hedge_delay),
-      router_(config.routing, list_parents(config)),
+      // A leader has no substitute until its followers elect one, which announces itself.
+      router_(config.routing, list_parents(config),
+              config.parents.empty() ? kEchoTimeout : config.tuning.get_combiner_timeout()),
       lanes_(handler, is_gateway_ ? kMinRemainingTime : Duration()),
       sender_(config, environment, router_, lanes_, directory_) {
   quotas_.fill(kInitialQuota);
@@ -70,6 +71,7 @@ void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
 }
 
 TimePoint Uplink::flush(TimePoint now, const DemandTable* child_demands) {
+  record_lateness(now - std::min(flush_deadline_, now), now);
   for (RequestLane& lane : lanes_.get_lanes()) {
     const LaneIndex index = lane.get_index();
     // A burst can be admitted under a quota that is about to shrink. The margin keeps the ordinary
@@ -85,7 +87,6 @@ TimePoint Uplink::flush(TimePoint now, const DemandTable* child_demands) {
       lane.expire_requests(is_limited ? quotas_[get_lane_group(index)].window : SIZE_MAX, now);
     }
   }
-  hedge_requests(now);
   const LaneTable::Totals totals = lanes_.sum_lanes();
   TimePoint deadline = update_routes(totals.pending_count > 0, now);
   deadline = std::min(deadline, sender_.flush(totals, child_demands, now));
@@ -93,15 +94,8 @@ TimePoint Uplink::flush(TimePoint now, const DemandTable* child_demands) {
     // The deadlines of a burst are microseconds apart, and share one wakeup.
     deadline = std::min(deadline, std::max(lane.get_expiry_time(), now + kMinLinkInterval));
   }
-  for (const Router::Parent& parent : router_.get_parents()) {
-    const TimePoint hedge_time = get_hedge_time(parent);
-    deadline = std::min(deadline,
-                        hedge_time > now && totals.pending_claim_count > 0 ? hedge_time : kNever);
-  }
-  if (is_gateway_) {
-    reply_margin_.record_delay(now - std::min(flush_deadline_, now), now);
-    flush_deadline_ = std::max(deadline, now);
-  }
+  flush_time_ = now;
+  flush_deadline_ = std::max(deadline, now);
   return deadline;
 }
 
@@ -227,32 +221,16 @@ void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
   directory_.compact_deleted_records();
 }
 
-TimePoint Uplink::get_hedge_time(const Router::Parent& parent) const {
-  return hedge_delay_ > 0s && parent.active_groups != 0
-             ? parent.link.get_echo_deadline(hedge_delay_)
-             : kNever;
-}
-
-void Uplink::hedge_requests(TimePoint now) {
+void Uplink::record_lateness(Duration lateness, TimePoint now) {
+  if (lateness <= kMaxEchoDelay) {
+    return;
+  }
+  // The parents' echoes may be unread, so a node that was itself paused suspects none of them.
   for (Router::Parent& parent : router_.get_parents()) {
-    const Router::Parent* substitute =
-        now >= get_hedge_time(parent) ? router_.find_stable_substitute(parent, now) : nullptr;
-    if (substitute == nullptr) {
-      continue;
-    }
-    // Under overload the windows are full, and copies would take the place of other claims.
-    bool has_claims = false;
-    bool has_room = true;
-    lanes_.visit_lanes(parent.active_groups, [&](const RequestLane& lane) {
-      if (is_claim_lane(lane.get_index())) {
-        has_claims = has_claims || lane.get_sent_count() > 0;
-        has_room =
-            has_room && lane.get_pending_count() <= substitute->link.get_window(lane.get_index());
-      }
-    });
-    if (has_claims && has_room) {
-      parent.link.mark_suspected();
-    }
+    parent.link.record_silence(lateness, now);
+  }
+  if (is_gateway_) {
+    reply_margin_.record_delay(lateness - kMaxEchoDelay, now);
   }
 }
 

@@ -52,7 +52,7 @@ class Uplink {
   }
   // Returns how much earlier than kRequestTimeout a new request expires. A gateway that was
   // recently late, for lack of a core, reads a request late and will write its reply late too.
-  [[nodiscard]] Duration get_reply_margin() const { return reply_margin_.get_margin(); }
+  [[nodiscard]] Duration get_reply_margin() const { return reply_margin_.get_timeout(flush_time_); }
   // Returns how long a new request would wait in `lane` before it is sent.
   [[nodiscard]] Duration estimate_wait(LaneIndex lane);
 
@@ -106,9 +106,8 @@ class Uplink {
   // Answers the members that `lane` refuses, and returns the others.
   [[nodiscard]] MemberMask admit_members(RequestLane& lane, const Origin& origin,
                                          MemberMask members);
-  // Returns when the parent is suspected unless it echoes, or kNever.
-  [[nodiscard]] TimePoint get_hedge_time(const Router::Parent& parent) const;
-  void hedge_requests(TimePoint now);
+  // `lateness` is the time from the deadline of the last flush to this one.
+  void record_lateness(Duration lateness, TimePoint now);
   TimePoint update_routes(bool is_busy, TimePoint now);
 
   UplinkHandler& handler_;
@@ -119,15 +118,15 @@ class Uplink {
   std::size_t max_claim_count_;
   // The groups for which a parent can exist.
   GroupMask routed_groups_;
-  Duration hedge_delay_;
   Router router_;
   LaneTable lanes_;
   UpwardSender sender_;
   // By group: the quota from its latest active parent, which stays in force during an outage.
   std::array<LaneQuota, kLaneCount / 2> quotas_;
-  // The result of a gateway's last flush.
+  // The time and the result of the last flush.
+  TimePoint flush_time_;
   TimePoint flush_deadline_ = kNever;
-  TimeoutMargin reply_margin_;
+  TimeoutEstimator reply_margin_{0ns, kMaxTimeoutMargin};
   std::uint64_t session_number_ = 0;
   GroupMask reachable_groups_ = 0;
   double message_rate_ = 0;

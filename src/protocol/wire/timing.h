@@ -69,7 +69,7 @@ inline constexpr Duration kDefaultHedgeDelay = 60ms;
 // behind is not: resending its requests elsewhere would add to the load.
 inline constexpr Duration kEchoTimeout = 200ms;
 // A lane leaves a combiner that lacks its group for this long while another combiner has it.
-inline constexpr Duration kOutrankedTimeout = 75ms;
+inline constexpr Duration kRerouteDelay = 75ms;
 // A busy child returns to a preferred parent once that has offered its groups for this long.
 inline constexpr Duration kReturnDelay = 1s;
 
@@ -214,7 +214,7 @@ static_assert(3 * kMaxBatchInterval <= kTargetDelay && 2 * kTargetDelay < kDeliv
 static_assert(2 * kMaxEchoDelay <= kDefaultHedgeDelay && kDefaultHedgeDelay < kEchoTimeout);
 static_assert(kBusyHeartbeatInterval + kMaxEchoDelay < kRecentFrameAge);
 // When a leader fails, a backup combiner reports its successor before any lane moves.
-static_assert(kBackupInterval < kOutrankedTimeout);
+static_assert(kBackupInterval < kRerouteDelay);
 // A gateway that shortens its timeout because it is late still sends the claims that it admits.
 static_assert(kMaxQueueDelay < kRequestTimeout - kMaxTimeoutMargin - kMinRemainingTime);
 // A silent parent is left while its claims can still be queued and sent again.

@@ -16,7 +16,7 @@ class RouterTest : public testing::Test {
     for (std::uint16_t index = 0; index < count; ++index) {
       parents.push_back({role, 0, index});
     }
-    router = Router(Routing::kTree, parents);
+    router = Router(Routing::kTree, parents, kEchoTimeout);
     for (Router::Parent& parent : router.get_parents()) {
       parent.link.reset_connection(true);
       parent.link.record_header({.service = {.groups = groups}}, now);
@@ -36,7 +36,7 @@ class RouterTest : public testing::Test {
     return -1;
   }
 
-  Router router{Routing::kTree, {}};
+  Router router{Routing::kTree, {}, kEchoTimeout};
   TimePoint now{1h};
 };
 
@@ -56,10 +56,21 @@ TEST_F(RouterTest, LeavesASilentParentAndReturnsOnceItIsStable) {
 
 TEST_F(RouterTest, WaitsLongerForAParentThatWasRecentlySlow) {
   get_link(0).record_send(true, 1ms, now);
-  EXPECT_EQ(select_after(kEchoTimeout - 1ms), 0);
   get_link(0).record_header({.echoed_frame_number = 1, .service = {.groups = kAllGroups}}, now);
   get_link(0).record_send(true, 1ms, now);
+  EXPECT_EQ(select_after(kEchoTimeout - 1ms), 0);
+  get_link(0).record_header({.echoed_frame_number = 2, .service = {.groups = kAllGroups}}, now);
+  get_link(0).record_send(true, 1ms, now);
   EXPECT_EQ(select_after(kEchoTimeout + kMaxTimeoutMargin - 1ms), 0);
+  EXPECT_EQ(select_after(1ms), 1);
+}
+
+TEST_F(RouterTest, AddsTheRoundTripOfADistantParentToItsTimeout) {
+  get_link(0).record_send(true, 1ms, now);
+  EXPECT_EQ(select_after(70ms), 0);
+  get_link(0).record_header({.echoed_frame_number = 1, .service = {.groups = kAllGroups}}, now);
+  get_link(0).record_send(true, 1ms, now);
+  EXPECT_EQ(select_after(70ms + kEchoTimeout - 1ms), 0);
   EXPECT_EQ(select_after(1ms), 1);
 }
 
@@ -67,7 +78,7 @@ TEST_F(RouterTest, MovesOnlyTheGroupThatAParentAloneHasLost) {
   EXPECT_EQ(select_after(0s, 1), 0);
   get_link(0).record_header({.service = {.groups = 0b101}}, now);
   EXPECT_EQ(select_after(1ms, 1), 0);
-  EXPECT_EQ(select_after(kOutrankedTimeout, 1), 1);
+  EXPECT_EQ(select_after(kRerouteDelay, 1), 1);
   EXPECT_EQ(select_after(0s, 2), 0);
 }
 
@@ -83,15 +94,6 @@ TEST_F(RouterTest, StaysWhenEveryParentHasLostTheSameGroup) {
   get_link(1).record_header({.service = {.groups = 0b101}}, now);
   EXPECT_EQ(select_after(0s, 1), 0);
   EXPECT_EQ(select_after(10s, 1), 0);
-}
-
-TEST_F(RouterTest, LeavesASuspectedParentOnlyForAStableOne) {
-  EXPECT_EQ(select_after(0s), 0);
-  EXPECT_EQ(router.find_stable_substitute(get_parent(0), now), nullptr);
-  EXPECT_EQ(select_after(kReturnDelay), 0);
-  EXPECT_EQ(router.find_stable_substitute(get_parent(0), now), &get_parent(1));
-  get_link(0).mark_suspected();
-  EXPECT_EQ(select_after(0s), 1);
 }
 
 TEST_F(RouterTest, FollowsTheHighestTermAtOnce) {

@@ -68,7 +68,7 @@ struct Subscription {
   const SaleDirectory& parent;
   SaleDirectory& child;
   std::uint64_t cursor;
-  ParentLink link{{}};
+  ParentLink link{{}, kEchoTimeout};
   std::vector<SaleRecord> changes;
 };
 
@@ -88,7 +88,7 @@ TEST(SaleDirectoryTest, ReleasesALargeUpdateOnlyWhenItIsComplete) {
     directory.store_record(create_record(id, id.get_value()));
   }
   directory.advance_version(kSaleCount);
-  ParentLink link({});
+  ParentLink link({}, kEchoTimeout);
   std::uint64_t cursor = 0;
   DirectoryUpdate update = directory.create_update(cursor);
   EXPECT_FALSE(update.version);

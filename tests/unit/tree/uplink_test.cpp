@@ -35,8 +35,7 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
   void run_for(Duration duration) {
     for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
       for (const auto& [parent, frame_number] : std::exchange(unechoed_frames, {})) {
-        const Bytes quotas = encode(GroupQuota{
-            kShardGroup, {windows.at(parent.index), 10 * kClaimCount, kMaxQueueDelay / 1ms}});
+        const Bytes quotas = encode(GroupQuota{kShardGroup, compute_quota(kMinRate, 0ns)});
         const DownHeader header{
             .echoed_frame_number = frame_number, .service = {.groups = 0b11}, .quotas = quotas};
         uplink.handle_frame(parent, encode(header), now);
@@ -50,13 +49,10 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
       uplink.submit_request(lane, {.lane = lane}, encode(Request(ClaimRequest{})), now);
     }
   }
-  // Returns the active parents once the preferred one has owed an echo for the hedge delay.
-  std::vector<NodeId> silence_preferred_parent() {
+  void silence_preferred_parent() {
     run_for(kReturnDelay + kIdleHeartbeatInterval / 2);
     silent_parent = kPreferred;
     submit_claims(kClaimCount);
-    run_for(kDefaultHedgeDelay + 2ms);
-    return uplink.get_status().active_parents;
   }
   Duration measure_request_timeout() {
     const TimePoint start_time = now;
@@ -71,20 +67,25 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
 
   Uplink uplink{{.id = {Role::kGateway, 0, 0}, .parents = {kPreferred, kSubstitute}}, *this, *this};
   TimePoint now{1h};
-  std::array<std::uint32_t, 2> windows{kClaimCount, kClaimCount};
   std::optional<NodeId> silent_parent;
   std::vector<std::pair<NodeId, std::uint64_t>> unechoed_frames;
   std::vector<Status> statuses;
 };
 
-TEST_F(UplinkTest, HedgesIfTheSubstituteHasRoomAlthoughTheSilentParentHasNone) {
-  EXPECT_THAT(silence_preferred_parent(), ElementsAre(kSubstitute));
+TEST_F(UplinkTest, LeavesASilentCombinerAfterTheHedgeDelay) {
+  silence_preferred_parent();
+  run_for(kDefaultHedgeDelay - 2ms);
+  EXPECT_THAT(uplink.get_status().active_parents, ElementsAre(kPreferred));
+  run_for(4ms);
+  EXPECT_THAT(uplink.get_status().active_parents, ElementsAre(kSubstitute));
 }
 
-TEST_F(UplinkTest, WaitsForTheEchoTimeoutIfOnlyTheSilentParentHasRoom) {
-  windows = {10 * kClaimCount, kClaimCount - 1};
-  EXPECT_THAT(silence_preferred_parent(), ElementsAre(kPreferred));
-  run_for(kEchoTimeout - kDefaultHedgeDelay);
+TEST_F(UplinkTest, SuspectsNoParentAfterItsOwnPause) {
+  silence_preferred_parent();
+  now = uplink.flush(now) + 2 * kDefaultHedgeDelay;
+  run_for(1ms);
+  EXPECT_THAT(uplink.get_status().active_parents, ElementsAre(kPreferred));
+  run_for(kEchoTimeout + kMaxTimeoutMargin);
   EXPECT_THAT(uplink.get_status().active_parents, ElementsAre(kSubstitute));
 }
 
@@ -96,7 +97,7 @@ TEST_F(UplinkTest, ShortensTheRequestTimeoutOnlyAfterALateFlush) {
   std::ignore = uplink.flush(now);
   EXPECT_EQ(measure_request_timeout(), kRequestTimeout - kMaxTimeoutMargin);
 
-  run_for(kRequestTimeout);
+  run_for(2min);
   EXPECT_EQ(measure_request_timeout(), kRequestTimeout);
 }
 
