@@ -46,10 +46,9 @@ void SettlementServer::handle_request(const SettleRequest& request) {
          watch->requests.front().request.settle_id < request.first_open_id) {
     watch->pop_request();
   }
-  watch->requests.push_back({request, replica_.request_read(),
-                             sale->get_deliveries().get_revival_count(),
-                             context_.now + kRequestTimeout});
-  watch->end_time = context_.now + kDeliveryTimeout;
+  watch->requests.push_back(
+      {request, replica_.request_read(), sale->get_deliveries().get_revival_count()});
+  watch->last_request_time = context_.now;
   if (request.first_open_id == request.settle_id) {
     // The root keeps a sale's receipt counts only while it has a settlement.
     watch->sent_receipt_count = 0;
@@ -72,9 +71,11 @@ TimePoint SettlementServer::flush(bool has_reports) {
     if (sale != nullptr) {
       flush_watch(*sale, watch);
     }
-    has_requests = has_requests || !watch.requests.empty();
-    const bool has_ended =
-        sale == nullptr || (watch.requests.empty() && context_.now >= watch.end_time);
+    // Only the root ends a request, since its later settlements wait for the earlier ones.
+    const Duration age = context_.now - watch.last_request_time;
+    has_requests = has_requests || (!watch.requests.empty() && age < kRequestTimeout);
+    // A read may need this shard's later receipts, even if its prefix is settled.
+    const bool has_ended = sale == nullptr || (watch.requests.empty() && age >= kDeliveryTimeout);
     entry = has_ended ? watches_.erase(entry) : std::next(entry);
   }
   return has_requests ? next_check_time_ : kNever;
@@ -90,11 +91,10 @@ void SettlementServer::flush_watch(SaleServer& sale, Watch& watch) {
                             ? deliveries.settle_prefix(get_seat_length(ledger, open.request),
                                                        open.start_revival_count, context_.now)
                             : std::nullopt;
-    if (counts) {
-      root_.send_message(create_reply(ledger, open.request, *counts, true));
-    } else if (context_.now < open.deadline) {
+    if (!counts) {
       break;
     }
+    root_.send_message(create_reply(ledger, open.request, *counts, true));
   }
   for (; watch.replied_count < watch.requests.size(); ++watch.replied_count) {
     OpenRequest& open = watch.requests[watch.replied_count];

@@ -30,15 +30,13 @@ class SettlementServer {
     SettleRequest request;
     raft::ReadNumber read_number = 0;
     std::uint64_t start_revival_count = 0;
-    TimePoint deadline;
   };
   // A sale with a recent request.
   struct Watch {
     // In order of arrival. The first replied_count have had their first reply.
     std::deque<OpenRequest> requests;
     std::size_t replied_count = 0;
-    // A read may need this shard's later receipts until then, even if its prefix is settled.
-    TimePoint end_time;
+    TimePoint last_request_time;
     SeatCount sent_receipt_count = 0;
 
     void pop_request();
