@@ -119,6 +119,9 @@ std::string Cluster::describe_health_problem() const {
     if (!host->is_running() || host->is_draining() || !host->get_status().is_ready) {
       return fmt::format("{} is not ready", host->get_id());
     }
+    if (host->get_status().has_outage) {
+      return fmt::format("{} has not heard of a leader", host->get_id());
+    }
   }
   for (const Group& group : groups_) {
     if (!has_leader(group) ||

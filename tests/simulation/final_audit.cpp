@@ -1,6 +1,7 @@
 #include "simulation/final_audit.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "protocol/tree/grant_table.h"
 #include "simulation/node_clock.h"
@@ -197,21 +198,31 @@ void FinalAudit::check_filters(const SaleHistory& sale) {
 }
 
 void FinalAudit::retry_claims() {
-  std::size_t claim_count = 0;
+  std::deque<Claim> claims;
   for (const SaleHistory* sale : list_live_sales()) {
     for (const KeyHistory* key : sale->keys.list_values()) {
       for (const Quantity quantity : SmallSet<Quantity>(key->quantities)) {
-        if (++claim_count % kRetryBatchSize == 0) {
-          wait_until_idle();
-        }
-        context_.random.draw_element(cluster_.get_gateways())
-            ->submit_claim({sale->name, key->key, quantity}, [](std::optional<Status> status) {
-              require(status != Status::kNotOpen, "no progress: a sale is still not open");
-            });
+        claims.push_back({sale->name, key->key, quantity});
       }
     }
   }
-  wait_until_idle();
+  // A batch can exceed a quota. Each one must still answer a claim.
+  while (!claims.empty()) {
+    const std::size_t previous_count = claims.size();
+    for (std::size_t count = std::min(previous_count, kRetryBatchSize); count > 0; --count) {
+      const Claim claim = std::move(claims.front());
+      claims.pop_front();
+      context_.random.draw_element(cluster_.get_gateways())
+          ->submit_claim(claim, [&claims, claim](std::optional<Status> status) {
+            require(status != Status::kNotOpen, "no progress: a sale is still not open");
+            if (status == Status::kOverloaded) {
+              claims.push_back(claim);
+            }
+          });
+    }
+    wait_until_idle();
+    require(claims.size() < previous_count, "no progress: every retry got overloaded");
+  }
   context_.scheduler.run_for(kSettleDuration / 4);
 }
 

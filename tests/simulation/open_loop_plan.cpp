@@ -48,6 +48,10 @@ void draw_trigger(Random& random, Mode mode, OpenLoopPlan& plan) {
   } else if (mode == Mode::kBalancing) {
     plan.trigger = random.draw_element({Trigger::kLeaderRestart, Trigger::kContendedLeader});
     plan.trigger_load_percent = 2;
+  } else if (mode == Mode::kNoPath) {
+    plan.trigger = Trigger::kShardCut;
+    plan.trigger_load_percent = 5;
+    plan.retry_policy.max_attempt_count = 1;
   } else if (mode == Mode::kSlowDisks) {
     plan.trigger = random.draw_element({Trigger::kSlowLeaderDisk, Trigger::kSlowShardDisks});
     plan.trigger_load_percent = 20;

@@ -34,11 +34,12 @@ enum class Trigger : std::uint8_t {
   kSharedCores,
   kLeaderRestart,
   kContendedLeader,
+  kShardCut,
 };
 inline constexpr auto kTriggerNames = std::to_array<std::string_view>(
     {"excess_load", "root_pause", "shard_pause", "leader_pause", "combiner_pause", "starvation",
      "crossed_cuts", "slow_leader_disk", "slow_shard_disks", "gateway_loss", "latency_step",
-     "shared_cores", "leader_restart", "contended_leader"});
+     "shared_cores", "leader_restart", "contended_leader", "shard_cut"});
 
 struct RetryPolicy {
   int max_attempt_count = 1;

@@ -30,6 +30,9 @@ constexpr Duration kMaxSharedCoresP99 = 150ms;
 constexpr Duration kBalancingTime = 6s;
 // Of a read while a gateway is lost: it does not wait for the delivery timeout.
 constexpr Duration kMaxReadLatency = kDeliveryTimeout / 2;
+// From the loss of the last path to a shard until its claims are refused at once.
+constexpr Duration kCutDetectionTime = 1300ms;
+constexpr Duration kMaxImmediateLatency = 10ms;
 // No window is larger than what the shards serve in this time.
 constexpr Duration kMaxWindowDuration = 250ms;
 
@@ -66,6 +69,10 @@ class OpenLoopTest {
     }
     if (context_.scenario.mode == Mode::kBalancing) {
       run_balancing();
+      return report_misses();
+    }
+    if (plan_.trigger == Trigger::kShardCut) {
+      run_without_path();
       return report_misses();
     }
     set_load(kBaseLoadPercent);
@@ -224,6 +231,40 @@ class OpenLoopTest {
     check_terms();
   }
 
+  // A load balancer must avoid a gateway that is cut off, but has nowhere to go if a shard is down.
+  void run_without_path() {
+    const GatewayHost& gateway = *cluster_.get_gateways().front();
+    const Cluster::Group& shard = cluster_.get_groups().back();
+    set_load(plan_.trigger_load_percent);
+    context_.scheduler.run_for(kSampleDuration);
+    for (const bool is_cut : {true, false}) {
+      for (const auto& link : cluster_.get_links()) {
+        const NodeId child = link->get_node_id(0);
+        if ((child.role == Role::kCombiner || child == gateway.get_id()) &&
+            is_same_group(link->get_node_id(1), shard.front()->get_id())) {
+          link->change_fault(0, &Link::Faults::black_hole_count, is_cut ? 1 : -1);
+          link->change_fault(1, &Link::Faults::black_hole_count, is_cut ? 1 : -1);
+        }
+      }
+      context_.scheduler.run_for(is_cut ? kCutDetectionTime : kBalancingTime);
+      const TrueTime start_time = context_.get_time();
+      context_.scheduler.run_for(kSampleDuration);
+      const Latencies latencies = measure_latencies(start_time, TrueTime::max());
+      check_target(gateway.get_status().is_ready != is_cut &&
+                       (latencies.failure_count > 0) == is_cut &&
+                       latencies.max_refusal <= kMaxImmediateLatency,
+                   "{} the cut, is_ready is {}, and {} attempts failed within {} ms",
+                   is_cut ? "during" : "after", gateway.get_status().is_ready,
+                   latencies.failure_count, latencies.max_refusal / 1ms);
+    }
+    for (ReplicaHost* replica : shard) {
+      replica->set_paused(true);
+    }
+    check_target(!context_.scheduler.run_until([&] { return !gateway.get_status().is_ready; },
+                                               plan_.trigger_duration),
+                 "a gateway is not ready because a shard is down");
+  }
+
   // During the sale only severe contention may move a leader. After it, the leaders are spread.
   void run_balancing() {
     context_.scheduler.run_for(kBalancingTime);
@@ -321,6 +362,7 @@ class OpenLoopTest {
       case Trigger::kSharedCores:
       case Trigger::kLeaderRestart:
       case Trigger::kContendedLeader:
+      case Trigger::kShardCut:
         break;
     }
   }

@@ -84,6 +84,7 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
     case Mode::kZones:
     case Mode::kSharedCores:
     case Mode::kBalancing:
+    case Mode::kNoPath:
       return {};
     case Mode::kSingleFault:
     case Mode::kPeakLoad:

@@ -52,11 +52,13 @@ enum class Mode : std::uint8_t {
   kSharedCores,
   // A leader restarts or its machine is contended, during a sale. This one tests LeaderPolicy.
   kBalancing,
+  // A gateway has no path to a shard that is running.
+  kNoPath,
 };
 inline constexpr auto kModeNames = std::to_array<std::string_view>(
     {"mixed", "single", "cut", "none", "peak", "overload", "loss", "excess", "recovery", "crossed",
      "slow_disks", "slow_leader", "lost_gateway", "low_bandwidth", "latency_step", "zones",
-     "shared_cores", "balancing"});
+     "shared_cores", "balancing", "no_path"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,

@@ -65,7 +65,8 @@ TimePoint Combiner::flush(TimePoint now) {
   uplink_.list_quotas(quotas_);
   const Downlink::Offer offer{
       // A combiner that offers no group is left by its children at once.
-      .service = {.groups = is_draining_ ? 0 : uplink_.get_reachable_groups()},
+      .service = {.groups = is_draining_ ? 0 : uplink_.get_reachable_groups(),
+                  .other_groups = uplink_.get_other_groups()},
       .directory = directory.is_synchronized() ? &directory : nullptr,
       .message_rate = kMessageBudget - uplink_.get_message_rate(),
       .quotas = quotas_,

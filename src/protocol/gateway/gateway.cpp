@@ -73,6 +73,7 @@ bool Gateway::is_drained() const {
 NodeStatus Gateway::get_status() const {
   NodeStatus status = uplink_.get_status();
   status.is_ready = status.is_ready && !is_draining_;
+  status.has_outage = outages_.get_failed_groups() != 0;
   status.claims_received = claims_received_;
   status.filtered_claim_count = filters_.get_refusal_count();
   status.filter_memory_size = filters_.get_memory_size();

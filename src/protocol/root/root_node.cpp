@@ -72,10 +72,11 @@ TimePoint RootNode::flush_role(TimePoint now) {
   shards_.record_watermark(state_.get_watermark());
   const TimePoint sample_deadline =
       grant_sampler_.update_table(state_, leader_ && get_combiners().has_grant_subscribers(), now);
-  const Downlink::Offer combiner_offer{.service = service,
-                                       .directory = directory,
-                                       .message_rate = get_root_child_rate(shard_count_),
-                                       .grants = &grant_sampler_.get_table()};
+  const Downlink::Offer combiner_offer{
+      .service = {service.groups, service.term, shards_.get_child_groups(now)},
+      .directory = directory,
+      .message_rate = get_root_child_rate(shard_count_),
+      .grants = &grant_sampler_.get_table()};
   return std::min({leader_deadline, sample_deadline,
                    shards_.flush({service, directory, get_root_shard_rate(shard_count_)}, now),
                    get_combiners().flush(combiner_offer, now)});

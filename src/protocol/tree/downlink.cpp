@@ -164,6 +164,16 @@ Downlink::ChildCounts Downlink::count_children(TimePoint now) const {
   return counts;
 }
 
+GroupMask Downlink::get_child_groups(TimePoint now) const {
+  GroupMask groups = 0;
+  for (const Child& child : children_) {
+    if (child.link.is_active && child.link.receive_time > now - kIdleHeartbeatInterval) {
+      groups |= get_group_bit(get_replica_group(child.id));
+    }
+  }
+  return groups;
+}
+
 bool Downlink::needs_update(const Child& child, const SaleDirectory* directory) {
   return directory != nullptr &&
          (!child.link.has_directory || child.link.directory_cursor < directory->get_version());

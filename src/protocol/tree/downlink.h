@@ -85,6 +85,8 @@ class Downlink {
     bool has_gateways = false;
   };
   [[nodiscard]] ChildCounts count_children(TimePoint now) const;
+  // On the root: returns the groups of the shard leaders that have recently sent a frame.
+  [[nodiscard]] GroupMask get_child_groups(TimePoint now) const;
   // Returns the latest time at which an active gateway is known to have been below this node.
   [[nodiscard]] TimePoint get_gateway_time() const { return gateway_time_; }
 

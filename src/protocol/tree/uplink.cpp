@@ -138,7 +138,8 @@ MemberMask Uplink::admit_members(RequestLane& lane, const Origin& origin, Member
 inline std::optional<Status> Uplink::find_refusal(RequestLane& lane, std::size_t added_count) {
   const std::size_t pending_count = lane.get_pending_count() + added_count;
   const GroupIndex group = get_lane_group(lane.get_index());
-  if ((routed_groups_ & get_group_bit(group)) == 0) {
+  const GroupMask cut_groups = is_claim_lane(lane.get_index()) ? cuts_.get_failed_groups() : 0;
+  if ((routed_groups_ & ~cut_groups & get_group_bit(group)) == 0) {
     return Status::kUnavailable;
   }
   // Claims queue at the gateway, and a combiner holds only what its children's windows allow.
@@ -181,7 +182,8 @@ NodeStatus Uplink::get_status() const {
       status.active_parents.push_back(parent.link.get_id());
     }
   }
-  status.is_ready = directory_.is_synchronized() && !status.active_parents.empty();
+  status.is_ready = directory_.is_synchronized() && !status.active_parents.empty() &&
+                    cuts_.get_failed_groups() == 0;
   status.pending_claims = lanes_.sum_lanes().pending_claim_count;
   return status;
 }
@@ -234,9 +236,19 @@ void Uplink::record_lateness(Duration lateness, TimePoint now) {
   }
 }
 
+void Uplink::refuse_claims_without_path(TimePoint now) {
+  lanes_.visit_lanes(cuts_.update_groups(~other_groups_, now), [](RequestLane& lane) {
+    if (is_claim_lane(lane.get_index())) {
+      lane.answer_queued_requests([](const Origin&, ByteView) { return Status::kUnavailable; },
+                                  true);
+    }
+  });
+}
+
 TimePoint Uplink::update_routes(bool is_busy, TimePoint now) {
   const TimePoint deadline = router_.select_parents(is_busy, now);
   reachable_groups_ = 0;
+  other_groups_ = 0;
   message_rate_ = 0;
   const auto parents = router_.get_parents();
   for (std::size_t index = 0; index < parents.size(); ++index) {
@@ -245,8 +257,13 @@ TimePoint Uplink::update_routes(bool is_busy, TimePoint now) {
     const GroupMask groups = parent.active_groups & parent.offered_groups;
     visit_groups(groups, [&](GroupIndex group) { quotas_[group] = parent.link.get_quota(group); });
     reachable_groups_ |= groups;
+    other_groups_ |= parent.offered_groups != 0 ? parent.link.get_service().other_groups : 0;
     message_rate_ +=
         parent.active_groups != 0 ? get_link_rate(sender_.get_interval(parent.link)) : 0;
+  }
+  other_groups_ &= ~router_.get_offered_groups();
+  if (is_gateway_) {
+    refuse_claims_without_path(now);
   }
   return deadline;
 }

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "protocol/tree/grant_table.h"
+#include "protocol/tree/outage_tracker.h"
 #include "protocol/tree/upward_sender.h"
 
 namespace tallytree {
@@ -88,6 +89,8 @@ class Uplink {
   [[nodiscard]] bool has_responsive_parent(TimePoint now) const;
   // These describe the routes as of the last flush.
   [[nodiscard]] GroupMask get_reachable_groups() const { return reachable_groups_; }
+  // See Service::other_groups.
+  [[nodiscard]] GroupMask get_other_groups() const { return other_groups_; }
   [[nodiscard]] double get_message_rate() const { return message_rate_; }
   // Appends the quota of each reachable shard, in ascending order.
   void list_quotas(std::vector<GroupQuota>& quotas) const;
@@ -108,6 +111,7 @@ class Uplink {
                                          MemberMask members);
   // `lateness` is the time from the deadline of the last flush to this one.
   void record_lateness(Duration lateness, TimePoint now);
+  void refuse_claims_without_path(TimePoint now);
   TimePoint update_routes(bool is_busy, TimePoint now);
 
   UplinkHandler& handler_;
@@ -129,6 +133,9 @@ class Uplink {
   TimeoutEstimator reply_margin_{0ns, kMaxTimeoutMargin};
   std::uint64_t session_number_ = 0;
   GroupMask reachable_groups_ = 0;
+  GroupMask other_groups_ = 0;
+  // On a gateway, its failed groups are the running shards to which no parent has a path.
+  OutageTracker cuts_;
   double message_rate_ = 0;
 };
 

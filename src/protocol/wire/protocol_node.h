@@ -85,6 +85,8 @@ struct NodeStatus {
   std::uint64_t sale_count = 0;
   // On a root replica: the sales in state kFailed.
   std::uint64_t failed_sale_count = 0;
+  // On a gateway: some Raft group has been unreachable for longer than a failover takes.
+  bool has_outage = false;
   // On a gateway: the claims that a WinnerFilter has answered.
   std::uint64_t filtered_claim_count = 0;
   std::uint64_t filter_memory_size = 0;
