@@ -50,6 +50,9 @@ std::optional<PeerIndex> Leader::find_successor(std::optional<PeerIndex> require
 
 LogIndex Leader::append_command(Bytes command) {
   const LogIndex index = context_.log.get_last_index() + 1;
+  if (!command.empty()) {
+    last_command_index_ = index;
+  }
   context_.writer.append_entry(
       {index, context_.writer.get_term(), share_bytes(std::move(command))});
   return index;
@@ -126,6 +129,7 @@ const char* Leader::poll_failure(TimePoint now) {
     sync_timer_.restart(now, kMaxElectionTimeout);
     stall_start_ = now;
   }
+  probe_follower_disks(now);
   if (sync_timer_.poll_expiry(now)) {
     if (now - stall_start_ >= get_tolerated_stall()) {
       return "its sync outlasted the election timeout";
@@ -136,12 +140,33 @@ const char* Leader::poll_failure(TimePoint now) {
                                         : nullptr;
 }
 
+void Leader::probe_follower_disks(TimePoint now) {
+  if (now - stall_start_ < 2 * kHeartbeatInterval ||
+      context_.writer.get_durable_index() >= last_command_index_) {
+    return;
+  }
+  bool needs_sample = false;
+  for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
+    if (followers_.at(peer).get_reply_time()) {
+      if (followers_.at(peer).get_match_index() < context_.log.get_last_index()) {
+        return;
+      }
+      needs_sample = needs_sample || !sync_comparison_.is_sampled_since(peer, stall_start_);
+    }
+  }
+  if (needs_sample) {
+    append_command({});
+  }
+}
+
 // The next leader would need both followers' disks to avoid this one.
 Duration Leader::get_tolerated_stall() const {
   Duration stall{};
   for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
     if (followers_.at(peer).get_reply_time()) {
-      stall = std::max(stall, sync_comparison_.get_tolerated_delay(peer));
+      const bool is_sampled = sync_comparison_.is_sampled_since(peer, stall_start_);
+      stall = std::max({stall, sync_comparison_.get_tolerated_delay(peer),
+                        is_sampled ? Duration() : kMinOutageDelay});
     }
   }
   return stall;

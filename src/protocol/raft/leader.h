@@ -58,10 +58,14 @@ class Leader {
 
   [[nodiscard]] TimePoint get_round_time() const;
   [[nodiscard]] LogIndex get_best_match_index() const;
+  // Appends an empty entry if a command has long waited for this replica's disk, and the followers
+  // have no other write by which SyncComparison could judge theirs.
+  void probe_follower_disks(TimePoint now);
   [[nodiscard]] Duration get_tolerated_stall() const;
 
   const Context& context_;
   std::array<FollowerProgress, kPeerCount> followers_;
+  LogIndex last_command_index_ = 0;
   LogIndex barrier_index_;
   Pacer round_pacer_;
   std::deque<PendingRead> pending_reads_;

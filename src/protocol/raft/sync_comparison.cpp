@@ -1,6 +1,7 @@
 #include "protocol/raft/sync_comparison.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace tallytree::raft {
 namespace {
@@ -28,8 +29,11 @@ void SyncComparison::record_write(LogIndex last_index, TimePoint now) {
 
 void SyncComparison::record_progress(const SyncedIndexes& indexes, TimePoint now) {
   for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
-    accumulate_delay(replicas_.at(replica), now);
-    replicas_.at(replica).synced_index = indexes.at(replica);
+    Progress& progress = replicas_.at(replica);
+    accumulate_delay(progress, now);
+    if (std::exchange(progress.synced_index, indexes.at(replica)) < indexes.at(replica)) {
+      progress.last_sync_times.push_back(now);
+    }
   }
   progress_time_ = now;
   const LogIndex lowest_index = *std::min_element(indexes.begin(), indexes.end());
@@ -51,10 +55,20 @@ const SyncComparison::Write* SyncComparison::find_oldest_write(const Progress& p
   return oldest == writes_.end() ? nullptr : &*oldest;
 }
 
+bool SyncComparison::is_sampled_since(PeerIndex peer, TimePoint time) const {
+  const auto& sync_times = replicas_.at(peer).last_sync_times;
+  return sync_times.full() && sync_times.front() >= time;
+}
+
 bool SyncComparison::is_leader_slow() const {
   if (slow_period_count_ < kSlowPeriodCount ||
       progress_time_ - slow_start_ < kSlowPeriodCount * kPeriod) {
     return false;
+  }
+  for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
+    if (!is_sampled_since(peer, slow_start_)) {
+      return false;
+    }
   }
   // The slow periods may have been one sync, which has ended.
   const Write* oldest = find_oldest_write(replicas_.back());

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/circular_buffer.hpp>
 #include <chrono>
 #include <cstddef>
 #include <deque>
@@ -31,8 +32,12 @@ class SyncComparison {
   [[nodiscard]] bool is_leader_slow() const;
   // Returns the duration from which a sync of the leader is far slower than those of `peer`.
   [[nodiscard]] Duration get_tolerated_delay(PeerIndex peer) const;
+  // Returns true if `peer` has acknowledged enough syncs since `time` to judge its disk. A slow disk
+  // too completes a few syncs quickly, by chance.
+  [[nodiscard]] bool is_sampled_since(PeerIndex peer, TimePoint time) const;
 
  private:
+  static constexpr std::size_t kSampleCount = 4;
   using Seconds = std::chrono::duration<double>;
 
   struct Write {
@@ -41,6 +46,7 @@ class SyncComparison {
   };
   struct Progress {
     LogIndex synced_index = 0;
+    boost::circular_buffer<TimePoint> last_sync_times{kSampleCount};
     // Of the current period: the time with unsynced writes, and the sync delay during it.
     Seconds busy_time{};
     Seconds delay{};

@@ -168,7 +168,7 @@ TEST_F(RaftRestartRuleLeader, ReplicatesBeforeItsSyncAndCommitsAfterIt) {
 TEST_F(RaftRestartRuleLeader, StepsDownWhenItsSyncStalls) {
   const TimePoint start_time = node.now;
   while (node.replica->get_leader_term() && node.now < start_time + 1s) {
-    node.receive_reply(1, {.match_index = index});
+    node.receive_reply(1, {.match_index = node.replica->get_last_index()});
   }
   EXPECT_GE(node.now - start_time, kMinElectionTimeout);
   EXPECT_LE(node.now - start_time, kMaxElectionTimeout + 10ms);
