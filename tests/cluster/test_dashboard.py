@@ -220,6 +220,15 @@ def test_alarms_expand_and_survive_reloads_until_dismissed(cluster, dashboard, b
     assert list_texts(browser, "#alarms") == []
 
 
+def test_gateways_without_combiners_are_shown_by_host(plan_cluster, browser):
+    cluster = plan_cluster("--combiners", 0, gateways=2, shards=1)
+    cluster.start_cluster()
+    with run_dashboard(cluster) as dashboard:
+        sign_in(browser, cluster, dashboard)
+        wait_for_text(browser, "#tree", "Gateways, by host")
+        assert len(browser.find_elements(By.CLASS_NAME, "node")) == len(cluster.nodes)
+
+
 def test_problems_expand(cluster, dashboard, browser):
     sign_in(browser, cluster, dashboard)
     wait_for_text(browser, "#summary", "14 of 14 nodes ready")
