@@ -104,7 +104,8 @@ func (c *Client) Lookup(ctx context.Context, sale, key string) (Result, error) {
 	return c.submitCall(ctx, queueID{sale, "lookup"}, arguments{key: key})
 }
 
-// Void cancels key permanently, including a claim that is still in flight.
+// Void cancels key permanently, including a claim that is still in flight. With a client token,
+// a key whose seats are confirmed, or need no confirmation, keeps them and returns Confirmed.
 func (c *Client) Void(ctx context.Context, sale, key string) (Result, error) {
 	if err := validateKey(sale, key); err != nil {
 		return Result{}, err

@@ -16,8 +16,8 @@ const streamTimeout = 20 * time.Second
 
 // Event is a change of a sale.
 type Event struct {
-	// Type is the name of a state, such as "sold_out" (the alarm), or "offered". A feed also has
-	// "remaining" and "synchronized".
+	// Type is the name of a state, such as "sold_out" (the alarm), or "offered", "holds_paused" or
+	// "holds_resumed". A feed also has "remaining" and "synchronized".
 	Type  string `json:"type"`
 	Sale  string `json:"sale"`
 	State string `json:"state"`
@@ -35,23 +35,45 @@ func (c *Client) Subscribe(ctx context.Context, sale string, handle func(Event) 
 	if err := validateSale(sale); err != nil {
 		return err
 	}
-	var state string
-	var throughPosition int64
-	hasAlarm := false
-	return c.followStream(ctx, "/v1/sales/"+sale+"/events", func(event Event) bool {
+	var filter eventFilter
+	deliverEvent := func(event Event) bool {
 		event.Sale = sale
-		if event.Type == "offered" {
-			if event.ThroughPosition <= throughPosition {
-				return true
+		return !filter.isNew(event) || handle(event) && event.Type != "deleted"
+	}
+	return c.followStream(ctx, "/v1/sales/"+sale+"/events", func(event Event) bool {
+		// A new stream starts with the state, and does not report a resumption that preceded it.
+		if filter.isPaused && event.Type == event.State {
+			if reading, err := c.Read(ctx, sale); err == nil && reading.PausedAt.IsZero() &&
+				!deliverEvent(Event{Type: "holds_resumed", State: event.State}) {
+				return false
 			}
-			throughPosition = event.ThroughPosition
-		} else if event.Type == state || event.Type == "sold_out" && hasAlarm {
-			return true
-		} else {
-			state, hasAlarm = event.Type, hasAlarm || event.Type == "sold_out"
 		}
-		return handle(event) && event.Type != "deleted"
+		return deliverEvent(event)
 	})
+}
+
+// eventFilter detects the events that a reconnection repeats.
+type eventFilter struct {
+	state              string
+	throughPosition    int64
+	hasAlarm, isPaused bool
+}
+
+func (f *eventFilter) isNew(event Event) bool {
+	before := *f
+	switch event.Type {
+	case "offered":
+		if event.ThroughPosition > f.throughPosition {
+			f.throughPosition = event.ThroughPosition
+		}
+	case "holds_paused", "holds_resumed":
+		f.isPaused = event.Type == "holds_paused"
+	case "sold_out":
+		f.hasAlarm = true
+	default:
+		f.state = event.Type
+	}
+	return *f != before
 }
 
 // SubscribeFeed is like Subscribe for the live feed of all sales whose name starts with prefix.
@@ -123,7 +145,8 @@ func (p *gatewayPool) readStream(parent context.Context, target *gateway, path s
 			if err := json.Unmarshal([]byte(value), &event); err != nil {
 				return &transientError{cause: err}
 			}
-		case field == "" && strings.HasPrefix(value, "state "):
+		// Any other state follows as an event, and after the alarm if there was one.
+		case field == "" && (value == "state scheduled" || value == "state open" || value == "state paused"):
 			event.Type = strings.TrimPrefix(value, "state ")
 			event.State = event.Type
 		case lines.Text() == "" && event.Type != "":

@@ -40,7 +40,8 @@ type Result struct {
 	// Position is the first of Quantity waitlist positions.
 	Position int64 `json:"position"`
 	Quantity int   `json:"quantity"`
-	// OfferedSeats are the seats that a waitlist entry was offered.
+	// OfferedSeats are the seats that a waitlist entry was offered. A partial offer has a lower
+	// Quantity than the claim.
 	OfferedSeats []int64   `json:"seats"`
 	GrantedAt    time.Time `json:"granted_at"`
 	OfferedAt    time.Time `json:"offered_at"`
@@ -68,6 +69,7 @@ type Reading struct {
 	SaleID      int64     `json:"sale_id"`
 	State       string    `json:"state"`
 	Capacity    int64     `json:"capacity"`
+	FirstSeat   int64     `json:"first_seat"`
 	MaxQuantity int       `json:"max_quantity"`
 	OpensAt     time.Time `json:"opens_at"`
 	ClosesAt    time.Time `json:"closes_at"`
@@ -79,17 +81,19 @@ type Reading struct {
 	Voided      int64     `json:"voided"`
 
 	// The fields below are zero in a sale without holds.
-	HoldSeconds      int64 `json:"hold_seconds"`
-	WaitlistCapacity int64 `json:"waitlist_capacity"`
-	Held             int64 `json:"held"`
-	Confirmed        int64 `json:"confirmed"`
-	Offered          int64 `json:"offered"`
-	Returned         int64 `json:"returned"`
-	Released         int64 `json:"released"`
-	Expired          int64 `json:"expired"`
-	Positions        int64 `json:"positions"`
-	Waiting          int64 `json:"waiting"`
-	ThroughPosition  int64 `json:"through_position"`
+	HoldSeconds      int64     `json:"hold_seconds"`
+	WaitlistCapacity int64     `json:"waitlist_capacity"`
+	PausedAt         time.Time `json:"paused_at"`
+	Added            int64     `json:"added"`
+	Held             int64     `json:"held"`
+	Confirmed        int64     `json:"confirmed"`
+	Offered          int64     `json:"offered"`
+	Returned         int64     `json:"returned"`
+	Released         int64     `json:"released"`
+	Expired          int64     `json:"expired"`
+	Positions        int64     `json:"positions"`
+	Waiting          int64     `json:"waiting"`
+	ThroughPosition  int64     `json:"through_position"`
 }
 
 // outcome has the fields that elements of a batch reply share.

@@ -98,15 +98,60 @@ def test_sale_with_holds(shared_cluster, client):
     assert select_fields(confirmation, "status", "seats") == ["confirmed", [2, 3]]
     assert client.run_call("read", sale) == normalize_fields(read_sale(shared_cluster, sale))
 
+    shared_cluster.run_command("sale", "close", sale)
+    assert client.receive_message(events)["type"] == "closed"
+    late_events = client.start_call("subscribe", sale)
+    types = [client.receive_message(late_events)["type"] for _ in range(3)]
+    assert [name for name in types if name != "offered"] == ["sold_out", "closed"]
 
-def test_void(shared_cluster, connect_client):
-    client = connect_client(shared_cluster, token=shared_cluster.read_token("admin"))
-    sale = shared_cluster.create_sale(5)
+
+def test_void(shared_cluster, client):
+    sale = shared_cluster.create_sale(5, hold_seconds=3600, waitlist_capacity=0)
     client.run_call("claim", sale, SPECIAL_KEY)
     for key, seats in (SPECIAL_KEY, [1]), ("unclaimed", None):
         assert select_fields(client.run_call("void", sale, key), "status", "seats") == [
             "voided", seats]
         assert client.run_call("claim", sale, key) == {"status": "voided"}
+    client.run_call("confirm", sale, "paid",
+                    expires_at=client.run_call("claim", sale, "paid")["expires_at"])
+    assert client.run_call("void", sale, "paid") == {"status": "confirmed"}
+
+
+def test_void_without_holds_keeps_a_granted_seat(shared_cluster, connect_client, client):
+    sale = shared_cluster.create_sale(5, first_seat=101)
+    grant = client.run_call("claim", sale, "a")
+    assert client.run_call("void", sale, "a") == {"status": "confirmed"}
+    assert client.run_call("claim", sale, "a") == grant
+    assert client.run_call("void", sale, "unclaimed") == {"status": "voided"}
+    admin = connect_client(shared_cluster, token=shared_cluster.read_token("admin"))
+    assert select_fields(admin.run_call("void", sale, "a"), "status", "seats") == ["voided", [101]]
+
+
+def test_partial_offer_of_added_seats(shared_cluster, client):
+    sale = shared_cluster.create_sale(1, max_quantity=3, hold_seconds=3600, waitlist_capacity=3)
+    client.run_call("claim", sale, "first")
+    assert client.run_call("claim", sale, "group", quantity=3)["status"] == "waitlisted"
+    shared_cluster.send_with_retries("PATCH", f"/v1/sales/{sale}",
+                                     {"capacity": 3, "hold_seconds": 1})
+    wait_until(lambda: client.run_call("lookup", sale, "group")["status"] != "waiting", "the offer")
+    assert select_fields(client.run_call("lookup", sale, "group"), "quantity", "seats") == [
+        2, [2, 3]]
+    assert client.run_call("read", sale)["added"] == 2
+
+
+def test_subscriber_learns_of_a_resumption_during_its_outage(shared_cluster, connect_client):
+    client = connect_client(shared_cluster, gateways=list_urls(shared_cluster)[2:])
+    sale = shared_cluster.create_sale(1, hold_seconds=3600, waitlist_capacity=1)
+    client.run_call("claim", sale, "a")
+    wait_until(lambda: client.run_call("read", sale)["state"] == "sold_out", "the sell-out")
+    events = client.start_call("subscribe", sale)
+    wait_until(lambda: client.receive_message(events)["type"] == "sold_out", "the alarm arrives")
+    shared_cluster.send_with_retries("POST", f"/v1/sales/{sale}/pause")
+    assert client.receive_message(events)["type"] == "holds_paused"
+    with kill_and_restart(shared_cluster, "gateway-2"):
+        shared_cluster.send_with_retries("POST", f"/v1/sales/{sale}/resume")
+    assert client.receive_message(events)["type"] == "holds_resumed"
+    shared_cluster.wait_until_healthy()
 
 
 def test_refusals_affect_only_their_own_calls(shared_cluster, client):

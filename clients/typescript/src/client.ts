@@ -2,7 +2,7 @@ import type { ConnectionOptions } from "node:tls";
 
 import { type AbandonedClaimHandler, type Arguments, Batcher, type Operation } from "./batching.js";
 import { ApiError, ClosedError, convertFailure, createTransientFailure } from "./errors.js";
-import { followStream } from "./events.js";
+import { EventFilter, followStream } from "./events.js";
 import { GatewayPool } from "./gateways.js";
 import { convertFields, type Fields, Outcome } from "./results.js";
 import { retryExchange } from "./retry.js";
@@ -120,7 +120,10 @@ export class Client {
     return this.#submitCall(sale, "lookup", { key }, options);
   }
 
-  /** Cancels `key` permanently, including a claim that is still in flight. */
+  /**
+   * Cancels `key` permanently, including a claim that is still in flight. With a client token, a
+   * key whose seats are confirmed, or need no confirmation, keeps them and returns "confirmed".
+   */
   async void(sale: string, key: string, options: CallOptions = {}): Promise<types.VoidResult> {
     validateKey(sale, key);
     const path = `/v1/sales/${sale}/claims/${encodeURIComponent(key)}/void`;
@@ -154,27 +157,20 @@ export class Client {
    */
   async *subscribe(sale: string, options: CallOptions = {}): AsyncGenerator<types.SaleEvent, void> {
     validateSale(sale);
-    let state = "";
-    let throughPosition = 0;
-    let hasAlarm = false;
-    for await (const fields of followStream(
-      this.#pool,
-      `/v1/sales/${sale}/events`,
-      options.signal,
-    )) {
-      const event = { ...fields, sale } as types.SaleEvent;
-      if (event.type === "offered") {
-        if (event.throughPosition > throughPosition) {
-          throughPosition = event.throughPosition;
-          yield event;
+    const filter = new EventFilter();
+    const path = `/v1/sales/${sale}/events`;
+    for await (const fields of followStream(this.#pool, path, options.signal)) {
+      const events = [{ ...fields, sale } as types.SaleEvent];
+      // A new stream starts with the state, and does not report a resumption that preceded it.
+      if (filter.isPaused && fields.type === fields.state) {
+        const reading = await this.read(sale, options).catch(() => undefined);
+        if (reading && !reading.pausedAt) {
+          events.unshift({ type: "holds_resumed", sale });
         }
-      } else if (event.type !== state && !(event.type === "sold_out" && hasAlarm)) {
-        state = event.type;
-        hasAlarm ||= state === "sold_out";
-        yield event;
-        if (state === "deleted") {
-          return;
-        }
+      }
+      yield* events.filter((event) => filter.isNew(event));
+      if (fields.type === "deleted") {
+        return;
       }
     }
   }

@@ -6,9 +6,33 @@ import { type Gateway, Health, MIN_PROBE_TIMEOUT_MS } from "./health.js";
 import { convertFields, type Fields } from "./results.js";
 import { waitBeforeRetry } from "./retry.js";
 import { parseObject, readResponse, type Response } from "./transport.js";
+import type { SaleEvent } from "./types.js";
 
 /** Above the 15 s between the comments of an idle event stream. */
 const STREAM_TIMEOUT_MS = 20_000;
+
+/** Detects the events that a reconnection repeats. */
+export class EventFilter {
+  isPaused = false;
+  #state = "";
+  #throughPosition = 0;
+  #hasAlarm = false;
+
+  isNew(event: SaleEvent): boolean {
+    const listFields = () => [this.isPaused, this.#state, this.#throughPosition, this.#hasAlarm];
+    const before = listFields();
+    if (event.type === "offered") {
+      this.#throughPosition = Math.max(this.#throughPosition, event.throughPosition);
+    } else if (event.type === "holds_paused" || event.type === "holds_resumed") {
+      this.isPaused = event.type === "holds_paused";
+    } else if (event.type === "sold_out") {
+      this.#hasAlarm = true;
+    } else {
+      this.#state = event.type;
+    }
+    return listFields().some((field, index) => field !== before[index]);
+  }
+}
 
 /** Ends when `stream` ends or fails. The comment that names the state becomes an event. */
 async function* parseEvents(stream: IncomingMessage): AsyncGenerator<Fields> {
@@ -18,9 +42,12 @@ async function* parseEvents(stream: IncomingMessage): AsyncGenerator<Fields> {
       const blocks = (pendingText + String(chunk)).split("\n\n");
       pendingText = blocks.pop() ?? "";
       for (const block of blocks) {
-        const type = /^(?:event:|: state) (\w+)$/m.exec(block)?.[1];
+        // Any other state follows as an event, and after the alarm if there was one.
+        const state = /^: state (scheduled|open|paused)$/m.exec(block)?.[1];
+        const type = /^event: (\w+)$/m.exec(block)?.[1] ?? state;
         if (type) {
-          yield { ...convertFields(parseObject(/^data: (.*)$/m.exec(block)?.[1] ?? "")), type };
+          const data = /^data: (.*)$/m.exec(block)?.[1];
+          yield { ...(data ? convertFields(parseObject(data)) : { state }), type };
         }
       }
     }

@@ -24,7 +24,7 @@ export interface KeyFields {
   seat?: number;
   position?: number;
   quantity: number;
-  /** The seats that were granted or offered. An offer can have fewer than `quantity`. */
+  /** The seats that were granted or offered. A partial offer has fewer than the claim asked for. */
   seats: number[];
   grantedAt: Timestamp;
   offeredAt?: Timestamp;
@@ -78,6 +78,7 @@ export interface Reading {
   saleId: number;
   state: SaleState;
   capacity: number;
+  firstSeat: number;
   maxQuantity: number;
   opensAt?: Timestamp;
   closesAt?: Timestamp;
@@ -90,6 +91,8 @@ export interface Reading {
   // Only a sale with holds has the fields below.
   holdSeconds?: number;
   waitlistCapacity?: number;
+  pausedAt?: Timestamp;
+  added?: number;
   held?: number;
   confirmed?: number;
   offered?: number;
@@ -103,7 +106,7 @@ export interface Reading {
 
 /** The event "sold_out" is the alarm. */
 export type SaleEvent =
-  | { type: SaleState | "deleted"; sale: string }
+  | { type: SaleState | "deleted" | "holds_paused" | "holds_resumed"; sale: string }
   | { type: "offered"; sale: string; throughPosition: number };
 
 export type FeedEvent =
@@ -115,5 +118,5 @@ export type FeedEvent =
       remaining: number;
     }
   | { type: "offered"; sale: string; throughPosition: number }
-  | { type: "deleted"; sale: string }
+  | { type: "deleted" | "holds_paused" | "holds_resumed"; sale: string }
   | { type: "synchronized" };

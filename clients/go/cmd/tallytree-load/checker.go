@@ -35,16 +35,17 @@ type snapshot struct {
 
 // checker verifies that the seats of one process are unique, within the capacity, ordered and saved.
 type checker struct {
-	capacity   int64
-	seatBits   []atomic.Uint64
-	maxSeat    atomic.Int64
-	isSoldOut  atomic.Bool
-	samples    sync.Map
-	violations problemLog
+	firstSeat, lastSeat int64
+	seatBits            []atomic.Uint64
+	maxSeat             atomic.Int64
+	isSoldOut           atomic.Bool
+	samples             sync.Map
+	violations          problemLog
 }
 
-func newChecker(capacity int64) *checker {
-	return &checker{capacity: capacity, seatBits: make([]atomic.Uint64, capacity/64+1)}
+func newChecker(firstSeat, capacity int64) *checker {
+	return &checker{firstSeat: firstSeat, lastSeat: firstSeat + capacity - 1,
+		seatBits: make([]atomic.Uint64, capacity/64+1)}
 }
 
 func (c *checker) addViolation(format string, values ...any) {
@@ -55,7 +56,7 @@ func (c *checker) getSnapshot() snapshot { return snapshot{c.maxSeat.Load(), c.i
 
 // markSeat returns false if seat was marked before.
 func (c *checker) markSeat(seat int64) bool {
-	word, bit := &c.seatBits[seat/64], uint64(1)<<(seat%64)
+	word, bit := &c.seatBits[(seat-c.firstSeat)/64], uint64(1)<<(seat%64)
 	for bits := word.Load(); bits&bit == 0; bits = word.Load() {
 		if word.CompareAndSwap(bits, bits|bit) {
 			return true
@@ -70,8 +71,8 @@ func (c *checker) checkClaim(key string, before snapshot, result tallytree.Resul
 		if !before.isSoldOut {
 			c.isSoldOut.Store(true)
 		}
-	case result.Status != tallytree.Granted || seat < 1 || seat > c.capacity || result.Quantity != 1:
-		c.addViolation("key %s got %+v; expected one seat from 1 to %d", key, result, c.capacity)
+	case result.Status != tallytree.Granted || seat < c.firstSeat || seat > c.lastSeat || result.Quantity != 1:
+		c.addViolation("key %s got %+v; expected one seat from %d to %d", key, result, c.firstSeat, c.lastSeat)
 	case !c.markSeat(seat):
 		c.addViolation("key %s got seat %d, which another key has", key, seat)
 	case seat <= before.maxSeat || before.isSoldOut:

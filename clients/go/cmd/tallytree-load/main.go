@@ -157,7 +157,7 @@ func runLoad() (report, error) {
 		return report{}, err
 	}
 	load := &generator{client: client, keyPrefix: fmt.Sprintf("%x-%x-", os.Getpid(), time.Now().UnixNano()),
-		checker: newChecker(reading.Capacity), recorder: newRecorder(*duration), startTime: time.Now()}
+		checker: newChecker(reading.FirstSeat, reading.Capacity), recorder: newRecorder(*duration), startTime: time.Now()}
 	load.claim = func(key string) (tallytree.Result, error) { return client.Claim(context.Background(), *saleName, key) }
 	if *isUnbatched {
 		load.claim = newUnbatchedClaim(config, *saleName)
