@@ -164,8 +164,10 @@ void run_host(const UpOptions& options) {
     throw ConfigError(fmt::format("{}: no [[node]] has the host '{}'", options.config_path.string(),
                                   options.host));
   }
-  Supervisor supervisor(
-      {.config_path = options.config_path, .directory = options.directory, .nodes = nodes});
+  Supervisor supervisor({.config_path = options.config_path,
+                         .directory = options.directory,
+                         .nodes = nodes,
+                         .drain_period = cluster.drain_period});
   supervise_nodes(supervisor, options, cluster);
 }
 

@@ -15,11 +15,13 @@ class ClaimLoad:
     """Claims seats of a new sale inside a `with` block, and verifies them when the block ends.
 
     A client moves to the next gateway after a connection error, as a load balancer would. Any
-    response other than a seat fails the test, unless its status is in retried_statuses.
+    response other than a seat fails the test, unless its status is in retried_statuses. With an
+    address, all claims go there, and a connection error fails the test too.
     """
 
-    def __init__(self, cluster, retried_statuses=()):
+    def __init__(self, cluster, retried_statuses=(), address=None):
         self.cluster = cluster
+        self.address = address
         self.retried_statuses = retried_statuses
         self.sale = cluster.create_sale(100_000_000)
         self.gateways = cluster.list_nodes("gateway")
@@ -65,8 +67,10 @@ class ClaimLoad:
             try:
                 response = self.cluster.send_request(
                     "POST", f"/v1/sales/{self.sale}/claims", node_id=gateway, token="client",
-                    headers={"Idempotency-Key": key})
+                    headers={"Idempotency-Key": key}, address=self.address)
             except (OSError, http.client.HTTPException):
+                if self.address:
+                    raise
                 continue
             if response.status not in self.retried_statuses:
                 assert response.status == 200, (gateway, key, response.body)

@@ -165,14 +165,18 @@ class Cluster:
                    "the cluster is healthy")
 
     def send_request(self, method, path, body=None, *, node_id="gateway-0", token="admin",
-                     headers=None):
-        """Sends one request without retries. token is the name of a token file, or None."""
+                     headers=None, address=None):
+        """Sends one request without retries, to address or else to node_id.
+
+        token is the name of a token file, or None.
+        """
         headers = dict(headers or {})
         if token:
             headers["Authorization"] = f"Bearer {self.read_token(token)}"
         if body is not None:
             headers["Content-Type"] = "application/json"
-        connection = http.client.HTTPConnection(*self.get_address(node_id), timeout=TIMEOUT_SECONDS)
+        connection = http.client.HTTPConnection(*address or self.get_address(node_id),
+                                                timeout=TIMEOUT_SECONDS)
         try:
             connection.request(method, path, None if body is None else json.dumps(body), headers)
             response = connection.getresponse()

@@ -3,7 +3,6 @@
 import json
 import os
 import shutil
-import socket
 import subprocess
 import sys
 import threading
@@ -15,6 +14,7 @@ import pytest
 
 from api_clients import EventStream, connect_redis, format_future_time, list_seats, read_sale
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS, wait_until
+from proxies import run_nginx
 
 pytestmark = pytest.mark.usefixtures("build_clients")
 EXAMPLES = REPOSITORY / "examples"
@@ -279,27 +279,13 @@ def test_haproxy_hides_a_killed_gateway(cluster):
 
 def test_alarm_passes_the_default_nginx_proxy(shared_cluster, tmp_path):
     address = (shared_cluster.host, 5081)
-    temporary_paths = "".join(f"{name}_temp_path {tmp_path / name};"
-                              for name in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
-    (tmp_path / "nginx.conf").write_text(f"""
-        daemon off; master_process off; pid {tmp_path / "nginx.pid"}; error_log stderr; events {{}}
-        http {{
-            access_log off; {temporary_paths}
-            server {{
-                listen {format_address(address)};
-                location / {{ proxy_pass http://{format_address(shared_cluster.get_address())}; }}
-            }}
-        }}""")
-
-    def is_listening():
-        with socket.socket() as connection:
-            return connection.connect_ex(address) == 0
-
+    directives = f"""server {{
+        listen {format_address(address)};
+        location / {{ proxy_pass http://{format_address(shared_cluster.get_address())}; }}
+    }}"""
     sale = shared_cluster.create_sale(1)
     token = shared_cluster.read_token("client")
-    nginx = shutil.which("nginx") or "/usr/sbin/nginx"
-    with start_program(nginx, "-e", "stderr", "-c", tmp_path / "nginx.conf"):
-        wait_until(is_listening, "nginx listens")
+    with run_nginx(directives, address, tmp_path):
         events = EventStream(shared_cluster, address, sale)
         with start_program(*EXAMPLE_COMMANDS["python"], f"http://{format_address(address)}", sale,
                            "order-1", TALLYTREE_TOKEN=token) as example:

@@ -126,7 +126,7 @@ def test_draining_gateway_answers_pending_claim_and_commits_its_receipt(cluster)
         claim = executor.submit(cluster.send_request, "POST", f"/v1/sales/{sale}/claims",
                                 headers={"Idempotency-Key": "second"})
         wait_until(lambda: get_status(cluster, "gateway-0")["pending_claims"], "a claim is pending")
-        cluster.send_signal(signal.SIGTERM, "gateway-0")
+        cluster.send_signal(signal.SIGINT, "gateway-0")
         wait_until(lambda: not cluster.is_ready("gateway-0"), "gateway-0 is not ready")
         cluster.send_signal(signal.SIGCONT, *combiners)
         assert claim.result().body["seat"] == 2
@@ -144,7 +144,7 @@ def test_draining_gateway_announces_the_close_in_its_last_pipelined_reply(cluste
                 cluster, sale, "b").replace(b"HTTP/1.1", b"HTTP/1.0\r\nConnection: keep-alive"))
             wait_until(lambda: get_status(cluster, "gateway-0")["pending_claims"] == 2,
                        "both claims are pending")
-            cluster.send_signal(signal.SIGTERM, "gateway-0")
+            cluster.send_signal(signal.SIGINT, "gateway-0")
             wait_until(lambda: not cluster.is_ready("gateway-0"), "gateway-0 is not ready")
         replies = receive_until_closed(connection).split(b"HTTP/1.1 ")[1:]
     cluster.stop_node("gateway-0")

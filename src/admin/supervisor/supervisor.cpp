@@ -75,7 +75,8 @@ class Supervisor::Implementation {
       child.is_stop_requested = true;
     }
     for (const Role role : {Role::kGateway, Role::kCombiner, Role::kShard, Role::kRoot}) {
-      stop_children(lock, SIGTERM, [role](NodeId id) { return id.role == role; });
+      stop_children(lock, options_.drain_period ? SIGTERM : SIGINT,
+                    [role](NodeId id) { return id.role == role; });
     }
     is_shutting_down_ = true;
     lock.unlock();
@@ -149,7 +150,8 @@ class Supervisor::Implementation {
     const auto have_exited = [&] { return signal_children(0, is_selected) == 0; };
     signal_children(signal_number, is_selected);
     signal_children(SIGCONT, is_selected);
-    if (!condition_.wait_for(lock, kStopTimeout, have_exited)) {
+    if (!condition_.wait_for(lock, kStopTimeout + options_.drain_period.value_or(0s),
+                             have_exited)) {
       signal_children(SIGKILL, is_selected);
       condition_.wait(lock, have_exited);
     }

@@ -22,6 +22,9 @@ struct SupervisorOptions {
   // The delay before a node that exited is started again; it doubles, up to 5 s, while the node
   // keeps exiting. With nullopt, only start_node starts it again.
   std::optional<Duration> restart_delay = 100ms;
+  // If set, the destructor gives the gateways their configured drain period, which is at most this.
+  // It is of no use when the whole cluster stops.
+  std::optional<Duration> drain_period;
   // If set, runs on the thread that then starts the node, which inherits that thread's cores.
   std::function<void(NodeId)> prepare_start;
 };
@@ -32,7 +35,8 @@ class Supervisor {
  public:
   // Starts every node. Throws if another Supervisor uses options.directory.
   explicit Supervisor(const SupervisorOptions& options);
-  // Stops the nodes with SIGTERM, gateways first and the root last, and with SIGKILL after 10 s.
+  // Stops the nodes gracefully, gateways first and the root last, and with SIGKILL if one takes 10
+  // s more than the drain period.
   ~Supervisor();
   Supervisor(const Supervisor&) = delete;
   Supervisor& operator=(const Supervisor&) = delete;

@@ -16,6 +16,10 @@ namespace tallytree {
 class TomlReader;
 
 inline constexpr std::size_t kMaxCombinerLevelCount = 4;
+// Twice the time in which the health check of examples/haproxy.cfg removes a gateway.
+inline constexpr Duration kDefaultDrainPeriod = 2s;
+// With the other steps of a stop, below TimeoutStopSec of the systemd unit.
+inline constexpr Duration kMaxDrainPeriod = 60s;
 
 // One [[node]] table. A port that does not apply to the role is 0.
 struct NodeConfig {
@@ -49,6 +53,8 @@ struct ClusterConfig {
   TreeTuning tuning;
   // Of each replica, in bytes. 0 selects the default of MemoryMonitor.
   std::uint64_t memory_budget = 0;
+  // How long a gateway keeps serving after SIGTERM, while it fails its readiness check.
+  Duration drain_period = kDefaultDrainPeriod;
   // Sorted by id.
   std::vector<NodeConfig> nodes;
 };

@@ -207,7 +207,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   document.check_keys({"cluster_id", "secrets_directory", "plaintext_clients", "tls_on_loopback",
                        "routing", "pacing", "hedge_delay_ms", "client_certificate_file",
                        "client_key_file", "client_tls_name", "client_ca_file", "memory_budget_mib",
-                       "node"});
+                       "drain_period_ms", "node"});
   const auto read_path = [&](std::string_view key, const char* default_value) {
     const std::string text = document.get_string(key, default_value);
     const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
@@ -245,6 +245,9 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   cluster.client_ca_file = read_path("client_ca_file", "");
   cluster.memory_budget =
       static_cast<std::uint64_t>(document.get_integer("memory_budget_mib", 0, INT32_MAX, 0)) << 20U;
+  cluster.drain_period =
+      document.get_integer("drain_period_ms", 0, kMaxDrainPeriod / 1ms, kDefaultDrainPeriod / 1ms) *
+      1ms;
   cluster.nodes = read_nodes(document);
   return cluster;
 }

@@ -79,6 +79,9 @@ std::string format_cluster_config(const ClusterConfig& cluster,
   if (cluster.memory_budget != 0) {
     output << fmt::format("memory_budget_mib = {}\n", cluster.memory_budget >> 20U);
   }
+  if (cluster.drain_period != kDefaultDrainPeriod) {
+    output << fmt::format("drain_period_ms = {}\n", cluster.drain_period / 1ms);
+  }
   writer.write_string("client_certificate_file",
                       format_path(cluster.client_certificate_file, directory));
   writer.write_string("client_key_file", format_path(cluster.client_key_file, directory));

@@ -235,8 +235,18 @@ NodeSnapshot NodeServer::create_snapshot() const {
   return snapshot;
 }
 
+void NodeServer::begin_drain_period() {
+  if (!gateway_service_ || state_ != State::kServing) {
+    begin_drain();
+    return;
+  }
+  spdlog::info("not ready; serving for {} ms more", settings_.drain_period / 1ms);
+  state_ = State::kInDrainPeriod;
+  drain_period_timer_.set_timeout(settings_.drain_period);
+}
+
 void NodeServer::begin_drain() {
-  if (state_ != State::kServing) {
+  if (state_ >= State::kDrainingClients) {
     return;
   }
   spdlog::info("draining");
@@ -313,6 +323,7 @@ void NodeServer::reload_cluster_config() {
   if (memory_monitor_) {
     memory_monitor_->set_configured_budget(cluster.memory_budget);
   }
+  settings_.drain_period = cluster.drain_period;
   settings_.client_certificate_file = cluster.client_certificate_file;
   settings_.client_key_file = cluster.client_key_file;
   // Peers check this node's certificate against the new host.

@@ -32,6 +32,9 @@ class NodeServer {
   NodeServer(net::EventLoop& loop, const NodeOptions& options, const ClusterConfig& cluster,
              net::Callback handle_drained);
 
+  // Fails the readiness check, and calls begin_drain: on a serving gateway after the configured
+  // drain period, and otherwise at once.
+  void begin_drain_period();
   // A gateway first answers its clients, and then waits until its receipts are committed. A leader
   // transfers its role. Each step has a timeout. Idempotent.
   void begin_drain();
@@ -42,7 +45,13 @@ class NodeServer {
   [[nodiscard]] NodeSnapshot create_snapshot() const;
 
  private:
-  enum class State : std::uint8_t { kServing, kDrainingClients, kDrainingNode, kDrained };
+  enum class State : std::uint8_t {
+    kServing,
+    kInDrainPeriod,
+    kDrainingClients,
+    kDrainingNode,
+    kDrained
+  };
 
   void create_gateway();
   void create_replica(const ClusterConfig& cluster);
@@ -85,6 +94,7 @@ class NodeServer {
   std::optional<NodeDriver> driver_;
   std::optional<net::BatchHook> drain_hook_;
   net::Timer drain_timer_;
+  net::Timer drain_period_timer_{loop_, [this] { begin_drain(); }};
 };
 
 }  // namespace tallytree

@@ -47,6 +47,8 @@ void run_node(const NodeOptions& options) {
   const net::SignalWatcher signals(loop, {SIGTERM, SIGINT, SIGHUP}, [&](int signal_number) {
     if (signal_number == SIGHUP) {
       heap.run_and_release([server] { server->reload_configuration(); });
+    } else if (signal_number == SIGTERM) {
+      server->begin_drain_period();
     } else {
       server->begin_drain();
     }
