@@ -26,6 +26,8 @@ struct PlanCommandOptions {
   bool is_extension = false;
   // ID=HOST entries.
   std::vector<std::string> moves;
+  // Hosts and gateway ids.
+  std::vector<std::string> removals;
 };
 
 PlanOptions create_plan_options(const PlanCommandOptions& options, PlanOptions defaults) {
@@ -87,6 +89,9 @@ void print_plan(const ClusterConfig& cluster, double peak_rate, const PlanComman
 
 void print_changed_ports(const ClusterConfig& cluster, const ClusterConfig& previous) {
   for (const NodeConfig& previous_node : previous.nodes) {
+    if (cluster.removed_gateways.contains(previous_node.id)) {
+      continue;
+    }
     const NodeConfig& node = get_node_config(cluster, previous_node.id);
     if (list_ports(node) != list_ports(previous_node)) {
       std::vector<std::string> ports;
@@ -127,12 +132,24 @@ void print_changes(const ClusterConfig& cluster, const ClusterConfig& previous) 
       }
     }
   }
+  std::vector<std::string> stopped_nodes;
+  for (const NodeId id : previous_ids) {
+    if (cluster.removed_gateways.contains(id)) {
+      stopped_nodes.push_back(format_node_id(id));
+    }
+  }
   fmt::print("\n");
+  if (!stopped_nodes.empty()) {
+    fmt::print("Stop: {}\n", fmt::join(stopped_nodes, " "));
+  }
   if (has_moved_node) {
     fmt::print("Make sure that each moved node can never run on its old host again.\n");
   }
+  if (!started_nodes.empty() || !stopped_nodes.empty()) {
+    fmt::print("Send SIGHUP to every running node.\n");
+  }
   if (!started_nodes.empty()) {
-    fmt::print("Send SIGHUP to every running node.\nStart: {}\n", fmt::join(started_nodes, " "));
+    fmt::print("Start: {}\n", fmt::join(started_nodes, " "));
   }
   if (has_new_shard) {
     fmt::print("Run `tallytree init`.\n");
@@ -158,7 +175,8 @@ void change_plan(const PlanCommandOptions& options) {
   }
   if (!options.is_extension &&
       options.shape != ShapeOptions{.base_port = options.shape.base_port}) {
-    throw ConfigError("--move accepts only --base-port; add --extend to change the shape too");
+    throw ConfigError(
+        "--move and --remove accept only --base-port; add --extend to change the shape too");
   }
   const ClusterConfig previous = load_cluster_config(options.output_directory / kConfigFileName);
   ClusterConfig cluster = previous;
@@ -167,7 +185,11 @@ void change_plan(const PlanCommandOptions& options) {
   std::transform(options.moves.begin(), options.moves.end(), moves.begin(), parse_move);
   move_nodes(cluster, moves,
              options.shape.base_port == 0 ? std::nullopt : std::optional(plan.base_port));
+  remove_gateways(cluster, options.removals);
   if (options.is_extension) {
+    if (options.shape.gateway_count == 0) {
+      plan.gateway_count = get_shape(cluster).gateway_count;
+    }
     if (plan.hosts.empty()) {
       pin_roles_to_existing_hosts(cluster, plan);
     }
@@ -187,7 +209,7 @@ int run_plan(const PlanCommandOptions& options) {
   if (options.machines.core_count > 0 && options.shape.peak_rate == 0) {
     throw ConfigError("--cores requires --peak-rate");
   }
-  if (options.is_extension || !options.moves.empty()) {
+  if (options.is_extension || !options.moves.empty() || !options.removals.empty()) {
     change_plan(options);
     return 0;
   }
@@ -222,6 +244,8 @@ void add_plan_command(Command& program) {
                    "Add nodes to the existing plan; counts are the new totals");
   command.add_option("--move", options->moves,
                      "ID=HOST[@ZONE]: move a dead node of the existing plan to another host");
+  command.add_option("--remove", options->removals,
+                     "HOST or gateway-N: remove gateways from the existing plan for good");
   command.set_action([options] { return run_plan(*options); });
 }
 

@@ -1,10 +1,13 @@
 """Gateways stop, restart, join and leave during a sale."""
 
+import shutil
 import signal
+
+import pytest
 
 from api_clients import EventStream, read_sale
 from claim_load import ClaimLoad
-from local_cluster import REPOSITORY, wait_until
+from local_cluster import REPOSITORY, generate_loopback_address, run_tallytree, wait_until
 from proxies import run_nginx
 
 
@@ -43,3 +46,60 @@ def test_rolling_restart_behind_nginx_fails_no_request(plan_cluster, tmp_path):
         assert stream.response.read() == b": state open\n\n"
     reading = read_sale(cluster, load.sale)
     assert (reading["count"], reading["unconfirmed"]) == (len(load.seats), 0)
+
+
+@pytest.mark.parametrize("combiner_count", [0, 2])
+def test_gateway_host_is_added_and_removed_without_a_restart(plan_cluster, tmp_path,
+                                                             combiner_count):
+    cluster = plan_cluster("--combiners", combiner_count, gateways=2, shards=1)
+    cluster.start_cluster()
+    host = generate_loopback_address()
+    with ClaimLoad(cluster) as load:
+        output = cluster.run_plan("--extend", "--gateways", 4, "--gateway-hosts", host).stdout
+        assert output.endswith("Start: gateway-2 gateway-3\n")
+        cluster.send_signal(signal.SIGHUP)
+        cluster.start_nodes("gateway-2", "gateway-3")
+        cluster.wait_until_healthy()
+        key, seat = next(iter(load.seats.copy().items()))
+        assert cluster.claim_seat(load.sale, key, "gateway-3").body["seat"] == seat
+        host_files = shutil.copytree(cluster.directory / "hosts" / host, tmp_path / "host")
+        address = cluster.get_address("gateway-3")
+
+        output = cluster.run_plan("--remove", host).stdout
+        assert output.endswith("Stop: gateway-2 gateway-3\nSend SIGHUP to every running node.\n")
+        assert not list(cluster.directory.glob("**/gateway-[23].key"))
+        cluster.stop_node("gateway-2")
+        assert "root-0 still accepts a removed gateway" in cluster.run_command(
+            "status", check=False).stdout
+        # gateway-3 keeps running, and gets no new files.
+        cluster.send_signal(signal.SIGHUP, *cluster.nodes)
+        cluster.wait_until_healthy()
+        wait_until(lambda: cluster.send_request("GET", "/readyz", address=address).status == 503,
+                   "gateway-3 is disconnected")
+
+        log_path = cluster.get_log_path("gateway-2")
+        log_path.unlink()
+        config_path, cluster.config_path = cluster.config_path, host_files / "cluster.toml"
+        cluster.start_nodes("gateway-2")
+        cluster.config_path = config_path
+        wait_until(lambda: "gateway-2 is removed from the cluster" in log_path.read_text(),
+                   "gateway-2 is refused")
+        assert cluster.run_plan("--extend", "--gateways", 3).stdout.endswith("Start: gateway-4\n")
+
+
+def test_more_gateways_change_no_parents(plan_cluster):
+    cluster = plan_cluster(gateways=40)
+    output = cluster.run_plan("--extend", "--gateways", 45).stdout
+    assert "Start: combiner-2 gateway-40" in output and "Restart" not in output
+
+
+@pytest.mark.parametrize("targets, expected_error", [
+    (["combiner-0"], "includes combiner-0, which is not a gateway"),
+    (["gateway-9"], "must be a host or a gateway of the plan, got 'gateway-9'"),
+    (["gateway-0", "gateway-1"], "must leave at least one gateway")])
+def test_invalid_removal_changes_nothing(plan_cluster, targets, expected_error):
+    cluster = plan_cluster(gateways=2)
+    text = cluster.config_path.read_text()
+    result = run_tallytree("plan", "--out", cluster.directory, "--remove", *targets, check=False)
+    assert result.returncode != 0 and expected_error in result.stderr
+    assert cluster.config_path.read_text() == text

@@ -15,7 +15,8 @@ namespace tallytree {
 // lagging replica, each id that two processes use, and each configuration problem, and one for all
 // nodes that refuse the token.
 [[nodiscard]] std::vector<std::string> list_problems(std::span<const NodeReport> reports);
-// Also returns one sentence for each node whose secrets are not the current ones.
+// Also returns one sentence for each node whose secrets or removed gateways are not the current
+// ones.
 [[nodiscard]] std::vector<std::string> list_problems(const ClusterConfig& cluster,
                                                      std::span<const NodeReport> reports);
 

@@ -75,7 +75,8 @@ NodeId select_backup(const Candidates& candidates, const std::vector<NodeId>& pa
 }  // namespace
 
 void assign_parents(std::span<NodeConfig* const> children,
-                    std::span<const NodeConfig* const> combiners, std::size_t parent_count) {
+                    std::span<const NodeConfig* const> combiners, std::size_t parent_count,
+                    bool may_reassign) {
   Candidates candidates;
   for (const NodeConfig* combiner : combiners) {
     candidates[combiner->id].node = combiner;
@@ -86,7 +87,7 @@ void assign_parents(std::span<NodeConfig* const> children,
   for (NodeConfig* child : children) {
     const std::vector<NodeId>& parents = child->parents;
     if (!parents.empty() && std::all_of(parents.begin(), parents.end(), is_candidate) &&
-        candidates.at(parents.front()).primary_count < max_primary_count) {
+        (!may_reassign || candidates.at(parents.front()).primary_count < max_primary_count)) {
       count_links(candidates, parents);
     } else {
       unassigned_children.push_back(child);

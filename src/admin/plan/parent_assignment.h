@@ -12,7 +12,9 @@ namespace tallytree {
 // child gets a primary on its own host. The backups of one primary's children are spread over the
 // other combiners, preferably on other hosts and in other zones, so that a failure adds little load
 // to each of them. A child keeps the parents that it has unless its primary is above its share.
+// Unless `may_reassign`, a child keeps its parents even if its primary has more than its share.
 void assign_parents(std::span<NodeConfig* const> children,
-                    std::span<const NodeConfig* const> combiners, std::size_t parent_count);
+                    std::span<const NodeConfig* const> combiners, std::size_t parent_count,
+                    bool may_reassign);
 
 }  // namespace tallytree

@@ -131,14 +131,19 @@ void write_changed_plan(const ClusterConfig& cluster, const ClusterConfig& previ
   fs::copy_file(path, path.string() + ".previous", fs::copy_options::overwrite_existing);
   write_config(cluster, directory);
   write_host_directories(cluster, directory);
+  for (const NodeId id : cluster.removed_gateways) {
+    for (const char* extension : {".key", ".crt"}) {
+      fs::remove(cluster.secrets_directory / (format_node_id(id) + extension));
+    }
+  }
 }
 
 void write_host_directories(const ClusterConfig& cluster, const fs::path& directory) {
-  if (is_on_one_loopback_host(cluster)) {
+  const fs::path hosts_directory = directory / "hosts";
+  if (is_on_one_loopback_host(cluster) && !fs::exists(hosts_directory)) {
     return;
   }
   std::map<std::string, Files> files_by_host = collect_host_secrets(cluster);
-  const fs::path hosts_directory = directory / "hosts";
   fs::create_directories(hosts_directory);
   for (const fs::directory_entry& entry : fs::directory_iterator(hosts_directory)) {
     if (fs::exists(entry.path() / kConfigFileName)) {

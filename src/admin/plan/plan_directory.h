@@ -19,7 +19,8 @@ inline constexpr const char* kConfigFileName = "cluster.toml";
 void write_new_plan(ClusterConfig& cluster, const std::filesystem::path& directory);
 
 // Issues certificates for the nodes that are new or on another host than in `previous`, and
-// replaces cluster.toml. The replaced file is kept as cluster.toml.previous.
+// replaces cluster.toml, and deletes the keys of removed gateways. The replaced file is kept as
+// cluster.toml.previous.
 void write_changed_plan(const ClusterConfig& cluster, const ClusterConfig& previous,
                         const std::filesystem::path& directory);
 

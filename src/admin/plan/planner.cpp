@@ -41,8 +41,16 @@ std::vector<NodeId> allocate_node_ids(const ClusterConfig& cluster, const Shape&
   for (const NodeConfig& node : cluster.nodes) {
     next_indexes[node.id.role] = node.id.index + 1;
   }
+  if (!cluster.removed_gateways.empty()) {
+    std::uint16_t& index = next_indexes[Role::kGateway];
+    index = std::max<std::uint16_t>(index, cluster.removed_gateways.rbegin()->index + 1);
+  }
   const auto fill_level = [&](std::vector<NodeId>& level, Role role, std::size_t size) {
     while (level.size() < size) {
+      if (next_indexes[role] == UINT16_MAX) {
+        throw ConfigError(
+            fmt::format("the plan has used all {} {} ids", UINT16_MAX, format_role(role)));
+      }
       ids.push_back(level.emplace_back(NodeId{role, 0, next_indexes[role]++}));
     }
   };
@@ -73,7 +81,8 @@ void place_nodes(ClusterConfig& cluster, std::vector<NodeId> ids, const PlanOpti
             [](const NodeConfig& left, const NodeConfig& right) { return left.id < right.id; });
 }
 
-void link_levels(ClusterConfig& cluster, const Levels& levels, std::size_t parent_count) {
+void link_levels(ClusterConfig& cluster, const Levels& levels, std::size_t parent_count,
+                 bool may_reassign) {
   std::vector<NodeConfig*> children;
   for (const std::vector<NodeId>& level : levels) {
     std::vector<NodeConfig*> nodes;
@@ -82,7 +91,7 @@ void link_levels(ClusterConfig& cluster, const Levels& levels, std::size_t paren
       nodes.push_back(&get_mutable_node(cluster, id));
     }
     if (!children.empty()) {
-      assign_parents(children, nodes, parent_count);
+      assign_parents(children, nodes, parent_count, may_reassign);
     }
     children = std::move(nodes);
   }
@@ -135,7 +144,36 @@ void extend_plan(ClusterConfig& cluster, const PlanOptions& options) {
   assign_ports(cluster.nodes, options.base_port);
   const std::size_t default_parent_count = cluster.routing == Routing::kTree ? 2 : 3;
   link_levels(cluster, levels,
-              options.parent_count == 0 ? default_parent_count : options.parent_count);
+              options.parent_count == 0 ? default_parent_count : options.parent_count,
+              options.peak_rate > 0 || !options.combiner_counts.empty());
+}
+
+void remove_gateways(ClusterConfig& cluster, std::span<const std::string> targets) {
+  for (const std::string& target : targets) {
+    bool is_found = false;
+    for (const NodeConfig& node : cluster.nodes) {
+      if (node.host != target && format_node_id(node.id) != target) {
+        continue;
+      }
+      if (node.id.role != Role::kGateway) {
+        throw ConfigError(fmt::format(
+            "--remove {} includes {}, which is not a gateway; move that node with --move", target,
+            format_node_id(node.id)));
+      }
+      cluster.removed_gateways.insert(node.id);
+      is_found = true;
+    }
+    if (!is_found) {
+      throw ConfigError(
+          fmt::format("--remove must be a host or a gateway of the plan, got '{}'", target));
+    }
+  }
+  std::erase_if(cluster.nodes, [&cluster](const NodeConfig& node) {
+    return cluster.removed_gateways.contains(node.id);
+  });
+  if (list_nodes(cluster, Role::kGateway).empty()) {
+    throw ConfigError("--remove must leave at least one gateway");
+  }
 }
 
 void move_nodes(ClusterConfig& cluster, std::span<const NodeMove> moves,

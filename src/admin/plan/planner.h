@@ -14,8 +14,13 @@ namespace tallytree {
 [[nodiscard]] ClusterConfig create_plan(const PlanOptions& options);
 
 // Adds nodes until `cluster` has the shape of `options`. Existing nodes keep their hosts and ports.
+// They also keep their parents, unless `options` has a peak_rate or combiner_counts.
 // options.routing and options.plaintext_clients are ignored.
 void extend_plan(ClusterConfig& cluster, const PlanOptions& options);
+
+// Removes the gateways that `targets` name, each by a gateway's id or by a host that runs only
+// gateways. No other node changes.
+void remove_gateways(ClusterConfig& cluster, std::span<const std::string> targets);
 
 struct NodeMove {
   NodeId id;

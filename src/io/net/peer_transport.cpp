@@ -43,7 +43,8 @@ PeerTransport::PeerTransport(EventLoop& loop, const TransportConfig& config, Tls
     : context_{loop, *this, std::move(tls), config.cluster_id, config.id, {}},
       host_(config.host),
       listen_host_(config.listen_host),
-      endpoints_(config.endpoints) {
+      endpoints_(config.endpoints),
+      removed_peers_(config.removed_peers) {
   if (config.listen_port) {
     // Before the TCP port, or a gateway that dials in between would stay on TCP.
     listen_locally(*config.listen_port);
@@ -94,6 +95,11 @@ void PeerTransport::update_endpoints(const PeerEndpoints& endpoints) {
   for (const auto& [peer, endpoint] : endpoints) {
     endpoints_[peer] = endpoint;
   }
+  close_outdated_connections();
+}
+
+void PeerTransport::set_removed_peers(std::set<NodeId> peers) {
+  removed_peers_ = std::move(peers);
   close_outdated_connections();
 }
 
@@ -190,6 +196,9 @@ std::optional<std::string> PeerTransport::check_peer(const PeerConnection& conne
   }
   if (!connection.is_dialed() && !is_inbound_allowed(peer)) {
     return fmt::format("that node may not connect to {}", format_node_id(context_.id));
+  }
+  if (removed_peers_.contains(peer)) {
+    return fmt::format("{} is removed from the cluster", format_node_id(peer));
   }
   const auto entry = endpoints_.find(peer);
   if (entry != endpoints_.end() && !connection.get_stream().has_peer_host(entry->second.host)) {

@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -42,6 +43,8 @@ struct TransportConfig {
   // This node's configured host. A gateway reaches a combiner that has the same one over a Unix
   // socket where it can.
   std::string host;
+  // Refused, although their certificates are valid.
+  std::set<NodeId> removed_peers;
 };
 
 // Totals since construction.
@@ -70,6 +73,8 @@ class PeerTransport final : public Environment, private PeerObserver {
   void start(ProtocolNode& node);
   // Adds or replaces entries of config.endpoints, and closes the connections of moved nodes.
   void update_endpoints(const PeerEndpoints& endpoints);
+  // Replaces config.removed_peers, and closes their connections.
+  void set_removed_peers(std::set<NodeId> peers);
   // Also closes the connections whose certificates the CAs of `tls` do not accept.
   void update_tls(TlsContext tls);
 
@@ -123,6 +128,7 @@ class PeerTransport final : public Environment, private PeerObserver {
   std::string host_;
   std::string listen_host_;
   PeerEndpoints endpoints_;
+  std::set<NodeId> removed_peers_;
   ProtocolNode* node_ = nullptr;
   std::unique_ptr<Listener> listener_;
   std::unique_ptr<Listener> local_listener_;

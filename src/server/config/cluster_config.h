@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -57,6 +58,8 @@ struct ClusterConfig {
   Duration drain_period = kDefaultDrainPeriod;
   // Sorted by id.
   std::vector<NodeConfig> nodes;
+  // Their certificates stay valid, so nodes refuse them by id, and no new gateway gets such an id.
+  std::set<NodeId> removed_gateways;
 };
 
 struct NamedPort {

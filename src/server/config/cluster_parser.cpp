@@ -199,6 +199,21 @@ std::vector<NodeConfig> read_nodes(const TomlReader& document) {
   return configs;
 }
 
+std::set<NodeId> read_removed_gateways(const TomlReader& document, const ClusterConfig& cluster) {
+  constexpr std::string_view kKey = "removed_gateways";
+  const std::vector<NodeId> gateways = list_nodes(cluster, Role::kGateway);
+  std::set<NodeId> ids;
+  for (const std::string& text : document.get_strings(kKey)) {
+    const NodeId id = read_node_id(document, kKey, text);
+    if (id.role != Role::kGateway || std::binary_search(gateways.begin(), gateways.end(), id)) {
+      document.throw_error(
+          kKey, fmt::format("'{}' must list gateways without a [[node]], got '{}'", kKey, text));
+    }
+    ids.insert(id);
+  }
+  return ids;
+}
+
 }  // namespace
 
 ClusterConfig load_cluster_config(const std::filesystem::path& path) {
@@ -207,7 +222,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   document.check_keys({"cluster_id", "secrets_directory", "plaintext_clients", "tls_on_loopback",
                        "routing", "pacing", "hedge_delay_ms", "client_certificate_file",
                        "client_key_file", "client_tls_name", "client_ca_file", "memory_budget_mib",
-                       "drain_period_ms", "node"});
+                       "drain_period_ms", "removed_gateways", "node"});
   const auto read_path = [&](std::string_view key, const char* default_value) {
     const std::string text = document.get_string(key, default_value);
     const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
@@ -249,6 +264,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
       document.get_integer("drain_period_ms", 0, kMaxDrainPeriod / 1ms, kDefaultDrainPeriod / 1ms) *
       1ms;
   cluster.nodes = read_nodes(document);
+  cluster.removed_gateways = read_removed_gateways(document, cluster);
   return cluster;
 }
 

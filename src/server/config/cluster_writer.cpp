@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <toml++/toml.h>
 
+#include <algorithm>
 #include <sstream>
 
 namespace tallytree {
@@ -23,6 +24,15 @@ class KeyWriter {
   void write_port(std::string_view key, std::uint16_t port) {
     if (port != 0) {
       output_ << key << " = " << port << '\n';
+    }
+  }
+
+  template <class Ids>
+  void write_ids(std::string_view key, const Ids& ids) {
+    std::vector<std::string> names(ids.size());
+    std::transform(ids.begin(), ids.end(), names.begin(), format_node_id);
+    if (!names.empty()) {
+      output_ << fmt::format("{} = [\"{}\"]\n", key, fmt::join(names, "\", \""));
     }
   }
 
@@ -51,14 +61,7 @@ void write_node(std::ostream& output, const NodeConfig& node) {
   writer.write_port("http_port", node.http_port);
   writer.write_port("peer_port", node.peer_port);
   writer.write_port("resp_port", node.resp_port);
-  std::vector<std::string> parents;
-  parents.reserve(node.parents.size());
-  for (const NodeId parent : node.parents) {
-    parents.push_back(format_node_id(parent));
-  }
-  if (!parents.empty()) {
-    output << fmt::format("parents = [\"{}\"]\n", fmt::join(parents, "\", \""));
-  }
+  writer.write_ids("parents", node.parents);
 }
 
 }  // namespace
@@ -87,6 +90,7 @@ std::string format_cluster_config(const ClusterConfig& cluster,
   writer.write_string("client_key_file", format_path(cluster.client_key_file, directory));
   writer.write_string("client_tls_name", cluster.client_tls_name);
   writer.write_string("client_ca_file", format_path(cluster.client_ca_file, directory));
+  writer.write_ids("removed_gateways", cluster.removed_gateways);
   for (const NodeConfig& node : cluster.nodes) {
     write_node(output, node);
   }

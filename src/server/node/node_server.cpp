@@ -58,7 +58,8 @@ net::TransportConfig create_transport_config(const ClusterConfig& cluster, const
           node.peer_port == 0 ? std::nullopt : std::optional(node.peer_port),
           list_dialed_peers(tree),
           list_peer_endpoints(cluster, tree),
-          node.host};
+          node.host,
+          cluster.removed_gateways};
 }
 
 ClientLimits create_client_limits(const TreeConfig& tree, bool has_tls) {
@@ -215,6 +216,7 @@ NodeSnapshot NodeServer::create_snapshot() const {
       .peer_count = transport_.get_peer_count(),
       .peer_connections = transport_.get_connection_counts(),
       .duplicate_peers = transport_.list_duplicate_peers(),
+      .removed_gateway_count = settings_.removed_gateways.size(),
       .clients = clients_.get_statistics(),
       .client_connection_count = clients_.get_connection_count(),
       .client_request_count = clients_.get_in_flight_count(),
@@ -323,6 +325,8 @@ void NodeServer::reload_cluster_config() {
   if (memory_monitor_) {
     memory_monitor_->set_configured_budget(cluster.memory_budget);
   }
+  transport_.set_removed_peers(cluster.removed_gateways);
+  settings_.removed_gateways = cluster.removed_gateways;
   settings_.drain_period = cluster.drain_period;
   settings_.client_certificate_file = cluster.client_certificate_file;
   settings_.client_key_file = cluster.client_key_file;

@@ -37,6 +37,7 @@ struct NodeSnapshot {
   std::uint64_t peer_count = 0;
   net::ConnectionCounts peer_connections;
   std::vector<net::DuplicatePeer> duplicate_peers;
+  std::uint64_t removed_gateway_count = 0;
 
   ClientStatistics clients;
   std::uint64_t client_connection_count = 0;

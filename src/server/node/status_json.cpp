@@ -64,6 +64,7 @@ std::string format_status_json(const NodeSnapshot& snapshot) {
       {"active_parents", active_parents},
       {"connected_peers", snapshot.peer_count},
       {"duplicate_peers", duplicate_peers},
+      {"removed_gateway_count", snapshot.removed_gateway_count},
       {"client_connections", snapshot.client_connection_count},
       {"pending_claims", status.pending_claims},
       {"claims_received", status.claims_received},
