@@ -4,6 +4,7 @@
 
 #include "base/invariant.h"
 #include "io/net/frame_packing.h"
+#include "io/net/system_call.h"
 #include "protocol/wire/codec.h"
 #include "protocol/wire/protocol_node.h"
 
@@ -18,6 +19,8 @@ static_assert(kMaxFrameSize < kPackedFlag);
 
 constexpr std::size_t kMaxHelloSize = 1024;
 constexpr std::size_t kMaxRefusalSize = kMaxHelloSize / 2;
+// Exceeds a jumbo Ethernet frame.
+constexpr std::uint16_t kHelloPaddingSize = 9216;
 constexpr std::size_t kWritableBacklogSize = std::size_t{1} << 20U;
 constexpr std::size_t kMaxBacklogSize = kMaxFrameSize + 16 * kWritableBacklogSize;
 // Long enough for a whole cluster that starts at once on a few cores.
@@ -106,7 +109,10 @@ void PeerConnection::handle_open() {
 void PeerConnection::send_hello(const std::string& refusal) {
   PeerHello hello = context_.observer.create_hello(peer_.value());
   hello.refusal = refusal.substr(0, kMaxRefusalSize);
+  hello.padding_size = refusal.empty() ? kHelloPaddingSize : 0;
   send_frame(encode(hello));
+  stream_.get_output().append(hello.padding_size, '\0');
+  has_sent_hello_ = true;
 }
 
 void PeerConnection::refuse_peer(const std::string& cause) {
@@ -143,7 +149,12 @@ void PeerConnection::read_frames() {
       return;
     }
     const ByteView frame = decoder.read_bytes(size);
-    stream_.consume_input(sizeof(FrameSize) + size);
+    const auto hello = is_authenticated_ ? std::nullopt : std::optional(decode_hello(frame));
+    const std::size_t padding_size = hello ? hello->padding_size : 0;
+    if (decoder.get_remainder().size() < padding_size) {
+      return;
+    }
+    stream_.consume_input(sizeof(FrameSize) + size + padding_size);
     context_.traffic.record_received(sizeof(FrameSize) + size, context_.loop.get_now());
     if (is_packed) {
       unpack_frame(frame, kMaxFrameSize, context_.unpacked_frame);
@@ -151,13 +162,12 @@ void PeerConnection::read_frames() {
     } else if (is_authenticated_) {
       context_.observer.handle_frame(peer, frame);
     } else {
-      handle_hello(frame);
+      handle_hello(*hello);
     }
   }
 }
 
-void PeerConnection::handle_hello(ByteView frame) {
-  const PeerHello hello = decode_hello(frame);
+void PeerConnection::handle_hello(const PeerHello& hello) {
   // Comes first, because a hello that refuses this process may also fence it.
   const std::optional<std::string> refusal = context_.observer.admit_process(*this, hello);
   if (!hello.refusal.empty()) {
@@ -204,7 +214,10 @@ void PeerConnection::handle_input_end() {
 void PeerConnection::handle_write() { stream_.set_write_notification(!is_writable()); }
 
 void PeerConnection::handle_close(const std::string& error) {
-  context_.observer.handle_failure(*this, sent_refusal_.value_or(error), sent_refusal_.has_value());
+  const bool is_hello_late =
+      has_sent_hello_ && !is_authenticated_ && error.ends_with(describe_error(ETIMEDOUT));
+  const std::string cause = error + (is_hello_late ? "; the network may drop large packets" : "");
+  context_.observer.handle_failure(*this, sent_refusal_.value_or(cause), sent_refusal_.has_value());
 }
 
 void PeerConnection::handle_timeout() {

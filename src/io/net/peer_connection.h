@@ -37,6 +37,10 @@ struct PeerHello {
   Incarnation receiver_incarnation;
   // If not empty, why the acceptor closes the connection after this frame.
   std::string refusal;
+  // The number of meaningless bytes after this frame. They need packets of full size, so a path
+  // that drops those carries no connection that would fail only under load. They are not in the
+  // frame, whose size other versions limit.
+  std::uint16_t padding_size = 0;
 };
 
 class PeerConnection;
@@ -107,7 +111,7 @@ class PeerConnection final : private StreamHandler {
   void send_hello(const std::string& refusal);
   [[nodiscard]] PeerHello decode_hello(ByteView frame) const;
   // Throws DecodeError if either side refuses the other.
-  void handle_hello(ByteView frame);
+  void handle_hello(const PeerHello& hello);
   // An acceptor first tells the peer why. May destroy this object.
   void refuse_peer(const std::string& cause);
   void handle_timeout();
@@ -120,6 +124,7 @@ class PeerConnection final : private StreamHandler {
   ProcessId peer_process_;
   std::optional<std::string> sent_refusal_;
   bool is_dialed_ = false;
+  bool has_sent_hello_ = false;
   bool is_authenticated_ = false;
   bool has_overflowed_ = false;
 };

@@ -55,15 +55,20 @@ class Firewall:
         self._namespace_inode = os.stat(_NAMESPACE_PATH).st_ino
         self._table_count = 0
 
-    def drop_packets(self, routes: Iterable[tuple[str, str]], percent: int = 100) -> str:
-        """Drops `percent` of the packets of each (source, destination). Returns a table name."""
+    def drop_packets(self, routes: Iterable[tuple[str, str]], percent: int = 100,
+                     min_size: int = 0) -> str:
+        """Drops `percent` of the packets of each (source, destination). Returns a table name.
+
+        Packets of fewer than `min_size` bytes pass.
+        """
         self._table_count += 1
         table = f"fault{self._table_count}"
         elements = ", ".join(f"{source} . {destination}" for source, destination in routes)
         sampling = f"numgen random mod 100 < {percent}" if percent < 100 else ""
         # The input hook drops silently; the output hook would return EPERM to the sender.
         self._run_nft(f"table ip {table} {{ chain input {{ type filter hook input priority 0; "
-                      f"ip saddr . ip daddr {{ {elements} }} {sampling} drop; }}; }}")
+                      f"ip saddr . ip daddr {{ {elements} }} meta length >= {min_size} "
+                      f"{sampling} drop; }}; }}")
         return table
 
     def delete_table(self, table: str) -> None:
