@@ -23,6 +23,8 @@ struct PlanCommandOptions {
   MachineOptions machines;
   std::map<Role, std::vector<std::string>> pinned_hosts;
   std::filesystem::path output_directory;
+  // 0 keeps that of the existing plan.
+  std::uint16_t client_port = 0;
   bool is_extension = false;
   // ID=HOST entries.
   std::vector<std::string> moves;
@@ -126,8 +128,10 @@ void print_changes(const ClusterConfig& cluster, const ClusterConfig& previous) 
   for (const std::vector<NodeId>& level : levels) {
     for (const NodeId id : level) {
       const NodeConfig& node = get_node_config(cluster, id);
-      if (!is_new(id) && ((has_new_shard && depends_on_shard_count(node)) ||
-                          node.parents != get_node_config(previous, id).parents)) {
+      if (!is_new(id) &&
+          ((has_new_shard && depends_on_shard_count(node)) ||
+           (id.role == Role::kGateway && cluster.client_port != previous.client_port) ||
+           node.parents != get_node_config(previous, id).parents)) {
         restarted_nodes.push_back(format_node_id(id));
       }
     }
@@ -156,6 +160,16 @@ void print_changes(const ClusterConfig& cluster, const ClusterConfig& previous) 
   }
   if (!restarted_nodes.empty()) {
     fmt::print("Restart one at a time: {}\n", fmt::join(restarted_nodes, " "));
+  }
+}
+
+void apply_client_port(const PlanCommandOptions& options, ClusterConfig& cluster) {
+  if (options.client_port == UINT16_MAX) {
+    throw ConfigError("--client-port must be at most 65534, because RESP uses the next port");
+  }
+  cluster.client_port = options.client_port != 0 ? options.client_port : cluster.client_port;
+  if (const auto conflict = find_shared_port_conflict(cluster)) {
+    throw ConfigError(*conflict + "; choose another --client-port or --base-port");
   }
 }
 
@@ -199,6 +213,7 @@ void change_plan(const PlanCommandOptions& options) {
     extend_plan(cluster, plan);
   }
   check_machines(options.machines, cluster, plan.peak_rate);
+  apply_client_port(options, cluster);
   write_changed_plan(cluster, previous, options.output_directory);
   print_plan(cluster, plan.peak_rate, options);
   print_changed_ports(cluster, previous);
@@ -222,6 +237,7 @@ int run_plan(const PlanCommandOptions& options) {
   }
   ClusterConfig cluster = create_plan(plan);
   check_machines(options.machines, cluster, plan.peak_rate);
+  apply_client_port(options, cluster);
   write_new_plan(cluster, options.output_directory);
   print_plan(cluster, plan.peak_rate, options);
   return 0;
@@ -240,6 +256,9 @@ void add_plan_command(Command& program) {
     command.add_option(fmt::format("--{}-hosts", format_role(role)), options->pinned_hosts[role],
                        fmt::format("Replaces --hosts for {} nodes", format_role(role)));
   }
+  command.add_option(
+      "--client-port", options->client_port,
+      "The gateways of each host also share this port for HTTP, and the next for RESP");
   command.add_flag("--extend", options->is_extension,
                    "Add nodes to the existing plan; counts are the new totals");
   command.add_option("--move", options->moves,

@@ -4,11 +4,12 @@ import shutil
 import signal
 
 import pytest
+import redis
 
 from api_clients import EventStream, read_sale
 from claim_load import ClaimLoad
-from local_cluster import REPOSITORY, generate_loopback_address, run_tallytree, wait_until
-from proxies import run_nginx
+from local_cluster import BASE_PORT, REPOSITORY, generate_loopback_address, run_tallytree, wait_until
+from proxies import is_listening, run_nginx
 
 
 def test_sigterm_fails_readiness_and_serves_until_the_drain_period_ends(plan_cluster):
@@ -103,3 +104,46 @@ def test_invalid_removal_changes_nothing(plan_cluster, targets, expected_error):
     result = run_tallytree("plan", "--out", cluster.directory, "--remove", *targets, check=False)
     assert result.returncode != 0 and expected_error in result.stderr
     assert cluster.config_path.read_text() == text
+
+
+def test_ready_gateways_of_a_host_share_the_client_port(plan_cluster):
+    cluster = plan_cluster("--client-port", 5080, gateways=2, shards=1)
+    cluster.start_cluster()
+    address = (cluster.host, 5080)
+
+    def list_serving_gateways() -> set[str]:
+        return {cluster.send_request("GET", "/v1/status", address=address).body["id"]
+                for _ in range(40)}
+
+    def wait_for_gateways(*node_ids: str) -> None:
+        wait_until(lambda: is_listening(address) and list_serving_gateways() == set(node_ids),
+                   f"{node_ids} serve the client port")
+
+    wait_for_gateways("gateway-0", "gateway-1")
+    sale = cluster.create_sale(1)
+    with redis.Redis(cluster.host, 5081, password=cluster.read_token("client")) as connection:
+        assert connection.execute_command("SALE.CLAIM", sale, "key") == 1
+
+    cluster.send_signal(signal.SIGTERM, "gateway-0")
+    wait_until(lambda: not cluster.is_ready("gateway-0"), "gateway-0 drains")
+    assert list_serving_gateways() == {"gateway-1"}
+    cluster.stop_node("gateway-0")
+    cluster.start_nodes("gateway-0")
+    wait_for_gateways("gateway-0", "gateway-1")
+
+    combiners = cluster.list_nodes("combiner")
+    cluster.kill_nodes(*combiners)
+    wait_until(lambda: not is_listening(address), "the unready gateways leave the port")
+    cluster.start_nodes(*combiners)
+    wait_for_gateways("gateway-0", "gateway-1")
+
+
+def test_client_port_of_an_existing_plan_is_checked_and_restarts_the_gateways(plan_cluster):
+    cluster = plan_cluster(gateways=2)
+    result = run_tallytree("plan", "--out", cluster.directory, "--extend", "--client-port",
+                           BASE_PORT - 1, check=False)
+    assert f"{BASE_PORT} include the http_port of gateway-0" in result.stderr
+    assert cluster.run_plan("--extend", "--client-port", 5080).stdout.endswith(
+        "Restart one at a time: gateway-0 gateway-1\n")
+    cluster.run_plan("--extend", "--gateways", 3)
+    assert "client_port = 5080" in cluster.config_path.read_text()

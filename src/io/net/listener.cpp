@@ -16,11 +16,12 @@ constexpr int kMaxAcceptCount = 32;
 constexpr Duration kExhaustionDelay = 100ms;
 
 // Accepted sockets inherit TCP_NODELAY from the returned socket.
-Socket create_listening_socket(const Endpoint& endpoint) {
+Socket create_listening_socket(const Endpoint& endpoint, PortSharing sharing) {
   const SocketAddress address = resolve_endpoint(endpoint).front();
   Socket socket = create_tcp_socket(address.get_family());
   if (socket.is_open()) {
     set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+    set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, sharing == PortSharing::kShared ? 1 : 0);
     if (bind(socket.get_descriptor(), address.get_data(), address.get_size()) == 0 &&
         listen(socket.get_descriptor(), kBacklogSize) == 0) {
       return socket;
@@ -32,8 +33,9 @@ Socket create_listening_socket(const Endpoint& endpoint) {
 
 }  // namespace
 
-Listener::Listener(EventLoop& loop, const Endpoint& endpoint, AcceptCallback callback)
-    : Listener(loop, create_listening_socket(endpoint), std::move(callback)) {}
+Listener::Listener(EventLoop& loop, const Endpoint& endpoint, AcceptCallback callback,
+                   PortSharing sharing)
+    : Listener(loop, create_listening_socket(endpoint, sharing), std::move(callback)) {}
 
 Listener::Listener(EventLoop& loop, Socket socket, AcceptCallback callback)
     : loop_(loop),
@@ -48,7 +50,13 @@ std::uint16_t Listener::get_port() const {
   return SocketAddress::get_local(socket_).get_endpoint().port;
 }
 
-void Listener::accept_connections() {
+void Listener::accept_backlog() {
+  for (int count = 0; count < kBacklogSize && accept_connections();) {
+    count += kMaxAcceptCount;
+  }
+}
+
+bool Listener::accept_connections() {
   for (int count = 0; count < kMaxAcceptCount; ++count) {
     Socket socket(
         accept4(socket_.get_descriptor(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
@@ -58,11 +66,12 @@ void Listener::accept_connections() {
         watcher_.stop();
         resume_timer_.set_timeout(kExhaustionDelay);
       }
-      return;
+      return false;
     }
     callback_(std::move(socket));
   }
   loop_.skip_deferral();
+  return true;
 }
 
 }  // namespace tallytree::net

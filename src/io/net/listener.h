@@ -7,6 +7,12 @@
 
 namespace tallytree::net {
 
+enum class PortSharing : std::uint8_t {
+  kExclusive,
+  // The kernel divides new connections among this user's processes that share the port.
+  kShared,
+};
+
 // Accepts connections until it is destroyed. Not thread-safe.
 class Listener {
  public:
@@ -14,14 +20,18 @@ class Listener {
   using AcceptCallback = std::function<void(Socket)>;
 
   // Port 0 selects a free port. Blocks to resolve a DNS name. Throws NetworkError.
-  Listener(EventLoop& loop, const Endpoint& endpoint, AcceptCallback callback);
+  Listener(EventLoop& loop, const Endpoint& endpoint, AcceptCallback callback,
+           PortSharing sharing = PortSharing::kExclusive);
   // `socket` is non-blocking and listening.
   Listener(EventLoop& loop, Socket socket, AcceptCallback callback);
 
   [[nodiscard]] std::uint16_t get_port() const;
+  // Accepts the waiting connections, which the destructor would reset.
+  void accept_backlog();
 
  private:
-  void accept_connections();
+  // Returns true if more connections may be waiting.
+  bool accept_connections();
 
   EventLoop& loop_;
   Socket socket_;

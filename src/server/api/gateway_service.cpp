@@ -14,12 +14,15 @@ GatewayService::GatewayService(ClientServer& clients, http::Server& http_server,
 
 GatewayService::~GatewayService() = default;
 
-std::uint16_t GatewayService::listen_resp(const net::Endpoint& endpoint,
-                                          const net::TlsContext* tls) {
-  return clients_.listen(endpoint, tls, [this](AcceptedConnection accepted) {
-    return std::make_unique<RespConnection>(std::move(accepted), tokens_, clients_.get_port(),
-                                            *events_);
-  });
+std::uint16_t GatewayService::listen_resp(const net::Endpoint& endpoint, const net::TlsContext* tls,
+                                          net::PortSharing sharing) {
+  return clients_.listen(
+      endpoint, tls,
+      [this](AcceptedConnection accepted) {
+        return std::make_unique<RespConnection>(std::move(accepted), tokens_, clients_.get_port(),
+                                                *events_);
+      },
+      sharing);
 }
 
 void GatewayService::complete_claim(RequestToken token, const ClaimResult& result) {

@@ -22,7 +22,8 @@ class GatewayService : public ClientHandler {
   ~GatewayService() override;
 
   // See ClientServer::listen.
-  std::uint16_t listen_resp(const net::Endpoint& endpoint, const net::TlsContext* tls);
+  std::uint16_t listen_resp(const net::Endpoint& endpoint, const net::TlsContext* tls,
+                            net::PortSharing sharing = net::PortSharing::kExclusive);
 
   void complete_claim(RequestToken token, const ClaimResult& result) override;
   void complete_claims(RequestToken token, ElementMask elements,

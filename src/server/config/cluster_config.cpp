@@ -37,6 +37,19 @@ std::vector<NamedPort> list_ports(const NodeConfig& node) {
   return ports;
 }
 
+std::optional<std::string> find_shared_port_conflict(const ClusterConfig& cluster) {
+  const auto [http_port, resp_port] = get_shared_ports(cluster.client_port);
+  for (const NodeConfig& node : cluster.nodes) {
+    for (const auto& [key, number] : list_ports(node)) {
+      if (cluster.client_port != 0 && (number == http_port || number == resp_port)) {
+        return fmt::format("the client ports {} and {} include the {} of {}", http_port, resp_port,
+                           key, format_node_id(node.id));
+      }
+    }
+  }
+  return std::nullopt;
+}
+
 std::uint8_t count_shards(const ClusterConfig& cluster) {
   return static_cast<std::uint8_t>(list_nodes(cluster, Role::kShard).size() / kReplicaCount);
 }

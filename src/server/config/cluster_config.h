@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
@@ -50,6 +51,8 @@ struct ClusterConfig {
   // (each gateway's host if empty) and its issuer (the system's certificates if empty).
   std::string client_tls_name;
   std::filesystem::path client_ca_file;
+  // Unless 0, the first of the ports that the gateways of each host share; see get_shared_ports.
+  std::uint16_t client_port = 0;
   Routing routing = Routing::kTree;
   TreeTuning tuning;
   // Of each replica, in bytes. 0 selects the default of MemoryMonitor.
@@ -79,6 +82,12 @@ struct NamedPort {
 [[nodiscard]] bool uses_client_tls(const ClusterConfig& cluster, const NodeConfig& node);
 // Returns the ports that apply to the role of `node`.
 [[nodiscard]] std::vector<NamedPort> list_ports(const NodeConfig& node);
+// Returns the ports for HTTP and for RESP.
+[[nodiscard]] inline std::array<std::uint16_t, 2> get_shared_ports(std::uint16_t client_port) {
+  return {client_port, static_cast<std::uint16_t>(client_port + 1)};
+}
+// Returns a description of the first node that has a shared port as one of its own, or nullopt.
+[[nodiscard]] std::optional<std::string> find_shared_port_conflict(const ClusterConfig& cluster);
 [[nodiscard]] std::uint8_t count_shards(const ClusterConfig& cluster);
 // Returns whether `node` must restart to use a new shard. A gateway below combiners need not: it
 // learns each sale's shard count from the root.

@@ -222,7 +222,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   document.check_keys({"cluster_id", "secrets_directory", "plaintext_clients", "tls_on_loopback",
                        "routing", "pacing", "hedge_delay_ms", "client_certificate_file",
                        "client_key_file", "client_tls_name", "client_ca_file", "memory_budget_mib",
-                       "drain_period_ms", "removed_gateways", "node"});
+                       "client_port", "drain_period_ms", "removed_gateways", "node"});
   const auto read_path = [&](std::string_view key, const char* default_value) {
     const std::string text = document.get_string(key, default_value);
     const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
@@ -265,6 +265,11 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
       1ms;
   cluster.nodes = read_nodes(document);
   cluster.removed_gateways = read_removed_gateways(document, cluster);
+  cluster.client_port =
+      static_cast<std::uint16_t>(document.get_integer("client_port", 0, UINT16_MAX - 1, 0));
+  if (const auto conflict = find_shared_port_conflict(cluster)) {
+    document.throw_error("client_port", *conflict);
+  }
   return cluster;
 }
 

@@ -75,6 +75,7 @@ std::string format_cluster_config(const ClusterConfig& cluster,
   writer.write_string("secrets_directory", format_path(cluster.secrets_directory, directory));
   output << fmt::format("plaintext_clients = {}\n", cluster.plaintext_clients);
   output << (cluster.tls_on_loopback ? "tls_on_loopback = true\n" : "");
+  writer.write_port("client_port", cluster.client_port);
   writer.write_string("routing", format_routing(cluster.routing));
   if (cluster.tuning.hedge_delay != TreeTuning().hedge_delay) {
     output << fmt::format("hedge_delay_ms = {}\n", cluster.tuning.hedge_delay / 1ms);

@@ -79,10 +79,14 @@ bool Server::allows_large_body(std::string_view path) const {
   return !large_body_literals_.empty() && match_path(large_body_literals_, request);
 }
 
-std::uint16_t Server::listen(const net::Endpoint& endpoint, const net::TlsContext* tls) {
-  return clients_.listen(endpoint, tls, [this](AcceptedConnection accepted) {
-    return std::make_unique<Connection>(std::move(accepted), *this);
-  });
+std::uint16_t Server::listen(const net::Endpoint& endpoint, const net::TlsContext* tls,
+                             net::PortSharing sharing) {
+  return clients_.listen(
+      endpoint, tls,
+      [this](AcceptedConnection accepted) {
+        return std::make_unique<Connection>(std::move(accepted), *this);
+      },
+      sharing);
 }
 
 void Server::dispatch_request(Request& request, Connection& connection) {

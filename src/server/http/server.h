@@ -34,7 +34,8 @@ class Server {
   void allow_large_bodies(std::string_view pattern);
   [[nodiscard]] bool allows_large_body(std::string_view path) const;
   // See ClientServer::listen.
-  std::uint16_t listen(const net::Endpoint& endpoint, const net::TlsContext* tls);
+  std::uint16_t listen(const net::Endpoint& endpoint, const net::TlsContext* tls,
+                       net::PortSharing sharing = net::PortSharing::kExclusive);
 
  private:
   friend class Connection;

@@ -19,6 +19,10 @@ namespace {
 // For each step of a drain. Exceeds the 2 s within which every request completes.
 constexpr Duration kDrainStepTimeout = 3s;
 
+constexpr Duration kSharedPortCheckInterval = 50ms;
+// A gateway that is unready only for a failover keeps its share of the connections.
+constexpr Duration kSharedPortGracePeriod = 1s;
+
 // About one batch interval of a busy cluster.
 constexpr Duration kTrailingInterval = 12ms;
 
@@ -123,6 +127,26 @@ void NodeServer::create_gateway() {
   }
   node_ = create_gateway_node(tree_config_, transport_, clients_,
                               alarm_meter_.emplace(service, transport_));
+  if (settings_.client_port != 0) {
+    shared_port_timer_.set_timeout(0s);
+  }
+}
+
+void NodeServer::update_shared_ports() {
+  const TimePoint now = loop_.get_now();
+  if (is_ready()) {
+    if (!std::exchange(shared_port_ready_time_, now)) {
+      const auto [http_port, resp_port] = get_shared_ports(settings_.client_port);
+      http_server_.listen({node_config_.listen, http_port}, get_client_tls(),
+                          net::PortSharing::kShared);
+      gateway_service_->listen_resp({node_config_.listen, resp_port}, get_client_tls(),
+                                    net::PortSharing::kShared);
+    }
+  } else if (shared_port_ready_time_ && now - *shared_port_ready_time_ >= kSharedPortGracePeriod) {
+    shared_port_ready_time_.reset();
+    clients_.close_shared_listeners();
+  }
+  shared_port_timer_.set_timeout(kSharedPortCheckInterval);
 }
 
 void NodeServer::create_replica(const ClusterConfig& cluster) {
@@ -244,6 +268,7 @@ void NodeServer::begin_drain_period() {
   }
   spdlog::info("not ready; serving for {} ms more", settings_.drain_period / 1ms);
   state_ = State::kInDrainPeriod;
+  clients_.close_shared_listeners();
   drain_period_timer_.set_timeout(settings_.drain_period);
 }
 

@@ -56,6 +56,8 @@ class NodeServer {
   void create_gateway();
   void create_replica(const ClusterConfig& cluster);
   void add_operational_routes();
+  // Listens on the ports that the host's gateways share while this one can serve.
+  void update_shared_ports();
   void advance_drain();
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] const net::TlsContext* get_client_tls() const;
@@ -93,6 +95,9 @@ class NodeServer {
   std::optional<AlarmMeter> alarm_meter_;
   std::optional<NodeDriver> driver_;
   std::optional<net::BatchHook> drain_hook_;
+  // When this gateway was last ready. Set only while it listens on the shared ports.
+  std::optional<TimePoint> shared_port_ready_time_;
+  net::Timer shared_port_timer_{loop_, [this] { update_shared_ports(); }};
   net::Timer drain_timer_;
   net::Timer drain_period_timer_{loop_, [this] { begin_drain(); }};
 };

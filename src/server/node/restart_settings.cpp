@@ -15,6 +15,7 @@ RestartSettings get_restart_settings(const ClusterConfig& cluster, NodeId id) {
           {"http_port", fmt::to_string(node.http_port)},
           {"peer_port", fmt::to_string(node.peer_port)},
           {"resp_port", fmt::to_string(node.resp_port)},
+          {"client_port", fmt::to_string(id.role == Role::kGateway ? cluster.client_port : 0)},
           {"parents", parents},
           {"shard_count", fmt::to_string(shard_count)},
           {"routing", std::string(format_routing(cluster.routing))},

@@ -27,12 +27,22 @@ ClientServer::ClientServer(net::EventLoop& loop, const ClientLimits& limits)
 ClientServer::~ClientServer() = default;
 
 std::uint16_t ClientServer::listen(const net::Endpoint& endpoint, const net::TlsContext* tls,
-                                   ConnectionFactory factory) {
-  listeners_.push_back(std::make_unique<net::Listener>(
-      context_.loop, endpoint, [this, tls, factory = std::move(factory)](net::Socket socket) {
+                                   ConnectionFactory factory, net::PortSharing sharing) {
+  auto& listeners = sharing == net::PortSharing::kShared ? shared_listeners_ : listeners_;
+  listeners.push_back(std::make_unique<net::Listener>(
+      context_.loop, endpoint,
+      [this, tls, factory = std::move(factory)](net::Socket socket) {
         accept_connection(std::move(socket), tls, factory);
-      }));
-  return listeners_.back()->get_port();
+      },
+      sharing));
+  return listeners.back()->get_port();
+}
+
+void ClientServer::close_shared_listeners() {
+  while (!shared_listeners_.empty()) {
+    shared_listeners_.back()->accept_backlog();
+    shared_listeners_.pop_back();
+  }
 }
 
 void ClientServer::accept_connection(net::Socket socket, const net::TlsContext* tls,
@@ -111,6 +121,7 @@ void ClientServer::complete_operation(RequestToken token, const OperationResult&
 }
 
 void ClientServer::begin_drain() {
+  close_shared_listeners();
   listeners_.clear();
   for (const auto& entry : connections_) {
     entry.second->begin_drain();

@@ -41,7 +41,10 @@ class ClientServer {
   // `tls` is null for plaintext; it must outlive this object and may be reassigned. Returns the
   // bound port. Throws net::NetworkError.
   std::uint16_t listen(const net::Endpoint& endpoint, const net::TlsContext* tls,
-                       ConnectionFactory factory);
+                       ConnectionFactory factory,
+                       net::PortSharing sharing = net::PortSharing::kExclusive);
+  // Leaves new connections to the other processes of each shared port.
+  void close_shared_listeners();
   // Closes the listeners, stops reading requests, and closes each connection after its replies.
   void begin_drain();
   // Returns true once every reply is written and its delivery is reported.
@@ -91,6 +94,7 @@ class ClientServer {
   std::size_t peak_connection_count_ = 0;
   ConnectionId last_connection_id_ = 0;
   std::vector<std::unique_ptr<net::Listener>> listeners_;
+  std::vector<std::unique_ptr<net::Listener>> shared_listeners_;
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<ClientConnection>> connections_;
   // The last result of find_connection, because one connection's claims come in runs.
   mutable ClientConnection* last_connection_ = nullptr;
