@@ -268,6 +268,25 @@ func TestFailedGatewayIsLeftUntilItIsReady(t *testing.T) {
 	}
 }
 
+func TestGatewayThatRefusesAtOnceIsAvoided(t *testing.T) {
+	f := newFixture(t, 2, Config{})
+	f.gateways[0].probeStatus.Store(503)
+	f.client.gateways.gateways[1].latency = attemptTimeout
+	var refusalCount atomic.Int32
+	f.serveRequests(func(request *mockRequest) {
+		if request.gateway == f.gateways[0] {
+			refusalCount.Add(1)
+			request.sendReply(200, `{"results":[[0]],"outcomes":[{"code":"unavailable","retry_after_ms":300}]}`)
+		} else {
+			request.grantSeats()
+		}
+	})
+	for seat := 1; seat <= 10; seat++ {
+		f.expectSeat(f.startClaim(background, strconv.Itoa(seat)), seat)
+	}
+	f.expectEqual(refusalCount.Load(), int32(1))
+}
+
 func TestResponsiveGatewayCausesNoCopyBeforeTheHedgeDelay(t *testing.T) {
 	f := newFixture(t, 1, Config{})
 	startTime := time.Now()

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 from contextlib import ExitStack, contextmanager
 
@@ -233,7 +234,16 @@ def kill_and_restart(cluster, *node_ids):
     cluster.start_nodes(*node_ids)
 
 
+@contextmanager
+def stop_gracefully(cluster, node_id):
+    cluster.send_signal(signal.SIGTERM, node_id)
+    yield
+    assert cluster.processes.pop(node_id).wait(TIMEOUT_SECONDS) == 0
+    cluster.start_nodes(node_id)
+
+
 FAULTS = {
+    "stopped gateway": lambda cluster: stop_gracefully(cluster, "gateway-0"),
     "killed gateway": lambda cluster: kill_and_restart(cluster, "gateway-0"),
     "silent gateways": lambda cluster: cluster.pause_nodes("gateway-0", "gateway-1"),
     "killed leaders": lambda cluster: kill_and_restart(cluster, *list_leaders(cluster)),

@@ -172,6 +172,28 @@ for (const probeStatus of [0, 503]) {
   });
 }
 
+test("a gateway that refuses at once is avoided", async (context) => {
+  const { client, gateways, serveRequests } = await createFixture(context, 2);
+  const [failed] = gateways;
+  assert(failed);
+  failed.probeStatus = 503;
+  context.mock.method(Gateway.prototype, "computeProbeTimeoutMs", () => Infinity);
+  let refusalCount = 0;
+  serveRequests((request) => {
+    if (request.gateway === failed) {
+      refusalCount++;
+      const outcomes = [{ code: "unavailable", retry_after_ms: 300 }];
+      request.sendReply(200, { results: [[0]], outcomes });
+    } else {
+      request.grantSeats();
+    }
+  });
+  for (let seat = 1; seat <= 10; seat++) {
+    await expectSeat(client.claim("sale", String(seat)), seat);
+  }
+  assert.equal(refusalCount, 1);
+});
+
 test("a responsive gateway causes no copy before the hedge delay", async (context) => {
   const { client, receiveRequest } = await createFixture(context);
   const startTime = performance.now();
