@@ -8,7 +8,8 @@ import redis
 
 from api_clients import EventStream, read_sale
 from claim_load import ClaimLoad
-from local_cluster import BASE_PORT, REPOSITORY, generate_loopback_address, run_tallytree, wait_until
+from local_cluster import (BASE_PORT, REPOSITORY, generate_loopback_address, run_tallytree,
+                           wait_until)
 from proxies import is_listening, run_nginx
 
 
