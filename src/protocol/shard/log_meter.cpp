@@ -17,8 +17,8 @@ void LogMeter::record_proposal(raft::LogIndex last_index, TimePoint now) {
     return;
   }
   if (has_entry) {
-    proposals_.push_back({last_index, now, count});
     uncommitted_count_ += count;
+    proposals_.push_back({last_index, now, count, uncommitted_count_});
   }
   if (state_ == State::kDrained) {
     state_ = has_entry ? State::kProbing : State::kOpen;
@@ -54,7 +54,7 @@ std::size_t LogMeter::get_start_limit() const {
   if (state_ != State::kOpen) {
     return state_ == State::kDrained ? 1 : 0;
   }
-  return bandwidth_ ? get_window() - std::min(get_window(), uncommitted_count_) : SIZE_MAX;
+  return get_window() - std::min(get_window(), uncommitted_count_);
 }
 
 Duration LogMeter::get_window_latency() const {
@@ -73,11 +73,13 @@ void LogMeter::record_commit(const Proposal& proposal, TimePoint now) {
   if (state_ == State::kProbing) {
     return finish_probe(latency, now);
   }
+  const double weight = std::min(Seconds(busy_time) / kMaxQueueDelay, 1.0);
   // The base falls slowly, so that the occasional fast sync of a slow disk causes no probe.
   const Duration base_latency = base_latency_.value_or(latency);
   base_latency_ = base_latency - std::chrono::duration_cast<Duration>(
-                                     std::max(base_latency - latency, Duration()) *
-                                     std::min(Seconds(busy_time) / kMaxQueueDelay, 1.0));
+                                     weight * std::max(base_latency - latency, Duration()));
+  peak_rate_ =
+      std::max((1 - weight) * peak_rate_, Period{proposal.uncommitted_count, latency}.get_rate());
   period_ = {period_.claim_count + proposal.claim_count, period_.busy_time + busy_time,
              std::max(period_.max_latency, latency)};
 }
@@ -105,7 +107,12 @@ Duration LogMeter::get_latency_limit() const {
 }
 
 std::uint64_t LogMeter::get_window() const {
-  return compute_quota(bandwidth_.value_or(0), get_window_latency()).window;
+  if (bandwidth_) {
+    return compute_quota(*bandwidth_, get_window_latency()).window;
+  }
+  // Slow start: this grows at least fourfold per commit, until commits are late.
+  return static_cast<std::uint64_t>(
+      std::max<double>(kMinWindow, 2 * peak_rate_ * Seconds(get_latency_limit()).count()));
 }
 
 }  // namespace tallytree

@@ -40,6 +40,8 @@ class LogMeter {
     raft::LogIndex index = 0;
     TimePoint time;
     std::uint64_t claim_count = 0;
+    // Including its own claims.
+    std::uint64_t uncommitted_count = 0;
   };
   // The commits over which a rate is measured.
   struct Period {
@@ -55,7 +57,7 @@ class LogMeter {
   void finish_probe(Duration latency, TimePoint now);
   // Returns the longest latency of a commit that has not queued.
   [[nodiscard]] Duration get_latency_limit() const;
-  // Returns the most uncommitted claims. Precondition: bandwidth_ is set.
+  // Returns the most uncommitted claims.
   [[nodiscard]] std::uint64_t get_window() const;
 
   State state_ = State::kOpen;
@@ -68,6 +70,8 @@ class LogMeter {
   TimePoint commit_time_;
   Period period_;
   std::optional<Duration> base_latency_;
+  // A decaying maximum of the rates that single commits have shown.
+  double peak_rate_ = 0;
   // In claims per second. Set while the log is the bottleneck.
   std::optional<double> bandwidth_;
   // When bandwidth_ was set, and when the demand last exceeded its window.

@@ -116,6 +116,13 @@ TEST_F(RateControllerTest, RateFollowsAStepInTheLogBandwidth) {
   EXPECT_NEAR(run_for(1s, 1'000'000), 1'000'000, 10'000);
 }
 
+TEST_F(RateControllerTest, FirstBurstPutsNoLongQueueIntoASlowLog) {
+  log_bandwidth = 20'000;
+  run_for(1s, 1000);
+  run_for(100ms, 1'000'000);
+  EXPECT_LT(log_idle_time - now, kTargetDelay);
+}
+
 TEST_F(RateControllerTest, OneSlowSyncCausesNoRefusal) {
   run_for(1s, 100'000);
   log_idle_time = now + 400ms;
