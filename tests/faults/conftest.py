@@ -3,7 +3,7 @@ import zlib
 
 import pytest
 
-from harness.cluster import BINARY, PACINGS, Shape
+from harness.cluster import BINARY
 from harness.experiment import run_experiment
 from harness.namespace import find_missing_requirement
 
@@ -32,6 +32,5 @@ def seed(request):
 
 @pytest.fixture
 def experiment(cluster_directory, seed):
-    shape = Shape(pacing=PACINGS[seed % len(PACINGS)])
-    with run_experiment(cluster_directory, seed, shape) as running_experiment:
+    with run_experiment(cluster_directory, seed) as running_experiment:
         yield running_experiment

@@ -9,7 +9,7 @@ from collections import defaultdict
 from dataclasses import replace
 from pathlib import Path
 
-from harness.cluster import PACINGS, Cluster, Shape, run_cluster
+from harness.cluster import Cluster, run_cluster
 from harness.experiment import MIXED_TRAFFIC, UNLIMITED_CAPACITY, ViolationError, record_experiment
 from harness.flood import run_flood
 from harness.namespace import find_missing_requirement
@@ -63,7 +63,6 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0, help="seed of the first round")
     parser.add_argument("--out", type=Path, required=True,
                         help="new directory for the logs and resources.csv")
-    parser.add_argument("--pacing", choices=PACINGS, default=Shape.pacing)
     parser.add_argument("--no-faults", action="store_true",
                         help="never restart a node, because a restart hides a memory leak")
     arguments = parser.parse_args()
@@ -72,7 +71,7 @@ def main() -> None:
     samples_by_role: dict[str, list[Sample]] = defaultdict(list)
     start, seed, operation_count = time.monotonic(), arguments.seed, 0
     failure_count = 0
-    with (run_cluster(arguments.out, Shape(pacing=arguments.pacing)) as cluster,
+    with (run_cluster(arguments.out) as cluster,
           (arguments.out / "resources.csv").open("w", buffering=1) as output):
         writer = csv.DictWriter(output, ("seconds", "node", *RESOURCE_NAMES))
         writer.writeheader()

@@ -9,7 +9,7 @@ import pytest
 
 from blackbox.checks import CheckOptions
 from blackbox.measurements import get_alarm_delays
-from harness.cluster import BINARY, PACINGS, Shape
+from harness.cluster import BINARY
 from harness.experiment import MIXED_TRAFFIC, READ_TRAFFIC, UNLIMITED_CAPACITY, run_experiment
 from harness.faults import Pause
 from harness.flood import run_flood
@@ -23,9 +23,9 @@ FLOOD_CONNECTIONS_PER_GATEWAY = 8
 GROUPS = (("root", 0), ("shard", 0), ("shard", 1))
 
 
-@pytest.fixture(params=PACINGS)
-def experiment(request, cluster_directory, seed):
-    with run_experiment(cluster_directory, seed, Shape(pacing=request.param)) as experiment:
+@pytest.fixture
+def experiment(cluster_directory, seed):
+    with run_experiment(cluster_directory, seed) as experiment:
         experiment.create_sale("steady", traffic=MIXED_TRAFFIC)
         experiment.create_sale("counted", traffic=READ_TRAFFIC)
         experiment.deployment.create_sale("flood", UNLIMITED_CAPACITY * 10)

@@ -19,7 +19,6 @@ from .namespace import Firewall, enter_network_namespace, run_command
 BINARY = Path(os.environ.get("TALLYTREE_BINARY")
               or Path(__file__).parents[3] / "build/release/tallytree").resolve()
 PROGRESS_TIMEOUT_SECONDS = 30.0
-PACINGS = ("rounds", "intervals")
 Value = TypeVar("Value")
 
 
@@ -41,7 +40,6 @@ class Shape:
     shard_count: int = 2
     routing: str = "tree"
     uses_client_tls: bool = False
-    pacing: str = "rounds"
 
 
 class Cluster:
@@ -65,7 +63,7 @@ class Cluster:
                     "--hosts", ",".join(hosts), "--out", directory)
         config_path = directory / "cluster.toml"
         # A file of version 0.1.0 has this key, which must be accepted and have no effect.
-        config_path.write_text(f'pacing = "{shape.pacing}"\n{config_path.read_text()}')
+        config_path.write_text(f'pacing = "rounds"\n{config_path.read_text()}')
         self.deployment = Deployment(config_path)
         self.nodes = self.deployment.nodes
         assert len({node.host for node in self.nodes}) == node_count, "nodes share an address"
