@@ -90,3 +90,17 @@ and the generator take 26 of its 32 cores at that write rate ([load-generator.md
 At the median a claim spends about 8 ms before its gateway reads it or after it answers (the generator's 4 ms flush, and half of an 8.5 ms
 interval), 5 ms in two quorum writes and 6 ms on links and in combiners. The interval is what the message limit allows 50 gateways per
 combiner. A shorter one needs more combiners and more wakeups at about 100 µs each, and the machine has no cores for them.
+
+## The granted interval alone
+
+The terms for CPU wait and round trip are gone, and the shortest interval is 1.5 ms instead of 0.5. With an address per node and busy clients,
+no rule for the interval helped. One run each, on a machine whose disk was busy:
+
+| Rule | p99 |
+|-|-|
+| 12 times the wait for a core, or a quarter of the round trip | 274 |
+| The granted interval, and no batch before the parent's echo | 612. A combiner echoes promptly although the leader lacks a core |
+| A fixed 25 ms | 395. The gateways still used 12.7 cores, and each link took 11 to 13 ms |
+
+The cost is in the wakeups that clients and combiners cause, not in the batches. The round-trip term also added up to 37 ms at each level
+between distant zones.

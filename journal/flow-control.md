@@ -141,3 +141,42 @@ version left gaps at the onset in 2 of 60 seeds, and we did not repeat that.
 
 Two weaknesses remain. If the latency of all three replicas rises above 150 ms under a high load, the window first shrinks to the floor,
 which takes seconds, and only then does the meter learn the new base. A slow link from the combiners to the leader is not measured.
+
+## One controller
+
+The sections above describe 0.2.0. Its `CommitMeter` took a longer latency for a queue, and its window ignored distance. All figures below are
+from the simulator. Before the change, `latency_step` failed 24 of 24 seeds and `zones` 8 of 24.
+
+`RateController` takes the lower of the CPU rate and the log's bandwidth, and its window covers 150 ms plus the latencies without load.
+`LogMeter` tells a queue from latency by an experiment: when a commit is overdue it drains the log and commits one small entry.
+
+| Step | Outcome |
+|-|-|
+| Drain and probe, with the bandwidth as the highest rate of a single commit | `latency_step` 0 of 40, `zones` 1 of 60, `low_bandwidth` 3 of 60. One commit's rate was up to twice the bandwidth |
+| The bandwidth as an average over 500 ms, and 350 ms of pending claims while the log limits | `low_bandwidth` 0 of 150, `zones` 5 of 150 |
+| A window of the base latency plus 150 ms | In the unit test, a step from 160 to 300 ms is too small for a probe and left the window at 311 ms. It now covers every latency that causes no probe |
+| No round-trip term in the batch interval ([batching.md](batching.md#the-granted-interval-alone)) | `zones` 1 of 60, with 2,703 gaps: the first burst queued 792 ms in the log |
+| Slow start, from the rates of single commits | `zones` 1 of 250, without gaps; `low_bandwidth` and `latency_step` 0 of 100 |
+
+The bandwidth limits the pending claims only after the demand has exceeded it for 500 ms. Otherwise one slow sync would cause refusals, as it did in 117
+`peak` seeds. The price shows with zones 70 ms apart and a saturated log: the limit arrives 1.4 s after the onset, and the claims admitted until then
+took up to 1.2 s. Not built: a slow start instead of the probe, which cannot notice that the base latency has risen.
+
+Each rule that refuses was then turned off alone.
+
+| Without | Failing seeds |
+|-|-|
+| The gateway's trimming | 2 of 120 `recovery`, 1 of 16 `excess` |
+| The leader's trimming | 2 of the 4 `recovery` seeds that fail without it and the combiner's (of 283) |
+| The leader's limit on waiting claims | 3 of 102 `recovery` |
+| The leader's deadline | 1 of 120 `recovery` |
+| The shorter pending limit of a saturated log | 2 of 60 `low_bandwidth` |
+
+Admission no longer measures round trips, since the quota now includes them. Hedging, with its test for room in the substitute's window, became the lower
+bound of one measured timeout per link.
+
+## No path
+
+With 4 of 40 gateway hosts cut from one shard, 5,722 attempts timed out. A gateway has three parents, and we infer that some had all three on the cut
+hosts, because `plan` breaks ties between backups by index. Such a gateway cannot tell its cut from a dead shard, and must stay ready for the latter, or a
+load balancer would lose every gateway. The root's frames therefore name the shards that it hears from. Not built: a relay through another combiner.
