@@ -110,6 +110,7 @@ TEST_F(RateControllerTest, RateFollowsAStepInTheLogBandwidth) {
   for (int second = 0; second < 20; ++second) {
     EXPECT_NEAR(run_for(1s, 1'000'000), 200'000, 4000);
     EXPECT_NEAR(controller.get_quota().window, 30'000, 3000);
+    EXPECT_NEAR(controller.get_quota().max_pending_count, 70'000, 7000);
   }
   log_bandwidth = 2'000'000;
   run_for(500ms, 1'000'000);

@@ -35,7 +35,7 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
   void run_for(Duration duration) {
     for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
       for (const auto& [parent, frame_number] : std::exchange(unechoed_frames, {})) {
-        const Bytes quotas = encode(GroupQuota{kShardGroup, compute_quota(kMinRate, 0ns)});
+        const Bytes quotas = encode(GroupQuota{kShardGroup, quota});
         const DownHeader header{
             .echoed_frame_number = frame_number, .service = {.groups = 0b11}, .quotas = quotas};
         uplink.handle_frame(parent, encode(header), now);
@@ -67,6 +67,7 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
 
   Uplink uplink{{.id = {Role::kGateway, 0, 0}, .parents = {kPreferred, kSubstitute}}, *this, *this};
   TimePoint now{1h};
+  LaneQuota quota = compute_quota(kMinRate, 0ns);
   std::optional<NodeId> silent_parent;
   std::vector<std::pair<NodeId, std::uint64_t>> unechoed_frames;
   std::vector<Status> statuses;
@@ -87,6 +88,26 @@ TEST_F(UplinkTest, SuspectsNoParentAfterItsOwnPause) {
   EXPECT_THAT(uplink.get_status().active_parents, ElementsAre(kPreferred));
   run_for(kEchoTimeout + kMaxTimeoutMargin);
   EXPECT_THAT(uplink.get_status().active_parents, ElementsAre(kSubstitute));
+}
+
+TEST_F(UplinkTest, RefusesAtThePendingLimitWithoutAFlush) {
+  run_for(100ms);
+  submit_claims(quota.max_pending_count + 1);
+  EXPECT_THAT(statuses, ElementsAre(Status::kOverloaded));
+}
+
+TEST_F(UplinkTest, TrimsItsQueueAfterAStepInTheQuota) {
+  const LaneQuota small_quota = quota;
+  quota.max_pending_count *= 2;
+  run_for(100ms);
+  submit_claims(quota.max_pending_count);
+  run_for(100ms);
+  EXPECT_THAT(statuses, ElementsAre());
+  quota = small_quota;
+  run_for(100ms);
+  EXPECT_EQ(uplink.get_status().pending_claims,
+            quota.max_pending_count + quota.max_pending_count / 8);
+  EXPECT_THAT(statuses, testing::Each(Status::kOverloaded));
 }
 
 TEST_F(UplinkTest, ShortensTheRequestTimeoutOnlyAfterALateFlush) {
