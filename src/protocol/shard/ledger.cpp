@@ -23,7 +23,7 @@ void Ledger::void_key(ByteView key, std::optional<WallTime> time) {
   if (holds && record && !is_voided(key)) {
     holds->count_voided_key(*record);
   }
-  voids.add_key(key, time,
+  voids.add_key(key, hash_claim_key(hash_key, key), time,
                 record ? IndexRange{record->first_index, record->quantity} : IndexRange());
 }
 

@@ -70,7 +70,7 @@ void SaleServer::hold_claim(const Origin& origin, const ClaimRequest& claim) {
 
 bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
                               std::uint64_t key_hash, bool is_state_confirmed) {
-  if (ledger_.is_voided(claim.key)) {
+  if (ledger_.voids.contains(claim.key, key_hash)) {
     answer_unlogged(origin, Status::kVoided);
   } else if (const auto known = ledger_.keys.find_key(key_hash, claim.key)) {
     const Status status = known->quantity == claim.quantity ? Status::kGranted : Status::kKeyReused;

@@ -130,7 +130,7 @@ void ShardState::insert_keys(const Batch<LoggedClaim>& batch, std::span<const Ha
   std::array<bool, kPrefetchCount> is_new{};
   for (std::size_t index = 0; index < batch.size(); ++index) {
     const auto& [claim, ledger] = batch[index];
-    if (ledger != nullptr && !ledger->is_voided(claim.key)) {
+    if (ledger != nullptr && !ledger->voids.contains(claim.key, keys[index].key_hash)) {
       std::tie(records[index], is_new[index]) =
           ledger->keys.insert_key(keys[index].key_hash, claim.key, claim.quantity);
     }

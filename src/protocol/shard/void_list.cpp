@@ -4,7 +4,9 @@
 
 namespace tallytree {
 
-void VoidList::add_key(ByteView key, std::optional<WallTime> time, IndexRange range) {
+void VoidList::add_key(ByteView key, std::uint64_t key_hash, std::optional<WallTime> time,
+                       IndexRange range) {
+  key_hashes_.insert(key_hash);
   if (keys_.emplace(key, time).second && range.count > 0) {
     ranges_.emplace(range.get_end(), range.first_index);
     index_count_ += range.count;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <map>
 #include <optional>
 #include <string>
@@ -21,9 +22,14 @@ class VoidList {
   using KeyMap = std::map<std::string, std::optional<WallTime>, std::less<>>;
 
   // `range` is that of the key's record, or empty. No effect on a key that is already voided.
-  void add_key(ByteView key, std::optional<WallTime> time, IndexRange range);
+  void add_key(ByteView key, std::uint64_t key_hash, std::optional<WallTime> time,
+               IndexRange range);
 
   [[nodiscard]] bool contains(ByteView key) const { return !keys_.empty() && keys_.contains(key); }
+  // For the claim path, which must not search the tree for each new key.
+  [[nodiscard]] bool contains(ByteView key, std::uint64_t key_hash) const {
+    return !keys_.empty() && key_hashes_.contains(key_hash) && keys_.contains(key);
+  }
   // Returns nullopt if the key is not voided, or its void has no time.
   [[nodiscard]] std::optional<WallTime> find_time(ByteView key) const;
   [[nodiscard]] const KeyMap& get_keys() const { return keys_; }
@@ -36,6 +42,7 @@ class VoidList {
 
  private:
   KeyMap keys_;
+  boost::unordered_flat_set<std::uint64_t> key_hashes_;
   // Maps the end of each range to its first index.
   std::map<LedgerIndex, LedgerIndex> ranges_;
   SeatCount index_count_ = 0;
