@@ -43,6 +43,22 @@ def test_returned_seats_reach_the_waitlist(experiment, name, target):
     assert load.report["check"]["offer_count"] > 500
 
 
+def test_added_seats_and_longer_holds_survive_a_failover(experiment):
+    cluster, deployment = experiment.cluster, experiment.deployment
+    with run_load(cluster, SCENARIO) as load:
+        load.sleep_until(1.5)
+        path = "/v1/sales/" + deployment.call_api("GET", "/v1/sales")["sales"][0]["sale"]
+        wait_until(lambda: deployment.call_api("GET", path)["state"] == "sold_out", "the sell-out")
+        deployment.call_api("PATCH", path, {"capacity": 4200, "hold_seconds": 2})
+        fault = FAULTS["kill"][0](cluster, cluster.find_target("shard_leader"),
+                                  experiment.generator)
+        fault.inject_fault()
+        load.sleep_until(3)
+        fault.repair_fault()
+    rows = deployment.call_api("GET", f"{path}/seats?after=9000")["seats"]
+    assert {row["seat"] for row in rows} == set(range(9001, 9201))
+
+
 def call_key_api(experiment, method, path, body=None):
     return experiment.deployment.call_api(method, f"/v1/sales/sale/claims/{path}", body)
 

@@ -157,6 +157,10 @@ class HoldChecker {
                    fmt::format("is {} at seat {}, which has a later holder",
                                format_hold_status(row.status), row.seat));
       }
+      if (row.seat == 0 || row.seat > holds.capacity) {
+        report_key(Violation::kSeatOutOfRange, row.key,
+                   fmt::format("holds seat {} of {}", row.seat, holds.capacity));
+      }
       live_count += is_returned(row.status) ? 0 : 1;
       if (row.position != 0 && (row.position > holds.waitlist.size() ||
                                 holds.waitlist[row.position - 1].seat != row.seat ||

@@ -31,11 +31,13 @@ struct HolderRow {
 
 struct ExportedHolds {
   SeatCount waitlist_capacity = 0;
+  // After the export, with the added seats.
+  SeatCount capacity = kMaxCapacity;
   // The through_position before the export.
   SeatCount offered_position = 0;
   // The seats that have a holder, if no seat moved during the export.
   std::optional<SeatCount> live_count;
-  // The sale had enough returned seats for a waiting entry, and made no offer for some seconds.
+  // The sale had returned seats for a whole or partial offer, and made no offer for some seconds.
   bool is_stalled = false;
   std::vector<HolderRow> holders;
   // Exported after `holders`.

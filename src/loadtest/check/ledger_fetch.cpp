@@ -122,10 +122,22 @@ class Reading {
     return fields_.contains(name) ? get_count(name) : default_count;
   }
   [[nodiscard]] bool has_holds() const { return fields_.contains("hold_seconds"); }
-  // Returns whether the first waiting entry, whatever its quantity, can be offered.
-  [[nodiscard]] bool is_offer_due() const {
-    return fields_.at("state") != "closed" && get_count("waiting") > 0 &&
-           get_count("returned") >= get_count("max_quantity");
+  // Returns the time within which the first waiting entry, whatever its quantity, is offered.
+  // Returns nullopt if it need not be, or only after too long a time to wait for.
+  [[nodiscard]] std::optional<Duration> find_offer_timeout() const {
+    if (fields_.at("state") == "closed" || get_count("waiting") == 0 ||
+        get_count("returned") == 0) {
+      return std::nullopt;
+    }
+    if (get_count("returned") >= get_count("max_quantity")) {
+      return kOfferTimeout;
+    }
+    // Earlier releases, which have no count of added seats, make no partial offer.
+    const Duration hold_duration = get_count("hold_seconds") * 1s;
+    return hold_duration > 0s && hold_duration <= kOfferTimeout && fields_.contains("added") &&
+                   fields_.at("paused_at").is_null()
+               ? std::optional(hold_duration + kOfferTimeout)
+               : std::nullopt;
   }
 
  private:
@@ -134,9 +146,11 @@ class Reading {
 
 bool are_offers_stalled(const ClusterClient& client, const std::string& sale,
                         const Reading& first) {
-  const TimePoint deadline = std::chrono::steady_clock::now() + kOfferTimeout;
-  for (Reading reading = first; reading.is_offer_due() && reading.get_count("through_position") ==
-                                                              first.get_count("through_position");
+  const TimePoint deadline =
+      std::chrono::steady_clock::now() + first.find_offer_timeout().value_or(Duration());
+  for (Reading reading = first;
+       reading.find_offer_timeout() &&
+       reading.get_count("through_position") == first.get_count("through_position");
        reading = Reading(client, sale)) {
     if (std::chrono::steady_clock::now() > deadline) {
       return true;
@@ -181,6 +195,9 @@ ExportedLedger fetch_ledger(const ClusterClient& client, const std::string& sale
           }));
     }
     const Reading last(client, sale);
+    if (ledger.holds) {
+      ledger.holds->capacity = last.get_count("capacity");
+    }
     if (ledger.holds && first == last) {
       ledger.holds->live_count =
           ledger.granted + last.get_count("added", 0) - last.get_count("returned");

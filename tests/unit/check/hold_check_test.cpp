@@ -99,6 +99,14 @@ TEST_F(HoldCheckTest, DetectsEntryPassedOverAndLostSeat) {
   EXPECT_THAT(find_violations(), ElementsAre("entry_passed_over", "returned_seat_lost"));
 }
 
+TEST_F(HoldCheckTest, AcceptsAnOfferBeyondTheFirstGrantsOnlyIfItsSeatWasAdded) {
+  holds.holders[1].seat = holds.waitlist[0].seat = 2;
+  holds.capacity = 2;
+  EXPECT_THAT(find_violations(), IsEmpty());
+  holds.capacity = 1;
+  EXPECT_THAT(find_violations(), ElementsAre("seat_out_of_range"));
+}
+
 TEST_F(HoldCheckTest, DetectsLostPosition) {
   holds.waitlist.pop_back();
   EXPECT_THAT(find_violations(), ElementsAre("lost_seat", "early_sold_out"));
