@@ -1,6 +1,7 @@
 #include "io/storage/segment_allocator.h"
 
 #include <algorithm>
+#include <array>
 
 #include "base/invariant.h"
 #include "base/mapped_memory.h"
@@ -70,17 +71,21 @@ std::optional<SegmentAllocator::Allocation> SegmentAllocator::allocate_record(
   if (!condition_.wait(lock, stop_token, [this] { return !segments_.empty(); })) {
     return std::nullopt;
   }
+  // The preparing thread waits for these, and a wakeup for every record costs CPU time.
+  const auto list_conditions = [this] {
+    return std::array{is_below_low_watermark(), is_segment_needed(),
+                      get_unused_size() < sizes_.reserve_size};
+  };
+  const auto previous_conditions = list_conditions();
   // A segment is never left empty, because replay stops at one that is.
   if (offset_ > 0 && offset_ + record_size > segments_.front().size && segments_.size() > 1) {
     segments_.pop_front();
     offset_ = 0;
   }
   const Allocation allocation{&segments_.front().file, segments_.front().number, offset_};
-  const bool was_reserve_full = get_unused_size() >= sizes_.reserve_size;
   offset_ += record_size;
   measure_write_rate(record_size);
-  if (is_below_low_watermark() || (was_reserve_full && get_unused_size() < sizes_.reserve_size) ||
-      allocation.offset == 0) {
+  if (list_conditions() != previous_conditions) {
     condition_.notify_all();
   }
   return allocation;

@@ -57,9 +57,13 @@ class BatchHandler {
       return check_condition(is_valid_key(element.key), kInvalidKey);
     }
     check_condition(action_ == KeyAction::kConfirm, kInvalidQuantity);
-    const auto expires_at = parse_timestamp(finish_string(text));
-    element.expires_at = expires_at.value_or(0);
-    return check_condition(expires_at.has_value(), kInvalidExpiresAt);
+    const std::string_view time_text = finish_string(text);
+    // The keys of one cut share their time.
+    if (time_text != std::exchange(previous_time_text_, time_text)) {
+      previous_time_ = parse_timestamp(time_text);
+    }
+    element.expires_at = previous_time_.value_or(0);
+    return check_condition(previous_time_.has_value(), kInvalidExpiresAt);
   }
   // As in JSON Schema, 2.0 is an integer.
   bool on_double(double number, Text /*text*/, error_code& /*error*/) {
@@ -152,6 +156,8 @@ class BatchHandler {
   bool is_in_array_ = false;
   bool has_copies_ = false;
   Bytes partial_string_;
+  std::string_view previous_time_text_;
+  std::optional<WallTime> previous_time_;
 };
 
 }  // namespace

@@ -85,7 +85,7 @@ class OutcomeTable {
         result.state != nullptr ? result.state->quantity : result.claim.quantity;
     const auto hash = static_cast<std::uint64_t>(time) + quantity +
                       static_cast<std::uint64_t>(result.claim.status);
-    std::uint16_t& index = cached_indexes_[hash % cached_indexes_.size()];
+    std::uint16_t& index = cached_indexes_[(hash * kOddMultiplier) >> (64 - kHashBitCount)];
     if (outcomes_.empty() || !has_same_outcome(*outcomes_[index], result)) {
       index = static_cast<std::uint16_t>(outcomes_.size());
       outcomes_.push_back(&result);
@@ -95,7 +95,10 @@ class OutcomeTable {
   [[nodiscard]] const auto& get_outcomes() const { return outcomes_; }
 
  private:
-  std::array<std::uint16_t, 256> cached_indexes_{};
+  static constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
+  static constexpr unsigned kHashBitCount = 11;
+
+  std::array<std::uint16_t, 1U << kHashBitCount> cached_indexes_{};
   boost::container::static_vector<const KeyResult*, kMaxBatchSize> outcomes_;
 };
 

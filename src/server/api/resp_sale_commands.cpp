@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "server/api/document_writers.h"
 #include "server/api/errors.h"
 #include "server/api/offer_watcher.h"
 #include "server/api/reading_fields.h"
@@ -25,24 +26,17 @@ void append_error(Status status, Bytes& output) {
 
 void append_reading(std::string_view sale, const SaleReading& reading, resp::Version version,
                     Bytes& output) {
-  const auto count_fields = list_count_fields(reading);
-  const auto time_fields = list_time_fields(reading.settings, reading.paused_at);
-  resp::ReplyWriter writer(output, version);
-  writer.add_map_header(3 + count_fields.size() + time_fields.size());
-  writer.add_string("sale").add_string(sale);
-  writer.add_string("sale_id").add_integer(reading.sale_id.get_value());
-  writer.add_string("state").add_string(format_sale_state(reading.state));
-  for (const CountField& field : count_fields) {
-    writer.add_string(field.name).add_integer(field.value);
+  RespDocumentWriter writer(output, version);
+  writer.add_text("sale", sale);
+  writer.add_number("sale_id", reading.sale_id.get_value());
+  writer.add_text("state", format_sale_state(reading.state));
+  for (const CountField& field : list_count_fields(reading)) {
+    writer.add_number(field.name, field.value);
   }
-  for (const auto& [name, time] : time_fields) {
-    writer.add_string(name);
-    if (time) {
-      writer.add_string(format_timestamp(*time));
-    } else {
-      writer.add_null();
-    }
+  for (const auto& [name, time] : list_time_fields(reading.settings, reading.paused_at)) {
+    writer.add_time(name, time);
   }
+  writer.finish_document();
 }
 
 Bytes encode_reading(std::string_view sale, const OperationResult& result, resp::Version version) {

@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "base/invariant.h"
+#include "base/prefetch.h"
 
 namespace tallytree {
 namespace {
 
 // The limits on elements bound the memory of shorter lists.
 constexpr std::size_t kMaxUncountedSeatCount = 16;
+constexpr std::ptrdiff_t kPrefetchedReplyCount = 4;
 
 }  // namespace
 
@@ -22,7 +24,7 @@ ReplyQueue::Reply& ReplyQueue::add_reply(std::size_t element_count, bool is_pend
   if (element_count > 1) {
     reply.overflow = std::make_unique<Overflow>();
     reply.overflow->key_locks.resize(element_count);
-    reply.overflow->results.reserve(std::min<std::size_t>(element_count, 16));
+    reply.overflow->results.reserve(std::min<std::size_t>(element_count, 64));
   }
   return reply;
 }
@@ -64,6 +66,11 @@ std::optional<ReplyId> ReplyQueue::find_pending_reply(ElementId id) const {
   };
   if (!starts_by_offset(*reply)) {
     reply = std::partition_point(replies_.begin(), reply, starts_by_offset) - 1;
+  }
+  // A gateway wakes with a cold cache, and the next answers are for the replies that follow.
+  for (auto next = reply + 1; next != replies_.end() && next - reply <= kPrefetchedReplyCount;
+       ++next) {
+    prefetch_object(*next);
   }
   return reply->pending_count == 0
              ? std::nullopt
