@@ -176,6 +176,12 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode) {
   if (filter_random.draw_chance(25)) {
     scenario.max_batch_delay = is_large ? 20ms : 300ms;
   }
+  if (!is_large && filter_random.draw_chance(10)) {
+    scenario.replica_config.frame_interval = 6ms;
+    for (TreeConfig& node : scenario.nodes) {
+      node.tuning.commit_interval = scenario.replica_config.frame_interval;
+    }
+  }
   return scenario;
 }
 

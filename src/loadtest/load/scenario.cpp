@@ -48,7 +48,8 @@ std::size_t read_choice(const TomlReader& table, std::string_view key,
 
 void read_cluster(const TomlReader& table, Scenario& scenario) {
   table.check_keys({"gateways", "peak_rate", "shards", "combiners", "upper_combiners", "routing",
-                    "parents", "pacing", "hedge_delay_ms", "tls_on_loopback", "own_addresses"});
+                    "parents", "pacing", "hedge_delay_ms", "commit_interval_us", "tls_on_loopback",
+                    "own_addresses"});
   scenario.has_own_addresses = table.get_boolean("own_addresses", false);
   PlanOptions& plan = scenario.cluster;
   plan.tls_on_loopback = table.get_boolean("tls_on_loopback", false);

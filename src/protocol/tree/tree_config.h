@@ -25,6 +25,10 @@ struct TreeTuning {
   }
 
   Duration hedge_delay = kDefaultHedgeDelay;
+  // The time between two commits of a busy Raft group. At 6 ms a compact cluster needs a fifth less
+  // CPU time and its median latency triples, so increase it only when cores are scarce. See
+  // journal/cpu-per-claim.md.
+  Duration commit_interval = kRaftInterval;
 };
 
 // Returns the time within which a parent echoes a frame, if its children wait for `min_timeout`.

@@ -10,10 +10,12 @@ constexpr GroupMask kShardGroups = ~GroupMask{1};
 
 Duration get_min_interval(const TreeConfig& config) {
   if (is_replica(config.id)) {
-    return get_report_interval(config.shard_count);
+    return std::max(get_report_interval(config.shard_count), config.tuning.commit_interval);
   }
   if (config.parents.empty()) {
-    return get_min_parent_interval(config.shard_count + std::size_t{1});
+    // More frequent frames would only wait for the same commit.
+    return std::max(get_min_parent_interval(config.shard_count + std::size_t{1}),
+                    config.tuning.commit_interval - (kRaftInterval - kMinLinkInterval));
   }
   return get_min_parent_interval(config.routing == Routing::kPyramid ? config.parents.size() : 1);
 }

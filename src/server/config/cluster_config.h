@@ -100,7 +100,7 @@ struct NamedPort {
 [[nodiscard]] std::string format_group(NodeId replica);
 [[nodiscard]] std::string_view format_routing(Routing routing);
 [[nodiscard]] std::optional<Routing> parse_routing(std::string_view text);
-// Reads the optional key `hedge_delay_ms`. Throws ConfigError.
+// Reads the optional keys `hedge_delay_ms` and `commit_interval_us`. Throws ConfigError.
 [[nodiscard]] TreeTuning read_tree_tuning(const TomlReader& table);
 
 }  // namespace tallytree

@@ -220,9 +220,10 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   const TomlReader document = TomlReader::parse_file(path);
   // Files of version 0.1.0 have `pacing`, which has no effect.
   document.check_keys({"cluster_id", "secrets_directory", "plaintext_clients", "tls_on_loopback",
-                       "routing", "pacing", "hedge_delay_ms", "client_certificate_file",
-                       "client_key_file", "client_tls_name", "client_ca_file", "memory_budget_mib",
-                       "client_port", "drain_period_ms", "removed_gateways", "node"});
+                       "routing", "pacing", "hedge_delay_ms", "commit_interval_us",
+                       "client_certificate_file", "client_key_file", "client_tls_name",
+                       "client_ca_file", "memory_budget_mib", "client_port", "drain_period_ms",
+                       "removed_gateways", "node"});
   const auto read_path = [&](std::string_view key, const char* default_value) {
     const std::string text = document.get_string(key, default_value);
     const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
@@ -274,7 +275,9 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
 }
 
 TreeTuning read_tree_tuning(const TomlReader& table) {
-  return {table.get_integer("hedge_delay_ms", 0, 1000, TreeTuning().hedge_delay / 1ms) * 1ms};
+  return {table.get_integer("hedge_delay_ms", 0, 1000, TreeTuning().hedge_delay / 1ms) * 1ms,
+          table.get_integer("commit_interval_us", kRaftInterval / 1us, 6000, kRaftInterval / 1us) *
+              1us};
 }
 
 }  // namespace tallytree

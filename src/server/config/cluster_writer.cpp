@@ -77,6 +77,9 @@ std::string format_cluster_config(const ClusterConfig& cluster,
   output << (cluster.tls_on_loopback ? "tls_on_loopback = true\n" : "");
   writer.write_port("client_port", cluster.client_port);
   writer.write_string("routing", format_routing(cluster.routing));
+  if (cluster.tuning.commit_interval != TreeTuning().commit_interval) {
+    output << fmt::format("commit_interval_us = {}\n", cluster.tuning.commit_interval / 1us);
+  }
   if (cluster.tuning.hedge_delay != TreeTuning().hedge_delay) {
     output << fmt::format("hedge_delay_ms = {}\n", cluster.tuning.hedge_delay / 1ms);
   }

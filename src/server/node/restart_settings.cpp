@@ -19,6 +19,7 @@ RestartSettings get_restart_settings(const ClusterConfig& cluster, NodeId id) {
           {"parents", parents},
           {"shard_count", fmt::to_string(shard_count)},
           {"routing", std::string(format_routing(cluster.routing))},
+          {"commit_interval_us", fmt::to_string(cluster.tuning.commit_interval.count())},
           {"hedge_delay_ms", fmt::to_string(cluster.tuning.hedge_delay.count())},
           {"plaintext_clients", fmt::to_string(cluster.plaintext_clients)},
           {"secrets_directory", cluster.secrets_directory.string()}};
