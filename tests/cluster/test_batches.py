@@ -1,5 +1,7 @@
 """Batch requests over HTTP and RESP against a real cluster."""
 
+import time
+
 import pytest
 
 from api_clients import close_before_grant, connect_redis, connect_socket, read_sale
@@ -84,6 +86,19 @@ def test_failed_shard_does_not_delay_the_seats_of_the_other(cluster):
     assert sorted(outcome["first_number"] for outcome in retried) == list(range(1, 101))
     assert all(old == new for old, new in zip(outcomes, retried) if old["code"] == "granted")
     assert read_sale(cluster, sale)["count"] == 100
+
+
+def test_batch_does_not_wait_for_a_shard_with_an_outage(cluster):
+    sale = cluster.create_sale(1000)
+    keys = [f"key-{index}" for index in range(100)]
+
+    def is_reply_before_batch_timeout():
+        start_time = time.monotonic()
+        codes = {outcome["code"] for outcome in send_batch(cluster, sale, "claim", keys)}
+        return codes == {"granted", "unavailable"} and time.monotonic() - start_time < 0.24
+
+    with cluster.pause_nodes("shard-1-0", "shard-1-1", "shard-1-2"):
+        wait_until(is_reply_before_batch_timeout, "a batch replies before its timeout")
 
 
 def test_seats_of_a_client_that_leaves_are_gaps_until_its_retry(cluster):

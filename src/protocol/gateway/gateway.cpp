@@ -114,15 +114,19 @@ void Gateway::route_batch(RequestToken token, const KeyBatch& batch, TimePoint s
     }
     return;
   }
+  // A shard with an outage would delay the other shards' results for the batch's whole timeout.
+  const GroupMask skipped_groups =
+      batch.elements.size() > 1 && record->shard_count > 1 ? outages_.get_failed_groups() : 0;
   for (std::size_t offset = 0; offset < batch.elements.size(); offset += kMaxRequestRunCount) {
     const std::size_t count = std::min(kMaxRequestRunCount, batch.elements.size() - offset);
     route_elements(token + offset, *record,
-                   {batch.action, batch.sale, batch.elements.subspan(offset, count)}, start_time);
+                   {batch.action, batch.sale, batch.elements.subspan(offset, count)},
+                   skipped_groups, start_time);
   }
 }
 
 void Gateway::route_elements(RequestToken token, const SaleRecord& record, const KeyBatch& batch,
-                             TimePoint start_time) {
+                             GroupMask skipped_groups, TimePoint start_time) {
   boost::container::static_vector<HashedKey, kMaxRequestRunCount> keys;
   for (const BatchElement& element : batch.elements) {
     keys.push_back({&record.hash_key, element.key});
@@ -158,11 +162,15 @@ void Gateway::route_elements(RequestToken token, const SaleRecord& record, const
   complete_refused();
   visit_bits(used_shards, [&](unsigned shard) {
     const unsigned first = std::countr_zero(members[shard]);
-    submit_members({.link = is_claim ? create_claim_link(start_time) : kOperationSource,
-                    .lane = get_request_lane(get_shard_group(static_cast<std::uint8_t>(shard))),
-                    .sequence = token + first},
-                   members[shard] >> first, record,
-                   {batch.action, batch.sale, batch.elements.subspan(first)}, start_time);
+    const Origin origin{.link = is_claim ? create_claim_link(start_time) : kOperationSource,
+                        .lane = get_request_lane(get_shard_group(static_cast<std::uint8_t>(shard))),
+                        .sequence = token + first};
+    if ((skipped_groups & get_group_bit(get_lane_group(origin.lane))) != 0) {
+      handle_answer_set(origin, members[shard] >> first, {Status::kUnavailable});
+    } else {
+      submit_members(origin, members[shard] >> first, record,
+                     {batch.action, batch.sale, batch.elements.subspan(first)}, start_time);
+    }
   });
 }
 

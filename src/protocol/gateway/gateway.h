@@ -43,10 +43,10 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
 
  private:
   void route_batch(RequestToken token, const KeyBatch& batch, TimePoint start_time);
-  // Adds one set of requests to the lane of each shard. Precondition: `batch` has at most
-  // kMaxRequestRunCount elements.
+  // Adds one set of requests to the lane of each shard, or answers kUnavailable for those in
+  // `skipped_groups`. Precondition: `batch` has at most kMaxRequestRunCount elements.
   void route_elements(RequestToken token, const SaleRecord& record, const KeyBatch& batch,
-                      TimePoint start_time);
+                      GroupMask skipped_groups, TimePoint start_time);
   // Returns the status of a claim that needs no shard.
   [[nodiscard]] std::optional<Status> find_local_refusal(const SaleRecord& record,
                                                          Quantity quantity, std::uint64_t key_hash);
