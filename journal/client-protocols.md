@@ -25,12 +25,22 @@ CPU second of the server thread, system calls included. Three alternating runs:
 | With the template, and comparing 8 bytes at a time | 2.98, 2.36, 2.34 | 5.26, 4.52, 4.15 |
 
 - Debian ships picohttpparser only inside libh2o, without its header, so it was not tried. Nor was http-parser 2.9.
-- One client's claims differ only in the path and the key. `RequestTemplate` compares the remaining bytes with the
-  last request that Beast accepted, and anything else goes to Beast. A client that varies another header on every
-  request, such as a trace id, stays at about the first row's rate.
-- The template contains the token, and a proxy shares connections between clients, so the comparison must take
-  constant time. libsodium's two functions took 14% of all samples, a fifth of the server thread's. This is the one
-  place where our own loop replaces a library's.
+- One client's claims differ only in the path and the key. `RequestTemplate` compares the remaining bytes with a
+  request that Beast accepted, and anything else goes to Beast.
+- The first template contained the token, so its comparison had to take constant time, and libsodium's two functions
+  took a fifth of the server thread's samples.
+
+### Headers that vary
+
+A trace id made every request miss that template. Every value that does not affect parsing is now a variable, the token and
+the body included, and a connection keeps four templates. `--benchmark_filter=depth:256/sales:1/`, without LTO, on a busy machine:
+
+| Million claims per CPU second, three alternating runs | No other header | With a varying `Traceparent` |
+|-|-|-|
+| Path and key vary | 1.72, 1.84, 1.83 | 0.75, 0.75, 0.74 |
+| Every value varies | 1.61, 2.30, 1.77 | 1.64, 1.55, 1.59 |
+
+A parser of our own for plain requests was not built: it would repeat Beast's checks of names and framing, which a template inherits.
 
 A whole gateway (2 shards, 200 connections, every claim granted), in thousand claims per CPU second, three
 alternating runs:
