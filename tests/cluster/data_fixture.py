@@ -17,7 +17,7 @@ from pathlib import Path
 from api_clients import close_before_grant, connect_socket, encode_http_claim, list_seats, read_sale
 from clock_offset import (YEAR_SECONDS, build_offset_library, preload_offset_library,
                           set_clock_offset)
-from local_cluster import BASE_PORT, Cluster, run_tallytree, wait_until
+from local_cluster import BASE_PORT, Cluster, generate_loopback_address, run_tallytree, wait_until
 
 EXPECTED_FILE_NAME = "expected.json"
 MAX_QUANTITY = 4
@@ -197,6 +197,12 @@ def list_snapshot_times(cluster):
     return [path.stat().st_mtime if path.exists() else 0 for path in paths]
 
 
+def list_host_options():
+    """Returns options of `plan` with which no follower trails, so that force_snapshots is fast."""
+    hosts = ",".join(generate_loopback_address() for _ in range(3))
+    return "--root-hosts", hosts, "--shard-hosts", hosts
+
+
 def force_snapshots(cluster):
     """Each sequential claim adds a padded record to the logs, until every replica compacts."""
     start_time = time.time()
@@ -270,7 +276,7 @@ def main():
                       "--out", f"{directory}/plan")
         shutil.copyfile(f"{directory}/plan/cluster.toml",
                         output_directory / f"cluster-{version}.toml")
-        cluster = Cluster(Path(directory) / "cluster")
+        cluster = Cluster(Path(directory) / "cluster", *list_host_options())
         try:
             write_archive(cluster, version, output_directory / f"data-{version}.tar.xz")
         finally:

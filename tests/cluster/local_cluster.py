@@ -30,8 +30,8 @@ def generate_loopback_address():
         generator.randint(64, 254), generator.randint(0, 255), generator.randint(1, 254))
 
 
-def run_tallytree(*arguments, check=True, **options):
-    result = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True,
+def run_tallytree(*arguments, check=True, binary=BINARY, **options):
+    result = subprocess.run([binary, *map(str, arguments)], capture_output=True, text=True,
                             timeout=2 * TIMEOUT_SECONDS, **options)
     assert not check or result.returncode == 0, result.stdout + result.stderr
     return result
@@ -49,7 +49,9 @@ def wait_until(get_result, description, timeout=TIMEOUT_SECONDS):
 class Cluster:
     """A planned cluster. No node runs until start_cluster or start_nodes."""
 
-    def __init__(self, directory, *plan_arguments, gateways=3, shards=2):
+    def __init__(self, directory, *plan_arguments, gateways=3, shards=2, binary=BINARY):
+        # Runs the later commands and nodes.
+        self.binary = binary
         self.directory = Path(directory)
         self.config_path = self.directory / "cluster.toml"
         self.secrets_directory = self.directory / "secrets"
@@ -65,14 +67,15 @@ class Cluster:
                       "--base-port", BASE_PORT, *plan_arguments)
 
     def run_plan(self, *arguments):
-        result = run_tallytree("plan", "--out", self.directory, *arguments)
+        result = run_tallytree("plan", "--out", self.directory, *arguments, binary=self.binary)
         config = tomllib.loads(self.config_path.read_text())
         # Maps each node id to its [[node]] table.
         self.nodes = {node["id"]: node for node in config["node"]}
         return result
 
     def run_command(self, *arguments, check=True):
-        return run_tallytree(*arguments, "--config", self.config_path, check=check)
+        return run_tallytree(*arguments, "--config", self.config_path, check=check,
+                             binary=self.binary)
 
     def run_json_command(self, *arguments, check=True):
         return json.loads(self.run_command(*arguments, "--json", check=check).stdout)
@@ -103,7 +106,7 @@ class Cluster:
             with self.get_log_path(node_id).open("ab") as log:
                 # setpriv makes the kernel kill the node if the test process dies.
                 self.processes[node_id] = subprocess.Popen(
-                    ["setpriv", "--pdeathsig", "KILL", *self.command_prefix, BINARY, "node",
+                    ["setpriv", "--pdeathsig", "KILL", *self.command_prefix, self.binary, "node",
                      "--config", self.config_path, "--id", node_id,
                      "--data-dir", self.get_data_directory(node_id)],
                     env=os.environ | self.node_environments.get(node_id, {}),
