@@ -17,3 +17,9 @@ have not. It also learns of changed files only on SIGHUP.
 
 An expiry within 14 days is a warning and not a problem, so that scripts that wait for a healthy cluster can still
 rotate the certificates.
+
+## Established peers
+
+A reload verifies each connected peer against the new CAs. That also applied the dates, so reloading valid certificates after an expiry closed the
+connections that still worked. An expiry by itself ends no connection, so this check now ignores it, and nothing else
+(`TrustsAnEstablishedPeerAfterItsCertificateExpires`).

@@ -116,3 +116,9 @@ The "before" column is from `offered-10x-retries`. The whole gain is far smaller
 
 Sending a claim used to read its reply to learn whether the client had left. That miss was as large as the one in `complete_claim`, but removing
 it mostly moved it there: in `valkey-comparison`, the gateways went from 16.5 to 15.3 CPU seconds with all these changes.
+
+## Memory of idle parsers
+
+A parser kept the buffers of its largest request for the life of the connection: 382 MiB for 3,000 idle RESP connections. After each read it now frees
+buffers above 512 bytes (1 KiB for HTTP), unless a request is incomplete, and what it keeps counts towards the port's limit on buffers
+(`test_idle_connections_keep_no_arguments`).

@@ -30,3 +30,12 @@ are therefore written first, into a segment that only the new snapshot refers to
 - `inotify` would deliver the event after the acknowledgement that it should prevent, and has a per-user limit.
 - The scrub reads 1 MiB/s in requests of 256 KiB, because 27 replicas can share one disk. A flipped bit in padding or
   in a zero-filled remainder is harmless and is not reported.
+
+## Read errors
+
+At first only `EIO` started a repair, and other errors a warning. Linux also returns `ENODATA` for a medium error and `EILSEQ` for an integrity
+error, and ext4 and XFS return `EBADMSG` and `EUCLEAN`. Those five now start one (`ScrubRepairsAnUnreadableFile`). It stays a list, because an
+error such as `EMFILE` is no evidence of damage.
+
+Under the systemd unit, a replica could not recreate a removed data directory, because only that directory was writable. `StateDirectory` now
+names the parent, at the cost that a host's nodes can write each other's directories.
