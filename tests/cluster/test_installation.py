@@ -153,7 +153,7 @@ def test_slow_name_server_affects_only_the_status_of_its_names(tmp_path):
     """, tmp_path, PYTHON=sys.executable)
     *others, gateway = json.loads(result.stdout.splitlines()[-1])["nodes"]
     assert gateway["reachable"]
-    assert len(others) == 8
+    assert len(others) == 6
     for node in others:
         assert node["error"].endswith(f"cannot resolve host '{node['host']}': Timed out")
 

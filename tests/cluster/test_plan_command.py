@@ -55,10 +55,10 @@ def test_full_size_plan_prints_its_shape_and_rates_below_the_limit(tmp_path):
 def test_machine_size_selects_the_shape_and_an_extension(tmp_path):
     machines = ["--cores", 8, "--memory-gib", 32, "--out", tmp_path]
     output = run_tallytree("plan", "--hosts", HOSTS, "--peak-rate", "1e6", *machines).stdout
-    assert "Gateways: 3, combiners: 0, shards: 2" in output
+    assert "Gateways: 3, combiners: 0, shards: 1" in output
     assert "With 8 cores each" in output and "With 32 GiB each" in output
-    output = run_tallytree("plan", "--extend", "--peak-rate", "3e6", *machines).stdout
-    assert "Gateways: 6, combiners: 0, shards: 6" in output
+    output = run_tallytree("plan", "--extend", "--peak-rate", "3.5e6", *machines).stdout
+    assert "Gateways: 6, combiners: 0, shards: 4" in output
 
 
 def test_secrets_are_private_and_each_host_gets_only_its_own_keys(directory):

@@ -17,15 +17,15 @@ constexpr double kMebibyte = 1 << 20U;
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 // The CPU seconds per attempt, in the node's process.
-constexpr double kGatewayCost = 0.7 * kMicrosecond;
+constexpr double kGatewayCost = 0.5 * kMicrosecond;
 constexpr double kCombinerCost = 0.3 * kMicrosecond;
-constexpr double kLeaderCost = 0.8 * kMicrosecond;
+constexpr double kLeaderCost = 0.7 * kMicrosecond;
 constexpr double kFollowerCost = 0.5 * kMicrosecond;
 // The share of a host's cores that its nodes can use. The kernel's network and disk work takes
 // some of the rest, and queues grow quickly above it.
-constexpr double kMaxHostUtilization = 0.6;
+constexpr double kMaxHostUtilization = 0.5;
 constexpr double kMaxThreadUtilization = 0.8;
-constexpr double kAttemptsPerGateway = 750'000;
+constexpr double kAttemptsPerGateway = 1'500'000;
 
 // A key of 36 bytes in one shard replica, and the share of a host's memory that its replicas'
 // budgets allow together.

@@ -13,6 +13,8 @@ namespace {
 
 // journal/planner.md and journal/leader-balancing.md explain these constants.
 constexpr double kAttemptsPerShard = 500'000;
+// Without combiners, each shard adds a link to every gateway; see journal/sizing.md.
+constexpr double kAttemptsPerDirectShard = 1'000'000;
 constexpr double kAttemptsPerCombiner = 750'000;
 constexpr double kGatewaysPerCombiner = 20;
 // Nodes on one host share its cores and its disk, so fewer and larger ones are faster; see
@@ -72,6 +74,13 @@ std::vector<std::uint32_t> derive_combiner_counts(const PlanOptions& options,
   return counts;
 }
 
+double select_shard_rate(const PlanOptions& options, const Shape& shape) {
+  if (shape.combiner_counts.empty()) {
+    return kAttemptsPerDirectShard;
+  }
+  return is_single_host(options) ? kAttemptsPerLocalShard : kAttemptsPerShard;
+}
+
 void check_count(std::string_view option, std::uint32_t count, std::uint32_t existing_count,
                  std::uint32_t min_count, std::uint32_t max_count) {
   if (count < min_count || count > max_count) {
@@ -98,12 +107,6 @@ std::size_t get_depth(const ClusterConfig& cluster, const NodeConfig& node) {
 Shape derive_shape(const PlanOptions& options, const Shape& existing) {
   Shape shape{options.gateway_count, options.combiner_counts, options.shard_count};
   check_count("--gateways", shape.gateway_count, existing.gateway_count, 1, kMaxGatewayCount);
-  if (shape.shard_count == 0) {
-    shape.shard_count = divide_rounding_up(
-        options.peak_rate, is_single_host(options) ? kAttemptsPerLocalShard : kAttemptsPerShard,
-        std::max(existing.shard_count, 1U), kMaxShardCount);
-  }
-  check_count("--shards", shape.shard_count, existing.shard_count, 1, kMaxShardCount);
   if (shape.combiner_counts.empty()) {
     shape.combiner_counts = derive_combiner_counts(options, existing);
   } else if (shape.combiner_counts == get_combiner_option({})) {
@@ -124,6 +127,11 @@ Shape derive_shape(const PlanOptions& options, const Shape& existing) {
     check_count("--combiners", shape.combiner_counts[level],
                 is_extension ? existing.combiner_counts[level] : 0, kMinLevelSize, kMaxLevelSize);
   }
+  if (shape.shard_count == 0) {
+    shape.shard_count = divide_rounding_up(options.peak_rate, select_shard_rate(options, shape),
+                                           std::max(existing.shard_count, 1U), kMaxShardCount);
+  }
+  check_count("--shards", shape.shard_count, existing.shard_count, 1, kMaxShardCount);
   return shape;
 }
 

@@ -45,6 +45,7 @@ TEST(CapacityTest, LeavesRoomForTheLossOfOneHost) {
 TEST(CapacityTest, EachOfThreeHostsStoresEveryKey) {
   constexpr double kMemorySize = 32e9;
   PlanOptions options = create_options(3, 3e6);
+  options.shard_count = 2;
   const double key_count = estimate_key_count(create_plan(options), kMemorySize);
   EXPECT_LT(key_count * 36, kMemorySize / 2);
   options.hosts = create_options(6, 3e6).hosts;
