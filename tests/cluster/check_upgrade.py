@@ -69,7 +69,8 @@ def test_upgrade_keeps_every_sale_and_the_plan(old_cluster):
         new_state = read_state(cluster)
         assert new_state.keys() == state.keys()
         assert select_old_fields(new_state, state) == state
-        assert select_old_fields([retry_claim(cluster, claim) for claim in claims], claims) == claims
+        retries = [retry_claim(cluster, claim) for claim in claims]
+        assert select_old_fields(retries, claims) == claims
         seat = read_sale(cluster, "log-open")["granted"] + 1
         assert cluster.claim_seat("log-open", key).body["seat"] == seat
         wait_for_receipts(cluster)
