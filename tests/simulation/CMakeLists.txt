@@ -62,6 +62,11 @@ if(NOT TALLYTREE_SANITIZERS)
                    trigger.contended_leader)
   # In 0.1.0, this seed's leader kept its role despite slow syncs, and claims were refused.
   add_test(NAME simulation.peak_seed_204 COMMAND cluster_simulation --mode peak --seed 204)
+  # All three disks are slow, and by chance the followers complete a few syncs quickly.
+  foreach(seed 823 9945)
+    add_test(NAME simulation.slow_disks_seed_${seed}
+             COMMAND cluster_simulation --mode slow_disks --seed ${seed})
+  endforeach()
   # A replaced shard leader outlives two old disks, and must not serve a seat that was offered since.
   foreach(seed 10029 42062 73522)
     add_test(NAME simulation.loss_seed_${seed} COMMAND cluster_simulation --mode loss --seed ${seed})

@@ -51,6 +51,14 @@ void Election::forget_leader() {
   stickiness_end_time_ = kImmediately;
 }
 
+void Election::handle_deferred_requests(TimePoint now) {
+  for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
+    if (const auto request = std::exchange(peers_[peer].deferred_request, std::nullopt)) {
+      handle_pre_vote_request(peer, *request, now);
+    }
+  }
+}
+
 void Election::start_pre_vote(TimePoint now) {
   if (!can_campaign(now)) {
     return;
@@ -86,6 +94,7 @@ void Election::clear_term_state() {
   draw_timeout();
   for (Peer& peer : peers_) {
     peer.grant.reset();
+    peer.deferred_request.reset();
   }
 }
 
@@ -95,7 +104,12 @@ void Election::record_contact(PeerIndex peer, TimePoint now) {
   reset_campaign(now);
   timer_.restart(now, kLeaderTimeout + margin_.get_margin());
   leader_ = peer;
-  stickiness_end_time_ = now + kStickinessPeriod;
+  for (Peer& other : peers_) {
+    other.deferred_request.reset();
+    if (other.grant && other.grant->is_pre_vote) {
+      other.grant.reset();
+    }
+  }
 }
 
 void Election::handle_disconnect(PeerIndex peer, TimePoint now) {
@@ -104,6 +118,7 @@ void Election::handle_disconnect(PeerIndex peer, TimePoint now) {
     contact_time_.reset();
     forget_leader();
     start_pre_vote(now);
+    handle_deferred_requests(now);
   }
 }
 
@@ -122,6 +137,7 @@ void Election::handle_resignation(const Resignation& resignation, TimePoint now)
   } else if (resignation.action == Resignation::Action::kStartVote) {
     start_vote(now);
   }
+  handle_deferred_requests(now);
 }
 
 void Election::handle_request(PeerIndex peer, Term term, const VoteRequest& request,
@@ -132,8 +148,14 @@ void Election::handle_request(PeerIndex peer, Term term, const VoteRequest& requ
   }
   const HardState state = context_.writer.get_hard_state();
   const std::uint8_t candidate = get_replica_index(context_.config, peer);
-  if (term != state.term || state.voted_for.value_or(candidate) != candidate ||
-      !can_vote_for(request.last)) {
+  if (term != state.term || state.voted_for.value_or(candidate) != candidate) {
+    return;
+  }
+  if (!can_vote_for(request.last)) {
+    // The candidate has ended the previous term, and may be unable to win this one.
+    if (!leader_ && context_.log.get_last() > request.last) {
+      start_pre_vote(now);
+    }
     return;
   }
   if (!state.voted_for) {
@@ -143,11 +165,14 @@ void Election::handle_request(PeerIndex peer, Term term, const VoteRequest& requ
   record_contact(peer, now);
 }
 
-// Of two replicas that have lost the leader, exactly one yields: the one with the worse log, or
-// with equal logs the higher replica index. The other repeats its own request, which the peer may
-// have ignored while it still had the leader. A grant does not restart the election timeout, so a
-// requester that cannot receive does not delay the others.
+// A replica answers only once it has lost the leader itself. Of two replicas that have, exactly one
+// yields: the one with the worse log, or with equal logs the higher replica index. A grant does not
+// restart the election timeout, so a requester that cannot receive does not delay the others.
 void Election::handle_pre_vote_request(PeerIndex peer, const VoteRequest& request, TimePoint now) {
+  if (leader_) {
+    peers_[peer].deferred_request = request;
+    return;
+  }
   const bool is_voting = std::any_of(peers_.begin(), peers_.end(), [](const Peer& other) {
     return other.grant && !other.grant->is_pre_vote;
   });
@@ -189,6 +214,7 @@ void Election::advance(TimePoint now) {
   if (context_.writer.is_hard_state_durable()) {
     start_pre_vote(now);
   }
+  handle_deferred_requests(now);
 }
 
 bool Election::can_send_grant(PeerIndex peer) const {

@@ -56,6 +56,8 @@ class Election {
   struct Peer {
     bool is_request_due = false;
     std::optional<VoteGrant> grant;
+    // A pre-vote request that has arrived since the last contact with the leader.
+    std::optional<VoteRequest> deferred_request;
   };
 
   [[nodiscard]] bool can_campaign(TimePoint now) const;
@@ -63,6 +65,7 @@ class Election {
   [[nodiscard]] bool can_send_grant(PeerIndex peer) const;
   void start_vote(TimePoint now);
   void handle_pre_vote_request(PeerIndex peer, const VoteRequest& request, TimePoint now);
+  void handle_deferred_requests(TimePoint now);
   void forget_leader();
   void draw_timeout();
 

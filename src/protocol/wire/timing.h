@@ -91,8 +91,7 @@ inline constexpr Duration kMaxElectionTimeout = 2 * kMinElectionTimeout;
 // A follower campaigns once its leader has been silent for this long. It needs no random part,
 // because one of two simultaneous pre-candidates yields. See journal/failover.md.
 inline constexpr Duration kLeaderTimeout = 180ms;
-// A replica ignores pre-votes for this long after contact with a leader. The two followers' last
-// contacts differ by up to one heartbeat, and the first one to time out must not be ignored.
+// A candidate ignores pre-votes for this long, which ends before any rival's election timeout.
 inline constexpr Duration kStickinessPeriod = kMinElectionTimeout - kHeartbeatInterval;
 // The bounds of the time that a SilenceTimer allows for reading input after its timeout.
 inline constexpr Duration kMinGracePeriod = 10ms;
