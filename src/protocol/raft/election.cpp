@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "protocol/wire/timing.h"
@@ -38,7 +39,7 @@ void Election::draw_timeout() {
 void Election::reset_campaign(TimePoint now) {
   pre_vote_id_.reset();
   candidacy_.reset();
-  timer_.restart(now, timeout_ + margin_.get_margin());
+  timer_.restart(now, timeout_ + leader_timeout_.get_margin(now));
 }
 
 void Election::disable_campaigns(TimePoint now) {
@@ -87,6 +88,14 @@ void Election::start_vote(TimePoint now) {
   spdlog::info("{}: candidate in term {}", format_node_id(context_.config.id), term);
 }
 
+void Election::handle_victory(TimePoint now) {
+  // The wait for this election is a delay, and the time as the leader is none.
+  std::ignore = leader_timeout_.record_frame(false, now);
+  leader_timeout_.handle_disconnect();
+  reset_campaign(now);
+  clear_term_state();
+}
+
 void Election::clear_term_state() {
   // A pre-vote is not bound to a term, so it continues.
   candidacy_.reset();
@@ -98,11 +107,9 @@ void Election::clear_term_state() {
   }
 }
 
-void Election::record_contact(PeerIndex peer, TimePoint now) {
-  margin_.record_delay(now - contact_time_.value_or(now), now);
-  contact_time_ = now;
+void Election::record_contact(PeerIndex peer, TimePoint now, bool is_loaded) {
   reset_campaign(now);
-  timer_.restart(now, kLeaderTimeout + margin_.get_margin());
+  timer_.restart(now, leader_timeout_.record_frame(is_loaded, now));
   leader_ = peer;
   for (Peer& other : peers_) {
     other.deferred_request.reset();
@@ -115,7 +122,7 @@ void Election::record_contact(PeerIndex peer, TimePoint now) {
 void Election::handle_disconnect(PeerIndex peer, TimePoint now) {
   peers_[peer] = {.is_request_due = true};
   if (leader_ == peer) {
-    contact_time_.reset();
+    leader_timeout_.handle_disconnect();
     forget_leader();
     start_pre_vote(now);
     handle_deferred_requests(now);
@@ -205,6 +212,10 @@ void Election::handle_grant(Term term, const VoteGrant& grant, TimePoint now) {
 void Election::advance(TimePoint now) {
   if (!timer_.poll_expiry(now)) {
     return;
+  }
+  if (leader_) {
+    spdlog::info("{}: replica {} is silent", format_node_id(context_.config.id),
+                 get_replica_index(context_.config, *leader_));
   }
   draw_timeout();
   timer_.restart(now, timeout_);

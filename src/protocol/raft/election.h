@@ -5,9 +5,9 @@
 #include <optional>
 
 #include "protocol/raft/context.h"
+#include "protocol/raft/leader_timeout.h"
 #include "protocol/raft/recovery.h"
 #include "protocol/raft/silence_timer.h"
-#include "protocol/wire/timeout_margin.h"
 
 namespace tallytree::raft {
 
@@ -30,10 +30,12 @@ class Election {
   // Does nothing unless this replica may campaign.
   void start_pre_vote(TimePoint now);
 
+  // This replica starts to lead.
+  void handle_victory(TimePoint now);
   // Forgets the leader, the candidacy and the unsent grants of the previous term or role.
   void clear_term_state();
   // `peer` leads the current term or has this replica's vote in it.
-  void record_contact(PeerIndex peer, TimePoint now);
+  void record_contact(PeerIndex peer, TimePoint now, bool is_loaded = false);
   void handle_disconnect(PeerIndex peer, TimePoint now);
   // A later process has replaced the one of `peer`, whose vote no longer counts.
   void handle_replacement(PeerIndex peer, TimePoint now);
@@ -73,9 +75,7 @@ class Election {
   const Recovery& recovery_;
   Duration timeout_ = kMaxElectionTimeout;
   SilenceTimer timer_;
-  TimeoutMargin margin_;
-  // The last contact with any leader, unless its connection has closed since.
-  std::optional<TimePoint> contact_time_;
+  LeaderTimeout leader_timeout_;
   std::array<Peer, kPeerCount> peers_;
   std::optional<std::uint64_t> pre_vote_id_;
   std::optional<Candidacy> candidacy_;

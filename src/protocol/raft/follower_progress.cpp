@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/raft/leader_timeout.h"
 #include "protocol/wire/codec.h"
 #include "protocol/wire/timing.h"
 
@@ -111,13 +112,14 @@ TimePoint FollowerProgress::get_send_time(ReadNumber read_number, bool is_traili
   return std::min(heartbeat_time_, sender_ ? sender_->get_send_time() : kNever);
 }
 
-Append FollowerProgress::take_append(ReadNumber read_number, TimePoint now) {
+Append FollowerProgress::take_append(ReadNumber read_number, bool is_loaded, TimePoint now) {
   const Log& log = context_.log;
-  heartbeat_time_ = now + kHeartbeatInterval;
+  heartbeat_time_ = now + get_heartbeat_interval(is_loaded);
   sent_read_ = read_number;
   Append append = {.sequence = next_sequence_++,
                    .read_number = read_number,
-                   .commit_index = log.get_commit_index()};
+                   .commit_index = log.get_commit_index(),
+                   .is_loaded = is_loaded};
   if (sender_) {
     append.previous = sender_->get_position();
     append.snapshot = sender_->take_part(now);

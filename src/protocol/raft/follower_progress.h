@@ -43,7 +43,7 @@ class FollowerProgress {
   // `read_number` is the latest read that the leader's rounds have started. `is_trailing` says that
   // the other follower is ahead and completes the quorum.
   [[nodiscard]] TimePoint get_send_time(ReadNumber read_number, bool is_trailing) const;
-  [[nodiscard]] Append take_append(ReadNumber read_number, TimePoint now);
+  [[nodiscard]] Append take_append(ReadNumber read_number, bool is_loaded, TimePoint now);
 
  private:
   struct InFlightAppend {

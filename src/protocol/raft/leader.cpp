@@ -19,6 +19,8 @@ Leader::Leader(const Context& context, ReadNumber last_read, TimePoint now)
     : context_(context),
       followers_{FollowerProgress(context), FollowerProgress(context)},
       barrier_index_(append_command({})),
+      last_round_time_(now),
+      load_start_(now),
       started_read_(last_read),
       confirmed_read_(last_read),
       quorum_timer_(now, kMaxElectionTimeout),
@@ -70,8 +72,8 @@ ReadNumber Leader::request_read() {
 
 void Leader::handle_reply(PeerIndex peer, const AppendReply& reply, TimePoint now) {
   followers_.at(peer).handle_reply(reply, now);
-  quorum_margin_.record_delay(now - std::exchange(reply_time_, now), now);
-  quorum_timer_.restart(now, kMaxElectionTimeout + quorum_margin_.get_margin());
+  quorum_margin_.record_delay(now - std::exchange(reply_time_, now) - kHeartbeatInterval, now);
+  quorum_timer_.restart(now, kMaxElectionTimeout + quorum_margin_.get_timeout(now));
 }
 
 LogIndex Leader::get_best_match_index() const {
@@ -187,6 +189,9 @@ void Leader::start_round(TimePoint now) {
     return;
   }
   round_pacer_.record_send(now, context_.config.frame_interval);
+  if (now - std::exchange(last_round_time_, now) >= kHeartbeatInterval) {
+    load_start_ = now;
+  }
   if (context_.writer.has_unsubmitted_changes()) {
     context_.writer.submit_changes(now);
     sync_comparison_.record_write(context_.writer.get_submitted_index(), now);
@@ -206,7 +211,9 @@ TimePoint Leader::get_send_time(PeerIndex peer) const {
 }
 
 Append Leader::take_append(PeerIndex peer, TimePoint now) {
-  return followers_.at(peer).take_append(started_read_, now);
+  const bool is_loaded = last_round_time_ - load_start_ >= kLoadOnsetDelay &&
+                         now - last_round_time_ < kHeartbeatInterval;
+  return followers_.at(peer).take_append(started_read_, is_loaded, now);
 }
 
 }  // namespace tallytree::raft

@@ -6,10 +6,10 @@
 #include <optional>
 
 #include "base/pacer.h"
+#include "base/timeout_estimator.h"
 #include "protocol/raft/follower_progress.h"
 #include "protocol/raft/silence_timer.h"
 #include "protocol/raft/sync_comparison.h"
-#include "protocol/wire/timeout_margin.h"
 
 namespace tallytree::raft {
 
@@ -68,11 +68,14 @@ class Leader {
   LogIndex last_command_index_ = 0;
   LogIndex barrier_index_;
   Pacer round_pacer_;
+  TimePoint last_round_time_;
+  // The first of the rounds that have followed one another within kHeartbeatInterval.
+  TimePoint load_start_;
   std::deque<PendingRead> pending_reads_;
   ReadNumber started_read_;
   ReadNumber confirmed_read_;
   SilenceTimer quorum_timer_;
-  TimeoutMargin quorum_margin_;
+  TimeoutEstimator quorum_margin_{Duration(), kMaxTimeoutMargin};
   TimePoint reply_time_;
   SilenceTimer sync_timer_;
   TimePoint stall_start_;

@@ -74,6 +74,8 @@ struct Append {
   LogPosition previous;
   std::vector<AppendEntry> entries;
   std::optional<SnapshotPart> snapshot;
+  // The next append follows within kLoadedHeartbeatInterval instead of kHeartbeatInterval.
+  bool is_loaded = false;
 };
 
 struct Rejection {

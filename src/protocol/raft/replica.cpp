@@ -176,7 +176,7 @@ void Replica::handle_replication_messages(PeerIndex peer, const Frame& frame, Ti
       leader->handle_reply(peer, *frame.append_reply, now);
     }
   } else if (frame.append) {
-    election_.record_contact(peer, now);
+    election_.record_contact(peer, now, frame.append->is_loaded);
     std::get<Follower>(role_).handle_append(peer, *frame.append, now);
     transfer_deadline_.reset();
   }
@@ -210,8 +210,7 @@ void Replica::adopt_term(Term term, TimePoint now) {
 
 void Replica::update_role(TimePoint now) {
   if (election_.is_won()) {
-    election_.reset_campaign(now);
-    election_.clear_term_state();
+    election_.handle_victory(now);
     transfer_deadline_.reset();
     role_.emplace<Leader>(context_, last_read_, now);
     spdlog::info("{}: leader in term {}", format_node_id(config_.id), writer_.get_term());

@@ -32,8 +32,8 @@ class SyncComparison {
   [[nodiscard]] bool is_leader_slow() const;
   // Returns the duration from which a sync of the leader is far slower than those of `peer`.
   [[nodiscard]] Duration get_tolerated_delay(PeerIndex peer) const;
-  // Returns true if `peer` has acknowledged enough syncs since `time` to judge its disk. A slow disk
-  // too completes a few syncs quickly, by chance.
+  // Returns true if `peer` has acknowledged enough syncs since `time` to judge its disk. A slow
+  // disk too completes a few syncs quickly, by chance.
   [[nodiscard]] bool is_sampled_since(PeerIndex peer, TimePoint time) const;
 
  private:

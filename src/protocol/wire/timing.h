@@ -73,7 +73,7 @@ inline constexpr Duration kRerouteDelay = 75ms;
 // A busy child returns to a preferred parent once that has offered its groups for this long.
 inline constexpr Duration kReturnDelay = 1s;
 
-// The extension of a timeout on a slow peer (TimeoutMargin), in the tree and in Raft.
+// The extension of a timeout on a slow peer (TimeoutMargin).
 
 // Bounds what a failover during an overload adds to the 2 s of the alarm and of a request.
 inline constexpr Duration kMaxTimeoutMargin = 450ms;
@@ -85,12 +85,19 @@ inline constexpr Duration kMinOutageDelay = 2 * kMaxTimeoutMargin;
 namespace raft {
 
 inline constexpr Duration kHeartbeatInterval = 40ms;
+// A leader is *loaded* once its rounds have been less than kHeartbeatInterval apart for
+// kLoadOnsetDelay. Its followers have then measured the link under that load.
+inline constexpr Duration kLoadOnsetDelay = 200ms;
+inline constexpr Duration kLoadedHeartbeatInterval = 15ms;
 // The bounds of the random timeout after which a replica without a leader campaigns again.
 inline constexpr Duration kMinElectionTimeout = 150ms;
 inline constexpr Duration kMaxElectionTimeout = 2 * kMinElectionTimeout;
-// A follower campaigns once its leader has been silent for this long. It needs no random part,
-// because one of two simultaneous pre-candidates yields. See journal/failover.md.
-inline constexpr Duration kLeaderTimeout = 180ms;
+// The bounds of the silence of its leader after which a follower campaigns (LeaderTimeout). It
+// needs no random part, because one of two simultaneous pre-candidates yields. See
+// journal/failover.md.
+inline constexpr Duration kMinLoadedLeaderTimeout = 50ms;
+inline constexpr Duration kMinIdleLeaderTimeout = 180ms;
+inline constexpr Duration kMaxLeaderTimeout = kMinIdleLeaderTimeout + kMaxTimeoutMargin;
 // A candidate ignores pre-votes for this long, which ends before any rival's election timeout.
 inline constexpr Duration kStickinessPeriod = kMinElectionTimeout - kHeartbeatInterval;
 // The bounds of the time that a SilenceTimer allows for reading input after its timeout.
@@ -115,14 +122,14 @@ static_assert(kMaxReadReplyDelay < kHeartbeatInterval &&
               2 * kHeartbeatInterval + kMinGracePeriod < kMinElectionTimeout);
 // What holds for the election timeouts holds for this one. A successor usually serves before the
 // combiners withdraw the group from every gateway.
-static_assert(kMinElectionTimeout <= kLeaderTimeout && kLeaderTimeout <= kMaxElectionTimeout &&
-              kLeaderTimeout < kEchoTimeout);
+static_assert(kMinElectionTimeout <= kMinIdleLeaderTimeout &&
+              kMinIdleLeaderTimeout <= kMaxElectionTimeout && kMinIdleLeaderTimeout < kEchoTimeout);
+static_assert(2 * kLoadedHeartbeatInterval + kMinGracePeriod < kMinLoadedLeaderTimeout);
 // The shortest timeout of a SilenceTimer includes its grace period, which is below an election's.
 static_assert(kMinGracePeriod < kHeartbeatInterval && kMinGracePeriod <= kMaxGracePeriod &&
               kMaxGracePeriod < kMinElectionTimeout);
-// Punctual heartbeats extend no timeout, and every delay within an extended timeout counts as load.
-static_assert(kHeartbeatInterval < kMaxNormalFrameDelay &&
-              kMaxElectionTimeout + kMaxTimeoutMargin + kMaxGracePeriod < kMinOutageDelay);
+// Every delay within an extended timeout counts as load.
+static_assert(kMaxElectionTimeout + kMaxTimeoutMargin + kMaxGracePeriod < kMinOutageDelay);
 // A follower that is only slow is not absent, and one that is absent keeps its entries at first.
 static_assert(kMinOutageDelay < kAbsenceTimeout && kAbsenceTimeout < kRetentionTimeout);
 

@@ -61,11 +61,55 @@ TEST(RaftFailover, SilentLeaderIsReplacedAfterOneElectionTimeout) {
       LoadedGroup test(seed, network_delay);
       test.group.pause_replica(test.leader);
       const Duration stall = measure_failover(test.group, test.term);
-      EXPECT_GT(stall, kLeaderTimeout - 5ms);
-      EXPECT_LT(stall, kLeaderTimeout + 8 * network_delay + 10ms);
+      EXPECT_GT(stall, kMinIdleLeaderTimeout - 5ms);
+      EXPECT_LT(stall, kMinIdleLeaderTimeout + 8 * network_delay + 10ms);
       EXPECT_EQ(test.group.get_status(test.followers[0]).term, test.term + 1);
     }
   }
+}
+
+TEST(RaftFailover, SilentLeaderUnderSustainedLoadIsReplacedAfterTheMinimumTimeout) {
+  for (const Duration network_delay : {100us, 15000us}) {
+    for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+      LoadedGroup test(seed, network_delay);
+      test.group.run_for(kLoadOnsetDelay);
+      test.group.pause_replica(test.leader);
+      const Duration stall = measure_failover(test.group, test.term);
+      EXPECT_GT(stall, kMinLoadedLeaderTimeout - 5ms);
+      EXPECT_LT(stall, kMinLoadedLeaderTimeout + 8 * network_delay + 10ms);
+      EXPECT_EQ(test.group.get_status(test.followers[0]).term, test.term + 1);
+    }
+  }
+}
+
+TEST(RaftFailover, RecurringStallsOfEveryLeaderStopCausingElections) {
+  LoadedGroup test;
+  for (int count = 0; count < 5; ++count) {
+    test.group.run_for(1s);
+    const ReplicaIndex leader = test.group.find_leader().value();
+    test.group.pause_replica(leader);
+    test.group.run_for(70ms);
+    test.group.resume_replica(leader);
+  }
+  EXPECT_EQ(test.group.get_checker().get_election_count(), 2);
+}
+
+TEST(RaftFailover, EndOfTheLoadKeepsTheLeaderAndRestoresTheHeartbeatInterval) {
+  TestGroup group(1);
+  const ReplicaIndex leader = initialize_group(group);
+  for (int count = 0; count < 500; ++count) {
+    group.propose_command(leader, "x");
+    group.run_for(1ms);
+  }
+  std::size_t frame_count = 0;
+  group.frame_router = [&, route_frame = group.frame_router](ReplicaIndex from, ReplicaIndex to,
+                                                             const Bytes& frame) {
+    frame_count += to == get_peers(leader)[0] ? 1 : 0;
+    route_frame(from, to, frame);
+  };
+  group.run_for(25 * kHeartbeatInterval);
+  EXPECT_LE(frame_count, 25 + 3);
+  EXPECT_EQ(group.get_checker().get_election_count(), 1);
 }
 
 TEST(RaftFailover, LeaderThatSlowsDownGraduallyKeepsItsTerm) {

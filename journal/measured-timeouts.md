@@ -1,0 +1,35 @@
+# Measured timeouts on leaders
+
+## Problem
+
+A follower waited a fixed 180 ms for a silent leader, plus a margin after frames that were over 60 ms apart. That wait was most of the
+stall ([failover.md](failover.md)). A shorter fixed timeout deposes every leader that stalls for as long.
+
+## The estimator
+
+| Option | Outcome |
+|-|-|
+| Mean plus four deviations, as TCP has, or a phi accrual detector | Not built. A loaded leader sends 667 frames/s, so one stall of 60 ms among them barely moves either |
+| One peak with a fast decay, as the old margin had | It forgets a stall within 2 s, so with a floor of 50 ms every later one causes an election |
+| One peak with a slow decay | Not built. One overload would leave the timeout at 630 ms for minutes |
+| Both peaks, the slow one limited to 150 ms (chosen) | In the group simulation, five stalls of 70 ms, 1 s apart, cause one election |
+
+An idle link says nothing about the load that follows, and has no claim to delay. The floor of 50 ms therefore applies only after 200 ms of
+continuous rounds. Such a leader sends a frame every few milliseconds anyway, so its heartbeat interval of 15 ms adds at most two frames
+for each follower when the load ends.
+
+## Both followers must suspect
+
+A replica used to ignore pre-votes for 110 ms after a frame of its leader. A follower that was paused could therefore grant one before it
+read the leader's frames, and then refuse the vote: the candidate ended the term and could not win. A replica now answers only once its own
+timeout has expired, which also makes the longer of the two measured timeouts the group's.
+
+A frame can still arrive between the pre-vote and the vote. The replicas with better logs then campaign at once, so the group loses its
+leader for one election instead of one election timeout. Keeping the term itself would need a candidate that raises its term only after it has
+won, which was not built.
+
+## Slow disks
+
+With three slow disks, `slow_disks` seeds 823 and 9945 changed the leader because a follower's only sync was short by chance. The comparison now
+needs four syncs of each follower, and the leader appends empty entries to get them when a command has waited for 80 ms. Five syncs
+delayed the detection of a slow leader with a write every 80 ms to 411 ms, against a limit of 400.
