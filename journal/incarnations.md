@@ -58,7 +58,7 @@ resumed its term without the comparison with the root, and confirmed a seat that
 | The root tells the leader that its session has ended | Existed, and fails if the leader cannot hear the root |
 | Every confirmation waits for the root | Not built: confirmations must continue without a root leader |
 | Resign once both followers have restarted in the term | Not built: every rolling restart would cause an election |
-| Resign when two followers have restarted and neither has replied since | Chosen. `model/two_lost_disks.pml` holds in 1,687,370 states, and loses a commit after 164,289 without the rule |
+| Resign when two followers have restarted and neither has replied since | Chosen. `model/two_lost_disks.pml` loses a commit without the rule; [verified-logs.md](verified-logs.md) has its results |
 
 A reply clears the suspicion, because that follower has recovered from a peer that had not restarted.
 

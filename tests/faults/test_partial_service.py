@@ -4,6 +4,8 @@ import signal
 import socket
 import time
 
+import pytest
+
 from blackbox.history import Operation
 from blackbox.protocols import encode_resp_command
 from harness.cluster import wait_until
@@ -60,6 +62,32 @@ def test_keys_of_other_shards_are_served_without_one_shard(experiment):
     with experiment.record_outage("kill shard 0"):
         cluster.kill_nodes(replicas)
         assert send_claims(experiment, keys) == {"ok", "unavailable"}
+        for node in replicas:
+            cluster.start_node(node)
+    experiment.wait_for_progress("sale")
+    assert send_claims(experiment, keys) == {"ok"}
+    experiment.verify_history()
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
+def test_root_elections_without_one_shard_stop_only_its_keys(experiment, signal_number):
+    """The second election needs the vote of a replica that has restarted without that shard."""
+    cluster = experiment.cluster
+    experiment.create_sale("sale")
+    experiment.wait_for_progress("sale")
+    replicas = cluster.deployment.get_nodes("shard", 0)
+    with experiment.record_outage("kill shard 0 and two root leaders"):
+        cluster.kill_nodes(replicas)
+        for election in range(2):
+            leader = cluster.find_target("root_leader")
+            cluster.signal_node(leader, signal_number)
+            keys = [f"key-{election}-{index}" for index in range(40)]
+            assert send_claims(experiment, keys) == {"ok", "unavailable"}
+            if signal_number == signal.SIGSTOP:
+                cluster.signal_node(leader, signal.SIGKILL)
+            cluster.wait_for_exit(leader)
+            cluster.start_node(leader)
+            cluster.wait_until_healthy(cluster.get_group(leader))
         for node in replicas:
             cluster.start_node(node)
     experiment.wait_for_progress("sale")

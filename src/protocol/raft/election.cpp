@@ -20,6 +20,10 @@ bool Election::is_won() const {
   return candidacy_ && candidacy_->has_peer_vote && context_.writer.is_hard_state_durable();
 }
 
+bool Election::have_voters_verification(VerificationId id) const {
+  return candidacy_ && candidacy_->verification_id == id;
+}
+
 bool Election::can_campaign(TimePoint now) const {
   const LogPosition last = context_.log.get_last();
   return !is_disabled_ && last.index > 0 && recovery_.permits_vote(last) &&
@@ -205,6 +209,7 @@ void Election::handle_grant(Term term, const VoteGrant& grant, TimePoint now) {
   } else if (candidacy_ && term == context_.writer.get_term() &&
              grant.election_id == candidacy_->election_id) {
     candidacy_->has_peer_vote = true;
+    candidacy_->verification_id = grant.verification_id;
     pre_vote_id_.reset();
   }
 }

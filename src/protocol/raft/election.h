@@ -21,6 +21,8 @@ class Election {
   [[nodiscard]] bool is_campaigning() const { return pre_vote_id_ || candidacy_; }
   // Returns true if this replica has won the current term.
   [[nodiscard]] bool is_won() const;
+  // Returns true if the peers' votes with `id` alone complete a quorum. Precondition: is_won().
+  [[nodiscard]] bool have_voters_verification(VerificationId id) const;
 
   // Ends any campaign and restarts the election timeout.
   void reset_campaign(TimePoint now);
@@ -54,6 +56,7 @@ class Election {
   struct Candidacy {
     std::uint64_t election_id = 0;
     bool has_peer_vote = false;
+    VerificationId verification_id = 0;
   };
   struct Peer {
     bool is_request_due = false;

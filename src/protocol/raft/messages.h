@@ -17,6 +17,9 @@ using ReadNumber = std::uint64_t;
 // Numbers the appends that a leader sends to one follower in one term, from 1.
 using SequenceNumber = std::uint64_t;
 
+// Random. Names one leader's verification of its log, or is 0; see Replica::set_log_verified.
+using VerificationId = std::uint64_t;
+
 // Far above any real term, index or incarnation number, and low enough that arithmetic on them
 // cannot overflow.
 inline constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62U;
@@ -50,6 +53,7 @@ struct VoteRequest {
 struct VoteGrant {
   std::uint64_t election_id = 0;
   bool is_pre_vote = false;
+  VerificationId verification_id = 0;
 };
 
 struct AppendEntry {
@@ -76,6 +80,7 @@ struct Append {
   std::optional<SnapshotPart> snapshot;
   // The next append follows within kLoadedHeartbeatInterval instead of kHeartbeatInterval.
   bool is_loaded = false;
+  VerificationId verification_id = 0;
 };
 
 struct Rejection {

@@ -178,7 +178,26 @@ void Replica::handle_replication_messages(PeerIndex peer, const Frame& frame, Ti
   } else if (frame.append) {
     election_.record_contact(peer, now, frame.append->is_loaded);
     std::get<Follower>(role_).handle_append(peer, *frame.append, now);
+    follow_verification(*frame.append, frame.incarnations);
     transfer_deadline_.reset();
+  }
+}
+
+void Replica::follow_verification(const Append& append,
+                                  const GroupIncarnations& leader_incarnations) {
+  const LogPosition last = log_.get_last();
+  const bool has_all_commits = last.term == writer_.get_term() && last.index >= append.commit_index;
+  // A leader that has not heard of every restart may be about to resign for them.
+  if (has_all_commits && leader_incarnations == incarnations_.get_advertised()) {
+    verification_id_ = append.verification_id;
+  } else if (verification_id_ != append.verification_id) {
+    verification_id_ = 0;
+  }
+}
+
+void Replica::set_log_verified(bool is_verified) {
+  if (is_verified != is_log_verified()) {
+    verification_id_ = is_verified ? context_.environment.generate_random() | 1U : 0;
   }
 }
 
@@ -210,6 +229,8 @@ void Replica::adopt_term(Term term, TimePoint now) {
 
 void Replica::update_role(TimePoint now) {
   if (election_.is_won()) {
+    const VerificationId previous_id = std::exchange(verification_id_, 0);
+    set_log_verified(previous_id != 0 && election_.have_voters_verification(previous_id));
     election_.handle_victory(now);
     transfer_deadline_.reset();
     role_.emplace<Leader>(context_, last_read_, now);
@@ -375,8 +396,12 @@ void Replica::send_frame(PeerIndex peer, TimePoint now) {
                  .incarnations = incarnations_.get_advertised()};
   recovery_.fill_frame(peer, frame);
   election_.fill_frame(peer, frame, now);
+  if (frame.vote_grant) {
+    frame.vote_grant->verification_id = verification_id_;
+  }
   if (auto* leader = std::get_if<Leader>(&role_)) {
     frame.append = leader->take_append(peer, now);
+    frame.append->verification_id = verification_id_;
   } else if (auto* follower = std::get_if<Follower>(&role_);
              follower != nullptr && follower->get_send_time(peer) != kNever) {
     frame.append_reply = follower->take_reply();

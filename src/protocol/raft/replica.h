@@ -61,6 +61,13 @@ class Replica {
   // everything committed before the request is applied. Valid while get_leader_term() is unchanged.
   [[nodiscard]] ReadNumber get_confirmed_read() const;
 
+  // Records whether other nodes have confirmed that this leader's log lacks no commit, which Raft
+  // alone cannot know after the loss of two disks. Precondition: get_leader_term().
+  void set_log_verified(bool is_verified);
+  // A new leader's log is verified if it and its voters all had the log of one verified leader, and
+  // have not restarted since. Precondition: get_leader_term().
+  [[nodiscard]] bool is_log_verified() const { return verification_id_ != 0; }
+
   [[nodiscard]] std::optional<PeerIndex> find_peer(NodeId id) const;
   [[nodiscard]] LogIndex get_last_index() const { return log_.get_last_index(); }
   [[nodiscard]] LogIndex get_applied_index() const { return log_.get_applied_index(); }
@@ -107,6 +114,7 @@ class Replica {
   void handle_recovery_messages(PeerIndex peer, const Frame& frame, TimePoint now);
   void handle_election_messages(PeerIndex peer, const Frame& frame, TimePoint now);
   void handle_replication_messages(PeerIndex peer, const Frame& frame, TimePoint now);
+  void follow_verification(const Append& append, const GroupIncarnations& leader_incarnations);
   void adopt_term(Term term, TimePoint now);
   // Follows the term changes and the outcome of election_.
   void update_role(TimePoint now);
@@ -132,6 +140,8 @@ class Replica {
   std::variant<Recovering, Follower, Leader, Fenced> role_;
   std::array<Link, kPeerCount> links_;
   ReadNumber last_read_ = 0;
+  // Not stored, so that no old disk has it.
+  VerificationId verification_id_ = 0;
   bool is_draining_ = false;
   // Set while a leader looks for a successor, and then until the successor leads.
   std::optional<TimePoint> transfer_deadline_;

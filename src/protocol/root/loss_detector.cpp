@@ -12,6 +12,7 @@ namespace tallytree {
 LossDetector::LossDetector(const RootState& state, raft::Replica& replica, std::uint8_t shard_count,
                            TimePoint process_start_time)
     : state_(state),
+      replica_(replica),
       process_start_time_(process_start_time),
       unchecked_shards_(get_group_bit(shard_count) - 1),
       suspect_watermarks_(replica),
@@ -20,6 +21,9 @@ LossDetector::LossDetector(const RootState& state, raft::Replica& replica, std::
     if (is_unfinished(*record)) {
       unchecked_shards_ |= get_group_bit(record->shard_count) - 1;
     }
+  }
+  if (replica.is_log_verified()) {
+    unchecked_shards_ = 0;
   }
 }
 
@@ -58,6 +62,7 @@ void LossDetector::check_watermark(const Watermark& watermark, TimePoint now) {
     is_confirming_watermark_ = true;
     suspect_watermarks_.add_item(watermark);
   }
+  replica_.set_log_verified(!is_checking() && !has_lost_commits_);
 }
 
 std::optional<FailDirectoryCommand> LossDetector::take_command() {

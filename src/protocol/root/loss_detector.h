@@ -8,7 +8,8 @@
 namespace tallytree {
 
 // Compares a root leader's state with what other nodes have seen. Only they can know that the root
-// has lost commits, which takes the loss of two or three of its disks.
+// has lost commits, which takes the loss of two or more of its disks. A leader whose log is already
+// verified (raft::Replica::is_log_verified) compares too, but waits for no shard.
 class LossDetector {
  public:
   // `shard_count` is the number of shards that a new sale uses.
@@ -37,8 +38,9 @@ class LossDetector {
   void record_loss(std::string_view observer, std::uint64_t seen_version);
 
   const RootState& state_;
+  raft::Replica& replica_;
   TimePoint process_start_time_;
-  // The shards that have not joined in this term.
+  // The shards whose Join the verification of the log still needs.
   GroupMask unchecked_shards_;
   TimePoint watermark_deadline_ = kNever;
   ReadQueue<Watermark> suspect_watermarks_;

@@ -112,6 +112,11 @@ class Cluster:
                 return self.deployment.is_ready(node)
             wait_until(is_ready, f"{node.id} is ready")
 
+    def wait_until_healthy(self, group: list[Node]) -> None:
+        """Waits until a leader reports that every replica of `group` has caught up."""
+        wait_until(lambda: any(self.deployment.fetch_status(node, 0.3).get("healthy_replicas")
+                               == len(group) for node in group), f"{group[0].id} is healthy")
+
     def get_group(self, node: Node) -> list[Node]:
         return self.deployment.get_nodes(node.role, node.shard)
 

@@ -253,8 +253,8 @@ TEST(RaftFrame, HeartbeatMatchesTheDocumentedBytes) {
                        .clock = {.wall_time = 9, .send_time_us = 3, .echoed_time_us = 1}};
   const Bytes expected =
       encode(Term{2}) + Bytes("\0\0\0\0\1", 5) +
-      encode(SequenceNumber{7}, ReadNumber{0}, LogIndex{5}, Term{2}, LogIndex{5}) + Bytes(5, '\0') +
-      encode(std::array<std::uint64_t, 6>{1, 2, 3, 4, 5, 6}) +
+      encode(SequenceNumber{7}, ReadNumber{0}, LogIndex{5}, Term{2}, LogIndex{5}) +
+      Bytes(13, '\0') + encode(std::array<std::uint64_t, 6>{1, 2, 3, 4, 5, 6}) +
       encode(WallTime{9}, std::int64_t{0}, std::int64_t{3}, true, std::int64_t{1});
   EXPECT_EQ(encode(frame), expected);
 }
