@@ -79,12 +79,12 @@ groups:
         expr: |
           max by (group) (
             tallytree_raft_healthy_replicas and on (instance) (tallytree_raft_state{state="leader"} == 1)
-          ) < 3
+          ) < max by (group) (tallytree_raft_replicas)
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.group }} has {{ $value }} of 3 healthy replicas."
-          description: "One more failure stops the group. Restart or move the replica."
+          summary: "{{ $labels.group }} has only {{ $value }} healthy replicas."
+          description: "With two of three or three of five, one more failure stops the group. Restart or move the replica."
       - alert: TallytreeStorageRepaired
         expr: increase(tallytree_storage_repairs_total[1h]) > 0
         labels: {severity: warning}

@@ -17,6 +17,7 @@ tests:
       - {series: 'tallytree_raft_state{instance="a",group="root",state="leader"}', values: 1x40}
       - {series: 'tallytree_raft_state{instance="b",group="root",state="leader"}', values: 0x40}
       - {series: 'tallytree_raft_healthy_replicas{instance="a",group="root"}', values: 3x40}
+      - {series: 'tallytree_raft_replicas{instance="a",group="root"}', values: 3x40}
       - {series: 'tallytree_raft_healthy_replicas{instance="b",group="root"}', values: 0x40}
       - {series: 'tallytree_claims_total{outcome="granted"}', values: 0+1000x40}
       - {series: 'tallytree_claims_total{outcome="unavailable"}', values: 0+5x40}
@@ -64,7 +65,8 @@ tests:
     input_series:
       - {series: 'tallytree_raft_term{instance="a",group="root"}', values: 2x40}
       - {series: 'tallytree_raft_state{instance="a",group="root",state="leader"}', values: 1x40}
-      - {series: 'tallytree_raft_healthy_replicas{instance="a",group="root"}', values: 2x40}
+      - {series: 'tallytree_raft_healthy_replicas{instance="a",group="root"}', values: 4x40}
+      - {series: 'tallytree_raft_replicas{instance="a",group="root"}', values: 5x40}
       - {series: 'tallytree_memory_used_bytes{instance="a",group="root"}', values: 70x40}
       - {series: 'tallytree_memory_budget_bytes{instance="a",group="root"}', values: 100x40}
       - {series: 'tallytree_memory_used_bytes{instance="b",group="shard-0"}', values: 69x39 100}

@@ -23,7 +23,7 @@ campaign, and two others restart, always with old disks. The model omits two lea
 |-|-|-|-|
 | Three replicas, 3 restarts, terms up to 3 | Holds | 237,283 | yes |
 | Five, 2 restarts, 1 election | Holds | 244,376 | yes |
-| Five, 2 restarts, 2 elections, 1 append to a single follower | Holds | 1,242,384 | no |
+| Five, 2 restarts, 4 elections, 1 append to a single follower | Holds | 9,088,292 | no |
 | Five, 2 restarts, 4 elections, no append to a single follower | Holds | 1,558,530 | yes |
 
 | Dropped clause | Change | Loses a commit with |

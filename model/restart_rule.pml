@@ -234,12 +234,12 @@ inline set_floor(first_term, first_log, second_term, second_log) {
   update_readiness(B)
 }
 
-/* Election::handle_request on B. The grant waits for the sync. */
+/* Election::handle_request on B. The grant waits for the sync. A candidate can withdraw. */
 #define can_grant(t, l) \
   (can_vote_for(b, l) && \
-   (t > b.term || (t == b.term && (b.voted_for == NOBODY || b.voted_for == A))))
+   (t > b.term || (t == b.term && (b.voted_for == NOBODY || b.voted_for == A || b.role == CANDIDATE))))
 inline grant_vote(new_term) {
-  adopt_term(B, new_term); b.voted_for = A; sync_disk(B)
+  adopt_term(B, new_term); b.role = FOLLOWER; b.voted_for = A; sync_disk(B)
 }
 
 /* Election::is_won waits for the candidate's own sync. */

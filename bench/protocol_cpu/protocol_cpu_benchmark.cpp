@@ -79,7 +79,7 @@ class Benchmark {
   explicit Benchmark(const Options& options) : options_(options) {
     const int gateway_count = options.shard_count * kGatewaysPerShard;
     const int combiner_count = gateway_count / kGatewaysPerCombiner;
-    for (int index = 0; index < static_cast<int>(kReplicaCount); ++index) {
+    for (int index = 0; index < static_cast<int>(kDefaultReplicaCount); ++index) {
       add_host(create_id(Role::kRoot, index));
       for (int shard = 0; shard < options.shard_count; ++shard) {
         add_host(create_id(Role::kShard, index, shard));

@@ -11,7 +11,7 @@ constexpr std::uint16_t kFirstAliasIndex = 65'000;
 
 std::vector<NodeId> list_replicas(Role role) {
   std::vector<NodeId> replicas;
-  for (std::uint16_t index = 0; index < kReplicaCount; ++index) {
+  for (std::uint16_t index = 0; index < kDefaultReplicaCount; ++index) {
     replicas.push_back({role, 0, index});
   }
   return replicas;

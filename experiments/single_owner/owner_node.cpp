@@ -18,7 +18,8 @@ OwnerNode::OwnerNode(const OwnerDesign& design, const raft::ReplicaConfig& confi
                      Environment& environment, raft::LogStore& store, TimePoint now)
     : EnvironmentBase(std::ref(environment), design.filter, std::nullopt),
       ReplicaNode(config, EnvironmentBase::member, store, StateBase::member, now),
-      child_message_rate_(design.uses_combiners ? get_shard_child_rate(1) : kUnlimitedMessageRate) {
+      child_message_rate_(design.uses_combiners ? get_shard_child_rate(1, {})
+                                                : kUnlimitedMessageRate) {
   state_.set_observer(*this);
 }
 

@@ -26,7 +26,7 @@ std::optional<NodeId> parse_node_id(std::string_view text) {
     }
     std::from_chars(text.data() + (text.rfind('-') + 1), end, id.index);
     const bool is_in_range =
-        id.shard < kMaxShardCount && (!is_replica(id) || id.index < kReplicaCount);
+        id.shard < kMaxShardCount && (!is_replica(id) || id.index < kMaxReplicaCount);
     if (is_in_range && format_node_id(id) == text) {
       return id;
     }

@@ -10,8 +10,26 @@ namespace tallytree {
 
 enum class Role : std::uint8_t { kRoot, kShard, kCombiner, kGateway };
 
-inline constexpr std::uint32_t kReplicaCount = 3;
+// A Raft group has one of these two sizes.
+inline constexpr std::uint32_t kDefaultReplicaCount = 3;
+inline constexpr std::uint32_t kMaxReplicaCount = 5;
 inline constexpr std::uint32_t kMaxShardCount = 63;
+
+// The number of replicas of the root, and of each shard.
+struct GroupSizes {
+  std::uint32_t root = kDefaultReplicaCount;
+  std::uint32_t shard = kDefaultReplicaCount;
+
+  [[nodiscard]] std::uint32_t get_size(Role role) const {
+    return role == Role::kRoot ? root : shard;
+  }
+
+  friend bool operator==(const GroupSizes&, const GroupSizes&) = default;
+};
+
+[[nodiscard]] inline bool is_valid_group_size(std::uint32_t replica_count) {
+  return replica_count == kDefaultReplicaCount || replica_count == kMaxReplicaCount;
+}
 
 // Identifies a node. The text forms are root-R, shard-S-R, combiner-N and gateway-N, all from 0.
 struct NodeId {

@@ -27,6 +27,10 @@ void add_shape_options(Command& command, ShapeOptions& options) {
   command.add_option("--hosts", options.hosts, "Comma-separated HOST or HOST@ZONE entries");
   command.add_option("--shards", options.shard_count, "The number of shards; derived by default")
       .set_range(1, kMaxShardCount);
+  command.add_option("--root-replicas", options.root_replica_count, "3 (default) or 5")
+      .set_range(kDefaultReplicaCount, kMaxReplicaCount);
+  command.add_option("--shard-replicas", options.shard_replica_count, "3 (default) or 5")
+      .set_range(kDefaultReplicaCount, kMaxReplicaCount);
   command.add_option("--combiners", options.combiner_counts,
                      "Combiners per level, lowest first, such as 100,13, or 0; derived by default");
   command.add_option("--routing", options.routing, "tree (default) or pyramid");
@@ -46,6 +50,8 @@ PlanOptions apply_shape_options(const ShapeOptions& options, PlanOptions default
   apply_option(options.gateway_count, defaults.gateway_count);
   apply_option(options.peak_rate, defaults.peak_rate);
   apply_option(options.shard_count, defaults.shard_count);
+  apply_option(options.root_replica_count, defaults.root_replica_count);
+  apply_option(options.shard_replica_count, defaults.shard_replica_count);
   apply_option(options.combiner_counts, defaults.combiner_counts);
   apply_option(options.parent_count, defaults.parent_count);
   apply_option(options.base_port, defaults.base_port);

@@ -12,6 +12,8 @@ struct ShapeOptions {
   std::uint32_t gateway_count = 0;
   double peak_rate = 0;
   std::uint32_t shard_count = 0;
+  std::uint32_t root_replica_count = 0;
+  std::uint32_t shard_replica_count = 0;
   std::vector<std::uint32_t> combiner_counts;
   std::string routing;
   std::uint32_t parent_count = 0;

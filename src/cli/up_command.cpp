@@ -136,6 +136,8 @@ void check_resumed_plan(const UpOptions& options) {
   };
   check_option("--gateways", options.shape.gateway_count, shape.gateway_count);
   check_option("--shards", options.shape.shard_count, shape.shard_count);
+  check_option("--root-replicas", options.shape.root_replica_count, shape.group_sizes.root);
+  check_option("--shard-replicas", options.shape.shard_replica_count, shape.group_sizes.shard);
   check_option("--combiners", options.shape.combiner_counts, get_combiner_option(shape));
   check_option("--routing", options.shape.routing, format_routing(cluster.routing));
   check_option("--plaintext-clients", options.shape.plaintext_clients, cluster.plaintext_clients);

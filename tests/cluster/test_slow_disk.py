@@ -10,7 +10,7 @@ from claim_load import ClaimLoad
 from local_cluster import wait_until
 from test_node import get_status
 
-HANDOVER_MESSAGE = "both followers sync far faster"
+HANDOVER_MESSAGE = "most followers sync far faster"
 
 
 @pytest.fixture(scope="module")

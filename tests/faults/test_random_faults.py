@@ -16,6 +16,7 @@ from harness.scenarios import prepare_sell_outs, run_random_faults, start_sell_o
 ROUND_COUNT = 4
 SHAPES = {"tree": Shape(), "no_combiners": Shape(combiner_counts=(0,)),
           "pyramid": Shape(routing="pyramid"),
+          "five_replicas": Shape(root_replica_count=5, shard_replica_count=5),
           "two_levels": Shape(combiner_counts=(3, 2), shard_count=3)}
 
 

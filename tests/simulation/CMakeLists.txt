@@ -71,6 +71,12 @@ if(NOT TALLYTREE_SANITIZERS)
   foreach(seed 10029 42062 73522)
     add_test(NAME simulation.loss_seed_${seed} COMMAND cluster_simulation --mode loss --seed ${seed})
   endforeach()
+  add_test(NAME simulation.five_loss
+           COMMAND cluster_simulation --mode loss --replicas 5 --count 500 --jobs 4)
+  foreach(mode recovery slow_disks slow_leader)
+    add_test(NAME simulation.five_${mode}
+             COMMAND cluster_simulation --mode ${mode} --replicas 5 --count 4)
+  endforeach()
   add_test(NAME simulation.determinism COMMAND cluster_simulation --count 200 --check-determinism)
 else()
   add_test(NAME simulation.seeds COMMAND cluster_simulation --count 400 --jobs 4)

@@ -165,14 +165,14 @@ void Checker::record_sell_out(SaleHistory& sale, std::optional<SeatCount> capaci
 void Checker::record_open(SaleHistory& sale) {
   require(
       sale.open_requested.is_known() || get_root_wall_time_() >= sale.settings.opens_at.value_or(0),
-      "{} opened before two root replicas reached opens_at", sale.name);
+      "{} opened before most root replicas reached opens_at", sale.name);
   sale.opened.record_step(step_);
 }
 
 void Checker::record_close(SaleHistory& sale) {
   require(sale.close_requested.is_known() ||
               has_time_passed(sale.settings.closes_at, get_root_wall_time_()),
-          "{} is closed without a request, before two root replicas reached closes_at", sale.name);
+          "{} is closed without a request, before most root replicas reached closes_at", sale.name);
   require(!sale.sold_out.is_known() || has_holds(sale.settings), "{} is both sold out and closed",
           sale.name);
   sale.closed.record_step(step_);

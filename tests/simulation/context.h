@@ -32,8 +32,9 @@ struct Statistics {
 
 // The state that all components of one run share. Runs share nothing.
 struct Context {
-  Context(std::uint64_t seed, std::optional<Mode> mode, TraceLevel level)
-      : random(seed), scenario(draw_scenario(random, mode)), trace_level(level) {}
+  Context(std::uint64_t seed, std::optional<Mode> mode, std::optional<std::uint32_t> replica_count,
+          TraceLevel level)
+      : random(seed), scenario(draw_scenario(random, mode, replica_count)), trace_level(level) {}
 
   [[nodiscard]] TrueTime get_time() const { return scheduler.get_time(); }
 

@@ -19,6 +19,7 @@ struct Options {
   unsigned job_count = 1;
   std::uint64_t max_failure_count = 20;
   std::optional<Mode> mode;
+  std::optional<std::uint32_t> replica_count;
   TraceLevel trace_level = TraceLevel::kNone;
   bool checks_determinism = false;
   bool prints_statistics = false;
@@ -61,9 +62,11 @@ class SeedRunner {
          offset < options_.seed_count && failure_count_ < options_.max_failure_count;
          offset = next_offset_++) {
       const std::uint64_t seed = options_.first_seed + offset;
-      RunResult result = run_simulation(seed, options_.mode, options_.trace_level);
+      RunResult result =
+          run_simulation(seed, options_.mode, options_.replica_count, options_.trace_level);
       if (options_.checks_determinism &&
-          run_simulation(seed, options_.mode, TraceLevel::kNone).digest != result.digest) {
+          run_simulation(seed, options_.mode, options_.replica_count, TraceLevel::kNone).digest !=
+              result.digest) {
         result.violation = "two runs of this seed differ";
       }
       record_result(seed, result);
@@ -117,6 +120,9 @@ int run_main(int argument_count, char** arguments) {
   app.add_option("--max-failures", options.max_failure_count, "Stop after this many failed seeds");
   app.add_option("--mode", mode_name, "Use this mode instead of the one that the seed selects")
       ->check(CLI::IsMember(mode_names));
+  app.add_option("--replicas", options.replica_count,
+                 "The size of every group; by default 3 with --mode, and otherwise drawn")
+      ->check(CLI::IsMember({kDefaultReplicaCount, kMaxReplicaCount}));
   app.add_flag("--trace", trace_count, "Print every event; given twice, also every frame");
   app.add_flag("--check-determinism", options.checks_determinism, "Run each seed twice");
   app.add_flag("--statistics", options.prints_statistics, "Print how often each event occurred");

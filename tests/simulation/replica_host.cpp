@@ -19,6 +19,7 @@ ReplicaHost::ReplicaHost(Context& context, const TreeConfig& config)
 std::unique_ptr<ProtocolNode> ReplicaHost::create_node() {
   raft::ReplicaConfig replica_config = get_context().scenario.replica_config;
   replica_config.id = get_id();
+  replica_config.replica_count = get_config().group_sizes.get_size(get_id().role);
   raft::LogStore& store = *this;
   std::unique_ptr<ReplicaNode> replica;
   if (get_id().role == Role::kRoot) {

@@ -29,7 +29,7 @@ Mode draw_mode(Random& random) {
   return permille < 300 ? Mode::kSingleFault : Mode::kMixedFaults;
 }
 
-std::vector<TreeConfig> draw_nodes(Random& random, int gateway_count) {
+std::vector<TreeConfig> draw_nodes(Random& random, GroupSizes sizes, int gateway_count) {
   const auto shard_count = static_cast<std::uint8_t>(random.draw_integer(1, 3));
   const Routing routing = random.draw_chance(65) ? Routing::kTree : Routing::kPyramid;
   // Seeded from a copy, so that the tuning consumes no draw and is independent of the next ones.
@@ -38,10 +38,12 @@ std::vector<TreeConfig> draw_nodes(Random& random, int gateway_count) {
                                                         : tuning_random.draw_element<Duration>(
                                                               {0ms, TreeTuning().hedge_delay})};
   std::vector<TreeConfig> nodes;
-  for (std::uint16_t index = 0; index < kReplicaCount; ++index) {
-    nodes.push_back({{Role::kRoot, 0, index}, {}, shard_count, routing, tuning});
-    for (std::uint8_t shard = 0; shard < shard_count; ++shard) {
-      nodes.push_back({{Role::kShard, shard, index}, {}, shard_count, routing, tuning});
+  for (std::uint16_t index = 0; index < kMaxReplicaCount; ++index) {
+    if (index < sizes.root) {
+      nodes.push_back({{Role::kRoot, 0, index}, {}, shard_count, routing, tuning, sizes});
+    }
+    for (std::uint8_t shard = 0; shard < shard_count && index < sizes.shard; ++shard) {
+      nodes.push_back({{Role::kShard, shard, index}, {}, shard_count, routing, tuning, sizes});
     }
   }
 
@@ -54,7 +56,7 @@ std::vector<TreeConfig> draw_nodes(Random& random, int gateway_count) {
       for (std::size_t rank = 0; rank < std::min(kMaxParentCount, parent_level.size()); ++rank) {
         parents.push_back(parent_level[(offset + rank) % parent_level.size()]);
       }
-      nodes.push_back({level.back(), parents, shard_count, routing, tuning});
+      nodes.push_back({level.back(), parents, shard_count, routing, tuning, sizes});
     }
     parent_level = level;
   };
@@ -112,20 +114,28 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
 
 }  // namespace
 
-Scenario draw_scenario(Random& random, std::optional<Mode> mode) {
+Scenario draw_scenario(Random& random, std::optional<Mode> mode,
+                       std::optional<std::uint32_t> replica_count) {
+  // Drawn from a copy, like the tuning.
+  Random size_random(~Random(random).draw_bits());
+  const auto draw_size = [&] {
+    return replica_count.value_or(!mode && size_random.draw_chance(20) ? kMaxReplicaCount
+                                                                       : kDefaultReplicaCount);
+  };
+  const GroupSizes sizes = {draw_size(), draw_size()};
   Scenario scenario;
   scenario.mode = mode.value_or(draw_mode(random));
   if (scenario.is_open_loop()) {
     draw_open_loop_plan(random, scenario);
     do {
-      scenario.nodes = draw_nodes(random, scenario.open_loop_plan.gateway_count);
+      scenario.nodes = draw_nodes(random, sizes, scenario.open_loop_plan.gateway_count);
     } while (!has_open_loop_topology(scenario));
     return scenario;
   }
   const bool is_peak = scenario.mode == Mode::kPeakLoad;
   const bool is_overload = scenario.mode == Mode::kOverload;
   const bool is_large = is_peak || is_overload;
-  scenario.nodes = draw_nodes(random, is_peak ? 32 : random.draw_integer(2, 4));
+  scenario.nodes = draw_nodes(random, sizes, is_peak ? 32 : random.draw_integer(2, 4));
   if (is_overload) {
     scenario.replica_config.retained_log_size = 1 << 18;
     scenario.replica_config.compaction_slack_size = 1 << 18;
@@ -203,9 +213,11 @@ std::string format_scenario(const Scenario& scenario) {
     fault_names.push_back(kFaultNames.at(static_cast<std::size_t>(kind)));
   }
   return fmt::format(
-      "mode {}, {} shards, {} combiners, {} gateways, {} routing, network latency {}, sync latency "
+      "mode {}, {} root replicas, {} shards of {}, "
+      "{} combiners, {} gateways, {} routing, network latency {}, sync latency "
       "{}, send buffer {} B, retained log {} B, duration {}, faults [{}]",
-      kModeNames.at(static_cast<std::size_t>(scenario.mode)), scenario.nodes[0].shard_count,
+      kModeNames.at(static_cast<std::size_t>(scenario.mode)), scenario.nodes[0].group_sizes.root,
+      scenario.nodes[0].shard_count, scenario.nodes[0].group_sizes.shard,
       count_nodes(Role::kCombiner), count_nodes(Role::kGateway),
       scenario.nodes[0].routing == Routing::kTree ? "tree" : "pyramid",
       scenario.max_network_latency, scenario.max_sync_latency, scenario.send_buffer_size,

@@ -156,8 +156,10 @@ struct Scenario {
   bool has_holds = false;
 };
 
-// Draws the mode too, unless `mode` is set.
-[[nodiscard]] Scenario draw_scenario(Random& random, std::optional<Mode> mode);
+// Draws the mode too, unless `mode` is set. Groups have `replica_count` replicas; by default three
+// if `mode` is set, and otherwise three or five.
+[[nodiscard]] Scenario draw_scenario(Random& random, std::optional<Mode> mode,
+                                     std::optional<std::uint32_t> replica_count);
 // Returns a time in the phase with faults, usually soon after one of the burst times.
 [[nodiscard]] Duration draw_busy_time(Random& random, const Scenario& scenario);
 [[nodiscard]] std::string format_scenario(const Scenario& scenario);

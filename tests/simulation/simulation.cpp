@@ -178,8 +178,9 @@ class Simulation {
 
 }  // namespace
 
-RunResult run_simulation(std::uint64_t seed, std::optional<Mode> mode, TraceLevel trace_level) {
-  Context context(seed, mode, trace_level);
+RunResult run_simulation(std::uint64_t seed, std::optional<Mode> mode,
+                         std::optional<std::uint32_t> replica_count, TraceLevel trace_level) {
+  Context context(seed, mode, replica_count, trace_level);
   context.trace_event("{}", format_scenario(context.scenario));
   const std::string_view mode_name = kModeNames.at(static_cast<std::size_t>(context.scenario.mode));
   context.statistics.record_event(fmt::format("mode.{}", mode_name));

@@ -16,9 +16,10 @@ struct RunResult {
   Statistics statistics;
 };
 
-// Simulates one cluster on the calling thread. The result depends only on `seed` and `mode`; if
-// `mode` is not set, the seed selects it.
+// Simulates one cluster on the calling thread. The result depends only on `seed` and the
+// arguments of draw_scenario.
 [[nodiscard]] RunResult run_simulation(std::uint64_t seed, std::optional<Mode> mode,
+                                       std::optional<std::uint32_t> replica_count,
                                        TraceLevel trace_level);
 
 }  // namespace tallytree::simulation

@@ -40,9 +40,12 @@ const NodeReport* find_leader(Reports reports, NodeId replica) {
   return leader;
 }
 
-// Adds a problem unless the group of `replica` has a leader with `expected_count` healthy replicas.
-void check_group(Reports reports, NodeId replica, std::uint64_t expected_count,
+// Adds a problem unless the group of `replica` has a leader, and all but `max_unhealthy_count` of
+// its replicas are healthy.
+void check_group(Reports reports, NodeId replica, std::uint64_t max_unhealthy_count,
                  std::vector<std::string>& problems) {
+  const auto replica_count = static_cast<std::uint64_t>(std::ranges::count_if(
+      reports, [replica](const NodeReport& report) { return is_same_group(report.id, replica); }));
   const NodeReport* leader = find_leader(reports, replica);
   if (leader == nullptr) {
     const bool is_empty = std::none_of(reports.begin(), reports.end(), [&](const auto& report) {
@@ -50,10 +53,10 @@ void check_group(Reports reports, NodeId replica, std::uint64_t expected_count,
     });
     problems.push_back(fmt::format("the group {} {}", format_group(replica),
                                    is_empty ? "is not initialized" : "has no leader"));
-  } else if (leader->healthy_replica_count < expected_count) {
+  } else if (leader->healthy_replica_count + max_unhealthy_count < replica_count) {
     problems.push_back(fmt::format("the group {} has {} of {} replicas caught up",
                                    format_group(replica), leader->healthy_replica_count,
-                                   kReplicaCount));
+                                   replica_count));
   }
 }
 
@@ -103,14 +106,22 @@ void check_duplicates(Reports reports, std::vector<std::string>& problems) {
 }
 
 std::vector<std::string> list_replica_blockers(Reports reports, NodeId id, bool is_ready) {
-  // The group needs both peers for its quorum, and `id` needs both to recover when it restarts.
   std::vector<std::string> blockers;
+  std::uint64_t peer_count = 0;
   for (const NodeReport& report : reports) {
-    if (is_same_group(report.id, id) && report.id != id && !report.is_ready) {
-      blockers.push_back(describe_unready(report));
+    if (is_same_group(report.id, id) && report.id != id) {
+      ++peer_count;
+      if (!report.is_ready) {
+        blockers.push_back(describe_unready(report));
+      }
     }
   }
-  check_group(reports, id, is_ready ? kReplicaCount : kReplicaCount - 1, blockers);
+  // The group needs a majority without `id` for its quorum, and `id` needs it to recover.
+  const std::uint64_t spare_count = peer_count > 0 ? peer_count / 2 - 1 : 0;
+  if (blockers.size() <= spare_count) {
+    blockers.clear();
+  }
+  check_group(reports, id, spare_count + (is_ready ? 0 : 1), blockers);
   return blockers;
 }
 
@@ -142,7 +153,7 @@ std::vector<std::string> list_problems(Reports reports) {
   check_token(reports, problems);
   for (const NodeReport& report : reports) {
     if (is_replica(report.id) && report.id.index == 0 && !has_refused_token(reports, report.id)) {
-      check_group(reports, report.id, kReplicaCount, problems);
+      check_group(reports, report.id, 0, problems);
     }
   }
   if (const NodeReport* root = find_leader(reports, {Role::kRoot});

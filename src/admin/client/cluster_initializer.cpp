@@ -20,8 +20,8 @@ bool has_member_with(Group group, bool NodeReport::*flag) {
 
 // A follower is healthy once it stores an entry of the leader, so the group has then committed.
 bool has_quorum(Group group) {
-  return std::any_of(group.begin(), group.end(), [](const NodeReport& report) {
-    return report.is_leader && report.healthy_replica_count > kReplicaCount / 2;
+  return std::any_of(group.begin(), group.end(), [group](const NodeReport& report) {
+    return report.is_leader && report.healthy_replica_count > group.size() / 2;
   });
 }
 
@@ -45,6 +45,7 @@ class Initializer {
   Initializer(const ClusterClient& client, std::size_t existing_group_count)
       : client_(client),
         existing_group_count_(existing_group_count),
+        sizes_(get_group_sizes(client.get_cluster())),
         replicas_(list_nodes(client.get_cluster())),
         initial_leaders_(select_preferred_leaders(client.get_cluster())) {
     std::erase_if(replicas_, [](NodeId id) { return !is_replica(id); });
@@ -54,8 +55,8 @@ class Initializer {
   std::string run_step() {
     const std::vector<NodeReport> reports = poll_nodes(client_, replicas_);
     std::vector<Group> groups;
-    for (std::size_t index = 0; index < reports.size(); index += kReplicaCount) {
-      groups.push_back(Group(reports).subspan(index, kReplicaCount));
+    for (std::size_t index = 0; index < reports.size(); index += groups.back().size()) {
+      groups.push_back(Group(reports).subspan(index, sizes_.get_size(reports[index].id.role)));
     }
     check_no_data_loss(groups, reports);
     // Shards are created only after the root, so an empty root beside an initialized shard always
@@ -117,7 +118,7 @@ class Initializer {
 
   // A concurrent init may have created the root since the previous poll.
   [[nodiscard]] bool is_root_still_empty() const {
-    return is_empty(poll_nodes(client_, std::span(replicas_).first(kReplicaCount)));
+    return is_empty(poll_nodes(client_, std::span(replicas_).first(sizes_.root)));
   }
 
   std::string advance_group(Group group) {
@@ -151,6 +152,7 @@ class Initializer {
 
   const ClusterClient& client_;
   std::size_t existing_group_count_;
+  GroupSizes sizes_;
   std::vector<NodeId> replicas_;  // Sorted, so each group is contiguous and the root is first.
   std::set<NodeId> initial_leaders_;
   std::set<std::string> created_groups_;

@@ -16,7 +16,7 @@ struct InitOptions {
   WaitCallback on_wait;
 };
 
-// Creates each Raft group whose three replicas are all empty, and returns the names of these groups
+// Creates each Raft group whose replicas are all empty, and returns the names of these groups
 // once every group has a leader with a healthy follower. Needs the admin token. Throws
 // std::runtime_error after the timeout, and without creating anything if the root or an existing
 // group has lost its data.

@@ -20,15 +20,19 @@ struct NodeCounts {
   std::size_t total_count = 0;
 };
 
-std::size_t count_distinct(const ClusterConfig& cluster, std::string NodeConfig::*field,
-                           const NodeId* group_member = nullptr) {
-  std::set<std::string_view> values;
-  for (const NodeConfig& node : cluster.nodes) {
-    if (group_member == nullptr || is_same_group(node.id, *group_member)) {
-      values.insert(node.*field);
-    }
-  }
-  return values.size();
+// Returns true if a majority of `group` has the same `field`.
+bool has_majority_in_one(const ClusterConfig& cluster, const std::vector<NodeId>& group,
+                         std::string NodeConfig::*field) {
+  std::map<std::string_view, std::size_t> counts;
+  return std::ranges::any_of(group, [&](NodeId id) {
+    return ++counts[get_node_config(cluster, id).*field] > group.size() / 2;
+  });
+}
+
+bool shares_any_host(const ClusterConfig& cluster, const std::vector<NodeId>& group) {
+  std::set<std::string_view> hosts;
+  return std::ranges::any_of(
+      group, [&](NodeId id) { return !hosts.insert(get_node_config(cluster, id).host).second; });
 }
 
 }  // namespace
@@ -140,17 +144,19 @@ std::vector<std::string> list_placement_warnings(const ClusterConfig& cluster) {
   if (is_loopback_host(cluster.nodes.front().host)) {
     return warnings;
   }
-  const bool has_zones = count_distinct(cluster, &NodeConfig::zone) > 1;
-  for (const NodeConfig& node : cluster.nodes) {
-    if (!is_replica(node.id) || node.id.index != 0) {
-      continue;
-    }
-    const bool shares_host = count_distinct(cluster, &NodeConfig::host, &node.id) < kReplicaCount;
-    const bool shares_zone =
-        has_zones && count_distinct(cluster, &NodeConfig::zone, &node.id) < kReplicaCount;
-    if (shares_host || shares_zone) {
+  const bool has_zones = std::ranges::any_of(cluster.nodes, [&](const NodeConfig& node) {
+    return node.zone != cluster.nodes.front().zone;
+  });
+  for (const std::vector<NodeId>& group : list_groups(cluster)) {
+    const bool shares_host = has_majority_in_one(cluster, group, &NodeConfig::host);
+    if (shares_host || (has_zones && has_majority_in_one(cluster, group, &NodeConfig::zone))) {
       warnings.push_back(fmt::format("replicas of {0} share a {1}; losing that {1} stops the group",
-                                     format_group(node.id), shares_host ? "host" : "zone"));
+                                     format_group(group.front()), shares_host ? "host" : "zone"));
+    } else if (shares_any_host(cluster, group)) {
+      warnings.push_back(fmt::format(
+          "two replicas of {} share a host; losing its disk can lose commits, and no other replica "
+          "can restart while it is down",
+          format_group(group.front())));
     }
   }
   return warnings;

@@ -18,6 +18,9 @@ struct PlanOptions {
   double peak_rate = 100'000;
   // 0 derives the count from peak_rate.
   std::uint32_t shard_count = 0;
+  // 3 or 5. 0 keeps the size of an existing plan, and otherwise means 3.
+  std::uint32_t root_replica_count = 0;
+  std::uint32_t shard_replica_count = 0;
   // The size of each combiner level, from the gateways' parents upwards. Derived if empty.
   // {0} makes the gateways children of the root and the shards.
   std::vector<std::uint32_t> combiner_counts;

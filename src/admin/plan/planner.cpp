@@ -26,9 +26,9 @@ NodeConfig& get_mutable_node(ClusterConfig& cluster, NodeId id) {
 std::vector<NodeId> allocate_node_ids(const ClusterConfig& cluster, const Shape& shape,
                                       Levels& levels) {
   std::vector<NodeId> ids;
-  const auto add_group = [&ids](Role role, std::uint32_t shard) {
-    for (std::uint16_t index = 0; index < kReplicaCount; ++index) {
-      ids.push_back({role, static_cast<std::uint8_t>(shard), index});
+  const auto add_group = [&](Role role, std::uint32_t shard) {
+    for (std::uint32_t index = 0; index < shape.group_sizes.get_size(role); ++index) {
+      ids.push_back({role, static_cast<std::uint8_t>(shard), static_cast<std::uint16_t>(index)});
     }
   };
   if (cluster.nodes.empty()) {

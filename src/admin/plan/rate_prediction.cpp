@@ -61,6 +61,7 @@ double sum_link_rates(const LinkCounts& counts, double active_rate, double backu
 std::vector<RatePrediction> predict_message_rates(const ClusterConfig& cluster, double peak_rate) {
   const Levels levels = list_levels(cluster);
   const std::size_t shard_count = count_shards(cluster);
+  const GroupSizes sizes = get_group_sizes(cluster);
   const std::size_t top_count = levels.back().size();
   const double shard_attempt_rate = peak_rate / convert_count(shard_count);
   const auto predict_leader_link_rate = [&](double child_rate, double attempt_rate) {
@@ -68,28 +69,30 @@ std::vector<RatePrediction> predict_message_rates(const ClusterConfig& cluster, 
         std::max(divide_rate(child_rate, top_count), get_min_parent_interval(shard_count + 1)),
         attempt_rate / convert_count(top_count));
   };
-  const double root_link_rate = predict_leader_link_rate(get_root_child_rate(shard_count), 0);
+  const double root_link_rate =
+      predict_leader_link_rate(get_root_child_rate(shard_count, sizes), 0);
   const double shard_link_rate =
-      predict_leader_link_rate(get_shard_child_rate(shard_count), shard_attempt_rate);
+      predict_leader_link_rate(get_shard_child_rate(shard_count, sizes), shard_attempt_rate);
   const double report_rate =
       predict_link_rate(get_report_interval(shard_count), shard_attempt_rate);
-  const auto predict_replication_rate = [](double attempt_rate) {
-    return (kReplicaCount - 1) * predict_link_rate(kRaftInterval, attempt_rate);
+  const auto predict_replication_rate = [](std::uint32_t replica_count, double attempt_rate) {
+    return (replica_count - 1) * predict_link_rate(kRaftInterval, attempt_rate);
   };
 
   // Each group's followers keep backup links to the nodes below the group.
-  const double follower_rate = (kReplicaCount - 1) * get_link_rate(kBackupInterval);
+  const double root_follower_rate = (sizes.root - 1) * get_link_rate(kBackupInterval);
+  const double shard_follower_rate = (sizes.shard - 1) * get_link_rate(kBackupInterval);
 
   std::vector<RatePrediction> predictions = {
-      {"root", kReplicaCount,
-       predict_replication_rate(peak_rate) +
-           convert_count(shard_count) * (report_rate + follower_rate) +
+      {"root", sizes.root,
+       predict_replication_rate(sizes.root, peak_rate) +
+           convert_count(shard_count) * (report_rate + shard_follower_rate) +
            convert_count(top_count) * root_link_rate},
-      {"shard", shard_count * kReplicaCount,
-       predict_replication_rate(shard_attempt_rate) + report_rate + follower_rate +
-           convert_count(top_count) * shard_link_rate}};
-  double upward_rate = root_link_rate + follower_rate +
-                       convert_count(shard_count) * (shard_link_rate + follower_rate);
+      {"shard", shard_count * sizes.shard,
+       predict_replication_rate(sizes.shard, shard_attempt_rate) + report_rate +
+           root_follower_rate + convert_count(top_count) * shard_link_rate}};
+  double upward_rate = root_link_rate + root_follower_rate +
+                       convert_count(shard_count) * (shard_link_rate + shard_follower_rate);
   for (std::size_t level = levels.size() - 1; level > 0; --level) {
     const std::vector<NodeId>& children = levels[level - 1];
     const LevelLinks links = count_level_links(cluster, children);

@@ -93,6 +93,23 @@ void check_count(std::string_view option, std::uint32_t count, std::uint32_t exi
   }
 }
 
+std::uint32_t derive_group_size(Role role, std::uint32_t count, const Shape& existing) {
+  const std::uint32_t existing_count = existing.group_sizes.get_size(role);
+  if (count == 0) {
+    return existing_count;
+  }
+  if (!is_valid_group_size(count)) {
+    throw ConfigError(
+        fmt::format("--{}-replicas must be 3 or 5, got {}", format_role(role), count));
+  }
+  if (existing.shard_count > 0 && count != existing_count) {
+    throw ConfigError(
+        fmt::format("--{}-replicas is {}, but the plan has {}; the size of a group cannot change",
+                    format_role(role), count, existing_count));
+  }
+  return count;
+}
+
 // Returns the number of combiners above `node`, following primary parents.
 std::size_t get_depth(const ClusterConfig& cluster, const NodeConfig& node) {
   std::size_t depth = 0;
@@ -105,7 +122,11 @@ std::size_t get_depth(const ClusterConfig& cluster, const NodeConfig& node) {
 }  // namespace
 
 Shape derive_shape(const PlanOptions& options, const Shape& existing) {
-  Shape shape{options.gateway_count, options.combiner_counts, options.shard_count};
+  Shape shape{options.gateway_count,
+              options.combiner_counts,
+              options.shard_count,
+              {derive_group_size(Role::kRoot, options.root_replica_count, existing),
+               derive_group_size(Role::kShard, options.shard_replica_count, existing)}};
   check_count("--gateways", shape.gateway_count, existing.gateway_count, 1, kMaxGatewayCount);
   if (shape.combiner_counts.empty()) {
     shape.combiner_counts = derive_combiner_counts(options, existing);
@@ -156,7 +177,8 @@ Levels list_levels(const ClusterConfig& cluster) {
 Shape get_shape(const ClusterConfig& cluster) {
   const Levels levels = list_levels(cluster);
   Shape shape{.gateway_count = static_cast<std::uint32_t>(levels.front().size()),
-              .shard_count = count_shards(cluster)};
+              .shard_count = count_shards(cluster),
+              .group_sizes = get_group_sizes(cluster)};
   for (std::size_t level = 1; level < levels.size(); ++level) {
     shape.combiner_counts.push_back(static_cast<std::uint32_t>(levels[level].size()));
   }

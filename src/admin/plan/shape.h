@@ -19,6 +19,7 @@ struct Shape {
   // From the gateways' parents upwards. Empty if the cluster has no combiners.
   std::vector<std::uint32_t> combiner_counts;
   std::uint32_t shard_count = 0;
+  GroupSizes group_sizes;
 };
 
 // Applies the explicit counts of `options` and derives the others. A derived count is at least the

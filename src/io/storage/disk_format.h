@@ -68,11 +68,12 @@ template <class T>
 // Appends the stored form of a LogRecord or a SnapshotHeader to `output`.
 template <class T>
 void append_payload(Bytes& output, const T& value) {
-  std::apply(
-      [&](const auto&... fields) {
-        append_encoded(output, fields..., value.hard_state.incarnations);
-      },
-      tie_format_1_fields(value));
+  std::apply([&](const auto&... fields) { append_encoded(output, fields...); },
+             tie_format_1_fields(value));
+  const GroupIncarnations& incarnations = value.hard_state.incarnations;
+  for (std::size_t index = 0; index < infer_group_size(incarnations); ++index) {
+    append_encoded(output, incarnations.at(index));
+  }
 }
 
 template <class T>
@@ -89,8 +90,12 @@ template <class T>
   Decoder decoder(payload);
   std::apply([&decoder](auto&... fields) { (decoder.read_into(fields), ...); },
              tie_format_1_fields(value));
-  if (!decoder.is_empty()) {
-    value.hard_state.incarnations = decode<GroupIncarnations>(decoder.get_remainder());
+  std::uint32_t incarnation_count = 0;
+  for (; !decoder.is_empty() && incarnation_count < kMaxReplicaCount; ++incarnation_count) {
+    decoder.read_into(value.hard_state.incarnations.at(incarnation_count));
+  }
+  if (!decoder.is_empty() || (incarnation_count > 0 && !is_valid_group_size(incarnation_count))) {
+    throw DecodeError("payload does not end with 0, 3 or 5 incarnations");
   }
   return value;
 }

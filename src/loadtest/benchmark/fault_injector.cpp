@@ -20,8 +20,8 @@ constexpr Duration kSelectionTime = 150ms;
 
 // `target` is root_ or shard_, followed by leader or follower. Shard targets are in shard 0.
 NodeId select_replica(const LocalCluster& cluster, const std::string& target) {
-  const Role role = target.starts_with("root") ? Role::kRoot : Role::kShard;
-  const std::array<NodeId, kReplicaCount> replicas = {{{role, 0, 0}, {role, 0, 1}, {role, 0, 2}}};
+  const std::vector<NodeId> replicas =
+      list_groups(cluster.get_config()).at(target.starts_with("root") ? 0 : 1);
   for (const NodeReport& report : poll_nodes(cluster.get_client(), replicas, kSelectionTime)) {
     if (report.is_reachable && report.is_leader == target.ends_with("leader")) {
       return report.id;
@@ -166,10 +166,8 @@ class FaultRun {
   }
 
   void cut_links() {
-    std::vector<NodeId> replicas;
-    for (std::uint16_t index = 0; index < kReplicaCount; ++index) {
-      replicas.push_back({Role::kShard, fault_.shard, index});
-    }
+    const std::vector<NodeId> replicas =
+        list_groups(environment_.cluster.get_config()).at(1 + fault_.shard);
     record_.node += fmt::format(" from shard {}", fault_.shard);
     set_links_cut(environment_.cluster, nodes_.front(), replicas, true);
     wait_for_end("Cut off", "Ended the cut of");

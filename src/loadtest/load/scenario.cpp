@@ -47,9 +47,9 @@ std::size_t read_choice(const TomlReader& table, std::string_view key,
 }
 
 void read_cluster(const TomlReader& table, Scenario& scenario) {
-  table.check_keys({"gateways", "peak_rate", "shards", "combiners", "upper_combiners", "routing",
-                    "parents", "pacing", "hedge_delay_ms", "commit_interval_us", "tls_on_loopback",
-                    "own_addresses"});
+  table.check_keys({"gateways", "peak_rate", "shards", "root_replicas", "shard_replicas",
+                    "combiners", "upper_combiners", "routing", "parents", "pacing",
+                    "hedge_delay_ms", "commit_interval_us", "tls_on_loopback", "own_addresses"});
   scenario.has_own_addresses = table.get_boolean("own_addresses", false);
   PlanOptions& plan = scenario.cluster;
   plan.tls_on_loopback = table.get_boolean("tls_on_loopback", false);
@@ -57,6 +57,10 @@ void read_cluster(const TomlReader& table, Scenario& scenario) {
   read_integer(table, "gateways", 1, 10'000, plan.gateway_count);
   read_number(table, "peak_rate", kMaxRate, plan.peak_rate);
   read_integer(table, "shards", 0, kMaxShardCount, plan.shard_count);
+  read_integer(table, "root_replicas", kDefaultReplicaCount, kMaxReplicaCount,
+               plan.root_replica_count);
+  read_integer(table, "shard_replicas", kDefaultReplicaCount, kMaxReplicaCount,
+               plan.shard_replica_count);
   read_integer(table, "parents", 0, 16, plan.parent_count);
   if (table.has_key("combiners") || table.has_key("upper_combiners")) {
     plan.combiner_counts = {static_cast<std::uint32_t>(table.get_integer("combiners", 0, 1000))};

@@ -11,17 +11,31 @@
 namespace tallytree::raft {
 
 Election::Election(const Context& context, const Recovery& recovery, TimePoint now)
-    : context_(context), recovery_(recovery), timer_(now, timeout_) {
+    : context_(context),
+      recovery_(recovery),
+      timer_(now, timeout_),
+      peers_(get_peer_count(context.config)) {
   draw_timeout();
 }
 
 bool Election::is_won() const {
   // The hard state was written after the log that the vote request described.
-  return candidacy_ && candidacy_->has_peer_vote && context_.writer.is_hard_state_durable();
+  return has_quorum() && context_.writer.is_hard_state_durable();
 }
 
 bool Election::have_voters_verification(VerificationId id) const {
-  return candidacy_ && candidacy_->verification_id == id;
+  return candidacy_ && std::cmp_greater_equal(std::ranges::count(candidacy_->votes, id),
+                                              get_quorum_peer_count(context_.config));
+}
+
+std::size_t Election::count_votes() const {
+  const auto is_cast = [](const std::optional<VerificationId>& vote) { return vote.has_value(); };
+  return candidacy_ ? std::ranges::count_if(candidacy_->votes, is_cast) : 0;
+}
+
+bool Election::is_outranked_by(PeerIndex peer, LogPosition last) const {
+  return std::pair(last, get_own_replica_index(context_.config)) >
+         std::pair(context_.log.get_last(), get_replica_index(context_.config, peer));
 }
 
 bool Election::can_campaign(TimePoint now) const {
@@ -57,7 +71,7 @@ void Election::forget_leader() {
 }
 
 void Election::handle_deferred_requests(TimePoint now) {
-  for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
+  for (PeerIndex peer = 0; peer < peers_.size(); ++peer) {
     if (const auto request = std::exchange(peers_[peer].deferred_request, std::nullopt)) {
       handle_pre_vote_request(peer, *request, now);
     }
@@ -70,6 +84,7 @@ void Election::start_pre_vote(TimePoint now) {
   }
   if (!pre_vote_id_) {
     pre_vote_id_ = context_.environment.generate_random();
+    pre_votes_.reset();
   }
   for (Peer& peer : peers_) {
     peer.is_request_due = true;
@@ -101,13 +116,15 @@ void Election::handle_victory(TimePoint now) {
 }
 
 void Election::clear_term_state() {
-  // A pre-vote is not bound to a term, so it continues.
+  // A pre-vote continues, but its voters may have voted for another replica in the new term.
+  pre_votes_.reset();
   candidacy_.reset();
   forget_leader();
   draw_timeout();
   for (Peer& peer : peers_) {
     peer.grant.reset();
     peer.deferred_request.reset();
+    peer.is_request_due = true;
   }
 }
 
@@ -134,9 +151,8 @@ void Election::handle_disconnect(PeerIndex peer, TimePoint now) {
 }
 
 void Election::handle_replacement(PeerIndex peer, TimePoint now) {
-  if (candidacy_ && std::exchange(candidacy_->has_peer_vote, false)) {
-    // The other peer repeats the vote if it was its own.
-    peers_[1 - peer].is_request_due = true;
+  if (candidacy_) {
+    candidacy_->votes.at(peer).reset();
   }
   handle_disconnect(peer, now);
 }
@@ -159,7 +175,11 @@ void Election::handle_request(PeerIndex peer, Term term, const VoteRequest& requ
   }
   const HardState state = context_.writer.get_hard_state();
   const std::uint8_t candidate = get_replica_index(context_.config, peer);
-  if (term != state.term || state.voted_for.value_or(candidate) != candidate) {
+  // Only this process counts a candidate's vote for itself, so it can withdraw that vote to end a
+  // split.
+  const bool can_withdraw =
+      candidacy_ && !has_quorum() && request.lacks_one_vote && is_outranked_by(peer, request.last);
+  if (term != state.term || (state.voted_for.value_or(candidate) != candidate && !can_withdraw)) {
     return;
   }
   if (!can_vote_for(request.last)) {
@@ -169,7 +189,7 @@ void Election::handle_request(PeerIndex peer, Term term, const VoteRequest& requ
     }
     return;
   }
-  if (!state.voted_for) {
+  if (state.voted_for != candidate) {
     context_.writer.set_hard_state({term, candidate});
   }
   peers_[peer].grant = {.election_id = request.election_id, .is_pre_vote = false};
@@ -190,10 +210,8 @@ void Election::handle_pre_vote_request(PeerIndex peer, const VoteRequest& reques
   if (now < stickiness_end_time_ || is_voting) {
     return;
   }
-  const LogPosition last = context_.log.get_last();
-  const bool wins_tie = pre_vote_id_ && get_own_replica_index(context_.config) <
-                                            get_replica_index(context_.config, peer);
-  if (can_campaign(now) && (last > request.last || (last == request.last && wins_tie))) {
+  if (can_campaign(now) && !is_outranked_by(peer, request.last) &&
+      (pre_vote_id_ || context_.log.get_last() > request.last)) {
     start_pre_vote(now);
   } else if (can_vote_for(request.last)) {
     pre_vote_id_.reset();
@@ -201,16 +219,25 @@ void Election::handle_pre_vote_request(PeerIndex peer, const VoteRequest& reques
   }
 }
 
-void Election::handle_grant(Term term, const VoteGrant& grant, TimePoint now) {
+void Election::handle_grant(PeerIndex peer, Term term, const VoteGrant& grant, TimePoint now) {
+  if (term != context_.writer.get_term()) {
+    return;
+  }
   if (grant.is_pre_vote) {
-    if (grant.election_id == pre_vote_id_) {
+    if (grant.election_id == pre_vote_id_ &&
+        pre_votes_.set(peer).count() >= get_quorum_peer_count(context_.config)) {
       start_vote(now);
     }
-  } else if (candidacy_ && term == context_.writer.get_term() &&
-             grant.election_id == candidacy_->election_id) {
-    candidacy_->has_peer_vote = true;
-    candidacy_->verification_id = grant.verification_id;
-    pre_vote_id_.reset();
+  } else if (candidacy_ && grant.election_id == candidacy_->election_id) {
+    const bool is_new = !std::exchange(candidacy_->votes.at(peer), grant.verification_id);
+    if (has_quorum()) {
+      pre_vote_id_.reset();
+    } else if (is_new) {
+      // A rival can now withdraw.
+      for (PeerIndex other = 0; other < peers_.size(); ++other) {
+        peers_[other].is_request_due = !candidacy_->votes.at(other);
+      }
+    }
   }
 }
 
@@ -255,7 +282,8 @@ void Election::fill_frame(PeerIndex peer, Frame& frame, TimePoint now) {
   if (pre_vote_id_) {
     frame.vote_request = {*pre_vote_id_, true, context_.log.get_last()};
   } else if (candidacy_) {
-    frame.vote_request = {candidacy_->election_id, false, context_.log.get_last()};
+    frame.vote_request = {candidacy_->election_id, false, context_.log.get_last(),
+                          count_votes() + 1 == get_quorum_peer_count(context_.config)};
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <optional>
 
@@ -11,8 +12,7 @@
 
 namespace tallytree::raft {
 
-// Campaigning and voting, for a replica that has recovered and does not lead. In a group of three,
-// one grant completes a quorum.
+// Campaigning and voting, for a replica that has recovered and does not lead.
 class Election {
  public:
   // `recovery` must outlive this object.
@@ -44,7 +44,7 @@ class Election {
   void handle_resignation(const Resignation& resignation, TimePoint now);
   // `term` is the sender's, and at most the current term.
   void handle_request(PeerIndex peer, Term term, const VoteRequest& request, TimePoint now);
-  void handle_grant(Term term, const VoteGrant& grant, TimePoint now);
+  void handle_grant(PeerIndex peer, Term term, const VoteGrant& grant, TimePoint now);
   void advance(TimePoint now);
   [[nodiscard]] TimePoint get_poll_time() const { return timer_.get_poll_time(); }
 
@@ -55,8 +55,8 @@ class Election {
   // Lasts for the whole term, also during a later pre-vote, so a slow voter can still elect it.
   struct Candidacy {
     std::uint64_t election_id = 0;
-    bool has_peer_vote = false;
-    VerificationId verification_id = 0;
+    // The verification id in each peer's vote.
+    std::array<std::optional<VerificationId>, kMaxPeerCount> votes{};
   };
   struct Peer {
     bool is_request_due = false;
@@ -65,6 +65,13 @@ class Election {
     std::optional<VoteRequest> deferred_request;
   };
 
+  [[nodiscard]] std::size_t count_votes() const;
+  [[nodiscard]] bool has_quorum() const {
+    return count_votes() >= get_quorum_peer_count(context_.config);
+  }
+  // Returns true if the log `last` of `peer` is better than this replica's, or equal and `peer` has
+  // the lower replica index.
+  [[nodiscard]] bool is_outranked_by(PeerIndex peer, LogPosition last) const;
   [[nodiscard]] bool can_campaign(TimePoint now) const;
   [[nodiscard]] bool can_vote_for(LogPosition last) const;
   [[nodiscard]] bool can_send_grant(PeerIndex peer) const;
@@ -79,8 +86,9 @@ class Election {
   Duration timeout_ = kMaxElectionTimeout;
   SilenceTimer timer_;
   LeaderTimeout leader_timeout_;
-  std::array<Peer, kPeerCount> peers_;
+  PeerVector<Peer> peers_;
   std::optional<std::uint64_t> pre_vote_id_;
+  std::bitset<kMaxPeerCount> pre_votes_;  // For pre_vote_id_, in the current term.
   std::optional<Candidacy> candidacy_;
   std::optional<PeerIndex> leader_;  // Or the candidate that has this replica's vote.
   TimePoint stickiness_end_time_ = kImmediately;

@@ -41,7 +41,7 @@ class FollowerProgress {
   void advance(TimePoint now);
 
   // `read_number` is the latest read that the leader's rounds have started. `is_trailing` says that
-  // the other follower is ahead and completes the quorum.
+  // other followers are ahead and complete the quorum.
   [[nodiscard]] TimePoint get_send_time(ReadNumber read_number, bool is_trailing) const;
   [[nodiscard]] Append take_append(ReadNumber read_number, bool is_loaded, TimePoint now);
 

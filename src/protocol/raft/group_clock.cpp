@@ -17,6 +17,12 @@ bool is_within_limit(std::int64_t time_us, std::int64_t limit_us = kMaxMagnitude
 
 std::int64_t convert_to_microseconds(TimePoint time) { return time.time_since_epoch() / 1us; }
 
+WallTime get_median(WallTime own_time, const PeerVector<WallTime>& peer_times) {
+  const std::size_t half_count = peer_times.size() / 2;
+  return std::clamp(own_time, select_reached_value(peer_times, half_count + 1),
+                    select_reached_value(peer_times, half_count));
+}
+
 }  // namespace
 
 WallTime GroupClock::OffsetRange::clamp_time(WallTime time, TimePoint now) const {
@@ -61,27 +67,20 @@ WallTime GroupClock::estimate_time(TimePoint now) const {
 }
 
 WallTime GroupClock::get_confirmed_time(TimePoint now) const {
-  std::array<WallTime, kReplicaCount> readings{};
-  for (PeerIndex index = 0; index < kPeerCount; ++index) {
-    const Peer& peer = peers_.at(index);
-    if (peer.last_stamp && now - peer.receive_time <= kMaxClockSkew) {
-      readings.at(index) = peer.last_stamp->wall_time;
-    }
+  PeerVector<WallTime> readings;
+  for (const Peer& peer : peers_) {
+    const bool is_recent = peer.last_stamp && now - peer.receive_time <= kMaxClockSkew;
+    readings.push_back(is_recent ? peer.last_stamp->wall_time : 0);
   }
-  readings.back() = environment_.get_wall_time();
-  std::sort(readings.begin(), readings.end());
-  return std::min(readings[kReplicaCount / 2], estimate_time(now));
+  return std::min(get_median(environment_.get_wall_time(), readings), estimate_time(now));
 }
 
 WallTime GroupClock::get_median_time(WallTime own_time, TimePoint now) const {
-  const std::optional<OffsetRange>& first = peers_.front().offset;
-  const std::optional<OffsetRange>& second = peers_.back().offset;
-  if (!first || !second) {
-    return own_time;
+  PeerVector<WallTime> readings;
+  for (const Peer& peer : peers_) {
+    readings.push_back(peer.offset ? peer.offset->clamp_time(own_time, now) : own_time);
   }
-  return OffsetRange{std::min(first->min_us, second->min_us),
-                     std::max(first->max_us, second->max_us)}
-      .clamp_time(own_time, now);
+  return get_median(own_time, readings);
 }
 
 }  // namespace tallytree::raft

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <optional>
 
 #include "protocol/raft/context.h"
@@ -16,18 +15,19 @@ namespace tallytree::raft {
 // correction.
 class GroupClock {
  public:
-  explicit GroupClock(const Environment& environment) : environment_(environment) {}
+  GroupClock(const Environment& environment, std::size_t peer_count)
+      : environment_(environment), peers_(peer_count) {}
 
   [[nodiscard]] ClockStamp create_stamp(PeerIndex peer, TimePoint now) const;
   void handle_stamp(PeerIndex peer, const ClockStamp& stamp, bool is_from_leader, TimePoint now);
   void handle_disconnect(PeerIndex peer) { peers_.at(peer).last_stamp.reset(); }
 
-  // Returns this replica's wall time, or the median of the three clocks if those two differ by more
-  // than kMaxClockSkew. A peer that is down still counts with its last known offset.
+  // Returns this replica's wall time, or the median of the group's clocks if those two differ by
+  // more than kMaxClockSkew. A peer that is down still counts with its last known offset.
   [[nodiscard]] WallTime estimate_time(TimePoint now) const;
-  // Returns a time that the clocks of two replicas have recently read, and that is not after
-  // estimate_time; 0 if no peer has recently sent a frame. After a ReadIndex it is as recent as the
-  // start of that ReadIndex. Irreversible decisions use this time.
+  // Returns a time that the clocks of a majority have recently read, and that is not after
+  // estimate_time; 0 if too few peers have recently sent a frame. After a ReadIndex it is as recent
+  // as the start of that ReadIndex. Irreversible decisions use this time.
   [[nodiscard]] WallTime get_confirmed_time(TimePoint now) const;
   // Returns the microseconds by which this replica's clock was certainly ahead of the group's when
   // the last frame arrived; negative if it was behind.
@@ -49,11 +49,11 @@ class GroupClock {
     std::optional<OffsetRange> offset;
   };
 
-  // Returns `own_time` until the offsets of both peers are known.
+  // A peer whose offset is unknown counts as agreeing with `own_time`.
   [[nodiscard]] WallTime get_median_time(WallTime own_time, TimePoint now) const;
 
   const Environment& environment_;
-  std::array<Peer, kPeerCount> peers_;
+  PeerVector<Peer> peers_;
   std::int64_t skew_us_ = 0;
 };
 

@@ -28,7 +28,7 @@ bool IncarnationTable::is_superseded() const {
 
 void IncarnationTable::merge_incarnations(const GroupIncarnations& incarnations) {
   GroupIncarnations merged = get_stored();
-  for (std::size_t index = 0; index < kReplicaCount; ++index) {
+  for (std::size_t index = 0; index < merged.size(); ++index) {
     merged.at(index) = std::max(merged.at(index), incarnations.at(index));
   }
   if (merged != get_stored()) {

@@ -17,17 +17,21 @@ constexpr std::uint64_t kSnapshotFactor = 2;
 
 Leader::Leader(const Context& context, ReadNumber last_read, TimePoint now)
     : context_(context),
-      followers_{FollowerProgress(context), FollowerProgress(context)},
       barrier_index_(append_command({})),
       last_round_time_(now),
       load_start_(now),
       started_read_(last_read),
       confirmed_read_(last_read),
       quorum_timer_(now, kMaxElectionTimeout),
-      reply_time_(now),
+      reply_times_(get_peer_count(context.config), now),
+      quorum_time_(now),
       sync_timer_(now, kMaxElectionTimeout),
       stall_start_(now),
-      sync_comparison_(context.config.trailing_interval, now) {}
+      sync_comparison_(context.config, now) {
+  while (followers_.size() < get_peer_count(context.config)) {
+    followers_.emplace_back(context);
+  }
+}
 
 bool Leader::is_established() const { return context_.log.get_applied_index() >= barrier_index_; }
 
@@ -40,8 +44,8 @@ const FollowerProgress& Leader::get_follower(PeerIndex peer) const { return foll
 std::optional<PeerIndex> Leader::find_successor(std::optional<PeerIndex> required_peer,
                                                 TimePoint now) const {
   // The next replica index comes first, so that repeated transfers reach every replica.
-  const PeerIndex next_peer = context_.config.id.index % kPeerCount;
-  for (const PeerIndex peer : {next_peer, 1 - next_peer}) {
+  for (std::size_t offset = 0; offset < followers_.size(); ++offset) {
+    const PeerIndex peer = (context_.config.id.index + offset) % followers_.size();
     if (peer == required_peer.value_or(peer) && followers_[peer].is_healthy(now) &&
         followers_[peer].get_match_index() == context_.log.get_last_index()) {
       return peer;
@@ -72,17 +76,30 @@ ReadNumber Leader::request_read() {
 
 void Leader::handle_reply(PeerIndex peer, const AppendReply& reply, TimePoint now) {
   followers_.at(peer).handle_reply(reply, now);
-  quorum_margin_.record_delay(now - std::exchange(reply_time_, now) - kHeartbeatInterval, now);
-  quorum_timer_.restart(now, kMaxElectionTimeout + quorum_margin_.get_timeout(now));
+  reply_times_.at(peer) = now;
+  const TimePoint time = select_reached_value(reply_times_, get_quorum_peer_count(context_.config));
+  if (time > quorum_time_) {
+    quorum_margin_.record_delay(time - std::exchange(quorum_time_, time) - kHeartbeatInterval, now);
+    quorum_timer_.restart(time, kMaxElectionTimeout + quorum_margin_.get_timeout(now));
+  }
 }
 
-LogIndex Leader::get_best_match_index() const {
-  return std::max(followers_[0].get_match_index(), followers_[1].get_match_index());
+template <class Value>
+Value Leader::get_quorum_value(Value (FollowerProgress::*get_value)() const) const {
+  PeerVector<Value> values;
+  for (const FollowerProgress& follower : followers_) {
+    values.push_back((follower.*get_value)());
+  }
+  return select_reached_value(values, get_quorum_peer_count(context_.config));
+}
+
+LogIndex Leader::get_quorum_match_index() const {
+  return get_quorum_value(&FollowerProgress::get_match_index);
 }
 
 void Leader::update_commit_index() {
   // The quorum always includes this replica's own disk.
-  const LogIndex index = std::min(get_best_match_index(), context_.writer.get_durable_index());
+  const LogIndex index = std::min(get_quorum_match_index(), context_.writer.get_durable_index());
   // Replica counts commit only entries of this term (Raft paper, section 5.4.2).
   if (index >= barrier_index_) {
     context_.log.raise_commit_index(index);
@@ -90,8 +107,7 @@ void Leader::update_commit_index() {
 }
 
 void Leader::confirm_reads() {
-  const ReadNumber acknowledged_read =
-      std::max(followers_[0].get_acknowledged_read(), followers_[1].get_acknowledged_read());
+  const ReadNumber acknowledged_read = get_quorum_value(&FollowerProgress::get_acknowledged_read);
   while (!pending_reads_.empty() && pending_reads_.front().number <= acknowledged_read &&
          pending_reads_.front().commit_index <= context_.log.get_applied_index()) {
     confirmed_read_ = pending_reads_.front().number;
@@ -116,18 +132,18 @@ void Leader::discard_entries(std::uint64_t snapshot_size_estimate, TimePoint now
 }
 
 const char* Leader::poll_failure(TimePoint now) {
+  SyncComparison::SyncedIndexes synced_indexes;
   for (FollowerProgress& follower : followers_) {
     follower.advance(now);
+    synced_indexes.push_back(follower.get_match_index());
   }
-  sync_comparison_.record_progress(
-      {followers_[0].get_match_index(), followers_[1].get_match_index(),
-       context_.writer.get_durable_index()},
-      now);
-  // A stall counts only while a follower's disk is ahead. When all disks stall, as they do if they
+  synced_indexes.push_back(context_.writer.get_durable_index());
+  sync_comparison_.record_progress(synced_indexes, now);
+  // A stall counts only while it alone delays a commit. When all disks stall, as they do if they
   // are one device, another leader would commit nothing either.
   const LogIndex durable_index = context_.writer.get_durable_index();
   if (std::exchange(polled_durable_index_, durable_index) != durable_index ||
-      get_best_match_index() <= durable_index) {
+      get_quorum_match_index() <= durable_index) {
     sync_timer_.restart(now, kMaxElectionTimeout);
     stall_start_ = now;
   }
@@ -138,7 +154,7 @@ const char* Leader::poll_failure(TimePoint now) {
     }
     sync_timer_.restart(now, kHeartbeatInterval);
   }
-  return quorum_timer_.poll_expiry(now) ? "no follower answered within the election timeout"
+  return quorum_timer_.poll_expiry(now) ? "too few followers answered within the election timeout"
                                         : nullptr;
 }
 
@@ -147,31 +163,34 @@ void Leader::probe_follower_disks(TimePoint now) {
       context_.writer.get_durable_index() >= last_command_index_) {
     return;
   }
+  std::size_t present_count = 0;
+  std::size_t idle_count = 0;
   bool needs_sample = false;
-  for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
-    if (followers_.at(peer).get_reply_time()) {
-      if (followers_.at(peer).get_match_index() < context_.log.get_last_index()) {
-        return;
-      }
+  for (PeerIndex peer = 0; peer < followers_.size(); ++peer) {
+    const bool is_present = followers_[peer].get_reply_time().has_value();
+    present_count += is_present ? 1 : 0;
+    if (is_present && followers_[peer].get_match_index() == context_.log.get_last_index()) {
+      ++idle_count;
       needs_sample = needs_sample || !sync_comparison_.is_sampled_since(peer, stall_start_);
     }
   }
-  if (needs_sample) {
+  if (needs_sample && idle_count >= std::min(present_count, get_majority_size(context_.config))) {
     append_command({});
   }
 }
 
-// The next leader would need both followers' disks to avoid this one.
+// The next leader would need the disks of a majority of followers to avoid this one.
 Duration Leader::get_tolerated_stall() const {
-  Duration stall{};
-  for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
-    if (followers_.at(peer).get_reply_time()) {
+  PeerVector<Duration> stalls;
+  for (PeerIndex peer = 0; peer < followers_.size(); ++peer) {
+    if (followers_[peer].get_reply_time()) {
       const bool is_sampled = sync_comparison_.is_sampled_since(peer, stall_start_);
-      stall = std::max({stall, sync_comparison_.get_tolerated_delay(peer),
-                        is_sampled ? Duration() : kMinOutageDelay});
+      stalls.push_back(std::max(sync_comparison_.get_tolerated_delay(peer),
+                                is_sampled ? Duration() : kMinOutageDelay));
     }
   }
-  return stall;
+  const std::size_t count = std::min(stalls.size(), get_majority_size(context_.config));
+  return count > 0 ? select_reached_value(stalls, count, std::greater()) : Duration();
 }
 
 TimePoint Leader::get_poll_time() const {
@@ -202,12 +221,18 @@ void Leader::start_round(TimePoint now) {
 }
 
 TimePoint Leader::get_send_time(PeerIndex peer) const {
-  const FollowerProgress& follower = followers_.at(peer);
-  const FollowerProgress& other = followers_.at(1 - peer);
-  // Of two equal followers the second trails; otherwise both would stay equal.
-  const bool is_behind =
-      std::pair(follower.get_match_index(), 1 - peer) < std::pair(other.get_match_index(), peer);
-  return follower.get_send_time(started_read_, is_behind && other.get_reply_time());
+  return followers_.at(peer).get_send_time(started_read_, !is_in_quorum(peer));
+}
+
+bool Leader::is_in_quorum(PeerIndex peer) const {
+  std::size_t ahead_count = 0;
+  for (PeerIndex other = 0; other < followers_.size(); ++other) {
+    // Of two equal followers the second trails; otherwise both would stay equal.
+    const bool is_ahead = std::pair(followers_[other].get_match_index(), peer) >
+                          std::pair(followers_.at(peer).get_match_index(), other);
+    ahead_count += is_ahead && followers_[other].get_reply_time() ? 1 : 0;
+  }
+  return ahead_count < get_quorum_peer_count(context_.config);
 }
 
 Append Leader::take_append(PeerIndex peer, TimePoint now) {

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "base/pacer.h"
 #include "base/timeout_estimator.h"
@@ -48,6 +48,8 @@ class Leader {
   // Starts a round if there is new work and pacing allows it.
   void start_round(TimePoint now);
   [[nodiscard]] TimePoint get_send_time(PeerIndex peer) const;
+  // Returns false if enough other followers for a quorum are ahead of `peer`.
+  [[nodiscard]] bool is_in_quorum(PeerIndex peer) const;
   [[nodiscard]] Append take_append(PeerIndex peer, TimePoint now);
 
  private:
@@ -57,14 +59,17 @@ class Leader {
   };
 
   [[nodiscard]] TimePoint get_round_time() const;
-  [[nodiscard]] LogIndex get_best_match_index() const;
+  // Returns the highest result of `get_value` that enough followers for a quorum reach.
+  template <class Value>
+  [[nodiscard]] Value get_quorum_value(Value (FollowerProgress::*get_value)() const) const;
+  [[nodiscard]] LogIndex get_quorum_match_index() const;
   // Appends an empty entry if a command has long waited for this replica's disk, and the followers
   // have no other write by which SyncComparison could judge theirs.
   void probe_follower_disks(TimePoint now);
   [[nodiscard]] Duration get_tolerated_stall() const;
 
   const Context& context_;
-  std::array<FollowerProgress, kPeerCount> followers_;
+  std::vector<FollowerProgress> followers_;
   LogIndex last_command_index_ = 0;
   LogIndex barrier_index_;
   Pacer round_pacer_;
@@ -76,7 +81,9 @@ class Leader {
   ReadNumber confirmed_read_;
   SilenceTimer quorum_timer_;
   TimeoutEstimator quorum_margin_{Duration(), kMaxTimeoutMargin};
-  TimePoint reply_time_;
+  // The last reply of each follower, and the time since which enough for a quorum have replied.
+  PeerVector<TimePoint> reply_times_;
+  TimePoint quorum_time_;
   SilenceTimer sync_timer_;
   TimePoint stall_start_;
   LogIndex polled_durable_index_ = 0;

@@ -44,6 +44,8 @@ Frame decode_frame(ByteView bytes) {
   for (const Incarnation& incarnation : frame.incarnations) {
     check_field(incarnation.number < kMaxCounter, "frame has an incarnation of 2^62 or more");
   }
+  check_field(infer_group_size(frame.incarnations) <= frame.replica_count,
+              "frame has an incarnation of a replica beyond its replica_count");
   if (frame.recovery_answer) {
     check_position(frame.recovery_answer->last, frame.term);
   }

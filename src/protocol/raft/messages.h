@@ -47,6 +47,8 @@ struct VoteRequest {
   std::uint64_t election_id = 0;
   bool is_pre_vote = false;
   LogPosition last;
+  // One more vote elects the candidate.
+  bool lacks_one_vote = false;
 };
 
 // A refusal has no message.
@@ -147,6 +149,8 @@ struct Frame {
   // others, the highest that it has seen.
   GroupIncarnations incarnations{};
   ClockStamp clock;
+  // The size of the sender's group.
+  std::uint8_t replica_count = kDefaultReplicaCount;
 };
 
 // Throws DecodeError if `bytes` is not a frame or its fields contradict one another.

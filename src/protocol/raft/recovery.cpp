@@ -18,8 +18,8 @@ bool Recovery::permits_vote(LogPosition last) const {
   if (is_ready_) {
     return true;
   }
-  const bool is_behind_both_answers = context_.log.get_last() < lower_answer_;
-  return floor_ && last >= *floor_ && !is_behind_both_answers;
+  const bool is_behind_all_answers = context_.log.get_last() < lowest_answer_;
+  return floor_ && last >= *floor_ && !is_behind_all_answers;
 }
 
 void Recovery::request_bootstrap() {
@@ -47,8 +47,15 @@ bool Recovery::handle_answer(PeerIndex peer, Term term, const GroupIncarnations&
   peers_[peer].answer_incarnations = incarnations;
   peers_[peer].answer = answer.last;
   highest_answer_term_ = std::max(highest_answer_term_, term);
-  const std::optional<LogPosition> other_answer = peers_[1 - peer].answer;
-  if (!other_answer) {
+  PeerVector<LogPosition> answers;
+  for (const Peer& other : peers_) {
+    if (other.answer) {
+      answers.push_back(*other.answer);
+    }
+  }
+  // A majority without this replica has a member of every quorum that its earlier process was in.
+  if (answers.size() <
+      (is_bootstrap_requested_ ? peers_.size() : get_majority_size(context_.config))) {
     return false;
   }
   nonce_.reset();
@@ -56,25 +63,26 @@ bool Recovery::handle_answer(PeerIndex peer, Term term, const GroupIncarnations&
     incarnations_.choose_own();
   }
   if (!are_answers_current()) {
-    // The next query carries the merged incarnations to both peers, so their answers agree.
+    // The next query carries the merged incarnations to all peers, so their answers agree.
     query_time_ = kImmediately;
     return false;
   }
-  set_floor(answer.last, *other_answer);
-  return finish_bootstrap(std::max(answer.last, *other_answer));
+  const auto [lowest_answer, highest_answer] = std::ranges::minmax(answers);
+  set_floor(lowest_answer, highest_answer);
+  return finish_bootstrap(highest_answer);
 }
 
-// Each peer must have stored this incarnation, and so refuse this id's older processes. Neither
-// answer may come from a process that the other peer, or this replica, knows to be superseded.
+// Each answer's peer must have stored this incarnation, and so refuse this id's older processes. No
+// answer may come from a process that another peer, or this replica, knows to be superseded.
 bool Recovery::are_answers_current() const {
   const GroupIncarnations expected = incarnations_.get_advertised();
   return std::all_of(peers_.begin(), peers_.end(), [&expected](const Peer& peer) {
-    return peer.answer_incarnations == expected;
+    return !peer.answer || peer.answer_incarnations == expected;
   });
 }
 
-void Recovery::set_floor(LogPosition first_answer, LogPosition second_answer) {
-  const LogPosition floor = std::max({first_answer, second_answer, context_.log.get_last()});
+void Recovery::set_floor(LogPosition lowest_answer, LogPosition highest_answer) {
+  const LogPosition floor = std::max(highest_answer, context_.log.get_last());
   if (!floor_) {
     // An earlier process may have voted in any term up to this one. A vote for itself, which it
     // never collects, spends the vote.
@@ -87,7 +95,7 @@ void Recovery::set_floor(LogPosition first_answer, LogPosition second_answer) {
   }
   floor_ = floor;
   lowest_floor_ = std::min(lowest_floor_, floor);
-  lower_answer_ = std::min(first_answer, second_answer);
+  lowest_answer_ = lowest_answer;
 }
 
 bool Recovery::finish_bootstrap(LogPosition best_answer) {

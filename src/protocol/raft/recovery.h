@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -10,15 +9,15 @@
 namespace tallytree::raft {
 
 // The recovery queries and the vote floor of the restart rule (docs/replication.md), and the
-// creation of the group, which uses the same query to learn that both peers are empty. The first
-// pair of answers only tells this process which incarnation to choose.
+// creation of the group, which uses the same query to learn that all peers are empty. The first
+// set of answers only tells this process which incarnation to choose.
 class Recovery {
  public:
   // `incarnations` must outlive this object.
   Recovery(const Context& context, IncarnationTable& incarnations)
-      : context_(context), incarnations_(incarnations) {}
+      : context_(context), incarnations_(incarnations), peers_(get_peer_count(context.config)) {}
 
-  // Returns true once both peers have answered a query of this incarnation.
+  // Returns true once enough peers have answered a query of this incarnation.
   [[nodiscard]] bool has_floor() const { return floor_.has_value(); }
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   // Returns true if the restart rule permits a vote for a log that ends at `last`, own or not.
@@ -50,20 +49,20 @@ class Recovery {
   [[nodiscard]] bool needs_answers() const { return !is_ready_ || is_bootstrap_requested_; }
   [[nodiscard]] bool are_answers_current() const;
   [[nodiscard]] bool can_answer(PeerIndex peer) const;
-  void set_floor(LogPosition first_answer, LogPosition second_answer);
+  void set_floor(LogPosition lowest_answer, LogPosition highest_answer);
   bool finish_bootstrap(LogPosition best_answer);
 
   const Context& context_;
   IncarnationTable& incarnations_;
-  std::array<Peer, kPeerCount> peers_;
-  std::optional<std::uint64_t> nonce_;  // Set until both peers have answered it.
+  PeerVector<Peer> peers_;
+  std::optional<std::uint64_t> nonce_;  // Set until enough peers have answered it.
   TimePoint query_time_ = kImmediately;
   Term highest_answer_term_ = 0;
   std::optional<LogPosition> floor_;
   // Each floor is sufficient by itself. Under load every new floor is ahead of a slow disk, so
   // readiness is measured against the lowest one.
   LogPosition lowest_floor_;
-  LogPosition lower_answer_;
+  LogPosition lowest_answer_;
   bool is_ready_ = false;
   bool is_bootstrap_requested_ = false;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <stdexcept>
 #include <utility>
 
 #include "base/invariant.h"
@@ -22,12 +23,21 @@ Replica::Replica(const ReplicaConfig& config, Environment& environment, LogStore
       election_(context_, recovery_, now),
       compaction_check_time_(now),
       advance_time_(now) {
-  TALLYTREE_ASSERT(is_replica(config.id) && config.id.index < kReplicaCount);
+  TALLYTREE_ASSERT(is_replica(config.id) && is_valid_group_size(config.replica_count) &&
+                   config.id.index < config.replica_count);
   TALLYTREE_ASSERT(config.batch_size > 0 && config.window_size > 0);
+  const std::uint32_t stored_count = infer_group_size(writer_.get_hard_state().incarnations);
+  if (stored_count != config.replica_count &&
+      (log_.get_last_index() > 0 || stored_count > config.replica_count)) {
+    throw std::runtime_error(fmt::format(
+        "the data directory of {} belongs to a group of {} replicas, but the configuration has {}; "
+        "the size of a group cannot change",
+        format_node_id(config.id), stored_count, config.replica_count));
+  }
 }
 
 std::optional<PeerIndex> Replica::find_peer(NodeId id) const {
-  for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
+  for (PeerIndex peer = 0; peer < get_peer_count(); ++peer) {
     if (get_peer_id(peer) == id) {
       return peer;
     }
@@ -72,6 +82,9 @@ void Replica::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
     throw DecodeError("Raft frame comes from a node outside the group");
   }
   const Frame decoded_frame = decode_frame(frame);
+  if (decoded_frame.replica_count != config_.replica_count) {
+    throw DecodeError("Raft frame comes from a replica that is configured with another group size");
+  }
   merge_incarnations(decoded_frame.incarnations, now);
   if (std::holds_alternative<Fenced>(role_)) {
     return;
@@ -118,7 +131,7 @@ void Replica::merge_incarnations(const GroupIncarnations& incarnations, TimePoin
   if (std::holds_alternative<Fenced>(role_)) {
     return;
   }
-  const std::array previous = {incarnations_.get_highest(0), incarnations_.get_highest(1)};
+  const GroupIncarnations previous = incarnations_.get_advertised();
   incarnations_.merge_incarnations(incarnations);
   if (incarnations_.is_superseded()) {
     spdlog::error(
@@ -130,8 +143,8 @@ void Replica::merge_incarnations(const GroupIncarnations& incarnations, TimePoin
     context_.environment.close_connections();
     return;
   }
-  for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
-    if (incarnations_.get_highest(peer) == previous.at(peer)) {
+  for (PeerIndex peer = 0; peer < get_peer_count(); ++peer) {
+    if (incarnations_.get_highest(peer) == previous.at(get_replica_index(config_, peer))) {
       continue;
     }
     if (auto* leader = std::get_if<Leader>(&role_)) {
@@ -206,7 +219,7 @@ void Replica::handle_election_messages(PeerIndex peer, const Frame& frame, TimeP
     election_.handle_resignation(*frame.resignation, now);
   }
   if (frame.vote_grant) {
-    election_.handle_grant(frame.term, *frame.vote_grant, now);
+    election_.handle_grant(peer, frame.term, *frame.vote_grant, now);
   }
   if (frame.vote_request) {
     election_.handle_request(peer, frame.term, *frame.vote_request, now);
@@ -291,7 +304,7 @@ void Replica::resign_leadership(std::optional<PeerIndex> successor, const char* 
                reason);
   role_.emplace<Follower>(context_);
   election_.reset_campaign(now);
-  // With a stalled disk this replica could make both followers candidates, and vote for neither.
+  // With a stalled disk this replica could make two followers candidates, and vote for neither.
   if (writer_.is_stalled(now, kMinElectionTimeout)) {
     election_.ignore_pre_votes(now);
   }
@@ -339,22 +352,26 @@ TimePoint Replica::flush(TimePoint now) {
   if (store_.get_condition() == StoreCondition::kDamaged) {
     writer_.submit_repair(log_.create_snapshot(context_.state_machine), now);
   }
-  PeerIndex first_peer = 0;
-  if (auto* leader = std::get_if<Leader>(&role_)) {
+  auto* leader = std::get_if<Leader>(&role_);
+  if (leader != nullptr) {
     leader->start_round(now);
-    // The follower that completes the quorum does not wait for the other's catch-up frame.
-    if (leader->get_follower(1).get_match_index() > leader->get_follower(0).get_match_index()) {
-      first_peer = 1;
-    }
   } else {
     writer_.submit_changes(now);
   }
-  for (const PeerIndex peer : {first_peer, 1 - first_peer}) {
-    if (now >= get_send_time(peer)) {
-      send_frame(peer, now);
+  TimePoint send_time = kNever;
+  // The followers that complete the quorum do not wait for another's catch-up frame.
+  for (const bool is_first_pass : {true, false}) {
+    for (PeerIndex peer = 0; peer < get_peer_count(); ++peer) {
+      if (is_first_pass != (leader == nullptr || leader->is_in_quorum(peer))) {
+        continue;
+      }
+      if (now >= get_send_time(peer)) {
+        send_frame(peer, now);
+      }
+      send_time = std::min(send_time, get_send_time(peer));
     }
   }
-  return std::max(now, std::min({get_poll_time(), get_send_time(0), get_send_time(1)}));
+  return std::max(now, std::min(get_poll_time(), send_time));
 }
 
 TimePoint Replica::get_poll_time() const {
@@ -393,7 +410,8 @@ void Replica::send_frame(PeerIndex peer, TimePoint now) {
   link.is_term_due = false;
   Frame frame = {.term = writer_.get_term(),
                  .resignation = std::exchange(link.resignation, std::nullopt),
-                 .incarnations = incarnations_.get_advertised()};
+                 .incarnations = incarnations_.get_advertised(),
+                 .replica_count = static_cast<std::uint8_t>(config_.replica_count)};
   recovery_.fill_frame(peer, frame);
   election_.fill_frame(peer, frame, now);
   if (frame.vote_grant) {
@@ -457,7 +475,7 @@ bool Replica::is_slow_leader() const {
 }
 
 bool Replica::transfer_leadership(TimePoint now, std::optional<PeerIndex> successor) {
-  if (!get_leader_term() || get_status().healthy_replica_count == 1) {
+  if (!get_leader_term() || get_status().healthy_replica_count < get_majority_size(config_)) {
     return false;
   }
   start_transfer(std::get<Leader>(role_), successor, now);
@@ -487,12 +505,13 @@ ReplicaStatus Replica::get_status() const {
                           .is_ready = recovery_.is_ready(),
                           .term = writer_.get_term(),
                           .commit_index = log_.get_commit_index(),
-                          .clock_skew_us = clock_.get_skew_us()};
+                          .clock_skew_us = clock_.get_skew_us(),
+                          .replica_count = config_.replica_count};
   status.is_ready = status.is_ready && store_.get_condition() == StoreCondition::kIntact;
   if (const auto* leader = std::get_if<Leader>(&role_)) {
     status.state = RaftState::kLeader;
     status.healthy_replica_count = 1;
-    for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
+    for (PeerIndex peer = 0; peer < get_peer_count(); ++peer) {
       status.healthy_replica_count += leader->get_follower(peer).is_healthy(advance_time_) ? 1 : 0;
     }
   } else if (std::holds_alternative<Follower>(role_)) {

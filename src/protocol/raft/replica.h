@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <optional>
 #include <variant>
@@ -19,17 +18,18 @@
 
 namespace tallytree::raft {
 
-// One member of a Raft group of three. Performs no I/O and reads no clock. Not thread-safe.
+// One member of a Raft group. Performs no I/O and reads no clock. Not thread-safe.
 // Calls StateMachine::apply_entry only from the constructor, handle_frame and `advance`.
 class Replica {
  public:
-  // Replays `store` into `state_machine`. The three references must outlive the replica.
+  // Replays `store` into `state_machine`. The three references must outlive the replica. Throws
+  // std::runtime_error if `store` belongs to a group of another size.
   Replica(const ReplicaConfig& config, Environment& environment, LogStore& store,
           StateMachine& state_machine, TimePoint now);
   Replica(const Replica&) = delete;
   Replica& operator=(const Replica&) = delete;
 
-  // Creates the group, if this replica and both peers are empty. Idempotent.
+  // Creates the group, if this replica and all peers are empty. Idempotent.
   void request_bootstrap(TimePoint now);
 
   // Both ignore a `peer` outside the group.
@@ -68,6 +68,7 @@ class Replica {
   // have not restarted since. Precondition: get_leader_term().
   [[nodiscard]] bool is_log_verified() const { return verification_id_ != 0; }
 
+  [[nodiscard]] std::size_t get_peer_count() const { return raft::get_peer_count(config_); }
   [[nodiscard]] std::optional<PeerIndex> find_peer(NodeId id) const;
   [[nodiscard]] LogIndex get_last_index() const { return log_.get_last_index(); }
   [[nodiscard]] LogIndex get_applied_index() const { return log_.get_applied_index(); }
@@ -86,11 +87,11 @@ class Replica {
   // Returns true if this replica leads and a reply of the follower has arrived at or after `time`.
   [[nodiscard]] bool has_follower_replied(PeerIndex peer, TimePoint time) const;
 
-  // Returns true if get_leader_term(), and both followers have been syncing far faster.
+  // Returns true if get_leader_term(), and a majority of followers have been syncing far faster.
   [[nodiscard]] bool is_slow_leader() const;
 
   // Starts a transfer of leadership, after which this replica may be elected again. Returns false,
-  // with no effect, unless get_leader_term() and a follower is healthy. Otherwise get_leader_term()
+  // with no effect, unless get_leader_term() and a quorum is healthy. Otherwise get_leader_term()
   // ends at once.
   bool transfer_leadership(TimePoint now, std::optional<PeerIndex> successor = std::nullopt);
   // Transfers leadership, if held, and stops campaigning.
@@ -135,10 +136,10 @@ class Replica {
   IncarnationTable incarnations_;
   Recovery recovery_;
   Election election_;
-  GroupClock clock_{context_.environment};
+  GroupClock clock_{context_.environment, get_peer_count()};
   // A candidate is a Follower whose election_ is campaigning.
   std::variant<Recovering, Follower, Leader, Fenced> role_;
-  std::array<Link, kPeerCount> links_;
+  PeerVector<Link> links_ = PeerVector<Link>(get_peer_count());
   ReadNumber last_read_ = 0;
   // Not stored, so that no old disk has it.
   VerificationId verification_id_ = 0;

@@ -10,10 +10,12 @@ namespace tallytree::raft {
 
 struct ReplicaConfig {
   NodeId id;
+  // The size of the group: 3 or 5.
+  std::uint32_t replica_count = kDefaultReplicaCount;
   // The pacing interval of frames to each peer, of every kind.
   Duration frame_interval = kRaftInterval;
-  // The follower that is behind the other gets entries at most this often, which saves a third of
-  // the syncs. It delays a commit by up to this time when the other follower stalls, so it is 0
+  // A follower that the quorum does not need gets entries at most this often, which saves a third
+  // of the syncs. It delays a commit by up to this time when another follower stalls, so it is 0
   // unless the replicas share a host. See journal/shared-disk.md.
   Duration trailing_interval{};
   // A replica keeps this many bytes of applied entries in memory for slow followers.

@@ -12,7 +12,7 @@ constexpr Duration kPeriod = 2 * kHeartbeatInterval;
 // backlog is then gone within 1 s of the first slow sync.
 constexpr int kSlowPeriodCount = kMaxElectionTimeout / kPeriod;
 
-// The leader is slow in a period if its delay exceeds this multiple of both followers' delays.
+// The leader is slow in a period if its delay exceeds this multiple of get_quorum_delay.
 constexpr int kSlowFactor = 3;
 // A shorter delay costs less than a handover.
 constexpr Duration kMinSlowDelay = kHeartbeatInterval / 4;
@@ -28,7 +28,7 @@ void SyncComparison::record_write(LogIndex last_index, TimePoint now) {
 }
 
 void SyncComparison::record_progress(const SyncedIndexes& indexes, TimePoint now) {
-  for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+  for (std::size_t replica = 0; replica < replicas_.size(); ++replica) {
     Progress& progress = replicas_.at(replica);
     accumulate_delay(progress, now);
     if (std::exchange(progress.synced_index, indexes.at(replica)) < indexes.at(replica)) {
@@ -65,14 +65,14 @@ bool SyncComparison::is_leader_slow() const {
       progress_time_ - slow_start_ < kSlowPeriodCount * kPeriod) {
     return false;
   }
-  for (PeerIndex peer = 0; peer < kPeerCount; ++peer) {
-    if (!is_sampled_since(peer, slow_start_)) {
-      return false;
-    }
+  std::size_t sampled_count = 0;
+  for (PeerIndex peer = 0; peer + 1 < replicas_.size(); ++peer) {
+    sampled_count += is_sampled_since(peer, slow_start_) ? 1 : 0;
   }
   // The slow periods may have been one sync, which has ended.
   const Write* oldest = find_oldest_write(replicas_.back());
-  return oldest != nullptr && is_slow_delay(progress_time_ - oldest->submit_time);
+  return sampled_count >= majority_size_ && oldest != nullptr &&
+         is_slow_delay(progress_time_ - oldest->submit_time);
 }
 
 void SyncComparison::accumulate_delay(Progress& progress, TimePoint now) const {
@@ -111,8 +111,12 @@ void SyncComparison::finish_period(TimePoint now) {
 }
 
 SyncComparison::Seconds SyncComparison::get_quorum_delay() const {
+  PeerVector<Seconds> delays;
+  for (PeerIndex peer = 0; peer + 1 < replicas_.size(); ++peer) {
+    delays.push_back(get_follower_delay(peer));
+  }
   // A trailing follower gets a write half of the interval late on average.
-  return std::max(get_follower_delay(0), get_follower_delay(1)) - trailing_interval_ / 2;
+  return select_reached_value(delays, majority_size_, std::greater()) - trailing_interval_ / 2;
 }
 
 bool SyncComparison::is_slow_delay(Seconds delay) const {

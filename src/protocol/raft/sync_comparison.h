@@ -1,10 +1,10 @@
 #pragma once
 
-#include <array>
 #include <boost/circular_buffer.hpp>
 #include <chrono>
 #include <cstddef>
 #include <deque>
+#include <vector>
 
 #include "protocol/raft/context.h"
 
@@ -12,22 +12,26 @@ namespace tallytree::raft {
 
 // Compares how long the leader's writes wait for its own disk and for each follower's
 // acknowledgement. A replica's *sync delay* is the average age of its oldest unsynced write, over
-// the time in which it has one. The leader measures all three with its own clock, so a stall of its
-// event loop lengthens them alike. See journal/slow-leader.md.
+// the time in which it has one. The leader measures all of them with its own clock, so a stall of
+// its event loop lengthens them alike. See journal/slow-leader.md.
 class SyncComparison {
  public:
   // The last synced index of each follower by PeerIndex, and then the leader's.
-  using SyncedIndexes = std::array<LogIndex, kReplicaCount>;
+  using SyncedIndexes = boost::container::static_vector<LogIndex, kMaxReplicaCount>;
 
-  SyncComparison(Duration trailing_interval, TimePoint now)
-      : trailing_interval_(trailing_interval), progress_time_(now), period_start_(now) {}
+  SyncComparison(const ReplicaConfig& config, TimePoint now)
+      : trailing_interval_(config.trailing_interval),
+        majority_size_(get_majority_size(config)),
+        replicas_(config.replica_count),
+        progress_time_(now),
+        period_start_(now) {}
 
   // The leader has submitted the entries up to `last_index`.
   void record_write(LogIndex last_index, TimePoint now);
   // Called after every batch of events, before record_write.
   void record_progress(const SyncedIndexes& indexes, TimePoint now);
 
-  // Returns true if the two followers alone would have committed far sooner, for most of an
+  // Returns true if a majority of followers alone would have committed far sooner, for most of an
   // election timeout, and the leader's disk is still behind.
   [[nodiscard]] bool is_leader_slow() const;
   // Returns the duration from which a sync of the leader is far slower than those of `peer`.
@@ -57,15 +61,16 @@ class SyncComparison {
   [[nodiscard]] const Write* find_oldest_write(const Progress& progress) const;
   void accumulate_delay(Progress& progress, TimePoint now) const;
   void finish_period(TimePoint now);
-  // Returns the delay of a commit by the two followers alone.
+  // Returns the delay of a commit by the fastest majority without the leader.
   [[nodiscard]] Seconds get_quorum_delay() const;
   [[nodiscard]] bool is_slow_delay(Seconds delay) const;
   [[nodiscard]] Seconds get_follower_delay(PeerIndex peer) const;
 
   Duration trailing_interval_;
+  std::size_t majority_size_;
   // The recent writes that some replica has not synced.
   std::deque<Write> writes_;
-  std::array<Progress, kReplicaCount> replicas_;
+  std::vector<Progress> replicas_;
   TimePoint progress_time_;
   TimePoint period_start_;
   // Since the last period in which the leader synced as fast as the followers.

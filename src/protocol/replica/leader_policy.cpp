@@ -35,7 +35,7 @@ Duration get_wakeup_delay(const raft::HostReport& report) {
 
 bool has_full_follower(const raft::Replica& replica, TimePoint now) {
   std::uint8_t flags = 0;
-  for (raft::PeerIndex peer = 0; peer < raft::kPeerCount; ++peer) {
+  for (raft::PeerIndex peer = 0; peer < replica.get_peer_count(); ++peer) {
     flags |= replica.get_follower_flags(peer, now);
   }
   return (flags & kMemoryFull) != 0;
@@ -52,7 +52,7 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
   replica_.set_own_flags(encode_flags(status));
   observe_replica(now);
   TimePoint deadline = kNever;
-  for (raft::PeerIndex peer = 0; peer < raft::kPeerCount; ++peer) {
+  for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
     const std::optional<Advantage> advantage = find_advantage(status, peer, now);
     if (!advantage) {
       advantages_.erase(peer);
@@ -71,7 +71,7 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
   }
   // A leader is flushed at every heartbeat, so the end of the backoff needs no deadline.
   if (replica_.is_slow_leader() && now >= next_transfer_time_) {
-    start_transfer(std::nullopt, "both followers sync far faster", now);
+    start_transfer(std::nullopt, "most followers sync far faster", now);
     return kNever;
   }
   return deadline;
@@ -134,7 +134,7 @@ std::optional<raft::PeerIndex> LeaderPolicy::find_better_host(TimePoint now) con
   const bool is_contended = own_delay >= (is_idle ? kMinWakeupDelay : kSevereWakeupDelay);
   std::optional<raft::PeerIndex> successor;
   Duration successor_delay = own_delay / kContentionFactor;
-  for (raft::PeerIndex peer = 0; peer < raft::kPeerCount; ++peer) {
+  for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
     const std::optional<raft::HostReport> report = replica_.get_follower_host_report(peer);
     // Containers on one machine share its cores and its network.
     if (!report || report->machine_id == own_report.machine_id) {
@@ -149,8 +149,9 @@ std::optional<raft::PeerIndex> LeaderPolicy::find_better_host(TimePoint now) con
       successor_delay = is_return ? Duration::zero() : delay;
     }
   }
-  return successor && replica_.get_status().healthy_replica_count > raft::kPeerCount ? successor
-                                                                                     : std::nullopt;
+  return successor && replica_.get_status().healthy_replica_count > replica_.get_peer_count()
+             ? successor
+             : std::nullopt;
 }
 
 void LeaderPolicy::start_transfer(std::optional<raft::PeerIndex> successor, const char* reason,

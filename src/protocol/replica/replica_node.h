@@ -13,7 +13,7 @@ namespace tallytree {
 // What root and shard replicas share: a Raft member that serves combiners while it leads.
 class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
  public:
-  // Creates the group if all three replicas are empty.
+  // Creates the group if all its replicas are empty.
   void request_bootstrap(TimePoint now);
   // See LeaderPolicy::enable_balancing. `monitor` must outlive this node.
   void enable_balancing(const HostMonitor& monitor, NodeId preferred_leader, TimePoint now);

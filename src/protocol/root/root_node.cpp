@@ -12,6 +12,7 @@ RootNode::RootNode(const TreeConfig& config, const raft::ReplicaConfig& replica_
     : ReplicaNode(replica_config, environment, store, member, now),
       environment_(environment),
       shard_count_(config.shard_count),
+      group_sizes_(config.group_sizes),
       start_time_(now),
       shards_(environment, *this) {
   shards_.set_tracer(get_tracer());
@@ -75,11 +76,12 @@ TimePoint RootNode::flush_role(TimePoint now) {
   const Downlink::Offer combiner_offer{
       .service = {service.groups, service.term, shards_.get_child_groups(now)},
       .directory = directory,
-      .message_rate = get_root_child_rate(shard_count_),
+      .message_rate = get_root_child_rate(shard_count_, group_sizes_),
       .grants = &grant_sampler_.get_table()};
-  return std::min({leader_deadline, sample_deadline,
-                   shards_.flush({service, directory, get_root_shard_rate(shard_count_)}, now),
-                   get_combiners().flush(combiner_offer, now)});
+  return std::min(
+      {leader_deadline, sample_deadline,
+       shards_.flush({service, directory, get_root_shard_rate(shard_count_, group_sizes_)}, now),
+       get_combiners().flush(combiner_offer, now)});
 }
 
 void RootNode::describe_neighbors(NeighborStatus& status, TimePoint now) const {

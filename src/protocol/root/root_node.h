@@ -32,6 +32,7 @@ class RootNode final : private boost::base_from_member<RootState>, public Replic
   RootState& state_ = member;
   Environment& environment_;
   std::uint8_t shard_count_;
+  GroupSizes group_sizes_;
   TimePoint start_time_;
   Downlink shards_;
   GrantSampler grant_sampler_;

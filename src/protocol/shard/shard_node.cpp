@@ -12,6 +12,7 @@ ShardNode::ShardNode(const TreeConfig& config, const raft::ReplicaConfig& replic
       environment_(environment),
       shard_(config.id.shard),
       shard_count_(config.shard_count),
+      group_sizes_(config.group_sizes),
       root_(config, environment, *this),
       controller_(environment) {
   root_.set_enabled(false);
@@ -99,7 +100,7 @@ TimePoint ShardNode::flush_role(TimePoint now) {
   }
   get_combiners().record_watermark(root_.get_watermark());
   const GroupQuota quota{get_shard_group(shard_), controller_.get_quota()};
-  Downlink::Offer offer{.message_rate = get_shard_child_rate(shard_count_)};
+  Downlink::Offer offer{.message_rate = get_shard_child_rate(shard_count_, group_sizes_)};
   if (leader_ && leader_->is_serving()) {
     offer.service = {get_group_bit(quota.group), leader_->get_term()};
     offer.quotas = {&quota, 1};

@@ -41,6 +41,7 @@ class ShardNode final : private boost::base_from_member<ShardState>,
   Environment& environment_;
   std::uint8_t shard_;
   std::uint8_t shard_count_;
+  GroupSizes group_sizes_;
   Uplink root_;
   std::optional<ShardLeader> leader_;
   RunBacklog backlog_;

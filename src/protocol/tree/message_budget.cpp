@@ -10,7 +10,9 @@ constexpr double kRootReportRate = 0.5 * kMessageBudget;
 constexpr double kMaxCombinerParentRate = 0.4 * kMessageBudget;
 constexpr double kMaxBackupFraction = 0.1;
 
-double get_replication_rate() { return (kReplicaCount - 1) * get_link_rate(kRaftInterval); }
+double get_replication_rate(std::uint32_t replica_count) {
+  return (replica_count - 1) * get_link_rate(kRaftInterval);
+}
 
 }  // namespace
 
@@ -34,18 +36,20 @@ Duration get_report_interval(std::size_t shard_count) {
   return divide_rate(kRootReportRate, shard_count);
 }
 
-double get_shard_child_rate(std::size_t shard_count) {
-  return kMessageBudget - get_replication_rate() - get_link_rate(get_report_interval(shard_count));
+double get_shard_child_rate(std::size_t shard_count, GroupSizes sizes) {
+  return kMessageBudget - get_replication_rate(sizes.shard) -
+         get_link_rate(get_report_interval(shard_count));
 }
 
-double get_root_shard_rate(std::size_t shard_count) {
-  const double backup_rate = (kReplicaCount - 1) * get_link_rate(kBackupInterval);
+double get_root_shard_rate(std::size_t shard_count, GroupSizes sizes) {
+  const double backup_rate = (sizes.shard - 1) * get_link_rate(kBackupInterval);
   return static_cast<double>(shard_count) *
          (get_link_rate(get_report_interval(shard_count)) + backup_rate);
 }
 
-double get_root_child_rate(std::size_t shard_count) {
-  return kMessageBudget - get_replication_rate() - get_root_shard_rate(shard_count);
+double get_root_child_rate(std::size_t shard_count, GroupSizes sizes) {
+  return kMessageBudget - get_replication_rate(sizes.root) -
+         get_root_shard_rate(shard_count, sizes);
 }
 
 Duration get_min_parent_interval(std::size_t parent_count) {

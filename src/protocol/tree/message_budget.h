@@ -33,10 +33,10 @@ struct LinkShare {
 // Returns the interval between a shard leader and the root leader.
 [[nodiscard]] Duration get_report_interval(std::size_t shard_count);
 // Returns the rate that the root leader can spend on its links to shard replicas.
-[[nodiscard]] double get_root_shard_rate(std::size_t shard_count);
+[[nodiscard]] double get_root_shard_rate(std::size_t shard_count, GroupSizes sizes);
 // Return the rate that a leader can spend on its links to combiners.
-[[nodiscard]] double get_shard_child_rate(std::size_t shard_count);
-[[nodiscard]] double get_root_child_rate(std::size_t shard_count);
+[[nodiscard]] double get_shard_child_rate(std::size_t shard_count, GroupSizes sizes);
+[[nodiscard]] double get_root_child_rate(std::size_t shard_count, GroupSizes sizes);
 // Returns the shortest interval that a combiner accepts on each of `parent_count` active links.
 [[nodiscard]] Duration get_min_parent_interval(std::size_t parent_count);
 

@@ -66,7 +66,10 @@ void Router::update_offers(TimePoint now) {
     GroupMask groups = parent.link.is_usable(now) ? service.groups : 0;
     if (groups != 0 && is_replica(parent.link.get_id())) {
       const std::size_t first_replica = index - parent.link.get_id().index;
-      for (const Parent& other : get_parents().subspan(first_replica, kReplicaCount)) {
+      for (const Parent& other : get_parents().subspan(first_replica)) {
+        if (!is_same_group(other.link.get_id(), parent.link.get_id())) {
+          break;
+        }
         groups =
             other.link.get_service().term > service.term && other.link.is_usable(now) ? 0 : groups;
       }

@@ -45,6 +45,7 @@ struct TreeConfig {
   std::uint8_t shard_count = 1;
   Routing routing = Routing::kTree;
   TreeTuning tuning;
+  GroupSizes group_sizes;
 };
 
 // Returns the peers to which the node opens connections; every other peer connects to it.

@@ -22,7 +22,14 @@ struct Incarnation {
   friend std::strong_ordering operator<=>(const Incarnation&, const Incarnation&) = default;
 };
 
-// Indexed by replica index.
-using GroupIncarnations = std::array<Incarnation, kReplicaCount>;
+// Indexed by replica index. Those beyond the size of the group are unset.
+using GroupIncarnations = std::array<Incarnation, kMaxReplicaCount>;
+
+// Is exact once a replica has recovered, for which it learns the incarnations of all ids but one.
+[[nodiscard]] inline std::uint32_t infer_group_size(const GroupIncarnations& incarnations) {
+  return incarnations[kDefaultReplicaCount].is_set() || incarnations.back().is_set()
+             ? kMaxReplicaCount
+             : kDefaultReplicaCount;
+}
 
 }  // namespace tallytree

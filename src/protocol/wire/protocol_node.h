@@ -72,6 +72,8 @@ struct ReplicaStatus {
   std::uint32_t healthy_replica_count = 0;
   // This replica's wall time minus its group's.
   std::int64_t clock_skew_us = 0;
+  // The size of the group.
+  std::uint32_t replica_count = kDefaultReplicaCount;
 };
 
 // Counters are totals since the process started.

@@ -73,12 +73,10 @@ inline constexpr Duration kRerouteDelay = 75ms;
 // A busy child returns to a preferred parent once that has offered its groups for this long.
 inline constexpr Duration kReturnDelay = 1s;
 
-// The extension of a timeout on a slow peer (TimeoutMargin).
+// The extension of a timeout on a slow peer (TimeoutEstimator).
 
 // Bounds what a failover during an overload adds to the 2 s of the alarm and of a request.
 inline constexpr Duration kMaxTimeoutMargin = 450ms;
-// A frame that is delayed by no more than this extends no timeout.
-inline constexpr Duration kMaxNormalFrameDelay = 2 * kMaxEchoDelay;
 // A longer delay was a pause or a partition, and says nothing about the load.
 inline constexpr Duration kMinOutageDelay = 2 * kMaxTimeoutMargin;
 

@@ -23,7 +23,8 @@ TreeConfig create_tree_config(const ClusterConfig& cluster, NodeId id) {
           .parents = get_node_config(cluster, id).parents,
           .shard_count = count_shards(cluster),
           .routing = cluster.routing,
-          .tuning = cluster.tuning};
+          .tuning = cluster.tuning,
+          .group_sizes = get_group_sizes(cluster)};
 }
 
 bool uses_client_tls(const ClusterConfig& cluster, const NodeConfig& node) {
@@ -50,8 +51,29 @@ std::optional<std::string> find_shared_port_conflict(const ClusterConfig& cluste
   return std::nullopt;
 }
 
+GroupSizes get_group_sizes(const ClusterConfig& cluster) {
+  GroupSizes sizes;
+  for (const NodeConfig& node : cluster.nodes) {
+    if (is_replica(node.id) && node.id.index >= kDefaultReplicaCount) {
+      (node.id.role == Role::kRoot ? sizes.root : sizes.shard) = kMaxReplicaCount;
+    }
+  }
+  return sizes;
+}
+
+std::vector<std::vector<NodeId>> list_groups(const ClusterConfig& cluster) {
+  std::vector<std::vector<NodeId>> groups;
+  for (const NodeConfig& node : cluster.nodes) {
+    if (is_replica(node.id)) {
+      (node.id.index == 0 ? groups.emplace_back() : groups.back()).push_back(node.id);
+    }
+  }
+  return groups;
+}
+
 std::uint8_t count_shards(const ClusterConfig& cluster) {
-  return static_cast<std::uint8_t>(list_nodes(cluster, Role::kShard).size() / kReplicaCount);
+  return static_cast<std::uint8_t>(list_nodes(cluster, Role::kShard).size() /
+                                   get_group_sizes(cluster).shard);
 }
 
 bool depends_on_shard_count(const NodeConfig& node) {

@@ -88,6 +88,10 @@ struct NamedPort {
 }
 // Returns a description of the first node that has a shared port as one of its own, or nullopt.
 [[nodiscard]] std::optional<std::string> find_shared_port_conflict(const ClusterConfig& cluster);
+// Returns the default sizes for a cluster without nodes.
+[[nodiscard]] GroupSizes get_group_sizes(const ClusterConfig& cluster);
+// Returns the replicas of the root, and then those of each shard.
+[[nodiscard]] std::vector<std::vector<NodeId>> list_groups(const ClusterConfig& cluster);
 [[nodiscard]] std::uint8_t count_shards(const ClusterConfig& cluster);
 // Returns whether `node` must restart to use a new shard. A gateway below combiners need not: it
 // learns each sale's shard count from the root.

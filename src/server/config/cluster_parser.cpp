@@ -107,13 +107,18 @@ void check_groups(const TomlReader& document, const ParsedNodes& nodes) {
     has_gateway = has_gateway || id.role == Role::kGateway;
   }
   const auto check_group = [&](Role role, std::uint8_t shard) {
-    for (std::uint16_t index = 0; index < kReplicaCount; ++index) {
+    const bool has_five = std::ranges::any_of(nodes, [role](const auto& node) {
+      return node.first.role == role && node.first.index >= kDefaultReplicaCount;
+    });
+    for (std::uint16_t index = 0; index < (has_five ? kMaxReplicaCount : kDefaultReplicaCount);
+         ++index) {
       if (const NodeId id{role, shard, index}; !nodes.contains(id)) {
         const auto next = nodes.lower_bound({role, shard, 0});
         (next == nodes.end() ? document : next->second.table)
-            .throw_error("id", fmt::format("missing [[node]] with id '{}'; the root and each shard "
-                                           "from 0 to {} need {} replicas",
-                                           format_node_id(id), last_shard, kReplicaCount));
+            .throw_error("id",
+                         fmt::format("missing [[node]] with id '{}'; the root and each shard "
+                                     "from 0 to {} need 3 replicas, or 5, the same in every shard",
+                                     format_node_id(id), last_shard));
       }
     }
   };

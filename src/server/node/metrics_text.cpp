@@ -138,6 +138,7 @@ void add_replica_metrics(const NodeSnapshot& snapshot, const ReplicaStatus& repl
   add_gauge("tallytree_raft_term", "The replica's current term.", replica.term.get_value());
   add_gauge("tallytree_raft_commit_index", "The last log index known to be committed.",
             replica.commit_index.get_value());
+  add_gauge("tallytree_raft_replicas", "The size of the group.", replica.replica_count);
   add_gauge("tallytree_raft_healthy_replicas",
             "On a leader, the responsive replicas that are caught up, itself included.",
             replica.healthy_replica_count);

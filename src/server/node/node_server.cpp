@@ -160,6 +160,7 @@ void NodeServer::create_replica(const ClusterConfig& cluster) {
                                                    options_.id, [this] { loop_.post({}); });
   const raft::ReplicaConfig config{
       .id = options_.id,
+      .replica_count = tree_config_.group_sizes.get_size(options_.id.role),
       .frame_interval = cluster.tuning.commit_interval,
       .trailing_interval = shares_host_with_group(cluster, node_config_) ? kTrailingInterval : 0ms};
   auto replica = create_replica_node(tree_config_, config, transport_, *store_, loop_.update_now());

@@ -11,6 +11,7 @@ RestartSettings get_restart_settings(const ClusterConfig& cluster, NodeId id) {
     parents += format_node_id(parent) + " ";
   }
   const int shard_count = depends_on_shard_count(node) ? count_shards(cluster) : 0;
+  const GroupSizes sizes = get_group_sizes(cluster);
   return {{"listen", node.listen},
           {"http_port", fmt::to_string(node.http_port)},
           {"peer_port", fmt::to_string(node.peer_port)},
@@ -18,6 +19,7 @@ RestartSettings get_restart_settings(const ClusterConfig& cluster, NodeId id) {
           {"client_port", fmt::to_string(id.role == Role::kGateway ? cluster.client_port : 0)},
           {"parents", parents},
           {"shard_count", fmt::to_string(shard_count)},
+          {"group_sizes", fmt::format("{} {}", sizes.root, sizes.shard)},
           {"routing", std::string(format_routing(cluster.routing))},
           {"commit_interval_us", fmt::to_string(cluster.tuning.commit_interval.count())},
           {"hedge_delay_ms", fmt::to_string(cluster.tuning.hedge_delay.count())},

@@ -19,6 +19,7 @@ from .namespace import Firewall, enter_network_namespace, run_command
 BINARY = Path(os.environ.get("TALLYTREE_BINARY")
               or Path(__file__).parents[3] / "build/release/tallytree").resolve()
 PROGRESS_TIMEOUT_SECONDS = 30.0
+DEFAULT_REPLICA_COUNT = int(os.environ.get("TALLYTREE_REPLICAS", 3))
 Value = TypeVar("Value")
 
 
@@ -40,6 +41,8 @@ class Shape:
     shard_count: int = 2
     routing: str = "tree"
     uses_client_tls: bool = False
+    root_replica_count: int = DEFAULT_REPLICA_COUNT
+    shard_replica_count: int = DEFAULT_REPLICA_COUNT
 
 
 class Cluster:
@@ -51,7 +54,8 @@ class Cluster:
         self.exit_stack = ExitStack()  # Unwinds after the nodes have stopped.
         self.processes: dict[Node, subprocess.Popen[bytes]] = {}
         self.message_peaks: dict[str, int] = {}
-        node_count = shape.gateway_count + sum(shape.combiner_counts) + 3 * (shape.shard_count + 1)
+        node_count = (shape.gateway_count + sum(shape.combiner_counts) + shape.root_replica_count
+                      + shape.shard_replica_count * shape.shard_count)
         # Client ports use TLS on any address outside 127.0.0.0/8.
         prefix = "10.1" if shape.uses_client_tls else "127.1"
         if shape.uses_client_tls:
@@ -60,6 +64,8 @@ class Cluster:
         run_command(BINARY, "plan", "--gateways", shape.gateway_count, "--peak-rate", 100_000,
                     "--combiners", ",".join(map(str, shape.combiner_counts)),
                     "--shards", shape.shard_count, "--routing", shape.routing,
+                    "--root-replicas", shape.root_replica_count,
+                    "--shard-replicas", shape.shard_replica_count,
                     "--hosts", ",".join(hosts), "--out", directory)
         config_path = directory / "cluster.toml"
         # A file of version 0.1.0 has this key, which must be accepted and have no effect.

@@ -7,13 +7,13 @@ namespace tallytree {
 namespace {
 
 TEST(NodeIdTest, ParsesWhatItFormats) {
-  for (const char* text : {"root-2", "shard-62-0", "combiner-39", "gateway-799"}) {
+  for (const char* text : {"root-4", "shard-62-0", "combiner-39", "gateway-799"}) {
     EXPECT_EQ(format_node_id(parse_node_id(text).value_or(NodeId())), text);
   }
 }
 
 TEST(NodeIdTest, RejectsOtherText) {
-  for (const char* text : {"", "root", "root-3", "shard-1", "shard-63-0", "gateway-01",
+  for (const char* text : {"", "root", "root-5", "shard-1", "shard-63-0", "gateway-01",
                            "gateway--1", "gateway-65536", "gateway-1 ", "Gateway-1"}) {
     EXPECT_FALSE(parse_node_id(text)) << text;
   }

@@ -13,14 +13,14 @@ using testing::IsEmpty;
 class ClusterHealthTest : public testing::Test {
  protected:
   ClusterHealthTest() {
-    for (std::uint16_t index = 0; index < kReplicaCount; ++index) {
+    for (std::uint16_t index = 0; index < kDefaultReplicaCount; ++index) {
       reports.push_back({.id = {Role::kRoot, 0, index},
                          .is_reachable = true,
                          .is_ready = true,
                          .is_initialized = true,
                          .is_leader = index == 0,
                          .term = 2,
-                         .healthy_replica_count = index == 0 ? kReplicaCount : 0});
+                         .healthy_replica_count = index == 0 ? kDefaultReplicaCount : 0});
     }
   }
 

@@ -95,7 +95,7 @@ TEST_F(ClusterConfigTest, ErrorNamesFileLineAndCause) {
       {"node =", "routing = 'ring'\nnode =", ":2: 'routing' must be 'tree' or 'pyramid'"},
       {"node =", "plaintext_clients = 1\nnode =", ":2: 'plaintext_clients' must be true or false"},
       {"node =", "client_key_file = 'a'\nnode =", ":2: 'client_certificate_file' and"},
-      {"root-1", "root-3", ":4: invalid node id 'root-3'"},
+      {"root-1", "root-5", ":4: invalid node id 'root-5'"},
       {"root-1", "root-0", ":4: duplicate node id 'root-0'"},
       {"role = \"shard\"", "role = \"root\"", ":6: 'role' of shard-0-0 must be 'shard'"},
       {"shard = 0", "shard = 1", ":6: 'shard' of shard-0-0 must be 0"},

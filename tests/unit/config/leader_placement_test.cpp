@@ -10,13 +10,13 @@ namespace tallytree {
 namespace {
 
 using testing::ElementsAre;
-using GroupHosts = std::array<std::string, kReplicaCount>;
+using GroupHosts = std::array<std::string, kDefaultReplicaCount>;
 
 // Returns the host of each group's leader. The first of `groups` is the root.
 std::vector<std::string> list_leader_hosts(const std::vector<GroupHosts>& groups) {
   ClusterConfig cluster;
   for (std::size_t group = 0; group < groups.size(); ++group) {
-    for (std::uint16_t index = 0; index < kReplicaCount; ++index) {
+    for (std::uint16_t index = 0; index < kDefaultReplicaCount; ++index) {
       const NodeId id = group == 0
                             ? NodeId{Role::kRoot, 0, index}
                             : NodeId{Role::kShard, static_cast<std::uint8_t>(group - 1), index};

@@ -10,7 +10,7 @@ bool wait_for_convergence(TestGroup& group) {
 }
 
 void request_bootstrap_everywhere(TestGroup& group) {
-  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+  for (ReplicaIndex index = 0; index < kDefaultReplicaCount; ++index) {
     group.request_bootstrap(index);
   }
 }
@@ -26,7 +26,7 @@ ReplicaIndex store_command(TestGroup& group) {
 TEST(RaftBootstrap, EmptyDisksNeverFormAGroupByThemselves) {
   TestGroup group(1);
   group.run_for(10s);
-  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+  for (ReplicaIndex index = 0; index < kDefaultReplicaCount; ++index) {
     EXPECT_EQ(group.get_status(index).term, 0);
     EXPECT_FALSE(group.get_status(index).is_initialized);
   }
@@ -36,7 +36,7 @@ TEST(RaftBootstrap, RequestToAnySubsetCreatesTheGroup) {
   for (unsigned subset = 1; subset < 8; ++subset) {
     TestGroup group(subset);
     group.run_for(10ms);
-    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    for (ReplicaIndex index = 0; index < kDefaultReplicaCount; ++index) {
       if ((subset >> index & 1U) != 0) {
         group.request_bootstrap(index);
       }
@@ -62,10 +62,10 @@ TEST(RaftBootstrap, CanBeRepeatedAfterAPowerCutAtAnyStep) {
     TestGroup group(1);
     request_bootstrap_everywhere(group);
     group.run_for(delay);
-    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    for (ReplicaIndex index = 0; index < kDefaultReplicaCount; ++index) {
       group.cut_power(index, index);
     }
-    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    for (ReplicaIndex index = 0; index < kDefaultReplicaCount; ++index) {
       group.start_replica(index);
     }
     request_bootstrap_everywhere(group);

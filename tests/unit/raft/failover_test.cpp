@@ -156,7 +156,7 @@ TEST(RaftFailover, TrailingFollowerGetsFewerFramesAndTakesOverTheQuorum) {
     start_load(group, 2ms);
     for (int step = 0; step < 1000; ++step) {
       group.run_for(1ms);
-      ASSERT_EQ(group.get_status(leader).healthy_replica_count, kReplicaCount);
+      ASSERT_EQ(group.get_status(leader).healthy_replica_count, kDefaultReplicaCount);
     }
     EXPECT_LT(frame_count, 700);  // 500 for each follower if neither trails.
 
@@ -194,10 +194,10 @@ TEST(RaftFailover, TransferredLeadershipCanReturn) {
 TEST(RaftFailover, RepeatedTransfersReachEveryReplica) {
   TestGroup group(1);
   const ReplicaIndex first_leader = initialize_group(group);
-  for (ReplicaIndex count = 1; count <= kReplicaCount; ++count) {
+  for (ReplicaIndex count = 1; count <= kDefaultReplicaCount; ++count) {
     group.transfer_leadership(group.find_leader().value());
     group.run_for(100ms);
-    EXPECT_EQ(group.find_leader(), (first_leader + count) % kReplicaCount);
+    EXPECT_EQ(group.find_leader(), (first_leader + count) % kDefaultReplicaCount);
   }
 }
 
@@ -233,7 +233,7 @@ TEST(RaftFailover, DrainEndsWithoutASuccessor) {
 }
 
 TEST(RaftStability, OneWayCutOfAnyLinkKeepsTheLeader) {
-  for (ReplicaIndex from = 0; from < kReplicaCount; ++from) {
+  for (ReplicaIndex from = 0; from < kDefaultReplicaCount; ++from) {
     for (const ReplicaIndex to : get_peers(from)) {
       LoadedGroup test(from, 15ms);
       test.group.get_node(from).is_link_cut.at(to) = true;
@@ -254,9 +254,9 @@ TEST(RaftStability, ClosedConnectionToOneFollowerKeepsTheLeader) {
 TEST(RaftStability, PauseOfTheWholeMachineKeepsTheLeader) {
   for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
     LoadedGroup test(seed);
-    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    for (ReplicaIndex index = 0; index < kDefaultReplicaCount; ++index) {
       test.group.pause_replica(index);
-      test.group.schedule_action(500ms + (index + seed) % kReplicaCount * 20ms,
+      test.group.schedule_action(500ms + (index + seed) % kDefaultReplicaCount * 20ms,
                                  [&test, index] { test.group.resume_replica(index); });
     }
     test.expect_stable_leader(1s);
@@ -266,7 +266,7 @@ TEST(RaftStability, PauseOfTheWholeMachineKeepsTheLeader) {
 TEST(RaftStability, StallOfAllDisksKeepsTheLeader) {
   LoadedGroup test;
   for (const bool is_stalled : {true, false}) {
-    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    for (ReplicaIndex index = 0; index < kDefaultReplicaCount; ++index) {
       test.group.set_disk_stalled(index, is_stalled);
     }
     test.group.run_for(1s);

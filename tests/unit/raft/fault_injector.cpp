@@ -16,21 +16,36 @@ FaultInjector::FaultInjector(TestGroup& group, Random& random, FaultMix mix)
     : group_(group),
       random_(random),
       mix_(std::move(mix)),
-      last_leader_(random.draw_below(kReplicaCount)) {
+      last_leader_(random.draw_below(group.get_size())) {
   group_.network_delay = mix_.network_delay;
-  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+  for (ReplicaIndex index = 0; index < group_.get_size(); ++index) {
     group_.get_node(index).recent_disk_count = kRecentDiskCount;
   }
   group_.frame_router = [this](ReplicaIndex from, ReplicaIndex to, const Bytes& frame) {
     route_frame(from, to, frame);
   };
   schedule_next_fault();
+  if (group_.get_size() == kMaxReplicaCount && random_.draw_chance(70)) {
+    schedule_next_cuts();
+  }
+}
+
+void FaultInjector::schedule_next_cuts() {
+  schedule_action(random_.draw_duration(mix_.max_fault_duration), [this] {
+    for (ReplicaIndex index = 0; index < group_.get_size(); ++index) {
+      for (ReplicaIndex peer = 0; peer < index; ++peer) {
+        links_.at(index).at(peer).is_cut = links_.at(peer).at(index).is_cut =
+            random_.draw_chance(30);
+      }
+    }
+    schedule_next_cuts();
+  });
 }
 
 void FaultInjector::stop_faults() {
   is_stopped_ = true;
   group_.stop_original();
-  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+  for (ReplicaIndex index = 0; index < group_.get_size(); ++index) {
     group_.set_isolated(index, false);
     group_.resume_replica(index);
     group_.get_node(index).sync_delay = 1ms;
@@ -40,8 +55,8 @@ void FaultInjector::stop_faults() {
     }
     group_.start_replica(index);
   }
-  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
-    for (const ReplicaIndex peer : get_peers(index)) {
+  for (ReplicaIndex index = 0; index < group_.get_size(); ++index) {
+    for (const ReplicaIndex peer : group_.list_peers(index)) {
       group_.set_connected(index, peer, true);
       group_.set_backlog(index, peer, false);
     }
@@ -58,12 +73,13 @@ void FaultInjector::schedule_action(Duration delay, TestGroup::Action action) {
 
 void FaultInjector::schedule_next_fault() {
   schedule_action(random_.draw_duration(mix_.max_fault_interval), [this] {
-    const ReplicaIndex index = random_.draw_below(kReplicaCount);
+    const ReplicaIndex index = random_.draw_below(group_.get_size());
     backups_.at(index).push_back(group_.get_node(index).store.get_disk());
     draw_sync_delay(index);
     const ReplicaIndex target =
         random_.draw_chance(60) ? group_.find_leader().value_or(index) : index;
-    inject_fault(mix_.draw_fault(random_), target, get_peers(target).at(random_.draw_below(2)));
+    inject_fault(mix_.draw_fault(random_), target,
+                 group_.list_peers(target).at(random_.draw_below(group_.get_size() - 1)));
     schedule_next_fault();
   });
 }
@@ -76,7 +92,11 @@ void FaultInjector::inject_fault(Fault fault, ReplicaIndex target, ReplicaIndex 
   };
   switch (fault) {
     case Fault::kPowerCut:
-      crash_replica(kReplicaCount - target - peer);
+      for (const ReplicaIndex other : group_.list_peers(target)) {
+        if (other != peer) {
+          crash_replica(other);
+        }
+      }
       [[fallthrough]];
     case Fault::kPairCrash:
       crash_replica(peer);
@@ -101,7 +121,11 @@ void FaultInjector::inject_fault(Fault fault, ReplicaIndex target, ReplicaIndex 
       return set_temporarily(
           [this, target, peer](bool is_on) { group_.set_backlog(target, peer, is_on); });
     case Fault::kClosedConnections:
-      inject_fault(Fault::kClosedConnection, target, kReplicaCount - target - peer);
+      for (const ReplicaIndex other : group_.list_peers(target)) {
+        if (other != peer) {
+          inject_fault(Fault::kClosedConnection, target, other);
+        }
+      }
       [[fallthrough]];
     case Fault::kClosedConnection:
       return set_temporarily([this, target, peer](bool is_on) {
@@ -137,8 +161,8 @@ void FaultInjector::crash_replica(ReplicaIndex index) {
     return;
   }
   const std::size_t kept_write_count = random_.draw_chance(70) ? 0 : random_.draw_below(4);
-  for (Duration& delay : group_.get_node(index).close_delays) {
-    delay = random_.draw_duration(10ms);
+  for (ReplicaIndex peer = 0; peer < group_.get_size(); ++peer) {
+    group_.get_node(index).close_delays.at(peer) = random_.draw_duration(10ms);
   }
   if (random_.draw_chance(70)) {
     group_.kill_replica(index, kept_write_count);
@@ -216,7 +240,7 @@ void FaultInjector::route_frame(ReplicaIndex from, ReplicaIndex to, const Bytes&
       mix_.loss_percent +
       (frame.vote_request && is_between_followers ? mix_.vote_loss_percent : 0) +
       (kind == FrameKind::kVoteGrant ? mix_.grant_loss_percent : 0);
-  if (!random_.draw_chance(loss_percent)) {
+  if (!random_.draw_chance(loss_percent) && !link.is_cut) {
     group_.deliver_frame(from, to, bytes,
                          std::max(link.release_time - group_.get_time(), Duration{}) +
                              group_.network_delay + random_.draw_duration(mix_.max_jitter));

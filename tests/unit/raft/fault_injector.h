@@ -22,6 +22,7 @@ class FaultInjector {
 
  private:
   struct Link {
+    bool is_cut = false;
     TimePoint release_time;  // Frames are delayed until then.
     std::array<std::deque<Bytes>, kFrameKindCount> old_frames;
     Term term = 0;
@@ -31,6 +32,8 @@ class FaultInjector {
 
   void schedule_action(Duration delay, TestGroup::Action action);
   void schedule_next_fault();
+  // Keeps cutting other links. Otherwise every quorum of a group of five would have spare members.
+  void schedule_next_cuts();
   void inject_fault(Fault fault, ReplicaIndex target, ReplicaIndex peer);
   void crash_replica(ReplicaIndex index);
   void change_clone_route(ReplicaIndex peer);
@@ -46,8 +49,8 @@ class FaultInjector {
   bool is_stopped_ = false;
   FaultMix mix_;
   ReplicaIndex last_leader_;
-  std::array<std::array<Link, kReplicaCount>, kReplicaCount> links_;
-  std::array<std::vector<MemoryLogStore::Disk>, kReplicaCount> backups_;
+  std::array<std::array<Link, kMaxReplicaCount>, kMaxReplicaCount> links_;
+  std::array<std::vector<MemoryLogStore::Disk>, kMaxReplicaCount> backups_;
 };
 
 }  // namespace tallytree::raft

@@ -21,7 +21,7 @@ class GroupClockTest : public testing::Test {
 
     const TimePoint& now;
     std::int64_t error_us = 0;
-    GroupClock clock{*this};
+    GroupClock clock{*this, kDefaultReplicaCount - 1};
   };
 
   // One append and its reply, which takes `reply_delay`.
@@ -41,7 +41,7 @@ class GroupClockTest : public testing::Test {
 
   TimePoint now;
   Host leader{now};
-  std::array<Host, kPeerCount> followers{Host(now), Host(now)};
+  std::array<Host, kDefaultReplicaCount - 1> followers{Host(now), Host(now)};
 };
 
 TEST_F(GroupClockTest, OverrulesAndReportsAnyOneWrongClock) {

@@ -8,7 +8,7 @@ namespace tallytree::raft {
 
 // Runs `init` and returns the first leader.
 inline ReplicaIndex initialize_group(TestGroup& group) {
-  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+  for (ReplicaIndex index = 0; index < group.get_size(); ++index) {
     group.request_bootstrap(index);
   }
   EXPECT_TRUE(group.run_until([&group] { return group.is_converged(); }, 10s));
@@ -19,7 +19,7 @@ inline ReplicaIndex initialize_group(TestGroup& group) {
 // destroyed.
 inline void start_load(TestGroup& group, Duration interval, std::size_t command_size = 10) {
   group.schedule_action(interval, [&group, interval, command_size] {
-    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    for (ReplicaIndex index = 0; index < group.get_size(); ++index) {
       group.propose_command(index, Bytes(command_size, 'x'));
     }
     start_load(group, interval, command_size);

@@ -254,8 +254,8 @@ TEST(RaftFrame, HeartbeatMatchesTheDocumentedBytes) {
   const Bytes expected =
       encode(Term{2}) + Bytes("\0\0\0\0\1", 5) +
       encode(SequenceNumber{7}, ReadNumber{0}, LogIndex{5}, Term{2}, LogIndex{5}) +
-      Bytes(13, '\0') + encode(std::array<std::uint64_t, 6>{1, 2, 3, 4, 5, 6}) +
-      encode(WallTime{9}, std::int64_t{0}, std::int64_t{3}, true, std::int64_t{1});
+      Bytes(13, '\0') + encode(std::array<std::uint64_t, 10>{1, 2, 3, 4, 5, 6}) +
+      encode(WallTime{9}, std::int64_t{0}, std::int64_t{3}, true, std::int64_t{1}, std::uint8_t{3});
   EXPECT_EQ(encode(frame), expected);
 }
 

@@ -7,8 +7,6 @@
 namespace tallytree::raft {
 namespace {
 
-constexpr std::size_t kQuorumSize = 2;
-
 bool contains_entry(const MemoryLogStore::Disk& disk, const AppliedEntry& entry) {
   return entry.index <= disk.get_base_index() ||
          (entry.index <= disk.get_last_index() &&
@@ -42,6 +40,10 @@ void SafetyChecker::record_crash(ReplicaIndex replica) {
   std::erase_if(votes_, [replica](const auto& vote) { return vote.second == replica; });
 }
 
+void SafetyChecker::forget_votes(ReplicaIndex voter) {
+  std::erase_if(votes_, [voter](const auto& vote) { return vote.first.first == voter; });
+}
+
 void SafetyChecker::check_applied_entry(std::size_t offset, const AppliedEntry& entry) {
   if (offset == history_.size()) {
     history_.push_back(entry);
@@ -53,11 +55,11 @@ void SafetyChecker::check_applied_entry(std::size_t offset, const AppliedEntry& 
 }
 
 void SafetyChecker::check_disks(const Disks& disks,
-                                const std::array<bool, kReplicaCount>& is_lost) const {
+                                const std::array<bool, kMaxReplicaCount>& is_lost) const {
   const Term term = leaders_.empty() ? 0 : leaders_.rbegin()->first;
   std::size_t entry_copy_count = 0;
   std::size_t term_copy_count = 0;
-  for (ReplicaIndex replica = 0; replica < kReplicaCount; ++replica) {
+  for (ReplicaIndex replica = 0; replica < disks.size(); ++replica) {
     const MemoryLogStore::Disk& disk = *disks.at(replica);
     if (is_lost.at(replica) || history_.empty() || contains_entry(disk, history_.back())) {
       ++entry_copy_count;
@@ -66,25 +68,27 @@ void SafetyChecker::check_disks(const Disks& disks,
       ++term_copy_count;
     }
   }
-  if (entry_copy_count < kQuorumSize) {
+  if (entry_copy_count <= disks.size() / 2) {
     throw PropertyViolation(fmt::format("commit durability: applied index {} is on {} disks",
                                         history_.back().index, entry_copy_count));
   }
-  for (ReplicaIndex candidate = 0; candidate < kReplicaCount; ++candidate) {
+  for (ReplicaIndex candidate = 0; candidate < disks.size(); ++candidate) {
     if (is_lost.at(candidate) || history_.empty() ||
         contains_entry(*disks.at(candidate), history_.back())) {
       continue;
     }
-    for (const ReplicaIndex voter : get_peers(candidate)) {
+    std::size_t vote_count = 0;
+    for (ReplicaIndex voter = 0; voter < disks.size(); ++voter) {
       if (!is_lost.at(voter) &&
-          get_last_position(*disks.at(candidate)) >= get_last_position(*disks.at(voter))) {
+          get_last_position(*disks.at(candidate)) >= get_last_position(*disks.at(voter)) &&
+          ++vote_count > disks.size() / 2) {
         throw PropertyViolation(
             fmt::format("leader completeness: replica {} lacks applied index {} and can be elected",
                         candidate, history_.back().index));
       }
     }
   }
-  if (term_copy_count < kQuorumSize) {
+  if (term_copy_count <= disks.size() / 2) {
     throw PropertyViolation(fmt::format(
         "election durability: term {} has a leader and is on {} disks", term, term_copy_count));
   }
@@ -107,7 +111,7 @@ void SafetyChecker::check_unready_vote(ReplicaIndex replica,
                                        const MemoryLogStore::Disk& disk) const {
   if (get_last_position(disk) < lowest_answers_.at(replica).value_or(LogPosition{})) {
     throw PropertyViolation(
-        fmt::format("abstention: replica {} voted while behind both answers", replica));
+        fmt::format("abstention: replica {} voted while behind all answers", replica));
   }
 }
 

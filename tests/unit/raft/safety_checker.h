@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/container/static_vector.hpp>
 #include <map>
 #include <optional>
 #include <stdexcept>
@@ -23,7 +24,7 @@ class PropertyViolation : public std::runtime_error {
 // PropertyViolation, whose message starts with the name of the property.
 class SafetyChecker {
  public:
-  using Disks = std::array<const MemoryLogStore::Disk*, kReplicaCount>;
+  using Disks = boost::container::static_vector<const MemoryLogStore::Disk*, kMaxReplicaCount>;
 
   // Returns every entry that any replica has applied.
   [[nodiscard]] const std::vector<AppliedEntry>& get_history() const { return history_; }
@@ -36,16 +37,17 @@ class SafetyChecker {
   void check_vote(ReplicaIndex voter, Term term, ReplicaIndex candidate);
   // Forgets the votes for `replica` and the recovery answers that it received.
   void record_crash(ReplicaIndex replica);
+  void forget_votes(ReplicaIndex voter);
   // State machine safety: all replicas apply the same entries in the same order.
   void check_applied_entry(std::size_t offset, const AppliedEntry& entry);
-  // Durability: the last applied entry and the last leader's term are on two disks. A disk that
-  // was lost counts until its replica is ready again. Leader completeness: no disk that lacks
-  // that entry is up to date enough to win a vote.
-  void check_disks(const Disks& disks, const std::array<bool, kReplicaCount>& is_lost) const;
+  // Durability: the last applied entry and the last leader's term are on a majority of disks. A
+  // disk that was lost counts until its replica is ready again. Leader completeness: no disk that
+  // lacks that entry is up to date enough to win an election.
+  void check_disks(const Disks& disks, const std::array<bool, kMaxReplicaCount>& is_lost) const;
   // ReadIndex linearizability: a read sees every entry that was applied anywhere before its start.
   static void check_read(std::size_t entry_count_at_start, std::size_t visible_entry_count);
 
-  // Abstention: a replica does not vote while its log is behind both recovery answers.
+  // Abstention: a replica does not vote while its log is behind all recovery answers.
   void record_recovery_answer(ReplicaIndex replica, LogPosition last);
   void check_unready_vote(ReplicaIndex replica, const MemoryLogStore::Disk& disk) const;
 
@@ -53,7 +55,7 @@ class SafetyChecker {
   std::vector<AppliedEntry> history_;
   std::map<Term, std::uint64_t> leaders_;
   std::map<std::pair<ReplicaIndex, Term>, ReplicaIndex> votes_;
-  std::array<std::optional<LogPosition>, kReplicaCount> lowest_answers_;
+  std::array<std::optional<LogPosition>, kMaxReplicaCount> lowest_answers_;
 };
 
 }  // namespace tallytree::raft

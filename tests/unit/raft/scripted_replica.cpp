@@ -1,5 +1,6 @@
 #include "scripted_replica.h"
 
+#include <algorithm>
 #include <string>
 #include <utility>
 
@@ -20,15 +21,17 @@ ScriptedReplica::ScriptedReplica(MemoryLogStore::Disk disk, const ReplicaConfig&
   environment.frame_handler = [this](ReplicaIndex peer, ByteView frame) {
     sent_frames.at(peer).push_back(decode_frame(frame_storage_.emplace_back(frame)));
   };
+  std::fill_n(incarnations.begin() + 1, config.replica_count - 1, Incarnation{1, 0});
   store.restore_disk(std::move(disk));
   replica = std::make_unique<Replica>(config, environment, store, state_machine, now);
-  for (const ReplicaIndex peer : get_peers(0)) {
+  for (const ReplicaIndex peer : list_peers(0, config.replica_count)) {
     replica->handle_connect(make_replica_id(peer), now);
   }
   run_step();
   if (start == Start::kWithIncarnation) {
-    answer_query(1, 0, {});
-    answer_query(2, 0, {});
+    for (ReplicaIndex peer = 1; peer <= get_majority_size(config); ++peer) {
+      answer_query(peer, 0, {});
+    }
     complete_writes();
     incarnations[0] = replica->get_incarnation(make_replica_id(0));
   }
@@ -50,6 +53,7 @@ void ScriptedReplica::receive_frame(ReplicaIndex peer, Frame frame) {
   if (frame.incarnations == GroupIncarnations{}) {
     frame.incarnations = incarnations;
   }
+  frame.replica_count = static_cast<std::uint8_t>(get_status().replica_count);
   replica->handle_frame(make_replica_id(peer), encode(frame), now);
   run_step();
 }

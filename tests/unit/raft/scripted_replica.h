@@ -17,7 +17,8 @@ namespace tallytree::raft {
 // Returns a disk in `term` whose entries have `entry_terms` and non-empty commands.
 [[nodiscard]] MemoryLogStore::Disk make_disk(Term term, std::initializer_list<Term> entry_terms);
 
-// Replica 0, whose peers 1 and 2 and whose syncs are driven by the test, one step at a time.
+// Replica 0, whose peers and whose syncs are driven by the test, one step at a time. The methods
+// that recover or elect it are for a group of three.
 class ScriptedReplica {
  public:
   enum class Start : std::uint8_t { kWithIncarnation, kBeforeFirstAnswer };
@@ -65,12 +66,12 @@ class ScriptedReplica {
 
   TimePoint now;
   // What the peers have seen.
-  GroupIncarnations incarnations = {{{}, {1, 0}, {1, 0}}};
+  GroupIncarnations incarnations{};
   TestEnvironment environment{1};
   MemoryLogStore store;
   RecordingStateMachine state_machine;
   std::unique_ptr<Replica> replica;
-  std::array<std::vector<Frame>, kReplicaCount> sent_frames;
+  std::array<std::vector<Frame>, kMaxReplicaCount> sent_frames;
 
  private:
   std::deque<Bytes> frame_storage_;  // The views in sent_frames point into it.

@@ -31,8 +31,9 @@ struct Coverage {
   friend bool operator==(const Coverage&, const Coverage&) = default;
 };
 
-ReplicaConfig draw_config(Random& random, std::uint64_t seed) {
-  return {.trailing_interval = seed % 3 == 0 ? 12ms : 0ms,
+ReplicaConfig draw_config(Random& random, std::uint64_t seed, std::uint32_t replica_count) {
+  return {.replica_count = replica_count,
+          .trailing_interval = seed % 3 == 0 ? 12ms : 0ms,
           .retained_log_size = random.draw_one_of<std::uint64_t>({0, 500, 1 << 20}),
           .compaction_slack_size = random.draw_one_of<std::uint64_t>({0, 2000, 1 << 20}),
           .batch_size = random.draw_one_of<std::uint64_t>({1, 200, 1 << 20}),
@@ -43,9 +44,10 @@ class Simulation {
  public:
   using MixFactory = FaultMix (*)(Random&);
 
-  explicit Simulation(std::uint64_t seed, MixFactory draw_mix = draw_fault_mix)
+  explicit Simulation(std::uint64_t seed, MixFactory draw_mix = draw_fault_mix,
+                      std::uint32_t replica_count = kDefaultReplicaCount)
       : random_(seed),
-        group_(seed, draw_config(random_, seed)),
+        group_(seed, draw_config(random_, seed, replica_count)),
         injector_(group_, random_, draw_mix(random_)),
         max_request_interval_(random_.draw_one_of<Duration>({50ms, 200ms, 1s})) {
     group_.frame_router = [this, route_frame = group_.frame_router](
@@ -58,7 +60,7 @@ class Simulation {
 
   // Throws on a violation.
   void run_phases(Coverage& total) {
-    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    for (ReplicaIndex index = 0; index < group_.get_size(); ++index) {
       group_.schedule_action(random_.draw_duration(500ms),
                              [this, index] { group_.request_bootstrap(index); });
     }
@@ -73,7 +75,7 @@ class Simulation {
       if (group_.get_commit_count() != 0) {
         throw PropertyViolation("durability: every disk is empty after a commit");
       }
-      group_.request_bootstrap(random_.draw_below(kReplicaCount));
+      group_.request_bootstrap(random_.draw_below(group_.get_size()));
     }
     wait_until([this] { return group_.is_converged(); }, 30s, "convergence after the faults");
     // Delayed frames arrive, and every replica syncs its whole log.
@@ -98,7 +100,7 @@ class Simulation {
   }
 
   bool are_all_disks_empty() {
-    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    for (ReplicaIndex index = 0; index < group_.get_size(); ++index) {
       if (group_.get_node(index).store.get_disk().get_last_index() > 0) {
         return false;
       }
@@ -108,7 +110,7 @@ class Simulation {
 
   std::string format_replicas() {
     std::string text;
-    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    for (ReplicaIndex index = 0; index < group_.get_size(); ++index) {
       if (group_.is_running(index)) {
         const ReplicaStatus status = group_.get_status(index);
         text += fmt::format("\n  replica {}: state {}, ready {}, term {}, commit {}, stored {}",
@@ -122,7 +124,7 @@ class Simulation {
 
   // Every replica that believes it leads receives the request.
   void send_request(bool is_read) {
-    for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+    for (ReplicaIndex index = 0; index < group_.get_size(); ++index) {
       if (is_read) {
         group_.request_read(index);
       } else {
@@ -140,9 +142,18 @@ class Simulation {
     });
   }
 
-  // The group must serve while one permanent fault lasts.
+  // The group must serve while one permanent fault lasts. A group of five has also lost one
+  // replica, and then restarted another.
   void check_single_fault() {
-    const ReplicaIndex target = random_.draw_below(kReplicaCount);
+    const ReplicaIndex target = random_.draw_below(group_.get_size());
+    if (group_.get_size() == kMaxReplicaCount) {
+      const std::vector<ReplicaIndex> peers = group_.list_peers(target);
+      group_.cut_power(peers[0]);
+      group_.kill_replica(peers[1]);
+      group_.start_replica(peers[1]);
+      wait_until([&] { return group_.get_status(peers[1]).is_ready; }, 5s,
+                 "recovery without one replica");
+    }
     switch (random_.draw_below(5)) {
       case 0:
         group_.kill_replica(target);
@@ -188,14 +199,15 @@ std::uint64_t read_setting(const char* name, std::uint64_t default_value) {
   return text == nullptr ? default_value : std::stoull(text);
 }
 
-void run_seeds(Simulation::MixFactory draw_mix, std::uint64_t default_seed_count) {
+void run_seeds(Simulation::MixFactory draw_mix, std::uint64_t default_seed_count,
+               std::uint32_t replica_count = kDefaultReplicaCount) {
   const std::uint64_t first_seed = read_setting("TALLYTREE_RAFT_FIRST_SEED", 1);
   const std::uint64_t seed_count = read_setting("TALLYTREE_RAFT_SEED_COUNT", default_seed_count);
   Coverage coverage;
   std::size_t failure_count = 0;
   for (std::uint64_t seed = first_seed; seed < first_seed + seed_count; ++seed) {
     try {
-      Simulation(seed, draw_mix).run_phases(coverage);
+      Simulation(seed, draw_mix, replica_count).run_phases(coverage);
     } catch (const std::exception& error) {
       ADD_FAILURE() << "TALLYTREE_RAFT_FIRST_SEED=" << seed
                     << " TALLYTREE_RAFT_SEED_COUNT=1: " << error.what();
@@ -213,6 +225,14 @@ TEST(RaftSimulation, KeepsEveryPropertyUnderRandomFaults) {
 
 TEST(RaftSimulation, KeepsEveryPropertyWithClones) {
   run_seeds(draw_clone_mix, kDefaultSeedCount / 4);
+}
+
+TEST(RaftSimulation, GroupOfFiveKeepsEveryPropertyUnderRandomFaults) {
+  run_seeds(draw_fault_mix, kDefaultSeedCount / 8, kMaxReplicaCount);
+}
+
+TEST(RaftSimulation, GroupOfFiveKeepsEveryPropertyWithClones) {
+  run_seeds(draw_clone_mix, kDefaultSeedCount / 16, kMaxReplicaCount);
 }
 
 TEST(RaftSimulation, IsDeterministicAndReachesSnapshots) {

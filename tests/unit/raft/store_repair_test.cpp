@@ -11,7 +11,7 @@ namespace {
 TEST(RaftStoreRepair, ReplicaIsNotReadyAndCommitsNothingUntilItsRepairIsDurable) {
   TestGroup group(1);
   const ReplicaIndex leader = initialize_group(group);
-  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+  for (ReplicaIndex index = 0; index < kDefaultReplicaCount; ++index) {
     group.set_disk_stalled(index, true);
     group.get_node(index).store.report_damage();
   }
@@ -19,7 +19,7 @@ TEST(RaftStoreRepair, ReplicaIsNotReadyAndCommitsNothingUntilItsRepairIsDurable)
   group.propose_command(leader, "command");
   group.run_for(100ms);
   EXPECT_EQ(group.get_commit_count(), commit_count);
-  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+  for (ReplicaIndex index = 0; index < kDefaultReplicaCount; ++index) {
     EXPECT_FALSE(group.get_status(index).is_ready);
     group.set_disk_stalled(index, false);
   }
@@ -39,7 +39,8 @@ TEST(RaftStoreRepair, KeepsEveryCommitUnderRandomFaults) {
     FaultInjector injector(group, random, draw_fault_mix(random));
     for (int step = 0; step < 50; ++step) {
       group.run_for(random.draw_duration(200ms));
-      if (const ReplicaIndex index = random.draw_below(kReplicaCount); group.is_running(index)) {
+      if (const ReplicaIndex index = random.draw_below(kDefaultReplicaCount);
+          group.is_running(index)) {
         group.get_node(index).store.report_damage();
       }
     }

@@ -32,10 +32,10 @@ std::optional<Duration> find_detection_time(const Workload& workload) {
     LogIndex syncing_index = 0;
     Duration completion_time{};
   };
-  std::array<Disk, kReplicaCount> disks{
+  std::array<Disk, kDefaultReplicaCount> disks{
       {{workload.first_follower}, {workload.second_follower}, {workload.leader}}};
-  SyncComparison comparison(0ms, TimePoint());
-  SyncComparison::SyncedIndexes synced_indexes{};
+  SyncComparison comparison({}, TimePoint());
+  SyncComparison::SyncedIndexes synced_indexes(disks.size());
   LogIndex last_index = 0;
   for (Duration time{}; time < 10s; time += 1ms) {
     if (time % workload.poll_interval == 0ms) {
@@ -47,7 +47,7 @@ std::optional<Duration> find_detection_time(const Workload& workload) {
         comparison.record_write(++last_index, TimePoint(time));
       }
     }
-    for (std::size_t replica = 0; replica < kReplicaCount; ++replica) {
+    for (std::size_t replica = 0; replica < kDefaultReplicaCount; ++replica) {
       Disk& disk = disks.at(replica);
       if (time < disk.completion_time) {
         continue;

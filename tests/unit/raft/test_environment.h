@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 #include <random>
+#include <vector>
 
 #include "protocol/wire/protocol_node.h"
 
@@ -17,8 +18,18 @@ using ReplicaIndex = std::size_t;
   return {.role = Role::kRoot, .index = static_cast<std::uint16_t>(index)};
 }
 
+// For a group of three.
 [[nodiscard]] inline std::array<ReplicaIndex, 2> get_peers(ReplicaIndex index) {
-  return {(index + 1) % kReplicaCount, (index + 2) % kReplicaCount};
+  return {(index + 1) % kDefaultReplicaCount, (index + 2) % kDefaultReplicaCount};
+}
+
+[[nodiscard]] inline std::vector<ReplicaIndex> list_peers(ReplicaIndex index,
+                                                          std::size_t replica_count) {
+  std::vector<ReplicaIndex> peers;
+  for (std::size_t offset = 1; offset < replica_count; ++offset) {
+    peers.push_back((index + offset) % replica_count);
+  }
+  return peers;
 }
 
 // Passes frames to a callback. It also turns off the replicas' log.
@@ -36,7 +47,7 @@ class TestEnvironment final : public Environment {
   [[nodiscard]] std::uint64_t generate_random() override { return random_(); }
 
   std::function<void(ReplicaIndex, ByteView)> frame_handler;
-  std::array<bool, kReplicaCount> has_backlog{};
+  std::array<bool, kMaxReplicaCount> has_backlog{};
   WallTime wall_time = 0;
   CpuUsage cpu_usage;
   bool are_connections_closed = false;

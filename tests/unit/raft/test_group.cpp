@@ -16,10 +16,10 @@ TestGroup::TestGroup(std::uint64_t seed, const ReplicaConfig& config) : config_(
   frame_router = [this](ReplicaIndex from, ReplicaIndex to, const Bytes& frame) {
     deliver_frame(from, to, frame, network_delay);
   };
-  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
-    create_node(index, seed * kReplicaCount + index);
+  for (ReplicaIndex index = 0; index < get_size(); ++index) {
+    create_node(index, seed * get_size() + index);
   }
-  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+  for (ReplicaIndex index = 0; index < get_size(); ++index) {
     start_replica(index);
   }
 }
@@ -50,14 +50,13 @@ const RecordingStateMachine& TestGroup::get_state(ReplicaIndex index) const {
 }
 
 bool TestGroup::can_lose_disk(ReplicaIndex index) const {
-  return !is_disk_lost_.at((index + 1) % kReplicaCount) &&
-         !is_disk_lost_.at((index + 2) % kReplicaCount);
+  return std::ranges::count(is_disk_lost_, true) == (is_disk_lost_.at(index) ? 1 : 0);
 }
 
 std::optional<ReplicaIndex> TestGroup::find_leader() const {
   std::optional<ReplicaIndex> leader;
   Term highest_term = 0;
-  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+  for (ReplicaIndex index = 0; index < get_size(); ++index) {
     const Process* process = nodes_.at(index)->process.get();
     if (process != nullptr && !process->is_paused &&
         process->replica->get_leader_term().value_or(0) > highest_term) {
@@ -70,10 +69,10 @@ std::optional<ReplicaIndex> TestGroup::find_leader() const {
 
 bool TestGroup::is_converged() const {
   const std::optional<ReplicaIndex> leader = find_leader();
-  if (!leader || get_status(*leader).healthy_replica_count < kReplicaCount) {
+  if (!leader || get_status(*leader).healthy_replica_count < get_size()) {
     return false;
   }
-  for (ReplicaIndex index = 0; index < kReplicaCount; ++index) {
+  for (ReplicaIndex index = 0; index < get_size(); ++index) {
     if (!is_running(index) || !get_status(index).is_ready ||
         get_status(index).term != get_status(*leader).term ||
         get_state(index).entries.size() != get_commit_count()) {
@@ -121,7 +120,7 @@ void TestGroup::start_replica(ReplicaIndex index) {
   node.process->replica = std::make_unique<Replica>(config, node.environment, node.store,
                                                     node.process->state_machine, now_);
   flush_replica(index);
-  for (ReplicaIndex peer = 0; peer < kReplicaCount; ++peer) {
+  for (ReplicaIndex peer = 0; peer < get_size(); ++peer) {
     if (peer != index && is_running(peer)) {
       set_connected(peer, index, false);
       set_connected(peer, index, true);
@@ -135,7 +134,7 @@ void TestGroup::kill_replica(ReplicaIndex index, std::size_t kept_write_count) {
     return;
   }
   cut_power(index, kept_write_count);
-  for (ReplicaIndex peer = 0; peer < kReplicaCount; ++peer) {
+  for (ReplicaIndex peer = 0; peer < get_size(); ++peer) {
     schedule_action(network_delay + get_node(index).close_delays.at(peer), [this, index, peer] {
       if (!is_running(index)) {
         set_connected(peer, index, false);
@@ -151,9 +150,17 @@ void TestGroup::cut_power(ReplicaIndex index, std::size_t kept_write_count) {
   check_disks();
 }
 
+void TestGroup::record_disk_loss(ReplicaIndex index) {
+  is_disk_lost_.at(index) = true;
+  // The next process need not hear the candidate, which instead learns to drop the vote.
+  if (get_size() == kMaxReplicaCount) {
+    checker_.forget_votes(index);
+  }
+}
+
 void TestGroup::replace_disk(ReplicaIndex index, MemoryLogStore::Disk disk) {
   kill_replica(index);
-  is_disk_lost_.at(index) = true;
+  record_disk_loss(index);
   get_node(index).store.restore_disk(std::move(disk));
 }
 
@@ -177,7 +184,7 @@ void TestGroup::clone_replica(ReplicaIndex index) {
   create_node(index, original.environment.generate_random());
   get_node(index).recent_disk_count = original.recent_disk_count;
   get_node(index).store.restore_disk(original.store.get_disk());
-  is_disk_lost_.at(index) = true;
+  record_disk_loss(index);
   checker_.record_crash(index);
   start_replica(index);
   flush_replica(kOriginalSlot);
@@ -211,7 +218,7 @@ void TestGroup::set_backlog(ReplicaIndex from, ReplicaIndex to, bool has_backlog
 }
 
 void TestGroup::set_isolated(ReplicaIndex index, bool is_isolated) {
-  for (ReplicaIndex peer = 0; peer < kReplicaCount; ++peer) {
+  for (ReplicaIndex peer = 0; peer < get_size(); ++peer) {
     get_node(index).is_link_cut.at(peer) = is_isolated;
     get_node(peer).is_link_cut.at(index) = is_isolated;
   }
@@ -398,9 +405,11 @@ void TestGroup::check_replica(ReplicaIndex index) {
 }
 
 void TestGroup::check_disks() const {
-  checker_.check_disks(
-      {&nodes_[0]->store.get_disk(), &nodes_[1]->store.get_disk(), &nodes_[2]->store.get_disk()},
-      is_disk_lost_);
+  SafetyChecker::Disks disks;
+  for (ReplicaIndex index = 0; index < get_size(); ++index) {
+    disks.push_back(&nodes_.at(index)->store.get_disk());
+  }
+  checker_.check_disks(disks, is_disk_lost_);
 }
 
 }  // namespace tallytree::raft

@@ -14,7 +14,8 @@
 
 namespace tallytree::raft {
 
-// Three replicas with simulated time, network and disks. A SafetyChecker sees every step.
+// The replicas of one group, with simulated time, network and disks. A SafetyChecker sees every
+// step.
 class TestGroup {
  public:
   using Action = std::function<void()>;
@@ -30,7 +31,7 @@ class TestGroup {
     std::uint64_t id = 0;
     RecordingStateMachine state_machine;
     std::unique_ptr<Replica> replica;
-    std::array<bool, kReplicaCount> is_connected{};
+    std::array<bool, kMaxReplicaCount> is_connected{};
     std::deque<PendingRead> pending_reads;
     TimePoint timer_time = kNever;
     WriteNumber scheduled_write = 0;
@@ -49,16 +50,21 @@ class TestGroup {
     Duration sync_delay = 1ms;
     bool is_disk_stalled = false;
     // Peers see this node's connections close after these delays when it is killed.
-    std::array<Duration, kReplicaCount> close_delays{};
-    std::array<bool, kReplicaCount> is_link_cut{};  // Frames from this node to each peer are lost.
+    std::array<Duration, kMaxReplicaCount> close_delays{};
+    std::array<bool, kMaxReplicaCount>
+        is_link_cut{};  // Frames from this node to each peer are lost.
   };
 
   // Which of the two processes of a cloned replica exchange frames with one peer.
   enum class CloneRoute : std::uint8_t { kClone, kOriginal, kBoth };
 
-  // Starts three empty replicas. config.id is ignored.
+  // Starts config.replica_count empty replicas. config.id is ignored.
   explicit TestGroup(std::uint64_t seed, const ReplicaConfig& config = {});
 
+  [[nodiscard]] std::size_t get_size() const { return config_.replica_count; }
+  [[nodiscard]] std::vector<ReplicaIndex> list_peers(ReplicaIndex index) const {
+    return raft::list_peers(index, get_size());
+  }
   [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] Node& get_node(ReplicaIndex index) { return *nodes_.at(index); }
   [[nodiscard]] bool is_running(ReplicaIndex index) const;
@@ -111,15 +117,16 @@ class TestGroup {
 
   Duration network_delay = 100us;
   // Indexed by peer.
-  std::array<CloneRoute, kReplicaCount> clone_routes{};
+  std::array<CloneRoute, kMaxReplicaCount> clone_routes{};
   // Receives each frame that a link does not lose. The default delivers it after network_delay.
   std::function<void(ReplicaIndex from, ReplicaIndex to, const Bytes& frame)> frame_router;
 
  private:
   // The index in nodes_ of the original of a cloned replica.
-  static constexpr ReplicaIndex kOriginalSlot = kReplicaCount;
+  static constexpr ReplicaIndex kOriginalSlot = kMaxReplicaCount;
 
   [[nodiscard]] bool has_original(ReplicaIndex index) const;
+  void record_disk_loss(ReplicaIndex index);
   void create_node(ReplicaIndex index, std::uint64_t seed);
   // Runs `input` and flushes the replica: now, or after its pause.
   void send_input(ReplicaIndex index, const std::function<void(Process&)>& input);
@@ -134,9 +141,9 @@ class TestGroup {
   ReplicaConfig config_;
   TimePoint now_;
   std::multimap<TimePoint, Action> actions_;
-  std::array<std::unique_ptr<Node>, kReplicaCount + 1> nodes_;
+  std::array<std::unique_ptr<Node>, kMaxReplicaCount + 1> nodes_;
   ReplicaIndex cloned_index_ = 0;
-  std::array<bool, kReplicaCount> is_disk_lost_{};
+  std::array<bool, kMaxReplicaCount> is_disk_lost_{};
   SafetyChecker checker_;
   std::uint64_t process_count_ = 0;
   std::size_t confirmed_read_count_ = 0;

@@ -62,7 +62,7 @@ class BalancingTest : public testing::Test, protected HostMonitor {
   raft::ScriptedReplica node{raft::make_disk(1, {1})};
   LeaderPolicy policy{*node.replica};
   std::uint32_t own_delay_us = 0;
-  std::array<std::optional<HostReport>, kReplicaCount> reports = {
+  std::array<std::optional<HostReport>, kDefaultReplicaCount> reports = {
       std::nullopt, HostReport{.machine_id = 1}, HostReport{.machine_id = 2}};
   // From then on the log grows by two entries per step.
   TimePoint busy_time = kNever;

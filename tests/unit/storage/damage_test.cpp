@@ -11,7 +11,7 @@ using testing::HasSubstr;
 constexpr std::size_t kRecordCount = 6;
 constexpr std::size_t kRecordsPerSegment = 2;
 // A record header and a LogRecord with one 20-byte command.
-constexpr std::size_t kUnpaddedSize = 16 + 27 + 29 + sizeof(GroupIncarnations);
+constexpr std::size_t kUnpaddedSize = 16 + 27 + 29 + kDefaultReplicaCount * sizeof(Incarnation);
 
 // Returns every offset of a block that can hold data, and both ends of its padding.
 std::vector<std::size_t> list_offsets(std::size_t data_size) {

@@ -24,7 +24,7 @@ raft::LogWrite create_append(raft::LogIndex first_index, std::size_t count, raft
                              std::size_t command_size) {
   raft::LogWrite write{.hard_state =
                            raft::HardState{term,
-                                           term.get_value() % kReplicaCount,
+                                           term.get_value() % kDefaultReplicaCount,
                                            {{{term.get_value(), 1}, {}, {2, term.get_value()}}}}};
   for (raft::LogIndex index = first_index; index < first_index + count; ++index) {
     write.entries.push_back(

@@ -97,7 +97,7 @@ TEST_F(RouterTest, StaysWhenEveryParentHasLostTheSameGroup) {
 }
 
 TEST_F(RouterTest, FollowsTheHighestTermAtOnce) {
-  connect_parents(Role::kRoot, kReplicaCount, 0);
+  connect_parents(Role::kRoot, kDefaultReplicaCount, 0);
   EXPECT_EQ(select_after(0s), -1);
   get_link(0).record_header({.service = {1, 5}}, now);
   EXPECT_EQ(select_after(0s), 0);
