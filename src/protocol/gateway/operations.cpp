@@ -172,7 +172,9 @@ void prepare_deletion(TaskRunner& runner, const TaskPointer& task, const SaleRec
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const ControlSale& operation) {
-  use_any_record(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
+  // The root accepts the deletion of a deleted sale, since that may be a resent request.
+  const auto use = operation.action == SaleAction::kDelete ? use_current_record : use_any_record;
+  use(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
     const auto send_control = [&runner, task, operation, id = record.id, version = record.version] {
       send_admin_request(
           runner, task, ControlRequest{id, operation.action, version, operation.actor},
