@@ -1,7 +1,6 @@
 #include "protocol/raft/sync_comparison.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace tallytree::raft {
 namespace {
@@ -31,9 +30,11 @@ void SyncComparison::record_progress(const SyncedIndexes& indexes, TimePoint now
   for (std::size_t replica = 0; replica < replicas_.size(); ++replica) {
     Progress& progress = replicas_.at(replica);
     accumulate_delay(progress, now);
-    if (std::exchange(progress.synced_index, indexes.at(replica)) < indexes.at(replica)) {
-      progress.last_sync_times.push_back(now);
+    if (progress.synced_index < indexes.at(replica)) {
+      const Write* oldest = find_oldest_write(progress);
+      progress.last_syncs.push_back({now, oldest != nullptr ? now - oldest->submit_time : 0ns});
     }
+    progress.synced_index = indexes.at(replica);
   }
   progress_time_ = now;
   const LogIndex lowest_index = *std::min_element(indexes.begin(), indexes.end());
@@ -56,8 +57,16 @@ const SyncComparison::Write* SyncComparison::find_oldest_write(const Progress& p
 }
 
 bool SyncComparison::is_sampled_since(PeerIndex peer, TimePoint time) const {
-  const auto& sync_times = replicas_.at(peer).last_sync_times;
-  return sync_times.full() && sync_times.front() >= time;
+  const auto& syncs = replicas_.at(peer).last_syncs;
+  return syncs.full() && syncs.front().end_time >= time;
+}
+
+Duration SyncComparison::get_sampled_delay(PeerIndex peer) const {
+  Duration delay{};
+  for (const Sync& sync : replicas_.at(peer).last_syncs) {
+    delay = std::max(delay, sync.delay - trailing_interval_);
+  }
+  return delay;
 }
 
 bool SyncComparison::is_leader_slow() const {
@@ -65,14 +74,16 @@ bool SyncComparison::is_leader_slow() const {
       progress_time_ - slow_start_ < kSlowPeriodCount * kPeriod) {
     return false;
   }
-  std::size_t sampled_count = 0;
-  for (PeerIndex peer = 0; peer + 1 < replicas_.size(); ++peer) {
-    sampled_count += is_sampled_since(peer, slow_start_) ? 1 : 0;
-  }
   // The slow periods may have been one sync, which has ended.
   const Write* oldest = find_oldest_write(replicas_.back());
-  return sampled_count >= majority_size_ && oldest != nullptr &&
-         is_slow_delay(progress_time_ - oldest->submit_time);
+  const Duration delay = oldest != nullptr ? progress_time_ - oldest->submit_time : 0ns;
+  std::size_t fast_count = 0;
+  for (PeerIndex peer = 0; peer + 1 < replicas_.size(); ++peer) {
+    const bool is_fast =
+        is_sampled_since(peer, slow_start_) && kSlowFactor * get_sampled_delay(peer) < delay;
+    fast_count += is_fast ? 1 : 0;
+  }
+  return fast_count >= majority_size_ && is_slow_delay(delay);
 }
 
 void SyncComparison::accumulate_delay(Progress& progress, TimePoint now) const {
@@ -129,7 +140,8 @@ SyncComparison::Seconds SyncComparison::get_follower_delay(PeerIndex peer) const
 }
 
 Duration SyncComparison::get_tolerated_delay(PeerIndex peer) const {
-  return std::chrono::duration_cast<Duration>(kSlowFactor * get_follower_delay(peer));
+  return kSlowFactor * std::max(get_sampled_delay(peer),
+                                std::chrono::duration_cast<Duration>(get_follower_delay(peer)));
 }
 
 }  // namespace tallytree::raft

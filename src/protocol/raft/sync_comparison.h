@@ -48,9 +48,14 @@ class SyncComparison {
     LogIndex last_index = 0;
     TimePoint submit_time;
   };
+  struct Sync {
+    TimePoint end_time;
+    // The age of its oldest write at that time.
+    Duration delay{};
+  };
   struct Progress {
     LogIndex synced_index = 0;
-    boost::circular_buffer<TimePoint> last_sync_times{kSampleCount};
+    boost::circular_buffer<Sync> last_syncs{kSampleCount};
     // Of the current period: the time with unsynced writes, and the sync delay during it.
     Seconds busy_time{};
     Seconds delay{};
@@ -64,6 +69,8 @@ class SyncComparison {
   // Returns the delay of a commit by the fastest majority without the leader.
   [[nodiscard]] Seconds get_quorum_delay() const;
   [[nodiscard]] bool is_slow_delay(Seconds delay) const;
+  // Returns the longest delay among the last syncs of `peer`.
+  [[nodiscard]] Duration get_sampled_delay(PeerIndex peer) const;
   [[nodiscard]] Seconds get_follower_delay(PeerIndex peer) const;
 
   Duration trailing_interval_;
