@@ -141,6 +141,11 @@ void Checker::check_sale_change(const SaleRecord& record) {
     sale.alarm.record_step(step_);
   }
   holds_.record_offered_position(sale, record.offered_position);
+  // No client sees a gateway's copy of a seal, so a root can lose it undetected if that gateway
+  // restarts before any shard has the last block.
+  if (context_.scenario.mode == Mode::kDataLoss && record.state == SaleState::kSealed) {
+    return;
+  }
   // A gateway's copy may be arbitrarily stale.
   check_record(sale, 1, record);
 }
