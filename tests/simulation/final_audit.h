@@ -18,6 +18,8 @@ class FinalAudit {
   void check_sales();
   // In hold_outages.cpp. Checks in a new sale that one outage defers an expiry by its length.
   void check_deferred_expiry();
+  // In hold_audit.cpp. Closes a new sale at about the time of a partial offer.
+  void check_close_during_partial_offer();
 
  private:
   struct Row {

@@ -84,6 +84,26 @@ void FinalAudit::confirm_live_seats(const SaleHistory& sale) {
   require(false, "no progress: the seats of {} keep moving", sale.name);
 }
 
+void FinalAudit::check_close_during_partial_offer() {
+  const std::string sale = "partial";
+  const SaleSettings settings{
+      .capacity = 1, .max_quantity = 2, .hold_seconds = 1, .waitlist_capacity = 2};
+  const auto ignore_result = [](const auto& /*result*/) {};
+  cluster_.get_checker().add_sale(sale, settings);
+  run_operation(CreateSale{sale, settings, "auditor"}, ignore_result);
+  for (const Claim& claim : {Claim{sale, "holder", 1}, Claim{sale, "pair", 2}}) {
+    cluster_.get_gateways().front()->submit_claim(claim, ignore_result);
+    wait_until_idle();
+  }
+  run_operation(ChangeHold{sale, "holder", HoldAction::kRelease}, ignore_result);
+  context_.scheduler.run_for(context_.random.draw_duration(1s, 1150ms));
+  run_operation(ControlSale{sale, SaleAction::kClose, "auditor"}, ignore_result);
+  const HoldStatus status = look_up_claim(sale, "pair").status;
+  context_.statistics.record_event(fmt::format("close.{}", format_hold_status(status)));
+  context_.scheduler.run_for(kTransferDuration);
+  require(look_up_claim(sale, "pair").status == status, "{} made an offer after its close", sale);
+}
+
 void FinalAudit::check_unsold_seats(const SaleHistory& sale) {
   const SeatCount capacity = read_sale(sale).settings.capacity;
   const SeatCount limit = 1 + capacity / context_.random.draw_integer(1, 3);

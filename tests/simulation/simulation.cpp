@@ -60,6 +60,8 @@ class Simulation {
       // Faults start again, and a stopped gateway has no alarm.
       available_time_.reset();
       audit_.check_deferred_expiry();
+    } else if (context_.scenario.mode == Mode::kMixedFaults && context_.scenario.has_holds) {
+      audit_.check_close_during_partial_offer();
     }
   }
 
