@@ -65,9 +65,9 @@ std::vector<RatePrediction> predict_message_rates(const ClusterConfig& cluster, 
   const std::size_t top_count = levels.back().size();
   const double shard_attempt_rate = peak_rate / convert_count(shard_count);
   const auto predict_leader_link_rate = [&](double child_rate, double attempt_rate) {
-    return predict_link_rate(
-        std::max(divide_rate(child_rate, top_count), get_min_parent_interval(shard_count + 1)),
-        attempt_rate / convert_count(top_count));
+    return predict_link_rate(std::max({divide_rate(child_rate, top_count),
+                                       get_min_parent_interval(shard_count + 1), kRaftInterval}),
+                             attempt_rate / convert_count(top_count));
   };
   const double root_link_rate =
       predict_leader_link_rate(get_root_child_rate(shard_count, sizes), 0);

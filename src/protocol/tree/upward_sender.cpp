@@ -15,7 +15,7 @@ Duration get_min_interval(const TreeConfig& config) {
   if (config.parents.empty()) {
     // More frequent frames would only wait for the same commit.
     return std::max(get_min_parent_interval(config.shard_count + std::size_t{1}),
-                    config.tuning.commit_interval - (kRaftInterval - kMinLinkInterval));
+                    config.tuning.commit_interval);
   }
   return get_min_parent_interval(config.routing == Routing::kPyramid ? config.parents.size() : 1);
 }
