@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "protocol/wire/frames.h"
 #include "server/api/http_replies.h"
 #include "support/api_server.h"
 
@@ -15,35 +16,40 @@ namespace tallytree {
 namespace {
 
 constexpr int kConnectionCount = 8;
+// The keys in each batch if there are several sales.
+constexpr std::size_t kSmallBatchSize = 2;
 
 enum class Protocol : std::uint8_t { kResp, kHttp, kTracedHttp, kHttpBatch };
 
 class ImmediatePort : public ClientPort {
  public:
   void submit_batch(RequestToken first_token, const KeyBatch& batch, TimePoint) override {
-    for (RequestToken token = first_token; token < first_token + batch.elements.size(); ++token) {
+    for (std::size_t offset = 0; offset < batch.elements.size(); offset += kMaxRequestRunCount) {
+      const std::size_t count = std::min(kMaxRequestRunCount, batch.elements.size() - offset);
+      const ElementMask elements = create_mask(0, count);
       if (refusal_handler == nullptr) {
-        tokens_.push_back(token);
+        sets_.emplace_back(first_token + offset, elements);
         continue;
       }
-      refusal_handler->complete_claim(token,
-                                      {.status = Status::kOverloaded, .retry_after_ms = 350});
-      ++written_count;
+      refusal_handler->complete_claims(first_token + offset, elements,
+                                       {.status = Status::kOverloaded, .retry_after_ms = 350});
+      written_count += std::popcount(elements);
     }
   }
   void submit_operation(RequestToken, Operation, TimePoint) override { TALLYTREE_ASSERT(false); }
-  void report_delivery(const Delivery&, bool is_written) override {
-    written_count += is_written ? 1 : 0;
+  void report_delivery(const Delivery& delivery, bool is_written) override {
+    written_count += is_written ? delivery.claim_count : 0;
   }
   [[nodiscard]] const SaleRecord* find_sale(std::string_view) const override { return nullptr; }
 
   void grant_claims(ClientHandler& handler) {
     result_.granted_at += 1000;
-    for (const RequestToken token : tokens_) {
-      ++result_.seat;
-      handler.complete_claim(token, result_);
+    for (const auto& [token, elements] : sets_) {
+      result_.delivery.claim_count = static_cast<std::uint8_t>(std::popcount(elements));
+      handler.complete_claims(token, elements, result_);
+      result_.seat += result_.delivery.claim_count;
     }
-    tokens_.clear();
+    sets_.clear();
   }
 
   std::int64_t written_count = 0;
@@ -51,7 +57,7 @@ class ImmediatePort : public ClientPort {
   ClientHandler* refusal_handler = nullptr;
 
  private:
-  std::vector<RequestToken> tokens_;
+  std::vector<std::pair<RequestToken, ElementMask>> sets_;
   ClaimResult result_{Status::kGranted, 1, 1'000'000, 1'800'000'000'000'000};
 };
 
@@ -64,6 +70,7 @@ Bytes encode_http_request(std::string_view path, std::string_view fields, std::s
 
 Bytes encode_claims(Protocol protocol, std::int64_t count, std::int64_t sale_count) {
   Bytes requests;
+  std::vector<std::string> keys;
   for (std::int64_t index = 0; index < count; ++index) {
     const std::string sale = fmt::format("stadium-{}", index * 7 % sale_count);
     const std::string key = fmt::format("3f2b8c1e-9d4a-4b7e-8a15-{:012x}", index);
@@ -71,7 +78,12 @@ Bytes encode_claims(Protocol protocol, std::int64_t count, std::int64_t sale_cou
       requests += fmt::format("*3\r\n$10\r\nSALE.CLAIM\r\n${}\r\n{}\r\n$36\r\n{}\r\n", sale.size(),
                               sale, key);
     } else if (protocol == Protocol::kHttpBatch) {
-      requests += fmt::format("{}\"{}\"", index == 0 ? "" : ",", key);
+      keys.push_back(key);
+      if (sale_count > 1 ? keys.size() == kSmallBatchSize : index == count - 1) {
+        requests += encode_http_request(
+            sale + "/batch/claim", "",
+            fmt::format(R"({{"keys":["{}"]}})", fmt::join(std::exchange(keys, {}), R"(",")")));
+      }
     } else {
       Bytes fields = fmt::format("Idempotency-Key: {}\r\n", key);
       if (protocol == Protocol::kTracedHttp) {
@@ -80,9 +92,7 @@ Bytes encode_claims(Protocol protocol, std::int64_t count, std::int64_t sale_cou
       requests += encode_http_request(sale + "/claims", fields, "");
     }
   }
-  return protocol == Protocol::kHttpBatch
-             ? encode_http_request("stadium/batch/claim", "", R"({"keys":[)" + requests + "]}")
-             : requests;
+  return requests;
 }
 
 void receive_replies(const net::Socket& socket, char terminator, std::int64_t count) {
@@ -105,14 +115,15 @@ void run_clients(Protocol protocol, std::uint16_t port, const Bytes& requests, s
       receive_replies(sockets.back(), '\n', 1);
     }
   }
+  const std::int64_t batch_count = std::ranges::count(requests, '{');
   while (!is_stopped) {
     for (const net::Socket& socket : sockets) {
       send(socket.get_descriptor(), requests.data(), requests.size(), 0);
     }
     for (const net::Socket& socket : sockets) {
       if (protocol == Protocol::kHttpBatch) {
-        // One for each result, and one for each of the two arrays.
-        receive_replies(socket, ']', depth + 2);
+        // One for each result, and one for each of the two arrays of a batch.
+        receive_replies(socket, ']', depth + 2 * batch_count);
       } else {
         receive_replies(socket, protocol == Protocol::kResp ? '\n' : '}', depth);
       }

@@ -10,6 +10,8 @@
 
 #include "base/node_id.h"
 
+#include "base/printable_text.h"
+
 namespace tallytree {
 namespace {
 
@@ -35,15 +37,8 @@ bool is_valid_sale_name(std::string_view name) {
 }
 
 bool is_valid_key(std::string_view key) {
-  if (key.empty() || key.size() > kMaxKeySize || is_dot_segment(key)) {
-    return false;
-  }
-  // No early exit, so that the compiler can vectorize the loop.
-  std::uint8_t max_offset = 0;
-  for (const char character : key) {
-    max_offset = std::max(max_offset, static_cast<std::uint8_t>(character - ' '));
-  }
-  return max_offset <= '~' - ' ';
+  return !key.empty() && key.size() <= kMaxKeySize && !is_dot_segment(key) &&
+         measure_printable_prefix(key, ' ') == key.size();
 }
 
 bool is_valid_settings(const SaleSettings& settings) {

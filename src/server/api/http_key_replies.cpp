@@ -78,6 +78,9 @@ bool has_same_outcome(const KeyResult& left, const KeyResult& right) {
 // Numbers the outcomes of a batch. Equal ones mostly get the same index.
 class OutcomeTable {
  public:
+  explicit OutcomeTable(std::size_t result_count)
+      : cached_indexes_(kSlotsPerResult * result_count) {}
+
   std::uint16_t add_result(const KeyResult& result) {
     const WallTime time =
         result.state != nullptr ? result.state->granted_at : result.claim.granted_at;
@@ -85,7 +88,8 @@ class OutcomeTable {
         result.state != nullptr ? result.state->quantity : result.claim.quantity;
     const auto hash = static_cast<std::uint64_t>(time) + quantity +
                       static_cast<std::uint64_t>(result.claim.status);
-    std::uint16_t& index = cached_indexes_[(hash * kOddMultiplier) >> (64 - kHashBitCount)];
+    std::uint16_t& index =
+        cached_indexes_[((hash * kOddMultiplier) >> 32U) * cached_indexes_.size() >> 32U];
     if (outcomes_.empty() || !has_same_outcome(*outcomes_[index], result)) {
       index = static_cast<std::uint16_t>(outcomes_.size());
       outcomes_.push_back(&result);
@@ -96,9 +100,9 @@ class OutcomeTable {
 
  private:
   static constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
-  static constexpr unsigned kHashBitCount = 11;
+  static constexpr std::size_t kSlotsPerResult = 8;
 
-  std::array<std::uint16_t, 1U << kHashBitCount> cached_indexes_{};
+  boost::container::static_vector<std::uint16_t, kSlotsPerResult * kMaxBatchSize> cached_indexes_;
   boost::container::static_vector<const KeyResult*, kMaxBatchSize> outcomes_;
 };
 
@@ -129,7 +133,7 @@ void append_outcome(const KeyResult& result, KeyAction action, Bytes& output) {
 }
 
 void append_batch_response(const BatchResults& results, Bytes& output) {
-  OutcomeTable table;
+  OutcomeTable table(results.get_results().size());
   TextBuffer<kMaxBatchSize * sizeof("[999,4294967295],") + 2 * kMaxSaleNameSize> buffer;
   buffer << R"({"sale":")" << results.get_sale() << R"(","results":[)";
   const std::span<const KeyResult> stored = results.get_results();

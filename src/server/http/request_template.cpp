@@ -1,36 +1,15 @@
 #include "server/http/request_template.h"
 
-#include <algorithm>
-#include <bit>
-#include <climits>
-#include <cstring>
+#include <array>
 #include <functional>
 
+#include "base/printable_text.h"
 #include "server/pipeline/text.h"
 
 namespace tallytree::http {
 namespace {
 
 constexpr std::size_t kMaxLiteralSize = 1024;
-
-// Returns the size of the prefix of `text` whose characters are between `min` and '~'.
-std::size_t measure_printable_prefix(ByteView text, char min) {
-  constexpr std::uint64_t kOnes = 0x0101010101010101;
-  std::size_t size = 0;
-  for (std::uint64_t word = 0; size + sizeof(word) <= text.size(); size += sizeof(word)) {
-    std::memcpy(&word, &text[size], sizeof(word));
-    // The lowest set bit is in the first byte that is out of range.
-    static_assert(std::endian::native == std::endian::little);
-    if (const std::uint64_t flags = ((word - kOnes * min) | (word + kOnes) | word) & (kOnes * 0x80);
-        flags != 0) {
-      return size + static_cast<std::size_t>(std::countr_zero(flags)) / CHAR_BIT;
-    }
-  }
-  while (size < text.size() && text[size] >= min && text[size] <= '~') {
-    ++size;
-  }
-  return size;
-}
 
 }  // namespace
 
