@@ -31,4 +31,5 @@ predates the fault still counts until its first large frame.
 ## One client port
 
 The gateways of a host share it with `SO_REUSEPORT`, and keep their own ports for monitoring. A gateway listens there only while it is ready, since a
-health check of the shared port reaches any of them. It is off by default: two clusters of one user with the same port would silently share it.
+health check of the shared port reaches any of them. It accepts its backlog before it leaves; a TCP handshake that is incomplete at that moment can still be reset.
+It is off by default: two clusters of one user with the same port would silently share it.
