@@ -168,6 +168,7 @@ Each rule that refuses was then turned off alone.
 |-|-|
 | The gateway's trimming | 2 of 120 `recovery`, 1 of 16 `excess` |
 | The leader's trimming | 2 of the 4 `recovery` seeds that fail without it and the combiner's (of 283) |
+| The combiner's trimming, which is now removed | 0 of 600 `recovery`, as with it |
 | The leader's limit on waiting claims | 3 of 102 `recovery` |
 | The leader's deadline | 1 of 120 `recovery` |
 | The shorter pending limit of a saturated log | 2 of 60 `low_bandwidth` |

@@ -125,7 +125,7 @@ void ShardNode::start_deferred_runs(TimePoint now) {
   backlog_.set_window(compute_quota(controller_.get_cpu_rate(), 0ns).window, now);
   backlog_.set_start_limit(controller_.get_start_limit());
   backlog_.end_slice([this, now](const ReceivedRun& run) { return start_run(run, true, now); });
-  backlog_.trim_runs(get_max_relay_count(controller_.get_quota()),
+  backlog_.trim_runs(get_max_backlog_count(controller_.get_quota()),
                      [this](const Origin& origin, std::uint32_t count) {
                        get_combiners().send_answer(origin, {Status::kOverloaded}, count);
                      });

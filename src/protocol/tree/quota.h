@@ -41,9 +41,9 @@ inline constexpr std::uint32_t kMaxGatewayClaimCount = 192 * 1024;
           quota.max_pending_count, static_cast<std::uint16_t>(window_ms)};
 }
 
-// Returns the most claims that a combiner or a shard leader keeps waiting. It should hold only its
+// Returns the most claims that a shard leader keeps in its backlog. It should have only its
 // window, but gets more under a quota that then shrinks, and the gateways' queues wait behind it.
-[[nodiscard]] constexpr std::size_t get_max_relay_count(LaneQuota quota) {
+[[nodiscard]] constexpr std::size_t get_max_backlog_count(LaneQuota quota) {
   return std::max(std::size_t{quota.max_pending_count} * 2 / 3, std::size_t{quota.window} * 3 / 2);
 }
 

@@ -76,10 +76,9 @@ TimePoint Uplink::flush(TimePoint now, const DemandTable* child_demands) {
     const LaneIndex index = lane.get_index();
     // A burst can be admitted under a quota that is about to shrink. The margin keeps the ordinary
     // variation of quotas from refusing what was admitted.
-    if (is_claim_lane(index)) {
-      const LaneQuota quota = quotas_[get_lane_group(index)];
-      lane.trim_queue(is_gateway_ ? quota.max_pending_count + quota.max_pending_count / 8
-                                  : get_max_relay_count(quota));
+    if (is_gateway_ && is_claim_lane(index)) {
+      const std::size_t limit = quotas_[get_lane_group(index)].max_pending_count;
+      lane.trim_queue(limit + limit / 8);
     }
     if (lane.get_expiry_time() <= now) {
       const bool is_limited =
