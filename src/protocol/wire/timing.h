@@ -1,4 +1,5 @@
 // The timing constants of the protocol, and the relations between them. Safety depends on none.
+// A literal is an independent constant, which tools/run_random_timing varies.
 #pragma once
 
 #include "base/time.h"
@@ -16,13 +17,13 @@ inline constexpr Duration kTargetDelay = 150ms;
 // A gateway refuses a claim that it expects to take longer than this.
 inline constexpr Duration kMaxQueueDelay = 500ms;
 // A gateway sends no new claim with less than this time left.
-inline constexpr Duration kMinRemainingTime = 500ms;
+inline constexpr Duration kMinRemainingTime = kMaxQueueDelay;
 // A delivery without a receipt after this time is unconfirmed.
 inline constexpr Duration kDeliveryTimeout = 500ms;
 // The time before a gateway resends refused receipts.
 inline constexpr Duration kReceiptRetryInterval = kDeliveryTimeout / 10;
 // How often a shard leader drops the claims that have waited for longer than kRequestTimeout.
-inline constexpr Duration kClaimExpiryInterval = 500ms;
+inline constexpr Duration kClaimExpiryInterval = kRequestTimeout / 4;
 
 // A gateway that mostly waits for a core refuses one claim per this time. The refusals of 50 such
 // gateways take less than a tenth of a core.
@@ -48,7 +49,7 @@ inline constexpr Duration kMaxEntryDeferral = 20ms;
 // The interval of a link whose child currently uses another parent.
 inline constexpr Duration kBackupInterval = 50ms;
 // The longest batch interval that a shortage of CPU time causes.
-inline constexpr Duration kMaxBatchInterval = 50ms;
+inline constexpr Duration kMaxBatchInterval = kTargetDelay / 3;
 // The least time between two samples of a node's CPU usage.
 inline constexpr Duration kCpuSampleInterval = 25ms;
 // The time constant of their moving averages.
@@ -59,24 +60,24 @@ inline constexpr Duration kCpuAveragingTime = 4 * kCpuSampleInterval;
 // A parent echoes a frame within this time, if no answer leaves earlier.
 inline constexpr Duration kMaxEchoDelay = 30ms;
 // A child sends a frame this often while it waits for answers or seeks a leader.
-inline constexpr Duration kBusyHeartbeatInterval = 50ms;
+inline constexpr Duration kBusyHeartbeatInterval = kBackupInterval;
 inline constexpr Duration kIdleHeartbeatInterval = 500ms;
 // A parent counts a child as reachable for this long after a frame.
-inline constexpr Duration kRecentFrameAge = 100ms;
-// A child with room in its windows leaves a combiner that has owed an echo for this long.
-inline constexpr Duration kDefaultHedgeDelay = 60ms;
-// A parent that owes an echo and gives none for this long is unresponsive. One that is merely
-// behind is not: resending its requests elsewhere would add to the load.
+inline constexpr Duration kRecentFrameAge = 2 * kBusyHeartbeatInterval;
+// The lower bound of the timeout on a combiner that owes an echo.
+inline constexpr Duration kDefaultHedgeDelay = 2 * kMaxEchoDelay;
+// The same for a leader. ParentLink lengthens both by measurement.
 inline constexpr Duration kEchoTimeout = 200ms;
 // A lane leaves a combiner that lacks its group for this long while another combiner has it.
-inline constexpr Duration kRerouteDelay = 75ms;
+inline constexpr Duration kRerouteDelay = kBackupInterval * 3 / 2;
 // A busy child returns to a preferred parent once that has offered its groups for this long.
-inline constexpr Duration kReturnDelay = 1s;
+inline constexpr Duration kReturnDelay = 2 * kIdleHeartbeatInterval;
 
 // The extension of a timeout on a slow peer (TimeoutEstimator).
 
 // Bounds what a failover during an overload adds to the 2 s of the alarm and of a request.
-inline constexpr Duration kMaxTimeoutMargin = 450ms;
+inline constexpr Duration kMaxTimeoutMargin =
+    (kRequestTimeout - kMinRemainingTime - kMaxQueueDelay) / 2;
 // A longer delay was a pause or a partition, and says nothing about the load.
 inline constexpr Duration kMinOutageDelay = 2 * kMaxTimeoutMargin;
 
@@ -85,7 +86,7 @@ namespace raft {
 inline constexpr Duration kHeartbeatInterval = 40ms;
 // A leader is *loaded* once its rounds have been less than kHeartbeatInterval apart for
 // kLoadOnsetDelay. Its followers have then measured the link under that load.
-inline constexpr Duration kLoadOnsetDelay = 200ms;
+inline constexpr Duration kLoadOnsetDelay = 5 * kHeartbeatInterval;
 inline constexpr Duration kLoadedHeartbeatInterval = 15ms;
 // The bounds of the random timeout after which a replica without a leader campaigns again.
 inline constexpr Duration kMinElectionTimeout = 150ms;
@@ -99,8 +100,8 @@ inline constexpr Duration kMaxLeaderTimeout = kMinIdleLeaderTimeout + kMaxTimeou
 // A candidate ignores pre-votes for this long, which ends before any rival's election timeout.
 inline constexpr Duration kStickinessPeriod = kMinElectionTimeout - kHeartbeatInterval;
 // The bounds of the time that a SilenceTimer allows for reading input after its timeout.
-inline constexpr Duration kMinGracePeriod = 10ms;
-inline constexpr Duration kMaxGracePeriod = 100ms;
+inline constexpr Duration kMinGracePeriod = kHeartbeatInterval / 4;
+inline constexpr Duration kMaxGracePeriod = kMinElectionTimeout * 2 / 3;
 // The longest time that a follower's reply to a new ReadIndex waits for a sync.
 inline constexpr Duration kMaxReadReplyDelay = 2 * kRaftInterval;
 // A follower that is silent for this long is absent, and its snapshot transfer ends.
@@ -136,7 +137,7 @@ static_assert(kMinOutageDelay < kAbsenceTimeout && kAbsenceTimeout < kRetentionT
 // The handover of a leadership to a follower with better links.
 
 // How long the follower must report its advantage.
-inline constexpr Duration kHandoverDelay = 75ms;
+inline constexpr Duration kHandoverDelay = raft::kMinElectionTimeout / 2;
 // A shard leader and the root leader both notice a cut between them. The shard moves first, since
 // a change of the root leader delays every shard.
 inline constexpr Duration kRootHandoverDelay = 2 * kHandoverDelay;
@@ -166,18 +167,18 @@ inline constexpr Duration kMaxCandidacyBackoff = 512 * kWakeupAveragingTime;
 // Bounds the age of a copy of the root's disks whose restoration can go undetected.
 inline constexpr Duration kRootTickInterval = 200ms;
 // Within this time every running combiner reconnects to a restarted replica and sends it a frame.
-inline constexpr Duration kWatermarkTimeout = 500ms;
+inline constexpr Duration kWatermarkTimeout = kIdleHeartbeatInterval;
 
 // The winners' filters.
 
 // The time between two slices of a build on an idle shard leader, and on average on a busy one.
 inline constexpr Duration kMinFilterSliceInterval = 250us;
-inline constexpr Duration kMaxFilterSliceInterval = 2ms;
+inline constexpr Duration kMaxFilterSliceInterval = 8 * kMinFilterSliceInterval;
 // A gateway fetches 4 MB/s at most, so by itself it needs 1 s for the filters of 2 million seats.
 inline constexpr Duration kMinChunkInterval = 16ms;
 // The least time between a failed chunk request and its next attempt, and the time after which a
 // gateway requests a chunk that another gateway of its host has reserved.
-inline constexpr Duration kChunkRetryInterval = 50ms;
+inline constexpr Duration kChunkRetryInterval = kReceiptRetryInterval;
 // A filter that had no traffic for one whole period is dropped. A combiner keeps a chunk this long.
 inline constexpr Duration kFilterRetentionPeriod = 30s;
 
@@ -186,17 +187,17 @@ inline constexpr Duration kFilterRetentionPeriod = 30s;
 // The least time between two samples of the granted seats.
 inline constexpr Duration kGrantSampleInterval = 250ms;
 // A parent holds a sample for this long, so that it leaves in a frame that is sent anyway.
-inline constexpr Duration kMaxGrantUpdateDelay = 100ms;
+inline constexpr Duration kMaxGrantUpdateDelay = kRecentFrameAge;
 
 // Actions at a wall time: openings, closings and expiries.
 
 // Bounds the rate of proposals while one awaits its commit, and of requests for the followers'
 // clocks while those have not reached the time.
-inline constexpr Duration kScheduleCheckInterval = 10ms;
-// Bounds the delay of an action after the wall clock jumps.
-inline constexpr Duration kMaxScheduleWait = 250ms;
+inline constexpr Duration kScheduleCheckInterval = raft::kHeartbeatInterval / 4;
 // A replica whose wall clock differs from its group's by more is overruled and reported.
 inline constexpr Duration kMaxClockSkew = 1s;
+// Bounds the delay of an action after the wall clock jumps.
+inline constexpr Duration kMaxScheduleWait = kMaxClockSkew / 4;
 
 // Holds approach their expiry only while evidence of service arrives at least this often; see
 // ServiceClock. A shorter interruption only delays a request.
@@ -205,7 +206,7 @@ inline constexpr Duration kMaxServiceGap = 5 * kBusyHeartbeatInterval;
 // A new offered position is a directory change, which reaches every node. The root publishes at
 // most one per sale in the first interval, and on average one of any sale in the second.
 inline constexpr Duration kOfferEventInterval = 20ms;
-inline constexpr Duration kOfferEventIntervalPerSale = 5ms;
+inline constexpr Duration kOfferEventIntervalPerSale = kOfferEventInterval / 4;
 
 // A claim that is admitted is sent, and one that is sent has time for its round trip.
 static_assert(kTargetDelay < kMaxQueueDelay &&
