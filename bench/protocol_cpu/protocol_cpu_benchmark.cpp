@@ -38,7 +38,7 @@ struct Clients final : ClientHandler {
   struct Claim {
     const std::string* sale;
     std::array<char, kKeySize> key;
-    bool is_client_gone = false;
+    bool is_client_disconnected = false;
   };
 
   Clients(VirtualHost& gateway_host, Gateway& gateway_node)
@@ -58,9 +58,9 @@ struct Clients final : ClientHandler {
 
   void submit_claims(TimePoint now) {
     for (const Claim& claim : claims) {
-      gateway.submit_claim(claim.is_client_gone ? 1 : 0, *claim.sale, {claim.key.data(), kKeySize},
-                           1, now);
-      if (claim.is_client_gone) {
+      gateway.submit_claim(claim.is_client_disconnected ? 1 : 0, *claim.sale,
+                           {claim.key.data(), kKeySize}, 1, now);
+      if (claim.is_client_disconnected) {
         retries.push_back({claim.sale, claim.key});
       }
     }

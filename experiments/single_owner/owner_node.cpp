@@ -111,7 +111,7 @@ void OwnerNode::serve_request(const Origin& origin, const WrittenReceipt& receip
 }
 
 // The seats stay unconfirmed: the owner declares no gaps.
-void OwnerNode::serve_request(const Origin& origin, const GoneReceipt& /*receipt*/) {
+void OwnerNode::serve_request(const Origin& origin, const UndeliveredReceipt& /*receipt*/) {
   get_combiners().send_answer(origin, {Status::kOk});
 }
 

@@ -49,7 +49,7 @@ class OwnerNode final : private boost::base_from_member<OwnerState, 0>,
 
   void serve_request(const Origin& origin, const ClaimRequest& claim);
   void serve_request(const Origin& origin, const WrittenReceipt& receipt);
-  void serve_request(const Origin& origin, const GoneReceipt& receipt);
+  void serve_request(const Origin& origin, const UndeliveredReceipt& receipt);
   void serve_request(const Origin& origin, const CreateRequest& request);
   void serve_request(const Origin& origin, const SyncRequest& request);
   void serve_request(const Origin& origin, const ReadRequest& request);

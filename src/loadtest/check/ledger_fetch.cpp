@@ -162,7 +162,7 @@ bool are_offers_stalled(const ClusterClient& client, const std::string& sale,
 
 // A delayed copy of a claim makes its gap unconfirmed until the gateway reports the gap again,
 // which can happen between two equal reads.
-bool may_have_revived_gaps(const ExportedLedger& ledger) {
+bool may_have_revoked_gaps(const ExportedLedger& ledger) {
   const auto count_rows = [&ledger](DeliveryState state) {
     return static_cast<SeatCount>(std::ranges::count(ledger.rows, state, &LedgerRow::delivery));
   };
@@ -204,7 +204,7 @@ ExportedLedger fetch_ledger(const ClusterClient& client, const std::string& sale
     }
     // A difference that remains in the last export is returned, and reported as a violation.
     if (last.get_count("granted") == ledger.granted && last.get_count("gaps") == ledger.gaps &&
-        (export_count + 1 == kMaxExportCount || !may_have_revived_gaps(ledger))) {
+        (export_count + 1 == kMaxExportCount || !may_have_revoked_gaps(ledger))) {
       return ledger;
     }
   }

@@ -52,7 +52,7 @@ void Combiner::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
 }
 
 TimePoint Combiner::flush(TimePoint now) {
-  for (const auto& [lane, receipt] : std::exchange(gone_receipts_, {})) {
+  for (const auto& [lane, receipt] : std::exchange(undelivered_receipts_, {})) {
     uplink_.submit_request(lane, {kOwnLink, lane}, encode(Request(receipt)), now);
   }
   uplink_.record_watermark(downlink_.get_watermark());
@@ -134,9 +134,9 @@ bool Combiner::is_abandoned(const Origin& origin) const {
 
 void Combiner::handle_unmatched_grant(GroupIndex group, const Grant& grant) {
   if (grant.delivery_id != kNoReceiptNeeded) {
-    gone_receipts_.emplace_back(
+    undelivered_receipts_.emplace_back(
         get_receipt_lane(group),
-        GoneReceipt{grant.sale_id, {grant.first_index, grant.quantity}, grant.delivery_id});
+        UndeliveredReceipt{grant.sale_id, {grant.first_index, grant.quantity}, grant.delivery_id});
   }
 }
 

@@ -19,7 +19,7 @@ class Combiner : public ProtocolNode, private DownlinkHandler, private UplinkHan
   void handle_disconnect(NodeId peer, TimePoint now) override;
   void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
   [[nodiscard]] TimePoint flush(TimePoint now) override;
-  [[nodiscard]] bool can_defer_clients() const override { return uplink_.is_holding_requests(); }
+  [[nodiscard]] bool can_defer_clients() const override { return uplink_.is_batching_requests(); }
   void begin_drain(TimePoint now) override;
   [[nodiscard]] bool is_drained() const override;
   [[nodiscard]] NodeStatus get_status() const override;
@@ -40,7 +40,7 @@ class Combiner : public ProtocolNode, private DownlinkHandler, private UplinkHan
   Downlink downlink_;
   ChunkCache filter_chunks_;
   // For the grants that no child gets.
-  std::vector<std::pair<LaneIndex, GoneReceipt>> gone_receipts_;
+  std::vector<std::pair<LaneIndex, UndeliveredReceipt>> undelivered_receipts_;
   std::vector<GroupQuota> quotas_;
   bool is_draining_ = false;
   std::uint64_t claims_received_ = 0;

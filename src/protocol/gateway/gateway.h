@@ -25,7 +25,7 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
   [[nodiscard]] TimePoint flush(TimePoint now) override;
   [[nodiscard]] bool can_defer_clients() const override {
-    return uplink_.is_holding_requests() && !filters_.is_refusing_most_claims();
+    return uplink_.is_batching_requests() && !filters_.is_refusing_most_claims();
   }
   void begin_drain(TimePoint now) override;
   [[nodiscard]] bool is_drained() const override;

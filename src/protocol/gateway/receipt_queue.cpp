@@ -26,8 +26,8 @@ void ReceiptQueue::add_delivery(const Delivery& delivery, bool is_written) {
   if (!is_written) {
     for (SeatCount rank = 0; rank < delivery.claim_count; ++rank) {
       const IndexRange range{delivery.first_index + rank * delivery.quantity, delivery.quantity};
-      gone_.emplace_back(get_lane(delivery.shard),
-                         GoneReceipt{delivery.sale_id, range, delivery.delivery_id});
+      undelivered_.emplace_back(get_lane(delivery.shard),
+                                UndeliveredReceipt{delivery.sale_id, range, delivery.delivery_id});
     }
     return;
   }
@@ -64,10 +64,10 @@ void ReceiptQueue::flush(TimePoint now) {
     submit_written(get_lane(shard), written_[shard], now);
     written_[shard].clear();
   }
-  for (const auto& [lane, receipt] : gone_) {
+  for (const auto& [lane, receipt] : undelivered_) {
     submit_request(lane, receipt, now);
   }
-  gone_.clear();
+  undelivered_.clear();
 }
 
 // The receipts of one sale merge into a few ranges. Those of many sales are about one per claim.

@@ -35,7 +35,7 @@ class ReceiptQueue {
   Uplink& uplink_;
   // By shard.
   std::vector<std::vector<WrittenReceipt>> written_;
-  std::vector<std::pair<LaneIndex, GoneReceipt>> gone_;
+  std::vector<std::pair<LaneIndex, UndeliveredReceipt>> undelivered_;
   bool has_queued_receipts_ = false;
   std::vector<EncodedRequest> refused_;
   TimePoint retry_time_;

@@ -25,7 +25,7 @@ void CommitHandler::handle_applied_duplicate(const LoggedClaim& claim,
   --context_.waiting_claim_count;
   if (SaleServer* sale = sales_.find_sale(claim.sale_id)) {
     sale->handle_applied_duplicate(origin, claim, record);
-    // The report releases the claims that were held for this one's seats.
+    // The report releases the claims that were postponed for this one's seats.
     sales_.schedule_report(*sale);
   } else {
     context_.combiners.send_answer(origin, {Status::kUnknownSale});
@@ -75,8 +75,8 @@ void CommitHandler::handle_applied_operation(const ShardOperation& operation) {
     return;
   } else if (const auto* gap = std::get_if<DeclareGap>(&operation)) {
     sale->get_deliveries().handle_applied_gap(gap->range);
-  } else if (const auto* revival = std::get_if<ReviveGap>(&operation)) {
-    sale->handle_applied_revival(revival->range);
+  } else if (const auto* revocation = std::get_if<RevokeGap>(&operation)) {
+    sale->handle_applied_revocation(revocation->range);
   } else if (std::holds_alternative<SaleBlock>(operation) &&
              sale->get_record().state != SaleState::kOpen) {
     // In an open sale, the next report of new keys lets the root forget this block.

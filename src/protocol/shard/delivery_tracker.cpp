@@ -51,9 +51,9 @@ std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range,
   }
   Tracking& tracking = entry->second;
   if (state == DeliveryState::kGap || tracking.is_gap_proposed) {
-    if (!std::exchange(tracking.is_revival_proposed, true)) {
-      ++proposed_revival_count_;
-      entries_.append_range(ReviveGap{sale_id_, {range.first_index, tracking.count}});
+    if (!std::exchange(tracking.is_revocation_proposed, true)) {
+      ++proposed_revocation_count_;
+      entries_.append_range(RevokeGap{sale_id_, {range.first_index, tracking.count}});
     }
     return std::nullopt;
   }
@@ -73,13 +73,13 @@ void DeliveryTracker::record_written(IndexRange range) {
        ++index) {
     const auto entry = trackings_.find(index);
     if (entry != trackings_.end() && !entry->second.is_gap_proposed &&
-        !entry->second.is_revival_proposed) {
+        !entry->second.is_revocation_proposed) {
       trackings_.erase(entry);
     }
   }
 }
 
-void DeliveryTracker::record_gone(IndexRange range, std::uint64_t delivery_id) {
+void DeliveryTracker::record_undelivered(IndexRange range, std::uint64_t delivery_id) {
   if (ledger_.deliveries.get_state(range.first_index) != DeliveryState::kUnconfirmed ||
       delivery_id == kNoReceiptNeeded) {
     return;
@@ -109,20 +109,20 @@ void DeliveryTracker::handle_applied_gap(IndexRange range) {
     TALLYTREE_ASSERT(entry != trackings_.end() && entry->second.is_gap_proposed);
     index += entry->second.count;
     entry->second.is_gap_proposed = false;
-    if (!entry->second.is_revival_proposed) {
+    if (!entry->second.is_revocation_proposed) {
       trackings_.erase(entry);
     }
   }
 }
 
-IndexRange DeliveryTracker::handle_applied_revival(LedgerIndex first_index, TimePoint now) {
+IndexRange DeliveryTracker::handle_applied_revocation(LedgerIndex first_index, TimePoint now) {
   Tracking& tracking = trackings_.at(first_index);
-  tracking = {tracking.count, {}, now + kDeliveryTimeout, ++revival_count_};
+  tracking = {tracking.count, {}, now + kDeliveryTimeout, ++revocation_count_};
   return {first_index, tracking.count};
 }
 
 std::optional<PrefixCounts> DeliveryTracker::settle_prefix(LedgerIndex length,
-                                                           std::uint64_t start_revival_count,
+                                                           std::uint64_t start_revocation_count,
                                                            TimePoint now) {
   expire_originals(now);
   shrink_trackings();
@@ -136,21 +136,21 @@ std::optional<PrefixCounts> DeliveryTracker::settle_prefix(LedgerIndex length,
   }
   const auto is_blocking = [&](const auto& entry) {
     const Tracking& tracking = entry.second;
-    return entry.first < length && tracking.revival_number <= start_revival_count &&
+    return entry.first < length && tracking.revocation_number <= start_revocation_count &&
            is_in_transit(entry.first, tracking, now);
   };
   if (const auto entry = trackings_.find(last_blocking_index_);
       entry != trackings_.end() && is_blocking(*entry)) {
     return std::nullopt;
   }
-  SeatCount revived_count = 0;
+  SeatCount revoked_count = 0;
   for (auto entry = trackings_.begin(); entry != trackings_.end();) {
     const Tracking& tracking = entry->second;
     if (entry->first >= length ||
         ledger_.deliveries.get_state(entry->first) != DeliveryState::kUnconfirmed) {
       ++entry;
-    } else if (tracking.revival_number > start_revival_count) {
-      revived_count += tracking.count;
+    } else if (tracking.revocation_number > start_revocation_count) {
+      revoked_count += tracking.count;
       ++entry;
     } else if (is_blocking(*entry)) {
       last_blocking_index_ = entry->first;
@@ -160,7 +160,7 @@ std::optional<PrefixCounts> DeliveryTracker::settle_prefix(LedgerIndex length,
     }
   }
   const DeliveryMap::Counts counts = ledger_.deliveries.count_prefix(length);
-  const SeatCount gaps = counts.gaps + revived_count;
+  const SeatCount gaps = counts.gaps + revoked_count;
   const SeatCount granted = length.get_value();
   return PrefixCounts{granted, gaps, granted - counts.acknowledged - gaps, count_recent()};
 }

@@ -14,7 +14,7 @@ namespace tallytree {
 // A leader's knowledge of which seats of one sale are on their way to clients.
 //
 // A seat may become a gap only if this leader knows every delivery of it, which requires that it
-// was logged or revived in this term, and only if no settled prefix includes it. Nearly every seat
+// was logged or revoked in this term, and only if no settled prefix includes it. Nearly every seat
 // has one delivery, the original, which needs no memory of its own.
 class DeliveryTracker {
  public:
@@ -22,8 +22,10 @@ class DeliveryTracker {
                   TimePoint term_start_time);
 
   [[nodiscard]] std::uint64_t get_original_delivery_id() const { return original_delivery_id_; }
-  [[nodiscard]] std::uint64_t get_revival_count() const { return revival_count_; }
-  [[nodiscard]] std::uint64_t get_proposed_revival_count() const { return proposed_revival_count_; }
+  [[nodiscard]] std::uint64_t get_revocation_count() const { return revocation_count_; }
+  [[nodiscard]] std::uint64_t get_proposed_revocation_count() const {
+    return proposed_revocation_count_;
+  }
 
   void prefetch_timeouts() const {
     if (!timeouts_.empty()) {
@@ -34,36 +36,36 @@ class DeliveryTracker {
   // Starts the delivery timeout of the seats that the ledger has newly served.
   void record_served_length(TimePoint now);
   // Returns the id of another delivery of `range`, or nullopt if that must wait until
-  // handle_applied_revival.
+  // handle_applied_revocation.
   [[nodiscard]] std::optional<std::uint64_t> begin_redelivery(IndexRange range, TimePoint now);
   void record_written(IndexRange range);
-  void record_gone(IndexRange range, std::uint64_t delivery_id);
+  void record_undelivered(IndexRange range, std::uint64_t delivery_id);
   // `range` has the seats of one or more keys.
   void handle_applied_gap(IndexRange range);
   // Returns the seats of the key that starts at `first_index`.
-  IndexRange handle_applied_revival(LedgerIndex first_index, TimePoint now);
+  IndexRange handle_applied_revocation(LedgerIndex first_index, TimePoint now);
 
   // Returns the counts of the first `length` seats, or nullopt while one of them is on its way to a
-  // client. Gaps revived after `start_revival_count` still count as gaps, so that retries cannot
+  // client. Gaps revoked after `start_revocation_count` still count as gaps, so that retries cannot
   // delay a read forever.
   [[nodiscard]] std::optional<PrefixCounts> settle_prefix(LedgerIndex length,
-                                                          std::uint64_t start_revival_count,
+                                                          std::uint64_t start_revocation_count,
                                                           TimePoint now);
   // Returns the counts at once. A seat that is on its way to a client is neither a gap nor
   // unconfirmed, and can still become either.
   [[nodiscard]] PrefixCounts count_prefix(LedgerIndex length, TimePoint now);
 
  private:
-  // The seats of one key that has had more than its original delivery, or a GoneReceipt.
+  // The seats of one key that has had more than its original delivery, or a UndeliveredReceipt.
   struct Tracking {
     // Constant, so that it divides the range of an applied operation as it was proposed.
     SeatCount count = 0;
     boost::container::small_vector<std::uint64_t, 2> outstanding_deliveries;
     TimePoint expiry_time;
     // 0 unless the seats were a gap before.
-    std::uint64_t revival_number = 0;
+    std::uint64_t revocation_number = 0;
     bool is_gap_proposed = false;
-    bool is_revival_proposed = false;
+    bool is_revocation_proposed = false;
   };
 
   [[nodiscard]] bool has_only_original_delivery(LedgerIndex index) const;
@@ -89,8 +91,8 @@ class DeliveryTracker {
   // at which those below its length do.
   LedgerIndex timed_out_length_ = 0;
   std::deque<std::pair<TimePoint, LedgerIndex>> timeouts_;
-  std::uint64_t revival_count_ = 0;
-  std::uint64_t proposed_revival_count_ = 0;
+  std::uint64_t revocation_count_ = 0;
+  std::uint64_t proposed_revocation_count_ = 0;
   // By first ledger index.
   boost::unordered_flat_map<LedgerIndex, Tracking> trackings_;
   // The tracking that last made a settlement wait. Checking it first avoids most scans.

@@ -39,7 +39,7 @@ class EntryBuilder {
     }
   }
 
-  // Appends a DeclareGap or ReviveGap, or extends the last operation if this one continues it.
+  // Appends a DeclareGap or RevokeGap, or extends the last operation if this one continues it.
   template <class Operation>
   void append_range(Operation operation) {
     if (entry_.size() == range_end_offset_ &&

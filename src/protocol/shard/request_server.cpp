@@ -282,10 +282,10 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
     } else {
       combiners.send_answer(origin, {Status::kUnavailable});
     }
-  } else if (const auto* gone = std::get_if<GoneReceipt>(&request)) {
+  } else if (const auto* undelivered = std::get_if<UndeliveredReceipt>(&request)) {
     // No later leader could use this receipt, so it need not wait for a commit.
-    if (sale.has_indexes(gone->range)) {
-      sale.get_deliveries().record_gone(gone->range, gone->delivery_id);
+    if (sale.has_indexes(undelivered->range)) {
+      sale.get_deliveries().record_undelivered(undelivered->range, undelivered->delivery_id);
     }
     combiners.send_answer(origin, {Status::kOk});
   } else if (const auto* voiding = std::get_if<VoidRequest>(&request)) {
@@ -347,7 +347,7 @@ void RequestServer::release_confirmed_reads() {
   });
 }
 
-void RequestServer::release_held_claims(SaleServer& sale) {
+void RequestServer::release_postponed_claims(SaleServer& sale) {
   Bytes storage;
   while (const auto run = sale.take_unblocked_claims(storage)) {
     const auto requests = run->split();

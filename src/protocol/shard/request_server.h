@@ -34,7 +34,7 @@ class RequestServer {
                                 bool is_directory_confirmed);
   // Answers the requests whose ReadIndex is confirmed.
   void release_confirmed_reads();
-  void release_held_claims(SaleServer& sale);
+  void release_postponed_claims(SaleServer& sale);
 
  private:
   struct DecodedRequest {

@@ -34,8 +34,8 @@ void SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t key_has
 
 bool SaleServer::try_log_claim(const Origin& origin, const ClaimRequest& claim,
                                std::uint64_t key_hash) {
-  if (!is_selling() || has_held_claims_ || context_.is_memory_full ||
-      context_.waiting_claim_count >= context_.max_waiting_claim_count || must_hold_claims() ||
+  if (!is_selling() || has_postponed_claims_ || context_.is_memory_full ||
+      context_.waiting_claim_count >= context_.max_waiting_claim_count || must_postpone_claims() ||
       predates_opening(claim)) {
     return false;
   }
@@ -55,17 +55,17 @@ void SaleServer::log_claim(const Origin& origin, const ClaimRequest& claim,
   context_.entries.push_origin(origin);
 }
 
-void SaleServer::hold_claim(const Origin& origin, const ClaimRequest& claim) {
+void SaleServer::postpone_claim(const Origin& origin, const ClaimRequest& claim) {
   ++context_.waiting_claim_count;
-  has_held_claims_ = true;
-  if (held_claims_.empty() || held_claims_.back().start_time != context_.now ||
-      held_claims_.back().origins.count == kMaxRequestRunCount ||
-      !held_claims_.back().origins.try_append({origin})) {
-    held_claims_.push_back({{origin}, {}, context_.now});
+  has_postponed_claims_ = true;
+  if (postponed_claims_.empty() || postponed_claims_.back().start_time != context_.now ||
+      postponed_claims_.back().origins.count == kMaxRequestRunCount ||
+      !postponed_claims_.back().origins.try_append({origin})) {
+    postponed_claims_.push_back({{origin}, {}, context_.now});
   }
   context_.request_buffer.clear();
   append_alternative<Request>(context_.request_buffer, claim);
-  append_encoded(held_claims_.back().claims, context_.request_buffer);
+  append_encoded(postponed_claims_.back().claims, context_.request_buffer);
 }
 
 bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
@@ -79,8 +79,8 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
     answer_unlogged(origin, *refusal);
   } else if (context_.waiting_claim_count >= context_.max_waiting_claim_count) {
     context_.combiners.send_answer(origin, {Status::kOverloaded});
-  } else if (must_hold_claims()) {
-    hold_claim(origin, claim);
+  } else if (must_postpone_claims()) {
+    postpone_claim(origin, claim);
   } else if (predates_opening(claim)) {
     context_.combiners.send_answer(origin, {Status::kVersionConflict});
   } else if (record_.state == SaleState::kOpen && context_.is_memory_full) {
@@ -132,7 +132,7 @@ void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record)
     context_.combiners.send_answer(origin, {*refusal});
     return;
   }
-  const std::uint64_t revival_count = deliveries_.get_proposed_revival_count();
+  const std::uint64_t revocation_count = deliveries_.get_proposed_revocation_count();
   if (record.first_index < ledger_.get_served_length()) {
     Grant grant = ledger_.create_grant(id_, record);
     if (const auto delivery_id =
@@ -147,8 +147,8 @@ void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record)
     return;
   }
   ++context_.waiting_claim_count;
-  if (deliveries_.get_proposed_revival_count() > revival_count) {
-    revivals_.push_back({origin, record, context_.now});
+  if (deliveries_.get_proposed_revocation_count() > revocation_count) {
+    revocations_.push_back({origin, record, context_.now});
   } else {
     duplicates_.emplace(record.first_index, Waiter{origin, record, context_.now});
   }
@@ -180,22 +180,22 @@ bool SaleServer::handle_receipt(const WrittenReceipt& receipt) {
   return true;
 }
 
-void SaleServer::handle_applied_revival(IndexRange range) {
+void SaleServer::handle_applied_revocation(IndexRange range) {
   for (LedgerIndex index = range.first_index; index < range.get_end();) {
-    const IndexRange seats = deliveries_.handle_applied_revival(index, context_.now);
-    // The revival counts as a delivery of its own, so that the seats become a gap again if no claim
-    // waits for them any more.
+    const IndexRange seats = deliveries_.handle_applied_revocation(index, context_.now);
+    // The revocation counts as a delivery of its own, so that the seats become a gap again if no
+    // claim waits for them any more.
     const auto delivery_id = deliveries_.begin_redelivery(seats, context_.now);
-    if (!revivals_.empty() && revivals_.front().record.first_index == index) {
-      const Waiter waiter = revivals_.front();
-      revivals_.pop_front();
+    if (!revocations_.empty() && revocations_.front().record.first_index == index) {
+      const Waiter waiter = revocations_.front();
+      revocations_.pop_front();
       --context_.waiting_claim_count;
       if (context_.now < waiter.start_time + kRequestTimeout) {
         answer_known_key(waiter.origin, waiter.record);
       }
     }
     retry_duplicates(index, seats.get_end());
-    deliveries_.record_gone(seats, delivery_id.value_or(kNoReceiptNeeded));
+    deliveries_.record_undelivered(seats, delivery_id.value_or(kNoReceiptNeeded));
     index = seats.get_end();
   }
 }
@@ -225,21 +225,21 @@ bool SaleServer::handle_block(const Block& block) {
 
 void SaleServer::handle_state_change() {
   refuse_originals();
-  for (const Waiter& waiter : revivals_) {
+  for (const Waiter& waiter : revocations_) {
     duplicates_.emplace(waiter.record.first_index, waiter);
   }
-  revivals_.clear();
+  revocations_.clear();
   retry_duplicates(0, kEndOfLedger);
 }
 
 std::optional<ReceivedRun> SaleServer::take_unblocked_claims(Bytes& storage) {
-  has_held_claims_ = !held_claims_.empty();
-  if (!has_held_claims_ || must_hold_claims()) {
+  has_postponed_claims_ = !postponed_claims_.empty();
+  if (!has_postponed_claims_ || must_postpone_claims()) {
     return std::nullopt;
   }
-  const OriginRun origins = held_claims_.front().origins;
-  storage = std::move(held_claims_.front().claims);
-  held_claims_.pop_front();
+  const OriginRun origins = postponed_claims_.front().origins;
+  storage = std::move(postponed_claims_.front().claims);
+  postponed_claims_.pop_front();
   context_.waiting_claim_count -= origins.count;
   return ReceivedRun{.origin = origins.first,
                      .count = static_cast<std::uint8_t>(origins.count),
@@ -250,9 +250,9 @@ void SaleServer::expire_claims() {
   const TimePoint cutoff = context_.now - kRequestTimeout;
   context_.waiting_claim_count -= std::erase_if(
       duplicates_, [cutoff](const auto& entry) { return entry.second.start_time < cutoff; });
-  for (; !held_claims_.empty() && held_claims_.front().start_time < cutoff;
-       held_claims_.pop_front()) {
-    context_.waiting_claim_count -= held_claims_.front().origins.count;
+  for (; !postponed_claims_.empty() && postponed_claims_.front().start_time < cutoff;
+       postponed_claims_.pop_front()) {
+    context_.waiting_claim_count -= postponed_claims_.front().origins.count;
   }
 }
 
@@ -281,7 +281,7 @@ bool SaleServer::awaits_last_block() const {
          ledger_.get_served_length() < record_.final_lengths[context_.shard];
 }
 
-bool SaleServer::must_hold_claims() const {
+bool SaleServer::must_postpone_claims() const {
   if (record_.state != SaleState::kOpen) {
     // The key may be among the proposed ones, which a paused sale still serves.
     return (record_.state == SaleState::kPaused && proposed_seat_count_ > 0) || awaits_last_block();
@@ -353,7 +353,7 @@ void SaleServer::answer_original_run(const OriginalRun& run, bool is_voided) {
   context_.combiners.send_answer(origin, {is_voided ? Status::kVoided : Status::kUnavailable},
                                  count);
   for (std::uint32_t offset = 0; offset < count; ++offset) {
-    deliveries_.record_gone({run.get_index(offset), grant.quantity}, grant.delivery_id);
+    deliveries_.record_undelivered({run.get_index(offset), grant.quantity}, grant.delivery_id);
   }
 }
 

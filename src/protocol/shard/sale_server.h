@@ -33,7 +33,7 @@ struct LeaderContext {
   EntryBuilder entries;
   ReadQueue<UnloggedClaim> unlogged_claims;
   ReceiptMerger receipts;
-  // The claims that are logged or held and not yet answered.
+  // The claims that are logged or postponed and not yet answered.
   std::size_t waiting_claim_count = 0;
   // At this many, new keys are refused.
   std::size_t max_waiting_claim_count = SIZE_MAX;
@@ -74,7 +74,7 @@ class SaleServer {
   // Throws DecodeError if `claim` is invalid. The next two methods take only valid claims.
   void validate_claim(const ClaimRequest& claim, std::uint64_t key_hash) const;
   // Logs `claim` without looking its key up, since applying it does. Returns false, with no effect,
-  // if a new key would not be logged or claims are held; the claim then needs handle_claim.
+  // if a new key would not be logged or claims are postponed; the claim then needs handle_claim.
   bool try_log_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash);
   // Returns false, with no effect, if the answer is kNotOpen and `is_state_confirmed` is false.
   bool handle_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash,
@@ -92,16 +92,16 @@ class SaleServer {
   // Records and logs `receipt`. Returns false, with no effect, if this leader may be deposed; the
   // gateway must then try again.
   [[nodiscard]] bool handle_receipt(const WrittenReceipt& receipt);
-  void handle_applied_revival(IndexRange range);
+  void handle_applied_revocation(IndexRange range);
   void prefetch_for_new_claim() const { prefetch_address(this); }
-  void prefetch_for_applied_claim() const { prefetch_members(is_suspect_, held_claims_); }
+  void prefetch_for_applied_claim() const { prefetch_members(is_suspect_, postponed_claims_); }
   // Prefetches the memory that handle_block reads through this object and its ledger.
   void prefetch_for_block() const;
   // Returns false if `block` does not continue the ledger.
   [[nodiscard]] bool handle_block(const Block& block);
   // Answers the waiting claims that the sale's new state decides.
   void handle_state_change();
-  // Returns the next held claims if handle_claim would no longer hold the first of them.
+  // Returns the next postponed claims if handle_claim would no longer postpone the first of them.
   [[nodiscard]] std::optional<ReceivedRun> take_unblocked_claims(Bytes& storage);
   // Forgets the waiting claims that their gateways have timed out, except original deliveries.
   void expire_claims();
@@ -129,7 +129,7 @@ class SaleServer {
       return first_index + offset * quantity;
     }
   };
-  struct HeldRun {
+  struct PostponedRun {
     OriginRun origins;
     // Length-prefixed Requests.
     Bytes claims;
@@ -138,12 +138,12 @@ class SaleServer {
 
   [[nodiscard]] bool predates_opening(const ClaimRequest& claim) const;
   void log_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash);
-  void hold_claim(const Origin& origin, const ClaimRequest& claim);
+  void postpone_claim(const Origin& origin, const ClaimRequest& claim);
 
   // A seal takes effect with the sale's last block in this shard. Until then, a leader that has
   // lost commits could refuse a key that another leader has served.
   [[nodiscard]] bool awaits_last_block() const;
-  [[nodiscard]] bool must_hold_claims() const;
+  [[nodiscard]] bool must_postpone_claims() const;
   // Returns the answer for a ledger index that never gets a seat, or nullopt if it has or may get
   // one.
   [[nodiscard]] std::optional<Status> find_final_refusal(LedgerIndex index) const;
@@ -163,21 +163,22 @@ class SaleServer {
   Ledger& ledger_;
   bool is_suspect_ = false;
   bool is_report_scheduled_ = false;
-  // True from the first held claim until the last one has been handled. A logged duplicate would
-  // then occupy one of the last seats for a whole commit, so every key is looked up first.
-  bool has_held_claims_ = false;
+  // True from the first postponed claim until the last one has been handled. A logged duplicate
+  // would then occupy one of the last seats for a whole commit, so every key is looked up first.
+  bool has_postponed_claims_ = false;
   // The seats of the claims that are appended to the log and not yet applied.
   std::uint64_t proposed_seat_count_ = 0;
   LedgerIndex proposed_block_length_;
   // The claims that added a key, in ledger order.
   boost::container::devector<OriginalRun> originals_;
   // Claims of new keys that wait for the seal or its last block.
-  boost::container::devector<HeldRun> held_claims_;
+  boost::container::devector<PostponedRun> postponed_claims_;
   // The first ledger indexes of the keys that were voided before they had a block.
   std::set<LedgerIndex> voided_indexes_;
-  // The claims that have proposed a revival, in log order.
-  boost::container::devector<Waiter> revivals_;
-  // Voids and other claims of known keys that wait for a block or a revival, by first ledger index.
+  // The claims that have proposed a revocation, in log order.
+  boost::container::devector<Waiter> revocations_;
+  // Voids and other claims of known keys that wait for a block or a revocation, by first ledger
+  // index.
   std::multimap<LedgerIndex, Waiter> duplicates_;
   DeliveryTracker deliveries_;
 };

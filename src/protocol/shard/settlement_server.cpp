@@ -47,7 +47,7 @@ void SettlementServer::handle_request(const SettleRequest& request) {
     watch->pop_request();
   }
   watch->requests.push_back(
-      {request, replica_.request_read(), sale->get_deliveries().get_revival_count()});
+      {request, replica_.request_read(), sale->get_deliveries().get_revocation_count()});
   watch->last_request_time = context_.now;
   if (request.first_open_id == request.settle_id) {
     // The root keeps a sale's receipt counts only while it has a settlement.
@@ -89,7 +89,7 @@ void SettlementServer::flush_watch(SaleServer& sale, Watch& watch) {
     OpenRequest& open = watch.requests.front();
     const auto counts = prepare_reply(sale, open)
                             ? deliveries.settle_prefix(get_seat_length(ledger, open.request),
-                                                       open.start_revival_count, context_.now)
+                                                       open.start_revocation_count, context_.now)
                             : std::nullopt;
     if (!counts) {
       break;

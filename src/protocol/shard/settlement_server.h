@@ -29,7 +29,7 @@ class SettlementServer {
   struct OpenRequest {
     SettleRequest request;
     raft::ReadNumber read_number = 0;
-    std::uint64_t start_revival_count = 0;
+    std::uint64_t start_revocation_count = 0;
   };
   // A sale with a recent request.
   struct Watch {

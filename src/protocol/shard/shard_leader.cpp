@@ -33,7 +33,7 @@ void ShardLeader::set_memory_full(bool is_full) {
 void ShardLeader::handle_sale_change(const SaleRecord& record) {
   if (SaleServer* sale = sales_.find_used_sale(record.id)) {
     sale->handle_state_change();
-    requests_.release_held_claims(*sale);
+    requests_.release_postponed_claims(*sale);
     holds_.handle_change(record.id);
   }
   if (record.state == SaleState::kDeleted && state_.get_ledgers().contains(record.id)) {
@@ -81,7 +81,7 @@ TimePoint ShardLeader::flush() {
     if (!sale.is_suspect()) {
       root_.send_message(Report{sale.get_id(), ledger.keys.get_length(), ledger.logged_block_length,
                                 ledger.keys.get_checksum()});
-      requests_.release_held_claims(sale);
+      requests_.release_postponed_claims(sale);
     }
   });
   if (context_.now >= next_expiry_time_) {
@@ -144,7 +144,7 @@ void ShardLeader::handle_root_message(const SaleBlock& block) {
     suspect_loss(*sale);
   } else if (is_sealed(sale->get_record().state)) {
     sale->handle_state_change();
-    requests_.release_held_claims(*sale);
+    requests_.release_postponed_claims(*sale);
   }
 }
 

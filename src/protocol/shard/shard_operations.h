@@ -29,14 +29,14 @@ struct DeleteLedger {
   SaleId sale_id = 0;
 };
 
-// Every delivery of these seats has a GoneReceipt.
+// Every delivery of these seats has a UndeliveredReceipt.
 struct DeclareGap {
   SaleId sale_id = 0;
   IndexRange range;
 };
 
 // Returns a gap to unconfirmed, before it is delivered again.
-struct ReviveGap {
+struct RevokeGap {
   SaleId sale_id = 0;
   IndexRange range;
 };
@@ -74,7 +74,7 @@ struct ReceiptMask {
 };
 
 using ShardOperation =
-    std::variant<LoggedClaim, WrittenReceipt, SaleBlock, DeclareGap, ReviveGap, VoidRequest,
+    std::variant<LoggedClaim, WrittenReceipt, SaleBlock, DeclareGap, RevokeGap, VoidRequest,
                  CreateLedger, DeleteLedger, RootTick, NextClaim, PrepareDeletion, HoldOperation,
                  TimedVoid, ReceiptMask, ClientVoid>;
 

@@ -228,9 +228,9 @@ void ShardState::apply_operation(const ShardOperation& operation, Ledger* ledger
   } else if (const auto* gap = std::get_if<DeclareGap>(&operation)) {
     TALLYTREE_ASSERT(gap->range.get_end() <= ledger->keys.get_length());
     ledger->deliveries.set_state(gap->range, DeliveryState::kGap);
-  } else if (const auto* revival = std::get_if<ReviveGap>(&operation)) {
-    TALLYTREE_ASSERT(revival->range.get_end() <= ledger->keys.get_length());
-    ledger->deliveries.set_state(revival->range, DeliveryState::kUnconfirmed);
+  } else if (const auto* revocation = std::get_if<RevokeGap>(&operation)) {
+    TALLYTREE_ASSERT(revocation->range.get_end() <= ledger->keys.get_length());
+    ledger->deliveries.set_state(revocation->range, DeliveryState::kUnconfirmed);
   } else if (const auto* receipt = std::get_if<WrittenReceipt>(&operation)) {
     DeliveryMap::visit_masks(receipt->range, [ledger](std::size_t word_index, std::uint64_t mask) {
       ledger->deliveries.commit_acknowledgements(word_index, mask);

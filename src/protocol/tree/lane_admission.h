@@ -17,9 +17,9 @@ class LaneAdmission {
                                    std::size_t max_reply_count) {
     // A refusal's reply waits behind the queued claims of its connection. With so many arrivals the
     // window stays full without a queue, and replies then wait only for the window.
-    const std::size_t held_refusal_count =
+    const std::size_t queued_refusal_count =
         pending_count < quota.window ? 0 : refusal_count_ * kMaxQueueDelay / kTargetDelay;
-    const bool is_admitted = pending_count + held_refusal_count < max_reply_count &&
+    const bool is_admitted = pending_count + queued_refusal_count < max_reply_count &&
                              pending_count < quota.max_pending_count;
     refusal_count_ += is_admitted ? 0 : 1;
     return is_admitted;

@@ -33,8 +33,8 @@ TimePoint Router::select_parents(bool is_busy, TimePoint now) {
   // Requests for a group without a leader wait in a combiner, from where they leave soonest.
   GroupMask unoffered_groups = ~offered_groups_;
   for (Parent& parent : parents_) {
-    parent.failed_groups =
-        parent.held_groups & offered_groups_ & ~(parent.offered_groups | parent.active_groups);
+    parent.failed_groups = parent.outstanding_groups & offered_groups_ &
+                           ~(parent.offered_groups | parent.active_groups);
     if (parent.offered_groups != 0) {
       const bool is_combiner = !is_replica(parent.link.get_id());
       const bool is_stable = !is_busy || now - parent.stable_since >= kReturnDelay;

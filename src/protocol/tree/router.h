@@ -21,8 +21,8 @@ class Router {
     // The groups whose new requests go to this parent.
     GroupMask active_groups = 0;
     // The groups of which the parent may hold unanswered requests.
-    GroupMask held_groups = 0;
-    // Those of held_groups whose requests must now be sent to another parent.
+    GroupMask outstanding_groups = 0;
+    // Those of outstanding_groups whose requests must now be sent to another parent.
     GroupMask failed_groups = 0;
     // When offered_groups last gained a group.
     TimePoint stable_since = kNever;

@@ -44,7 +44,7 @@ void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
     tracer->receive_replies(header.traces);
   }
   if (is_new_term) {
-    abandon_parent(index, state.held_groups);
+    abandon_parent(index, state.outstanding_groups);
   }
   while (!decoder.is_empty()) {
     const auto run = decoder.read<AnswerRun>();
@@ -65,7 +65,7 @@ void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
     grants_.merge_update(*header.grant_update, directory_, now);
     handler_.handle_grant_update();
   }
-  if (!header.messages.empty() && state.held_groups != 0) {
+  if (!header.messages.empty() && state.outstanding_groups != 0) {
     handler_.handle_root_messages(header.messages);
   }
 }
@@ -191,14 +191,14 @@ void Uplink::reset_connection(NodeId parent, bool is_connected) {
   const ParentIndex index = router_.find_parent(parent).value();
   Router::Parent& state = router_.get_parents()[index];
   state.link.reset_connection(is_connected);
-  abandon_parent(index, state.held_groups);
+  abandon_parent(index, state.outstanding_groups);
 }
 
 void Uplink::abandon_parent(ParentIndex index, GroupMask groups) {
   if (groups == 0) {
     return;
   }
-  router_.get_parents()[index].held_groups &= ~groups;
+  router_.get_parents()[index].outstanding_groups &= ~groups;
   lanes_.visit_lanes(groups, [index](RequestLane& lane) { lane.rewind(index); });
   sender_.get_outgoing_messages().clear();
   ++session_number_;

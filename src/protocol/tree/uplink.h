@@ -31,7 +31,7 @@ class Uplink {
   // A combiner passes its children's demands.
   [[nodiscard]] TimePoint flush(TimePoint now, const DemandTable* child_demands = nullptr);
   // Returns true while new requests wait for a parent's frame or the deadline of the last flush.
-  [[nodiscard]] bool is_holding_requests() const { return sender_.is_holding_requests(); }
+  [[nodiscard]] bool is_batching_requests() const { return sender_.is_batching_requests(); }
 
   // Calls the handler with exactly one answer, which is kOverloaded, at once, if the lane is full.
   void submit_request(LaneIndex lane, const Origin& origin, ByteView request, TimePoint now);

@@ -65,8 +65,8 @@ TimePoint UpwardSender::flush(const LaneTable::Totals& totals, const DemandTable
     batch_clock_.record_batch(batch_size, granted_interval * 11 / 10, now);
   }
   const TimePoint next_batch_time = batch_clock_.get_send_time(awaits_answers || batch_size > 0);
-  is_holding_requests_ = now < next_batch_time;
-  TimePoint deadline = is_holding_requests_ ? next_batch_time : kNever;
+  is_batching_requests_ = now < next_batch_time;
+  TimePoint deadline = is_batching_requests_ ? next_batch_time : kNever;
   for (const Router::Parent& parent : parents) {
     // A frame that is due and was not sent waits for its connection, unless the batch has just
     // moved the clock.
@@ -91,7 +91,7 @@ bool UpwardSender::is_seeking_leader(const Router::Parent& parent) const {
 TimePoint UpwardSender::get_frame_time(const Router::Parent& parent, GroupMask pending_groups,
                                        TimePoint batch_time) {
   const ParentLink& link = parent.link;
-  const bool is_waiting = is_shard_replica_ || (parent.held_groups & pending_groups) != 0;
+  const bool is_waiting = is_shard_replica_ || (parent.outstanding_groups & pending_groups) != 0;
   TimePoint time =
       std::min(link.get_heartbeat_time(parent.active_groups != 0 && is_enabled_, is_waiting),
                link.get_probe_time(is_seeking_leader(parent)));
@@ -157,7 +157,7 @@ std::size_t UpwardSender::send_frame(ParentIndex index, const DemandTable* child
   append_encoded(frame_, header);
   std::size_t request_count = 0;
   if (parent.active_groups != 0) {
-    parent.held_groups |= parent.active_groups;
+    parent.outstanding_groups |= parent.active_groups;
     outgoing_messages_.clear();
     lanes_.visit_lanes(parent.active_groups, [&](RequestLane& lane) {
       const LaneIndex lane_index = lane.get_index();

@@ -21,7 +21,7 @@ class UpwardSender {
                                 TimePoint now);
 
   [[nodiscard]] Duration get_interval(const ParentLink& link) const;
-  [[nodiscard]] bool is_holding_requests() const { return is_holding_requests_; }
+  [[nodiscard]] bool is_batching_requests() const { return is_batching_requests_; }
   void record_answers(TimePoint now) { batch_clock_.record_answers(now); }
   void set_tracer(ClaimTracer& tracer) { tracer_ = &tracer; }
   [[nodiscard]] ClaimTracer* get_tracer() const { return tracer_; }
@@ -56,7 +56,7 @@ class UpwardSender {
   bool is_shard_replica_;
   BatchClock batch_clock_;
   ClaimTracer* tracer_ = nullptr;
-  bool is_holding_requests_ = false;
+  bool is_batching_requests_ = false;
   bool is_enabled_ = true;
   // kNever on a gateway.
   TimePoint gateway_time_;

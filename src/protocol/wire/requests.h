@@ -41,7 +41,7 @@ struct ReceiptBatch {
 };
 
 // No client received the delivery `delivery_id` of these seats.
-struct GoneReceipt {
+struct UndeliveredReceipt {
   SaleId sale_id = 0;
   IndexRange range;
   std::uint64_t delivery_id = 0;
@@ -141,10 +141,10 @@ struct EditRequest {
   ByteView actor;
 };
 
-using Request =
-    std::variant<ClaimRequest, WrittenReceipt, GoneReceipt, LookupRequest, VoidRequest, PageRequest,
-                 PrepareDeletion, ReadRequest, SyncRequest, CreateRequest, ControlRequest,
-                 ReceiptBatch, FilterRequest, EditRequest, HoldRequest, ClientVoidRequest>;
+using Request = std::variant<ClaimRequest, WrittenReceipt, UndeliveredReceipt, LookupRequest,
+                             VoidRequest, PageRequest, PrepareDeletion, ReadRequest, SyncRequest,
+                             CreateRequest, ControlRequest, ReceiptBatch, FilterRequest,
+                             EditRequest, HoldRequest, ClientVoidRequest>;
 
 inline constexpr std::size_t kMaxRequestSize = 4096;
 

@@ -17,8 +17,8 @@ class DeliveryTrackerTest : public testing::Test {
   }
 
   // Returns "gaps/unconfirmed", or "waiting".
-  std::string settle(DeliveryTracker& settling_tracker, std::uint64_t start_revival_count = 0) {
-    const auto reply = settling_tracker.settle_prefix(1, start_revival_count, now);
+  std::string settle(DeliveryTracker& settling_tracker, std::uint64_t start_revocation_count = 0) {
+    const auto reply = settling_tracker.settle_prefix(1, start_revocation_count, now);
     return reply ? std::to_string(reply->gaps) + "/" + std::to_string(reply->unconfirmed)
                  : "waiting";
   }
@@ -62,46 +62,46 @@ TEST_F(DeliveryTrackerTest, AsksForReceiptsUntilOneIsCommitted) {
 TEST_F(DeliveryTrackerTest, NeverMakesAGapOfACountedSeat) {
   now += kDeliveryTimeout;
   EXPECT_EQ(settle(tracker), "0/1");
-  tracker.record_gone(kSeat, tracker.get_original_delivery_id());
+  tracker.record_undelivered(kSeat, tracker.get_original_delivery_id());
   EXPECT_EQ(settle(tracker), "0/1");
 }
 
 TEST_F(DeliveryTrackerTest, WaitsForAProposedGapBeyondTheTimeout) {
-  tracker.record_gone(kSeat, tracker.get_original_delivery_id());
+  tracker.record_undelivered(kSeat, tracker.get_original_delivery_id());
   now += 10 * kDeliveryTimeout;
   EXPECT_EQ(settle(tracker), "waiting");
   apply_gap();
   EXPECT_EQ(settle(tracker), "1/0");
 }
 
-TEST_F(DeliveryTrackerTest, CountsARepeatedGoneReceiptOnce) {
+TEST_F(DeliveryTrackerTest, CountsARepeatedUndeliveredReceiptOnce) {
   ASSERT_TRUE(tracker.begin_redelivery(kSeat, now));
-  tracker.record_gone(kSeat, tracker.get_original_delivery_id());
-  tracker.record_gone(kSeat, tracker.get_original_delivery_id());
+  tracker.record_undelivered(kSeat, tracker.get_original_delivery_id());
+  tracker.record_undelivered(kSeat, tracker.get_original_delivery_id());
   now += kDeliveryTimeout;
   EXPECT_EQ(settle(tracker), "0/1");
 }
 
-TEST_F(DeliveryTrackerTest, RevivesAGapBeforeDeliveringIt) {
-  tracker.record_gone(kSeat, tracker.get_original_delivery_id());
+TEST_F(DeliveryTrackerTest, RevokesAGapBeforeDeliveringIt) {
+  tracker.record_undelivered(kSeat, tracker.get_original_delivery_id());
   apply_gap();
   EXPECT_EQ(settle(tracker), "1/0");
   EXPECT_FALSE(tracker.begin_redelivery(kSeat, now));
   ledger.deliveries.set_state(kSeat, DeliveryState::kUnconfirmed);
-  tracker.handle_applied_revival(kSeat.first_index, now);
+  tracker.handle_applied_revocation(kSeat.first_index, now);
   EXPECT_TRUE(tracker.begin_redelivery(kSeat, now));
   EXPECT_EQ(settle(tracker, 0), "1/0");
   EXPECT_EQ(settle(tracker, 1), "waiting");
 }
 
-TEST_F(DeliveryTrackerTest, DividesMergedGapsAndRevivalsByKey) {
+TEST_F(DeliveryTrackerTest, DividesMergedGapsAndRevocationsByKey) {
   constexpr IndexRange kNextSeats = {1, 3};
   constexpr IndexRange kAllSeats = {0, 4};
   ledger.keys.insert_key(0, "next", 3);
   ledger.add_block({kNextSeats, 2});
   tracker.record_served_length(now);
-  tracker.record_gone(kSeat, tracker.get_original_delivery_id());
-  tracker.record_gone(kNextSeats, tracker.get_original_delivery_id());
+  tracker.record_undelivered(kSeat, tracker.get_original_delivery_id());
+  tracker.record_undelivered(kNextSeats, tracker.get_original_delivery_id());
   ledger.deliveries.set_state(kAllSeats, DeliveryState::kGap);
   tracker.handle_applied_gap(kAllSeats);
   EXPECT_EQ(tracker.settle_prefix(4, 0, now).value_or(PrefixCounts()).gaps, 4);
@@ -109,8 +109,8 @@ TEST_F(DeliveryTrackerTest, DividesMergedGapsAndRevivalsByKey) {
   EXPECT_FALSE(tracker.begin_redelivery(kSeat, now));
   EXPECT_FALSE(tracker.begin_redelivery(kNextSeats, now));
   ledger.deliveries.set_state(kAllSeats, DeliveryState::kUnconfirmed);
-  EXPECT_EQ(tracker.handle_applied_revival(0, now).count, 1);
-  EXPECT_EQ(tracker.handle_applied_revival(1, now).count, 3);
+  EXPECT_EQ(tracker.handle_applied_revocation(0, now).count, 1);
+  EXPECT_EQ(tracker.handle_applied_revocation(1, now).count, 3);
   tracker.record_written(kAllSeats);
   const auto reply = tracker.settle_prefix(4, 0, now).value_or(PrefixCounts());
   EXPECT_EQ(std::tuple(reply.granted, reply.gaps, reply.unconfirmed), std::tuple(4U, 0U, 0U));
@@ -118,8 +118,8 @@ TEST_F(DeliveryTrackerTest, DividesMergedGapsAndRevivalsByKey) {
 
 TEST_F(DeliveryTrackerTest, DeclaresNoGapForASeatOfAnEarlierTerm) {
   DeliveryTracker successor(1, ledger, entries, 2, now);
-  successor.record_gone(kSeat, successor.get_original_delivery_id());
-  successor.record_gone(kSeat, successor.begin_redelivery(kSeat, now).value_or(0));
+  successor.record_undelivered(kSeat, successor.get_original_delivery_id());
+  successor.record_undelivered(kSeat, successor.begin_redelivery(kSeat, now).value_or(0));
   now += kDeliveryTimeout;
   EXPECT_EQ(settle(successor), "0/1");
 }

@@ -125,7 +125,7 @@ TEST_F(RequestServerTest, HeldDuplicatesDoNotDelayTheLastSeat) {
   }
   send_claim("last");
   apply_entry(propose_entry({}));
-  server.release_held_claims(*sales.find_sale(kSaleId));
+  server.release_postponed_claims(*sales.find_sale(kSaleId));
   apply_entry(propose_entry({}));
   EXPECT_EQ(state.get_ledgers().at(kSaleId)->keys.get_key_count(), 1000);
 }

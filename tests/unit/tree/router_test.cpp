@@ -43,7 +43,7 @@ class RouterTest : public testing::Test {
 TEST_F(RouterTest, LeavesASilentParentAndReturnsOnceItIsStable) {
   EXPECT_EQ(select_after(0s), 0);
   get_link(0).record_send(true, 1ms, now);
-  get_parent(0).held_groups = kAllGroups;
+  get_parent(0).outstanding_groups = kAllGroups;
   EXPECT_EQ(select_after(kEchoTimeout - 1ms), 0);
   EXPECT_EQ(get_parent(0).failed_groups, 0);
   EXPECT_EQ(select_after(1ms), 1);
