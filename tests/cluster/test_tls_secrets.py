@@ -1,14 +1,18 @@
-"""A gateway's memory holds no traffic secret of a closed TLS connection."""
+"""A node's memory holds no traffic secret or key of a closed TLS connection."""
 
-import http.client
-import ssl
+import contextlib
+import hmac
+import subprocess
 from pathlib import Path
 
-from local_cluster import TIMEOUT_SECONDS, wait_until
+import pytest
+from local_cluster import wait_until
+
+CONNECTION_COUNT = 8
 
 
-def find_secrets(pid: int, secrets: list[bytes]) -> set[bytes]:
-    """Returns the elements of secrets that occur in the writable memory of the process."""
+def find_secrets(pid: int, secrets: dict[bytes, str]) -> list[str]:
+    """Returns the name of each element of secrets that occurs in the process's writable memory."""
     found_secrets: set[bytes] = set()
     with open(f"/proc/{pid}/mem", "rb", buffering=0) as memory:
         for line in Path(f"/proc/{pid}/maps").read_text().splitlines():
@@ -18,29 +22,53 @@ def find_secrets(pid: int, secrets: list[bytes]) -> set[bytes]:
                 memory.seek(begin)
                 content = memory.read(end - begin)
                 found_secrets.update(secret for secret in secrets if secret in content)
-    return found_secrets
+    return sorted(secrets[secret] for secret in found_secrets)
 
 
-def test_traffic_secrets_are_erased_when_the_connection_closes(plan_cluster, tmp_path):
-    cluster = plan_cluster()
+def read_secrets(key_log_path: Path) -> dict[bytes, str]:
+    """Maps each secret of the key log, its hexadecimal form and its derived key to a name."""
+    secrets = {}
+    for line in key_log_path.read_text().splitlines():
+        if line.startswith("#"):
+            continue
+        label, _, digits = line.split()
+        secret = bytes.fromhex(digits)
+        key_size, digest = (16, "sha256") if len(secret) == 32 else (32, "sha384")
+        # HKDF-Expand-Label of RFC 8446, section 7.1.
+        key = hmac.digest(secret, bytes([0, key_size]) + b"\x09tls13 key\x00\x01", digest)
+        secrets |= {secret: label, digits.encode(): f"{label} as text",
+                    key[:key_size]: f"key of {label}"}
+    return secrets
+
+
+# TlsRecordLayer takes over a connection with the first cipher, and OpenSSL keeps the second.
+@pytest.mark.parametrize("cipher", ["TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384"])
+@pytest.mark.parametrize(("node_id", "port_name"),
+                         [("gateway-0", "http_port"), ("combiner-0", "peer_port")])
+def test_secrets_are_erased_when_the_connection_closes(plan_cluster, tmp_path, node_id, port_name,
+                                                       cipher):
+    cluster = plan_cluster("--combiners", "2")
     cluster.config_path.write_text("tls_on_loopback = true\n" + cluster.config_path.read_text())
-    cluster.start_nodes("gateway-0")
-    wait_until(lambda: "serves HTTP" in cluster.get_log_path("gateway-0").read_text(),
-               "gateway-0 listens")
-    context = ssl.create_default_context(cafile=cluster.secrets_directory / "ca.crt")
+    cluster.start_nodes(node_id)
+    wait_until(lambda: "serves HTTP" in cluster.get_log_path(node_id).read_text(),
+               f"{node_id} listens")
+    pid = cluster.processes[node_id].pid
     key_log_path = tmp_path / "keys.log"
-    context.keylog_filename = str(key_log_path)
-    host, port = cluster.get_address()
-    connections = [http.client.HTTPSConnection(host, port, timeout=TIMEOUT_SECONDS, context=context)
-                   for _ in range(20)]
-    # A request's allocations would overwrite the memory that the handshake has freed.
-    for connection in connections:
-        connection.connect()
-    secrets = [bytes.fromhex(line.split()[2]) for line in key_log_path.read_text().splitlines()
-               if "TRAFFIC_SECRET_0" in line]
-    pid = cluster.processes["gateway-0"].pid
-    wait_until(lambda: len(find_secrets(pid, secrets)) == 2 * len(connections),
-               "gateway-0 has derived every secret")
-    for connection in connections:
-        connection.close()
-    wait_until(lambda: not find_secrets(pid, secrets), "the secrets are erased", timeout=15)
+    key_log_path.touch()
+    host, port = cluster.get_address(node_id, port_name)
+    command = ["openssl", "s_client", "-connect", f"{host}:{port}", "-ciphersuites", cipher,
+               "-cert", cluster.secrets_directory / "gateway-0.crt",
+               "-key", cluster.secrets_directory / "gateway-0.key", "-keylogfile", key_log_path]
+    # The connections overlap, so that none reuses the memory of another. Each client exits when
+    # its standard input is closed.
+    with contextlib.ExitStack() as clients:
+        for _ in range(CONNECTION_COUNT):
+            clients.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE,
+                                                   stdout=subprocess.DEVNULL))
+        wait_until(lambda: key_log_path.read_text().count("CLIENT_TRAFFIC_SECRET_0")
+                   == CONNECTION_COUNT, "every client has completed its handshake")
+        secrets = read_secrets(key_log_path)
+        assert "SERVER_TRAFFIC_SECRET_0" in find_secrets(pid, secrets)
+    with contextlib.suppress(AssertionError):
+        wait_until(lambda: not find_secrets(pid, secrets), "the secrets are erased", timeout=5)
+    assert find_secrets(pid, secrets) == []
