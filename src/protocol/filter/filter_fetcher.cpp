@@ -19,6 +19,8 @@ FilterFetcher::FilterFetcher(RequestSubmitter submit_request, const FilterLimits
                              SharedMemoryMapper map_shared_memory)
     : submit_request_(std::move(submit_request)),
       limits_(limits),
+      claims_per_chunk_(std::max<std::size_t>(
+          limits.chunk_block_count * WinnerFilter::kBlockSize / limits.size_per_claim, 1)),
       map_shared_memory_(std::move(map_shared_memory)) {
   TALLYTREE_ASSERT(limits.chunk_block_count >= 1 &&
                    limits.chunk_block_count <= WinnerFilter::kMaxChunkBlockCount);
@@ -42,6 +44,11 @@ std::optional<Status> FilterFetcher::find_sealed_refusal(const SaleRecord& recor
       start_transfer(record, sale);
     }
     return std::nullopt;
+  }
+  if (++sale.credit == claims_per_chunk_) {
+    for (ShardQueue& queue : queues_) {
+      queue.may_have_credit = true;
+    }
   }
   if (!sale.stores[select_shard(key_hash, record.shard_count)].get_filter().excludes_key(
           key_hash)) {
@@ -188,20 +195,35 @@ void FilterFetcher::remove_idle_sales() {
 }
 
 TimePoint FilterFetcher::get_due_time(const ShardQueue& queue) const {
-  return queue.is_pending || queue.sale_ids.empty() ? kNever
-                                                    : std::max(queue.retry_time, next_send_time_);
+  if (queue.is_pending || queue.sale_ids.empty()) {
+    return kNever;
+  }
+  return std::max({queue.retry_time, next_send_time_,
+                   queue.may_have_credit ? TimePoint::min() : free_send_time_});
 }
 
 void FilterFetcher::submit_next_request(std::uint8_t shard, TimePoint now) {
   ShardQueue& queue = queues_[shard];
-  const SaleId sale_id = queue.sale_ids.front();
-  queue.sale_ids.pop_front();
+  const auto position = std::ranges::find_if(queue.sale_ids, [&](SaleId id) {
+    return now >= free_send_time_ || sales_.at(id).credit >= claims_per_chunk_;
+  });
+  if (position == queue.sale_ids.end()) {
+    queue.may_have_credit = false;
+    return;
+  }
+  const SaleId sale_id = *position;
+  queue.sale_ids.erase(position);
   queue.sale_ids.push_back(sale_id);
   Sale& sale = sales_.at(sale_id);
   const auto chunk = sale.stores[shard].reserve_chunk(now);
   queue.poll_time = chunk ? TimePoint::min() : now + kChunkRetryInterval;
   if (!chunk) {
     return;
+  }
+  // The first chunk is a single block.
+  if (chunk->first_block > 0) {
+    sale.credit -= std::min(sale.credit, claims_per_chunk_);
+    free_send_time_ = now + kMaxChunkInterval;
   }
   queue.is_pending = true;
   queue.send_time = now;

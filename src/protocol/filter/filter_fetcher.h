@@ -23,12 +23,16 @@ using SharedMemoryMapper = std::function<std::shared_ptr<char>(std::uint64_t id,
 struct FilterLimits {
   std::size_t budget_size = kFilterBudgetSize;
   std::uint32_t chunk_block_count = WinnerFilter::kMaxChunkBlockCount;
+  // The bytes of a sale's filters that each of its claims allows a gateway to fetch. They cost less
+  // CPU time than a claim that takes the tree. See journal/filter-transfer.md.
+  std::size_t size_per_claim = 64;
 };
 
 // Fetches and holds the WinnerFilters of the finished sales that have traffic at a gateway. A sale
 // has traffic if it gets as many claims in a retention period as it has chunks, so a stray retry
-// costs no transfer. Each shard has at most one request in flight, so a shard without a leader
-// delays no other.
+// costs no transfer. Beyond one chunk per kMaxChunkInterval, a sale is fetched in proportion to its
+// claims, so the transfers of all gateways together are bounded by the cluster's load. Each shard
+// has at most one request in flight, so a shard without a leader delays no other.
 class FilterFetcher {
  public:
   // Without `map_shared_memory`, this object fetches every chunk itself.
@@ -71,6 +75,8 @@ class FilterFetcher {
     std::size_t chunk_count = 0;
     // In the current retention period.
     std::size_t claim_count = 0;
+    // The claims since the start of the transfer, less claims_per_chunk_ for each request.
+    std::size_t credit = 0;
     // Both are empty until the transfer starts. The stores are by shard, and refer to `memory`.
     std::shared_ptr<char> memory;
     std::vector<FilterStore> stores;
@@ -79,6 +85,8 @@ class FilterFetcher {
     // The sales with missing blocks, which take turns.
     std::deque<SaleId> sale_ids;
     bool is_pending = false;
+    // False if none of those sales has the credit for a chunk.
+    bool may_have_credit = false;
     TimePoint send_time;
     TimePoint retry_time = TimePoint::min();
     // While other gateways fetch the missing chunks, the latest time to check on them.
@@ -97,6 +105,7 @@ class FilterFetcher {
 
   RequestSubmitter submit_request_;
   FilterLimits limits_;
+  std::size_t claims_per_chunk_;
   SharedMemoryMapper map_shared_memory_;
   boost::unordered_flat_map<SaleId, Sale> sales_;
   // The total size of the sales whose transfer has started.
@@ -107,6 +116,8 @@ class FilterFetcher {
   GroupMask updated_groups_ = 0;
   std::size_t next_shard_ = 0;
   TimePoint next_send_time_ = TimePoint::min();
+  // From this time on, one request needs no credit.
+  TimePoint free_send_time_ = TimePoint::min();
   // The send time of a chunk that has arrived since the last flush.
   std::optional<TimePoint> answered_send_time_;
   Duration round_trip_{};

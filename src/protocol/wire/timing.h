@@ -176,6 +176,8 @@ inline constexpr Duration kMinFilterSliceInterval = 250us;
 inline constexpr Duration kMaxFilterSliceInterval = 8 * kMinFilterSliceInterval;
 // A gateway fetches 4 MB/s at most, so by itself it needs 1 s for the filters of 2 million seats.
 inline constexpr Duration kMinChunkInterval = 16ms;
+// A gateway fetches at least 64 KB/s, however few claims it gets.
+inline constexpr Duration kMaxChunkInterval = 1s;
 // The least time between a failed chunk request and its next attempt, and the time after which a
 // gateway requests a chunk that another gateway of its host has reserved.
 inline constexpr Duration kChunkRetryInterval = kReceiptRetryInterval;

@@ -118,6 +118,33 @@ TEST_F(FilterFetcherTest, PacesChunksThatArriveAtOnce) {
   EXPECT_NEAR(chunk_count, 10, 1);
 }
 
+TEST_F(FilterFetcherTest, FetchesEachSaleInProportionToItsClaimsAndAtAMinimumRate) {
+  // A chunk takes 128 claims.
+  fetcher = FilterFetcher(
+      [this](LaneIndex /*lane*/, ByteView request, TimePoint /*now*/) {
+        requests.push_back(std::get<FilterRequest>(decode<Request>(request)));
+      },
+      {.chunk_block_count = 2, .size_per_claim = 1});
+  const auto count_chunks = [this](Duration duration) {
+    std::array<int, 2> counts{};
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      for (const FilterRequest& request : take_requests(20ms)) {
+        const bool is_first = request.sale_id == first.record.id;
+        answer_request(request, (is_first ? first : second).encode_chunk(request));
+        counts.at(is_first ? 0 : 1) += request.first_block > 0 ? 1 : 0;
+      }
+    }
+    return counts;
+  };
+  claim_new_keys(first, 50);
+  claim_new_keys(second, 50);
+  const std::array idle_counts = count_chunks(kMaxChunkInterval * 13 / 4);
+  EXPECT_NEAR(idle_counts[0] + idle_counts[1], 3, 1);
+  claim_new_keys(first, 6 * 128);
+  claim_new_keys(second, 2 * 128);
+  EXPECT_EQ(count_chunks(kMaxChunkInterval / 2), (std::array{6, 2}));
+}
+
 TEST_F(FilterFetcherTest, SaleOverTheBudgetWaitsUntilAnotherIsIdle) {
   claim_new_keys(first);
   complete_transfer(first);
