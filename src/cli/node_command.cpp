@@ -23,6 +23,8 @@ void add_node_command(Command& program) {
                      "The directory of a replica's log; other roles store nothing");
   command.add_option("--log-file", arguments->options.log_path,
                      "Log to this file, rotated at 4 MiB, instead of standard error");
+  command.add_flag("--separate-cores", arguments->options.has_separate_cores,
+                   "No shard replica runs on the cores of this gateway or combiner");
   command.set_action([arguments] {
     const std::optional<NodeId> id = parse_node_id(arguments->id);
     if (!id) {

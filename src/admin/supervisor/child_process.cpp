@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sched.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -9,6 +10,9 @@
 #include <csignal>
 #include <fstream>
 #include <system_error>
+#include <tuple>
+
+#include "base/cpu_affinity.h"
 
 namespace tallytree {
 namespace {
@@ -16,8 +20,23 @@ namespace {
 constexpr int kExecFailureExitCode = 127;
 constexpr std::streamoff kLogTailSize = 4096;
 
+// Lowering the priority and narrowing the cores need no privilege. A failure costs only latency.
+void apply_placement(const CorePlacement& placement) {
+  if (placement.has_low_priority) {
+    // With a still smaller share, a gateway on a busy machine fires its alarm late.
+    constexpr int kNiceIncrement = 10;
+    const sched_param parameters{};
+    sched_setscheduler(0, SCHED_BATCH, &parameters);
+    std::ignore = nice(kNiceIncrement);
+  }
+  if (!placement.cores.empty()) {
+    set_thread_cores(placement.cores);
+  }
+}
+
 // Shares the parent's memory until execv, so it only makes system calls.
-[[noreturn]] void execute_child(char* const* argv, int log_descriptor, pid_t parent_pid) {
+[[noreturn]] void execute_child(char* const* argv, int log_descriptor, pid_t parent_pid,
+                                const CorePlacement& placement) {
   for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
     std::signal(signal_number, SIG_DFL);  // NOLINT(cert-err33-c): fails for SIGKILL and SIGSTOP.
   }
@@ -28,6 +47,7 @@ constexpr std::streamoff kLogTailSize = 4096;
       dup2(log_descriptor, STDOUT_FILENO) >= 0 && dup2(log_descriptor, STDERR_FILENO) >= 0 &&
       pthread_sigmask(SIG_SETMASK, &no_signals, nullptr) == 0) {
     closefrom(STDERR_FILENO + 1);
+    apply_placement(placement);
     execv(*argv, argv);
   }
   _exit(kExecFailureExitCode);
@@ -35,11 +55,12 @@ constexpr std::streamoff kLogTailSize = 4096;
 
 // Unlike fork, vfork takes the same time however much memory the parent has, and unlike
 // posix_spawn it lets the child call prctl.
-pid_t fork_child(char* const* argv, int log_descriptor) {
+pid_t fork_child(char* const* argv, int log_descriptor, const CorePlacement& placement) {
   const pid_t parent_pid = getpid();
   const pid_t pid = vfork();  // NOLINT(clang-analyzer-security.insecureAPI.vfork)
   if (pid == 0) {
-    execute_child(argv, log_descriptor, parent_pid);  // NOLINT(clang-analyzer-unix.Vfork)
+    // NOLINTNEXTLINE(clang-analyzer-unix.Vfork)
+    execute_child(argv, log_descriptor, parent_pid, placement);
   }
   return pid;
 }
@@ -56,7 +77,8 @@ std::string read_last_line(const std::filesystem::path& path) {
 
 }  // namespace
 
-pid_t spawn_child(std::vector<std::string> arguments, const std::filesystem::path& log_path) {
+pid_t spawn_child(std::vector<std::string> arguments, const std::filesystem::path& log_path,
+                  const CorePlacement& placement) {
   std::vector<char*> argv;
   argv.reserve(arguments.size() + 1);
   for (std::string& argument : arguments) {
@@ -68,7 +90,7 @@ pid_t spawn_child(std::vector<std::string> arguments, const std::filesystem::pat
   if (log_descriptor < 0) {
     throw std::system_error(errno, std::generic_category(), "cannot open " + log_path.string());
   }
-  const pid_t pid = fork_child(argv.data(), log_descriptor);
+  const pid_t pid = fork_child(argv.data(), log_descriptor, placement);
   const int fork_error = errno;
   close(log_descriptor);
   if (pid < 0) {

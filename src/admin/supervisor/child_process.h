@@ -6,13 +6,16 @@
 #include <string>
 #include <vector>
 
+#include "admin/supervisor/core_placement.h"
+
 namespace tallytree {
 
 // Runs the program arguments[0] in a new process group, with its output appended to `log_path`.
 // The child receives SIGKILL when the calling thread exits. The calling thread must have all
 // signals blocked. Throws std::system_error; a failed exec gives exit code 127.
 [[nodiscard]] pid_t spawn_child(std::vector<std::string> arguments,
-                                const std::filesystem::path& log_path);
+                                const std::filesystem::path& log_path,
+                                const CorePlacement& placement);
 
 // Describes a status from waitpid, followed by the last line of `log_path` after a normal exit.
 [[nodiscard]] std::string describe_exit(int wait_status, const std::filesystem::path& log_path);

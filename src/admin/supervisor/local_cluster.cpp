@@ -77,7 +77,8 @@ LocalCluster::LocalCluster(const LocalClusterOptions& options)
                    .directory = options.directory,
                    .nodes = list_nodes(get_config()),
                    .restart_delay = options.restart_delay,
-                   .prepare_start = options.prepare_start}) {
+                   .prepare_start = options.prepare_start,
+                   .places_nodes = options.places_nodes}) {
   const WaitCallback check_children = [this](const std::string& /*reason*/) {
     if (const std::vector<std::string> reports = supervisor_.take_exit_reports();
         !reports.empty()) {

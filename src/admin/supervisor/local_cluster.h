@@ -19,6 +19,7 @@ struct LocalClusterOptions {
   std::optional<Duration> restart_delay = 100ms;
   // See SupervisorOptions.
   std::function<void(NodeId)> prepare_start;
+  bool places_nodes = true;
   Duration start_timeout = 120s;
 };
 

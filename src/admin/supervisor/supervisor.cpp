@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "admin/supervisor/child_process.h"
+#include "base/cpu_affinity.h"
 #include "server/config/text_file.h"
 
 namespace tallytree {
@@ -183,15 +184,31 @@ class Supervisor::Implementation {
       if (options_.prepare_start) {
         options_.prepare_start(id);
       }
-      child.pid = spawn_child(
-          {executable_, "node", "--config", options_.config_path, "--id", name, "--data-dir",
-           options_.directory / "data" / name, "--log-file", get_log_path(id)},
-          get_log_path(id));
+      const CorePlacement placement = select_placement(id);
+      std::vector<std::string> arguments = {executable_,  "node",
+                                            "--config",   options_.config_path,
+                                            "--id",       name,
+                                            "--data-dir", options_.directory / "data" / name,
+                                            "--log-file", get_log_path(id)};
+      if (placement.has_separate_cores) {
+        arguments.emplace_back("--separate-cores");
+      }
+      child.pid = spawn_child(std::move(arguments), get_log_path(id), placement);
       write_text_file(get_pid_path(id), fmt::format("{}\n", child.pid), FileAccess::kWorldReadable,
                       FileSync::kBuffered);
     } catch (const std::system_error& error) {
       report_failure(id, child, fmt::format("failed to start: {}", error.what()), now);
     }
+  }
+
+  [[nodiscard]] CorePlacement select_placement(NodeId id) const {
+    std::vector<NodeId> ids;
+    ids.reserve(children_.size());
+    for (const auto& [child_id, child] : children_) {
+      ids.push_back(child_id);
+    }
+    return options_.places_nodes ? select_core_placement(ids, id, list_thread_cores())
+                                 : CorePlacement();
   }
 
   void reap_children(TimePoint now) {

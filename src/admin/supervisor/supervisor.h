@@ -27,6 +27,8 @@ struct SupervisorOptions {
   std::optional<Duration> drain_period;
   // If set, runs on the thread that then starts the node, which inherits that thread's cores.
   std::function<void(NodeId)> prepare_start;
+  // Whether select_core_placement applies, to the nodes that this supervisor has started.
+  bool places_nodes = true;
 };
 
 // Runs `tallytree node` child processes of the current executable. The children receive SIGKILL if

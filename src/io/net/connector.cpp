@@ -11,7 +11,6 @@
 
 #include "base/ip_address.h"
 #include "io/net/address.h"
-#include "io/net/local_socket.h"
 #include "io/net/mailbox.h"
 #include "io/net/system_call.h"
 
@@ -63,14 +62,7 @@ Connector::Connector(EventLoop& loop, const ConnectOptions& options, ResultCallb
       watcher_(loop,
                [this](std::uint32_t /*events*/) { finish_attempt(get_pending_error(socket_)); }),
       timer_(loop, [this] { finish_attempt(ETIMEDOUT); }),
-      start_task_(loop, [this] { socket_.is_open() ? report_result() : start_next_attempt(); }) {
-  if (options.prefers_local_socket) {
-    socket_ = connect_local_socket(format_local_name(options.endpoint));
-  }
-  if (socket_.is_open()) {
-    start_task_.schedule();
-    return;
-  }
+      start_task_(loop, [this] { start_next_attempt(); }) {
   if (is_ip_address(options.endpoint.host) &&
       (!has_source_host(options) || is_ip_address(options.source_host))) {
     resolve_routes(options, *routes_);

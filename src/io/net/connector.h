@@ -22,8 +22,6 @@ struct ConnectOptions {
   std::string tls_name;
   // For Stream: the session to resume.
   TlsTicket tls_ticket;
-  // Whether to try the endpoint's Unix socket first; see local_socket.h.
-  bool prefers_local_socket = false;
   // For Stream. An urgent socket is in two epoll instances, which its peer pays for with each
   // write.
   Urgency urgency = Urgency::kUrgent;

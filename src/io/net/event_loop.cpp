@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
-#include "io/net/direct_calls.h"
 #include "io/net/mailbox.h"
 #include "io/net/system_call.h"
 
@@ -46,14 +46,18 @@ struct EventLoop::Poller {
     }
     const Duration time = deadline.time_since_epoch();
     const itimerspec setting{.it_value = {.tv_sec = time / 1s, .tv_nsec = (time % 1s).count()}};
-    check_result(set_timer_deadline(timer, setting), "timerfd_settime");
+    check_result(timerfd_settime(timer.get_descriptor(), TFD_TIMER_ABSTIME, &setting, nullptr),
+                 "timerfd_settime");
     armed_deadline = deadline;
   }
 
-  void wait_for_urgent_event() { wait_for_events(urgent_epoll, events, -1); }
+  void wait_for_urgent_event() {
+    epoll_wait(urgent_epoll.get_descriptor(), events.data(), kMaxEventCount, -1);
+  }
 
   void collect_events(bool is_blocking) {
-    const int result = wait_for_events(epoll, events, is_blocking ? -1 : 0);
+    const int result =
+        epoll_wait(epoll.get_descriptor(), events.data(), kMaxEventCount, is_blocking ? -1 : 0);
     next_index = 0;
     event_count = result < 0 && errno == EINTR ? 0 : check_result(result, "epoll_wait");
   }
@@ -62,7 +66,6 @@ struct EventLoop::Poller {
   Socket urgent_epoll{check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
   Socket timer{check_result(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")};
   TimePoint armed_deadline = kNever;
-  MonotonicClock clock;
   int next_index = 0;
   int event_count = 0;
   std::array<epoll_event, kMaxEventCount> events{};
@@ -123,7 +126,7 @@ EventLoop::EventLoop()
       mailbox_(std::make_shared<Mailbox>()),
       mailbox_watcher_(
           *this, [this](std::uint32_t /*events*/) { mailbox_->run_callbacks(); }, Urgency::kUrgent),
-      now_(read_clock()) {
+      now_(std::chrono::steady_clock::now()) {
   mailbox_watcher_.watch(mailbox_->get_descriptor(), EPOLLIN | EPOLLET);
 }
 
@@ -151,14 +154,19 @@ bool EventLoop::run_until(const std::function<bool()>& is_done, Duration timeout
 
 void EventLoop::post(Callback callback) { mailbox_->post(std::move(callback)); }
 
-TimePoint EventLoop::read_clock() const { return poller_->clock.read_time(); }
-
-TimePoint EventLoop::update_now() { return now_ = read_clock(); }
+TimePoint EventLoop::update_now() { return now_ = std::chrono::steady_clock::now(); }
 
 std::size_t EventLoop::get_ready_count() const { return poller_->event_count; }
 
 void EventLoop::run_iteration(TimePoint deadline) {
   deadline = has_batch_work() ? kNoWait : std::min(deadline, get_timer_deadline());
+  if (wakeup_interval_ > 0s && deadline != kNoWait && !has_unread_input_ &&
+      poller_->event_count > 0) {
+    std::this_thread::sleep_until(now_ + wakeup_interval_);
+    update_now();
+    // Deferred input has waited long enough.
+    deadline = is_deferring_ ? kNoWait : deadline;
+  }
   const TimePoint previous_now = now_;
   const bool is_blocking = deadline > now_ + 1ns;
   if (is_blocking) {

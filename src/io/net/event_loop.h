@@ -135,8 +135,6 @@ class EventLoop {
 
   // Returns the time at which the current iteration began.
   [[nodiscard]] TimePoint get_now() const { return now_; }
-  // Returns std::chrono::steady_clock::now(), at a lower cost.
-  [[nodiscard]] TimePoint read_clock() const;
   // Reads the clock again; for use after blocking work outside `run`.
   TimePoint update_now();
   // Returns the number of descriptors that were ready in the current iteration.
@@ -147,6 +145,9 @@ class EventLoop {
   // still handles every event, so the others share a wakeup instead of causing one each. It
   // delivers urgent events and hangups, and writes their output, before it delivers the others.
   void set_deferring(bool is_deferring) { is_deferring_ = is_deferring; }
+  // After an iteration with events, nothing starts the next one until `interval` after its start,
+  // not even a timer. Unread input and scheduled work are exempt.
+  void set_wakeup_interval(Duration interval) { wakeup_interval_ = interval; }
   // Makes the next iteration start without deferring, because a descriptor has more input.
   void skip_deferral() { has_unread_input_ = true; }
   // For threads that may outlive the loop.
@@ -179,6 +180,7 @@ class EventLoop {
   List<DeferredTask> write_tasks_;
   List<BatchHook> batch_hooks_;
   TimePoint now_;
+  Duration wakeup_interval_{};
   bool is_stopped_ = false;
   bool is_deferring_ = false;
   bool has_unread_input_ = false;

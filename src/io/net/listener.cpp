@@ -35,11 +35,8 @@ Socket create_listening_socket(const Endpoint& endpoint, PortSharing sharing) {
 
 Listener::Listener(EventLoop& loop, const Endpoint& endpoint, AcceptCallback callback,
                    PortSharing sharing)
-    : Listener(loop, create_listening_socket(endpoint, sharing), std::move(callback)) {}
-
-Listener::Listener(EventLoop& loop, Socket socket, AcceptCallback callback)
     : loop_(loop),
-      socket_(std::move(socket)),
+      socket_(create_listening_socket(endpoint, sharing)),
       callback_(std::move(callback)),
       watcher_(loop, [this](std::uint32_t /*events*/) { accept_connections(); }),
       resume_timer_(loop, [this] { watcher_.watch(socket_.get_descriptor(), EPOLLIN); }) {

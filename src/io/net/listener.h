@@ -22,8 +22,6 @@ class Listener {
   // Port 0 selects a free port. Blocks to resolve a DNS name. Throws NetworkError.
   Listener(EventLoop& loop, const Endpoint& endpoint, AcceptCallback callback,
            PortSharing sharing = PortSharing::kExclusive);
-  // `socket` is non-blocking and listening.
-  Listener(EventLoop& loop, Socket socket, AcceptCallback callback);
 
   [[nodiscard]] std::uint16_t get_port() const;
   // Accepts the waiting connections, which the destructor would reset.

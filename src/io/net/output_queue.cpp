@@ -1,9 +1,10 @@
 #include "io/net/output_queue.h"
 
+#include <sys/socket.h>
+
 #include <cerrno>
 
 #include "io/net/buffer_pool.h"
-#include "io/net/direct_calls.h"
 #include "io/net/tls_session.h"
 
 namespace tallytree::net {
@@ -38,7 +39,7 @@ int OutputQueue::Window::send_to(const Socket& socket) {
     consume(0);
     return 0;
   }
-  const ssize_t size = send_bytes(socket, data);
+  const ssize_t size = send(socket.get_descriptor(), data.data(), data.size(), MSG_NOSIGNAL);
   if (size < 0) {
     return errno;
   }

@@ -65,9 +65,7 @@ void PeerConnection::send_frame(ByteView frame) {
     timer_.set_timeout(0s);
     return;
   }
-  // Bytes cost a Unix socket too little to pack them.
-  const bool is_packed = is_authenticated_ && !stream_.has_dialed_local_socket() &&
-                         pack_frame(frame, context_.packed_frame);
+  const bool is_packed = is_authenticated_ && pack_frame(frame, context_.packed_frame);
   if (is_packed) {
     frame = context_.packed_frame;
   }
@@ -86,9 +84,6 @@ bool PeerConnection::is_writable() const {
 
 void PeerConnection::handle_open() {
   const std::string name = stream_.get_peer_name();
-  if (stream_.has_dialed_local_socket()) {
-    address_ = stream_.get_remote_address();
-  }
   if (!is_dialed_) {
     peer_ = parse_node_id(name);
   }

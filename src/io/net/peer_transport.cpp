@@ -7,7 +7,6 @@
 #include <algorithm>
 #include <vector>
 
-#include "io/net/local_socket.h"
 #include "io/net/peer_roles.h"
 #include "io/net/system_call.h"
 
@@ -35,19 +34,14 @@ struct PeerTransport::Dialer {
   TimePoint authenticated_at = kNever;
   // Repeated failures with one cause are logged once.
   std::string last_cause;
-  // If set, the next attempt uses TCP.
-  bool has_local_handshake_failed = false;
 };
 
 PeerTransport::PeerTransport(EventLoop& loop, const TransportConfig& config, TlsContext tls)
     : context_{loop, *this, std::move(tls), config.cluster_id, config.id, {}},
-      host_(config.host),
       listen_host_(config.listen_host),
       endpoints_(config.endpoints),
       removed_peers_(config.removed_peers) {
   if (config.listen_port) {
-    // Before the TCP port, or a gateway that dials in between would stay on TCP.
-    listen_locally(*config.listen_port);
     listener_ =
         std::make_unique<Listener>(loop, Endpoint{config.listen_host, *config.listen_port},
                                    [this](Socket socket) { accept_connection(std::move(socket)); });
@@ -58,31 +52,6 @@ PeerTransport::PeerTransport(EventLoop& loop, const TransportConfig& config, Tls
 }
 
 PeerTransport::~PeerTransport() = default;
-
-void PeerTransport::listen_locally(std::uint16_t port) {
-  if (context_.id.role != Role::kCombiner || port == 0) {
-    return;
-  }
-  const std::string name = format_local_name({host_, port});
-  Socket listening_socket = create_local_listening_socket(name);
-  if (!listening_socket.is_open()) {
-    const std::string cause = describe_error(errno);
-    spdlog::warn("cannot listen on the Unix socket @{}: {}; local gateways use TCP", name, cause);
-    return;
-  }
-  local_listener_ =
-      std::make_unique<Listener>(context_.loop, std::move(listening_socket), [this](Socket socket) {
-        if (has_peer_of_same_user(socket)) {
-          accept_connection(std::move(socket));
-        }
-      });
-}
-
-std::size_t PeerTransport::count_local_parents() const {
-  return std::count_if(peers_.begin(), peers_.end(), [](const auto& entry) {
-    return entry.second->get_stream().has_dialed_local_socket();
-  });
-}
 
 void PeerTransport::start(ProtocolNode& node) {
   node_ = &node;
@@ -173,10 +142,7 @@ void PeerTransport::dial_peer(NodeId peer) {
   if (is_fenced_) {
     return;
   }
-  ConnectOptions options{endpoints_.at(peer), listen_host_, kConnectTimeout};
-  options.prefers_local_socket =
-      !std::exchange(dialers_.at(peer)->has_local_handshake_failed, false) &&
-      context_.id.role == Role::kGateway && options.endpoint.host == host_;
+  const ConnectOptions options{endpoints_.at(peer), listen_host_, kConnectTimeout};
   add_handshake(std::make_unique<PeerConnection>(context_, options, peer));
 }
 
@@ -280,9 +246,6 @@ void PeerTransport::handle_failure(PeerConnection& connection, const std::string
     peers_.erase(peer.value());
     node_->handle_disconnect(peer.value(), now);
     return;
-  }
-  if (dialer != nullptr) {
-    dialer->has_local_handshake_failed = connection.get_stream().has_dialed_local_socket();
   }
   if (dialer == nullptr) {
     ++counts_.refused_count;

@@ -40,9 +40,6 @@ struct TransportConfig {
   // Has an entry for each dialed peer. A node with an entry needs a certificate for that host, so
   // that its previous host cannot also act as the node after a move.
   PeerEndpoints endpoints;
-  // This node's configured host. A gateway reaches a combiner that has the same one over a Unix
-  // socket where it can.
-  std::string host;
   // Refused, although their certificates are valid.
   std::set<NodeId> removed_peers;
 };
@@ -92,8 +89,6 @@ class PeerTransport final : public Environment, private PeerObserver {
   // Precondition: config.listen_port was set.
   [[nodiscard]] std::uint16_t get_port() const { return listener_->get_port(); }
   [[nodiscard]] std::size_t get_peer_count() const { return peers_.size(); }
-  // Returns how many of the dialed peers are connected over Unix sockets.
-  [[nodiscard]] std::size_t count_local_parents() const;
   [[nodiscard]] const TrafficMeter& get_traffic() const { return context_.traffic; }
   [[nodiscard]] const ConnectionCounts& get_connection_counts() const { return counts_; }
   // Returns those that were refused within the last second, and so are still running.
@@ -116,7 +111,6 @@ class PeerTransport final : public Environment, private PeerObserver {
   void handle_failure(PeerConnection& connection, const std::string& cause,
                       bool is_protocol_error) override;
 
-  void listen_locally(std::uint16_t port);
   void accept_connection(Socket socket);
   void dial_peer(NodeId peer);
   void add_handshake(std::unique_ptr<PeerConnection> connection);
@@ -125,13 +119,11 @@ class PeerTransport final : public Environment, private PeerObserver {
   [[nodiscard]] bool is_inbound_allowed(NodeId peer) const;
 
   PeerContext context_;
-  std::string host_;
   std::string listen_host_;
   PeerEndpoints endpoints_;
   std::set<NodeId> removed_peers_;
   ProtocolNode* node_ = nullptr;
   std::unique_ptr<Listener> listener_;
-  std::unique_ptr<Listener> local_listener_;
   NodeMap<std::unique_ptr<Dialer>> dialers_;
   // Each connection is in exactly one of these two maps.
   std::map<const PeerConnection*, std::unique_ptr<PeerConnection>> handshakes_;

@@ -8,7 +8,6 @@
 
 #include "base/invariant.h"
 #include "io/net/address.h"
-#include "io/net/local_socket.h"
 #include "io/net/stream_connection.h"
 
 namespace tallytree::net {
@@ -104,12 +103,7 @@ TlsTicket Stream::get_tls_ticket() const {
   return session != nullptr ? session->get_ticket() : nullptr;
 }
 
-bool Stream::has_dialed_local_socket() const { return connection_->has_dialed_local_socket_; }
-
 std::string Stream::get_remote_address() const {
-  if (const std::optional<pid_t> pid = find_local_peer_pid(connection_->socket_)) {
-    return "the Unix socket of process " + std::to_string(*pid);
-  }
   return format_endpoint(SocketAddress::get_remote(connection_->socket_).get_endpoint());
 }
 

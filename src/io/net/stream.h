@@ -33,7 +33,7 @@ class StreamHandler {
   virtual void handle_close(const std::string& error) = 0;
 };
 
-// A buffered TCP or Unix connection, with TLS if `tls` is not null. `tls` is used only during
+// A buffered TCP connection, with TLS if `tls` is not null. `tls` is used only during
 // construction. Has no idle timeout and no limit on either buffer: the handler enforces both. The
 // destructor closes the connection at once and discards unwritten output. Not thread-safe.
 class Stream {
@@ -96,9 +96,7 @@ class Stream {
   [[nodiscard]] bool is_peer_trusted(const TlsContext& tls) const;
   // On the client side, returns the latest ticket for ConnectOptions::tls_ticket, or null.
   [[nodiscard]] TlsTicket get_tls_ticket() const;
-  // Stays true after a close.
-  [[nodiscard]] bool has_dialed_local_socket() const;
-  // Returns "address:port", or the process at the other end of a Unix socket, for logs.
+  // Returns "address:port", for logs.
   [[nodiscard]] std::string get_remote_address() const;
   // Fails the connection when the peer's kernel acknowledges nothing for `timeout`, even if idle.
   void set_liveness_timeout(Duration timeout);

@@ -10,7 +10,6 @@
 #include <tuple>
 #include <utility>
 
-#include "io/net/local_socket.h"
 #include "io/net/system_call.h"
 
 namespace tallytree::net {
@@ -48,7 +47,6 @@ void Stream::Connection::connect(const ConnectOptions& options) {
 
 void Stream::Connection::finish_connecting(Socket socket, const std::string& error) {
   connector_.reset();
-  has_dialed_local_socket_ = has_peer_of_same_user(socket);
   if (!socket.is_open()) {
     close(error);
   } else if (tls_ && !tls_->get_error().empty()) {

@@ -81,7 +81,6 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   bool is_accepted_;
   bool is_first_read_due_;
   State state_ = State::kOpening;
-  bool has_dialed_local_socket_ = false;
   bool is_paused_ = false;
   bool is_read_size_shared_ = false;
   bool has_input_ended_ = false;

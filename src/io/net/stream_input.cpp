@@ -1,10 +1,11 @@
 // The receiving path of a Stream: reading, the TLS handshake, decryption and delivery.
+#include <sys/socket.h>
+
 #include <algorithm>
 #include <array>
 #include <utility>
 
 #include "io/net/buffer_pool.h"
-#include "io/net/direct_calls.h"
 #include "io/net/stream_connection.h"
 #include "io/net/system_call.h"
 
@@ -44,7 +45,7 @@ bool Stream::Connection::read_input() {
   const std::size_t share_count =
       is_read_size_shared_ ? std::max<std::size_t>(loop_.get_ready_count(), 1) : 1;
   const std::size_t max_size = std::max(kReadSize / share_count, kMinReadSize);
-  const ssize_t size = receive_bytes(socket_, std::span(buffers.received).first(max_size));
+  const ssize_t size = recv(socket_.get_descriptor(), buffers.received.data(), max_size, 0);
   if (size < 0) {
     if (errno != EAGAIN) {
       close(describe_error(errno));
@@ -123,7 +124,7 @@ void Stream::Connection::process_input(ByteView data) {
     // The alert tells the peer why; it is lost if the socket's buffer is full.
     const Bytes& alert = output_.get_ciphertext();
     if (!is_write_blocked_) {
-      send_bytes(socket_, alert);
+      send(socket_.get_descriptor(), alert.data(), alert.size(), MSG_NOSIGNAL);
     }
     close(tls_->get_error());
     return;

@@ -6,8 +6,8 @@
 #include <set>
 #include <system_error>
 
+#include "admin/supervisor/core_placement.h"
 #include "base/cpu_affinity.h"
-#include "server/node/core_placement.h"
 
 namespace tallytree {
 namespace {
@@ -28,7 +28,9 @@ std::vector<int> exclude_cores(const std::vector<int>& cores, const std::set<int
 }  // namespace
 
 CoreAssignment::CoreAssignment(const Scenario& scenario)
-    : options_(scenario.cores), available_cores_(list_thread_cores()) {
+    : options_(scenario.cores),
+      places_nodes_(!scenario.has_own_addresses),
+      available_cores_(list_thread_cores()) {
   const auto check_cores = [this](const CoreList& cores) {
     const auto highest = std::max_element(cores.begin(), cores.end());
     if (highest != cores.end() && *highest >= available_cores_.size()) {
@@ -73,14 +75,11 @@ void CoreAssignment::confine_next_node(NodeId id) const { apply_cores(select_rol
 void CoreAssignment::confine_generator(const ClusterConfig& cluster) const {
   std::vector<int> shard_cores = select_role_cores(Role::kShard);
   std::sort(shard_cores.begin(), shard_cores.end());
-  std::set<int> leader_cores;
-  for (const NodeId id : list_nodes(cluster, Role::kShard)) {
-    const CorePlacement placement = place_node(cluster, id, shard_cores);
-    leader_cores.insert(placement.leader_cores.begin(), placement.leader_cores.end());
-  }
+  const std::span<const int> reserved_cores =
+      places_nodes_ ? list_shard_cores(list_nodes(cluster), shard_cores) : std::span<const int>();
   apply_cores(
       exclude_cores(options_.generator.empty() ? unlisted_cores_ : select_cores(options_.generator),
-                    leader_cores));
+                    {reserved_cores.begin(), reserved_cores.end()}));
 }
 
 }  // namespace tallytree

@@ -17,8 +17,8 @@ class CoreAssignment {
   void confine_this_thread(const CoreList& cores) const;
   // Confines the calling thread to the cores of the node that it is about to start.
   void confine_next_node(NodeId id) const;
-  // Confines the calling thread to the generator's cores, without those that the nodes of `cluster`
-  // reserve for shard leaders. A generator thread has the higher priority, so it would stop them.
+  // Confines the calling thread to the generator's cores, without those that are reserved for the
+  // shards of `cluster`. A generator thread has the higher priority, so it would stop them.
   void confine_generator(const ClusterConfig& cluster) const;
 
  private:
@@ -26,6 +26,7 @@ class CoreAssignment {
   [[nodiscard]] std::vector<int> select_role_cores(Role role) const;
 
   CoreOptions options_;
+  bool places_nodes_;
   std::vector<int> available_cores_;
   std::vector<int> unlisted_cores_;
 };

@@ -93,7 +93,8 @@ TemporaryCluster::TemporaryCluster(const PlanOptions& plan, bool has_own_address
                 .plan = assign_free_ports(plan),
                 .edit_plan = has_own_addresses ? assign_own_addresses : nullptr,
                 .restart_delay = std::nullopt,
-                .prepare_start = std::move(prepare_start)}) {}
+                .prepare_start = std::move(prepare_start),
+                .places_nodes = !has_own_addresses}) {}
 
 TemporaryCluster::~TemporaryCluster() {
   // Stopping all nodes first keeps the failovers of a shutdown out of the logs.

@@ -71,7 +71,8 @@ TimePoint Combiner::flush(TimePoint now) {
       .message_rate = kMessageBudget - uplink_.get_message_rate(),
       .quotas = quotas_,
       .grants = &uplink_.get_grants(),
-      .needs_heartbeats = uplink_.needs_heartbeats()};
+      .needs_heartbeats = uplink_.needs_heartbeats(),
+      .leader_wait_percent = uplink_.get_parent_load().leader_wait_percent};
   return std::min({uplink_deadline, downlink_.flush(offer, now), filter_chunks_.flush(now)});
 }
 

@@ -20,6 +20,7 @@ class Combiner : public ProtocolNode, private DownlinkHandler, private UplinkHan
   void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
   [[nodiscard]] TimePoint flush(TimePoint now) override;
   [[nodiscard]] bool can_defer_clients() const override { return uplink_.is_batching_requests(); }
+  [[nodiscard]] ParentLoad get_parent_load() const override { return uplink_.get_parent_load(); }
   void begin_drain(TimePoint now) override;
   [[nodiscard]] bool is_drained() const override;
   [[nodiscard]] NodeStatus get_status() const override;

@@ -27,6 +27,7 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   [[nodiscard]] bool can_defer_clients() const override {
     return uplink_.is_batching_requests() && !filters_.is_refusing_most_claims();
   }
+  [[nodiscard]] ParentLoad get_parent_load() const override { return uplink_.get_parent_load(); }
   void begin_drain(TimePoint now) override;
   [[nodiscard]] bool is_drained() const override;
   [[nodiscard]] NodeStatus get_status() const override;

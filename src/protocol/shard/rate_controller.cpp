@@ -37,9 +37,10 @@ double RateController::get_cpu_rate() const {
 
 void RateController::sample_cpu_usage(bool has_waiting_claims, TimePoint now) {
   const Seconds elapsed = now - std::exchange(sample_time_, now);
-  const CpuUsage usage = environment_.read_cpu_usage();
-  const Duration total_busy_time = usage.running_time + usage.waiting_time;
-  const Seconds busy_time = total_busy_time - std::exchange(sampled_busy_time_, total_busy_time);
+  const CpuUsage previous = std::exchange(sampled_usage_, environment_.read_cpu_usage());
+  const Seconds waiting_time = sampled_usage_.waiting_time - previous.waiting_time;
+  const Seconds busy_time = sampled_usage_.running_time - previous.running_time + waiting_time;
+  wait_percent_ = static_cast<std::uint8_t>(100 * std::clamp(waiting_time / elapsed, 0.0, 1.0));
   const auto claim_count = static_cast<double>(std::exchange(claim_count_, 0));
   // A leader wakes for every heartbeat, so one that was idle for longer was suspended.
   if ((has_waiting_claims && claim_count == 0) || elapsed - busy_time > kTargetDelay) {

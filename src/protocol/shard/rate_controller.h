@@ -43,6 +43,8 @@ class RateController {
   [[nodiscard]] LaneQuota get_quota() const { return quota_; }
   // In claims per second.
   [[nodiscard]] double get_cpu_rate() const;
+  // Returns the share of the latest sample's time for which the leader waited for a core.
+  [[nodiscard]] std::uint8_t get_wait_percent() const { return wait_percent_; }
   // Returns the most claims that the leader may start before its next proposal.
   [[nodiscard]] std::size_t get_start_limit() const { return log_.get_start_limit(); }
 
@@ -53,7 +55,8 @@ class RateController {
   LogMeter log_;
   LaneQuota quota_ = kInitialQuota;
   TimePoint sample_time_;
-  Duration sampled_busy_time_{};
+  CpuUsage sampled_usage_;
+  std::uint8_t wait_percent_ = 0;
   std::size_t claim_count_ = 0;
   // Moving averages: claims per second, and the fraction of the time that the leader was busy.
   double claim_rate_ = 0;

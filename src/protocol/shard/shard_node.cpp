@@ -105,6 +105,7 @@ TimePoint ShardNode::flush_role(TimePoint now) {
     offer.service = {get_group_bit(quota.group), leader_->get_term()};
     offer.quotas = {&quota, 1};
     offer.needs_heartbeats = leader_->has_running_timers();
+    offer.leader_wait_percent = controller_.get_wait_percent();
   }
   deadline = std::min(deadline, get_combiners().flush(offer, now));
   // The next leader joins the root before it serves, and so checks for lost entries.

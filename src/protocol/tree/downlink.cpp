@@ -220,6 +220,7 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
                     .service = offer.service,
                     .interval_us = static_cast<std::uint32_t>(interval / 1us),
                     .needs_heartbeats = link.needs_heartbeats,
+                    .leader_wait_percent = offer.leader_wait_percent,
                     .quotas = quotas_,
                     .cut_count = watermark_.cut_count};
   if (needs_update(child, offer.directory)) {

@@ -41,8 +41,9 @@ class Downlink {
     std::span<const GroupQuota> quotas;
     // nullptr if the node has none.
     const GrantTable* grants = nullptr;
-    // See DownHeader.
+    // For both, see DownHeader.
     bool needs_heartbeats = false;
+    std::uint8_t leader_wait_percent = 0;
   };
 
   Downlink(Environment& environment, DownlinkHandler& handler)

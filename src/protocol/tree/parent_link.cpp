@@ -70,6 +70,7 @@ void ParentLink::record_header(const DownHeader& header, TimePoint now) {
   }
   service_ = header.service;
   needs_heartbeats_ = header.needs_heartbeats;
+  leader_wait_percent_ = header.leader_wait_percent;
   granted_interval_ = std::chrono::microseconds(header.interval_us);
   for (Decoder decoder(header.quotas); !decoder.is_empty();) {
     const auto [group, quota] = decoder.read<GroupQuota>();

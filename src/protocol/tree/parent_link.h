@@ -25,6 +25,7 @@ class ParentLink {
   [[nodiscard]] NodeId get_id() const { return id_; }
   [[nodiscard]] const Service& get_service() const { return service_; }
   [[nodiscard]] bool needs_heartbeats() const { return needs_heartbeats_; }
+  [[nodiscard]] std::uint8_t get_leader_wait_percent() const { return leader_wait_percent_; }
   [[nodiscard]] Duration get_granted_interval() const { return granted_interval_; }
   [[nodiscard]] LaneQuota get_quota(GroupIndex group) const {
     return group < quotas_.size() ? quotas_[group] : kInitialQuota;
@@ -73,6 +74,7 @@ class ParentLink {
   Duration min_timeout_;
   bool is_connected_ = false;
   bool needs_heartbeats_ = false;
+  std::uint8_t leader_wait_percent_ = 0;
   Service service_;
   Duration granted_interval_ = kBackupInterval;
   // By group.

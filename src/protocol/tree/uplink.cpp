@@ -174,6 +174,18 @@ void Uplink::list_quotas(std::vector<GroupQuota>& quotas) const {
   });
 }
 
+ParentLoad Uplink::get_parent_load() const {
+  ParentLoad load;
+  for (const Router::Parent& parent : router_.get_parents()) {
+    if (parent.active_groups != 0) {
+      load.leader_wait_percent =
+          std::max(load.leader_wait_percent, parent.link.get_leader_wait_percent());
+      load.granted_interval = std::max(load.granted_interval, sender_.get_interval(parent.link));
+    }
+  }
+  return load;
+}
+
 NodeStatus Uplink::get_status() const {
   NodeStatus status{.sale_count = directory_.get_live_count()};
   for (const Router::Parent& parent : router_.get_parents()) {

@@ -94,6 +94,7 @@ class Uplink {
   [[nodiscard]] double get_message_rate() const { return message_rate_; }
   // Appends the quota of each reachable shard, in ascending order.
   void list_quotas(std::vector<GroupQuota>& quotas) const;
+  [[nodiscard]] ParentLoad get_parent_load() const;
   [[nodiscard]] NodeStatus get_status() const;
   [[nodiscard]] std::size_t count_pending_requests() const {
     return lanes_.sum_lanes().pending_count;

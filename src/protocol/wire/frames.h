@@ -141,6 +141,9 @@ struct DownHeader {
   // The child must send busy heartbeats, and ask the same of one child of its own, because a shard
   // leader times holds by UpHeader::gateway_age_ms.
   bool needs_heartbeats = false;
+  // The highest share of the recent time for which a shard leader at or above the parent has waited
+  // for a core; see WakeupPacer.
+  std::uint8_t leader_wait_percent = 0;
   // Consecutive GroupQuotas. Every other group keeps its quota.
   ByteView quotas;
   // Of the parent's Watermark, so it includes the cut of every block and grant in this frame.

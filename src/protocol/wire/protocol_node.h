@@ -31,6 +31,14 @@ struct CpuUsage {
   std::uint64_t wait_count = 0;
 };
 
+// What the active parents of a gateway or combiner report.
+struct ParentLoad {
+  // The highest DownHeader::leader_wait_percent.
+  std::uint8_t leader_wait_percent = 0;
+  // The longest interval between frames that they grant.
+  Duration granted_interval{};
+};
+
 // Services that protocol logic calls. No method calls back into the ProtocolNode.
 class Environment {
  public:
@@ -130,6 +138,8 @@ class ProtocolNode {
   // Returns true if the requests of clients and children could not leave before a parent's next
   // frame or the deadline anyway. The driver may then leave them unread until it wakes for those.
   [[nodiscard]] virtual bool can_defer_clients() const { return false; }
+  // Returns zeros on a replica.
+  [[nodiscard]] virtual ParentLoad get_parent_load() const { return {}; }
 
   [[nodiscard]] virtual bool is_leader() const { return false; }
 

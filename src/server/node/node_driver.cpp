@@ -2,17 +2,20 @@
 
 namespace tallytree {
 
-NodeDriver::NodeDriver(net::EventLoop& loop, ProtocolNode& node)
+NodeDriver::NodeDriver(net::EventLoop& loop, ProtocolNode& node, WakeupPacer wakeup_pacer)
     : loop_(loop),
       node_(node),
+      wakeup_pacer_(std::move(wakeup_pacer)),
       // The timer only has to cause an iteration; the hook runs at the end of every one.
       wakeup_timer_(loop, [] {}),
       flush_hook_(loop, [this] { flush_node(); }) {}
 
 void NodeDriver::flush_node() {
-  wakeup_timer_.set_deadline(node_.flush(loop_.get_now()));
+  const TimePoint now = loop_.get_now();
+  wakeup_timer_.set_deadline(node_.flush(now));
   loop_.set_deferring(node_.can_defer_clients());
-  batch_durations_.record_duration(loop_.read_clock() - loop_.get_now());
+  loop_.set_wakeup_interval(wakeup_pacer_.update_interval(node_.get_parent_load(), now));
+  batch_durations_.record_duration(std::chrono::steady_clock::now() - now);
 }
 
 }  // namespace tallytree

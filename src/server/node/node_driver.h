@@ -3,6 +3,7 @@
 #include "base/metrics/histogram.h"
 #include "io/net/event_loop.h"
 #include "protocol/wire/protocol_node.h"
+#include "server/node/wakeup_pacer.h"
 
 namespace tallytree {
 
@@ -10,8 +11,8 @@ namespace tallytree {
 // thread-safe.
 class NodeDriver {
  public:
-  // Both arguments must outlive this object.
-  NodeDriver(net::EventLoop& loop, ProtocolNode& node);
+  // `loop` and `node` must outlive this object.
+  NodeDriver(net::EventLoop& loop, ProtocolNode& node, WakeupPacer wakeup_pacer);
 
   // Returns the times from the start of a batch to the end of the node's flush.
   [[nodiscard]] const metrics::Histogram& get_batch_durations() const { return batch_durations_; }
@@ -21,6 +22,7 @@ class NodeDriver {
 
   net::EventLoop& loop_;
   ProtocolNode& node_;
+  WakeupPacer wakeup_pacer_;
   net::Timer wakeup_timer_;
   net::BatchHook flush_hook_;
   metrics::Histogram batch_durations_;

@@ -26,13 +26,6 @@ constexpr Duration kSharedPortGracePeriod = 1s;
 // About one batch interval of a busy cluster.
 constexpr Duration kTrailingInterval = 12ms;
 
-bool shares_host_with_group(const ClusterConfig& cluster, const NodeConfig& replica) {
-  return std::all_of(cluster.nodes.begin(), cluster.nodes.end(),
-                     [&replica](const NodeConfig& node) {
-                       return !is_same_group(node.id, replica.id) || node.host == replica.host;
-                     });
-}
-
 ClusterConfig copy_settings(ClusterConfig cluster) {
   cluster.nodes = std::vector<NodeConfig>();
   return cluster;
@@ -62,7 +55,6 @@ net::TransportConfig create_transport_config(const ClusterConfig& cluster, const
           node.peer_port == 0 ? std::nullopt : std::optional(node.peer_port),
           list_dialed_peers(tree),
           list_peer_endpoints(cluster, tree),
-          node.host,
           cluster.removed_gateways};
 }
 
@@ -114,7 +106,9 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
   add_operational_routes();
   loop.update_now();
   transport_.start(*node_);
-  driver_.emplace(loop, *node_);
+  driver_.emplace(
+      loop, *node_,
+      WakeupPacer([this] { return transport_.read_cpu_usage(); }, options.has_separate_cores));
   spdlog::info("{} of cluster {} serves HTTP on {}", format_node_id(options.id),
                settings_.cluster_id,
                net::format_endpoint({node_config_.listen, node_config_.http_port}));
@@ -162,10 +156,10 @@ void NodeServer::create_replica(const ClusterConfig& cluster) {
       .id = options_.id,
       .replica_count = tree_config_.group_sizes.get_size(options_.id.role),
       .frame_interval = cluster.tuning.commit_interval,
-      .trailing_interval = shares_host_with_group(cluster, node_config_) ? kTrailingInterval : 0ms};
+      .trailing_interval = kTrailingInterval};
   auto replica = create_replica_node(tree_config_, config, transport_, *store_, loop_.update_now());
   for (const NodeId leader : select_preferred_leaders(cluster)) {
-    if (is_same_group(leader, options_.id) && !shares_host_with_group(cluster, node_config_)) {
+    if (is_same_group(leader, options_.id)) {
       replica->enable_balancing(wakeup_monitor_.emplace(), leader, loop_.update_now());
     }
   }

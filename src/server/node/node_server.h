@@ -41,7 +41,6 @@ class NodeServer {
   // Reloads tokens, certificates and the addresses of peers. Each part that fails is reported and
   // keeps its previous value.
   void reload_configuration();
-  [[nodiscard]] bool is_leader() const { return node_->is_leader(); }
   [[nodiscard]] NodeSnapshot create_snapshot() const;
 
  private:
@@ -82,10 +81,9 @@ class NodeServer {
   TokenStore tokens_;
   net::PeerTransport transport_;
   WallTime started_at_;
-  // Both only on a replica.
+  // These three only on a replica.
   std::unique_ptr<raft::LogStore> store_;
   std::optional<MemoryMonitor> memory_monitor_;
-  // Only on a replica whose group has several hosts.
   std::optional<WakeupMonitor> wakeup_monitor_;
   std::unique_ptr<ProtocolNode> node_;
   ClientServer clients_;

@@ -6,7 +6,6 @@
 #include "base/block_pool.h"
 #include "io/net/signal_watcher.h"
 #include "server/node/background_log.h"
-#include "server/node/cpu_scheduling.h"
 #include "server/node/heap_reserve.h"
 #include "server/node/listen_check.h"
 #include "server/node/node_server.h"
@@ -57,7 +56,6 @@ void run_node(const NodeOptions& options) {
   std::optional<ClusterConfig> cluster;
   heap.run_and_release([&] { cluster = load_cluster_config(options.config_path); });
   check_listen_address(*cluster, get_node_config(*cluster, options.id));
-  CpuScheduling scheduling(*cluster, options.id);
   std::optional<BlockPoolRebalancer> pool_rebalancer;
   if (options.id.role == Role::kShard) {
     pool_rebalancer.emplace(kShardMemoryReserve);
@@ -72,11 +70,6 @@ void run_node(const NodeOptions& options) {
   server = &node_server;
   if (!is_replica(options.id)) {
     heap.populate_heap(get_heap_reserve_size(options.id.role));
-  }
-  std::optional<net::BatchHook> leadership_hook;
-  if (is_replica(options.id)) {
-    leadership_hook.emplace(
-        loop, [&] { scheduling.update_cores(node_server.is_leader(), loop.get_now()); });
   }
   loop.run();
 }

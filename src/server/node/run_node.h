@@ -13,6 +13,8 @@ struct NodeOptions {
   std::filesystem::path data_directory;
   // Empty selects standard error.
   std::filesystem::path log_path;
+  // No shard replica runs on the cores of this gateway or combiner.
+  bool has_separate_cores = false;
 };
 
 // Runs one node as this process: sets up logging, signals and limits, and returns once the node

@@ -49,12 +49,21 @@ TEST(EventLoopTest, DeferringLoopWritesAfterUrgentEventsAndHangupsButBeforeOther
   EXPECT_THAT(calls, ElementsAre(is_urgent, is_urgent, "write", "client"));
 }
 
-TEST(EventLoopTest, ReadsTheSteadyClock) {
-  const EventLoop loop;
-  const TimePoint before = std::chrono::steady_clock::now();
-  const TimePoint time = loop.read_clock();
-  EXPECT_LE(before, time);
-  EXPECT_LE(time, std::chrono::steady_clock::now());
+TEST(EventLoopTest, WakeupIntervalDelaysInputButNotUnreadInput) {
+  EventLoop loop;
+  const Socket event(eventfd(1, EFD_CLOEXEC));
+  std::vector<TimePoint> times;
+  Watcher watcher(loop, [&](std::uint32_t /*events*/) {
+    times.push_back(loop.get_now());
+    // The test would time out if the last two iterations waited.
+    loop.set_wakeup_interval(times.size() == 1 ? Duration(30ms) : Duration(1h));
+    if (times.size() > 1) {
+      loop.skip_deferral();
+    }
+  });
+  watcher.watch(event.get_descriptor(), EPOLLIN);
+  ASSERT_TRUE(loop.run_until([&] { return times.size() == 4; }, kTestTimeout));
+  EXPECT_GE(times[1] - times[0], 30ms);
 }
 
 TEST(EventLoopTest, RunsTimersInDeadlineOrderAndNeverEarly) {

@@ -6,7 +6,6 @@
 #include <fstream>
 
 #include "certificate_authority.h"
-#include "io/net/local_socket.h"
 #include "protocol/wire/codec.h"
 #include "recording_stream.h"
 
@@ -299,84 +298,6 @@ TEST_P(MovedPeerTest, RefusesPreviousHost) {
   EXPECT_THAT(parent->events, ElementsAre("connect " + GetParam(), "disconnect " + GetParam()));
   parent->events.clear();
   expect_refusal();
-}
-
-class LocalSocketTest : public PeerTransportTest {
- protected:
-  // Replaces `parent` with a combiner on the same port.
-  void start_combiner() {
-    parent.reset();
-    parent = std::make_unique<TestNode>(
-        loop,
-        TransportConfig{
-            parse_id("combiner-0"), "cluster", endpoint.host, endpoint.port, {}, {}, endpoint.host},
-        combiner_tls);
-  }
-  std::unique_ptr<TestNode> start_node(const std::string& name, const std::string& host,
-                                       const TlsConfig& tls) {
-    return std::make_unique<TestNode>(
-        loop,
-        TransportConfig{
-            parse_id(name), "cluster", "127.0.0.1", {}, {parent->id}, get_parent_endpoints(), host},
-        tls);
-  }
-  // Returns whether the node has connected over a Unix socket.
-  bool connect_node(const std::string& name, const std::string& host) {
-    const auto child = start_node(name, host, issue_certificate(name));
-    EXPECT_TRUE(wait_until([&] { return !child->events.empty(); }));
-    const Bytes frame = create_pattern(kMaxFrameSize);
-    child->transport.send_frame(parent->id, frame);
-    EXPECT_TRUE(wait_until([&] { return !parent->frames.empty(); }));
-    EXPECT_TRUE(std::exchange(parent->frames, {}) == std::vector{frame});
-    return child->transport.count_local_parents() == 1;
-  }
-
-  Endpoint endpoint{"127.0.0.1", parent->transport.get_port()};
-  TlsConfig combiner_tls = issue_certificate("combiner-0");
-};
-
-TEST_F(LocalSocketTest, IsUsedOnlyByAGatewayWithTheConfiguredHostOfItsCombiner) {
-  start_combiner();
-  EXPECT_TRUE(connect_node("gateway-0", endpoint.host));
-  EXPECT_FALSE(connect_node("gateway-1", "127.0.0.2"));
-  EXPECT_FALSE(connect_node("combiner-1", endpoint.host));
-}
-
-TEST_F(LocalSocketTest, IsUsedAgainAfterTheCombinerRestarts) {
-  start_combiner();
-  const auto child = start_node("gateway-0", endpoint.host, issue_certificate("gateway-0"));
-  ASSERT_TRUE(wait_until([&] { return child->events.size() == 1; }));
-  start_combiner();
-  ASSERT_TRUE(wait_until([&] { return child->events.size() == 3; }));
-  EXPECT_EQ(child->transport.count_local_parents(), 1);
-}
-
-TEST_F(LocalSocketTest, RefusesCertificateOfForeignAuthority) {
-  start_combiner();
-  const TestAuthority foreign_authority;
-  TlsConfig tls = foreign_authority.issue_certificate(TlsRole::kPeer, "gateway-0");
-  tls.ca_file = authority.get_ca_file();
-  const auto child = start_node("gateway-0", endpoint.host, tls);
-  expect_refusal();
-}
-
-TEST_F(LocalSocketTest, FallsBackToTcpIfAnotherListenerHasTheName) {
-  int accepted_count = 0;
-  const Listener other_listener(loop, create_local_listening_socket(format_local_name(endpoint)),
-                                [&](Socket /*socket*/) { ++accepted_count; });
-  start_combiner();
-  EXPECT_FALSE(connect_node("gateway-0", endpoint.host));
-  EXPECT_EQ(accepted_count, 1);
-}
-
-TEST_F(LocalSocketTest, IgnoresTheListenerOfAnotherUser) {
-  if (seteuid(1) != 0 || geteuid() == getuid()) {
-    GTEST_SKIP() << "seteuid needs CAP_SETUID";
-  }
-  const Socket listening_socket = create_local_listening_socket(format_local_name(endpoint));
-  ASSERT_EQ(seteuid(getuid()), 0);
-  ASSERT_TRUE(listening_socket.is_open());
-  EXPECT_FALSE(connect_local_socket(format_local_name(endpoint)).is_open());
 }
 
 TEST_F(PeerTransportTest, KeepsConnectionUntilItsAuthorityIsRemoved) {

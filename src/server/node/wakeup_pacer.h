@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+#include <utility>
+
+#include "protocol/wire/protocol_node.h"
+
+namespace tallytree {
+
+// Decides the least time between two wakeups of a gateway or combiner, as a network card moderates
+// its interrupts. Not thread-safe.
+//
+// Where hundreds of nodes share cores, Linux often runs a woken process on the core of the one that
+// woke it, so children take the core of the shard leader for which they wait. A node that wakes on
+// its own timer stays on its own core, and handles more input per wakeup. That delays its input, so
+// the interval is proportional to the node's own wait for a core, and is short unless a shard
+// leader waits too. A node with a core of its own is never delayed. See journal/wakeup-pacing.md.
+class WakeupPacer {
+ public:
+  // With `has_separate_cores`, this node cannot be the cause of a leader's wait, and ignores it.
+  WakeupPacer(std::function<CpuUsage()> read_cpu_usage, bool has_separate_cores)
+      : read_cpu_usage_(std::move(read_cpu_usage)), has_separate_cores_(has_separate_cores) {}
+
+  // Call after every flush. Returns 0 if every event should wake the node at once.
+  [[nodiscard]] Duration update_interval(const ParentLoad& load, TimePoint now);
+
+ private:
+  void update_averages(TimePoint now);
+
+  std::function<CpuUsage()> read_cpu_usage_;
+  bool has_separate_cores_;
+  TimePoint sample_time_;
+  CpuUsage sampled_usage_;
+  // A moving average of the time that one wakeup waits for a core.
+  Duration mean_cpu_wait_{};
+  // From 0 to 1: how severely a shard leader has recently waited for a core.
+  double leader_contention_ = 0;
+};
+
+}  // namespace tallytree

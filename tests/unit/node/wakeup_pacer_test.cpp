@@ -1,0 +1,65 @@
+#include "server/node/wakeup_pacer.h"
+
+#include <gtest/gtest.h>
+
+namespace tallytree {
+namespace {
+
+class WakeupPacerTest : public testing::Test {
+ protected:
+  static constexpr Duration kGrantedInterval = 7ms;
+
+  // Wakes the node every 5 ms for `duration`, and returns the last interval.
+  Duration run_node(Duration duration, Duration cpu_wait, std::uint8_t leader_wait_percent,
+                    Duration granted_interval = kGrantedInterval) {
+    Duration interval{};
+    for (const TimePoint end_time = now + duration; now < end_time; now += 5ms) {
+      usage.waiting_time += cpu_wait;
+      ++usage.wait_count;
+      interval = pacer.update_interval({leader_wait_percent, granted_interval}, now);
+    }
+    return interval;
+  }
+
+  TimePoint now = TimePoint() + 1h;
+  CpuUsage usage;
+  WakeupPacer pacer{[this] { return usage; }, false};
+};
+
+TEST_F(WakeupPacerTest, NodeWithItsOwnCoreIsNotDelayedByAContendedLeader) {
+  EXPECT_EQ(run_node(1s, 10us, 90), 0s);
+}
+
+TEST_F(WakeupPacerTest, ShortWaitsCauseAnIntervalOnlyOnceALeaderWaitsToo) {
+  EXPECT_EQ(run_node(1s, 500us, 20), 0s);
+  EXPECT_GE(run_node(5ms, 500us, 70), 3 * kGrantedInterval);
+}
+
+TEST_F(WakeupPacerTest, NodeOnSeparateCoresIgnoresTheLeader) {
+  pacer = WakeupPacer([this] { return usage; }, true);
+  EXPECT_EQ(run_node(1s, 500us, 90), 0s);
+  EXPECT_GE(run_node(1s, 4ms, 90), 3 * kGrantedInterval);
+}
+
+TEST_F(WakeupPacerTest, IntervalOutlastsTheContentionAndThenEnds) {
+  run_node(1s, 300us, 70);
+  EXPECT_GE(run_node(500ms, 300us, 0), 3 * kGrantedInterval);
+  EXPECT_EQ(run_node(10s, 300us, 0), 0s);
+}
+
+TEST_F(WakeupPacerTest, IntervalEndsWithTheOwnWait) {
+  run_node(1s, 500us, 70);
+  EXPECT_EQ(run_node(500ms, 0us, 70), 0s);
+}
+
+TEST_F(WakeupPacerTest, LongWaitsCauseAnIntervalThatTheGrantedOneBounds) {
+  const Duration interval = run_node(1s, 4ms, 0);
+  EXPECT_GE(interval, 3 * kGrantedInterval);
+  EXPECT_EQ(run_node(1s, 40ms, 100), interval);
+  EXPECT_LE(run_node(1s, 40ms, 100, 1ms), 5ms);
+}
+
+TEST_F(WakeupPacerTest, ReplicaIsNeverDelayed) { EXPECT_EQ(run_node(1s, 4ms, 0, 0ms), 0s); }
+
+}  // namespace
+}  // namespace tallytree
