@@ -29,7 +29,9 @@ after the alarm. Creation therefore asks for `waitlist_capacity`; `null` does no
 Without `hold_seconds` an offer is confirmed at once, so an entry keeps waiting rather than get fewer seats without its consent.
 
 **A client's void works in every sale.** It fails on a seat without `hold_seconds`, which is as final as a confirmed one, but still stops
-a claim in flight.
+a claim in flight. The first version also voided a key that was logged but had no block yet. The leader replies before it applies such a void,
+so in 39 of 774 races both the claim and the void got the seat; the simulator's checker had been written to allow that. Now such a void
+has no effect, and the leader logs it again behind the block.
 
 Clients void far more keys than admins, and every replica searched the tree of voided keys for each new claim. A set of their hashes now comes first.
 The table has the CPU time to apply one claim, for 1 million keys of 36 bytes in `ShardState`, in three alternating runs on a saturated 32-core machine.
@@ -39,3 +41,14 @@ The table has the CPU time to apply one claim, for 1 million keys of 36 bytes in
 | 0 | 98, 90, 78 ns | 98, 98, 247 ns |
 | 12,500 | 521, 378, 610 ns | 110, 102, 119 ns |
 | 100,000 | 1,212, 1,317, 1,345 ns | 116, 105, 191 ns |
+
+## The plain on-sale
+
+`protocol_cpu_benchmark --shards 1` under Cachegrind, in millions of instructions:
+
+| Version | 75,000 claims | 225,000 claims | Difference |
+|-|-|-|-|
+| Before these changes | 1,545 | 3,441 | 1,896 |
+| With them | 1,577 | 3,477 | 1,900 |
+
+A further claim costs 0.2% more. The cause of the 31 million that do not grow with the claims was not investigated.

@@ -14,11 +14,8 @@ bool is_void_requested(const SaleHistory& sale, const Holder& holder) {
   return key != nullptr && key->void_requested.is_known();
 }
 
-// Without hold_seconds, a client's void can precede the logged block of a seat that a reply shows.
 bool can_void_confirmed_seats(const SaleHistory& sale, const Holder& holder) {
-  return is_void_requested(sale, holder) &&
-         (sale.settings.hold_seconds == 0 ||
-          sale.keys.get_value(holder.key).admin_void_requested.is_known());
+  return sale.keys.get_value(holder.key).admin_void_requested.is_known();
 }
 
 // Returns whether a key can have the status `later` after the status `earlier`.

@@ -350,6 +350,8 @@ void Checker::check_result(const VoidKey& request, Step start, const OperationRe
   key.voided.record_step(step_);
   const auto* grant = std::get_if<ClaimResult>(&result.value);
   if (grant != nullptr && grant->quantity > 0 && grant->status != Status::kWaitlisted) {
+    require(sale.settings.hold_seconds != 0 || key.admin_void_requested.is_known(),
+            "a client's void took the confirmed seat of {}/{}", sale.name, key.key);
     record_grant(sale, key, *grant);
   } else {
     require(!key.granted.is_known_before(start), "void of {}/{} did not return its seat", sale.name,

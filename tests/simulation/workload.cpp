@@ -114,6 +114,11 @@ void Workload::add_claims(const std::vector<Claim>& claims, Quantity max_quantit
   for (const Claim& claim : claims) {
     const Duration time = draw_time();
     schedule_claim(time, claim);
+    if (context_.scenario.has_voids && random_.draw_index(claims.size()) < 2) {
+      // The checkout gives up while its claim is in flight.
+      schedule_operation(time + random_.draw_skewed_duration(20ms),
+                         VoidKey{claim.sale, claim.key, "client", true});
+    }
     if (random_.draw_chance(context_.scenario.duplicate_percent)) {
       Claim duplicate = claim;
       if (random_.draw_chance(10)) {

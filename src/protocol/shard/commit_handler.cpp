@@ -38,15 +38,20 @@ void CommitHandler::handle_applied_receipts(std::size_t mask_count) {
   });
 }
 
-void CommitHandler::answer_void(SaleServer* sale, ByteView key) {
+void CommitHandler::answer_void(SaleServer* sale, ByteView key, WallTime time) {
   const Origin origin = context_.entries.pop_origin();
   if (sale == nullptr) {
     context_.combiners.send_answer(origin, {Status::kUnknownSale});
-  } else if (const Ledger& ledger = sale->get_ledger(); ledger.is_voided(key)) {
+    return;
+  }
+  const Ledger& ledger = sale->get_ledger();
+  if (ledger.is_voided(key)) {
     sale->answer_void(origin, key);
+  } else if (const auto record = ledger.find_record(key);
+             record && record->first_index >= ledger.logged_block_length) {
+    sale->repeat_client_void(origin, *record, time);
   } else {
-    context_.combiners.send_answer(
-        origin, {ledger.find_record(key) ? Status::kConfirmed : Status::kTooManyVoids});
+    context_.combiners.send_answer(origin, {record ? Status::kConfirmed : Status::kTooManyVoids});
   }
 }
 
@@ -68,9 +73,9 @@ void CommitHandler::handle_applied_operation(const ShardOperation& operation) {
       spdlog::info("admin action accepted: action=void sale={} token={:?}", sale->get_record().name,
                    request->actor);
     }
-    answer_void(sale, request->key);
+    answer_void(sale, request->key, request->time);
   } else if (const auto* client_void = std::get_if<ClientVoid>(&operation)) {
-    answer_void(sale, client_void->key);
+    answer_void(sale, client_void->key, client_void->time);
   } else if (sale == nullptr) {
     return;
   } else if (const auto* gap = std::get_if<DeclareGap>(&operation)) {

@@ -29,7 +29,7 @@ class CommitHandler final : public ShardObserver {
 
  private:
   // `sale` is nullptr if it is deleted.
-  void answer_void(SaleServer* sale, ByteView key);
+  void answer_void(SaleServer* sale, ByteView key, WallTime time);
 
   LeaderContext& context_;
   SaleTable& sales_;

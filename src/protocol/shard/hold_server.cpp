@@ -58,7 +58,8 @@ void HoldServer::append_void(const SaleServer& sale, ByteView key, std::optional
     context_.entries.append_urgent(TimedVoid{record.id, key, *actor, time});
   } else {
     context_.entries.append_urgent(
-        ClientVoid{record.id, key, time, kMaxUnknownVoidCount / record.shard_count});
+        ClientVoid{record.id, key, time, kMaxUnknownVoidCount / record.shard_count,
+                   record.settings.hold_seconds != 0 && record.state != SaleState::kScheduled});
   }
 }
 

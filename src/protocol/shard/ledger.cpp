@@ -27,17 +27,21 @@ void Ledger::void_key(ByteView key, std::optional<WallTime> time) {
                 record ? IndexRange{record->first_index, record->quantity} : IndexRange());
 }
 
-void Ledger::void_unconfirmed_key(ByteView key, WallTime time, std::uint32_t max_unknown_count) {
-  const auto record = find_record(key);
-  const bool is_confirmed = record && record->first_index < logged_block_length &&
-                            get_hold_status(*this, record->first_index) == HoldStatus::kConfirmed;
-  if (is_confirmed || (!record && voids.get_unknown_count() >= max_unknown_count)) {
+void Ledger::void_unconfirmed_key(const ClientVoid& operation) {
+  const auto record = find_record(operation.key);
+  if (!record) {
+    if (voids.get_unknown_count() >= operation.max_unknown_count) {
+      return;
+    }
+  } else if (record->first_index < logged_block_length
+                 ? get_hold_status(*this, record->first_index) == HoldStatus::kConfirmed
+                 : !operation.can_precede_block) {
     return;
   }
   if (holds) {
-    holds->void_claim(key, time);
+    holds->void_claim(operation.key, operation.time);
   }
-  void_key(key, time);
+  void_key(operation.key, operation.time);
 }
 
 const Block& Ledger::find_block(LedgerIndex index) const {

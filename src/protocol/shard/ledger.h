@@ -8,6 +8,7 @@
 #include "protocol/shard/delivery_map.h"
 #include "protocol/shard/hold_ledger.h"
 #include "protocol/shard/key_store.h"
+#include "protocol/shard/shard_operations.h"
 #include "protocol/shard/void_list.h"
 #include "protocol/wire/root_messages.h"
 
@@ -55,8 +56,7 @@ struct Ledger {
   }
   // No claim adds the key afterwards, so its indexes are final.
   void void_key(ByteView key, std::optional<WallTime> time);
-  // Applies a ClientVoid.
-  void void_unconfirmed_key(ByteView key, WallTime time, std::uint32_t max_unknown_count);
+  void void_unconfirmed_key(const ClientVoid& operation);
   // Ignores a block that the ledger has. Returns false if `block` does not continue the ledger.
   bool add_block(const Block& block);
   // Returns the seats of `record`, without a delivery id. Precondition: it is in the served prefix.

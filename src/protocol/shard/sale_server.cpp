@@ -166,6 +166,17 @@ void SaleServer::answer_void(const Origin& origin, ByteView key) {
   }
 }
 
+void SaleServer::repeat_client_void(const Origin& origin, const KeyRecord& record, WallTime time) {
+  const bool is_refused = find_final_refusal(record.first_index).has_value();
+  if (is_refused || record.first_index < proposed_block_length_) {
+    context_.entries.append_urgent(ClientVoid{id_, record.key, time, 0, is_refused});
+    context_.entries.push_origin(origin);
+  } else {
+    ++context_.waiting_claim_count;
+    duplicates_.emplace(record.first_index, Waiter{origin, record, context_.now, true, time});
+  }
+}
+
 bool SaleServer::has_indexes(IndexRange range) const {
   return range.count > 0 && std::uint64_t{range.first_index.get_value()} + range.count <=
                                 ledger_.keys.get_length().get_value();
@@ -388,7 +399,9 @@ void SaleServer::retry_duplicates(LedgerIndex first_index, LedgerIndex end_index
   duplicates_.erase(begin, end);
   context_.waiting_claim_count -= waiters.size();
   for (const auto& [index, waiter] : waiters) {
-    if (waiter.is_void) {
+    if (waiter.client_void_time) {
+      repeat_client_void(waiter.origin, waiter.record, *waiter.client_void_time);
+    } else if (waiter.is_void) {
       answer_void(waiter.origin, waiter.record.key);
     } else {
       answer_known_key(waiter.origin, waiter.record);

@@ -88,6 +88,8 @@ class SaleServer {
   // Answers an applied void with the key's seats, once a logged key has its block or never gets
   // one.
   void answer_void(const Origin& origin, ByteView key);
+  // Logs a ClientVoid that preceded the block of `record` again, behind that block or the seal.
+  void repeat_client_void(const Origin& origin, const KeyRecord& record, WallTime time);
   [[nodiscard]] bool has_indexes(IndexRange range) const;
   // Records and logs `receipt`. Returns false, with no effect, if this leader may be deposed; the
   // gateway must then try again.
@@ -116,6 +118,8 @@ class SaleServer {
     KeyRecord record;
     TimePoint start_time;
     bool is_void = false;
+    // Set for a client's void that has not taken effect.
+    std::optional<WallTime> client_void_time;
   };
   // Claims that added consecutive keys.
   struct OriginalRun {

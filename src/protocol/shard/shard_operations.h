@@ -56,13 +56,15 @@ struct TimedVoid {
 };
 
 // Voids the key, unless its seats are confirmed, or it has no record and the ledger has already
-// voided `max_unknown_count` such keys. Without hold_seconds, a seat with a logged block is
-// confirmed.
+// voided `max_unknown_count` such keys.
 struct ClientVoid {
   SaleId sale_id = 0;
   ByteView key;
   WallTime time = 0;
   std::uint32_t max_unknown_count = 0;
+  // If false, a record without a logged block is not voided either: the leader may already have
+  // replied with its seats, which are confirmed at once without hold_seconds.
+  bool can_precede_block = false;
 };
 
 // Bit N of `mask` acknowledges the ledger index 64 * word_index + N. Disk format 1 logged each

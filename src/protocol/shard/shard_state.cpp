@@ -240,8 +240,7 @@ void ShardState::apply_operation(const ShardOperation& operation, Ledger* ledger
   } else if (const auto* voiding = std::get_if<TimedVoid>(&operation)) {
     ledger->void_key(voiding->key, voiding->time);
   } else if (const auto* client_void = std::get_if<ClientVoid>(&operation)) {
-    ledger->void_unconfirmed_key(client_void->key, client_void->time,
-                                 client_void->max_unknown_count);
+    ledger->void_unconfirmed_key(*client_void);
   } else if (std::holds_alternative<PrepareDeletion>(operation)) {
     ledger->is_deletion_prepared = true;
   } else if (std::holds_alternative<DeleteLedger>(operation)) {
