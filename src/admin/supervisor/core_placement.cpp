@@ -62,6 +62,7 @@ CorePlacement select_core_placement(std::span<const NodeId> nodes, NodeId id,
     cores = cores.first(cores.size() - gateway_core_count).subspan(shard_cores.size());
   }
   placement.has_separate_cores = !shard_cores.empty() && !is_replica(id);
+  placement.has_low_priority = placement.has_low_priority && !placement.has_separate_cores;
   placement.cores.assign(cores.begin(), cores.end());
   return placement;
 }

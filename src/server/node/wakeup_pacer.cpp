@@ -3,22 +3,25 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/tree/quota.h"
 #include "protocol/wire/timing.h"
 
 namespace tallytree {
 namespace {
 
-// The values of leader_wait_percent at which the contention is 0 and 1.
-constexpr double kMinLeaderWaitPercent = 20;
-constexpr double kMaxLeaderWaitPercent = 40;
-// The time in which a contention of 1 decreases to 0. Pacing removes the leader's wait, so after a
-// shorter time the backlog would form again.
+// A leader that waits for a core for no more of its time than this keeps up with its claims.
+constexpr int kNormalLeaderWaitPercent = 20;
+// The times in which the contention rises from 0 to 1 if a leader does nothing but wait, and falls
+// back. Pacing removes the leader's wait, so after a fast fall the backlog would form again.
+constexpr Duration kContentionRiseTime = kCpuSampleInterval;
 constexpr Duration kContentionDecayTime = 4s;
-// The interval in multiples of a wakeup's wait for a core, at a contention of 0 and of 1.
-constexpr double kMinWaitFactor = 10;
-constexpr double kMaxWaitFactor = 100;
 // The longest interval in multiples of the granted one, which grows with the number of siblings.
 constexpr double kMaxGrantedIntervalCount = 4;
+// In multiples of a wakeup's wait for a core: the longest interval that a leader causes, and the
+// interval without such a leader, on cores that shards may share and on separate ones.
+constexpr double kMaxWaitFactor = 200;
+constexpr double kSharedWaitFactor = 30;
+constexpr double kSeparateWaitFactor = 5;
 
 }  // namespace
 
@@ -26,22 +29,30 @@ Duration WakeupPacer::update_interval(const ParentLoad& load, TimePoint now) {
   if (load.granted_interval == 0s) {
     return {};
   }
+  const Seconds elapsed = std::min(now - std::exchange(update_time_, now), kContentionRiseTime);
+  if (!has_separate_cores_ && load.leader_wait_percent > kNormalLeaderWaitPercent) {
+    const double excess =
+        (load.leader_wait_percent - kNormalLeaderWaitPercent) / (100.0 - kNormalLeaderWaitPercent);
+    leader_contention_ =
+        std::min(leader_contention_ + excess * (elapsed / kContentionRiseTime), 1.0);
+  }
   if (now - sample_time_ >= kCpuSampleInterval) {
     update_averages(now);
   }
-  const double leader_wait_percent = has_separate_cores_ ? 0 : load.leader_wait_percent;
-  leader_contention_ = std::clamp((leader_wait_percent - kMinLeaderWaitPercent) /
-                                      (kMaxLeaderWaitPercent - kMinLeaderWaitPercent),
-                                  leader_contention_, 1.0);
-  const auto interval = std::chrono::duration_cast<Duration>(
-      std::min(mean_cpu_wait_ * std::lerp(kMinWaitFactor, kMaxWaitFactor, leader_contention_),
-               load.granted_interval * kMaxGrantedIntervalCount));
+  const Seconds max_interval = load.granted_interval * kMaxGrantedIntervalCount;
+  const Seconds leader_interval = std::min<Seconds>(
+      load.granted_interval * std::lerp(1.0, kMaxGrantedIntervalCount, leader_contention_),
+      mean_cpu_wait_ * kMaxWaitFactor);
+  const Seconds own_interval =
+      mean_cpu_wait_ * (has_separate_cores_ ? kSeparateWaitFactor : kSharedWaitFactor);
+  const auto interval =
+      std::chrono::round<Duration>(std::min(std::max(leader_interval, own_interval), max_interval));
   // More wakeups than batches would save too little.
-  return interval < load.granted_interval ? Duration() : interval;
+  return interval <= load.granted_interval ? Duration() : interval;
 }
 
 void WakeupPacer::update_averages(TimePoint now) {
-  const std::chrono::duration<double> elapsed = now - std::exchange(sample_time_, now);
+  const Seconds elapsed = now - std::exchange(sample_time_, now);
   leader_contention_ = std::max(leader_contention_ - elapsed / kContentionDecayTime, 0.0);
   const CpuUsage previous = std::exchange(sampled_usage_, read_cpu_usage_());
   // The first sample would cover the start of the process.

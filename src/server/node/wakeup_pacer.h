@@ -13,8 +13,8 @@ namespace tallytree {
 // Where hundreds of nodes share cores, Linux often runs a woken process on the core of the one that
 // woke it, so children take the core of the shard leader for which they wait. A node that wakes on
 // its own timer stays on its own core, and handles more input per wakeup. That delays its input, so
-// the interval is proportional to the node's own wait for a core, and is short unless a shard
-// leader waits too. A node with a core of its own is never delayed. See journal/wakeup-pacing.md.
+// the interval grows only while a shard leader waits for a core, or with the node's own wait. A
+// node with a core of its own is never delayed. See journal/wakeup-pacing.md.
 class WakeupPacer {
  public:
   // With `has_separate_cores`, this node cannot be the cause of a leader's wait, and ignores it.
@@ -29,6 +29,7 @@ class WakeupPacer {
 
   std::function<CpuUsage()> read_cpu_usage_;
   bool has_separate_cores_;
+  TimePoint update_time_;
   TimePoint sample_time_;
   CpuUsage sampled_usage_;
   // A moving average of the time that one wakeup waits for a core.

@@ -31,25 +31,28 @@ TEST_F(WakeupPacerTest, NodeWithItsOwnCoreIsNotDelayedByAContendedLeader) {
 }
 
 TEST_F(WakeupPacerTest, ShortWaitsCauseAnIntervalOnlyOnceALeaderWaitsToo) {
-  EXPECT_EQ(run_node(1s, 500us, 20), 0s);
-  EXPECT_GE(run_node(5ms, 500us, 70), 3 * kGrantedInterval);
+  EXPECT_EQ(run_node(1s, 200us, 20), 0s);
+  const Duration interval = run_node(10ms, 200us, 70);
+  EXPECT_GT(interval, kGrantedInterval);
+  EXPECT_LT(interval, 2 * kGrantedInterval);
+  EXPECT_GE(run_node(50ms, 200us, 70), 3 * kGrantedInterval);
 }
 
 TEST_F(WakeupPacerTest, NodeOnSeparateCoresIgnoresTheLeader) {
   pacer = WakeupPacer([this] { return usage; }, true);
   EXPECT_EQ(run_node(1s, 500us, 90), 0s);
-  EXPECT_GE(run_node(1s, 4ms, 90), 3 * kGrantedInterval);
+  EXPECT_GE(run_node(1s, 4ms, 90), 2 * kGrantedInterval);
 }
 
 TEST_F(WakeupPacerTest, IntervalOutlastsTheContentionAndThenEnds) {
-  run_node(1s, 300us, 70);
-  EXPECT_GE(run_node(500ms, 300us, 0), 3 * kGrantedInterval);
-  EXPECT_EQ(run_node(10s, 300us, 0), 0s);
+  run_node(1s, 200us, 70);
+  EXPECT_GE(run_node(500ms, 200us, 0), 3 * kGrantedInterval);
+  EXPECT_EQ(run_node(10s, 200us, 0), 0s);
 }
 
 TEST_F(WakeupPacerTest, IntervalEndsWithTheOwnWait) {
   run_node(1s, 500us, 70);
-  EXPECT_EQ(run_node(500ms, 0us, 70), 0s);
+  EXPECT_EQ(run_node(1s, 0us, 70), 0s);
 }
 
 TEST_F(WakeupPacerTest, LongWaitsCauseAnIntervalThatTheGrantedOneBounds) {

@@ -49,6 +49,7 @@ TEST(CorePlacementTest, LeavesEveryOtherHostToTheScheduler) {
 TEST(CorePlacementTest, LowersThePriorityOnlyOfGatewaysThatCanTakeEveryCoreFromAnotherRole) {
   EXPECT_TRUE(place_node(kGateway, 5, 4).has_low_priority);
   EXPECT_FALSE(place_node(kShardReplica, 5, 4).has_low_priority);
+  EXPECT_FALSE(place_node(kGateway, 64, 16).has_low_priority);
   EXPECT_FALSE(place_node(kGateway, 4, 4).has_low_priority);
   EXPECT_FALSE(place_node(kGateway, 5, 4, {}).has_low_priority);
 }
