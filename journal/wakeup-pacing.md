@@ -1,0 +1,67 @@
+# Waking on a timer where cores are contended
+
+All figures are from a 32-core AMD EPYC virtual machine with 800 gateways, 16 combiners and 4 shards at 3 million attempts/s, with one generator for all
+versions. Latencies are the p99 of granted claims in ms, one value per run. Most variants were selected by an environment variable in one binary and ran once.
+† marks a run with over 3% steal time. The generator missed its schedule in most runs with busy clients and no pacing, which makes those runs invalid.
+
+## Problem
+
+With an address per node and busy clients (`own-addresses`), 0.2.0 had a p99 of 327 to 715† and refused up to 1.4 million attempts. Four mechanisms depended on
+a shared host name or a shared machine. Each was turned off alone, with one address:
+
+| Turned off | Granted | Sold out |
+|-|-|-|
+| Nothing | 160† | 414 |
+| **Core placement** | **702** | 1,088 |
+| The gateways' low priority | 140 | 78 |
+| Unix sockets | 156 | 152 |
+| The shared filter | 231 | 1,015 |
+
+Without placement the busiest shard leader ran for 0.2 to 0.3 of the time and waited in a run queue for 0.6 to 0.7, and each combiner ran for 0.13 and waited for 0.55,
+while 10 to 30% of the machine was idle. The leader's rate then fell below its load. Our reading, not verified in the kernel: on a busy machine Linux runs a woken
+task on its waker's core or its previous one, so a leader's wakeups pull combiners onto its core, and theirs pull gateways.
+
+## Options, with own addresses and busy clients
+
+| Option | p99 |
+|-|-|
+| None | 327, 433 |
+| A trailing follower; no frame packing; no filter | 646; 402; 306 |
+| Gateways at `SCHED_BATCH`; at nice 10 too | 397; 430 |
+| Time slices of 20 ms for all; 50 ms for gateways and 0.2 ms for the rest | 337; 497 |
+| 8 shards | 519 |
+| One batch per round trip; a fixed batch interval of 20 ms; of 35 ms | 212; 202; 238 |
+| Gateways wake only on a timer, every 10 ms | 489 |
+| The same, and combiners every 3 ms | 336 |
+| Every 16 and 4 ms, and replicas every 1 ms | 124 |
+| **Every 24 and 4 ms** | **66** |
+
+Longer batches alone fail because answers, echoes and clients still wake the gateway. On the timer, gateways took 7.9 cores instead of 11.1, and after the sell-out 7.6 instead of 15.2.
+
+## Choosing the interval
+
+With one connection per gateway the best fixed interval is about 8 ms (48, against 91 to 253 without), and with placement it is 0. So it must adapt, within the first tenth of a second.
+
+| Signal, always limited by the node's own wait for a core | Busy clients | One connection | One connection under `up` |
+|-|-|-|-|
+| The age of the oldest claim | 99, 240† | 49, 52 | 48, 57 |
+| The peak of the leader's wait | 101†, 169, 197† | 59, 62, 63 | 53, 73 |
+| **The integral of the leader's wait** | 78 | 56 | |
+| No pacing | 327, 433 | 91, 253 | 27 |
+
+- A claim's age includes the gateway's own wait and every slow sync, so it cannot tell a starved leader from a hiccup.
+- A leader on reserved cores also waits at times, for its followers. No threshold separated that from starvation, so `up` tells the gateways with `--separate-cores`.
+- The leader's wait alone would delay gateways on other machines for nothing, and the own wait alone those that share a machine only with their clients.
+
+## Placement
+
+A node used to pin itself while it led. `up` cannot know the leader, so it gives each shard's three replicas two cores.
+
+| Placement, without pacing | One connection | Busy clients, gateways at nice 0 |
+|-|-|-|
+| A core for each leader | 30 | 112 |
+| Only the gateways confined | 29 | 241 |
+| Six cores for all shards | 32 | 108 |
+| **Two cores for each shard** | 29 | 76 |
+
+With pacing and busy clients, gateways at nice 10 gave 154 and 196, and at nice 0 gave 110 and 75. They keep their priority where the shards have their own cores.
