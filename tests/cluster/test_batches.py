@@ -47,6 +47,12 @@ def test_batch_with_duplicate_keys_sells_out_in_the_middle(shared_cluster):
     assert read_sale(shared_cluster, sale)["count"] == 300
 
 
+@pytest.mark.parametrize("action", ["claim", "lookup"])
+def test_every_key_of_a_batch_for_an_unknown_sale_is_refused(shared_cluster, action):
+    outcomes = retry_batch(shared_cluster, "no-such-sale", action, ["a", "b", "a"])
+    assert [outcome["code"] for outcome in outcomes] == ["unknown_sale"] * 3
+
+
 def test_http_batches_confirm_release_and_look_up(shared_cluster):
     sale = shared_cluster.create_sale(3, max_quantity=2, hold_seconds=3600, waitlist_capacity=1)
     holds = retry_batch(shared_cluster, sale, "claim", ["a", "b"], quantities=[2, 1])

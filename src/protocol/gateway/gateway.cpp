@@ -102,10 +102,7 @@ void Gateway::route_buffered_claims() {
 void Gateway::route_batch(RequestToken token, const KeyBatch& batch, TimePoint start_time) {
   const SaleRecord* record = find_sale(batch.sale);
   if (record == nullptr) {
-    for (const BatchElement& element : batch.elements) {
-      start_unresolved_request(tasks_, token++, start_time, batch.action, std::string(batch.sale),
-                               element);
-    }
+    start_unresolved_batch(tasks_, token, start_time, batch);
     return;
   }
   if (record->state == SaleState::kDeleted && batch.action != KeyAction::kClaim) {

@@ -250,17 +250,9 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ListSeats&
   });
 }
 
-}  // namespace
-
-void start_operation(TaskRunner& runner, RequestToken token, TimePoint start_time,
-                     const Operation& operation) {
-  const TaskPointer task = runner.start_task(token, false, start_time);
-  std::visit([&](const auto& alternative) { run_operation(runner, task, alternative); }, operation);
-}
-
-void start_unresolved_request(TaskRunner& runner, RequestToken token, TimePoint start_time,
-                              KeyAction action, const std::string& sale,
-                              const BatchElement& element) {
+// Precondition: the directory has a record of `sale`.
+void start_element(TaskRunner& runner, RequestToken token, TimePoint start_time, KeyAction action,
+                   const std::string& sale, const BatchElement& element) {
   const std::string key(element.key);
   if (action == KeyAction::kLookUp) {
     return start_operation(runner, token, start_time, LookUpKey{sale, key});
@@ -271,7 +263,7 @@ void start_unresolved_request(TaskRunner& runner, RequestToken token, TimePoint 
   }
   const Quantity quantity = element.quantity;
   const TaskPointer task = runner.start_task(token, true, start_time);
-  use_current_record(runner, task, sale, [&runner, task, key, quantity](const SaleRecord& record) {
+  use_record(runner, task, sale, [&runner, task, key, quantity](const SaleRecord& record) {
     if (const auto refusal = find_claim_refusal(record, quantity)) {
       runner.finish_task(*task, {*refusal});
     } else {
@@ -279,6 +271,34 @@ void start_unresolved_request(TaskRunner& runner, RequestToken token, TimePoint 
                  {record.id, quantity, key, record.opening_count});
     }
   });
+}
+
+}  // namespace
+
+void start_operation(TaskRunner& runner, RequestToken token, TimePoint start_time,
+                     const Operation& operation) {
+  const TaskPointer task = runner.start_task(token, false, start_time);
+  std::visit([&](const auto& alternative) { run_operation(runner, task, alternative); }, operation);
+}
+
+void start_unresolved_batch(TaskRunner& runner, RequestToken first_token, TimePoint start_time,
+                            const KeyBatch& batch) {
+  const TaskPointer task =
+      runner.start_task(first_token, batch.action == KeyAction::kClaim, start_time);
+  task->element_count = batch.elements.size();
+  const auto elements = std::make_shared<Bytes>();
+  for (const BatchElement& element : batch.elements) {
+    append_encoded(*elements, element);
+  }
+  use_current_record(runner, task, std::string(batch.sale),
+                     [&runner, task, elements, action = batch.action](const SaleRecord& record) {
+                       runner.dismiss_task(*task);
+                       RequestToken token = task->token;
+                       for (Decoder decoder(*elements); !decoder.is_empty(); ++token) {
+                         start_element(runner, token, task->start_time, action, record.name,
+                                       decoder.read<BatchElement>());
+                       }
+                     });
 }
 
 void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time, GroupIndex group,

@@ -9,10 +9,9 @@ namespace tallytree {
 
 void start_operation(TaskRunner& runner, RequestToken token, TimePoint start_time,
                      const Operation& operation);
-// Starts an element of a batch whose sale this gateway does not know yet.
-void start_unresolved_request(TaskRunner& runner, RequestToken token, TimePoint start_time,
-                              KeyAction action, const std::string& sale,
-                              const BatchElement& element);
+// Starts a batch whose sale this gateway does not know yet.
+void start_unresolved_batch(TaskRunner& runner, RequestToken first_token, TimePoint start_time,
+                            const KeyBatch& batch);
 
 // Continues a claim that `group` has answered with kVersionConflict.
 void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time, GroupIndex group,

@@ -18,15 +18,21 @@ TaskPointer TaskRunner::start_task(RequestToken token, bool is_claim, TimePoint 
                         std::make_shared<Task>(Task{token, is_claim, start_time, deadline}));
 }
 
-void TaskRunner::finish_task(Task& task, const OperationResult& result) {
+void TaskRunner::dismiss_task(Task& task) {
   task.is_finished = true;
   --unfinished_count_;
-  if (!task.is_claim) {
-    client_handler_->complete_operation(task.token, result);
-  } else if (const auto* claim = std::get_if<ClaimResult>(&result.value)) {
-    client_handler_->complete_claim(task.token, *claim);
-  } else {
-    client_handler_->complete_claim(task.token, {.status = result.status});
+}
+
+void TaskRunner::finish_task(Task& task, const OperationResult& result) {
+  dismiss_task(task);
+  for (RequestToken token = task.token; token != task.token + task.element_count; ++token) {
+    if (!task.is_claim) {
+      client_handler_->complete_operation(token, result);
+    } else if (const auto* claim = std::get_if<ClaimResult>(&result.value)) {
+      client_handler_->complete_claim(token, *claim);
+    } else {
+      client_handler_->complete_claim(token, {.status = result.status});
+    }
   }
 }
 

@@ -22,6 +22,8 @@ struct Task {
   bool is_finished = false;
   // Set by synchronize_directory if the root may have lost the record of a sale.
   bool is_directory_incomplete = false;
+  // The elements of a batch share a task until their sale is known, and then have the next tokens.
+  std::size_t element_count = 1;
 };
 using TaskPointer = std::shared_ptr<Task>;
 
@@ -43,6 +45,8 @@ class TaskRunner {
   // The task expires kRequestTimeout after `start_time`, less Uplink::get_reply_margin.
   [[nodiscard]] TaskPointer start_task(RequestToken token, bool is_claim, TimePoint start_time);
   void finish_task(Task& task, const OperationResult& result);
+  // Finishes `task` without a completion, because other tasks take over its tokens.
+  void dismiss_task(Task& task);
 
   // Calls `step` with the answer, unless that is kOverloaded or kUnavailable and finishes the task.
   void send_request(const TaskPointer& task, GroupIndex group, const Request& request,
