@@ -5,6 +5,7 @@ import pytest
 
 from harness.cluster import BINARY
 from harness.experiment import run_experiment
+from harness.libraries import build_drivers
 from harness.namespace import find_missing_requirement
 
 CORES_PER_CLUSTER = 4
@@ -13,6 +14,12 @@ CORES_PER_CLUSTER = 4
 def pytest_xdist_auto_num_workers():
     core_count = int(os.environ.get("TALLYTREE_JOBS") or len(os.sched_getaffinity(0)))
     return max(1, core_count // CORES_PER_CLUSTER)
+
+
+@pytest.fixture(scope="session")
+def library_drivers():
+    """Its scope makes it precede the fixtures that enter a network namespace."""
+    build_drivers()
 
 
 @pytest.fixture

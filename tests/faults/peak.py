@@ -8,6 +8,7 @@ The last line of the output is the verdict.
 import argparse
 import os
 import re
+import shlex
 import signal
 import subprocess
 import sys
@@ -25,7 +26,8 @@ from typing import NamedTuple
 
 from blackbox.deployment import MESSAGE_BOUND_PER_SECOND, Deployment, Node
 from blackbox.history import FaultInterval, History, get_time
-from harness.cluster import BINARY, wait_until
+from harness.cluster import BINARY, Cluster, Shape, run_cluster, wait_until
+from harness.libraries import build_drivers
 from harness.namespace import enter_network_namespace, find_missing_requirement
 from harness.scenarios import FAULT_SECONDS
 from harness.starvation import confine_processes, run_busy_processes
@@ -35,13 +37,14 @@ class Round(NamedTuple):
     action: str
     roles: tuple[str, ...]  # The targets in order. The last one fails at the sell-out.
     has_overload: bool = False
+    batch_size: int = 0  # Of `tallytree load`.
 
 
 ROUNDS = (Round("kill", ("combiner", "shard", "root")),
           Round("pause", ("combiner", "shard", "root")),
           Round("kill", ("root", "combiner", "shard")),
-          Round("pause", ("root", "combiner", "shard")),
-          Round("kill", ("shard", "root", "combiner")),
+          Round("pause", ("root", "combiner", "shard"), batch_size=100),
+          Round("kill", ("shard", "root", "combiner"), batch_size=100),
           Round("pause", ("shard", "root", "combiner")),
           # Last, because a replica whose cores are changed from outside stops choosing its own.
           Round("kill", ("root", "combiner", "shard"), has_overload=True))
@@ -53,6 +56,9 @@ LOAD_SECONDS = 3
 OVERLOAD_SECONDS = 2
 OVERLOAD_PROCESS_COUNT = 8
 PLANNED_RATE = 3_000_000
+# What `up` derives from PLANNED_RATE on one host.
+GATEWAYS_PER_COMBINER = 50
+SHARD_COUNT = 4
 RECORDERS_PER_SALE = 2
 RECORDER_CLAIM_RATE = 500
 _STARTUP_SECONDS = 3
@@ -86,6 +92,31 @@ def run_supervisor(arguments: argparse.Namespace) -> Iterator[Deployment]:
         supervisor.terminate()
         supervisor.wait()
         rmtree(directory / "data", ignore_errors=True)
+
+
+def restart_exited_nodes(cluster: Cluster, is_stopping: threading.Event) -> None:
+    while not is_stopping.wait(0.1):
+        for node in cluster.nodes:
+            if node.role != "gateway" and cluster.processes[node].poll() == -signal.SIGKILL:
+                cluster.wait_for_exit(node)
+                cluster.start_node(node)
+
+
+@contextmanager
+def run_with_own_addresses(arguments: argparse.Namespace) -> Iterator[Deployment]:
+    """Gives each node its own address, and restarts killed nodes as the supervisor does."""
+    combiner_count = max(3, arguments.gateways // GATEWAYS_PER_COMBINER)
+    is_stopping = threading.Event()
+    with run_cluster(arguments.out / "cluster",
+                     Shape(arguments.gateways, (combiner_count,), SHARD_COUNT)) as cluster:
+        thread = threading.Thread(target=restart_exited_nodes, args=(cluster, is_stopping))
+        thread.start()
+        try:
+            time.sleep(_PREWRITE_SECONDS - _STARTUP_SECONDS)
+            yield cluster.deployment
+        finally:
+            is_stopping.set()
+            thread.join()
 
 
 def find_target(deployment: Deployment, role: str) -> tuple[Node, int]:
@@ -138,16 +169,19 @@ def run_round(deployment: Deployment, directory: Path, rate: int, plan: Round) -
         f"[sales]\ncapacity = {capacity}\n"
         "[traffic]\ndouble_click_fraction = 0.01\nread_fraction = 0.0001\n"
         "[generator]\nflush_interval_ms = 4\npoll_interval_ms = 0.5\n"
-        f"[[phase]]\nseconds = {LOAD_SECONDS}\nrate = {rate}\n")
+        f"batch_size = {plan.batch_size}\n[[phase]]\nseconds = {LOAD_SECONDS}\nrate = {rate}\n")
     deployment.create_sale(f"{name}-shared", capacity)
     deployment.create_sale(f"{name}-own",
                            round(RECORDERS_PER_SALE * RECORDER_CLAIM_RATE * SELL_OUT_SECONDS))
+    drivers = [f"--{protocol}-driver={shlex.join(command)}"
+               for protocol, command in build_drivers().items()]
     start = int(time.time()) + 1 + _STARTUP_SECONDS
     recorders = [
         start_command(directory / f"record-{kind}-{index}.log", "nice", "-n", -19, *_BLACKBOX,
                       "record", "--config", config, "--sale", f"{name}-{kind}", "--start-at", start,
                       "--seconds", LOAD_SECONDS, "--claim-rate", RECORDER_CLAIM_RATE,
                       "--recorder-index", index, "--recorder-count", RECORDERS_PER_SALE,
+                      "--batch-fraction", 0.5, *drivers,
                       "--out", directory / f"{kind}-{index}.jsonl")
         for kind in ("shared", "own") for index in range(RECORDERS_PER_SALE)]
     load = start_command(directory / "load.log", BINARY, "load", scenario, "--config", config,
@@ -206,7 +240,9 @@ def run_rounds(arguments: argparse.Namespace) -> tuple[list[str], str]:
     rounds = QUICK_ROUNDS if arguments.quick else ROUNDS[:arguments.rounds]
     directories = [arguments.out / f"round-{index}" for index in range(len(rounds))]
     failures = []
-    with enter_network_namespace(), run_supervisor(arguments) as deployment:
+    build_drivers()
+    run_nodes = run_with_own_addresses if arguments.own_addresses else run_supervisor
+    with enter_network_namespace(), run_nodes(arguments) as deployment:
         start_ticks = read_cpu_ticks()
         with run_busy_processes(arguments.busy_processes):
             for directory, plan in zip(directories, rounds):
@@ -234,6 +270,8 @@ def main() -> None:
                            choices=range(1, len(ROUNDS) + 1))
     selection.add_argument("--quick", action="store_true",
                            help="one round each of kills, pauses, and kills under overload")
+    parser.add_argument("--own-addresses", action="store_true",
+                        help="give each node its own loopback address, as a container has")
     parser.add_argument("--busy-processes", type=int, default=0,
                         help="count of processes that each compete for a core during the rounds")
     parser.add_argument("--out", type=lambda text: Path(text).resolve(),

@@ -3,6 +3,7 @@
 import argparse
 import gc
 import resource
+import shlex
 import sys
 import time
 from collections import Counter
@@ -11,7 +12,7 @@ from pathlib import Path
 
 from .checks import CheckOptions, check_history, format_violations
 from .deployment import MESSAGE_BOUND_PER_SECOND, Deployment
-from .history import History, merge_histories, read_history
+from .history import LIBRARY_PROTOCOLS, History, merge_histories, read_history
 from .measurements import get_alarm_delays, get_claim_latencies
 from .workload import Traffic, Workload
 
@@ -29,6 +30,10 @@ def record_history(arguments: argparse.Namespace) -> int:
         deployment.call_api("GET", f"/v1/sales/{arguments.sale}")
     gateways = deployment.gateways[arguments.recorder_index::arguments.recorder_count]
     workload = Workload(deployment, arguments.seed + arguments.recorder_index, gateways)
+    workload.batch_fraction = arguments.batch_fraction
+    for protocol in LIBRARY_PROTOCOLS:
+        if command := getattr(arguments, f"{protocol}_driver"):
+            workload.start_library(protocol, command)
     workload.subscribe_to_alarm(arguments.sale)
     time.sleep(max(0.0, arguments.start_at - time.time()))
     workload.start_traffic(arguments.sale, Traffic(
@@ -113,10 +118,15 @@ def build_parser() -> argparse.ArgumentParser:
     record.add_argument("--seed", type=int, default=0, help="seed of the arrival process")
     record.add_argument("--recorder-index", type=int, default=0, help="first gateway to use")
     record.add_argument("--recorder-count", type=int, default=1, help="stride between gateways")
+    record.add_argument("--batch-fraction", type=float, default=0,
+                        help="fraction of the requests on keys that are sent in batches")
+    for protocol in LIBRARY_PROTOCOLS:
+        record.add_argument(f"--{protocol}-driver", type=shlex.split, metavar="COMMAND",
+                            help="also send requests through this client library's driver")
     for field in fields(Traffic):
         default = getattr(_DEFAULT_TRAFFIC, field.name)
         record.add_argument("--" + field.name.replace("_", "-"), default=default,
-                            type=int if field.name == "max_quantity" else float,
+                            type=int if field.name.startswith("max_") else float,
                             help="see Traffic in workload.py")
     check = commands.add_parser("check", help="merge histories and check them",
                                 formatter_class=formatter)

@@ -51,13 +51,17 @@ class Connection:
         self._descriptor = self._socket.fileno()
         loop.selector.register(self._descriptor, _READ_WRITE, self._handle_events)
 
-    def send_operation(self, operation: Operation, callback: Callback) -> None:
-        operation.start = get_time()
-        operation.connection_id = self._id
-        self.pending.append((operation, callback))
+    def send_request(self, entries: list[tuple[Operation, Callback]]) -> None:
+        """Sends one operation, or a batch of operations that have a nonzero `batch_size`."""
+        operations, start = [operation for operation, _ in entries], get_time()
+        for operation in operations:
+            operation.start, operation.connection_id = start, self._id
+            operation.batch_size = operation.batch_size and len(operations)
+        self.pending += entries
         if not self._output:
             self._loop.selector.modify(self._descriptor, _READ_WRITE, self._handle_events)
-        self._output += self._codec.encode_request(operation)
+        self._output += (self._codec.encode_batch(operations) if operations[0].batch_size
+                         else self._codec.encode_request(operations[0]))
 
     def close_socket(self, outcome: str, reset: bool = False, detail: str = "") -> None:
         """Completes pending operations with `outcome`. `reset` sends RST instead of FIN."""
@@ -68,16 +72,17 @@ class Connection:
         if reset:
             self._socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         self._socket.close()
-        while self.pending:
-            self._complete_operation((outcome if self._has_sent else "not_sent",
-                                      {"detail": detail} if detail else {}))
+        self._complete_operations([(outcome if self._has_sent else "not_sent",
+                                    {"detail": detail} if detail else {})] * len(self.pending))
 
-    def _complete_operation(self, result: Result) -> None:
-        operation, callback = self.pending.popleft()
-        operation.outcome, operation.reply = result
-        operation.earliest_end = max(operation.start, self._loop.previous_poll_time)
-        operation.end = get_time()
-        callback(operation)
+    def _complete_operations(self, results: list[Result]) -> None:
+        """Dequeues all of them first, because a callback can close the connection."""
+        end = get_time()
+        for (operation, callback), result in [(self.pending.popleft(), entry) for entry in results]:
+            operation.outcome, operation.reply = result
+            operation.earliest_end = max(operation.start, self._loop.previous_poll_time)
+            operation.end = end
+            callback(operation)
 
     def _handle_events(self, events: int) -> None:
         if self.is_closed:
@@ -130,12 +135,21 @@ class Connection:
         offset = 0
         while self.pending:
             try:
-                result, offset = self._codec.decode_reply(self.pending[0][0], self._input, offset)
+                results, offset = self._decode_results(self.pending[0][0], offset)
             except IncompleteReply:
                 break
             except (ValueError, LookupError, TypeError) as error:
                 self.close_socket("malformed",
                                   detail=f"{error!r} in {self._input[offset:offset + 300]!r}")
                 break
-            self._complete_operation(result)
+            self._complete_operations(results)
         self._input = self._input[offset:]
+
+    def _decode_results(self, first: Operation, offset: int) -> tuple[list[Result], int]:
+        if not first.batch_size:
+            result, offset = self._codec.decode_reply(first, self._input, offset)
+            return [result], offset
+        results, offset = self._codec.decode_batch(first, self._input, offset)
+        if len(results) != first.batch_size:
+            raise ValueError(f"{len(results)} results for a batch of {first.batch_size} keys")
+        return results, offset

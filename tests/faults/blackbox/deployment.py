@@ -48,9 +48,12 @@ class Deployment:
         return [node for node in self.nodes
                 if node.role == role and (shard is None or node.shard == shard)]
 
+    def read_ca_certificate(self) -> str:
+        return (self._secrets_directory / "ca.crt").read_text()
+
     @cached_property
     def _tls_context(self) -> ssl.SSLContext:
-        return ssl.create_default_context(cafile=self._secrets_directory / "ca.crt")
+        return ssl.create_default_context(cadata=self.read_ca_certificate())
 
     def get_tls_context(self, node: Node) -> ssl.SSLContext | None:
         """Returns None if the client ports of `node` are plaintext."""

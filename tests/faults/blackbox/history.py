@@ -10,11 +10,16 @@ from typing import Any, NamedTuple
 _CLOCK_OFFSET = max(time.time() - time.monotonic() for _ in range(20))
 
 # The server may have executed a request that has one of these outcomes.
-INDETERMINATE_OUTCOMES = frozenset({"unavailable", "overloaded", "lost", "timeout", "abandoned"})
+INDETERMINATE_OUTCOMES = frozenset({"unavailable", "overloaded", "memory_full", "lost", "timeout",
+                                    "abandoned"})
 # The server may have written a reply that the client did not read.
 UNREAD_OUTCOMES = frozenset({"lost", "timeout", "abandoned"})
 # A claim with one of these outcomes needs no retry.
-FINAL_OUTCOMES = frozenset({"ok", "sold_out", "closed", "voided", "key_reused", "invalid_state"})
+FINAL_OUTCOMES = frozenset({"ok", "sold_out", "closed", "voided", "key_reused", "invalid_state",
+                            "waitlisted", "released", "expired", "confirmed", "no_seat",
+                            "hold_mismatch"})
+# One operation with such a `protocol` is a library call, which includes the library's retries.
+LIBRARY_PROTOCOLS = ("go", "typescript")
 
 
 def get_time() -> float:
@@ -26,7 +31,8 @@ def get_time() -> float:
 class Operation:
     """One request and its outcome. A retry is a separate operation with the same key.
 
-    `kind` is claim, read, lookup, page, export, void, pause, resume, close, edit or subscribe.
+    `kind` is claim, read, lookup, page, export, void, pause, resume, close, edit or subscribe, and
+    with holds also confirm, release or event. Each key of a batch is a separate operation.
     An edit sets the capacity of an open sale to `quantity`. An export is a run of
     `tallytree sale export` or `sale gaps`, with a reply in the form of one last page.
     `outcome` is ok, an error code of the API, not_sent, one of UNREAD_OUTCOMES or malformed. For a
@@ -51,6 +57,9 @@ class Operation:
     disconnects: bool = False  # The client does not wait for the reply.
     connection_id: str = ""
     query: dict[str, int] = field(default_factory=dict)  # A page's after, limit and gaps (0 or 1).
+    batch_size: int = 0  # The number of keys in the request, or 0 if it is not a batch.
+    expires_at: str = ""  # The argument of a confirmation.
+    is_client_void: bool = False  # Uses the client token instead of the admin token.
 
     def is_pipelined_before(self, other: "Operation") -> bool:
         return (self.connection_id != "" and self.connection_id == other.connection_id

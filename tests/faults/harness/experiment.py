@@ -20,7 +20,7 @@ MIXED_TRAFFIC = Traffic(claim_rate=400, replay_rate=60, read_rate=60, lookup_rat
 READ_TRAFFIC = Traffic(claim_rate=100, read_rate=100)
 UNLIMITED_CAPACITY = 10_000_000
 # Longer than the 500 ms after which a seat without a receipt is unconfirmed.
-_RECEIPT_WAIT_SECONDS = 0.8
+RECEIPT_WAIT_SECONDS = 0.8
 
 
 class ViolationError(AssertionError):
@@ -104,7 +104,7 @@ class Experiment:
         self.workload.stop_traffic()
         self.wait_for_clients()
         self.cluster.wait_until_ready(list(self.cluster.processes))
-        time.sleep(_RECEIPT_WAIT_SECONDS)
+        time.sleep(RECEIPT_WAIT_SECONDS)
         for sale in self.capacities:
             ledger = self.history.ledgers[sale] = self.deployment.fetch_ledger(sale)
             assert ledger.summary["capacity"] in (self.capacities[sale], *(

@@ -2,7 +2,7 @@
 
 import math
 
-from ..history import UNREAD_OUTCOMES, Operation
+from ..history import LIBRARY_PROTOCOLS, UNREAD_OUTCOMES, Operation
 from .sale_history import Findings, SaleHistory
 
 
@@ -17,6 +17,8 @@ def check_availability(sale: SaleHistory) -> Findings:
             yield "false_data_loss", str(operation)
         elif operation.outcome == "ok" and _is_answered_by_minority(sale, operation):
             yield "minority_answered", str(operation)
+        if operation.protocol in LIBRARY_PROTOCOLS:
+            continue  # The call includes retries, so it has no deadline.
         latency = operation.earliest_end - max(operation.start, operation.latest_start)
         is_late = operation.kind not in ("subscribe", "export") and latency > reply_bound
         is_dropped = (operation.outcome in UNREAD_OUTCOMES and operation.outcome != "abandoned"

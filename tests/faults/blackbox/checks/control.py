@@ -13,6 +13,7 @@ def check_control(sale: SaleHistory) -> Findings:
     yield from _check_edits(sale)
     yield from _check_voids(sale)
     yield from _check_void_replies(sale)
+    yield from _check_client_voids(sale)
     yield from _check_pipelined_claims(sale)
 
 
@@ -129,6 +130,17 @@ def _check_void_replies(sale: SaleHistory) -> Findings:
             yield "void_missed_seat", f"the ledger has {rows} for {void}"
         else:
             yield "void_reply_mismatch", f"the ledger has {rows} for {void}"
+
+
+def _check_client_voids(sale: SaleHistory) -> Findings:
+    """Without holds, a seat is confirmed once a client has it."""
+    for void in sale.select_operations("void", "confirmed"):
+        if void.key not in sale.rows_by_key:
+            yield "false_confirmed", f"the ledger has no row for {void}"
+    for key, voids in sale.voids_by_key.items():
+        if key in sale.first_grant and all(void.is_client_void for void in voids) and any(
+                row.voided for row in sale.rows_by_key.get(key, [])):
+            yield "confirmed_seat_voided", f"{voids} voided the seat of {sale.first_grant[key]}"
 
 
 def _check_pipelined_claims(sale: SaleHistory) -> Findings:

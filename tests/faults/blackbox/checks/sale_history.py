@@ -63,7 +63,8 @@ class SaleHistory:
             self.claims_by_key[claim.key].append(claim)
         self.voids_by_key: dict[str, list[Operation]] = {}
         for void in self.select_operations("void"):
-            self.voids_by_key.setdefault(void.key, []).append(void)
+            if void.outcome != "confirmed":
+                self.voids_by_key.setdefault(void.key, []).append(void)
         self.first_start = {key: min(claim.start for claim in claims)
                             for key, claims in self.claims_by_key.items()}
         self.rows_by_key: dict[str, list[LedgerRow]] = {}
@@ -108,5 +109,6 @@ class SaleHistory:
                    default=math.inf)
 
     def has_gateway_failed(self, gateway: str, start: float, end: float) -> bool:
-        return any(gateway in fault.failed_gateways and fault.start <= end and start <= fault.end
-                   for fault in self.faults)
+        """An empty `gateway` stands for any, because a library chooses its own."""
+        return any((gateway in fault.failed_gateways if gateway else bool(fault.failed_gateways))
+                   and fault.start <= end and start <= fault.end for fault in self.faults)
