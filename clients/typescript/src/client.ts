@@ -128,13 +128,13 @@ export class Client {
     validateKey(sale, key);
     const path = `/v1/sales/${sale}/claims/${encodeURIComponent(key)}/void`;
     try {
-      const { seat, quantity } = await this.#fetchDocument(
+      const { seat, quantity, grantedAt } = await this.#fetchDocument(
         { method: "POST", path },
         sale,
         key,
         options,
       );
-      const outcome = new Outcome({ code: "voided", quantity: seat ? quantity : null });
+      const outcome = new Outcome({ code: "voided", quantity: seat ? quantity : null, grantedAt });
       return outcome.buildResult(seat as number | undefined) as unknown as types.VoidResult;
     } catch (error) {
       if (error instanceof ApiError && error.code === "confirmed") {
