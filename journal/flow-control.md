@@ -158,7 +158,8 @@ from the simulator. Before the change, `latency_step` failed 24 of 24 seeds and 
 | No round-trip term in the batch interval ([batching.md](batching.md#the-granted-interval-alone)) | `zones` 1 of 60, with 2,703 gaps: the first burst queued 792 ms in the log |
 | Slow start, from the rates of single commits | `zones` 1 of 250, without gaps; `low_bandwidth` and `latency_step` 0 of 100 |
 
-The bandwidth limits the pending claims only after the demand has exceeded it for 500 ms. Otherwise one slow sync would cause refusals, as it did in 117
+The bandwidth limits the pending claims only after the log has been saturated for 500 ms. We first judged that by the
+children's demand, which a pyramid counts once per parent; 1 of 600 `peak` seeds then kept a limit from one slow sync. The delay is needed because one slow sync would otherwise cause refusals, as it did in 117
 `peak` seeds. The price shows with zones 70 ms apart and a saturated log: the limit arrives 1.4 s after the onset, and the claims admitted until then
 took up to 1.2 s. Not built: a slow start instead of the probe, which cannot notice that the base latency has risen.
 

@@ -25,7 +25,12 @@ void LogMeter::record_proposal(raft::LogIndex last_index, TimePoint now) {
   }
 }
 
-void LogMeter::record_commits(raft::LogIndex applied_index, std::uint64_t demand, TimePoint now) {
+void LogMeter::record_commits(raft::LogIndex applied_index, TimePoint now) {
+  if (bandwidth_ && 2 * uncommitted_count_ >= get_window()) {
+    saturation_time_ = now;
+  } else if (now - saturation_time_ > kTargetDelay + get_latency_limit()) {
+    bandwidth_.reset();
+  }
   for (; !proposals_.empty() && proposals_.front().index <= applied_index; proposals_.pop_front()) {
     record_commit(proposals_.front(), now);
   }
@@ -42,11 +47,6 @@ void LogMeter::record_commits(raft::LogIndex applied_index, std::uint64_t demand
     // The window exceeds what the bandwidth needs, so it finds a higher one. Only a probe lowers
     // it.
     bandwidth_ = std::max(*bandwidth_, std::exchange(period_, {}).get_rate());
-  }
-  if (bandwidth_ && demand > get_window()) {
-    saturation_time_ = now;
-  } else if (now - saturation_time_ > kTargetDelay + get_latency_limit()) {
-    bandwidth_.reset();
   }
 }
 

@@ -21,15 +21,15 @@ class LogMeter {
   void record_claims(std::size_t count) { started_count_ += count; }
   // Called after each flush, with the last index of the leader's log.
   void record_proposal(raft::LogIndex last_index, TimePoint now);
-  // Called before each flush. `demand` is the number of claims that the children hold or refuse.
-  void record_commits(raft::LogIndex applied_index, std::uint64_t demand, TimePoint now);
+  // Called before each flush.
+  void record_commits(raft::LogIndex applied_index, TimePoint now);
 
   // Returns the most claims that the leader may start before its next proposal.
   [[nodiscard]] std::size_t get_start_limit() const;
   // Returns what a window must cover besides kTargetDelay, so that it limits no commit without a
   // queue. Up to 100 ms, that is the base latency.
   [[nodiscard]] Duration get_window_latency() const;
-  // Returns the bandwidth in claims per second, once the demand has exceeded it for kMaxQueueDelay.
+  // Returns the bandwidth in claims per second, once the log has been saturated for kMaxQueueDelay.
   // Otherwise returns kMaxRate, so a single slow sync causes no refusal.
   [[nodiscard]] double get_rate_limit() const;
 
@@ -74,7 +74,7 @@ class LogMeter {
   double peak_rate_ = 0;
   // In claims per second. Set while the log is the bottleneck.
   std::optional<double> bandwidth_;
-  // When bandwidth_ was set, and when the demand last exceeded its window.
+  // When bandwidth_ was set, and when the uncommitted claims last filled half of the window.
   TimePoint saturation_start_time_;
   TimePoint saturation_time_;
 };

@@ -17,7 +17,7 @@ void RateController::update_quota(const Inputs& inputs, TimePoint now) {
   if (now - sample_time_ >= kCpuSampleInterval) {
     sample_cpu_usage(inputs.has_waiting_claims, now);
   }
-  log_.record_commits(inputs.applied_index, inputs.demand, now);
+  log_.record_commits(inputs.applied_index, now);
   quota_ = compute_quota(std::min(get_cpu_rate(), log_.get_rate_limit()),
                          log_.get_window_latency() + inputs.root_latency);
   if (log_.get_rate_limit() < get_cpu_rate()) {

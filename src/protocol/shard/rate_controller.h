@@ -18,8 +18,6 @@ class RateController {
  public:
   struct Inputs {
     raft::LogIndex applied_index = 0;
-    // The number of claims that the children hold or have recently refused.
-    std::uint64_t demand = 0;
     Duration root_latency{};
     // Claims wait for the log or the root, so a period without new claims is an outage.
     bool has_waiting_claims = false;

@@ -116,12 +116,10 @@ TimePoint ShardNode::flush_role(TimePoint now) {
 }
 
 void ShardNode::start_deferred_runs(TimePoint now) {
-  controller_.update_quota(
-      {.applied_index = get_replica().get_applied_index(),
-       .demand = get_combiners().get_demands().get_total(get_shard_group(shard_)),
-       .root_latency = leader_->get_root_latency(),
-       .has_waiting_claims = leader_->get_waiting_claim_count() > 0},
-      now);
+  controller_.update_quota({.applied_index = get_replica().get_applied_index(),
+                            .root_latency = leader_->get_root_latency(),
+                            .has_waiting_claims = leader_->get_waiting_claim_count() > 0},
+                           now);
   leader_->set_window(controller_.get_quota().window);
   backlog_.set_window(compute_quota(controller_.get_cpu_rate(), 0ns).window, now);
   backlog_.set_start_limit(controller_.get_start_limit());

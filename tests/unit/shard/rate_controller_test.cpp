@@ -24,7 +24,6 @@ class RateControllerTest : public testing::Test {
         uncommitted_count -= entries.front().count;
         ++inputs.applied_index;
       }
-      inputs.demand = queued_count + uncommitted_count;
       inputs.has_waiting_claims = uncommitted_count > 0;
       controller.update_quota(inputs, now);
       admit_claims(offered_rate / 1000);

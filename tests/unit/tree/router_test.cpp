@@ -74,6 +74,13 @@ TEST_F(RouterTest, AddsTheRoundTripOfADistantParentToItsTimeout) {
   EXPECT_EQ(select_after(1ms), 1);
 }
 
+TEST_F(RouterTest, AddsTheRoundTripOfADistantParentToItsWindow) {
+  get_link(0).record_send(true, 1ms, now);
+  const Bytes quotas = encode(GroupQuota{1, compute_quota(20'000, 0ms)});
+  get_link(0).record_header({.echoed_frame_number = 1, .quotas = quotas}, now + 50ms);
+  EXPECT_EQ(get_link(0).get_quota(1).window, 4000);
+}
+
 TEST_F(RouterTest, MovesOnlyTheGroupThatAParentAloneHasLost) {
   EXPECT_EQ(select_after(0s, 1), 0);
   get_link(0).record_header({.service = {.groups = 0b101}}, now);
