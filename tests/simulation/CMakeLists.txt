@@ -56,6 +56,7 @@ if(NOT TALLYTREE_SANITIZERS)
            COMMAND cluster_simulation --mode latency_step --count 8 --jobs 4)
   add_test(NAME simulation.zones COMMAND cluster_simulation --mode zones --count 12 --jobs 4)
   set_tests_properties(simulation.latency_step simulation.zones PROPERTIES PROCESSORS 4)
+  add_test(NAME simulation.shared_cores COMMAND cluster_simulation --mode shared_cores --count 8)
   add_test(NAME simulation.no_path COMMAND cluster_simulation --mode no_path --count 16)
   add_test(NAME simulation.balancing
            COMMAND cluster_simulation --mode balancing --count 16 --require trigger.leader_restart

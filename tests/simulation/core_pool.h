@@ -1,7 +1,9 @@
 #pragma once
 
 #include <algorithm>
-#include <vector>
+#include <chrono>
+#include <cmath>
+#include <utility>
 
 #include "simulation/scheduler.h"
 
@@ -14,23 +16,26 @@ class CorePool {
   // With a `core_count` of 0, every node has its own core.
   explicit CorePool(int core_count) : core_count_(core_count) {}
 
-  // Returns how long a node waits for a core while it does `cost` of work from `start_time` on.
-  // `start_time` is after `now` if the node is still busy.
-  [[nodiscard]] Duration add_work(Duration cost, TrueTime start_time, TrueTime now) {
+  // Returns how long a node waits for a core while it does `cost` of work. That work outlasts the
+  // bursts of other nodes, so it competes with their recent average number.
+  [[nodiscard]] Duration add_work(Duration cost, TrueTime now) {
     if (core_count_ == 0) {
       return {};
     }
-    std::erase_if(idle_times_, [&](TrueTime time) { return time <= now || time == start_time; });
-    const auto runnable_count = static_cast<int>(idle_times_.size()) + 1;
-    const Duration wait = cost * std::max(runnable_count - core_count_, 0) / core_count_;
-    idle_times_.push_back(start_time + cost + wait);
-    return wait;
+    runnable_count_ *= std::exp(-(now - std::exchange(update_time_, now)) / kAveragingTime);
+    const double slowdown = std::clamp(runnable_count_ / core_count_, 1.0, kMaxSlowdown);
+    runnable_count_ += cost * slowdown / kAveragingTime;
+    return std::chrono::duration_cast<Duration>(cost * (slowdown - 1));
   }
 
  private:
+  static constexpr std::chrono::duration<double> kAveragingTime = 50ms;
+  // About the number of nodes per core.
+  static constexpr double kMaxSlowdown = 20;
+
   int core_count_;
-  // When each runnable node finishes its work.
-  std::vector<TrueTime> idle_times_;
+  double runnable_count_ = 0;
+  TrueTime update_time_{};
 };
 
 }  // namespace tallytree::simulation

@@ -34,12 +34,14 @@ class CpuModel {
   void add_cost(TrueTime now, Duration cost) {
     if (cost > 0ns) {
       const TrueTime start_time = std::max(idle_time_, now);
-      const Duration wait = cores_->add_work(cost, start_time, now);
+      const Duration wait = cores_->add_work(cost, now);
       idle_time_ = start_time + cost + wait;
       total_wait_ += wait;
       total_cost_ += cost;
     }
   }
+  // Neither step starts before `time`.
+  void sleep_until(TrueTime time) { wakeup_time_ = time; }
   void add_run_queue_wait(Duration wait) { total_wait_ += wait; }
   [[nodiscard]] CpuUsage get_usage(TrueTime now) const {
     return {total_cost_ - (idle_time_ > now ? idle_time_ - now : 0ns), total_wait_, wait_count_};
@@ -55,11 +57,12 @@ class CpuModel {
 
  private:
   [[nodiscard]] TrueTime get_start_time(TrueTime now, bool is_second) const {
-    return std::max(now, idle_time_ + (is_second ? 1ns : 0ns));
+    return std::max(now, std::max(idle_time_, wakeup_time_) + (is_second ? 1ns : 0ns));
   }
 
   CorePool* cores_;
   TrueTime idle_time_ = TrueTime::min();
+  TrueTime wakeup_time_ = TrueTime::min();
   TrueTime batch_time_ = TrueTime::min();
   bool is_in_batch_ = false;
   Duration paused_cost_{};

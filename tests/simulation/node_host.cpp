@@ -77,6 +77,7 @@ void NodeHost::start_process() {
   context_.trace_event("{} starts", get_id());
   // A reboot resets the monotonic clock.
   clock_.set_local_time(context_.get_time(), TimePoint(context_.random.draw_duration(10s, 1000s)));
+  wakeup_pacer_.emplace([this] { return read_cpu_usage(); }, false);
   call_node([this] { node_ = create_node(); });
   request_flush();
   for (const auto& [id, peer] : peers_) {
@@ -275,6 +276,10 @@ void NodeHost::flush_node() {
   }
 
   cpu_.add_cost(context_.get_time(), take_claim_cost());
+  if (is_alive() && context_.scenario.is_open_loop()) {
+    const Duration interval = wakeup_pacer_->update_interval(node_->get_parent_load(), now);
+    cpu_.sleep_until(context_.get_time() + (wakeup_time > now ? interval : 0ns));
+  }
   spin_count_ = wakeup_time <= now + 1us ? spin_count_ + 1 : 0;
   // A flush that starts claims from the backlog has had input.
   if (spin_count_ > 0) {
@@ -326,7 +331,9 @@ TimePoint NodeHost::get_active_time() const {
 }
 
 void NodeHost::count_message() {
-  cpu_.add_cost(context_.get_time(), context_.scenario.cpu_costs.message);
+  const CpuCosts& costs = context_.scenario.cpu_costs;
+  cpu_.add_cost(context_.get_time(),
+                costs.message + (get_id().role == Role::kGateway ? costs.gateway_message : 0ns));
   message_times_.push_back(context_.get_time());
   while (message_times_.front() <= context_.get_time() - 1s) {
     message_times_.pop_front();

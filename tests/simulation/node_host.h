@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "protocol/tree/wakeup_pacer.h"
 #include "protocol/wire/protocol_node.h"
 #include "simulation/cpu_model.h"
 #include "simulation/network.h"
@@ -136,6 +137,7 @@ class NodeHost : public Endpoint, public Environment {
   bool has_node_drain_begun_ = false;
 
   CpuModel cpu_{context_.cores};
+  std::optional<WakeupPacer> wakeup_pacer_;
   // The claims_received of this process whose cost cpu_ includes.
   std::uint64_t charged_claim_count_ = 0;
   Timer time_slice_timer_;

@@ -94,7 +94,7 @@ void draw_open_loop_plan(Random& random, Scenario& scenario) {
     scenario.open_loop_plan.shard_capacity *= 5;
   } else if (scenario.mode == Mode::kSharedCores) {
     scenario.shared_core_count = random.draw_element({3, 4});
-    scenario.cpu_costs.message = 100us;
+    scenario.cpu_costs.gateway_message = 200us;
   }
 }
 

@@ -92,6 +92,8 @@ inline constexpr auto kFaultNames = std::to_array<std::string_view>(
 // that it receives. A shard's leader receives the claims.
 struct CpuCosts {
   Duration message{};
+  // In addition to `message`: a gateway wakes with a cold cache, and serves its connections.
+  Duration gateway_message{};
   Duration gateway_claim{};
   Duration combiner_claim{};
   Duration shard_claim{};

@@ -2,8 +2,8 @@
 
 #include "base/metrics/histogram.h"
 #include "io/net/event_loop.h"
+#include "protocol/tree/wakeup_pacer.h"
 #include "protocol/wire/protocol_node.h"
-#include "server/node/wakeup_pacer.h"
 
 namespace tallytree {
 

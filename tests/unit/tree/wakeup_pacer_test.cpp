@@ -1,4 +1,4 @@
-#include "server/node/wakeup_pacer.h"
+#include "protocol/tree/wakeup_pacer.h"
 
 #include <gtest/gtest.h>
 
