@@ -22,7 +22,7 @@ inline constexpr double kMaxRate = kMaxWindow / Seconds(kTargetDelay).count();
 
 // Over all lanes of one gateway. It is below the number of requests at which the gateway stops
 // reading from its clients, so that they get a refusal instead of no reply.
-inline constexpr std::uint32_t kMaxGatewayClaimCount = 192 * 1024;
+inline constexpr std::uint32_t kMaxGatewayClaimCount = 384 * 1024;
 
 // Returns the quota of a shard that serves `rate` claims per second, where `base_latency` is the
 // time from the start of a claim to its answer without any queue.

@@ -24,7 +24,7 @@ struct ClientLimits {
   // A connection may have as many requests in flight as all connections together leave unused of
   // this, but at least reduced_in_flight_count. Busy connections so converge to equal shares, and
   // leave one such share for a new one.
-  std::size_t max_total_in_flight_count = 262'144;
+  std::size_t max_total_in_flight_count = 524'288;
   std::size_t reduced_in_flight_count = 16;
   // Bounds one connection's unwritten output, and separately its queued replies.
   std::size_t max_output_size = std::size_t{128} << 10U;
