@@ -10,9 +10,9 @@ from pathlib import Path
 import pytest
 
 from api_clients import read_sale
-from data_fixture import (create_format_2_sales, create_sales, force_snapshots, list_host_options,
-                          list_replicas, read_state, retry_claim, wait_for_receipts)
-from local_cluster import BINARY, Cluster, run_tallytree, wait_until
+from data_fixture import (create_format_2_sales, create_sales, force_snapshots, list_replicas,
+                          read_state, retry_claim, wait_for_receipts)
+from local_cluster import BINARY, Cluster, generate_loopback_address, run_tallytree, wait_until
 
 OLD_BINARY = str(Path(os.environ["TALLYTREE_OLD_BINARY"]).resolve())
 OLD_VERSION = run_tallytree("--version", binary=OLD_BINARY).stdout.split()[-1]
@@ -20,7 +20,9 @@ OLD_VERSION = run_tallytree("--version", binary=OLD_BINARY).stdout.split()[-1]
 
 @pytest.fixture
 def old_cluster(plan_cluster):
-    cluster = plan_cluster(*list_host_options(), binary=OLD_BINARY)
+    # On one host a follower would trail, which makes force_snapshots slow.
+    hosts = ",".join(generate_loopback_address() for _ in range(3))
+    cluster = plan_cluster("--root-hosts", hosts, "--shard-hosts", hosts, binary=OLD_BINARY)
     cluster.start_cluster()
     return cluster
 

@@ -12,16 +12,19 @@ import tarfile
 import tempfile
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 from api_clients import close_before_grant, connect_socket, encode_http_claim, list_seats, read_sale
 from clock_offset import (YEAR_SECONDS, build_offset_library, preload_offset_library,
                           set_clock_offset)
-from local_cluster import BASE_PORT, Cluster, generate_loopback_address, run_tallytree, wait_until
+from local_cluster import BASE_PORT, Cluster, run_tallytree, wait_until
 
 EXPECTED_FILE_NAME = "expected.json"
 MAX_QUANTITY = 4
 KEYS_PER_PHASE = 20
+FILLER_CLIENT_COUNT = 6
 # The writer's clocks are ahead, so that no stored hold has expired when a test loads the archive,
 # and the stored incarnations are above the reader's wall time.
 CLOCK_OFFSET_SECONDS = 50 * YEAR_SECONDS
@@ -160,6 +163,36 @@ def create_format_2_sales(cluster, phase):
     return [retry_claim(cluster, claim) for claim in first_claims]
 
 
+def create_format_3_sales(cluster, phase):
+    """Like create_sales, with `first_seat`, edits of holds, added seats, and a partial offer."""
+    sale = f"{phase}-partial"
+    send_admin_request(cluster, "PUT", f"/{sale}", {
+        "capacity": 2, "max_quantity": 2, "hold_seconds": 2, "waitlist_capacity": 4})
+    first_claims = []
+    for key in "kept", "returned":
+        first_claims.append(send_claim(cluster, sale, key, 1))
+        confirm_key(cluster, sale, key)
+    first_claims.append(send_claim(cluster, sale, "partial", 2))
+    send_admin_request(cluster, "POST", f"/{sale}/claims/returned/void")
+    wait_for_status(cluster, sale, "partial", "offered")
+    assert confirm_key(cluster, sale, "partial")["quantity"] == 1
+
+    sale = f"{phase}-added"
+    send_admin_request(cluster, "PUT", f"/{sale}", {
+        "capacity": 3, "first_seat": 1001, "hold_seconds": 3600, "waitlist_capacity": 4})
+    first_claims.append(send_claim(cluster, sale, "short", 1))
+    send_admin_request(cluster, "PATCH", f"/{sale}", {"hold_seconds": 7200})
+    first_claims += [send_claim(cluster, sale, key, 1)
+                     for key in ("long", "voided", "first", "second", "waiting")]
+    send_admin_request(cluster, "PATCH", f"/{sale}", {"waitlist_capacity": 10})
+    send_admin_request(cluster, "PATCH", f"/{sale}", {"capacity": 4})
+    assert cluster.send_with_retries("POST", f"/v1/sales/{sale}/claims/voided/void",
+                                     token="client").status == 200
+    wait_until(lambda: read_sale(cluster, sale)["through_position"] == 2, "two seats are offered")
+    send_admin_request(cluster, "POST", f"/{sale}/pause")
+    return [retry_claim(cluster, claim) for claim in first_claims]
+
+
 def create_failed_sale(cluster, phase):
     """Like create_sales. Gives shard 0 the disks that it had before the sale's second batch."""
     sale = f"{phase}-failed"
@@ -197,24 +230,36 @@ def list_snapshot_times(cluster):
     return [path.stat().st_mtime if path.exists() else 0 for path in paths]
 
 
-def list_host_options():
-    """Returns options of `plan` with which no follower trails, so that force_snapshots is fast."""
-    hosts = ",".join(generate_loopback_address() for _ in range(3))
-    return "--root-hosts", hosts, "--shard-hosts", hosts
+def replace_trailing_root_disks(cluster):
+    """Once a root replica has a snapshot, makes the others receive one.
+
+    A follower that trails writes few records, and would take minutes to compact its own log.
+    """
+    node_ids = cluster.list_nodes("root")
+    lagging_ids = [node_id for node_id in node_ids
+                   if not (cluster.get_data_directory(node_id) / "snapshot").exists()]
+    for node_id in lagging_ids if lagging_ids != node_ids else ():
+        cluster.kill_nodes(node_id)
+        shutil.rmtree(cluster.get_data_directory(node_id))
+        cluster.start_nodes(node_id)
+        cluster.wait_until_ready(node_id)
 
 
-def force_snapshots(cluster):
-    """Each sequential claim adds a padded record to the logs, until every replica compacts."""
+def force_snapshots(cluster, replaces_disks=False):
+    """Each commit adds a padded record to the logs, until every replica compacts."""
     start_time = time.time()
     for index in itertools.count():
         if min(list_snapshot_times(cluster)) > start_time:
             time.sleep(ERASURE_TIMEOUT_SECONDS)
             return
+        if replaces_disks:
+            replace_trailing_root_disks(cluster)
         # Deleting the sales keeps their keys out of the snapshots.
         sale = f"filler-{index}"
         send_admin_request(cluster, "PUT", f"/{sale}", {"capacity": 1000})
-        for key in range(500):
-            assert cluster.claim_seat(sale, str(key)).status == 200
+        with ThreadPoolExecutor(FILLER_CLIENT_COUNT) as executor:
+            responses = executor.map(partial(cluster.claim_seat, sale), map(str, range(1000)))
+            assert all(response.status == 200 for response in responses)
         send_admin_request(cluster, "POST", f"/{sale}/close")
         send_admin_request(cluster, "DELETE", f"/{sale}")
 
@@ -234,10 +279,11 @@ def write_archive(cluster, version, archive_path):
         # create_sales is last, so that the nodes are killed before its deletion causes a snapshot.
         return (create_failed_sale(cluster, phase)
                 + (create_format_2_sales(cluster, phase) if has_format_2 else [])
+                + (create_format_3_sales(cluster, phase) if version >= "0.3.0" else [])
                 + create_sales(cluster, phase))
 
     claims = create_all_sales("snapshot")
-    force_snapshots(cluster)
+    force_snapshots(cluster, replaces_disks=has_format_2)
     snapshot_times = list_snapshot_times(cluster)
     claims += create_all_sales("log") + claim_batch(cluster, "snapshot-open", "log")
     wait_for_receipts(cluster)
@@ -269,14 +315,15 @@ def main():
         sys.exit(__doc__)
     output_directory = Path(sys.argv[1])
     version = run_tallytree("--version").stdout.split()[-1]
+    group_options = ("--root-replicas", 5) if version >= "0.3.0" else ()
     with tempfile.TemporaryDirectory() as directory:
-        run_tallytree("plan", "--gateways", 3, "--combiners", 2, "--shards", 2,
+        run_tallytree("plan", "--gateways", 3, "--combiners", 2, "--shards", 2, *group_options,
                       "--plaintext-clients", "--hosts",
                       "192.0.2.1@a,192.0.2.2@b,192.0.2.3@c", "--base-port", BASE_PORT,
                       "--out", f"{directory}/plan")
         shutil.copyfile(f"{directory}/plan/cluster.toml",
                         output_directory / f"cluster-{version}.toml")
-        cluster = Cluster(Path(directory) / "cluster", *list_host_options())
+        cluster = Cluster(Path(directory) / "cluster", *group_options)
         try:
             write_archive(cluster, version, output_directory / f"data-{version}.tar.xz")
         finally:

@@ -38,8 +38,9 @@ def start_fixture(cluster, name):
     """Starts the cluster on data-NAME.tar.xz, and returns the archive's expected.json."""
     load_configuration(cluster, FIXTURE_DIRECTORY / f"cluster-{name.split('-')[0]}.toml")
     expected = load_fixture(cluster, FIXTURE_DIRECTORY / f"data-{name}.tar.xz")
-    for sale in expected["sales"].values():
-        add_fields_missing_in_0_2_0(sale)
+    if name < "0.3.0":
+        for sale in expected["sales"].values():
+            add_fields_missing_in_0_2_0(sale)
     cluster.start_nodes(*cluster.nodes)
     cluster.wait_until_ready(*cluster.nodes)
     return expected
@@ -54,7 +55,7 @@ def add_fields_missing_in_0_1_0(sale):
         sale["counter"] = sale["settings"] | sale["counter"] | {"voided": len(voided_rows)}
 
 
-@pytest.mark.parametrize("name", ["0.1.0", "0.1.0-failed-sales", "0.2.0"])
+@pytest.mark.parametrize("name", ["0.1.0", "0.1.0-failed-sales", "0.2.0", "0.3.0"])
 def test_data_directories_of_a_release_keep_every_seat(plan_cluster, name):
     cluster = plan_cluster()
     expected = start_fixture(cluster, name)
@@ -81,9 +82,10 @@ def test_data_directories_of_a_release_keep_every_seat(plan_cluster, name):
     cluster.wait_until_healthy()
 
 
-def test_holds_and_incarnations_of_a_release_continue(plan_cluster):
+@pytest.mark.parametrize("name", ["0.2.0", "0.3.0"])
+def test_holds_and_incarnations_of_a_release_continue(plan_cluster, name):
     cluster = plan_cluster()
-    expected = start_fixture(cluster, "0.2.0")
+    expected = start_fixture(cluster, name)
     for node_id, number in expected["incarnations"].items():
         assert read_incarnation(cluster, node_id) > number
     for sale in "snapshot-holds", "log-holds":
@@ -93,6 +95,18 @@ def test_holds_and_incarnations_of_a_release_continue(plan_cluster):
         # The entry has kept the seat of the key "voided".
         assert look_up_key(cluster, sale, "waiting")["seats"] == [5, 1]
         assert cluster.claim_seat(sale, "new").body["position"] == 6
+
+
+def test_edited_holds_and_added_seats_of_a_release_continue(plan_cluster):
+    cluster = plan_cluster()
+    start_fixture(cluster, "0.3.0")
+    for sale in "snapshot-added", "log-added":
+        assert get_error(cluster.claim_seat(sale, "new")) == (409, "not_open")
+        send_admin_request(cluster, "POST", f"/{sale}/resume")
+        assert cluster.claim_seat(sale, "new").body["position"] == 4
+        send_admin_request(cluster, "PATCH", f"/{sale}", {"capacity": 5})
+        wait_for_status(cluster, sale, "waiting", "offered")
+        assert confirm_key(cluster, sale, "waiting")["seats"] == [1005]
 
 
 def test_peer_with_wire_version_1_is_refused_with_the_cause(plan_cluster):
