@@ -7,6 +7,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log"
 	"os"
@@ -27,7 +28,9 @@ func claimOnceOpen(ctx context.Context, client *tallytree.Client, sale, key stri
 	isNotOpen := func(event tallytree.Event) bool { return event.Type == "scheduled" || event.Type == "paused" }
 	for {
 		claim, err := client.Claim(ctx, sale, key)
-		if claim.Status != tallytree.NotOpen {
+		// After a failover, not_open is the cause of an UnknownOutcomeError.
+		var cause *tallytree.APIError
+		if claim.Status != tallytree.NotOpen && !(errors.As(err, &cause) && cause.Code == "not_open") {
 			return claim, err
 		}
 		if err := client.Subscribe(ctx, sale, isNotOpen); err != nil {

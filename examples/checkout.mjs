@@ -4,7 +4,7 @@
 // Setup: run `npm install` in ../clients/typescript, and then in this directory.
 // Usage: TALLYTREE_TOKEN=... node checkout.mjs GATEWAY_URL[,GATEWAY_URL...] SALE ORDER_ID...
 
-import { Client } from "tallytree";
+import { ApiError, Client, UnknownOutcomeError } from "tallytree";
 
 /** @import { ClaimResult, ConfirmResult, LookupResult, ReleaseResult } from "tallytree" */
 
@@ -30,9 +30,17 @@ function callPaymentProvider(action, sale, key) {
  */
 async function claimOnceOpen(client, sale, key) {
   for (;;) {
-    const claim = await client.claim(sale, key);
-    if (claim.status !== "not_open") {
-      return claim;
+    try {
+      const claim = await client.claim(sale, key);
+      if (claim.status !== "not_open") {
+        return claim;
+      }
+    } catch (error) {
+      // After a failover, not_open is the cause of an UnknownOutcomeError.
+      const cause = error instanceof UnknownOutcomeError ? error.cause : undefined;
+      if (!(cause instanceof ApiError && cause.code === "not_open")) {
+        throw error;
+      }
     }
     for await (const event of client.subscribe(sale)) {
       if (event.type !== "scheduled" && event.type !== "paused") {

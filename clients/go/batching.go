@@ -152,6 +152,10 @@ func (c *Client) completeCalls(id queueID, calls []*call, body []byte, hasOtherA
 			failure.cause = fmt.Errorf("the reply has no outcome with index %d", outcomeIndex)
 		} else if outcome := &reply.Outcomes[outcomeIndex]; !outcome.isRetryable() {
 			result, err := outcome.buildResult(number)
+			if result.Status == NotOpen && hasOtherAttempts {
+				// Another attempt can still reach the sale after it opens.
+				result, err = Result{}, &UnknownOutcomeError{Cause: &APIError{Code: string(NotOpen)}}
+			}
 			err = attachKey(qualifyError(err, hasOtherAttempts), id.sale, call.key)
 			if !call.complete(result, err) && id.operation == "claim" && number != 0 {
 				go c.onAbandonedClaim(id.sale, call.key, result)

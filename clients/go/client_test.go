@@ -194,6 +194,19 @@ func TestRefusalAfterAnUnknownAttemptStaysUnknown(t *testing.T) {
 	}
 }
 
+func TestNotOpenAfterAnUnknownAttemptStaysUnknown(t *testing.T) {
+	const body = `{"results":[[0]],"outcomes":[{"code":"not_open"}]}`
+	f := newFixture(t, 1, Config{})
+	done := f.startClaim(background, "1")
+	f.receiveRequest().sendReply(200, body)
+	f.expectEqual(receiveValue(t, done).result.Status, NotOpen)
+
+	done = f.startClaim(background, "1")
+	f.receiveRequest().sendReply(504, "")
+	f.receiveRequest().sendReply(200, body)
+	f.expectEqual(f.expectUnknownOutcome(done, "1"), &APIError{Code: "not_open"})
+}
+
 func TestRetriesEndAtTheRetryTimeout(t *testing.T) {
 	f := newFixture(t, 1, Config{RetryTimeout: 200 * time.Millisecond})
 	f.serveRequests(func(request *mockRequest) { request.sendReply(503, `{"code":"unavailable"}`) })

@@ -1,11 +1,12 @@
 """Single requests, batches and both client libraries on the same sales, while nodes fail."""
 
+import signal
 import time
 from dataclasses import replace
 
 import pytest
 
-from blackbox.history import get_time
+from blackbox.history import Operation, get_time
 from blackbox.workload import Traffic
 from harness.checkouts import HOLD_SECONDS, record_checkout
 from harness.cluster import Shape, wait_until
@@ -89,3 +90,29 @@ def test_pause_and_outage_defer_expiry(experiment, role):
             for node in nodes:
                 cluster.start_node(node)
         checkout.verify_history()
+
+
+@pytest.mark.parametrize("protocol", ["go", "typescript"])
+def test_library_not_open_takes_no_seat(experiment, protocol):
+    """The library's first attempt waits in a paused gateway until the sale has resumed."""
+    workload, gateways = experiment.workload, experiment.deployment.gateways[:3]
+    use_every_client(workload)
+    experiment.create_sale("sale")
+
+    def send_claims(prefix):
+        for index in range(20):
+            claim = Operation("claim", "sale", "", protocol, f"{prefix}-{index}")
+            workload.send_operations([claim])
+            time.sleep(0.002)
+        experiment.wait_for_clients()
+
+    send_claims("early")
+    assert workload.execute_operation(Operation("pause", "sale", "gateway-3")).outcome == "ok"
+    with experiment.record_outage("pause gateways", [node.id for node in gateways]):
+        for node in gateways:
+            experiment.cluster.signal_node(node, signal.SIGSTOP)
+        send_claims("late")
+        assert workload.execute_operation(Operation("resume", "sale", "gateway-3")).outcome == "ok"
+        for node in gateways:
+            experiment.cluster.signal_node(node, signal.SIGCONT)
+    experiment.verify_history()

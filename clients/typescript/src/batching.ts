@@ -1,5 +1,12 @@
 import { addAbortListener } from "./cancellation.js";
-import { convertFailure, createTransientFailure, type Failure, qualifyRefusal } from "./errors.js";
+import {
+  ApiError,
+  convertFailure,
+  createTransientFailure,
+  type Failure,
+  qualifyRefusal,
+  UnknownOutcomeError,
+} from "./errors.js";
 import { type Fields, Outcome } from "./results.js";
 import type { Exchange } from "./retry.js";
 import { parseObject, type Request } from "./transport.js";
@@ -108,6 +115,9 @@ class Batch implements Exchange {
     const { key } = call.arguments;
     if (outcome.error) {
       call.reject(convertFailure(qualifyRefusal(outcome.error, hasOtherAttempts), sale, key));
+    } else if (outcome.status === "not_open" && hasOtherAttempts) {
+      // Another attempt can still reach the sale after it opens.
+      call.reject(new UnknownOutcomeError(sale, key, new ApiError("not_open")));
     } else if (call.state !== "cancelled") {
       call.resolve(outcome.buildResult(number));
     } else if (operation === "claim" && number !== undefined) {

@@ -25,12 +25,14 @@ export class Outcome {
   readonly error?: ApiError;
   /** Is set if the element must be retried. */
   readonly retryAfterMs?: number;
+  readonly status: string;
   readonly #fields: Fields;
   readonly #isPosition: boolean;
 
   constructor(document: object) {
     const { code, detail, number, retryAfterMs, ...fields } = convertFields(document);
     const status = String(code === "ok" ? (fields.status ?? "granted") : code);
+    this.status = status;
     this.#fields = { ...fields, status, ...(code === "no_seat" && { final: !!fields.final }) };
     this.#isPosition = code === "waitlisted" || number === "position";
     if (code !== "ok" && !STATUS_CODES.has(status)) {

@@ -102,6 +102,19 @@ for (const [status, body, code] of [
   });
 }
 
+test("not_open after an unknown attempt stays unknown", async (context) => {
+  const body = { results: [[0]], outcomes: [{ code: "not_open" }] };
+  const { client, receiveRequest } = await createFixture(context);
+  const first = client.claim("sale", "1");
+  (await receiveRequest()).sendReply(200, body);
+  assert.equal((await first).status, "not_open");
+
+  const second = client.claim("sale", "1");
+  (await receiveRequest()).sendReply(504, "");
+  (await receiveRequest()).sendReply(200, body);
+  await expectUnknownOutcome(second, "1", new ApiError("not_open"));
+});
+
 test("retries end at retryTimeoutMs", async (context) => {
   const { client, serveRequests } = await createFixture(context, 1, { retryTimeoutMs: 200 });
   serveRequests((request) => request.sendReply(503, { code: "unavailable" }));
