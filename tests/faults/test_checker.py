@@ -173,6 +173,7 @@ MUTATIONS = [
     ("void_reply_mismatch", add_operations(make_operation("void", 70, key="a"))),
     ("false_void", add_operations(make_operation("lookup", 61, "voided", "a"))),
     ("false_void", change_row(0, voided=True)),
+    ("false_memory_full", add_operations(make_operation("claim", 28, "memory_full", "x"))),
     ("false_confirmed", add_operations(make_operation("void", 70, "confirmed", "e"))),
     ("confirmed_seat_voided", combine_changes(change_row(4, voided=True), add_operations(
         replace(make_grant(40, "d", 5, kind="void"), is_client_void=True)))),

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 
 from blackbox.checkout import CheckoutWorkload
-from blackbox.checks import format_violations
+from blackbox.checks import CheckOptions, format_violations
 from blackbox.history import Operation
 from blackbox.hold_checks import HoldLedger, check_hold_history, fetch_hold_ledger
 from blackbox.workload import Traffic
@@ -47,7 +47,7 @@ class Checkout:
             return operation if operation.outcome == "ok" else None
         return wait_until(execute_once, f"a {kind} of sale {self.sale} succeeds")
 
-    def verify_history(self) -> HoldLedger:
+    def verify_history(self, options: CheckOptions = CheckOptions()) -> HoldLedger:
         """Lets every hold and offer end, and then asserts every promise."""
         wait_until(lambda: self.execute_request("read").reply["through_position"],
                    f"sale {self.sale} has made an offer")
@@ -64,7 +64,7 @@ class Checkout:
         ledger = fetch_hold_ledger(self._experiment.deployment, self.sale)
         self.workload.close_connections()
         (self._experiment.cluster.directory / f"{self.sale}.json").write_text(json.dumps(ledger))
-        if violations := check_hold_history(self.history, ledger):
+        if violations := check_hold_history(self.history, ledger, options):
             raise ViolationError(format_violations(violations))
         return ledger
 

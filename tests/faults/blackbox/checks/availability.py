@@ -15,6 +15,8 @@ def check_availability(sale: SaleHistory) -> Findings:
             yield "false_unknown_sale", str(operation)
         elif operation.outcome == "data_loss":
             yield "false_data_loss", str(operation)
+        elif operation.outcome == "memory_full" and not sale.options.allows_memory_full:
+            yield "false_memory_full", str(operation)
         elif operation.outcome == "ok" and _is_answered_by_minority(sale, operation):
             yield "minority_answered", str(operation)
         if operation.protocol in LIBRARY_PROTOCOLS:

@@ -25,6 +25,7 @@ class Violation(NamedTuple):
 class CheckOptions:
     is_complete: bool = True  # The history holds every claim that any client sent to its sales.
     has_all_faults: bool = True  # The history lists every gateway failure.
+    allows_memory_full: bool = False  # A replica may have reached its memory budget.
     clock_error: float = 0.0  # Largest error of any recorder's or server's clock, in seconds.
     delivery_delay: float = 0.01  # Longest time from a gateway's write to the client's socket.
     alarm_bound: float = 2.0
