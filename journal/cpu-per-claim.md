@@ -38,9 +38,9 @@ Two costs are outside this table, and each can exceed the whole floor:
 | | Log bytes per confirmation | 60 | 8 |
 | | Index and block searches of three replicas | 2,085 | 125 |
 | 2 shards and 3 gateways instead of 6 and 9 | The cluster, without new memory | 3,237 | 1,552 |
-| The thread that prepares log segments wakes on a change, not on each record | That thread, per commit interval of 1.5 ms before and 6 ms after | 25 | 4 |
 
-The first two rows were measured together, without LTO. The second row's last figure also has 2 shards instead of 6.
+The first two rows were measured together, without LTO. The second row's last figure also has 2 shards instead of 6. The thread that prepares log
+segments took 25 to 85 ns because it woke for each record; it now wakes on a change, whose gain was not measured by itself.
 
 | In a gateway, between decryption and the frame | Before | After |
 |-|-|-|
@@ -64,6 +64,20 @@ A single claim is a set of one. Beside 222d8c3, with 20 gateways at 140,000 sing
 
 The default stays at 1.5 ms, because latency is the project's first figure. An interval that grows with the load was considered and is backwards: a
 large commit has already spread its fixed cost. A node now sends to the shards once per commit interval.
+
+## Results
+
+Three alternating runs of 3 s at 1169036, after only 0.3 s without load. No history had a violation.
+
+| Scenario | Cluster | µs per grant | Granted p99 in ms |
+|-|-|-|-|
+| `compact` | As planned: 3 shards, 1.5 ms | 2.04, 1.92, 1.92 | 65, 63, 43 |
+| | 2 shards, 6 ms | 1.11, 1.22, 1.21 | 40, 32, 39 |
+| `compact-holds` at 2 million/s | As planned; two runs | 3.11, 3.25 | 157, 84 |
+| | 2 shards, 6 ms | 1.99, 2.59, 1.99 | 177, 1,589, 307 |
+
+The defaults miss both targets. Two shards at 6 ms about meet them, but are too few for 2 million claims/s with confirmations: in the second run,
+9 claims got no seat. The cause of those delays was not profiled.
 
 ## Beside Valkey
 
