@@ -104,6 +104,7 @@ so the last column says what holds in version 0.3.0.
 | Entry | Decision | Still holds |
 |-|-|-|
 | [planner](planner.md) | `plan` derives the shape | Yes |
+| [sizing](sizing.md) | A compact cluster has no combiners and few nodes; `plan` estimates its capacity | Yes |
 | [operator-commands](operator-commands.md) | No group is created twice | Yes |
 | [status-polling](status-polling.md) | Polling a large cluster | Yes |
 | [live-page](live-page.md) | Holds and alarms on the live page | Yes |

@@ -796,3 +796,96 @@ Each series had a new cluster on the same 20 machines, and loads of 1.5 s. The r
 
 The leader's core appears to be the limit: from 4.6 million/s on, `shard_queue` took 65 to 97 ms near p50, and `shard_commit` 6 to 13. Goodput does not fall steadily with the offered rate, and differs by
 46% between the two equal runs at 11.5 million/s. Steal does not explain that, and the cause was not traced.
+
+## Version 0.3.0 on three machines
+
+Three 8-core servers with 3 gateways and 3 shards, and three generator machines that each use every gateway, in HTTP batches over TLS. Each run has a fresh
+cluster, and its merged history passed `check`. [sizing.md](sizing.md) has the choice of the shape. *Steal* is the most cores withheld from a server in half a
+second. † marks a run whose generator missed its schedule. Two sets of machines were used, A and B.
+
+### The on-sale's first 1.5 s, with holds
+
+Each set's runs alternate between its two commits.
+
+| Set | Commit | Granted p50 | p99 | Sold-out p99 | Steal | Elections |
+|-|-|-|-|-|-|-|
+| B | 177832b | 27†, 30, 53 | 66†, 104, 91 | 605†, 49, 86 | 0.1, 0.8, 1.5 | 0 |
+| B | 5193d3c | 27, 32, 47 | 47, 57, 90 | 45, 52, 92 | 0.4, 0.4, 1.3 | 0 |
+| B, later | 554da29 | 83, 67, 147 | 140, 115, 237 | 126, 158, 192 | 2.4, 1.5, 3.2 | 1, 0, 1 |
+| B, later | 177832b | 108, 67, 82 | 211, 112, 142 | 151, 108, 133 | 2.1, 1.3, 2.3 | 2, 0, 1 |
+| A | 1169036 | 41, 28, 26 | 64, 102, 45 | 75, 79, 75 | 0.7, 0.4, 0.5 | 0 |
+| A | 177832b | 46, 30, 34 | 73, 69, 65 | 97, 80, 80 | 0.8, 0.4, 0.8 | 0 |
+| A, the whole scenario | 1169036 | 30 | 53 | 72 | 1.0 | 0 |
+
+The median follows the steal, which hides any difference between these commits. Above 2 cores of steal, leaders changed without a fault.
+
+The guide's rehearsal, with the whole load from one 8-core machine (177832b), had a granted p99 of 147† with 6 threads, 284† and 180† with 3, and 100† with 4.
+
+### Faults at 3 million grants/s
+
+The slowest claim, in ms:
+
+| Fault | 177832b | 1169036, unless stated |
+|-|-|-|
+| A shard leader is killed | 157, 86, 222 | 192, 106, 115 |
+| A shard leader is stopped for 1 s | 223, 287, 237 | 429, 199, 201 |
+| The root leader is killed | 86, 67, 71 | 87, 76, 86 |
+| The root leader is stopped for 1 s | 201†, 172†, 247 | 169, 250, 223 |
+| 20 IOPS on the machine of two leaders | 534 | 431, 469, 439 (554da29) |
+| Two machines are cut from each other | 2,029 | 1,282; 1,494; 1,244 (554da29) |
+| Power loss: the Go client, at 50,000/s beside that load | 322† | 193†, 273, 377† (554da29) |
+| The same: the generator, for claims first sent to a live gateway | 1,702† | 471†, 1,504, 1,626† |
+| The same: the Go client from the machine's restart on | 104† | 72†, 160, 114† (554da29) |
+| The same: the Go client alone | | 179 (554da29) |
+
+- A shard's stall exceeds the root's where claims are refused as `overloaded` after the failover, and then wait for their `retry_after_ms`.
+- In the cut, the three leaders moved to the third machine one after another, after 230, 380 and 700 ms.
+- The generator does not hedge. It leaves a silent gateway after its timeout of 1 s, and can send a retry there. With a timeout of 500 ms and one connection per
+  gateway (0d93b9e), one generator fell into a retry storm when the machine returned, and a claim took 8.4 s.
+- The Go client at 200,000/s with `GOGC=off` missed its schedule by 2.2 s; that run says nothing about the cluster.
+
+### Overload of one shard
+
+Six gateways, 48 connections to each, a write every 10 ms, one attempt per claim, 2 s.
+
+| Commit | Offered, million/s | Goodput | Slowest refusal or timeout, ms | Steal |
+|-|-|-|-|-|
+| 177832b | 4; 10; 20 | 2.66; 2.68; 2.64 | 434; 1,152; 2,515 | 0.8; 1.1; 1.9 |
+| 554da29 | 5 | 1.91, 1.94, 2.05 | 506, 495, 544 | 2.7, 1.4, 1.9 |
+| | 12 | 2.43, 2.12, 2.23 | 1,650; 1,500; 1,440 | 2.3, 1.7, 2.1 |
+| | 24 | 1.85, 2.08, 2.08 | 2,520; 2,516; 2,519 | 2.3, 1.6, 2.1 |
+
+Refusals are late because a gateway stops reading a connection that pipelines more than its share of 262,144 elements. At 20 and 24 million/s, requests timed out,
+and up to 133,000 seats became gaps. A first attempt used 192 connections per gateway and a write every 2 ms, and served only 2.1 of 3 million/s on three shards,
+probably because of the tunnel's packet rate.
+
+### 1,000 sales at 3 million/s
+
+| Commit | Clients | Gateways | Granted p99 |
+|-|-|-|-|
+| 0d93b9e | HTTP batches, which then have about one key each | 6 | 1,870† |
+| 5193d3c | Pipelined RESP | 3 | 454 |
+| 177832b | Pipelined RESP | 3 | 621; 1,168 |
+| 177832b | Pipelined RESP | 12 | 1,582; 953; 578 |
+| 1169036 | Pipelined RESP | 3 | 591, 952, 622 |
+
+More gateways did not help. A gateway needs about 2 µs per claim here.
+
+### Ten minutes at 500,000/s (177832b)
+
+Twenty consecutive loads of 30 s, each exported, checked and deleted during the next. All 300 million claims were granted, with a p99 of 75 to 217 per load. The root had two
+elections, the first after both followers found a live leader silent. The shards had none, and followers logged 31 silent leaders.
+
+### Scale-out (d4f0c59 with the planner of 372de44)
+
+One 8-core machine per shard (three for two shards), each with up to three replicas; one 4-core machine per shard with a gateway and a generator; three 4-core root machines.
+The load is 1.25 million claims/s per shard for 1.2 s, and goodput covers its last 0.7 s. There was no refusal and no election.
+
+| Shards | Goodput, million/s | p50 | p99 | Most messages/s |
+|-|-|-|-|-|
+| 2 | 2.49, 2.53, 2.47 | 16, 25, 18 | 30, 48, 26 | 5,660 |
+| 4 | 4.97, 4.91, 5.01 | 20, 29, 22 | 36, 47, 35 | 7,671 |
+| 8 | 9.88, 9.92, 9.96 | 30, 30, 27 | 54, 54, 40 | 9,990 |
+| 16 | 19.03, 19.44, 19.80 | 60, 45, 43 | 99, 77, 76 | 12,373 |
+
+A traced claim's median grows only from 12 to 21 ms. The rest is probably the batch's wait for its slowest shard. Longer loads and higher rates were not run.
