@@ -47,6 +47,11 @@ void LogMeter::record_commits(raft::LogIndex applied_index, TimePoint now) {
     // The window exceeds what the bandwidth needs, so it finds a higher one. Only a probe lowers
     // it.
     bandwidth_ = std::max(*bandwidth_, std::exchange(period_, {}).get_rate());
+    is_first_period_ = false;
+    is_confirmed_ = true;
+  } else if (state_ == State::kOpen && is_first_period_) {
+    // The rate of a drain is far too low if the late commit was a single stall.
+    bandwidth_ = std::max(*bandwidth_, period_.get_rate());
   }
 }
 
@@ -62,8 +67,7 @@ Duration LogMeter::get_window_latency() const {
 }
 
 double LogMeter::get_rate_limit() const {
-  const bool is_lasting = saturation_time_ - saturation_start_time_ >= kMaxQueueDelay;
-  return is_lasting ? bandwidth_.value_or(kMaxRate) : kMaxRate;
+  return is_confirmed_ ? bandwidth_.value_or(kMaxRate) : kMaxRate;
 }
 
 void LogMeter::record_commit(const Proposal& proposal, TimePoint now) {
@@ -90,7 +94,8 @@ void LogMeter::finish_probe(Duration latency, TimePoint now) {
   state_ = State::kOpen;
   base_latency_ = latency;
   if (period_.max_latency > get_latency_limit()) {
-    saturation_start_time_ = bandwidth_ ? saturation_start_time_ : now;
+    is_confirmed_ = is_confirmed_ && bandwidth_;
+    is_first_period_ = true;
     saturation_time_ = now;
     bandwidth_ = period_.get_rate();
   }

@@ -74,9 +74,12 @@ class LogMeter {
   double peak_rate_ = 0;
   // In claims per second. Set while the log is the bottleneck.
   std::optional<double> bandwidth_;
-  // When bandwidth_ was set, and when the uncommitted claims last filled half of the window.
-  TimePoint saturation_start_time_;
+  // When the uncommitted claims last filled half of the window.
   TimePoint saturation_time_;
+  // period_ began with an empty log, so its rate never exceeds the bandwidth.
+  bool is_first_period_ = false;
+  // A whole period has measured bandwidth_.
+  bool is_confirmed_ = false;
 };
 
 }  // namespace tallytree

@@ -130,6 +130,17 @@ TEST_F(RateControllerTest, OneSlowSyncCausesNoRefusal) {
   EXPECT_EQ(refused_count, 0);
 }
 
+TEST_F(RateControllerTest, StallAtALowLoadDoesNotLimitTheNextBurst) {
+  log_latency = 10ms;
+  run_for(1s, 1000);
+  log_idle_time = now + 300ms;
+  run_for(330ms, 1000);
+  run_for(100ms, 700'000);
+  EXPECT_GE(run_for(200ms, 700'000), 700'000);
+  run_for(1s, 700'000);
+  EXPECT_EQ(refused_count, 0);
+}
+
 TEST_F(RateControllerTest, StepInTheCommitLatencyKeepsTheRate) {
   for (const Duration latency : {2ms, 160ms, 360ms, 2ms}) {
     log_latency = latency;
