@@ -42,6 +42,7 @@ class CpuModel {
   }
   // Neither step starts before `time`.
   void sleep_until(TrueTime time) { wakeup_time_ = time; }
+  [[nodiscard]] bool is_sleeping(TrueTime now) const { return now < wakeup_time_; }
   void add_run_queue_wait(Duration wait) { total_wait_ += wait; }
   [[nodiscard]] CpuUsage get_usage(TrueTime now) const {
     return {total_cost_ - (idle_time_ > now ? idle_time_ - now : 0ns), total_wait_, wait_count_};

@@ -55,6 +55,7 @@ class NodeHost : public Endpoint, public Environment {
   [[nodiscard]] TrueTime get_input_time() const override {
     return cpu_.get_input_time(context_.get_time());
   }
+  [[nodiscard]] bool is_sleeping() const { return cpu_.is_sleeping(context_.get_time()); }
   void receive_connect(NodeId peer) override;
   void receive_disconnect(NodeId peer) override;
   void receive_frame(NodeId peer, ByteView frame) override;

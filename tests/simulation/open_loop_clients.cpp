@@ -30,7 +30,14 @@ void OpenLoopClients::run_tick() {
     start_attempt({.key_index = key_count_++});
   }
   for (std::size_t index = 0; index < unread_attempts_.size(); ++index) {
-    submit_attempts(index);
+    // A paced gateway reads its clients at each wakeup, which rarely coincides with a tick.
+    const GatewayHost& gateway = *cluster_.get_gateways()[index];
+    const Duration delay = gateway.get_input_time() - context_.get_time();
+    if (gateway.is_sleeping()) {
+      context_.scheduler.schedule_after(delay, [this, index] { submit_attempts(index); });
+    } else {
+      submit_attempts(index);
+    }
   }
   tick_timer_.set_deadline(context_.get_time() + kTickInterval);
 }

@@ -426,7 +426,11 @@ class OpenLoopTest {
     } else {
       check_goodput("until the backlog was gone", wait_for_drain);
     }
-    context_.scheduler.run_for(kResidualDrainTime);
+    // The whole residual backlog may belong to one shard.
+    const Duration shard_drain_time = kResidualBacklogDuration *
+                                      (capacity_ / plan_.shard_capacity) * 100 /
+                                      (100 - kBaseLoadPercent);
+    context_.scheduler.run_for(std::max(kResidualDrainTime, shard_drain_time + kTargetDelay));
   }
 
   void check_goodput(std::string_view period_name, const std::function<void()>& run_period) {
