@@ -41,11 +41,11 @@ def test_clone_of_a_root_replica_in_a_partition_sells_no_seat_twice(cluster_dire
         experiment.create_sale("sale")
         experiment.wait_for_progress("sale")
         roots = deployment.get_nodes("root")
-        original = roots[2]
+        original = roots[-1]
 
         with experiment.record_outage("clone and partition"):
             clone = start_clone(cluster, original)
-            sides = [[roots[0], original], [roots[1], clone]]
+            sides = [[*roots[0:-1:2], original], [*roots[1::2], clone]]
             # The root splits first, since a new leader grants nothing until every shard has joined.
             tables = [partition_nodes(cluster, *sides)]
             time.sleep(4)

@@ -65,19 +65,20 @@ def assert_no_wrong_answer(experiment, seat_by_key, damage_time):
 
 
 @pytest.mark.parametrize("restarts_all_nodes", [False, True], ids=["group_restart", "full_restart"])
-@pytest.mark.parametrize("disk_count", [2, 3])
+@pytest.mark.parametrize("extent", ["majority", "all"])
 @pytest.mark.parametrize("damage", ["empty", "old"])
 @pytest.mark.parametrize("role", ["root", "shard"])
-def test_group_never_reissues_a_seat(experiment, role, damage, disk_count, restarts_all_nodes):
+def test_group_never_reissues_a_seat(experiment, role, damage, extent, restarts_all_nodes):
     """The group may recover from an intact replica. Otherwise it must name the loss."""
     cluster, workload = experiment.cluster, experiment.workload
     group = cluster.get_group(cluster.find_replica(role, "leader"))
     experiment.create_sale("sale", sold_count=200)
     experiment.wait_for_clients()
     backups = {node: back_up_replica(cluster, node) for node in group}
-    # One replica is down during the next claims, so two damaged disks can lose all their copies.
-    lagging_replica = cluster.find_replica(role, "follower")
-    cluster.kill_nodes([lagging_replica])
+    # A minority is down during the next claims, so the other disks have all their copies.
+    leader = cluster.find_replica(role, "leader")
+    lagging_replicas = [node for node in group if node != leader][:len(group) // 2]
+    cluster.kill_nodes(lagging_replicas)
     workload.schedule_claims([("sale", get_time())] * 200)
     experiment.wait_for_clients()
     seat_by_key = {row.key: row.seat for row in experiment.deployment.fetch_rows("sale")}
@@ -85,13 +86,13 @@ def test_group_never_reissues_a_seat(experiment, role, damage, disk_count, resta
 
     stopped = [node for node in cluster.processes if restarts_all_nodes or node in group]
     cluster.kill_nodes(stopped)
-    for node in sorted(group, key=lambda node: node == lagging_replica)[:disk_count]:
+    for node in (node for node in group if extent == "all" or node not in lagging_replicas):
         if damage == "old":
             disks.copy_directory(backups[node], cluster.get_data_directory(node))
         else:
             disks.clear_directory(cluster.get_data_directory(node))
     damage_time = get_time()
-    for node in (*stopped, lagging_replica):
+    for node in (*stopped, *lagging_replicas):
         cluster.start_node(node)
     workload.start_traffic("sale", PROBE_TRAFFIC)
     run_init(experiment)
@@ -100,7 +101,7 @@ def test_group_never_reissues_a_seat(experiment, role, damage, disk_count, resta
     assert_no_wrong_answer(experiment, seat_by_key, damage_time)
     outcomes = {operation.outcome for operation in experiment.history.operations
                 if operation.start > damage_time}
-    if damage == "empty" and disk_count == 3:
+    if damage == "empty" and extent == "all":
         # Empty replicas wait for `init`; they cannot know that they ever held data.
         assert outcomes & {"data_loss", "unavailable"}
     else:
