@@ -18,6 +18,9 @@ class FinalAudit {
   void check_sales();
   // In hold_outages.cpp. Checks in a new sale that one outage defers an expiry by its length.
   void check_deferred_expiry();
+  // In replaced_leader.cpp. Checks in a new sale that a shard leader whose followers get old disks
+  // confirms no seat that its successor has passed on. Leaves the cluster damaged.
+  void check_replaced_leader();
   // In hold_audit.cpp. Closes a new sale at about the time of a partial offer.
   void check_close_during_partial_offer();
 

@@ -62,6 +62,9 @@ class Simulation {
       audit_.check_deferred_expiry();
     } else if (context_.scenario.mode == Mode::kMixedFaults && context_.scenario.has_holds) {
       audit_.check_close_during_partial_offer();
+    } else if (context_.scenario.mode == Mode::kNoFaults && context_.scenario.has_holds) {
+      available_time_.reset();
+      audit_.check_replaced_leader();
     }
   }
 
