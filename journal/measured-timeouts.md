@@ -18,6 +18,39 @@ An idle link says nothing about the load that follows, and has no claim to delay
 continuous rounds. Such a leader sends a frame every few milliseconds anyway, so its heartbeat interval of 15 ms adds at most two frames
 for each follower when the load ends.
 
+## Elections on a saturated host
+
+The mode `shared_cores` overloads 3 or 4 simulated cores, and the leader's loop then stalls for longer and longer.
+
+| Timeout under load | Seeds with an election, of 60 | Of 300 |
+|-|-|-|
+| The heartbeat interval plus the margin, at least 50 ms (first version) | 9 | 49 |
+| The same, at least 75 ms | 7 | |
+| The same, at least 180 ms | 1 | 12 |
+| The same with twice the margin, at least 50 ms | 1 | |
+| 50 ms plus the margin (chosen) | 2 | 19 |
+
+A minimum that absorbs the first 35 ms of margin ignores the small delays that announce the large ones.
+
+## Stalls
+
+One machine with 6 gateways, 2 combiners and 2 shards, at 500,000 grants/s for 2.2 s, with the fault at 1.4 s. Stalls are in ms, from alternating
+runs. The second binary has the first version above, and also other changes. No run had a further election.
+
+| Fault | e79a1c1 | 8a5fea9 | With five replicas |
+|-|-|-|-|
+| A shard leader pauses | 192, 195, 395 | 70, 69, 69 | 73, 70, 75 |
+| The root leader pauses | 187, 191, 185 | 62, 65, 64 | |
+| A shard leader is killed | | 24, 19, 20 | |
+| The root leader is killed | | 19, 17, 18 | |
+| None | | 29, 16, 13 | 303, 20, 23 |
+
+The timeout is still the largest part. The second follower's expires 1 to 10 ms after the first one's,
+and the election then takes 1 or 2 ms.
+
+On three separate machines, 10 minutes at 500,000 grants/s with concurrent exports had 2 root elections with the first version, and none in
+three shards. Followers suspected a leader 31 times.
+
 ## Both followers must suspect
 
 A replica used to ignore pre-votes for 110 ms after a frame of its leader. A follower that was paused could therefore grant one before it

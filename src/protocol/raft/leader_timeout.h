@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <optional>
 
 #include "base/timeout_estimator.h"
@@ -19,10 +18,8 @@ class LeaderTimeout {
   // `is_loaded` is that of the frame's Append. Returns the timeout on the next frame.
   [[nodiscard]] Duration record_frame(bool is_loaded, TimePoint now) {
     estimator_.record_delay(now - due_time_.value_or(now), now);
-    const Duration interval = get_heartbeat_interval(is_loaded);
-    due_time_ = now + interval;
-    return std::max(is_loaded ? kMinLoadedLeaderTimeout : kMinIdleLeaderTimeout,
-                    interval + get_margin(now));
+    due_time_ = now + get_heartbeat_interval(is_loaded);
+    return (is_loaded ? kMinLoadedLeaderTimeout : kMinIdleLeaderTimeout) + get_margin(now);
   }
   void handle_disconnect() { due_time_.reset(); }
 
@@ -30,7 +27,7 @@ class LeaderTimeout {
   [[nodiscard]] Duration get_margin(TimePoint now) const { return estimator_.get_timeout(now); }
 
  private:
-  TimeoutEstimator estimator_{Duration(), kMaxLeaderTimeout - kHeartbeatInterval};
+  TimeoutEstimator estimator_{Duration(), kMaxLeaderTimeout - kMinIdleLeaderTimeout};
   // Of the next frame of any leader, unless the last one's connection has closed.
   std::optional<TimePoint> due_time_;
 };
