@@ -60,7 +60,7 @@ resumed its term without the comparison with the root, and confirmed a seat that
 | Resign once both followers have restarted in the term | Not built: every rolling restart would cause an election |
 | Resign when two followers have restarted and neither has replied since | Chosen. `model/two_lost_disks.pml` loses a commit without the rule; [verified-logs.md](verified-logs.md) has its results |
 
-A reply clears the suspicion, because that follower has recovered from a peer that had not restarted.
+The mutation `replaced_leader_confirms` removes the rule, and 14 of 60 `none` seeds then give a seat two holders. A reply clears the suspicion, because that follower has recovered from a peer that had not restarted.
 
 ## Wrong guesses
 
