@@ -16,12 +16,14 @@ while one shard was down therefore stopped every key.
 
 ## The model
 
-`model/two_lost_disks.pml` starts with a verified leader. An old disk is that of the first state. In a group of five, two replicas
+`model/two_lost_disks.pml` starts with a verified leader. An old disk is that of the first state, unless it comes from a backup. In a group of five, two replicas
 campaign, and two others restart, always with old disks. The model omits two leaders that write different entries under one term and index.
 
-| Bounds, with two commits | Result | States | In CI |
+| Bounds; five replicas have two commits | Result | States | In CI |
 |-|-|-|-|
-| Three replicas, 3 restarts, terms up to 3 | Holds | 237,283 | yes |
+| Three replicas, 3 commits, 3 restarts | Holds | 513,271 | yes |
+| Three replicas, 3 commits, 2 restarts, a backup from any state | Holds | 4,522,848 | yes |
+| The same with 3 restarts | Holds | 15,465,437 | no |
 | Five, 2 restarts, 1 election | Holds | 244,376 | yes |
 | Five, 2 restarts, 4 elections, 1 append to a single follower | Holds | 9,088,292 | no |
 | Five, 2 restarts, 4 elections, no append to a single follower | Holds | 1,558,530 | yes |

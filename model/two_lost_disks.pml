@@ -24,6 +24,9 @@
 #ifndef MAX_COMMITS
 #define MAX_COMMITS 2
 #endif
+#ifndef HAS_BACKUP
+#define HAS_BACKUP 0 /* 0: an old disk is that of the first state. 1: of any one state. */
+#endif
 #ifndef MAX_UPDATES
 #define MAX_UPDATES 99 /* Of one follower alone; 99 is unlimited. */
 #endif
@@ -60,7 +63,15 @@ typedef Replica {
   byte floor
 }
 
+typedef Disk {
+  unsigned term : 3 = 1;
+  unsigned log_term : 3 = 1;
+  unsigned log : 3
+}
+
 Replica replica[N];
+Disk backup[N];
+bit has_backup;
 byte restart_count, commit_count, election_count, verification_count, update_count, committed;
 byte members; /* A choice within one atomic step; 0 between steps. */
 hidden byte i, is_possible, is_verified, has_lost_commit;
@@ -79,6 +90,8 @@ hidden byte i, is_possible, is_verified, has_lost_commit;
   is_possible = true; for_members(is_possible = is_possible && (condition))
 #define accepts_append (!member.is_recovering && member.term <= self.term && \
                         !(member.is_leader && member.term == self.term))
+
+inline copy_disk(to, from) { to.term = from.term; to.log = from.log; to.log_term = from.log_term }
 
 inline step_down(index) { replica[index].is_leader = false; replica[index].restarted = 0 }
 
@@ -207,9 +220,10 @@ end:
        commit_count < MAX_COMMITS ->
        if
        :: d_step { can_restart && N == 3 -> restart_replica() }
-       /* The old disk is that of the first state. */
-       :: d_step { can_restart -> self.term = 1; self.log = 0; self.log_term = 1; self.known = 0;
-                                  restart_replica() }
+       :: d_step { can_restart -> copy_disk(self, backup[SELF]); self.known = 0; restart_replica() }
+       :: d_step { HAS_BACKUP && !has_backup && SELF == 0 ->
+            for (i : 0 .. N - 1) { copy_disk(backup[i], member) }
+            has_backup = true }
        :: self.is_recovering -> with_members(N / 2 + 1, recover_replica())
        :: !self.is_recovering && self.term < MAX_TERM && election_count < MAX_ELECTIONS &&
           get_position(self) >= self.floor && (CAMPAIGNING >> SELF & 1) ->
