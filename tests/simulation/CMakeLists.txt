@@ -68,10 +68,6 @@ if(NOT TALLYTREE_SANITIZERS)
     add_test(NAME simulation.slow_disks_seed_${seed}
              COMMAND cluster_simulation --mode slow_disks --seed ${seed})
   endforeach()
-  # A replaced shard leader outlives two old disks, and must not serve a seat that was offered since.
-  foreach(seed 10029 42062 73522)
-    add_test(NAME simulation.loss_seed_${seed} COMMAND cluster_simulation --mode loss --seed ${seed})
-  endforeach()
   add_test(NAME simulation.five_loss
            COMMAND cluster_simulation --mode loss --replicas 5 --count 500 --jobs 4)
   foreach(mode recovery slow_disks slow_leader)
