@@ -58,6 +58,8 @@ struct Context {
   std::set<NodeId> skewed_roots;
   // True once a group has lost more disks than it can survive.
   bool has_lost_data = false;
+  // The root is going to lose disks, and gateways can restart before it has recovered.
+  bool may_lose_seal = false;
   // A member of that group.
   NodeId damaged_replica;
 };

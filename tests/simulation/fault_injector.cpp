@@ -350,6 +350,7 @@ void FaultInjector::schedule_data_loss() {
   // A restored disk can have the root's latest tick. Only the memory of other nodes then reveals
   // the loss, until its blocks are logged, so no other fault may occur; see docs/guarantees.md.
   if (is_root) {
+    context_.may_lose_seal = true;
     first_fault_time_ = context_.get_time() + delay + kBlockLoggingDelay;
   }
 }

@@ -143,7 +143,9 @@ void Checker::check_sale_change(const SaleRecord& record) {
   holds_.record_offered_position(sale, record.offered_position);
   // No client sees a gateway's copy of a seal, so a root can lose it undetected if that gateway
   // restarts before any shard has the last block.
-  if (context_.scenario.mode == Mode::kDataLoss && record.state == SaleState::kSealed) {
+  if (context_.may_lose_seal && record.state == SaleState::kSealed) {
+    require(sale.requested_capacities.contains(record.settings.capacity - record.added_count),
+            "{} is sealed with the impossible capacity {}", sale.name, record.settings.capacity);
     return;
   }
   // A gateway's copy may be arbitrarily stale.
