@@ -126,3 +126,4 @@ so the last column says what holds in version 0.3.0.
 | [baseline](baseline.md) | The first version's figures | A record |
 | [measurements-before-0.2.0](measurements-before-0.2.0.md) | The figures of 0.1.0 | A record |
 | [benchmarks-0.2.0](benchmarks-0.2.0.md) | The runs of 0.2.0 | A record |
+| [benchmarks-0.3.0](benchmarks-0.3.0.md) | The runs of 0.3.0 | A record |

@@ -208,7 +208,7 @@ With 12 million/s and retries, the slow machine served 0.74 million/s, with an a
 
 ## Series 6: commit 0e9c1c7
 
-These are all runs behind docs/performance.md, on one machine within 37 minutes. None had a violation or an unexpected exit, and only the
+These are all runs behind the manual of 0.2.0, on one machine within 37 minutes. None had a violation or an unexpected exit, and only the
 baseline ended with gaps. Unless a row says otherwise, idle lead-ins last 3 s, and `kill-*` and `pause-*` last 3.5 s with the fault at 1.2 s.
 
 ### Alternating with earlier versions

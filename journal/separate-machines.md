@@ -4,7 +4,7 @@
 
 On one machine, a killed process keeps its page cache, its peers get a reset at once, and the load
 generator competes with the cluster for cores. These runs remove all three. Every run is listed.
-[docs/separate-machines.md](../docs/separate-machines.md) has the current figures.
+[docs/performance.md](../docs/performance.md#separate-machines) has the current figures.
 
 ## Hardware
 
@@ -384,7 +384,7 @@ The same cluster then took three loads of 3 million attempts/s for 3.5 s on 7.5 
 
 ## 56 machines with flow control, traces and filters (789d294)
 
-[The manual](../docs/separate-machines.md) has the layout and the method. All runs used one set of machines within 31 minutes, and are
+`docs/separate-machines.md` at 59e1d26 has the layout and the method. All runs used one set of machines within 31 minutes, and are
 listed in order. *S* is the commit "Spread the first leaders over the hosts". Times are in ms. *Steal* is the mean and the highest number of
 cores withheld from a machine while seats were granted. *Late generators* counts those that missed their own schedule; the merged report was valid
 unless marked. Every listed history passed `check`. A node's peak of messages/s counts from its start.
@@ -702,7 +702,7 @@ One shard, with 26 gateways on 13 machines, one attempt per claim and one run ea
 
 ## Version 0.2.0 (0e9c1c7)
 
-[The manual](../docs/separate-machines.md) has the layouts and the method. Every run of this commit is listed, in order, and none was repeated. Every history passed `check` and ended with no gap
+`docs/separate-machines.md` at 222d8c3 has the layouts and the method. Every run of this commit is listed, in order, and none was repeated. Every history passed `check` and ended with no gap
 or unconfirmed seat. *Steal* is the most cores withheld from a leader's machine, then from any node's machine. A node's peak of messages/s counts from its start. Beforehand, six short loads on 7 machines
 tested the scripts with fd0b2e9 and 0.1.0; they passed `check` too.
 
