@@ -145,7 +145,11 @@ func TestUnansweredBatchesDoNotBlockLaterCalls(t *testing.T) {
 }
 
 func TestRetryWaitsAndCarriesOnlyUnansweredKeys(t *testing.T) {
-	f := newFixture(t, 1, Config{})
+	f := newFixture(t, 2, Config{})
+	// A busy test machine must not make a gateway count as silent.
+	for _, gateway := range f.client.gateways.gateways {
+		gateway.latency = attemptTimeout
+	}
 	unblockQueue := f.blockQueue()
 	first := f.startClaim(background, "1")
 	f.waitUntilQueued(1)

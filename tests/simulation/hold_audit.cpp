@@ -69,6 +69,11 @@ void FinalAudit::confirm_live_seats(const SaleHistory& sale) {
     }
     for (std::size_t index = 0; index < rows.size(); ++index) {
       const WallTime expires_at = rows[index].hold.value().expires_at.value();
+      const auto is_hold_duration = [&](std::uint32_t seconds) {
+        return compute_expiry_time(rows[index].granted_at, seconds) == expires_at;
+      };
+      require(std::ranges::any_of(sale.requested_hold_seconds, is_hold_duration),
+              "{}/{} has an expires_at of no hold_seconds", sale.name, rows[index].key);
       require(std::max(expires_at, deferred_expiry_time) > overdue_time, "{}/{} has not expired",
               sale.name, rows[index].key);
       context_.random.draw_element(cluster_.get_gateways())

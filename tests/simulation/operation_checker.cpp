@@ -384,10 +384,12 @@ void Checker::check_result(const ListSeats& request, Step start, const Operation
     check_row(sale, start, row);
   }
   if (page.next_after) {
+    // Added seats have no first grant, and only a sale with a waitlist has them.
+    const bool may_have_added_seats =
+        sale.settings.waitlist_capacity > 0 && last_seat >= sale.min_capacity.get_value();
     require(*page.next_after > request.after &&
-                (request.is_gaps_only || last_seat >= sale.min_capacity.get_value()
-                     ? *page.next_after >= last_seat
-                     : *page.next_after == last_seat),
+                (request.is_gaps_only || may_have_added_seats ? *page.next_after >= last_seat
+                                                              : *page.next_after == last_seat),
             "a page of {} ends at seat {} with next_after {}", sale.name, last_seat,
             *page.next_after);
   } else {

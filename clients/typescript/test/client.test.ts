@@ -48,7 +48,9 @@ test("unanswered batches do not block later calls", async (context) => {
 });
 
 test("a retry waits, and carries only the unanswered keys", async (context) => {
-  const { client, receiveRequest } = await createFixture(context);
+  // A busy test machine must not make a gateway count as silent.
+  context.mock.method(Gateway.prototype, "computeProbeTimeoutMs", () => Infinity);
+  const { client, receiveRequest } = await createFixture(context, 2);
   const [first, second] = [client.claim("sale", "1"), client.claim("sale", "2")];
   const request = await receiveRequest();
   const replyTime = performance.now();

@@ -170,7 +170,7 @@ class HoldChecker {
                                row.position));
       }
       if (!row.is_foreign) {
-        check_status(row);
+        check_status(holds, row);
       }
     }
     context_.result.returned_count += holds.holders.size() - live_count;
@@ -181,11 +181,15 @@ class HoldChecker {
     }
   }
 
-  void check_status(const HolderRow& row) {
+  void check_status(const ExportedHolds& holds, const HolderRow& row) {
     KeyEvidence& key = keys_[pack_key(row.key)];
     key.has_holder_row = true;
     const bool is_complete = context_.result.is_history_complete;
-    const std::optional<WallTime> expires_at = row.expires_at;
+    const auto expires_at = compute_expiry_time(row.granted_at, holds.hold_seconds);
+    if (row.expires_at != expires_at) {
+      report_key(Violation::kWrongStatus, row.key,
+                 fmt::format("does not expire {} s after its grant", holds.hold_seconds));
+    }
     if (key.final_status && key.final_status != row.status && row.status != kVoided) {
       report_key(
           key.final_status == kConfirmed ? Violation::kConfirmationLost : Violation::kWrongStatus,

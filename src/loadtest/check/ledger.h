@@ -30,6 +30,8 @@ struct HolderRow {
 };
 
 struct ExportedHolds {
+  // The generator never edits it.
+  std::uint32_t hold_seconds = 0;
   SeatCount waitlist_capacity = 0;
   // After the export, with the added seats.
   SeatCount capacity = kMaxCapacity;

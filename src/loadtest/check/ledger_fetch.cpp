@@ -179,7 +179,8 @@ ExportedLedger fetch_ledger(const ClusterClient& client, const std::string& sale
     ExportedLedger ledger{.granted = first.get_count("granted"), .gaps = first.get_count("gaps")};
     ledger.rows.reserve(ledger.granted);
     if (first.has_holds()) {
-      ledger.holds = {.waitlist_capacity = first.get_count("waitlist_capacity"),
+      ledger.holds = {.hold_seconds = first.get_count("hold_seconds"),
+                      .waitlist_capacity = first.get_count("waitlist_capacity"),
                       .offered_position = first.get_count("through_position"),
                       .is_stalled = are_offers_stalled(client, sale, first)};
     }

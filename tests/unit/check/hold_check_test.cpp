@@ -24,6 +24,7 @@ class HoldCheckTest : public testing::Test {
                       create_record(1, kConfirm, kConfirmed),
                       {.completed_at = 6000, .key_index = 1, .action = kOfferEvent}}};
     holds = {
+        .hold_seconds = 1,
         .waitlist_capacity = 2,
         .offered_position = 1,
         .live_count = 1,
@@ -116,6 +117,11 @@ TEST_F(HoldCheckTest, DetectsPositionsOutOfOrder) {
   history.claims[0][1].sent_at = 260;
   history.claims[0][1].completed_at = 270;
   EXPECT_THAT(find_violations(), ElementsAre("order_inversion"));
+}
+
+TEST_F(HoldCheckTest, DetectsAnExpiryTimeThatDiffersFromHoldSeconds) {
+  holds.holders[1].expires_at = 2'003'000;
+  EXPECT_THAT(find_violations(), ElementsAre("wrong_status"));
 }
 
 }  // namespace
