@@ -149,9 +149,7 @@ void ShardNode::handle_run(const ReceivedRun& run, TimePoint now) {
 }
 
 bool ShardNode::start_run(const ReceivedRun& run, bool is_deferred, TimePoint now) {
-  // A claim that is logged too late for its answer becomes a gap. That answer needs the window's
-  // duration, and the latencies within it once more for jitter.
-  if (run.deadline - now < 2 * controller_.get_quota().window_ms * 1ms - kTargetDelay) {
+  if (run.deadline - now < get_min_remaining_time(controller_.get_quota())) {
     get_combiners().send_answer(run.origin, {Status::kOverloaded}, run.count);
     return false;
   }

@@ -47,6 +47,12 @@ inline constexpr std::uint32_t kMaxGatewayClaimCount = 384 * 1024;
   return std::max(std::size_t{quota.max_pending_count} * 2 / 3, std::size_t{quota.window} * 3 / 2);
 }
 
+// Returns the least time that a claim must have left when a shard leader starts it, since a late
+// answer leaves a gap. That is the window's duration, and its latencies once more for jitter.
+[[nodiscard]] constexpr Duration get_min_remaining_time(LaneQuota quota) {
+  return 2 * quota.window_ms * 1ms - kTargetDelay;
+}
+
 // Every child gets at least this, so that its first requests need not wait for a quota.
 inline constexpr LaneQuota kMinQuota{8, 8 * kMaxQueueDelay / kTargetDelay, kTargetDelay / 1ms};
 // Applies until a parent has sent a quota: the requests wait for it and are not refused.

@@ -111,7 +111,7 @@ TEST_F(RequestServerTest, RefusesOnlyTheInvalidRequestsOfADeferredRun) {
   EXPECT_EQ(state.get_ledgers().at(kSaleId)->keys.get_key_count(), 2);
 }
 
-TEST_F(RequestServerTest, HeldDuplicatesDoNotDelayTheLastSeat) {
+TEST_F(RequestServerTest, PostponedDuplicatesDoNotDelayTheLastSeat) {
   const auto send_claim = [this](const std::string& key) {
     const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, key}));
     server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
@@ -119,7 +119,7 @@ TEST_F(RequestServerTest, HeldDuplicatesDoNotDelayTheLastSeat) {
   for (int index = 0; index < 999; ++index) {
     send_claim(std::to_string(index));
   }
-  // The first duplicate is logged in place of the last seat, and the later claims are held.
+  // The first duplicate is logged in place of the last seat, and the later claims are postponed.
   for (int index = 0; index < 100; ++index) {
     send_claim(std::to_string(index));
   }

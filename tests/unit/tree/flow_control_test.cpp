@@ -28,6 +28,11 @@ TEST(QuotaTest, LatencyLengthensTheWindowAndKeepsThePendingLimit) {
   EXPECT_EQ(extend_quota(quota, 1s).window, quota.max_pending_count);
 }
 
+TEST(QuotaTest, ClaimNeedsTimeForTheQueueAndTwiceTheLatency) {
+  EXPECT_EQ(get_min_remaining_time(kQuota), kTargetDelay);
+  EXPECT_EQ(get_min_remaining_time(compute_quota(20'000, 140ms)), kTargetDelay + 280ms);
+}
+
 TEST(DemandTableTest, ReplacesAChildsDemandsAndRejectsUnorderedOnes) {
   DemandTable table;
   DemandTable::ChildDemands first;
