@@ -45,6 +45,7 @@ runs. The second binary has the first version above, and also other changes. No 
 | The root leader is killed | | 19, 17, 18 | |
 | None | | 29, 16, 13 | 303, 20, 23 |
 
+With the chosen version, the two pauses stall for 66, 66, 69 and for 64, 66, 66.
 The timeout is still the largest part. The second follower's expires 1 to 10 ms after the first one's,
 and the election then takes 1 or 2 ms.
 
