@@ -308,6 +308,13 @@ def test_permitted_operations_are_accepted(mutate):
     assert check_history(history) == []
 
 
+@pytest.mark.parametrize("protocol, is_reported", [("http", True), ("go", False)])
+def test_only_a_library_can_discard_a_seat_of_a_voided_key(protocol, is_reported):
+    history = make_history()
+    history.operations[3] = replace(make_operation("claim", 40, "voided", "d"), protocol=protocol)
+    assert ("unreported_gap" in get_rules(history)) == is_reported
+
+
 def test_infinite_reply_bound_disables_only_the_deadline():
     history = make_history()
     for rule, mutate in MUTATIONS:

@@ -10,7 +10,8 @@ from itertools import accumulate
 from operator import add
 from typing import NamedTuple
 
-from ..history import UNREAD_OUTCOMES, FaultInterval, Ledger, LedgerRow, Operation
+from ..history import (LIBRARY_PROTOCOLS, UNREAD_OUTCOMES, FaultInterval, Ledger, LedgerRow,
+                       Operation)
 
 Findings = Iterator[tuple[str, str]]  # A rule's name and the evidence against it.
 
@@ -49,6 +50,12 @@ def parse_timestamp(text: str) -> float:
     return datetime.fromisoformat(text).timestamp()
 
 
+def _may_have_unread_seats(claim: Operation) -> bool:
+    """A library returns the reply to one copy of a claim, and discards those to the others."""
+    return claim.outcome in UNREAD_OUTCOMES or (
+        claim.protocol in LIBRARY_PROTOCOLS and claim.outcome in ("voided", "unavailable"))
+
+
 class SaleHistory:
     def __init__(self, operations: list[Operation], ledger: Ledger, faults: list[FaultInterval],
                  options: CheckOptions) -> None:
@@ -78,7 +85,7 @@ class SaleHistory:
         # The earliest time at which a gateway can have written each key's seats.
         self.possible_delivery_time: dict[str, float] = {}
         for key, claims in self.claims_by_key.items():
-            times = [claim.start for claim in claims if claim.outcome in UNREAD_OUTCOMES]
+            times = [claim.start for claim in claims if _may_have_unread_seats(claim)]
             times += [max(claim.start, claim.earliest_end - options.delivery_delay)
                       for claim in claims if claim.outcome == "ok"]
             if times:
