@@ -20,6 +20,10 @@ void request_huge_pages(std::span<char> bytes) {
   }
 }
 
+void disable_huge_pages(std::span<char> bytes) {
+  madvise(bytes.data(), bytes.size(), MADV_NOHUGEPAGE);
+}
+
 void touch_pages(std::span<char> bytes) {
   const auto page_size = static_cast<std::size_t>(sysconf(_SC_PAGESIZE));
   for (std::size_t offset = 0; offset < bytes.size(); offset += page_size) {

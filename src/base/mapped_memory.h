@@ -12,6 +12,8 @@ inline constexpr std::size_t kHugePageSize = std::size_t{2} << 20U;
 [[nodiscard]] char* align_to_huge_page(char* address);
 // Asks for transparent huge pages in the part of `bytes` that consists of whole ones.
 void request_huge_pages(std::span<char> bytes);
+// Makes a page-aligned part of a MappedMemory become resident in small pages.
+void disable_huge_pages(std::span<char> bytes);
 // Makes `bytes` resident by writing a zero into each of its pages.
 void touch_pages(std::span<char> bytes);
 

@@ -77,7 +77,7 @@ void NodeHost::start_process() {
   context_.trace_event("{} starts", get_id());
   // A reboot resets the monotonic clock.
   clock_.set_local_time(context_.get_time(), TimePoint(context_.random.draw_duration(10s, 1000s)));
-  wakeup_pacer_.emplace([this] { return read_cpu_usage(); }, false);
+  wakeup_pacer_.emplace([this] { return read_cpu_usage(); }, get_id().role, false);
   call_node([this] { node_ = create_node(); });
   request_flush();
   for (const auto& [id, peer] : peers_) {

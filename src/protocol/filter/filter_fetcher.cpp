@@ -158,6 +158,8 @@ std::shared_ptr<char> FilterFetcher::map_memory(const SaleRecord& record, std::s
     }
   }
   const auto memory = std::make_shared<MappedMemory>(size);
+  // Otherwise every gateway would zero a whole filter at the seal, however little it fetches.
+  disable_huge_pages(memory->get_bytes());
   return {memory, memory->get_bytes().data()};
 }
 

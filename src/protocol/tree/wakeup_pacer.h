@@ -18,8 +18,7 @@ namespace tallytree {
 class WakeupPacer {
  public:
   // With `has_separate_cores`, this node cannot be the cause of a leader's wait, and ignores it.
-  WakeupPacer(std::function<CpuUsage()> read_cpu_usage, bool has_separate_cores)
-      : read_cpu_usage_(std::move(read_cpu_usage)), has_separate_cores_(has_separate_cores) {}
+  WakeupPacer(std::function<CpuUsage()> read_cpu_usage, Role role, bool has_separate_cores);
 
   // Call after every flush. Returns 0 if every event should wake the node at once.
   [[nodiscard]] Duration update_interval(const ParentLoad& load, TimePoint now);
@@ -28,6 +27,7 @@ class WakeupPacer {
   void update_averages(TimePoint now);
 
   std::function<CpuUsage()> read_cpu_usage_;
+  double max_interval_count_;
   bool has_separate_cores_;
   TimePoint update_time_;
   TimePoint sample_time_;

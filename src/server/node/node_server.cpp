@@ -106,9 +106,9 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
   add_operational_routes();
   loop.update_now();
   transport_.start(*node_);
-  driver_.emplace(
-      loop, *node_,
-      WakeupPacer([this] { return transport_.read_cpu_usage(); }, options.has_separate_cores));
+  driver_.emplace(loop, *node_,
+                  WakeupPacer([this] { return transport_.read_cpu_usage(); }, options.id.role,
+                              options.has_separate_cores));
   spdlog::info("{} of cluster {} serves HTTP on {}", format_node_id(options.id),
                settings_.cluster_id,
                net::format_endpoint({node_config_.listen, node_config_.http_port}));

@@ -23,7 +23,7 @@ class WakeupPacerTest : public testing::Test {
 
   TimePoint now = TimePoint() + 1h;
   CpuUsage usage;
-  WakeupPacer pacer{[this] { return usage; }, false};
+  WakeupPacer pacer{[this] { return usage; }, Role::kGateway, false};
 };
 
 TEST_F(WakeupPacerTest, NodeWithItsOwnCoreIsNotDelayedByAContendedLeader) {
@@ -39,7 +39,7 @@ TEST_F(WakeupPacerTest, ShortWaitsCauseAnIntervalOnlyOnceALeaderWaitsToo) {
 }
 
 TEST_F(WakeupPacerTest, NodeOnSeparateCoresIgnoresTheLeader) {
-  pacer = WakeupPacer([this] { return usage; }, true);
+  pacer = WakeupPacer([this] { return usage; }, Role::kGateway, true);
   EXPECT_EQ(run_node(1s, 500us, 90), 0s);
   EXPECT_GE(run_node(1s, 4ms, 90), 2 * kGrantedInterval);
 }
@@ -56,10 +56,10 @@ TEST_F(WakeupPacerTest, IntervalEndsWithTheOwnWait) {
 }
 
 TEST_F(WakeupPacerTest, LongWaitsCauseAnIntervalThatTheGrantedOneBounds) {
-  const Duration interval = run_node(1s, 4ms, 0);
-  EXPECT_GE(interval, 3 * kGrantedInterval);
-  EXPECT_EQ(run_node(1s, 40ms, 100), interval);
-  EXPECT_LE(run_node(1s, 40ms, 100, 1ms), 5ms);
+  EXPECT_GE(run_node(1s, 4ms, 0), 2 * kGrantedInterval);
+  EXPECT_EQ(run_node(1s, 40ms, 100), 6 * kGrantedInterval);
+  pacer = WakeupPacer([this] { return usage; }, Role::kCombiner, false);
+  EXPECT_EQ(run_node(1s, 40ms, 100, 1ms), 2ms);
 }
 
 TEST_F(WakeupPacerTest, ReplicaIsNeverDelayed) { EXPECT_EQ(run_node(1s, 4ms, 0, 0ms), 0s); }
