@@ -29,7 +29,7 @@ inline constexpr Duration kClaimExpiryInterval = kRequestTimeout / 4;
 // gateways take less than a tenth of a core.
 inline constexpr Duration kContendedRefusalInterval = 400us;
 // How long it then stops reading a connection. Its queue lasts longer, so no shard becomes idle.
-inline constexpr Duration kMaxRefusalDebt = kTargetDelay;
+inline constexpr Duration kMaxRefusalDelay = kTargetDelay;
 
 // Reads.
 
@@ -214,7 +214,7 @@ inline constexpr Duration kOfferEventIntervalPerSale = kOfferEventInterval / 4;
 static_assert(kTargetDelay < kMaxQueueDelay &&
               kMaxQueueDelay < kRequestTimeout - kMinRemainingTime);
 static_assert(kTargetDelay < kMinRemainingTime);
-static_assert(kTargetDelay + kMaxRefusalDebt < kMaxQueueDelay);
+static_assert(kTargetDelay + kMaxRefusalDelay < kMaxQueueDelay);
 // Batching alone neither exhausts a window nor lets a delivery time out.
 static_assert(3 * kMaxBatchInterval <= kTargetDelay && 2 * kTargetDelay < kDeliveryTimeout);
 // A healthy parent is never suspected, and a healthy child always counts as reachable.

@@ -87,7 +87,7 @@ void ClientConnection::handle_input() {
 bool ClientConnection::can_accept_request() const {
   const ClientLimits& limits = context_.limits;
   return has_reply_capacity() && replies_.get_text_size() < limits.max_output_size &&
-         !exclusive_operation_id_.has_value() && !is_repaying_refusals_;
+         !exclusive_operation_id_.has_value() && !is_paused_by_refusals_;
 }
 
 bool ClientConnection::has_reply_capacity() const {
@@ -106,23 +106,23 @@ bool ClientConnection::has_reply_capacity() const {
 }
 
 void ClientConnection::charge_refusal() {
-  if (is_repaying_refusals_) {
+  if (is_paused_by_refusals_) {
     return;
   }
   const TimePoint now = context_.loop.get_now();
-  refusal_debt_end_ =
-      std::max(refusal_debt_end_, now) + server_.refusal_limiter_.get_refusal_debt(now);
-  if (refusal_debt_end_ >= now + kMaxRefusalDebt) {
+  refusal_delay_end_ =
+      std::max(refusal_delay_end_, now) + server_.refusal_limiter_.get_refusal_delay(now);
+  if (refusal_delay_end_ >= now + kMaxRefusalDelay) {
     server_.refusal_limiter_.record_pause();
-    is_repaying_refusals_ = true;
-    refusal_debt_end_ = now + kMaxRefusalDebt;
-    refusal_timer_.set_deadline(refusal_debt_end_);
+    is_paused_by_refusals_ = true;
+    refusal_delay_end_ = now + kMaxRefusalDelay;
+    refusal_timer_.set_deadline(refusal_delay_end_);
   }
 }
 
 void ClientConnection::end_refusal_pause() {
   refusal_timer_.cancel();
-  if (std::exchange(is_repaying_refusals_, false)) {
+  if (std::exchange(is_paused_by_refusals_, false)) {
     server_.refusal_limiter_.record_resume();
     reply_task_.schedule();
   }

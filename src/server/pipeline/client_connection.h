@@ -120,7 +120,7 @@ class ClientConnection : private net::StreamHandler {
   ReplySender sender_;
   ConnectionActivity activity_;
   net::Timer refusal_timer_;
-  TimePoint refusal_debt_end_;
+  TimePoint refusal_delay_end_;
 
   // Reset by process_replies once the operation is complete.
   std::optional<ReplyId> exclusive_operation_id_;
@@ -135,7 +135,7 @@ class ClientConnection : private net::StreamHandler {
   // Set once the TLS handshake, if any, is complete.
   bool is_open_ = false;
   bool is_paused_ = false;
-  bool is_repaying_refusals_ = false;
+  bool is_paused_by_refusals_ = false;
   bool is_finish_deferred_ = false;
   bool is_finishing_ = false;
   bool is_output_ended_ = false;

@@ -4,7 +4,7 @@
 
 namespace tallytree {
 
-Duration RefusalLimiter::get_refusal_debt(TimePoint now) {
+Duration RefusalLimiter::get_refusal_delay(TimePoint now) {
   if (now - sample_time_ >= kMaxQueueDelay) {
     sample_contention(now);
   }

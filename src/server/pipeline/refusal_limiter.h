@@ -12,15 +12,15 @@ namespace tallytree {
 // Without the bound, clients that retry at once can take the shards' CPU time and so sustain the
 // overload. A gateway that has a core of its own is never limited. See journal/flow-control.md.
 //
-// Each refusal puts its connection into debt, which time repays. A connection whose debt reaches
-// kMaxRefusalDebt is not read until it is repaid. Only those above an equal share of the rate wait.
+// Each refusal adds a delay to its connection. A connection whose remaining delay reaches
+// kMaxRefusalDelay is not read until that ends. Only those above an equal share of the rate wait.
 class RefusalLimiter {
  public:
   explicit RefusalLimiter(std::function<CpuUsage()> read_cpu_usage)
       : read_cpu_usage_(std::move(read_cpu_usage)) {}
 
-  // Returns the debt for one refusal. The paused connections share the gateway's rate.
-  [[nodiscard]] Duration get_refusal_debt(TimePoint now);
+  // Returns the delay for one refusal. The paused connections share the gateway's rate.
+  [[nodiscard]] Duration get_refusal_delay(TimePoint now);
 
   void record_pause() { ++paused_count_; }
   void record_resume() { --paused_count_; }

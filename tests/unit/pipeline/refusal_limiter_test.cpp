@@ -9,12 +9,12 @@ namespace {
 
 class RefusalLimiterTest : public testing::Test {
  protected:
-  // Returns the debt of a refusal that follows the previous one by the sum of the arguments.
+  // Returns the delay of a refusal that follows the previous one by the sum of the arguments.
   Duration refuse_after(Duration running_time, Duration waiting_time) {
     usage.running_time += running_time;
     usage.waiting_time += waiting_time;
     now += running_time + waiting_time;
-    return limiter.get_refusal_debt(now);
+    return limiter.get_refusal_delay(now);
   }
 
   CpuUsage usage;
@@ -28,7 +28,7 @@ TEST_F(RefusalLimiterTest, GatewayThatMostlyRunsIsNotLimited) {
   EXPECT_EQ(refuse_after(250ms, 250ms), 0us);
 }
 
-TEST_F(RefusalLimiterTest, DebtGrowsWithTheWaitAndEndsWithIt) {
+TEST_F(RefusalLimiterTest, DelayGrowsWithTheWaitAndEndsWithIt) {
   refuse_after(0ms, 0ms);
   EXPECT_EQ(refuse_after(125ms, 375ms), kContendedRefusalInterval / 2);
   EXPECT_EQ(refuse_after(0ms, 500ms), kContendedRefusalInterval);
