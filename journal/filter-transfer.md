@@ -124,3 +124,8 @@ the row "before" has the locking trace, but a run without any trace also took 2,
 **On `on-sale-peak` the alarm is still later than in 0.1.0.** The wait for the last receipt is 38 to 71 ms, and the way down takes 15 to 25.
 The same load without filters had a wait of 80 in one run, so the build is probably not the cause. With a copy per gateway, the start at the seal does
 delay the receipts, to the full 500 ms.
+
+## In proportion to the claims
+
+A gateway now fetches a number of bytes for each claim of the sale. With own addresses, busy clients and no shared memory, single runs had a sold-out p99 of 942 ms at 256 bytes, and of 90 and 836 at 64.
+The shared filter gave 64 to 71, so it stays. Each private copy was on huge pages, which 800 gateways zeroed at the seal. That is a likely cause of the slow runs, and they now use small pages; the two runs since had 11% steal and prove nothing.

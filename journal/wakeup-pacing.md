@@ -53,6 +53,19 @@ With one connection per gateway the best fixed interval is about 8 ms (48, again
 - A leader on reserved cores also waits at times, for its followers. No threshold separated that from starvation, so `up` tells the gateways with `--separate-cores`.
 - The leader's wait alone would delay gateways on other machines for nothing, and the own wait alone those that share a machine only with their clients.
 
+| Longest interval of gateways and combiners, in granted ones; the leader's normal wait | Busy clients | One connection | `own-addresses-failovers` |
+|-|-|-|-|
+| 4 and 4; 20% | 80, 104, 170† | 55, 64 | |
+| 3 and 2; 20% | 93 | 55 | |
+| 4 and 2; 30% | 76 | 51 | |
+| 6 and 4; 20% | | | 120, faults included; no refusal |
+| 0.1.0 | 493, 513†, 702 | 43, 48, 48 | |
+
+The product has 6 and 3, and 30%. With the earlier peak signal and a limit of 4, lasting grants had a p99 of 483.
+
+What remains: with one connection per gateway the p99 is still above 0.1.0's. At 17 to 24% steal it was better (129, 143 and 200, against 270), but busy clients then overload the
+machine with or without pacing (420 to 595), as they do on 22 cores (460, 496 and 937).
+
 ## Placement
 
 A node used to pin itself while it led. `up` cannot know the leader, so it gives each shard's three replicas two cores.

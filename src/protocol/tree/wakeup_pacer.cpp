@@ -18,7 +18,7 @@ constexpr Duration kContentionDecayTime = 6s;
 // The longest interval in multiples of the granted one, which grows with the number of siblings. A
 // combiner's is lower, because its children wait for its echoes.
 constexpr double kMaxGatewayIntervalCount = 6;
-constexpr double kMaxCombinerIntervalCount = 2;
+constexpr double kMaxCombinerIntervalCount = 3;
 // In multiples of a wakeup's wait for a core: the longest interval that a leader causes, and the
 // interval without such a leader.
 constexpr double kMaxWaitFactor = 200;
