@@ -19,8 +19,6 @@ FilterFetcher::FilterFetcher(RequestSubmitter submit_request, const FilterLimits
                              SharedMemoryMapper map_shared_memory)
     : submit_request_(std::move(submit_request)),
       limits_(limits),
-      claims_per_chunk_(std::max<std::size_t>(
-          limits.chunk_block_count * WinnerFilter::kBlockSize / limits.size_per_claim, 1)),
       map_shared_memory_(std::move(map_shared_memory)) {
   TALLYTREE_ASSERT(limits.chunk_block_count >= 1 &&
                    limits.chunk_block_count <= WinnerFilter::kMaxChunkBlockCount);
@@ -45,7 +43,8 @@ std::optional<Status> FilterFetcher::find_sealed_refusal(const SaleRecord& recor
     }
     return std::nullopt;
   }
-  if (++sale.credit == claims_per_chunk_) {
+  sale.credit += limits_.size_per_claim;
+  if (sale.credit >= 0 && sale.credit < limits_.size_per_claim) {
     for (ShardQueue& queue : queues_) {
       queue.may_have_credit = true;
     }
@@ -142,6 +141,7 @@ void FilterFetcher::start_transfer(const SaleRecord& record, Sale& sale) {
     sale.stores.emplace_back(sale.final_lengths[shard], limits_.chunk_block_count,
                              sale.memory.get() + offsets[shard]);
     queues_[shard].sale_ids.push_back(record.id);
+    queues_[shard].may_have_credit = true;
   }
 }
 
@@ -207,7 +207,7 @@ TimePoint FilterFetcher::get_due_time(const ShardQueue& queue) const {
 void FilterFetcher::submit_next_request(std::uint8_t shard, TimePoint now) {
   ShardQueue& queue = queues_[shard];
   const auto position = std::ranges::find_if(queue.sale_ids, [&](SaleId id) {
-    return now >= free_send_time_ || sales_.at(id).credit >= claims_per_chunk_;
+    return now >= free_send_time_ || sales_.at(id).credit >= 0;
   });
   if (position == queue.sale_ids.end()) {
     queue.may_have_credit = false;
@@ -222,11 +222,9 @@ void FilterFetcher::submit_next_request(std::uint8_t shard, TimePoint now) {
   if (!chunk) {
     return;
   }
-  // The first chunk is a single block.
-  if (chunk->first_block > 0) {
-    sale.credit -= std::min(sale.credit, claims_per_chunk_);
-    free_send_time_ = now + kMaxChunkInterval;
-  }
+  sale.credit = std::max<std::int64_t>(sale.credit, 0) -
+                static_cast<std::int64_t>(chunk->block_count * WinnerFilter::kBlockSize);
+  free_send_time_ = now + kMaxChunkInterval * chunk->block_count / limits_.min_rate_block_count;
   queue.is_pending = true;
   queue.send_time = now;
   next_shard_ = shard + std::size_t{1};

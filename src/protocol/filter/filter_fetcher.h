@@ -25,14 +25,16 @@ struct FilterLimits {
   std::uint32_t chunk_block_count = WinnerFilter::kMaxChunkBlockCount;
   // The bytes of a sale's filters that each of its claims allows a gateway to fetch. They cost less
   // CPU time than a claim that takes the tree. See journal/filter-transfer.md.
-  std::size_t size_per_claim = 64;
+  std::int64_t size_per_claim = 64;
+  // The blocks per kMaxChunkInterval that need no claims.
+  std::uint32_t min_rate_block_count = WinnerFilter::kMaxChunkBlockCount;
 };
 
 // Fetches and holds the WinnerFilters of the finished sales that have traffic at a gateway. A sale
 // has traffic if it gets as many claims in a retention period as it has chunks, so a stray retry
-// costs no transfer. Beyond one chunk per kMaxChunkInterval, a sale is fetched in proportion to its
-// claims, so the transfers of all gateways together are bounded by the cluster's load. Each shard
-// has at most one request in flight, so a shard without a leader delays no other.
+// costs no transfer. Beyond a full chunk per kMaxChunkInterval, a sale is fetched in proportion to
+// its claims, so the transfers of all gateways together are bounded by the cluster's load. Each
+// shard has at most one request in flight, so a shard without a leader delays no other.
 class FilterFetcher {
  public:
   // Without `map_shared_memory`, this object fetches every chunk itself.
@@ -75,8 +77,9 @@ class FilterFetcher {
     std::size_t chunk_count = 0;
     // In the current retention period.
     std::size_t claim_count = 0;
-    // The claims since the start of the transfer, less claims_per_chunk_ for each request.
-    std::size_t credit = 0;
+    // The bytes that its claims have allowed and that are not requested yet. A request may make it
+    // negative, and the next one then waits.
+    std::int64_t credit = 0;
     // Both are empty until the transfer starts. The stores are by shard, and refer to `memory`.
     std::shared_ptr<char> memory;
     std::vector<FilterStore> stores;
@@ -85,7 +88,7 @@ class FilterFetcher {
     // The sales with missing blocks, which take turns.
     std::deque<SaleId> sale_ids;
     bool is_pending = false;
-    // False if none of those sales has the credit for a chunk.
+    // False if none of those sales has a credit of 0 or more.
     bool may_have_credit = false;
     TimePoint send_time;
     TimePoint retry_time = TimePoint::min();
@@ -105,7 +108,6 @@ class FilterFetcher {
 
   RequestSubmitter submit_request_;
   FilterLimits limits_;
-  std::size_t claims_per_chunk_;
   SharedMemoryMapper map_shared_memory_;
   boost::unordered_flat_map<SaleId, Sale> sales_;
   // The total size of the sales whose transfer has started.

@@ -124,7 +124,7 @@ TEST_F(FilterFetcherTest, FetchesEachSaleInProportionToItsClaimsAndAtAMinimumRat
       [this](LaneIndex /*lane*/, ByteView request, TimePoint /*now*/) {
         requests.push_back(std::get<FilterRequest>(decode<Request>(request)));
       },
-      {.chunk_block_count = 2, .size_per_claim = 1});
+      {.chunk_block_count = 2, .size_per_claim = 1, .min_rate_block_count = 2});
   const auto count_chunks = [this](Duration duration) {
     std::array<int, 2> counts{};
     for (const TimePoint end_time = now + duration; now < end_time;) {
@@ -143,6 +143,19 @@ TEST_F(FilterFetcherTest, FetchesEachSaleInProportionToItsClaimsAndAtAMinimumRat
   claim_new_keys(first, 6 * 128);
   claim_new_keys(second, 2 * 128);
   EXPECT_EQ(count_chunks(kMaxChunkInterval / 2), (std::array{6, 2}));
+}
+
+TEST_F(FilterFetcherTest, SmallFilterNeedsNoCreditForFullChunks) {
+  fetcher = FilterFetcher([this](LaneIndex /*lane*/, ByteView request, TimePoint /*now*/) {
+    requests.push_back(std::get<FilterRequest>(decode<Request>(request)));
+  });
+  claim_new_keys(first, 2);
+  for (int step = 0; step < 8; ++step) {
+    for (const FilterRequest& request : take_requests(20ms)) {
+      answer_request(request, first.encode_chunk(request));
+    }
+  }
+  EXPECT_GT(claim_new_keys(first), 980);
 }
 
 TEST_F(FilterFetcherTest, SaleOverTheBudgetWaitsUntilAnotherIsIdle) {
