@@ -61,14 +61,22 @@ With one connection per gateway the best fixed interval is about 8 ms (48, again
 | 6 and 4; 20% | | | 120, faults included; no refusal |
 | 0.1.0 | 493, 513†, 702 | 43, 48, 48 | |
 
-The product has 6 and 3, and 30%. With the earlier peak signal and a limit of 4, lasting grants had a p99 of 483.
+| Combiners | Gateways, up to 6 intervals | Busy clients | One connection |
+|-|-|-|-|
+| From 30%, rising in 40 ms, to 3 intervals | From 30%, in 40 ms | 97 | 65†, 83 |
+| From 10%, in 15 ms, to 2 | From 45%, in 40 ms | 88 | 52, 55† |
+| **The same** | **From 30%, in 120 ms** | 104 | 49, 48 |
+| The same | Not paced | | 53 |
+| 0.1.0, in the same series | | | 41, 44 |
+
+With the earlier peak signal and a limit of 4, lasting grants had a p99 of 483.
 
 What remains: with one connection per gateway the p99 is still above 0.1.0's. At 17 to 24% steal it was better (129, 143 and 200, against 270), but busy clients then overload the
 machine with or without pacing (420 to 595), as they do on 22 cores (460, 496 and 937).
 
 ## Placement
 
-A node used to pin itself while it led. `up` cannot know the leader, so it gives each shard's three replicas two cores.
+A node used to pin itself while it led. `up` cannot know the leader, so it reserves two cores per shard.
 
 | Placement, without pacing | One connection | Busy clients, gateways at nice 0 |
 |-|-|-|
@@ -78,3 +86,5 @@ A node used to pin itself while it led. `up` cannot know the leader, so it gives
 | **Two cores for each shard** | 29 | 76 |
 
 With pacing and busy clients, gateways at nice 10 gave 154 and 196, and at nice 0 gave 110 and 75. They keep their priority where the shards have their own cores.
+
+The shards now share those cores. With a leader killed and restarted, the stall was 752† and 104† ms on two cores per shard, and 124† and 115† on the shared eight. `on-sale-peak` gave 37 and 43.

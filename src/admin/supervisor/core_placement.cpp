@@ -8,7 +8,7 @@ namespace {
 
 constexpr std::size_t kMinCoreCount = 12;
 constexpr std::size_t kMinGatewaysPerCore = 4;
-// The replicas of a shard share their cores, so the leader needs no move after an election.
+// All shards share these cores, so a new leader or a restarted replica can use those of the others.
 constexpr std::size_t kCoresPerShard = 2;
 
 std::size_t count_gateways(std::span<const NodeId> nodes) {
@@ -54,10 +54,7 @@ CorePlacement select_core_placement(std::span<const NodeId> nodes, NodeId id,
   if (id.role == Role::kGateway) {
     cores = cores.last(gateway_core_count);
   } else if (id.role == Role::kShard && !shard_cores.empty()) {
-    const std::set<std::uint8_t> shards = list_shards(nodes);
-    const auto rank =
-        static_cast<std::size_t>(std::distance(shards.begin(), shards.find(id.shard)));
-    cores = shard_cores.subspan(kCoresPerShard * rank, kCoresPerShard);
+    cores = shard_cores;
   } else {
     cores = cores.first(cores.size() - gateway_core_count).subspan(shard_cores.size());
   }

@@ -9,16 +9,21 @@
 namespace tallytree {
 namespace {
 
-// A leader that waits for a core for no more of its time than this keeps up with its claims.
-constexpr int kNormalLeaderWaitPercent = 30;
-// The times in which the contention rises from 0 to 1 if a leader does nothing but wait, and falls
-// back. Pacing removes the leader's wait, so after a fast fall the backlog would form again.
-constexpr Duration kContentionRiseTime = 40ms;
+struct RoleTuning {
+  // The share of its time for which a leader may wait for a core without raising the contention.
+  int normal_wait_percent;
+  // The time in which the contention rises from 0 to 1 if a leader does nothing but wait.
+  Duration rise_time;
+  // The longest interval in multiples of the granted one, which grows with the number of siblings.
+  double max_interval_count;
+};
+// Combiners react first, because their interval is short. It stays so, since their children wait
+// for their echoes.
+constexpr RoleTuning kCombinerTuning{10, 15ms, 2};
+constexpr RoleTuning kGatewayTuning{30, 120ms, 6};
+// The time in which the contention falls from 1 to 0. Pacing removes the leader's wait, so after a
+// fast fall the backlog would form again.
 constexpr Duration kContentionDecayTime = 6s;
-// The longest interval in multiples of the granted one, which grows with the number of siblings. A
-// combiner's is lower, because its children wait for its echoes.
-constexpr double kMaxGatewayIntervalCount = 6;
-constexpr double kMaxCombinerIntervalCount = 3;
 // In multiples of a wakeup's wait for a core: the longest interval that a leader causes, and the
 // interval without such a leader.
 constexpr double kMaxWaitFactor = 200;
@@ -29,27 +34,26 @@ constexpr double kMinWaitFactor = 5;
 WakeupPacer::WakeupPacer(std::function<CpuUsage()> read_cpu_usage, Role role,
                          bool has_separate_cores)
     : read_cpu_usage_(std::move(read_cpu_usage)),
-      max_interval_count_(role == Role::kGateway ? kMaxGatewayIntervalCount
-                                                 : kMaxCombinerIntervalCount),
+      role_(role),
       has_separate_cores_(has_separate_cores) {}
 
 Duration WakeupPacer::update_interval(const ParentLoad& load, TimePoint now) {
   if (load.granted_interval == 0s) {
     return {};
   }
+  const RoleTuning& tuning = role_ == Role::kGateway ? kGatewayTuning : kCombinerTuning;
   const Seconds elapsed = std::min(now - std::exchange(update_time_, now), kCpuSampleInterval);
-  if (!has_separate_cores_ && load.leader_wait_percent > kNormalLeaderWaitPercent) {
-    const double excess =
-        (load.leader_wait_percent - kNormalLeaderWaitPercent) / (100.0 - kNormalLeaderWaitPercent);
-    leader_contention_ =
-        std::min(leader_contention_ + excess * (elapsed / kContentionRiseTime), 1.0);
+  if (!has_separate_cores_ && load.leader_wait_percent > tuning.normal_wait_percent) {
+    const double excess = (load.leader_wait_percent - tuning.normal_wait_percent) /
+                          (100.0 - tuning.normal_wait_percent);
+    leader_contention_ = std::min(leader_contention_ + excess * (elapsed / tuning.rise_time), 1.0);
   }
   if (now - sample_time_ >= kCpuSampleInterval) {
     update_averages(now);
   }
-  const Seconds max_interval = load.granted_interval * max_interval_count_;
+  const Seconds max_interval = load.granted_interval * tuning.max_interval_count;
   const Seconds leader_interval = std::min<Seconds>(
-      load.granted_interval * std::lerp(1.0, max_interval_count_, leader_contention_),
+      load.granted_interval * std::lerp(1.0, tuning.max_interval_count, leader_contention_),
       mean_cpu_wait_ * kMaxWaitFactor);
   const Seconds own_interval = mean_cpu_wait_ * kMinWaitFactor;
   const auto interval =

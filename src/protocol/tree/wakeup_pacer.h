@@ -27,7 +27,7 @@ class WakeupPacer {
   void update_averages(TimePoint now);
 
   std::function<CpuUsage()> read_cpu_usage_;
-  double max_interval_count_;
+  Role role_;
   bool has_separate_cores_;
   TimePoint update_time_;
   TimePoint sample_time_;

@@ -27,7 +27,7 @@ CorePlacement place_node(NodeId id, std::uint16_t gateway_count, std::size_t cor
 }
 
 TEST(CorePlacementTest, SeparatesShardsOtherNodesAndGatewaysOnACrowdedHost) {
-  EXPECT_THAT(place_node(kShardReplica, 64, 16).cores, ElementsAre(12, 13));
+  EXPECT_THAT(place_node(kShardReplica, 64, 16).cores, ElementsAre(10, 11, 12, 13));
   EXPECT_THAT(place_node(kCombiner, 64, 16).cores, ElementsAre(14, 15, 16, 17));
   EXPECT_THAT(place_node(kGateway, 64, 16).cores, ElementsAre(18, 19, 20, 21, 22, 23, 24, 25));
   EXPECT_TRUE(place_node(kGateway, 64, 16).has_separate_cores);

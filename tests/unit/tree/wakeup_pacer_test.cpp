@@ -35,7 +35,7 @@ TEST_F(WakeupPacerTest, ShortWaitsCauseAnIntervalOnlyOnceALeaderWaitsToo) {
   const Duration interval = run_node(10ms, 200us, 70);
   EXPECT_GT(interval, kGrantedInterval);
   EXPECT_LT(interval, 2 * kGrantedInterval);
-  EXPECT_GE(run_node(50ms, 200us, 70), 3 * kGrantedInterval);
+  EXPECT_GE(run_node(150ms, 200us, 70), 3 * kGrantedInterval);
 }
 
 TEST_F(WakeupPacerTest, NodeOnSeparateCoresIgnoresTheLeader) {
@@ -59,7 +59,7 @@ TEST_F(WakeupPacerTest, LongWaitsCauseAnIntervalThatTheGrantedOneBounds) {
   EXPECT_GE(run_node(1s, 4ms, 0), 2 * kGrantedInterval);
   EXPECT_EQ(run_node(1s, 40ms, 100), 6 * kGrantedInterval);
   pacer = WakeupPacer([this] { return usage; }, Role::kCombiner, false);
-  EXPECT_EQ(run_node(1s, 40ms, 100, 1ms), 3ms);
+  EXPECT_EQ(run_node(1s, 40ms, 100, 1ms), 2ms);
 }
 
 TEST_F(WakeupPacerTest, ReplicaIsNeverDelayed) { EXPECT_EQ(run_node(1s, 4ms, 0, 0ms), 0s); }
