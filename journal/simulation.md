@@ -93,6 +93,27 @@ pass without that limit, which `low_bandwidth` needs. The meter also takes a lon
 200,000 claims/s, a step from 2 ms to 200, 300 or 500 ms keeps the window below the demand for about 11, 7 and 7 s. After a step to 160 ms
 it is still a third of the demand 30 s later, because it never reaches the floor at which the meter learns a new base.
 
+## Every mode at 0cc7eb8
+
+This sweep is a hundredth of the previous one, so it cannot show that the rarer failures above are gone. Each mode ran from seed 1.
+
+| Modes | Seeds each | Failed |
+|-|-|-|
+| `mixed` | 4,000 | 0 |
+| `single`, `cut`, `none`, `loss` | 2,000 | 0 |
+| `recovery`, `balancing` | 200 | 0 |
+| `shared_cores`, `slow_disks` | 100 | 0 |
+| `excess`, `low_bandwidth`, `latency_step`, `slow_leader`, `crossed`, `lost_gateway` | 50 | 0 |
+| `peak`; `overload` | 200; 20 | 143; 8 and 11: a filter arrived too slowly. All three pass since d4d42fa |
+| `no_path` | 200 | 106, 164, 168: refusals began up to 121 ms late; not traced |
+| `zones` | 150 | 108, 146: granted p99 of 882 and 1,006 ms; not traced. Seed 197 missed it by the [late limit](flow-control.md#one-controller) of a saturated log |
+
+One variant of `tools/run_random_timing` passed 900 seeds. Three checks were wrong, and are replaced: a cluster counted as healthy before a gateway could
+hear of its leader, the audit did not repeat a retry that got `overloaded`, and a residual backlog on one of two shards had too little time to drain.
+
+Two models were wrong at first. On shared cores, one burst of gateways slowed a leader's whole slice, so no interval could pass. With wakeup
+pacing, clients were read only at a tick that found their gateway awake, which failed 4 of 400 `recovery` seeds.
+
 ## The handover
 
 A shard leader that has lost the root cannot tell whether the root is down or the link is cut.
