@@ -1,7 +1,7 @@
 #pragma once
 
+#include "base/cpu_sampler.h"
 #include "io/net/socket.h"
-#include "protocol/wire/protocol_node.h"
 
 namespace tallytree::net {
 

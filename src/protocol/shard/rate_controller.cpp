@@ -14,8 +14,8 @@ constexpr double kPriorRate = 1e6;
 }  // namespace
 
 void RateController::update_quota(const Inputs& inputs, TimePoint now) {
-  if (now - sample_time_ >= kCpuSampleInterval) {
-    sample_cpu_usage(inputs.has_waiting_claims, now);
+  if (const auto sample = sampler_.take_sample(now)) {
+    update_averages(*sample, inputs.has_waiting_claims);
   }
   log_.record_commits(inputs.applied_index, now);
   quota_ = compute_quota(std::min(get_cpu_rate(), log_.get_rate_limit()),
@@ -35,11 +35,10 @@ double RateController::get_cpu_rate() const {
   return (claim_rate_ + prior_fraction * kPriorRate) / (busy_fraction_ + prior_fraction);
 }
 
-void RateController::sample_cpu_usage(bool has_waiting_claims, TimePoint now) {
-  const Seconds elapsed = now - std::exchange(sample_time_, now);
-  const CpuUsage previous = std::exchange(sampled_usage_, environment_.read_cpu_usage());
-  const Seconds waiting_time = sampled_usage_.waiting_time - previous.waiting_time;
-  const Seconds busy_time = sampled_usage_.running_time - previous.running_time + waiting_time;
+void RateController::update_averages(const CpuSample& sample, bool has_waiting_claims) {
+  const Seconds elapsed = sample.elapsed;
+  const Seconds waiting_time = sample.waiting_time;
+  const Seconds busy_time = sample.running_time + waiting_time;
   wait_percent_ = static_cast<std::uint8_t>(100 * std::clamp(waiting_time / elapsed, 0.0, 1.0));
   const auto claim_count = static_cast<double>(std::exchange(claim_count_, 0));
   // A leader wakes for every heartbeat, so one that was idle for longer was suspended.

@@ -23,7 +23,8 @@ class RateController {
     bool has_waiting_claims = false;
   };
 
-  explicit RateController(Environment& environment) : environment_(environment) {}
+  explicit RateController(Environment& environment)
+      : sampler_([&environment] { return environment.read_cpu_usage(); }, kCpuSampleInterval) {}
 
   // Each flush calls update_quota, then record_claims for the claims that it starts, and then
   // record_proposal with the last index of the log.
@@ -47,13 +48,11 @@ class RateController {
   [[nodiscard]] std::size_t get_start_limit() const { return log_.get_start_limit(); }
 
  private:
-  void sample_cpu_usage(bool has_waiting_claims, TimePoint now);
+  void update_averages(const CpuSample& sample, bool has_waiting_claims);
 
-  Environment& environment_;
+  CpuSampler sampler_;
   LogMeter log_;
   LaneQuota quota_ = kInitialQuota;
-  TimePoint sample_time_;
-  CpuUsage sampled_usage_;
   std::uint8_t wait_percent_ = 0;
   std::size_t claim_count_ = 0;
   // Moving averages: claims per second, and the fraction of the time that the leader was busy.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "protocol/tree/quota.h"
 #include "protocol/wire/timing.h"
@@ -31,9 +32,8 @@ constexpr double kMinWaitFactor = 5;
 
 }  // namespace
 
-WakeupPacer::WakeupPacer(std::function<CpuUsage()> read_cpu_usage, Role role,
-                         bool has_separate_cores)
-    : read_cpu_usage_(std::move(read_cpu_usage)),
+WakeupPacer::WakeupPacer(CpuSampler::UsageReader read_cpu_usage, Role role, bool has_separate_cores)
+    : sampler_(std::move(read_cpu_usage), kCpuSampleInterval),
       role_(role),
       has_separate_cores_(has_separate_cores) {}
 
@@ -48,8 +48,8 @@ Duration WakeupPacer::update_interval(const ParentLoad& load, TimePoint now) {
                           (100.0 - tuning.normal_wait_percent);
     leader_contention_ = std::min(leader_contention_ + excess * (elapsed / tuning.rise_time), 1.0);
   }
-  if (now - sample_time_ >= kCpuSampleInterval) {
-    update_averages(now);
+  if (const auto sample = sampler_.take_sample(now)) {
+    update_averages(*sample);
   }
   const Seconds max_interval = load.granted_interval * tuning.max_interval_count;
   const Seconds leader_interval = std::min<Seconds>(
@@ -62,15 +62,11 @@ Duration WakeupPacer::update_interval(const ParentLoad& load, TimePoint now) {
   return interval <= load.granted_interval ? Duration() : interval;
 }
 
-void WakeupPacer::update_averages(TimePoint now) {
-  const Seconds elapsed = now - std::exchange(sample_time_, now);
+void WakeupPacer::update_averages(const CpuSample& sample) {
+  const Seconds elapsed = sample.elapsed;
   leader_contention_ = std::max(leader_contention_ - elapsed / kContentionDecayTime, 0.0);
-  const CpuUsage previous = std::exchange(sampled_usage_, read_cpu_usage_());
-  // The first sample would cover the start of the process.
-  if (previous.wait_count > 0 && sampled_usage_.wait_count > previous.wait_count) {
-    const Duration wait =
-        (sampled_usage_.waiting_time - previous.waiting_time) /
-        static_cast<Duration::rep>(sampled_usage_.wait_count - previous.wait_count);
+  if (!sample.includes_start && sample.wait_count > 0) {
+    const Duration wait = sample.waiting_time / static_cast<Duration::rep>(sample.wait_count);
     mean_cpu_wait_ += std::chrono::duration_cast<Duration>(
         (wait - mean_cpu_wait_) * std::min(elapsed / kCpuAveragingTime, 1.0));
   }

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <functional>
-#include <utility>
-
 #include "protocol/wire/protocol_node.h"
 
 namespace tallytree {
@@ -18,20 +15,18 @@ namespace tallytree {
 class WakeupPacer {
  public:
   // With `has_separate_cores`, this node cannot be the cause of a leader's wait, and ignores it.
-  WakeupPacer(std::function<CpuUsage()> read_cpu_usage, Role role, bool has_separate_cores);
+  WakeupPacer(CpuSampler::UsageReader read_cpu_usage, Role role, bool has_separate_cores);
 
   // Call after every flush. Returns 0 if every event should wake the node at once.
   [[nodiscard]] Duration update_interval(const ParentLoad& load, TimePoint now);
 
  private:
-  void update_averages(TimePoint now);
+  void update_averages(const CpuSample& sample);
 
-  std::function<CpuUsage()> read_cpu_usage_;
+  CpuSampler sampler_;
   Role role_;
   bool has_separate_cores_;
   TimePoint update_time_;
-  TimePoint sample_time_;
-  CpuUsage sampled_usage_;
   // A moving average of the time that one wakeup waits for a core.
   Duration mean_cpu_wait_{};
   // From 0 to 1: how severely a shard leader has recently waited for a core.

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/cpu_sampler.h"
 #include "base/node_id.h"
 #include "base/time.h"
 #include "protocol/wire/incarnation.h"
@@ -21,15 +22,6 @@ inline constexpr std::uint32_t kWireVersion = 3;
 inline constexpr std::size_t kMaxFrameSize = std::size_t{64} << 20U;
 // The bound on frames sent plus received by one node in any second.
 inline constexpr std::uint32_t kMessageLimit = 20'000;
-
-// Totals of a node's thread since it started.
-struct CpuUsage {
-  Duration running_time{};
-  // The time during which it was runnable and waited for a core.
-  Duration waiting_time{};
-  // The number of such waits, including those of length 0.
-  std::uint64_t wait_count = 0;
-};
 
 // What the active parents of a gateway or combiner report.
 struct ParentLoad {

@@ -1,10 +1,10 @@
 #pragma once
 
 #include <cstddef>
-#include <functional>
 #include <utility>
 
-#include "protocol/wire/protocol_node.h"
+#include "base/cpu_sampler.h"
+#include "protocol/wire/timing.h"
 
 namespace tallytree {
 
@@ -16,8 +16,8 @@ namespace tallytree {
 // kMaxRefusalDelay is not read until that ends. Only those above an equal share of the rate wait.
 class RefusalLimiter {
  public:
-  explicit RefusalLimiter(std::function<CpuUsage()> read_cpu_usage)
-      : read_cpu_usage_(std::move(read_cpu_usage)) {}
+  explicit RefusalLimiter(CpuSampler::UsageReader read_cpu_usage)
+      : sampler_(std::move(read_cpu_usage), kMaxQueueDelay) {}
 
   // Returns the delay for one refusal. The paused connections share the gateway's rate.
   [[nodiscard]] Duration get_refusal_delay(TimePoint now);
@@ -26,11 +26,7 @@ class RefusalLimiter {
   void record_resume() { --paused_count_; }
 
  private:
-  void sample_contention(TimePoint now);
-
-  std::function<CpuUsage()> read_cpu_usage_;
-  TimePoint sample_time_;
-  CpuUsage sampled_usage_;
+  CpuSampler sampler_;
   // 0 while the thread waits for a core no longer than it runs, and near 1 if it mostly waits.
   double contention_ = 0;
   std::size_t paused_count_ = 0;
