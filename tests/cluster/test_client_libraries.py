@@ -53,9 +53,14 @@ def select_fields(message, *names):
 
 def test_sale_without_holds(shared_cluster, client):
     sale = shared_cluster.create_sale(4, max_quantity=3, opens_at=format_future_time(3600))
-    # A call that a slow gateway made the library send twice has an unknown outcome.
-    wait_until(lambda: client.run_call("claim", sale, "a") == {"status": "not_open"},
-               "the claim gets not_open")
+
+    def is_refused():
+        result = client.run_call("claim", sale, "a")
+        # A call that a slow gateway made the library send twice has an unknown outcome.
+        assert result in ({"status": "not_open"}, {"error": "unknown_outcome", "key": "a"})
+        return "status" in result
+
+    wait_until(is_refused, "the claim gets not_open")
     shared_cluster.run_command("sale", "open", sale)
     assert client.run_call("lookup", sale, "a") == {"status": "no_seat"}
     grant = client.run_call("claim", sale, "a", quantity=2)

@@ -23,3 +23,5 @@ foreach(name ${entries})
     add_test(NAME unit.${name} COMMAND ${name}_test)
   endif()
 endforeach()
+# A shard leader serves only once it has joined the root.
+target_link_libraries(shard_test PRIVATE tallytree_root)
