@@ -12,6 +12,7 @@ from pathlib import Path
 from harness.cluster import Cluster, run_cluster
 from harness.experiment import MIXED_TRAFFIC, UNLIMITED_CAPACITY, ViolationError, record_experiment
 from harness.flood import run_flood
+from harness.libraries import build_drivers, use_every_client
 from harness.namespace import find_missing_requirement
 from harness.scenarios import prepare_sell_outs, run_random_faults
 
@@ -23,6 +24,7 @@ def run_round(cluster: Cluster, seed: int, has_faults: bool) -> tuple[int, bool]
     """Returns the count of checked operations and whether they passed. Deletes its sales."""
     prefix, deployment = f"round-{seed}", cluster.deployment
     with record_experiment(cluster, seed) as experiment:
+        use_every_client(experiment.workload)
         experiment.create_sale(f"{prefix}-steady", traffic=MIXED_TRAFFIC)
         experiment.create_sale(f"{prefix}-paused",
                                traffic=replace(MIXED_TRAFFIC, claim_rate=100, pause_rate=1))
@@ -68,6 +70,7 @@ def main() -> None:
     arguments = parser.parse_args()
     if reason := find_missing_requirement():
         sys.exit(reason)
+    build_drivers()
     samples_by_role: dict[str, list[Sample]] = defaultdict(list)
     start, seed, operation_count = time.monotonic(), arguments.seed, 0
     failure_count = 0

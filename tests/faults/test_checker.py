@@ -315,6 +315,19 @@ def test_only_a_library_can_discard_a_seat_of_a_voided_key(protocol, is_reported
     assert ("unreported_gap" in get_rules(history)) == is_reported
 
 
+@pytest.mark.parametrize("first_outcome, connection_id, expected_rules", [
+    ("timeout", "first", set()), ("timeout", "other", {"missed_deadline"}),
+    ("unavailable", "first", {"missed_deadline"})])
+def test_restarted_gateway_owes_no_reply_on_a_broken_connection(first_outcome, connection_id,
+                                                                expected_rules):
+    history = make_history()
+    history.faults.append(FaultInterval("power loss", 2, 3, failed_gateways=["gateway"]))
+    history.operations += [
+        replace(make_operation("read", 2.5, first_outcome, duration=2), connection_id="first"),
+        replace(make_operation("read", 4, "timeout", duration=0.5), connection_id=connection_id)]
+    assert get_rules(history) == expected_rules
+
+
 def test_infinite_reply_bound_disables_only_the_deadline():
     history = make_history()
     for rule, mutate in MUTATIONS:

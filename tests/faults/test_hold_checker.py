@@ -56,7 +56,8 @@ def void_confirmed_key(history, _):
 
 def add_outage(history, ledger):
     start = parse_timestamp(find_row(ledger.rows, "expired")["granted_at"])
-    history.faults.append(FaultInterval("outage", start, start + 60, isolated_gateways=["gateway"]))
+    gateways = list({operation.gateway for operation in history.operations})
+    history.faults.append(FaultInterval("outage", start, start + 60, isolated_gateways=gateways))
 
 
 def keep_former_holder(_, ledger):

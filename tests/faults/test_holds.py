@@ -98,6 +98,22 @@ def test_offer_survives_a_restart_of_every_node(experiment):
                "the seat is offered again")
 
 
+@pytest.mark.parametrize("action, status", [("confirm", "confirmed"), ("release", "released")])
+def test_confirmation_and_release_need_no_root(experiment, action, status):
+    cluster, roots = experiment.cluster, experiment.deployment.get_nodes("root")
+    start_waitlist(experiment)
+    hold = call_key_api(experiment, "GET", "holder")
+    cluster.kill_nodes(roots)
+    body = {"expires_at": hold["expires_at"]} if action == "confirm" else None
+    assert call_key_api(experiment, "POST", f"holder/{action}", body)["status"] == status
+    for node in roots:
+        cluster.start_node(node)
+    count_name = "confirmed" if action == "confirm" else "offered"
+    wait_until(lambda: experiment.deployment.call_api("GET", "/v1/sales/sale")[count_name] == 1,
+               f"the seat is {count_name}")
+    assert call_key_api(experiment, "GET", "holder")["status"] == status
+
+
 @pytest.mark.parametrize("role", ["root", "shard"])
 def test_rollback_of_a_transfer_stops_the_sale(experiment, role):
     """Every process restarts, and no key or block follows the backup: only the streams differ."""

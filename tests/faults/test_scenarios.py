@@ -10,7 +10,7 @@ import pytest
 from blackbox.checks.sale_history import parse_timestamp
 from blackbox.history import Operation, get_time
 from blackbox.workload import Traffic
-from harness.cluster import wait_until
+from harness.cluster import PROGRESS_TIMEOUT_SECONDS, wait_until
 from harness.experiment import MIXED_TRAFFIC
 from harness.faults import FAULTS, Kill, Terminate, back_up_replica
 from harness.scenarios import prepare_sell_outs, start_sell_outs
@@ -243,6 +243,25 @@ def test_scheduled_sale_opens_across_a_root_failover(experiment):
     assert experiment.select_operations("claim", "scheduled", "not_open")
     assert min(parse_timestamp(row.granted_at)
                for row in experiment.deployment.fetch_rows("scheduled")) >= opening_time - 0.001
+
+
+def test_sales_with_one_opening_time_open_together(experiment):
+    """Every list of the sales, also around a root failover, shows them all in one state."""
+    deployment, opening_time = experiment.deployment, get_time() + 3
+    opens_at = datetime.fromtimestamp(opening_time, timezone.utc).isoformat()
+    for index in range(20):
+        deployment.call_api("PUT", f"/v1/sales/sale-{index}", {"capacity": 1, "opens_at": opens_at})
+
+    def fetch_states():
+        return {sale["state"] for sale in deployment.call_api("GET", "/v1/sales")["sales"]}
+
+    assert fetch_states() == {"scheduled"}
+    leader = experiment.cluster.find_replica("root", "leader")
+    time.sleep(max(0, opening_time - get_time() - 0.005))
+    experiment.cluster.kill_nodes([leader])
+    while (states := fetch_states()) == {"scheduled"}:
+        assert get_time() < opening_time + PROGRESS_TIMEOUT_SECONDS
+    assert states == {"open"}
 
 
 def test_deletion_survives_a_partition_and_a_crash(experiment):

@@ -8,6 +8,7 @@ from .sale_history import Findings, SaleHistory
 
 def check_availability(sale: SaleHistory) -> Findings:
     reply_bound = sale.options.reply_bound
+    broken_connections = _list_broken_connections(sale)
     for operation in sale.operations:
         if operation.outcome == "malformed":
             yield "malformed_reply", str(operation)
@@ -21,6 +22,8 @@ def check_availability(sale: SaleHistory) -> Findings:
             yield "minority_answered", str(operation)
         if operation.protocol in LIBRARY_PROTOCOLS:
             continue  # The call includes retries, so it has no deadline.
+        if operation.outcome in UNREAD_OUTCOMES and operation.connection_id in broken_connections:
+            continue
         latency = operation.earliest_end - max(operation.start, operation.latest_start)
         is_late = operation.kind not in ("subscribe", "export") and latency > reply_bound
         is_dropped = (operation.outcome in UNREAD_OUTCOMES and operation.outcome != "abandoned"
@@ -28,6 +31,16 @@ def check_availability(sale: SaleHistory) -> Findings:
         if ((is_late or is_dropped) and sale.options.has_all_faults and reply_bound < math.inf
                 and not sale.has_gateway_failed(operation.gateway, operation.start, operation.end)):
             yield "missed_deadline", f"a live gateway gave no reply in {reply_bound} s: {operation}"
+
+
+def _list_broken_connections(sale: SaleHistory) -> set[str]:
+    """Returns the connections on which a gateway's failure left a request unanswered.
+
+    A power loss closes no connection, so the client can still write to one after the restart.
+    """
+    return {operation.connection_id for operation in sale.operations
+            if operation.connection_id and operation.outcome in ("lost", "timeout")
+            and sale.has_gateway_failed(operation.gateway, operation.start, operation.end)}
 
 
 def _is_subscription_ended_by_partition(sale: SaleHistory, operation: Operation) -> bool:

@@ -43,8 +43,10 @@ def _list_interruptions(sale: HoldHistory) -> list[tuple[float, float]]:
         end = min((resume.start for resume in resumes
                    if resume.outcome != "ok" or resume.end > pause.start), default=math.inf)
         starts_by_end.setdefault(end, pause.end)
+    gateways = {operation.gateway for operation in sale.operations if operation.gateway}
     return [*((start, end) for end, start in starts_by_end.items()),
-            *((fault.start, fault.end) for fault in sale.faults if fault.isolated_gateways)]
+            *((fault.start, fault.end) for fault in sale.faults
+              if fault.isolated_gateways and gateways <= set(fault.isolated_gateways))]
 
 
 def _check_expiries(sale: HoldHistory) -> Findings:
