@@ -27,7 +27,7 @@ class FilteringCombiner final : public Combiner {
       return;
     }
     Origin origin = run.origin;
-    for (const ByteView request : run.split()) {
+    for (const ByteView request : run.split_requests()) {
       if (const auto refusal = find_refusal(request)) {
         get_downlink().send_answer(origin, {*refusal});
       } else {

@@ -64,7 +64,7 @@ void run_store(const Settings& settings, std::size_t store_index, TimePoint star
                      record_latencies);
   store_pointer = &store;
   ByteCounter counter;
-  store.replay(counter);
+  store.replay_log(counter);
 
   const SharedBytes command = share_bytes(Bytes(settings.entry_size, 'x'));
   const SharedBytes piece = share_bytes(Bytes(kPieceSize, 'x'));
@@ -104,7 +104,7 @@ void run_experiment(const Settings& settings) {
   // The store wrote with direct I/O, so the replay reads from the disk.
   ByteCounter counter;
   const TimePoint start = Clock::now();
-  FileLogStore(settings.directory / "0", "cluster", {}, [] {}).replay(counter);
+  FileLogStore(settings.directory / "0", "cluster", {}, [] {}).replay_log(counter);
   fmt::print("p50 {:.2f} ms, p99 {:.2f} ms, max {:.2f} ms; replay of {} MB: {:.0f} ms\n",
              latencies[latencies.size() / 2], latencies[latencies.size() * 99 / 100],
              latencies.back(), counter.byte_count / 1'000'000,

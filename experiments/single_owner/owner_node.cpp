@@ -55,7 +55,7 @@ void OwnerNode::handle_run(const ReceivedRun& run, TimePoint /*now*/) {
     return;
   }
   Origin origin = run.origin;
-  for (const ByteView request : run.split()) {
+  for (const ByteView request : run.split_requests()) {
     std::visit([&](const auto& decoded) { serve_request(origin, decoded); },
                decode<Request>(request));
     ++origin.sequence;

@@ -43,8 +43,8 @@ class OwnerState::Loader final : public raft::SnapshotLoader {
     }
   }
 
-  void finish() override {
-    ledger_loader_->finish();
+  void finish_loading() override {
+    ledger_loader_->finish_loading();
     for (const SaleSummary& sale : sales_.value()) {
       state_.granted_counts_[sale.record.id] = sale.granted;
       state_.directory_.store_record(sale.record);

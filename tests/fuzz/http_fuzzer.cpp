@@ -25,7 +25,7 @@ std::vector<std::string> parse_requests(ByteView input, std::size_t delivery_siz
     end = std::min(input.size(), end + delivery_size);
     const SharedBytes buffer = copy_exactly(input.substr(start, end - start));
     for (ByteView unparsed = buffer.view; !unparsed.empty();) {
-      const http::ParseResult result = parser.parse(unparsed);
+      const http::ParseResult result = parser.parse_request(unparsed);
       if (result.status == http::ParseStatus::kError) {
         TALLYTREE_ASSERT(parser.get_problem().status >= 400 && !parser.get_problem().code.empty());
         return requests;

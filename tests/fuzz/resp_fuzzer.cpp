@@ -17,7 +17,7 @@ std::vector<Command> parse_commands(ByteView input, std::size_t delivery_size) {
     end = std::min(input.size(), end + delivery_size);
     const SharedBytes buffer = copy_exactly(input.substr(start, end - start));
     for (ByteView unparsed = buffer.view; !unparsed.empty();) {
-      const resp::ParseStatus status = parser.parse(unparsed);
+      const resp::ParseStatus status = parser.parse_command(unparsed);
       if (status == resp::ParseStatus::kError) {
         TALLYTREE_ASSERT(!parser.get_error().empty());
         return commands;

@@ -109,9 +109,9 @@ ReplicaHost& FaultInjector::draw_replica(const Cluster::Group& group) {
 
 // Selects what one node sends, what it receives, or both; on all its links or on some.
 FaultInjector::LinkFilter FaultInjector::draw_link_filter() {
-  NodeHost& victim_host = draw_host();
-  record_victim(victim_host);
-  const NodeId victim = victim_host.get_id();
+  NodeHost& target_host = draw_host();
+  record_target(target_host);
+  const NodeId target = target_host.get_id();
   const int percent = random_.draw_element({30, 60, 100});
   std::set<NodeId> peers;
   for (const NodeHost* host : cluster_.get_hosts()) {
@@ -124,13 +124,13 @@ FaultInjector::LinkFilter FaultInjector::draw_link_filter() {
   context_.trace_event("  outgoing {}, incoming {}, peers {}", is_outgoing, is_incoming,
                        fmt::join(peers, " "));
   return [=](NodeId sender, NodeId receiver) {
-    return (is_outgoing && sender == victim && peers.contains(receiver)) ||
-           (is_incoming && receiver == victim && peers.contains(sender));
+    return (is_outgoing && sender == target && peers.contains(receiver)) ||
+           (is_incoming && receiver == target && peers.contains(sender));
   };
 }
 
 void FaultInjector::inject_random_fault() {
-  if (!is_active_ || single_victim_ != nullptr || context_.get_time() < first_fault_time_) {
+  if (!is_active_ || single_target_ != nullptr || context_.get_time() < first_fault_time_) {
     return;
   }
   const FaultKind kind = random_.draw_element(context_.scenario.fault_kinds);
@@ -169,7 +169,7 @@ void FaultInjector::inject_random_fault() {
 }
 
 void FaultInjector::inject_host_fault(FaultKind kind, NodeHost& host, Duration duration) {
-  record_victim(host);
+  record_target(host);
   switch (kind) {
     case FaultKind::kCrash:
       return host.kill_process(0ns, duration);
@@ -184,8 +184,8 @@ void FaultInjector::inject_host_fault(FaultKind kind, NodeHost& host, Duration d
       host.set_starved(true);
       return schedule_undo(duration, [&host] { host.set_starved(false); });
     case FaultKind::kIsolation: {
-      const auto is_cut = [victim = host.get_id()](NodeId sender, NodeId receiver) {
-        return sender == victim || receiver == victim;
+      const auto is_cut = [target = host.get_id()](NodeId sender, NodeId receiver) {
+        return sender == target || receiver == target;
       };
       return add_link_fault(&Link::Faults::black_hole_count, is_cut, duration);
     }
@@ -216,7 +216,7 @@ void FaultInjector::inject_disk_fault(FaultKind kind, Duration duration) {
   const bool is_loss = kind != FaultKind::kSlowDisk;
   ReplicaHost& replica =
       is_loss && damaged != nullptr ? *damaged : draw_replica(cluster_.get_groups()[group_index]);
-  record_victim(replica);
+  record_target(replica);
   if (!is_loss) {
     replica.set_extra_sync_latency(random_.draw_element<Duration>({30ms, 200ms, 1s}));
     schedule_undo(duration, [&replica] { replica.set_extra_sync_latency(0ns); });
@@ -241,7 +241,7 @@ void FaultInjector::inject_clone(Duration duration) {
     return;
   }
   ReplicaHost& original = draw_replica(cluster_.get_groups()[group_index]);
-  record_victim(original);
+  record_target(original);
   damaged = &original;
   original.set_cloned(true);
   ReplicaHost& clone = cluster_.add_clone(original);
@@ -408,8 +408,8 @@ void FaultInjector::inject_divergence(const Cluster::Group& group) {
     return;
   }
   const Duration duration = random_.draw_duration(200ms, 700ms);
-  const auto is_cut = [victim = (*leader)->get_id()](NodeId sender, NodeId receiver) {
-    return is_same_group(sender, receiver) && (sender == victim || receiver == victim);
+  const auto is_cut = [target = (*leader)->get_id()](NodeId sender, NodeId receiver) {
+    return is_same_group(sender, receiver) && (sender == target || receiver == target);
   };
   context_.trace_event("{} is cut off from its peers for {}", (*leader)->get_id(), duration);
   context_.statistics.record_event("fault.divergence");
@@ -478,12 +478,12 @@ void FaultInjector::schedule_undo(Duration duration, Scheduler::Action undo) {
   });
 }
 
-void FaultInjector::record_victim(NodeHost& host) {
+void FaultInjector::record_target(NodeHost& host) {
   context_.trace_event("  at {}", host.get_id());
   if (!context_.scenario.has_single_fault()) {
     return;
   }
-  single_victim_ = &host;
+  single_target_ = &host;
   for (GatewayHost* gateway : cluster_.get_gateways()) {
     if (gateway == &host) {
       gateway->set_availability_required(false);

@@ -24,7 +24,7 @@ class FaultInjector {
   void stop_faults();
 
   // With at most one fault: the node that it hit, or nullptr.
-  [[nodiscard]] const NodeHost* get_single_victim() const { return single_victim_; }
+  [[nodiscard]] const NodeHost* get_single_target() const { return single_target_; }
 
  private:
   using LinkFilter = std::function<bool(NodeId sender, NodeId receiver)>;
@@ -49,7 +49,7 @@ class FaultInjector {
   void add_link_fault(int Link::Faults::*counter, const LinkFilter& filter, Duration duration);
   // Runs `undo` once: after `duration`, or in stop_faults if that is earlier.
   void schedule_undo(Duration duration, Scheduler::Action undo);
-  void record_victim(NodeHost& host);
+  void record_target(NodeHost& host);
 
   Context& context_;
   Random& random_;
@@ -64,7 +64,7 @@ class FaultInjector {
   std::map<std::uint64_t, Scheduler::Action> undo_actions_;
   // For each group, the replica that last lost its disk, until it is seen to have recovered.
   std::vector<ReplicaHost*> damaged_replicas_;
-  const NodeHost* single_victim_ = nullptr;
+  const NodeHost* single_target_ = nullptr;
 };
 
 }  // namespace tallytree::simulation

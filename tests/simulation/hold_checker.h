@@ -7,7 +7,7 @@
 
 namespace tallytree::simulation {
 
-// The invariants of holds and the waitlist that can be checked at a completion; HoldAudit has the
+// The invariants of holds and the waitlist that can be checked at a completion; FinalAudit has the
 // others. After a data loss it checks only that positions are unique and that a seat has one live
 // holder. Every method throws Violation.
 class HoldChecker {

@@ -43,7 +43,7 @@ class ReplicaHost : public NodeHost, private raft::LogStore, private HostMonitor
   [[nodiscard]] std::unique_ptr<ProtocolNode> create_node() override;
   void handle_exit(bool is_drained) override;
 
-  void replay(raft::LogVisitor& visitor) override { store_.replay(visitor); }
+  void replay_log(raft::LogVisitor& visitor) override { store_.replay_log(visitor); }
   raft::WriteNumber submit_write(raft::LogWrite write) override;
   [[nodiscard]] raft::WriteNumber get_durable_write() const override {
     return store_.get_durable_write();

@@ -145,7 +145,7 @@ class Simulation {
     std::optional<MissingAlarm> missing;
     for (const auto& [name, sale] : cluster_.get_checker().get_sales()) {
       for (const GatewayHost* gateway : cluster_.get_gateways()) {
-        if (sale.sold_out.is_known() && gateway != faults_.get_single_victim() &&
+        if (sale.sold_out.is_known() && gateway != faults_.get_single_target() &&
             !gateway->has_alarm_fired(name) &&
             (!missing || sale.sold_out_time < missing->sale->sold_out_time)) {
           missing = {gateway, &sale};
@@ -165,7 +165,7 @@ class Simulation {
     }
     statistics.record_maximum("single_fault.alarm_delay_ms", max_alarm_delay_ / 1ms);
     for (const GatewayHost* gateway : cluster_.get_gateways()) {
-      if (gateway != faults_.get_single_victim()) {
+      if (gateway != faults_.get_single_target()) {
         statistics.record_maximum("single_fault.stall_ms", gateway->get_max_claim_latency() / 1ms);
       }
     }

@@ -26,7 +26,7 @@ class MemoryLogStore final : public LogStore {
     [[nodiscard]] LogIndex get_last_index() const { return get_base_index() + entries.size(); }
   };
 
-  void replay(LogVisitor& visitor) override {
+  void replay_log(LogVisitor& visitor) override {
     TALLYTREE_ASSERT(durable_write_ == 0 && pending_writes_.empty());
     if (disk_.snapshot) {
       visitor.begin_snapshot(disk_.snapshot->last_index, disk_.snapshot->last_term);

@@ -88,7 +88,7 @@ void DashboardServer::poll_sales(const std::stop_token& stop_token) {
 
 void DashboardServer::reload_tokens() {
   try {
-    tokens_.reload();
+    tokens_.reload_tokens();
   } catch (const TokenError& error) {
     spdlog::warn("{}", error.what());
   }

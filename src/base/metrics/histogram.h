@@ -15,14 +15,14 @@ class Histogram {
  public:
   static constexpr std::size_t kBucketCount = 32;
 
-  void record(std::uint64_t value, std::uint64_t count = 1) {
+  void record_value(std::uint64_t value, std::uint64_t count = 1) {
     const std::size_t index = value == 0 ? 0 : std::bit_width(value - 1);
     bucket_counts_[std::min(index, kBucketCount - 1)] += count;
     sum_ += value * count;
   }
   // Records `duration` in microseconds; a negative one counts as 0.
   void record_duration(Duration duration, std::uint64_t count = 1) {
-    record(std::max<std::int64_t>(0, duration / 1us), count);
+    record_value(std::max<std::int64_t>(0, duration / 1us), count);
   }
 
   // Element i counts the values above 2^(i-1) and up to 2^i. The last has no upper bound.

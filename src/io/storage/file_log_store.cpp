@@ -13,7 +13,7 @@
 
 namespace tallytree::storage {
 
-void FileLogStore::Implementation::replay(raft::LogVisitor& visitor) {
+void FileLogStore::Implementation::replay_log(raft::LogVisitor& visitor) {
   TALLYTREE_ASSERT(!writer_thread_.joinable());
   read_ahead(
       [this](raft::LogVisitor& queue) {
@@ -176,7 +176,7 @@ FileLogStore::FileLogStore(const std::filesystem::path& data_directory,
 
 FileLogStore::~FileLogStore() = default;
 
-void FileLogStore::replay(raft::LogVisitor& visitor) { implementation_->replay(visitor); }
+void FileLogStore::replay_log(raft::LogVisitor& visitor) { implementation_->replay_log(visitor); }
 
 raft::WriteNumber FileLogStore::submit_write(raft::LogWrite write) {
   return implementation_->submit_write(std::move(write));

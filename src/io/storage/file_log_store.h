@@ -33,7 +33,7 @@ class FileLogStore final : public raft::LogStore {
   FileLogStore& operator=(const FileLogStore&) = delete;
 
   // Throws StorageError if an I/O call fails.
-  void replay(raft::LogVisitor& visitor) override;
+  void replay_log(raft::LogVisitor& visitor) override;
   raft::WriteNumber submit_write(raft::LogWrite write) override;
   // Throws StorageError on every call after any write or sync has failed.
   [[nodiscard]] raft::WriteNumber get_durable_write() const override;

@@ -36,7 +36,7 @@ class FileLogStore::Implementation {
         segment_sizes_(segment_sizes),
         scrub_interval_(scrub_interval) {}
 
-  void replay(raft::LogVisitor& visitor);
+  void replay_log(raft::LogVisitor& visitor);
   raft::WriteNumber submit_write(raft::LogWrite write);
   [[nodiscard]] raft::WriteNumber get_durable_write() const;
   void start_compaction(raft::Snapshot snapshot);

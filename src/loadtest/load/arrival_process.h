@@ -46,14 +46,14 @@ class ArrivalProcess {
  public:
   ArrivalProcess(const std::vector<LoadPhase>& phases, double share, FastRandom& random)
       : phases_(&phases), mean_step_(1 / share), phase_index_(share > 0 ? 0 : phases.size()) {
-    advance(random);
+    draw_next_arrival(random);
   }
 
   // Returns kNoTime after the last arrival.
   [[nodiscard]] RunTime get_next_time() const { return next_time_; }
 
   // Steps through the expected request count of all gateways, and inverts that function of time.
-  void advance(FastRandom& random) {
+  void draw_next_arrival(FastRandom& random) {
     position_ += boost::random::exponential_distribution<double>()(random) * mean_step_;
     for (; phase_index_ < phases_->size(); ++phase_index_) {
       const LoadPhase& phase = (*phases_)[phase_index_];

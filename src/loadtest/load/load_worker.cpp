@@ -192,7 +192,7 @@ void LoadWorker::flush_sender(Sender<Record>& sender) {
     }
     sender.queued_records.clear();
   }
-  for (; sender.arrivals.get_next_time() <= now; sender.arrivals.advance(random_)) {
+  for (; sender.arrivals.get_next_time() <= now; sender.arrivals.draw_next_arrival(random_)) {
     send_arrival(sender, sender.arrivals.get_next_time(), now);
   }
   if (abandoned_claims_.has_unsent_records()) {

@@ -99,7 +99,7 @@ void Combiner::handle_run(const ReceivedRun& run, TimePoint now) {
   }
   // Equal reads merge, and filter chunks are cached.
   Origin origin = run.origin;
-  for (const ByteView request : run.split()) {
+  for (const ByteView request : run.split_requests()) {
     if (is_receipt_lane(origin.lane) && is_request_of_type<FilterRequest>(request)) {
       filter_chunks_.handle_request(origin, request, now);
     } else {

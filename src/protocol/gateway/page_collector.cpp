@@ -23,7 +23,7 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
         position_(std::max(number_base_ + operation.after, get_last_seat(record.settings, 0))) {}
 
   // The read fixes the last seat, and makes every shard wait for the receipts up to it.
-  void start() {
+  void start_collection() {
     runner_.send_request(
         task_, kRootGroup, ReadRequest{record_.id},
         [self = shared_from_this()](const Answer& answer) { self->handle_reading(answer); });
@@ -175,7 +175,7 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
 
 void collect_seat_page(TaskRunner& runner, const TaskPointer& task, const SaleRecord& record,
                        const ListSeats& operation) {
-  std::make_shared<PageCollector>(runner, task, record, operation)->start();
+  std::make_shared<PageCollector>(runner, task, record, operation)->start_collection();
 }
 
 }  // namespace tallytree

@@ -21,7 +21,7 @@ class ReplayVisitor final : public LogVisitor {
   void visit_snapshot_piece(SharedBytes piece) override { loader_->add_piece(piece.view); }
 
   void end_snapshot() override {
-    loader_->finish();
+    loader_->finish_loading();
     loader_.reset();
     log_.reset_to_snapshot(snapshot_position_);
   }
@@ -61,7 +61,7 @@ class ReplayVisitor final : public LogVisitor {
 HardState replay_log(LogStore& store, Log& log, StateMachine& state_machine,
                      std::uint64_t retained_size) {
   ReplayVisitor visitor(log, state_machine, retained_size);
-  store.replay(visitor);
+  store.replay_log(visitor);
   return visitor.get_hard_state();
 }
 

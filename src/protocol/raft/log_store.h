@@ -80,7 +80,7 @@ class LogStore {
   // Called once, first. Everything that it passes to `visitor` is durable when it returns. A torn
   // or corrupted store yields an earlier valid state, possibly the empty one; the restart rule
   // treats that like an old disk.
-  virtual void replay(LogVisitor& visitor) = 0;
+  virtual void replay_log(LogVisitor& visitor) = 0;
   // Writes become durable in the order of submission.
   virtual WriteNumber submit_write(LogWrite write) = 0;
   [[nodiscard]] virtual WriteNumber get_durable_write() const = 0;

@@ -71,7 +71,7 @@ bool SnapshotReceiver::add_part(LogPosition position, const SnapshotPart& part) 
 }
 
 Snapshot SnapshotReceiver::finish_snapshot() {
-  loader_->finish();
+  loader_->finish_loading();
   return {position_.index, position_.term, state_machine_.create_snapshot()};
 }
 

@@ -15,7 +15,7 @@ class SnapshotLoader {
 
   virtual void add_piece(ByteView piece) = 0;
   // Replaces the state machine's state with the loaded one.
-  virtual void finish() = 0;
+  virtual void finish_loading() = 0;
 };
 
 class StateMachine {

@@ -94,7 +94,7 @@ void RootNode::handle_run(const ReceivedRun& run, TimePoint now) {
     return;
   }
   Origin origin = run.origin;
-  for (const ByteView request : run.split()) {
+  for (const ByteView request : run.split_requests()) {
     leader_->handle_request(origin, request, now);
     ++origin.sequence;
   }

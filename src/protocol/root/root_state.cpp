@@ -132,7 +132,7 @@ class RootState::Loader final : public raft::SnapshotLoader {
     }
   }
 
-  void finish() override { state_.data_ = std::move(data_); }
+  void finish_loading() override { state_.data_ = std::move(data_); }
 
  private:
   RootState& state_;

@@ -67,7 +67,7 @@ void HoldLedger::add_timer(IndexRange range, WallTime start_time) {
   }
 }
 
-void HoldLedger::apply(const AdvanceTimers& command, WallTime time) {
+void HoldLedger::apply_change(const AdvanceTimers& command, WallTime time) {
   timers_.service_time_us += command.service_time_us;
   advance_incomplete_entry(command, time);
   start_timers(command);
@@ -116,7 +116,7 @@ void HoldLedger::start_timers(const AdvanceTimers& command) {
   }
 }
 
-void HoldLedger::apply(const format2::ExpireClaims& /*command*/, WallTime time) {
+void HoldLedger::apply_change(const format2::ExpireClaims& /*command*/, WallTime time) {
   for (SeatCount count = 0; count < kFormat2ExpiredCount && data_.new_ranges.has_key_up_to(time);) {
     const IndexRange range = data_.new_ranges.pop_item().range;
     expire_range(range, time);

@@ -42,7 +42,7 @@ void HoldLedger::apply_command(Ledger& ledger, ByteView command) {
         std::make_unique<HoldLedger>(ledger, Data{enabling->hold_seconds}, Timers(), ReturnLog());
   }
   TALLYTREE_ASSERT(ledger.holds != nullptr);
-  std::visit([&](const auto& alternative) { ledger.holds->apply(alternative, timed.time); },
+  std::visit([&](const auto& alternative) { ledger.holds->apply_change(alternative, timed.time); },
              timed.command);
 }
 
@@ -102,11 +102,11 @@ HoldCounts HoldLedger::count_prefix(LedgerIndex length, SeatCount last_position)
   return counts;
 }
 
-void HoldLedger::apply(const SetBlockHold& command, WallTime /*time*/) {
+void HoldLedger::apply_change(const SetBlockHold& command, WallTime /*time*/) {
   ledger_.set_hold_seconds(command.first_index, command.hold_seconds);
 }
 
-void HoldLedger::apply(const ConfirmClaim& command, WallTime /*time*/) {
+void HoldLedger::apply_change(const ConfirmClaim& command, WallTime /*time*/) {
   const auto record = ledger_.find_record(command.key);
   if (record && record->first_index < get_length() &&
       find_expiry_time(ledger_, record->first_index) == command.expires_at) {
@@ -127,7 +127,7 @@ void HoldLedger::confirm_record(const KeyRecord& record) {
   }
 }
 
-void HoldLedger::apply(const ReleaseClaim& command, WallTime time) {
+void HoldLedger::apply_change(const ReleaseClaim& command, WallTime time) {
   if (const auto record = ledger_.find_record(command.key)) {
     release_record(*record, time);
   }
@@ -140,7 +140,7 @@ void HoldLedger::release_record(const KeyRecord& record, WallTime time) {
   }
 }
 
-void HoldLedger::apply(const ChangeRecords& command, WallTime time) {
+void HoldLedger::apply_change(const ChangeRecords& command, WallTime time) {
   for (const IndexRange& range : command.records) {
     const KeyRecord record{range.first_index, static_cast<Quantity>(range.count)};
     command.action == HoldAction::kConfirm ? confirm_record(record) : release_record(record, time);
@@ -156,7 +156,7 @@ void HoldLedger::void_claim(ByteView key, WallTime time) {
   }
 }
 
-void HoldLedger::apply(const AssignSeats& command, WallTime time) {
+void HoldLedger::apply_change(const AssignSeats& command, WallTime time) {
   TALLYTREE_ASSERT(command.first_assignment == data_.assignments.length);
   KeyStore::Cursor cursor(ledger_.keys);
   for (const Assignment& assignment : command.assignments) {

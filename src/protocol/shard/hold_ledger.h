@@ -94,17 +94,17 @@ class HoldLedger {
   [[nodiscard]] HoldCounts count_prefix(LedgerIndex length, SeatCount last_position) const;
 
  private:
-  void apply(const EnableHolds& command, WallTime /*time*/) {
+  void apply_change(const EnableHolds& command, WallTime /*time*/) {
     data_.hold_seconds = command.hold_seconds;
   }
-  void apply(const SetBlockHold& command, WallTime time);
-  void apply(const ConfirmClaim& command, WallTime time);
-  void apply(const ReleaseClaim& command, WallTime time);
-  void apply(const VoidClaim& command, WallTime time) { void_claim(command.key, time); }
-  void apply(const format2::ExpireClaims& command, WallTime time);
-  void apply(const AdvanceTimers& command, WallTime time);
-  void apply(const AssignSeats& command, WallTime time);
-  void apply(const ChangeRecords& command, WallTime time);
+  void apply_change(const SetBlockHold& command, WallTime time);
+  void apply_change(const ConfirmClaim& command, WallTime time);
+  void apply_change(const ReleaseClaim& command, WallTime time);
+  void apply_change(const VoidClaim& command, WallTime time) { void_claim(command.key, time); }
+  void apply_change(const format2::ExpireClaims& command, WallTime time);
+  void apply_change(const AdvanceTimers& command, WallTime time);
+  void apply_change(const AssignSeats& command, WallTime time);
+  void apply_change(const ChangeRecords& command, WallTime time);
 
   // These two have no effect on a record without a logged block.
   void confirm_record(const KeyRecord& record);

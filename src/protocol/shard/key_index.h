@@ -26,7 +26,7 @@ class KeyIndex {
 
   [[nodiscard]] bool is_split() const { return tables_.size() > 1; }
 
-  void prefetch(std::uint64_t key_hash) const {
+  void prefetch_slots(std::uint64_t key_hash) const {
     const Table& table = tables_[get_table_index(key_hash)];
     if (table.slot_count > 0) {
       // A third of the searches for a new key continue in the next cache line.

@@ -46,7 +46,7 @@ class KeyStore {
   }
 
   // Each `key_hash` below is hash_claim_key of the store's hash key and the key.
-  void prefetch_key(std::uint64_t key_hash) const { index_.prefetch(key_hash); }
+  void prefetch_key(std::uint64_t key_hash) const { index_.prefetch_slots(key_hash); }
   // Reads the index entry that prefetch_key has prefetched.
   void prefetch_record(std::uint64_t key_hash) const;
   [[nodiscard]] std::optional<KeyRecord> find_key(std::uint64_t key_hash, ByteView key) const;

@@ -62,7 +62,7 @@ class LedgerLoader final : public raft::SnapshotLoader {
     std::visit([this](const auto& content) { add_content(content); }, decoded);
   }
 
-  void finish() override { install_(std::move(ledgers_), root_tick_); }
+  void finish_loading() override { install_(std::move(ledgers_), root_tick_); }
 
  private:
   // Adds one batch, whose cache misses overlap.

@@ -350,7 +350,7 @@ void RequestServer::release_confirmed_reads() {
 void RequestServer::release_postponed_claims(SaleServer& sale) {
   Bytes storage;
   while (const auto run = sale.take_unblocked_claims(storage)) {
-    const auto requests = run->split();
+    const auto requests = run->split_requests();
     handle_deferred_requests(run->origin, {requests.data(), requests.size()}, false);
   }
 }

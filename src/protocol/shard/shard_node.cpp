@@ -141,7 +141,7 @@ void ShardNode::handle_run(const ReceivedRun& run, TimePoint now) {
     return;
   }
   if (!is_claim_lane(run.origin.lane)) {
-    const auto requests = run.split();
+    const auto requests = run.split_requests();
     leader_->get_request_server().handle_requests(run.origin, {requests.data(), requests.size()});
   } else if (!backlog_.defer_run(run)) {
     start_run(run, false, now);
@@ -156,7 +156,7 @@ bool ShardNode::start_run(const ReceivedRun& run, bool is_deferred, TimePoint no
   claims_received_ += run.count_requests<ClaimRequest>();
   get_tracer().start_run(run);
   controller_.record_claims(run.count);
-  const auto requests = run.split();
+  const auto requests = run.split_requests();
   RequestServer& server = leader_->get_request_server();
   if (is_deferred) {
     server.handle_deferred_requests(run.origin, {requests.data(), requests.size()}, false);

@@ -25,7 +25,7 @@ class BatchClock {
   // `interval` applies until the next batch.
   void record_batch(std::size_t request_count, Duration interval, TimePoint now) {
     interval_ = interval;
-    // A heartbeat carries requests ahead of the pacer, and charging it would accumulate a debt.
+    // A heartbeat carries requests ahead of the pacer, and charging it would delay later batches.
     if (pacer_.can_send(now)) {
       pacer_.record_send(now, interval);
     }

@@ -101,8 +101,8 @@ void Downlink::record_header(Child& child, const UpHeader& header, TimePoint now
     gateway_time_ = std::max(gateway_time_, link.gateway_time);
   }
   link.receive_time = now;
-  watermark_.merge(header.watermark);
-  watermark_.merge({.directory_version = header.directory_version});
+  watermark_.merge_watermark(header.watermark);
+  watermark_.merge_watermark({.directory_version = header.directory_version});
   demands_.replace_demands(child.demands, header.demands);
 }
 

@@ -75,7 +75,7 @@ class Downlink {
   // Covers every frame that this node has received from a child.
   [[nodiscard]] const Watermark& get_watermark() const { return watermark_; }
   // Every later frame passes watermark.cut_count on to its child.
-  void record_watermark(const Watermark& watermark) { watermark_.merge(watermark); }
+  void record_watermark(const Watermark& watermark) { watermark_.merge_watermark(watermark); }
 
   struct ChildCounts {
     std::size_t known = 0;  // Includes the children that have disconnected.

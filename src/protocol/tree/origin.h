@@ -44,7 +44,8 @@ struct ReceivedRun {
   [[nodiscard]] std::size_t count_requests() const {
     return type_counts[kVariantTag<Request, T>];
   }
-  [[nodiscard]] boost::container::static_vector<ByteView, kMaxRequestRunCount> split() const {
+  [[nodiscard]] boost::container::static_vector<ByteView, kMaxRequestRunCount> split_requests()
+      const {
     boost::container::static_vector<ByteView, kMaxRequestRunCount> views;
     for (Decoder decoder(requests); !decoder.is_empty();) {
       views.push_back(decoder.read<ByteView>());

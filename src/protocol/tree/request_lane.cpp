@@ -159,7 +159,7 @@ void RequestLane::append_partial_slot(Bytes& frame, std::size_t position, TimePo
   }
 }
 
-void RequestLane::rewind(ParentIndex parent) {
+void RequestLane::rewind_requests(ParentIndex parent) {
   for (std::size_t position = head_; position < slots_.size(); ++position) {
     if (Slot& slot = slots_[position]; slot.parent == parent) {
       slot.parent = kUnsent;

@@ -77,7 +77,7 @@ class RequestLane {
   // the frame is full. Returns their number.
   std::size_t append_unsent(Bytes& frame, ParentIndex parent, std::size_t window, TimePoint now);
   // Marks the unanswered requests that were sent to `parent` as unsent.
-  void rewind(ParentIndex parent);
+  void rewind_requests(ParentIndex parent);
 
   void complete_run(const AnswerRun& run, ParentIndex parent);
   // Completes the expired requests. Those that waited behind a full `window` get kOverloaded.

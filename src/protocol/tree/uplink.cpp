@@ -211,7 +211,7 @@ void Uplink::abandon_parent(ParentIndex index, GroupMask groups) {
     return;
   }
   router_.get_parents()[index].outstanding_groups &= ~groups;
-  lanes_.visit_lanes(groups, [index](RequestLane& lane) { lane.rewind(index); });
+  lanes_.visit_lanes(groups, [index](RequestLane& lane) { lane.rewind_requests(index); });
   sender_.get_outgoing_messages().clear();
   ++session_number_;
 }

@@ -30,7 +30,7 @@ class UpwardSender {
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
   [[nodiscard]] bool is_enabled() const { return is_enabled_; }
   void set_gateway_time(TimePoint time) { gateway_time_ = time; }
-  void record_watermark(const Watermark& watermark) { watermark_.merge(watermark); }
+  void record_watermark(const Watermark& watermark) { watermark_.merge_watermark(watermark); }
   [[nodiscard]] const Watermark& get_watermark() const { return watermark_; }
   // Goes to the parents that are active for the root, with their next frames.
   void set_grant_subscription(std::uint32_t subscription) { grant_subscription_ = subscription; }

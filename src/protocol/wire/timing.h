@@ -48,8 +48,6 @@ inline constexpr Duration kMinLinkInterval = kRaftInterval;
 inline constexpr Duration kMaxEntryDeferral = 20ms;
 // The interval of a link whose child currently uses another parent.
 inline constexpr Duration kBackupInterval = 50ms;
-// The longest batch interval that a shortage of CPU time causes.
-inline constexpr Duration kMaxBatchInterval = kTargetDelay / 3;
 // The least time between two samples of a node's CPU usage.
 inline constexpr Duration kCpuSampleInterval = 25ms;
 // The time constant of their moving averages.
@@ -215,8 +213,8 @@ static_assert(kTargetDelay < kMaxQueueDelay &&
               kMaxQueueDelay < kRequestTimeout - kMinRemainingTime);
 static_assert(kTargetDelay < kMinRemainingTime);
 static_assert(kTargetDelay + kMaxRefusalDelay < kMaxQueueDelay);
-// Batching alone neither exhausts a window nor lets a delivery time out.
-static_assert(3 * kMaxBatchInterval <= kTargetDelay && 2 * kTargetDelay < kDeliveryTimeout);
+// Queueing alone does not let a delivery time out.
+static_assert(2 * kTargetDelay < kDeliveryTimeout);
 // A healthy parent is never suspected, and a healthy child always counts as reachable.
 static_assert(2 * kMaxEchoDelay <= kDefaultHedgeDelay && kDefaultHedgeDelay < kEchoTimeout);
 static_assert(kBusyHeartbeatInterval + kMaxEchoDelay < kRecentFrameAge);

@@ -12,7 +12,7 @@ struct Watermark {
   // The number of CutCommands that the root has applied.
   std::uint64_t cut_count = 0;
 
-  void merge(const Watermark& other) {
+  void merge_watermark(const Watermark& other) {
     directory_version = std::max(directory_version, other.directory_version);
     cut_count = std::max(cut_count, other.cut_count);
   }

@@ -16,8 +16,9 @@ EventHub::EventHub(ClientServer& clients)
       notification_task_(
           clients.get_loop(), [this] { notify_subscribers(); }, net::Phase::kWrite) {}
 
-EventHub::Subscription EventHub::subscribe(std::string_view sale, ClientConnection& connection,
-                                           Callback callback, Topic topic) {
+EventHub::Subscription EventHub::add_subscription(std::string_view sale,
+                                                  ClientConnection& connection, Callback callback,
+                                                  Topic topic) {
   if (!can_subscribe(1)) {
     return nullptr;
   }
@@ -41,7 +42,7 @@ bool EventHub::confirm_feed(const Feed& feed, std::span<const SaleRecord> record
   return live_feed_.confirm_subscriber(*feed, records);
 }
 
-void EventHub::publish(const SaleRecord& record) {
+void EventHub::publish_record(const SaleRecord& record) {
   if (live_feed_.queue_change(record)) {
     update_feeds();
   }
@@ -68,7 +69,7 @@ void EventHub::finish_waiting_connections() {
     if (!has_alarm_fired(clients_.get_port(), sale) ||
         (subscriber.topic == Topic::kOffers &&
          has_holds(clients_.get_port().find_sale(sale)->settings))) {
-      subscriber.connection->finish();
+      subscriber.connection->close_after_replies();
     }
   }
 }

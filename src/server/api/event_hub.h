@@ -41,15 +41,15 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
   }
   // The sale need not exist. Returns null unless can_subscribe(1). `connection` must outlive the
   // subscription.
-  [[nodiscard]] Subscription subscribe(std::string_view sale, ClientConnection& connection,
-                                       Callback callback, Topic topic = Topic::kAlarm);
+  [[nodiscard]] Subscription add_subscription(std::string_view sale, ClientConnection& connection,
+                                              Callback callback, Topic topic = Topic::kAlarm);
   // See LiveFeed::add_subscriber and LiveFeed::confirm_subscriber.
   [[nodiscard]] Feed add_feed(std::string_view prefix, http::Connection& connection);
   [[nodiscard]] bool confirm_feed(const Feed& feed, std::span<const SaleRecord> records);
   [[nodiscard]] bool has_feeds() const { return live_feed_.has_subscribers(); }
   void update_feeds() { ordering_task_.schedule(); }
   // Notifies the subscribers after the seats completed so far have been written.
-  void publish(const SaleRecord& record);
+  void publish_record(const SaleRecord& record);
   // Takes the result of an operation whose token is RootMonitor::kProbeToken.
   void complete_probe(const OperationResult& result) { root_monitor_.complete_probe(result); }
 

@@ -37,7 +37,9 @@ void GatewayService::complete_operation(RequestToken token, const OperationResul
   }
 }
 
-void GatewayService::handle_sale_change(const SaleRecord& record) { events_->publish(record); }
+void GatewayService::handle_sale_change(const SaleRecord& record) {
+  events_->publish_record(record);
+}
 
 bool GatewayService::needs_grants() const { return events_->has_feeds(); }
 

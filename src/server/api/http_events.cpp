@@ -62,7 +62,7 @@ Bytes encode_subscription_refusal(const StreamOptions& options) {
 // The token may have been revoked while the root confirmed the request.
 void finish_if_revoked(http::Connection& connection) {
   if (connection.get_credential()->is_revoked()) {
-    connection.finish();
+    connection.close_after_replies();
   }
 }
 
@@ -75,14 +75,14 @@ Bytes begin_stream(const SaleRecord& record, const StreamOptions& options,
   SaleWatcher watcher(record);
   const Bytes first_events = fmt::format(
       ": state {}\n\n{}", format_sale_state(get_seat_state(record)), watcher.format_events(record));
-  EventHub::Subscription subscription = events.subscribe(
+  EventHub::Subscription subscription = events.add_subscription(
       record.name, connection,
       [watcher, &connection](const SaleRecord& change) mutable {
         if (const Bytes text = watcher.format_events(change); !text.empty()) {
           connection.add_reply(connection.encode_events(text));
         }
         if (change.state == SaleState::kDeleted) {
-          connection.finish();
+          connection.close_after_replies();
         }
       },
       EventHub::Topic::kOffers);

@@ -270,7 +270,7 @@ void LiveFeed::reassign_weights() {
 void LiveFeed::end_stream(Subscriber& subscriber) {
   total_weight_ -= std::exchange(subscriber.weight, 0);
   subscriber.phase = Phase::kEnded;
-  subscriber.connection->finish();
+  subscriber.connection->close_after_replies();
 }
 
 }  // namespace tallytree

@@ -41,8 +41,9 @@ const RespConnection::Command* RespConnection::find_command(std::string_view nam
       {"sale.create", 3, 15, Access::kAdmin, &Self::create_sale},
       {"sale.edit", 4, 16, Access::kAdmin, &Self::edit_sale},
       {"sale.unsold", 3, 3, Access::kAuditor, &Self::list_unsold_seats},
-      {"subscribe", 2, kAny, Access::kAnyToken, &Self::subscribe, Command::kSubscribed},
-      {"unsubscribe", 1, kAny, Access::kAnyToken, &Self::unsubscribe, Command::kSubscribed},
+      {"subscribe", 2, kAny, Access::kAnyToken, &Self::subscribe_channels, Command::kSubscribed},
+      {"unsubscribe", 1, kAny, Access::kAnyToken, &Self::unsubscribe_channels,
+       Command::kSubscribed},
       {"punsubscribe", 1, kAny, Access::kAnyToken, &Self::unsubscribe_patterns,
        Command::kSubscribed},
       {"sunsubscribe", 1, kAny, Access::kAnyToken, &Self::unsubscribe_shard_channels,
@@ -51,7 +52,7 @@ const RespConnection::Command* RespConnection::find_command(std::string_view nam
       {"incrby", 1, kAny, Access::kAnyToken, &Self::refuse_increment},
       {"auth", 2, 3, Access::kPublic, &Self::authenticate_client},
       {"hello", 1, 7, Access::kPublic, &Self::negotiate_version},
-      {"quit", 1, kAny, Access::kPublic, &Self::quit, Command::kEvery},
+      {"quit", 1, kAny, Access::kPublic, &Self::answer_quit, Command::kEvery},
       {"ping", 1, 2, Access::kAnyToken, &Self::answer_ping, Command::kSubscribed},
       {"echo", 2, 2, Access::kAnyToken, &Self::answer_echo},
       {"info", 1, kAny, Access::kAnyToken, &Self::answer_info},
@@ -77,12 +78,12 @@ const RespConnection::Command* RespConnection::find_command(std::string_view nam
 }
 
 ClientConnection::ParseProgress RespConnection::parse_request(ByteView input) {
-  const resp::ParseStatus status = parser_.parse(
+  const resp::ParseStatus status = parser_.parse_command(
       input, get_credential() == nullptr ? kMaxUnauthenticatedCommandSize : resp::kMaxCommandSize);
   if (status != resp::ParseStatus::kComplete) {
     if (status == resp::ParseStatus::kError) {
       add_error("ERR Protocol error:", parser_.get_error());
-      finish();
+      close_after_replies();
     }
     return {};
   }

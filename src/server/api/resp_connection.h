@@ -72,11 +72,11 @@ class RespConnection final : public ClientConnection {
   }
   void submit_key_command(KeyAction action, bool has_value, bool is_list);
   void void_key();
-  void subscribe();
+  void subscribe_channels();
   // Returns the reply of SUBSCRIBE.
   [[nodiscard]] Bytes add_channels(const std::vector<std::string>& channels);
   void add_channel(std::string_view channel, Bytes& reply);
-  void unsubscribe();
+  void unsubscribe_channels();
   void unsubscribe_patterns() { confirm_no_subscription("punsubscribe", subscriptions_.size()); }
   void unsubscribe_shard_channels() { confirm_no_subscription("sunsubscribe", 0); }
   void confirm_no_subscription(std::string_view kind, std::size_t remaining_count);
@@ -96,7 +96,7 @@ class RespConnection final : public ClientConnection {
   void answer_command();
   void answer_config();
   void select_database();
-  void quit();
+  void answer_quit();
   void begin_transaction();
   void queue_command();
   void abort_transaction();

@@ -240,7 +240,7 @@ void RespConnection::refuse_increment() {
 // The confirmation tells the client that no alarm has fired unless one follows, so it waits for the
 // root. Without the root the connection closes: clients then reconnect and subscribe again, which
 // they do not after an error.
-void RespConnection::subscribe() {
+void RespConnection::subscribe_channels() {
   std::vector<std::string> channels;
   for (std::size_t index = 1; index < get_argument_count(); ++index) {
     const std::string_view channel = channels.emplace_back(get_argument(index));
@@ -294,12 +294,13 @@ void RespConnection::add_channel(std::string_view channel, Bytes& reply) {
         add_reply(std::move(message));
       }
     };
-    subscriptions_.emplace(channel, events_.subscribe(sale, *this, callback, watcher.get_topic()));
+    subscriptions_.emplace(channel,
+                           events_.add_subscription(sale, *this, callback, watcher.get_topic()));
   }
   reply += encode_subscription_reply("subscribe", channel, subscriptions_.size()) + first_message;
 }
 
-void RespConnection::unsubscribe() {
+void RespConnection::unsubscribe_channels() {
   for (std::size_t index = 1; index < get_argument_count(); ++index) {
     subscriptions_.erase(std::string(get_argument(index)));
     add_reply(encode_subscription_reply("unsubscribe", get_argument(index), subscriptions_.size()));

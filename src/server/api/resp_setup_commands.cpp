@@ -22,7 +22,7 @@ void RespConnection::authenticate_client() {
 }
 
 bool RespConnection::check_token(std::string_view token) {
-  const bool is_valid = authenticate(tokens_, token);
+  const bool is_valid = authenticate_token(tokens_, token);
   if (!is_valid) {
     add_error("NOAUTH", "the token is not valid");
   }
@@ -144,9 +144,9 @@ void RespConnection::select_database() {
   add_ok();
 }
 
-void RespConnection::quit() {
+void RespConnection::answer_quit() {
   add_ok();
-  finish();
+  close_after_replies();
 }
 
 // A transaction is refused at its EXEC, and none of its commands runs. MULTI itself cannot be
@@ -161,7 +161,7 @@ void RespConnection::queue_command() {
   queued_count_ = queued_count_.value_or(0) + 1;
   if (queued_count_ > kMaxQueuedCount) {
     add_error("EXECABORT", kNoTransactions);
-    return finish();
+    return close_after_replies();
   }
   add_reply("+QUEUED\r\n");
 }
@@ -190,7 +190,7 @@ void RespConnection::discard_transaction() {
 
 void RespConnection::refuse_http() {
   add_error("ERR", "this is resp_port; send HTTP requests to http_port");
-  finish();
+  close_after_replies();
 }
 
 }  // namespace tallytree

@@ -71,7 +71,7 @@ bool Credential::matches_token(std::string_view token) const {
 
 TokenStore::TokenStore(fs::path secrets_directory)
     : secrets_directory_(std::move(secrets_directory)) {
-  reload();
+  reload_tokens();
   if (credentials_.empty()) {
     throw TokenError(fmt::format("{} has no *.token file and no *.token-hash file",
                                  secrets_directory_.string()));
@@ -106,7 +106,7 @@ std::string TokenStore::compute_directory_digest(const fs::path& directory) {
   return load_directory(directory).digest;
 }
 
-void TokenStore::reload() {
+void TokenStore::reload_tokens() {
   auto [loaded, digest, errors] = load_directory(secrets_directory_);
   digest_ = std::move(digest);
   // An unchanged token keeps its object, which open connections refer to.
@@ -127,7 +127,7 @@ void TokenStore::reload() {
   }
 }
 
-std::shared_ptr<const Credential> TokenStore::authenticate(std::string_view token) const {
+std::shared_ptr<const Credential> TokenStore::authenticate_token(std::string_view token) const {
   // The hash of an empty string, made from an unset variable, must not admit a missing token.
   if (token.size() < kMinTokenSize || token.size() > kMaxTokenSize) {
     return nullptr;

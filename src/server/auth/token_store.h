@@ -42,7 +42,7 @@ class Credential {
   std::string name_;
   TokenRole role_;
   std::string token_hash_;
-  // Set by TokenStore::authenticate before it returns this object.
+  // Set by TokenStore::authenticate_token before it returns this object.
   std::string token_;
   bool is_revoked_ = false;
 };
@@ -57,9 +57,9 @@ class TokenStore {
   // Reads the directory again. If it cannot be listed, throws TokenError and changes nothing. If a
   // file is invalid, applies all other changes, revokes that file's token and throws TokenError,
   // so that one bad file never keeps a removed token valid.
-  void reload();
+  void reload_tokens();
   // Returns nullptr if `token` is unknown.
-  [[nodiscard]] std::shared_ptr<const Credential> authenticate(std::string_view token) const;
+  [[nodiscard]] std::shared_ptr<const Credential> authenticate_token(std::string_view token) const;
   // Returns one digest of the names, roles and hashes of all tokens. A guess of one token can be
   // tested against it only with the hashes of all the others.
   [[nodiscard]] std::string get_digest() const { return digest_; }

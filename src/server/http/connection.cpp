@@ -32,18 +32,18 @@ ClientConnection::ParseProgress Connection::parse_request(ByteView input) {
   if (is_subscribed()) {
     return {input.size(), true};
   }
-  const ParseResult result = parser_.parse(input);
+  const ParseResult result = parser_.parse_request(input);
   if (result.status == ParseStatus::kComplete) {
     Request request = parser_.get_request();
     server_.dispatch_request(request, *this);
     if (request.style.persistence == Persistence::kClose) {
-      finish_unless_subscribed();
+      close_unless_subscribed();
     }
   } else if (result.status == ParseStatus::kContinue) {
     add_reply(Bytes(kContinueReply));
   } else if (result.status == ParseStatus::kError) {
     add_response(create_problem_response(parser_.get_problem()), parser_.get_request().style);
-    finish();
+    close_after_replies();
   } else if (result.consumed_size == input.size() && !parser_.has_partial_request()) {
     // An empty line after a request does not start the timeout of the next one.
     return {result.consumed_size, true};
@@ -56,7 +56,7 @@ void Connection::handle_input_end() {
   if (is_subscribed()) {
     send_heartbeat();
   } else {
-    finish();
+    close_after_replies();
   }
   probe_client("H");
 }

@@ -259,7 +259,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
 
 class RequestParser::Implementation {
  public:
-  ParseResult parse(ByteView input) {
+  ParseResult parse_request(ByteView input) {
     const std::size_t size = message_ ? 0 : parse_with_templates(input);
     return size != 0 ? ParseResult{ParseStatus::kComplete, size} : parse_with_beast(input);
   }
@@ -316,7 +316,7 @@ class RequestParser::Implementation {
     }
     // The newest template is tried first, and replaces the oldest.
     std::rotate(templates_.begin(), templates_.end() - 1, templates_.end());
-    templates_.front().assign(header, *variables, request);
+    templates_.front().assign_request(header, *variables, request);
   }
 
   ParseResult parse_with_beast(ByteView input) {
@@ -418,7 +418,9 @@ RequestParser::RequestParser(LargeBodyPolicy allows_large_body)
 }
 RequestParser::~RequestParser() = default;
 
-ParseResult RequestParser::parse(ByteView input) { return implementation_->parse(input); }
+ParseResult RequestParser::parse_request(ByteView input) {
+  return implementation_->parse_request(input);
+}
 bool RequestParser::has_partial_request() const { return implementation_->has_partial_request(); }
 const Request& RequestParser::get_request() const { return implementation_->request; }
 std::size_t RequestParser::release_memory() { return implementation_->release_memory(); }

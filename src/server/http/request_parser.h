@@ -40,7 +40,7 @@ class RequestParser {
 
   // `input` starts at the first byte that is not consumed yet. Stops at the end of a request.
   // After kError the parser is unusable.
-  [[nodiscard]] ParseResult parse(ByteView input);
+  [[nodiscard]] ParseResult parse_request(ByteView input);
   // After kIncomplete: false if the consumed input after the last request has only empty lines.
   [[nodiscard]] bool has_partial_request() const;
   // After kComplete: valid until the next call to parse, and as long as `input` is. After kError:

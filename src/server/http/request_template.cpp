@@ -27,7 +27,8 @@ bool RequestTemplate::is_eligible(ByteView header, const Variables& variables) {
   return literal_size <= kMaxLiteralSize;
 }
 
-void RequestTemplate::assign(ByteView header, const Variables& variables, const Request& request) {
+void RequestTemplate::assign_request(ByteView header, const Variables& variables,
+                                     const Request& request) {
   literals_.clear();
   segments_.clear();
   for (const auto& [kind, value] : variables) {

@@ -39,7 +39,7 @@ class RequestTemplate {
   [[nodiscard]] static bool is_eligible(ByteView header, const Variables& variables);
   // `request` is the result of parsing `header`, which has no Transfer-Encoding. `variables` are in
   // the order of `header`. Precondition: is_eligible.
-  void assign(ByteView header, const Variables& variables, const Request& request);
+  void assign_request(ByteView header, const Variables& variables, const Request& request);
   // Returns nullopt unless `input` starts with a complete header that fits. Otherwise sets the
   // members of `request` that do not depend on the target or the body.
   [[nodiscard]] std::optional<Match> match_header(ByteView input, Request& request) const;

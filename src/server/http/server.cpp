@@ -104,7 +104,7 @@ void Server::call_route(const Route& route, Request& request, Connection& connec
     connection.add_response(create_problem_response(problem), request.style);
   };
   if (route.access != Access::kPublic) {
-    if (!connection.authenticate(tokens_, get_bearer_token(request.authorization))) {
+    if (!connection.authenticate_token(tokens_, get_bearer_token(request.authorization))) {
       return refuse_request({401, "unauthorized",
                              request.authorization.empty()
                                  ? "the header Authorization: Bearer TOKEN is missing"

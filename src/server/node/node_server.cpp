@@ -325,7 +325,7 @@ void NodeServer::reload_configuration() {
   reload_part("the certificates", &NodeServer::reload_certificates);
 }
 
-void NodeServer::reload_tokens() { tokens_.reload(); }
+void NodeServer::reload_tokens() { tokens_.reload_tokens(); }
 
 void NodeServer::reload_cluster_config() {
   const ClusterConfig cluster = load_cluster_config(options_.config_path);

@@ -32,18 +32,18 @@ ClientConnection::ClientConnection(AcceptedConnection accepted)
   stream_->share_read_size();
 }
 
-bool ClientConnection::authenticate(const TokenStore& tokens, std::string_view token) {
+bool ClientConnection::authenticate_token(const TokenStore& tokens, std::string_view token) {
   if (credential_ != nullptr && !credential_->is_revoked() && credential_->matches_token(token)) {
     return true;
   }
-  std::shared_ptr<const Credential> credential = tokens.authenticate(token);
+  std::shared_ptr<const Credential> credential = tokens.authenticate_token(token);
   if (credential == nullptr) {
     return false;
   }
   if (credential_ == nullptr) {
     if (!server_.admit_connection(credential->has_access(Access::kMonitor))) {
       add_reply(encode_refusal());
-      finish();
+      close_after_replies();
       return false;
     }
     stream_->mark_authenticated();
@@ -135,7 +135,7 @@ void ClientConnection::add_reply(Bytes reply) {
   if (credential_ == nullptr) {
     unauthenticated_reply_size_ += kReplyOverheadSize + reply.size();
     if (unauthenticated_reply_size_ >= context_.limits.max_unauthenticated_reply_size) {
-      finish();
+      close_after_replies();
     }
   }
   dispatcher_.add_complete_reply(std::move(reply));
@@ -156,7 +156,7 @@ void ClientConnection::submit_precondition(Operation operation,
                    [this, is_success, id = replies_.get_next_id()](const OperationResult& result) {
                      if (!is_success(result)) {
                        sender_.end_output_at(id);
-                       finish();
+                       close_after_replies();
                      }
                      return Bytes();
                    });
@@ -170,7 +170,7 @@ void ClientConnection::process_replies() {
   if (exclusive_operation_id_ && replies_.find_pending(*exclusive_operation_id_) == nullptr) {
     exclusive_operation_id_.reset();
     if (is_finish_deferred_) {
-      finish_unless_subscribed();
+      close_unless_subscribed();
     }
   }
   ReplySender::ReplyEditor edit_last_reply;
@@ -217,15 +217,15 @@ void ClientConnection::release_memory() {
   sender_.release_memory();
 }
 
-void ClientConnection::finish() {
+void ClientConnection::close_after_replies() {
   is_finishing_ = true;
   reply_task_.schedule();
 }
 
-void ClientConnection::finish_unless_subscribed() {
+void ClientConnection::close_unless_subscribed() {
   is_finish_deferred_ = exclusive_operation_id_.has_value();
   if (!is_finish_deferred_ && !is_subscribed()) {
-    finish();
+    close_after_replies();
   }
 }
 
@@ -236,7 +236,7 @@ void ClientConnection::abandon_replies() {
   }
   // Replies that precede the first claim are harmless, and let `printf PING | nc -N` work.
   sender_.send_replies_without_seats(*stream_);
-  finish();
+  close_after_replies();
 }
 
 void ClientConnection::probe_client(ByteView reply_prefix) {
@@ -258,7 +258,7 @@ void ClientConnection::check_timeouts() {
       (is_idle_for(is_open_ ? limits.idle_timeout : limits.stall_timeout) && !is_subscribed())) {
     close();
   } else if (is_authentication_late || activity_.is_input_stalled_since(stall_threshold)) {
-    finish();
+    close_after_replies();
   }
 }
 
@@ -267,7 +267,7 @@ void ClientConnection::check_revocation() {
     return;
   }
   if (is_bound_to_token()) {
-    finish();
+    close_after_replies();
   }
   authentication_deadline_ = std::min(
       authentication_deadline_, context_.loop.get_now() + context_.limits.authentication_timeout);
@@ -283,7 +283,7 @@ void ClientConnection::begin_drain() {
       (!is_open_ || (is_idle_for(kInactivityThreshold) && encode_last_bytes().empty()))) {
     close();
   } else {
-    finish();
+    close_after_replies();
   }
 }
 

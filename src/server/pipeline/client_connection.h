@@ -35,7 +35,7 @@ class ClientConnection : private net::StreamHandler {
   // accepts its result, the connection closes without them.
   void submit_precondition(Operation operation, bool (*is_success)(const OperationResult&));
   // Discards further input, and closes the connection once the queued replies are written.
-  void finish();
+  void close_after_replies();
 
   // Returns true if the socket has not accepted all output that has left the reply queue.
   [[nodiscard]] bool has_unwritten_output() const {
@@ -46,7 +46,7 @@ class ClientConnection : private net::StreamHandler {
   [[nodiscard]] const Credential* get_credential() const { return credential_.get(); }
   // Returns false, with no change, if `token` is not in `tokens`. At the connection limit, also
   // returns false, after it has added the refusal and called finish.
-  bool authenticate(const TokenStore& tokens, std::string_view token);
+  bool authenticate_token(const TokenStore& tokens, std::string_view token);
 
  protected:
   struct ParseProgress {
@@ -71,7 +71,7 @@ class ClientConnection : private net::StreamHandler {
   [[nodiscard]] virtual bool is_subscribed() const = 0;
 
   // Calls finish, after the pending exclusive operation if there is one, unless is_subscribed.
-  void finish_unless_subscribed();
+  void close_unless_subscribed();
   // For handle_input_end: treats the client as gone, and writes no further seat.
   void abandon_replies();
   // For handle_input_end: see ReplySender::probe_client.

@@ -54,7 +54,7 @@ bool take_inline_argument(ByteView& line, Bytes& output) {
 
 }  // namespace
 
-ParseStatus CommandParser::parse(ByteView input, std::size_t max_size) {
+ParseStatus CommandParser::parse_command(ByteView input, std::size_t max_size) {
   if (input.empty()) {
     return ParseStatus::kIncomplete;
   }

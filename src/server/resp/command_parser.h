@@ -21,7 +21,7 @@ class CommandParser {
  public:
   // `input` starts at a command's first byte. After kIncomplete, the next call must pass the same
   // bytes and more, at any address. After kError the parser is unusable.
-  [[nodiscard]] ParseStatus parse(ByteView input, std::size_t max_size = kMaxCommandSize);
+  [[nodiscard]] ParseStatus parse_command(ByteView input, std::size_t max_size = kMaxCommandSize);
 
   // After kComplete: the number of input bytes of the command.
   [[nodiscard]] std::size_t get_command_size() const { return command_size_; }

@@ -157,10 +157,10 @@ TEST_F(FlowControlTest, StopsReadingAtTheInFlightLimit) {
   EXPECT_EQ(port.claims.size(), 16'385);
 }
 
-TEST_F(FlowControlTest, GreedyConnectionLeavesRoomForOthers) {
+TEST_F(FlowControlTest, FloodingConnectionDoesNotBlockOthers) {
   start_server({.max_total_in_flight_count = 100, .reduced_in_flight_count = 3});
-  TestClient greedy_client = connect_resp();
-  greedy_client.send_bytes(repeat_text("SALE.CLAIM show a\n", 200));
+  TestClient flooding_client = connect_resp();
+  flooding_client.send_bytes(repeat_text("SALE.CLAIM show a\n", 200));
   std::vector<TestClient> other_clients;
   // Each takes half of what is unused, and the last one only the reduced limit.
   for (const std::size_t total_count : {50, 75, 88, 94, 97, 100, 103}) {
@@ -249,7 +249,7 @@ TEST_F(FlowControlTest, RevokedTokenRestartsTheAuthenticationTimeout) {
   client.send_bytes(encode_http_claim("a"));
   wait_for_claims(1);
   std::filesystem::remove(server->secrets.get_path() / "client.token");
-  server->tokens.reload();
+  server->tokens.reload_tokens();
   server->clients.close_revoked_connections();
   run_loop(400ms);
   grant_claim(0, 11);

@@ -258,7 +258,7 @@ TEST_F(HttpApiTest, RevocationEndsEventStreamAndRefusesRequests) {
   client.receive_until("}\n");
 
   std::filesystem::remove(server->secrets.get_path() / "client.token");
-  server->tokens.reload();
+  server->tokens.reload_tokens();
   server->clients.close_revoked_connections();
   EXPECT_EQ(stream.receive_until_closed(), "0\r\n\r\n");
   client.send_bytes(encode_http_claim("b"));

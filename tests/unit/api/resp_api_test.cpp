@@ -181,7 +181,7 @@ TEST_F(RespApiTest, RevocationEndsOnlyThatTokensConnectionsAfterTheirReplies) {
   client.send_bytes("SALE.CLAIM show a\n");
   wait_for_claims(1);
   std::filesystem::remove(server->secrets.get_path() / "client.token");
-  server->tokens.reload();
+  server->tokens.reload_tokens();
   server->clients.close_revoked_connections();
   client.send_bytes("SALE.CLAIM show b\n");
   grant_claim(0, 11);

@@ -27,27 +27,27 @@ TEST_F(TokenStoreTest, TakesNameAndRoleFromFileName) {
   directory.write_file("ops.alice.admin.token", kSecondToken);
   directory.write_file("ca.crt", "not a token");
   const TokenStore store = load_store();
-  EXPECT_EQ(store.authenticate(kFirstToken)->get_name(), "client");
-  EXPECT_FALSE(store.authenticate(kFirstToken)->has_access(Access::kAdmin));
-  EXPECT_EQ(store.authenticate(kSecondToken)->get_name(), "ops.alice");
-  EXPECT_TRUE(store.authenticate(kSecondToken)->has_access(Access::kAdmin));
+  EXPECT_EQ(store.authenticate_token(kFirstToken)->get_name(), "client");
+  EXPECT_FALSE(store.authenticate_token(kFirstToken)->has_access(Access::kAdmin));
+  EXPECT_EQ(store.authenticate_token(kSecondToken)->get_name(), "ops.alice");
+  EXPECT_TRUE(store.authenticate_token(kSecondToken)->has_access(Access::kAdmin));
 }
 
 TEST_F(TokenStoreTest, IgnoresByteOrderMarkAndLineEnding) {
   directory.write_file("client.token", "\xEF\xBB\xBF" + kFirstToken + "\r\n\r\n");
-  EXPECT_NE(load_store().authenticate(kFirstToken), nullptr);
+  EXPECT_NE(load_store().authenticate_token(kFirstToken), nullptr);
 }
 
 TEST_F(TokenStoreTest, RefusesEveryOtherToken) {
   directory.write_file("client.token", kFirstToken);
   const TokenStore store = load_store();
-  EXPECT_EQ(store.authenticate(""), nullptr);
-  EXPECT_EQ(store.authenticate(kFirstToken + "0"), nullptr);
+  EXPECT_EQ(store.authenticate_token(""), nullptr);
+  EXPECT_EQ(store.authenticate_token(kFirstToken + "0"), nullptr);
   for (std::size_t index = 0; index < kFirstToken.size(); ++index) {
     std::string token = kFirstToken;
     token[index] = '#';
-    EXPECT_EQ(store.authenticate(token), nullptr);
-    EXPECT_EQ(store.authenticate(kFirstToken.substr(0, index)), nullptr);
+    EXPECT_EQ(store.authenticate_token(token), nullptr);
+    EXPECT_EQ(store.authenticate_token(kFirstToken.substr(0, index)), nullptr);
   }
 }
 
@@ -74,15 +74,15 @@ TEST_F(TokenStoreTest, ReloadRevokesOnlyChangedTokens) {
   directory.write_file("client.token", kFirstToken);
   directory.write_file("bob.admin.token", kSecondToken);
   TokenStore store = load_store();
-  const auto client = store.authenticate(kFirstToken);
-  const auto admin = store.authenticate(kSecondToken);
+  const auto client = store.authenticate_token(kFirstToken);
+  const auto admin = store.authenticate_token(kSecondToken);
   std::filesystem::rename(directory.get_path() / "bob.admin.token",
                           directory.get_path() / "bob.monitor.token");
-  store.reload();
+  store.reload_tokens();
   EXPECT_FALSE(client->is_revoked());
-  EXPECT_EQ(store.authenticate(kFirstToken), client);
+  EXPECT_EQ(store.authenticate_token(kFirstToken), client);
   EXPECT_TRUE(admin->is_revoked());
-  EXPECT_FALSE(store.authenticate(kSecondToken)->has_access(Access::kAdmin));
+  EXPECT_FALSE(store.authenticate_token(kSecondToken)->has_access(Access::kAdmin));
 }
 
 TEST_F(TokenStoreTest, InvalidFileDoesNotPreventRevocation) {
@@ -91,25 +91,25 @@ TEST_F(TokenStoreTest, InvalidFileDoesNotPreventRevocation) {
   TokenStore store = load_store();
   std::filesystem::remove(directory.get_path() / "admin.token");
   directory.write_file("monitor.token", "");
-  EXPECT_THROW(store.reload(), TokenError);
-  EXPECT_EQ(store.authenticate(kSecondToken), nullptr);
-  EXPECT_NE(store.authenticate(kFirstToken), nullptr);
+  EXPECT_THROW(store.reload_tokens(), TokenError);
+  EXPECT_EQ(store.authenticate_token(kSecondToken), nullptr);
+  EXPECT_NE(store.authenticate_token(kFirstToken), nullptr);
 }
 
 TEST_F(TokenStoreTest, MissingDirectoryKeepsTokens) {
   directory.write_file("client.token", kFirstToken);
   TokenStore store = load_store();
   std::filesystem::remove_all(directory.get_path());
-  EXPECT_THROW(store.reload(), TokenError);
-  EXPECT_NE(store.authenticate(kFirstToken), nullptr);
+  EXPECT_THROW(store.reload_tokens(), TokenError);
+  EXPECT_NE(store.authenticate_token(kFirstToken), nullptr);
 }
 
 TEST_F(TokenStoreTest, HashFileAdmitsTheTokenButNotTheHash) {
   const std::string hash = hash_token(kFirstToken);
   directory.write_file("bob.admin.token-hash", hash + "\r\n");
   const TokenStore store = load_store();
-  EXPECT_EQ(store.authenticate(hash), nullptr);
-  const auto credential = store.authenticate(kFirstToken);
+  EXPECT_EQ(store.authenticate_token(hash), nullptr);
+  const auto credential = store.authenticate_token(kFirstToken);
   ASSERT_NE(credential, nullptr);
   EXPECT_EQ(credential->get_name(), "bob");
   EXPECT_TRUE(credential->matches_token(kFirstToken));
@@ -120,17 +120,17 @@ TEST_F(TokenStoreTest, RotatedHashRevokesACopyOfTheOldToken) {
   directory.write_file("monitor.token", kFirstToken);
   directory.write_file("monitor.token-hash", hash_token(kFirstToken));
   TokenStore store = load_store();
-  const auto credential = store.authenticate(kFirstToken);
+  const auto credential = store.authenticate_token(kFirstToken);
   directory.write_file("monitor.token-hash", hash_token(kSecondToken));
-  store.reload();
+  store.reload_tokens();
   EXPECT_TRUE(credential->is_revoked());
-  EXPECT_EQ(store.authenticate(kFirstToken), nullptr);
-  EXPECT_NE(store.authenticate(kSecondToken), nullptr);
+  EXPECT_EQ(store.authenticate_token(kFirstToken), nullptr);
+  EXPECT_NE(store.authenticate_token(kSecondToken), nullptr);
 }
 
 TEST_F(TokenStoreTest, RefusesAnInvalidHashAndTheHashOfAnEmptyToken) {
   directory.write_file("admin.token-hash", hash_token(""));
-  EXPECT_EQ(load_store().authenticate(""), nullptr);
+  EXPECT_EQ(load_store().authenticate_token(""), nullptr);
   directory.write_file("admin.token-hash", kFirstToken);
   EXPECT_THAT([&] { load_store(); },
               ThrowsMessage<TokenError>(

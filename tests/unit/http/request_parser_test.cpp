@@ -20,7 +20,7 @@ Summaries parse_requests(ByteView input, std::size_t part_size) {
     buffer.append(input.substr(offset, part_size));
     for (ParseResult result{ParseStatus::kComplete};
          !buffer.empty() && result.status == ParseStatus::kComplete;) {
-      result = parser.parse(buffer);
+      result = parser.parse_request(buffer);
       if (result.status == ParseStatus::kError) {
         summaries.push_back(std::to_string(parser.get_problem().status));
         return summaries;
@@ -81,7 +81,7 @@ TEST(RequestParserTest, UsesTemplatesForAlternatingRequestsWithVaryingValues) {
       const Bytes input =
           fmt::format("{0}\r\nAuthorization: Bearer {1}\r\nContent-Length: {2}\r\n\r\n{1}", header,
                       value, size);
-      ASSERT_EQ(parser.parse(input).consumed_size, input.size());
+      ASSERT_EQ(parser.parse_request(input).consumed_size, input.size());
       const Request& request = parser.get_request();
       EXPECT_EQ(request.authorization, "Bearer " + value);
       EXPECT_EQ(request.idempotency_key.has_value(), header.find("Key") != Bytes::npos);
@@ -106,10 +106,11 @@ TEST(RequestParserTest, EnforcesLimitsOnARequestThatFitsATemplate) {
 TEST(RequestParserTest, DoesNotMatchATemplateInsideABody) {
   const Bytes inner = kPost + "\r\n";
   RequestParser parser;
-  ASSERT_EQ(parser.parse(inner).status, ParseStatus::kComplete);
-  ASSERT_EQ(parser.parse(fmt::format("{}Content-Length: {}\r\n\r\n", kPost, inner.size())).status,
-            ParseStatus::kIncomplete);
-  ASSERT_EQ(parser.parse(inner).status, ParseStatus::kComplete);
+  ASSERT_EQ(parser.parse_request(inner).status, ParseStatus::kComplete);
+  ASSERT_EQ(
+      parser.parse_request(fmt::format("{}Content-Length: {}\r\n\r\n", kPost, inner.size())).status,
+      ParseStatus::kIncomplete);
+  ASSERT_EQ(parser.parse_request(inner).status, ParseStatus::kComplete);
   EXPECT_EQ(parser.get_request().body, inner);
 }
 
@@ -203,15 +204,15 @@ TEST(RequestParserTest, EnforcesBodyLimits) {
 TEST(RequestParserTest, AsksForContinueOnlyWhileTheBodyIsMissing) {
   const Bytes header = kPost + "Expect: 100-Continue\r\nContent-Length: 2\r\n\r\n";
   RequestParser parser;
-  EXPECT_EQ(parser.parse(header).status, ParseStatus::kContinue);
-  EXPECT_EQ(parser.parse("{}").status, ParseStatus::kComplete);
-  EXPECT_EQ(parser.parse(header + "{}").status, ParseStatus::kComplete);
+  EXPECT_EQ(parser.parse_request(header).status, ParseStatus::kContinue);
+  EXPECT_EQ(parser.parse_request("{}").status, ParseStatus::kComplete);
+  EXPECT_EQ(parser.parse_request(header + "{}").status, ParseStatus::kComplete);
 }
 
 TEST(RequestParserTest, DerivesPersistenceFromVersionAndConnectionHeader) {
   const auto parse_persistence = [](const Bytes& input) {
     RequestParser parser;
-    EXPECT_EQ(parser.parse(input + "\r\n").status, ParseStatus::kComplete);
+    EXPECT_EQ(parser.parse_request(input + "\r\n").status, ParseStatus::kComplete);
     return parser.get_request().style.persistence;
   };
   EXPECT_EQ(parse_persistence(kPost), Persistence::kImplicit);
@@ -225,9 +226,9 @@ TEST(RequestParserMemoryTest, KeepsALargeRequestOnlyWhileItIsIncomplete) {
   RequestParser parser;
   const Bytes header =
       "POST /" + Bytes(10'000, 'a') + " HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\n";
-  ASSERT_EQ(parser.parse(header).status, ParseStatus::kIncomplete);
+  ASSERT_EQ(parser.parse_request(header).status, ParseStatus::kIncomplete);
   EXPECT_GT(parser.release_memory(), 10'000);
-  ASSERT_EQ(parser.parse("{}").status, ParseStatus::kComplete);
+  ASSERT_EQ(parser.parse_request("{}").status, ParseStatus::kComplete);
   EXPECT_EQ(parser.get_request().path.size(), 10'001);
   EXPECT_LT(parser.release_memory(), 1024);
 }

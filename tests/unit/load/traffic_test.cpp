@@ -19,7 +19,7 @@ TEST(ArrivalProcessTest, FollowsRampsPausesAndConstantRates) {
   FastRandom random(1);
   RunTime previous_time = 0;
   for (ArrivalProcess arrivals(phases, 0.5, random); arrivals.get_next_time() != kNoTime;
-       arrivals.advance(random)) {
+       arrivals.draw_next_arrival(random)) {
     ASSERT_GE(arrivals.get_next_time(), previous_time);
     previous_time = arrivals.get_next_time();
     ++counts.at(previous_time / kRunTimePerSecond);

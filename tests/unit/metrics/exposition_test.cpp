@@ -10,10 +10,10 @@ namespace {
 TEST(HistogramTest, CountsUpperBoundInItsOwnBucket) {
   Histogram histogram;
   for (const std::uint64_t value : {0, 1, 2, 3, 4, 5}) {
-    histogram.record(value);
+    histogram.record_value(value);
   }
   histogram.record_duration(-1s);
-  histogram.record(std::uint64_t{1} << 50U, 2);
+  histogram.record_value(std::uint64_t{1} << 50U, 2);
   const auto& counts = histogram.get_bucket_counts();
   EXPECT_THAT(std::vector(counts.begin(), counts.begin() + 5), testing::ElementsAre(3, 1, 2, 1, 0));
   EXPECT_EQ(counts.back(), 2);
@@ -22,9 +22,9 @@ TEST(HistogramTest, CountsUpperBoundInItsOwnBucket) {
 
 TEST(ExpositionTest, AccumulatesBucketsOutsideTheRange) {
   Histogram histogram;
-  histogram.record(1);
-  histogram.record(8);
-  histogram.record(991);
+  histogram.record_value(1);
+  histogram.record_value(8);
+  histogram.record_value(991);
   Exposition output;
   output.add_histogram("size", "Sizes.", histogram, {2, 3, 4});
   EXPECT_EQ(output.format_text(),

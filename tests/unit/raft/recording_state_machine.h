@@ -65,7 +65,7 @@ class RecordingStateMachine final : public StateMachine {
       }
     }
 
-    void finish() override {
+    void finish_loading() override {
       ++state_machine_.loaded_snapshot_count;
       state_machine_.entries.clear();
       for (AppliedEntry& entry : entries_) {

@@ -19,8 +19,8 @@ Commands parse_commands(ByteView input, std::size_t part_size) {
   Bytes buffer;
   for (std::size_t offset = 0; offset < input.size(); offset += part_size) {
     buffer.append(input.substr(offset, part_size));
-    ParseStatus status = parser.parse(buffer);
-    for (; status == ParseStatus::kComplete; status = parser.parse(buffer)) {
+    ParseStatus status = parser.parse_command(buffer);
+    for (; status == ParseStatus::kComplete; status = parser.parse_command(buffer)) {
       commands.emplace_back();
       for (std::size_t index = 0; index < parser.get_argument_count(); ++index) {
         commands.back().emplace_back(parser.get_argument(index));
@@ -96,8 +96,8 @@ TEST(CommandParserTest, AcceptsExactlyTheMaximumSize) {
 
 TEST(CommandParserTest, DoesNotParseAnArgumentTwice) {
   CommandParser parser;
-  ASSERT_EQ(parser.parse("*2\r\n$1\r\na\r\n$1"), ParseStatus::kIncomplete);
-  EXPECT_EQ(parser.parse("*???????a??$1\r\nb\r\n"), ParseStatus::kComplete);
+  ASSERT_EQ(parser.parse_command("*2\r\n$1\r\na\r\n$1"), ParseStatus::kIncomplete);
+  EXPECT_EQ(parser.parse_command("*???????a??$1\r\nb\r\n"), ParseStatus::kComplete);
 }
 
 Bytes write_every_type(Version version) {

@@ -42,7 +42,7 @@ class RootStateTest : public testing::Test, public RootObserver {
     for (const SharedBytes& piece : pieces) {
       loader->add_piece(piece.view);
     }
-    loader->finish();
+    loader->finish_loading();
   }
   void report_length(std::uint8_t shard, LedgerIndex length) {
     apply(CutCommand{0, {{shard, {get_sale().id, length}}}});

@@ -25,7 +25,7 @@ class HoldLedgerTest : public testing::Test {
     for (const SharedBytes& piece : state.create_snapshot()) {
       loader->add_piece(piece.view);
     }
-    loader->finish();
+    loader->finish_loading();
   }
   void apply_command(const HoldCommand& command) {
     apply_operation(HoldOperation{kSaleId, encode(TimedHoldCommand{time, command})});

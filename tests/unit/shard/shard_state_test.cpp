@@ -118,7 +118,7 @@ TEST_F(ShardStateTest, RestoresASnapshotThatLaterWritesDoNotChange) {
   for (const SharedBytes& piece : pieces) {
     loader->add_piece(piece.view);
   }
-  loader->finish();
+  loader->finish_loading();
   for (SeatCount index = 0; index < kKeyCount; ++index) {
     ASSERT_EQ(find_index("key-" + std::to_string(index)), LedgerIndex(index));
   }

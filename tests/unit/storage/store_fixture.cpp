@@ -69,7 +69,7 @@ std::string StoreHarness::reopen_store(SegmentSizes sizes) {
   };
   store = std::make_unique<FileLogStore>(directory, "cluster", kNodeId, notify_progress, sizes,
                                          scrub_interval);
-  store->replay(model);
+  store->replay_log(model);
   return model.describe_state();
 }
 

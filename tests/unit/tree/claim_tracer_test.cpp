@@ -110,7 +110,7 @@ TEST_F(ClaimTracerTest, RepeatsAnIdOnlyWhileItsRequestIsUnsent) {
   Bytes frame;
   lane.append_unsent(frame, 0, 1, {});
   EXPECT_EQ(gateway.list_ids(), "");
-  lane.rewind(0);
+  lane.rewind_requests(0);
   EXPECT_EQ(gateway.list_ids(), ids);
 }
 

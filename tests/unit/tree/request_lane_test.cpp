@@ -122,7 +122,7 @@ TEST_F(RequestLaneTest, ResendsOnlyTheUnansweredRequestsOfTheFailedParent) {
   submit_claims(3, 1);
   send_frame(1);
   grant_block(1, 1, 9);
-  lane.rewind(0);
+  lane.rewind_requests(0);
   EXPECT_THAT(send_frame(1), ElementsAre(Pair(0, 1), Pair(2, 1)));
   EXPECT_THAT(send_frame(1), IsEmpty());
 }
@@ -141,7 +141,7 @@ TEST_F(RequestLaneTest, MergesAReadOnlyWithAnUnsentRead) {
   submit(11, ReadRequest{1});
   submit(12, ReadRequest{2});
   EXPECT_THAT(send_frame(0), ElementsAre(Pair(0, 2)));
-  lane.rewind(0);
+  lane.rewind_requests(0);
   submit(13, ReadRequest{1});
   lane.complete_run({2, 0, 1, {Status::kOk}}, 0);
   EXPECT_THAT(seats, ElementsAre(Pair(10, 0), Pair(11, 0)));
@@ -178,7 +178,7 @@ TEST_F(RequestLaneTest, KeepsTheUnansweredRequestsWithinTheWindow) {
   EXPECT_EQ(lane.get_ready_time(window), kNever);
   grant_block(0, 2, 1);
   EXPECT_THAT(send_frame(0), ElementsAre(Pair(3, 2)));
-  lane.rewind(0);
+  lane.rewind_requests(0);
   EXPECT_THAT(send_frame(1), ElementsAre(Pair(2, 3)));
 }
 
@@ -188,7 +188,7 @@ TEST_F(RequestLaneTest, SplitsABlockAmongRunsWithOneCallEach) {
   EXPECT_THAT(send_frame(0), ElementsAre(Pair(0, 5)));
   grant_block(1, 3, 100);
   EXPECT_THAT(run_answers, ElementsAre(FieldsAre(71, 2, 100), FieldsAre(5, 1, 102)));
-  lane.rewind(0);
+  lane.rewind_requests(0);
   EXPECT_THAT(send_frame(1), ElementsAre(Pair(0, 1), Pair(4, 1)));
   run_answers.clear();
   grant_block(0, 5, 200);
@@ -218,14 +218,14 @@ TEST_F(RequestLaneTest, DropsAnAbandonedRequestOnlyIfItWasNeverSent) {
   EXPECT_THAT(send_frame(0), ElementsAre(Pair(0, 1), Pair(2, 1)));
   EXPECT_THAT(seats, ElementsAre(Pair(1, 0)));
   abandoned_origin = 2;
-  lane.rewind(0);
+  lane.rewind_requests(0);
   EXPECT_THAT(send_frame(1), ElementsAre(Pair(0, 1), Pair(2, 1)));
 }
 
 TEST_F(RequestLaneTest, IgnoresTheRefusalOfAReplacedParent) {
   submit_claims(0, 1);
   send_frame(0);
-  lane.rewind(0);
+  lane.rewind_requests(0);
   send_frame(1);
   lane.complete_run({2, 0, 1, {Status::kOverloaded}}, 0);
   EXPECT_THAT(seats, IsEmpty());
@@ -276,7 +276,7 @@ TEST_F(RequestLaneTest, AnswersLocallyOnlyTheRequestsThatWereNeverSent) {
   window = 2;
   submit_claims(0, 5);
   send_frame(0);
-  lane.rewind(0);
+  lane.rewind_requests(0);
   lane.answer_queued_requests([](const Origin& origin, ByteView /*request*/) {
     return origin.sequence == 3 ? std::nullopt : std::optional(Status::kSoldOut);
   });
