@@ -15,11 +15,29 @@ disk is that of the first state. It omits snapshots, ReadIndex and liveness. [ve
 | Bounds | Result | States | In CI |
 |-|-|-|-|
 | Terms up to 3, one lost disk | Holds | 585,770 | yes |
-| Terms up to 2, two restarts | Holds | 758,384 | yes |
-| Terms up to 3, two restarts | Holds | 19,619,960 | no |
+| Terms up to 2, two restarts | Holds | 794,516 | yes |
+| Terms up to 3, two restarts, before the term step | Holds | 19,619,960 | no |
 | A clone; it, its original and one other replica campaign | Holds | 1,523,648 | yes |
-| Two answers suffice; a replaced process keeps its vote; lower incarnations are not refused; two disks are lost at once | Two leaders, each | | yes |
+| Terms up to 2, two disks lost at once; only one leader per term is checked | Holds | 1,267,783 | yes |
+| Two answers suffice; a replaced process keeps its vote; lower incarnations are not refused; two disks are lost at once, without the term step | Two leaders, each | | yes |
 | A replaced process keeps its acknowledgement | Lost commit | 335,066 | yes |
+
+## Two leaders in one term
+
+D and E elect A while B and C are cut off. Both then lose their disks, recover from B, C and each other, and elect B in the same term. With three
+replicas that cannot happen, because a recovery hears A. The five promises assume one lost disk, but
+[loss detection](../docs/guarantees.md#beyond-one-lost-disk-per-group) does not. A commits nothing more, since it resigns on learning of the restarts.
+However, it then follows B with other entries under the same terms and indexes, which log matching accepts, and it takes B's verification id. As a later
+root leader it could issue a number again without `data_loss`. The model shows the two leaders; the rest follows from the code, and no simulator seed has shown it.
+
+| Option | Outcome |
+|-|-|
+| A recovering peer's answer counts only if all four answer | Not built. The group could not restart after a power loss beside a dead machine |
+| Each replica owns every fifth term | Not built. A leader that loses its disk can win its own term again |
+| A replica that recovers with a recovering peer's answer, and without all four, adds a random step of up to 1,000,000 to its term (chosen) | One byte in each answer. After a restart of the whole group the term is large |
+
+The model assumes that the step passes every forgotten term. It hits a given one with a probability of one in a million. The survivor's
+log now conflicts with the new leader's, as in a group of three.
 
 ## Split votes
 

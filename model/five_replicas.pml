@@ -17,6 +17,9 @@
 #ifndef HAS_CLONE
 #define HAS_CLONE 0
 #endif
+#ifndef LOSES_TWO_DISKS
+#define LOSES_TWO_DISKS 0 /* 1: commits can be lost, but a term must still have one leader. */
+#endif
 #ifndef CAMPAIGNING
 #define CAMPAIGNING 3 /* The bit set of the processes that can campaign. */
 #endif
@@ -27,7 +30,7 @@
 #define DROPPED_VOTES 2
 #define DROPPED_ACKNOWLEDGEMENTS 3
 #define REFUSAL 4
-#define ONE_LOSS_AT_A_TIME 5
+#define TERM_STEP 5
 #ifndef DROPPED
 #define DROPPED NO_CLAUSE
 #endif
@@ -48,6 +51,7 @@ typedef Process {
   unsigned floor : 3;
   unsigned has_voted : 1;
   unsigned is_damaged : 1; /* Unknown to the process: has a stale disk, and is not yet ready. */
+  unsigned has_recovering_peer : 1; /* Among those whose answers it has. */
   unsigned own : 2;
   unsigned seen_3 : 2; /* The highest incarnation of id 3. */
   unsigned seen_4 : 2
@@ -79,7 +83,7 @@ hidden byte i, replaced_ids, has_two_leaders, has_lost_commit;
   (get_id(P) != get_id(Q) && is_running(P) && is_running(Q) && !(p.tally >> get_id(Q) & 1) && \
    (!has_clause(REFUSAL) || (p.own >= get_seen(q, get_id(P)) && q.own >= get_seen(p, get_id(Q)))))
 #define is_other_damaged(index) \
-  (has_clause(ONE_LOSS_AT_A_TIME) && \
+  (!LOSES_TWO_DISKS && \
    (get_id(index) == 3 -> process[4].is_damaged || process[CLONE].is_damaged : process[3].is_damaged))
 
 /* Replica::merge_incarnations. Answers count only if they have the querier's incarnations. */
@@ -88,7 +92,8 @@ inline merge_incarnations(receiver, sender) {
   receiver.seen_3 = max(receiver.seen_3, sender.seen_3);
   receiver.seen_4 = max(receiver.seen_4, sender.seen_4);
   if
-  :: receiver.role == RECOVERING && replaced_ids != 0 -> receiver.tally = 0; receiver.floor = 0
+  :: receiver.role == RECOVERING && replaced_ids != 0 ->
+    receiver.tally = 0; receiver.floor = 0; receiver.has_recovering_peer = false
   :: (receiver.role == CANDIDATE && has_clause(DROPPED_VOTES)) ||
      (receiver.role == LEADER && has_clause(DROPPED_ACKNOWLEDGEMENTS)) ->
     receiver.tally = receiver.tally & ~replaced_ids
@@ -114,18 +119,29 @@ inline follow_term() {
 
 inline start_process() {
   restart_count++; p.role = RECOVERING; p.tally = 0; p.floor = 0; p.has_voted = true;
-  p.own = restart_count;
+  p.has_recovering_peer = false; p.own = restart_count;
   if
   :: P == 3 -> p.seen_3 = p.own
   :: else -> p.seen_4 = p.own
   fi
 }
 
+/*
+ * Recovery::choose_term. The model assumes that the random step passes every term so far, and takes
+ * the shortest such step.
+ */
+inline choose_term() {
+  for (i : 0 .. CLONE) {
+    p.term = (p.has_recovering_peer && has_clause(TERM_STEP) -> max(p.term, process[i].term) : p.term)
+  }
+  p.has_recovering_peer = false
+}
+
 /* Each leader has the commits of all earlier terms. */
 inline check_leader_logs() {
   for (i : 2 .. MAX_TERM) {
-    check_property(leader_log[i] == 0 || (committed & (1 << (i - 1)) - 1 & ~leader_log[i]) == 0,
-                   has_lost_commit)
+    check_property(LOSES_TWO_DISKS || leader_log[i] == 0 ||
+                   (committed & (1 << (i - 1)) - 1 & ~leader_log[i]) == 0, has_lost_commit)
   }
   skip
 }
@@ -142,7 +158,7 @@ inline run_local_step() {
        is_cloned = true; p.is_damaged = true; start_process() }
   /* Recovery::set_floor. */
   :: d_step { P == Q && p.role == RECOVERING && count_bits(p.tally) == 2 + has_clause(THREE_ANSWERS) ->
-       p.role = FOLLOWER; p.tally = 0; update_readiness(p) }
+       choose_term(); p.role = FOLLOWER; p.tally = 0; update_readiness(p) }
   :: d_step { P == Q && (CAMPAIGNING >> P & 1) && is_running(P) && p.role != RECOVERING &&
               p.term < MAX_TERM && p.log >= p.floor ->
        p.term++; p.role = CANDIDATE; p.has_voted = true; p.tally = 0 }
@@ -158,7 +174,8 @@ inline run_local_step() {
 inline exchange_messages() {
   if
   :: d_step { can_exchange && p.role == RECOVERING && count_bits(p.tally) < 3 ->
-       count_reply(); p.term = max(p.term, q.term); p.floor = max(p.floor, q.log) }
+       count_reply(); p.term = max(p.term, q.term); p.floor = max(p.floor, q.log);
+       p.has_recovering_peer = p.has_recovering_peer || q.role == RECOVERING }
   /* A candidate that abandons its candidacy may vote for a rival in the same term. */
   :: d_step { can_exchange && p.role == CANDIDATE && count_bits(p.tally) < 2 &&
               q.role != RECOVERING && p.log >= max(q.log, q.floor) &&

@@ -41,6 +41,8 @@ struct RecoveryQuery {
 struct RecoveryAnswer {
   std::uint64_t nonce = 0;
   LogPosition last;
+  // The sender's term is still that of its disk, which may be old.
+  bool is_recovering = false;
 };
 
 struct VoteRequest {

@@ -11,6 +11,7 @@ namespace {
 // The first entry of every log. No leader has its term, because campaigning needs a non-empty log
 // and raises the term. Replicas that create it independently therefore create the same log.
 constexpr LogPosition kFirstPosition = {.term = 1, .index = 1};
+constexpr std::uint64_t kMaxTermStep = 1'000'000;
 
 }  // namespace
 
@@ -46,6 +47,7 @@ bool Recovery::handle_answer(PeerIndex peer, Term term, const GroupIncarnations&
   }
   peers_[peer].answer_incarnations = incarnations;
   peers_[peer].answer = answer.last;
+  peers_[peer].is_recovering = answer.is_recovering;
   highest_answer_term_ = std::max(highest_answer_term_, term);
   PeerVector<LogPosition> answers;
   for (const Peer& other : peers_) {
@@ -81,12 +83,26 @@ bool Recovery::are_answers_current() const {
   });
 }
 
+Term Recovery::choose_term() {
+  const Term term = std::max(highest_answer_term_, context_.writer.get_term());
+  const auto is_silent = [](const Peer& peer) { return !peer.answer; };
+  const auto is_recovering = [](const Peer& peer) { return peer.answer && peer.is_recovering; };
+  // In term 0 all these logs are empty, so none of their replicas can campaign.
+  if (term == 0 || std::ranges::none_of(peers_, is_silent) ||
+      std::ranges::none_of(peers_, is_recovering)) {
+    return term;
+  }
+  // In a group of five, two lost disks can leave the silent peer as the only one that knows a term.
+  // A second leader of that term would write other entries at the same positions, and log matching
+  // would accept both. The step is random because the forgotten term can follow such a step too.
+  return term + 1 + context_.environment.generate_random() % kMaxTermStep;
+}
+
 void Recovery::set_floor(LogPosition lowest_answer, LogPosition highest_answer) {
   const LogPosition floor = std::max(highest_answer, context_.log.get_last());
   if (!floor_) {
-    // An earlier process may have voted in any term up to this one. A vote for itself, which it
-    // never collects, spends the vote.
-    const Term term = std::max(highest_answer_term_, context_.writer.get_term());
+    // A vote for itself, which it never collects, spends the vote.
+    const Term term = choose_term();
     context_.writer.set_hard_state({term, get_own_replica_index(context_.config)});
     lowest_floor_ = floor;
     spdlog::info("{}: recovered term {}; last index {}, vote floor index {}",
@@ -156,7 +172,7 @@ void Recovery::fill_frame(PeerIndex peer, Frame& frame) {
           can_answer(peer) ? std::exchange(peers_[peer].nonce_to_echo, {}) : std::nullopt) {
     // Includes unsynced entries: a leader may yet commit them with an acknowledgement that the
     // peer sent before it lost its disk.
-    frame.recovery_answer = {*nonce, context_.log.get_last()};
+    frame.recovery_answer = {*nonce, context_.log.get_last(), !has_floor()};
   }
 }
 

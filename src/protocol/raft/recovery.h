@@ -43,12 +43,15 @@ class Recovery {
     std::optional<LogPosition> answer;           // To the query with nonce_.
     std::optional<std::uint64_t> nonce_to_echo;  // Of the peer's own query.
     GroupIncarnations answer_incarnations{};
+    bool is_recovering = false;  // As of `answer`.
     bool has_querier_incarnation = false;
   };
 
   [[nodiscard]] bool needs_answers() const { return !is_ready_ || is_bootstrap_requested_; }
   [[nodiscard]] bool are_answers_current() const;
   [[nodiscard]] bool can_answer(PeerIndex peer) const;
+  // Returns the term up to which an earlier process with this id may have voted.
+  [[nodiscard]] Term choose_term();
   void set_floor(LogPosition lowest_answer, LogPosition highest_answer);
   bool finish_bootstrap(LogPosition best_answer);
 

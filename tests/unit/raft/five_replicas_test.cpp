@@ -58,6 +58,20 @@ class RaftFive : public testing::Test {
 TEST_F(RaftFive, RecoversWithThreeAnswers) {
   recover_replica();
   EXPECT_TRUE(node.get_status().is_ready);
+  EXPECT_EQ(node.get_status().term, 1);
+}
+
+// This replica and replica 4 may have elected replica 3 in term 2, and then lost their disks.
+TEST_F(RaftFive, RecoveryFromARecoveringPeerSkipsTheTermsThatOnlyTheSilentPeerMayKnow) {
+  node.answer_query(1, 1, kFirstPosition);
+  node.answer_query(2, 1, kFirstPosition);
+  const std::uint64_t nonce = node.take_message(4, &Frame::recovery_query).value().nonce;
+  node.receive_frame(4,
+                     {.term = 1, .recovery_answer = RecoveryAnswer{nonce, kFirstPosition, true}});
+  node.complete_writes();
+  EXPECT_TRUE(node.get_status().is_ready);
+  EXPECT_FALSE(node.request_vote(1, 2, kFirstPosition));
+  EXPECT_TRUE(node.request_vote(1, node.get_status().term + 1, kFirstPosition));
 }
 
 TEST_F(RaftFive, CandidateDropsTheVoteOfAProcessThatAnotherVoterKnowsToBeReplaced) {
