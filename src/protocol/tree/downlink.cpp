@@ -71,6 +71,7 @@ void Downlink::handle_frame(NodeId child, ByteView frame, TimePoint now) {
     if (is_claim_lane(run.origin.lane)) {
       run.origin.batch = *(batch = batch ? *batch : state.answer_clock.start_batch());
       state.answer_clock.record_requests(run.count);
+      claim_time_ = now;
     }
     handler_.handle_run(run, now);
   }
@@ -110,10 +111,13 @@ TimePoint Downlink::flush(const Offer& offer, TimePoint now) {
   const LinkShare share =
       divide_among_children(offer.message_rate, active_count_, connected_count_ - active_count_);
   TimePoint deadline = kNever;
+  const bool has_claims = claim_time_ > now - kIdleHeartbeatInterval;
   bool needs_heartbeats = offer.needs_heartbeats;
   for (Child& child : children_) {
-    // The heartbeats of one child with a gateway suffice.
-    child.link.needs_heartbeats = needs_heartbeats && child.link.is_active;
+    // During a sale, an idle combiner must detect a cut before its children fail over to it.
+    const bool verifies_path = has_claims && child.id.role == Role::kCombiner;
+    child.link.needs_heartbeats = (needs_heartbeats || verifies_path) && child.link.is_active;
+    // For the offer, the heartbeats of one child with a gateway suffice.
     needs_heartbeats = needs_heartbeats && !(child.link.is_active &&
                                              child.link.gateway_time > now - kMaxServiceGap / 2);
     const Duration interval = std::max(share.active_interval, child.link.min_interval);

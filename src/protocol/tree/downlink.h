@@ -144,6 +144,8 @@ class Downlink {
   std::size_t grant_subscriber_count_ = 0;
   DemandTable demands_;
   Watermark watermark_;
+  // When a child last sent a request in a claim lane.
+  TimePoint claim_time_ = TimePoint::min();
   TimePoint gateway_time_ = TimePoint::min();
   Bytes quotas_;
   Bytes frame_;

@@ -138,8 +138,8 @@ struct DownHeader {
   Service service;
   // The child's share of the parent's message budget.
   std::uint32_t interval_us = 0;
-  // The child must send busy heartbeats, and ask the same of one child of its own, because a shard
-  // leader times holds by UpHeader::gateway_age_ms.
+  // The child must send busy heartbeats, and ask the same of one child of its own. A shard leader
+  // times holds by UpHeader::gateway_age_ms, and a combiner detects a cut by the missing echo.
   bool needs_heartbeats = false;
   // The highest share of the recent time for which a shard leader at or above the parent has waited
   // for a core; see WakeupPacer.
