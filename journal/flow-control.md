@@ -177,8 +177,29 @@ Each rule that refuses was then turned off alone.
 Admission no longer measures round trips, since the quota now includes them. Hedging, with its test for room in the substitute's window, became the lower
 bound of one measured timeout per link.
 
+## Distant zones with a saturated log
+
+In one sixteenth of the `zones` seeds, the zones are 70 ms apart and the log is the limit. A claim then takes 350 to 460 ms without any queue. We forced
+that case; each row has three replicas unless it says otherwise.
+
+| Change | Cause that it removes | Failing seeds |
+|-|-|-|
+| None | | 19 of 40 |
+| Only: combiners trim their queues again, by the gateways' rule | Claims sent under the core's window waited in combiners once the log's window applied | 4 of 40 |
+| Only: the limit applies at the first late commit after the probe, 500 ms after the first late entry | It waited for 500 ms after the probe, although the drain had already taken 400 | 2 of 40 |
+| Both | | 0 of 60 |
+| The limit lasts while the demand exceeds its window, and a child's pending limit covers its window | With five replicas, a pending limit of 363 ms on a path of 450 left the log less than half full. The limit then ended, and p99 was 1,889 ms | 7 of 150 with five |
+| The drain's own commits count, if the late ones span 150 ms; after a single stall they commit together | The commit after the probe came 250 ms too late | 0 of 200 with five |
+
+Claims from the first second of such an overload still take up to 1.5 s. On such a path, a limit that has become too low grows by only about a tenth in 500 ms
+while the demand exceeds it.
+
 ## No path
 
 With 4 of 40 gateway hosts cut from one shard, 5,722 attempts timed out. A gateway has three parents, and we infer that some had all three on the cut
 hosts, because `plan` breaks ties between backups by index. Such a gateway cannot tell its cut from a dead shard, and must stay ready for the latter, or a
 load balancer would lose every gateway. The root's frames therefore name the shards that it hears from. Not built: a relay through another combiner.
+
+About 1.5% of the `no_path` seeds refused up to 123 ms late. The three that we traced had two levels of combiners. An idle combiner sent a heartbeat every 500 ms,
+so it offered a lost shard for up to 700 ms, and the claims tried one such combiner after another. A parent that has received a claim in the last 500 ms now
+asks its combiners for a heartbeat every 50 ms. Busy combiners send more than that anyway.

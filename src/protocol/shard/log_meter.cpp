@@ -25,8 +25,10 @@ void LogMeter::record_proposal(raft::LogIndex last_index, TimePoint now) {
   }
 }
 
-void LogMeter::record_commits(raft::LogIndex applied_index, TimePoint now) {
-  if (bandwidth_ && 2 * uncommitted_count_ >= get_window()) {
+void LogMeter::record_commits(raft::LogIndex applied_index, bool has_excess_demand, TimePoint now) {
+  // On long links the rate limit itself keeps the log's queue short.
+  if (bandwidth_ &&
+      (2 * uncommitted_count_ >= get_window() || (is_confirmed_ && has_excess_demand))) {
     saturation_time_ = now;
   } else if (now - saturation_time_ > kTargetDelay + get_latency_limit()) {
     bandwidth_.reset();
@@ -40,6 +42,7 @@ void LogMeter::record_commits(raft::LogIndex applied_index, TimePoint now) {
              now - proposals_.front().time >
                  get_latency_limit() + (bandwidth_ ? kTargetDelay : Duration())) {
     state_ = State::kDraining;
+    lateness_ = {.proposal_time = proposals_.front().time};
   }
   if (state_ == State::kOpen && !bandwidth_) {
     period_ = {};
@@ -52,6 +55,7 @@ void LogMeter::record_commits(raft::LogIndex applied_index, TimePoint now) {
   } else if (state_ == State::kOpen && is_first_period_) {
     // The rate of a drain is far too low if the late commit was a single stall.
     bandwidth_ = std::max(*bandwidth_, period_.get_rate());
+    is_confirmed_ = is_confirmed_ || lateness_.is_standing_queue(now);
   }
 }
 
@@ -76,6 +80,10 @@ void LogMeter::record_commit(const Proposal& proposal, TimePoint now) {
   uncommitted_count_ -= proposal.claim_count;
   if (state_ == State::kProbing) {
     return finish_probe(latency, now);
+  }
+  if (latency > get_latency_limit()) {
+    lateness_.first_commit_time = std::min(lateness_.first_commit_time, now);
+    lateness_.commit_span = now - lateness_.first_commit_time;
   }
   const double weight = std::min(Seconds(busy_time) / kMaxQueueDelay, 1.0);
   // The base falls slowly, so that the occasional fast sync of a slow disk causes no probe.
@@ -104,6 +112,11 @@ void LogMeter::finish_probe(Duration latency, TimePoint now) {
 
 double LogMeter::Period::get_rate() const {
   return static_cast<double>(claim_count) / Seconds(std::max<Duration>(busy_time, 1us)).count();
+}
+
+// After a single stall, the late entries commit together.
+bool LogMeter::Lateness::is_standing_queue(TimePoint now) const {
+  return now - proposal_time >= kMaxQueueDelay && commit_span >= kTargetDelay;
 }
 
 // With group commit, an entry waits for up to two syncs without any queue.

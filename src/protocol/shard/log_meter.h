@@ -21,8 +21,8 @@ class LogMeter {
   void record_claims(std::size_t count) { started_count_ += count; }
   // Called after each flush, with the last index of the leader's log.
   void record_proposal(raft::LogIndex last_index, TimePoint now);
-  // Called before each flush.
-  void record_commits(raft::LogIndex applied_index, TimePoint now);
+  // Called before each flush. `has_excess_demand` means that the demand exceeds the quota's window.
+  void record_commits(raft::LogIndex applied_index, bool has_excess_demand, TimePoint now);
 
   // Returns the most claims that the leader may start before its next proposal.
   [[nodiscard]] std::size_t get_start_limit() const;
@@ -52,6 +52,15 @@ class LogMeter {
     Duration busy_time{};
     Duration max_latency{};
   };
+  // The late entries, from the one that caused the latest drain.
+  struct Lateness {
+    [[nodiscard]] bool is_standing_queue(TimePoint now) const;
+
+    TimePoint proposal_time;
+    TimePoint first_commit_time = kNever;
+    // From the first of their commits to the last.
+    Duration commit_span{};
+  };
 
   void record_commit(const Proposal& proposal, TimePoint now);
   void finish_probe(Duration latency, TimePoint now);
@@ -74,11 +83,12 @@ class LogMeter {
   double peak_rate_ = 0;
   // In claims per second. Set while the log is the bottleneck.
   std::optional<double> bandwidth_;
-  // When the uncommitted claims last filled half of the window.
+  // When the uncommitted claims last filled half of the window, or the demand exceeded the limit.
   TimePoint saturation_time_;
+  Lateness lateness_;
   // period_ began with an empty log, so its rate never exceeds the bandwidth.
   bool is_first_period_ = false;
-  // A whole period has measured bandwidth_.
+  // The saturation has lasted for kMaxQueueDelay, and was not a single stall.
   bool is_confirmed_ = false;
 };
 

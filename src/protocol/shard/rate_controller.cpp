@@ -17,7 +17,7 @@ void RateController::update_quota(const Inputs& inputs, TimePoint now) {
   if (const auto sample = sampler_.take_sample(now)) {
     update_averages(*sample, inputs.has_waiting_claims);
   }
-  log_.record_commits(inputs.applied_index, now);
+  log_.record_commits(inputs.applied_index, inputs.demand > quota_.window, now);
   quota_ = compute_quota(std::min(get_cpu_rate(), log_.get_rate_limit()),
                          log_.get_window_latency() + inputs.root_latency);
   if (log_.get_rate_limit() < get_cpu_rate()) {

@@ -21,6 +21,8 @@ class RateController {
     Duration root_latency{};
     // Claims wait for the log or the root, so a period without new claims is an outage.
     bool has_waiting_claims = false;
+    // The sum of the children's demands.
+    std::uint64_t demand = 0;
   };
 
   explicit RateController(Environment& environment)

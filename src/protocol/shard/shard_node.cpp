@@ -116,9 +116,11 @@ TimePoint ShardNode::flush_role(TimePoint now) {
 }
 
 void ShardNode::start_deferred_runs(TimePoint now) {
+  const DemandTable& demands = get_combiners().get_demands();
   controller_.update_quota({.applied_index = get_replica().get_applied_index(),
                             .root_latency = leader_->get_root_latency(),
-                            .has_waiting_claims = leader_->get_waiting_claim_count() > 0},
+                            .has_waiting_claims = leader_->get_waiting_claim_count() > 0,
+                            .demand = demands.get_total(get_shard_group(shard_))},
                            now);
   leader_->set_window(controller_.get_quota().window);
   backlog_.set_window(compute_quota(controller_.get_cpu_rate(), 0ns).window, now);

@@ -34,11 +34,11 @@ inline constexpr std::uint32_t kMaxGatewayClaimCount = 384 * 1024;
           static_cast<std::uint16_t>(duration / 1ms)};
 }
 
-// Returns `quota` with the same rate, and a window that also covers a link's `round_trip`.
+// Returns `quota` with the same rate, and limits that also cover a link's `round_trip`.
 [[nodiscard]] constexpr LaneQuota extend_quota(LaneQuota quota, Duration round_trip) {
   const std::int64_t window_ms = std::min(quota.window_ms * 1ms + round_trip, kMaxQueueDelay) / 1ms;
-  return {static_cast<std::uint32_t>(quota.window * window_ms / quota.window_ms),
-          quota.max_pending_count, static_cast<std::uint16_t>(window_ms)};
+  const auto window = static_cast<std::uint32_t>(quota.window * window_ms / quota.window_ms);
+  return {window, std::max(quota.max_pending_count, window), static_cast<std::uint16_t>(window_ms)};
 }
 
 // Returns the most claims that a shard leader keeps in its backlog. It should have only its

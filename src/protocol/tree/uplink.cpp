@@ -76,7 +76,7 @@ TimePoint Uplink::flush(TimePoint now, const DemandTable* child_demands) {
     const LaneIndex index = lane.get_index();
     // A burst can be admitted under a quota that is about to shrink. The margin keeps the ordinary
     // variation of quotas from refusing what was admitted.
-    if (is_gateway_ && is_claim_lane(index)) {
+    if (is_claim_lane(index)) {
       const std::size_t limit = quotas_[get_lane_group(index)].max_pending_count;
       lane.trim_queue(limit + limit / 8);
     }

@@ -116,6 +116,26 @@ TEST_F(RateControllerTest, RateFollowsAStepInTheLogBandwidth) {
   EXPECT_NEAR(run_for(1s, 1'000'000), 1'000'000, 10'000);
 }
 
+TEST_F(RateControllerTest, StandingQueueInADistantLogLimitsTheRateWithinASecond) {
+  log_latency = 70ms;
+  log_bandwidth = 20'000;
+  run_for(2s, 13'000);
+  run_for(1s, 40'000);
+  EXPECT_NEAR(controller.get_quota().max_pending_count, 7000, 700);
+}
+
+// On long links, the claims that the limit admits do not fill the log.
+TEST_F(RateControllerTest, RateLimitLastsWhileTheDemandExceedsIt) {
+  log_bandwidth = 200'000;
+  inputs.demand = 100'000;
+  run_for(2s, 1'000'000);
+  run_for(3s, 100'000);
+  EXPECT_NEAR(controller.get_quota().max_pending_count, 70'000, 7000);
+  inputs.demand = 1000;
+  run_for(500ms, 100'000);
+  EXPECT_NEAR(controller.get_quota().max_pending_count, kCpuQuota.max_pending_count, 5000);
+}
+
 TEST_F(RateControllerTest, FirstBurstPutsNoLongQueueIntoASlowLog) {
   log_bandwidth = 20'000;
   run_for(1s, 1000);

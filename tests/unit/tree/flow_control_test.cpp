@@ -28,6 +28,12 @@ TEST(QuotaTest, LatencyLengthensTheWindowAndKeepsThePendingLimit) {
   EXPECT_EQ(extend_quota(quota, 1s).window, quota.max_pending_count);
 }
 
+TEST(QuotaTest, PendingLimitCoversTheExtendedWindow) {
+  const LaneQuota quota = extend_quota({6000, 7000, 300}, 100ms);
+  EXPECT_EQ(quota.window, 8000);
+  EXPECT_EQ(quota.max_pending_count, 8000);
+}
+
 TEST(QuotaTest, ClaimNeedsTimeForTheQueueAndTwiceTheLatency) {
   EXPECT_EQ(get_min_remaining_time(kQuota), kTargetDelay);
   EXPECT_EQ(get_min_remaining_time(compute_quota(20'000, 140ms)), kTargetDelay + 280ms);

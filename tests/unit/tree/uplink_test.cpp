@@ -14,10 +14,11 @@ constexpr NodeId kSubstitute{Role::kCombiner, 0, 1};
 constexpr GroupIndex kShardGroup = 1;
 constexpr std::uint32_t kClaimCount = 100;
 
-// A gateway's Uplink below two combiners, which echo each frame at once and answer no request.
+// An Uplink below two combiners, which echo each frame at once and answer no request.
 class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHandler {
  public:
-  UplinkTest() {
+  explicit UplinkTest(Role role = Role::kGateway)
+      : uplink({.id = {role, 0, 2}, .parents = {kPreferred, kSubstitute}}, *this, *this) {
     uplink.handle_connect(kPreferred);
     uplink.handle_connect(kSubstitute);
   }
@@ -64,8 +65,21 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
     EXPECT_THAT(statuses, ElementsAre(Status::kUnavailable));
     return now - 1ms - start_time;
   }
+  void check_trimming() {
+    const LaneQuota small_quota = quota;
+    quota.max_pending_count *= 2;
+    run_for(100ms);
+    submit_claims(quota.max_pending_count);
+    run_for(100ms);
+    EXPECT_THAT(statuses, ElementsAre());
+    quota = small_quota;
+    run_for(100ms);
+    EXPECT_EQ(uplink.get_status().pending_claims,
+              quota.max_pending_count + quota.max_pending_count / 8);
+    EXPECT_THAT(statuses, testing::Each(Status::kOverloaded));
+  }
 
-  Uplink uplink{{.id = {Role::kGateway, 0, 0}, .parents = {kPreferred, kSubstitute}}, *this, *this};
+  Uplink uplink;
   TimePoint now{1h};
   LaneQuota quota = compute_quota(kMinRate, 0ns);
   std::optional<NodeId> silent_parent;
@@ -96,19 +110,14 @@ TEST_F(UplinkTest, RefusesAtThePendingLimitWithoutAFlush) {
   EXPECT_THAT(statuses, ElementsAre(Status::kOverloaded));
 }
 
-TEST_F(UplinkTest, TrimsItsQueueAfterAStepInTheQuota) {
-  const LaneQuota small_quota = quota;
-  quota.max_pending_count *= 2;
-  run_for(100ms);
-  submit_claims(quota.max_pending_count);
-  run_for(100ms);
-  EXPECT_THAT(statuses, ElementsAre());
-  quota = small_quota;
-  run_for(100ms);
-  EXPECT_EQ(uplink.get_status().pending_claims,
-            quota.max_pending_count + quota.max_pending_count / 8);
-  EXPECT_THAT(statuses, testing::Each(Status::kOverloaded));
-}
+TEST_F(UplinkTest, TrimsItsQueueAfterAStepInTheQuota) { check_trimming(); }
+
+class CombinerUplinkTest : public UplinkTest {
+ public:
+  CombinerUplinkTest() : UplinkTest(Role::kCombiner) {}
+};
+
+TEST_F(CombinerUplinkTest, TrimsItsQueueAfterAStepInTheQuota) { check_trimming(); }
 
 TEST_F(UplinkTest, ShortensTheRequestTimeoutOnlyAfterALateFlush) {
   run_for(100ms);
