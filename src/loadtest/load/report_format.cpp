@@ -100,8 +100,10 @@ std::string format_load_report(const LoadReport& report) {
   for (const FaultReport& fault : report.faults) {
     text += fmt::format("fault        {} {} at {:.3f} s; backlog cleared after {:.0f} ms\n",
                         fault.action, fault.node, fault.at_ms / 1000, fault.backlog_clear_ms);
-    text += fmt::format("recovery     {:.0f} ms after its end, at a goodput of {:.0f}/s\n",
-                        fault.recovery_ms, fault.recovery_goodput);
+    text += fmt::format("recovery     {:.0f} ms after its end", fault.recovery_ms);
+    text += fault.recovery_ms > 0
+                ? fmt::format(", at a goodput of {:.0f}/s\n", fault.recovery_goodput)
+                : "\n";
   }
   text += format_overload_report(report.overload);
   text += fmt::format(
