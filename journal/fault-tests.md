@@ -219,3 +219,55 @@ to 15 MB, and with rounds the median shard from 99 to 106 MB; without faults nei
 `test_power_loss_of_every_node` failed once on 0.2.0: a page had seats as `acknowledged`, and after the power loss they were `unconfirmed`. A leader
 marks a seat when its receipt arrives, and logs the receipt up to 20 ms later. The page was true but not durable. It is now encoded as before, and
 sent once those receipts are committed. Showing only committed receipts was the alternative, but a page could then contradict an earlier read.
+
+## The check of 0.3.0
+
+The promises were listed afresh. No test failed a whole machine of a compact cluster, so `test_machines.py` does. Also new are a minority's refusal of
+creations, deletions, lists, confirmations, releases and batches; confirmations without the root; and the common opening of several sales. All passed without a change to the server.
+The soak now uses batches and both libraries.
+
+Two rules required more than the documents:
+
+- `early_expiry` took one isolated gateway for an outage that defers every hold.
+- `missed_deadline` blamed a restarted gateway for 294 requests after a real power loss. All were written to four connections from before the loss, which TCP's backoff had not yet reset.
+
+| Before the last changes | Result |
+|-|-|
+| `tests/faults`, groups of five (eabe8c2), at a load average of 190 | 395 of 398 passed. `test_added_seats_and_longer_holds_survive_a_failover` got `wrong_status` from `tallytree check`. Two combiner faults had an alarm after 2.8 s and a claim of 4.6 s: five independent clusters granted nothing during the same 3.7 s, or almost nothing, so the shared disk probably stalled |
+| Soak, 20 minutes (eabe8c2) | 167 rounds and 701,702 operations without a violation |
+| `peak.py` (784a3ef) | No violation in 72.7 million attempts. Stalls of 527†, 361†, 562, 252†, 800† and 767† ms, and 4,505† under overload; alarm within 573 ms |
+| The same with `--own-addresses` | No violation in 74.1 million. 982; 1,663; 338; 1,269; 875; 398, and 4,153† under overload; alarm within 444 ms |
+
+† marks a round whose generator missed its schedule.
+
+### The root's growth
+
+In the soak, the largest root replica had 29.3, 31.2 and 33.0 MB in the three thirds, while the smallest stayed at 25. The cause is the one in
+[memory-of-deleted-sales.md](memory-of-deleted-sales.md#the-root-under-faults): the leader's heap keeps the peak of sending all tombstones to a restarted child. Measured again, in resident MB:
+
+| Deleted sales | 0 | 4,000, as in the soak | 15,000 | 30,000 | 45,000 |
+|-|-|-|-|-|-|
+| A follower | 24.5 | 24.7 | 25.0 | 27.4 | 27.9 |
+| The leader | 24.4 | 24.8 | 28.6 | 34.8 | 38.2 |
+| The leader, once each child has restarted again | 24.4 | 28.0 | 34.1 | 37.7 | 38.6 |
+
+The excess levels off near 11 MB. The disk does not grow: its maximum in each 150 s was between 100 and 116 MB without a trend, as the log fills and is compacted.
+
+### The collapse with a stall of 4.7 s
+
+In the check of 0.2.0, one round of `peak.py` with three pauses fell to 1.04 million/s. Its logs were not kept. The three pause rounds were repeated:
+
+| Binary | Busy processes | Stall, ms | Lowest rate, million/s |
+|-|-|-|-|
+| 784a3ef, nine rounds | 0 | 289† to 1,887†, median 1,471 | 2.99 |
+| 222d8c3 | 8 | 726; 2,380; 2,087 | 3.01 |
+| 784a3ef | 8 | 2,408†; 3,431†; 2,886† | 2.28 |
+| 222d8c3 | 0 | 345, 286, 343 | 3.03 |
+| 784a3ef | 0 | 696†; 1,521†; 1,150† | 3.02 |
+| 784a3ef with the harness of 222d8c3, which starts no library | 0 | 1,884†; 1,079†; 1,096† | 2.66 |
+
+No round collapsed or broke a promise, but the stall depends steeply on spare CPU time. A paused leader is replaced within 230 ms. The rest is the backlog: once it exceeds
+500 ms, claims get `overloaded`, wait, and compete with new ones. In six more rounds, the gateways' 16 cores were 91 to 96% busy or withheld during the faults.
+The stall was 414 ms with 0.3 cores of steal in that second, and 1,074 to 2,089 with 1.8 to 4.0. A burst of steal is therefore the likely cause of the old collapse, and can cause another.
+
+**784a3ef recovered more slowly than 222d8c3** in both pairs, and the cause was not isolated. The libraries' drivers and a generator on the shards' cores were wrong guesses.
