@@ -64,6 +64,9 @@ After a power loss of all three replica hosts, one of them won two elections; it
 `balancing` runs it. Two rules changed. Idleness was CPU time, so a sale below 20% of a core counted as idle and could lose its leader; it is now the
 log's growth. A former leader was excluded for 5 minutes, which left two leaders on one machine after any needless election; the backoff now starts at 4 s.
 
+On slow machines the root then counted as idle at 500,000 claims/s: it proposes one cut per commit, and a commit took over 10 ms. Only the time
+without an uncommitted entry counts now.
+
 ## Fewer shards
 
 The p99 is that of the worst leader's machine, so fewer leaders are better as long as each has headroom. Fewer shards also report to the root

@@ -78,8 +78,11 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
 }
 
 void LeaderPolicy::observe_replica(TimePoint now) {
-  for (; last_index_ < replica_.get_last_index() && idle_pacer_.can_send(now); ++last_index_) {
-    idle_pacer_.record_send(now, kMinIdleEntryInterval);
+  idle_clock_ += now - std::min(idle_start_time_, now);
+  idle_start_time_ = replica_.get_applied_index() < replica_.get_last_index() ? kNever : now;
+  while (last_index_ < replica_.get_last_index() && idle_pacer_.can_send(idle_clock_)) {
+    idle_pacer_.record_send(idle_clock_, kMinIdleEntryInterval);
+    ++last_index_;
   }
   if (std::exchange(last_index_, replica_.get_last_index()) < replica_.get_last_index()) {
     busy_time_ = now;

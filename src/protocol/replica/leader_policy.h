@@ -85,6 +85,10 @@ class LeaderPolicy {
   raft::LogIndex last_index_ = 0;
   Pacer idle_pacer_;
   TimePoint busy_time_ = TimePoint::min();
+  // The clock of idle_pacer_. It stops during a commit, because the root proposes one cut per
+  // commit at any load. It last advanced at idle_start_time_, which is kNever while it is stopped.
+  TimePoint idle_clock_;
+  TimePoint idle_start_time_ = kNever;
 };
 
 }  // namespace tallytree

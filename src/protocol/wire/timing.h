@@ -152,7 +152,7 @@ inline constexpr Duration kWakeupAveragingTime = 4s;
 // The average wakeup delays from which an idle leader, and a busy one, leaves its machine.
 inline constexpr Duration kMinWakeupDelay = 80us;
 inline constexpr Duration kSevereWakeupDelay = 1ms;
-// A group whose log grows by more than one entry per this time is running a sale.
+// A group that logs more than one entry per this time between commits is running a sale.
 inline constexpr Duration kMinIdleEntryInterval = raft::kHeartbeatInterval / 4;
 // How long a follower's machine must be better, and a group without a sale to count as idle. A new
 // leader that is cut off or has a slow disk hands over for that reason first.

@@ -36,7 +36,8 @@ class BalancingTest : public testing::Test, protected HostMonitor {
         node.replica->propose("claims");
         node.replica->propose("block");
       }
-      node.run_for(kMinIdleEntryInterval);
+      std::ignore = policy.flush({}, node.now);
+      node.run_for(commit_latency);
       node.complete_writes();
       for (const ReplicaIndex peer : {1, 2}) {
         const auto resignation = node.take_message(peer, &raft::Frame::resignation);
@@ -66,6 +67,7 @@ class BalancingTest : public testing::Test, protected HostMonitor {
       std::nullopt, HostReport{.machine_id = 1}, HostReport{.machine_id = 2}};
   // From then on the log grows by two entries per step.
   TimePoint busy_time = kNever;
+  Duration commit_latency = kMinIdleEntryInterval;
   bool is_group_healthy = true;
 };
 
@@ -101,6 +103,12 @@ TEST_F(BalancingTest, ABusyLeaderMovesOnlyUnderSevereContention) {
   EXPECT_EQ(run_leader(0), kNoSuccessor);
   own_delay_us = 1100;
   EXPECT_EQ(run_leader(0), 1);
+}
+
+TEST_F(BalancingTest, ALeaderWithConsecutiveSlowCommitsIsBusy) {
+  busy_time = node.now;
+  commit_latency = 5 * kMinIdleEntryInterval;
+  EXPECT_EQ(run_leader(0), kNoSuccessor);
 }
 
 TEST_F(BalancingTest, DoesNotMoveAtTheStartOfABurst) {
