@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <type_traits>
 #include <vector>
 
@@ -104,7 +105,8 @@ CommandOption Command::add_option(const std::string& name, T& value,
   if constexpr (kIsIntegerList || std::is_same_v<T, std::vector<std::string>>) {
     option->delimiter(',');
   }
-  if constexpr (kIsIntegerList || std::is_integral_v<T>) {
+  if constexpr (kIsIntegerList || std::is_integral_v<T> ||
+                std::is_same_v<T, std::optional<std::uint32_t>>) {
     option->transform(normalize_decimal);
   }
   option->check(check_not_empty);
@@ -118,6 +120,7 @@ template CommandOption Command::add_option(Text, double&, Text);
 template CommandOption Command::add_option(Text, std::uint16_t&, Text);
 template CommandOption Command::add_option(Text, std::uint32_t&, Text);
 template CommandOption Command::add_option(Text, std::uint64_t&, Text);
+template CommandOption Command::add_option(Text, std::optional<std::uint32_t>&, Text);
 template CommandOption Command::add_option(Text, std::vector<std::string>&, Text);
 template CommandOption Command::add_option(Text, std::vector<std::uint32_t>&, Text);
 

@@ -38,8 +38,8 @@ class Command {
   [[nodiscard]] Command add_subcommand(const std::string& name, const std::string& description);
   // `name` is "--name", or "name" for a positional argument. The help shows the initial `value`,
   // unless it is zero or empty, as the default. T is std::string, std::filesystem::path, double,
-  // std::uint16_t, std::uint32_t, std::uint64_t, or a std::vector of std::string or std::uint32_t,
-  // which is comma-separated or repeated.
+  // std::uint16_t, std::uint32_t, std::uint64_t, std::optional<std::uint32_t>, or a std::vector of
+  // std::string or std::uint32_t, which is comma-separated or repeated.
   template <typename T>
   CommandOption add_option(const std::string& name, T& value, const std::string& description);
   CommandOption add_flag(const std::string& name, bool& value, const std::string& description);

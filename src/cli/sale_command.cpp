@@ -1,8 +1,8 @@
 #include <fmt/core.h>
 
-#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <memory>
+#include <optional>
 
 #include "admin/client/ledger_export.h"
 #include "cli/commands.h"
@@ -23,9 +23,8 @@ struct SaleOptions {
   std::uint32_t first_seat = 1;
   std::string opens_at;
   std::string closes_at;
-  // These two are empty unless given, since 0 is a value.
-  std::string hold_seconds;
-  std::string waitlist_capacity;
+  std::optional<std::uint32_t> hold_seconds;
+  std::optional<std::uint32_t> waitlist_capacity;
   std::string expires_at;
 };
 
@@ -98,11 +97,11 @@ HttpRequest create_settings_request(const std::string& method, const SaleOptions
     body["closes_at"] =
         options.closes_at == "never" ? boost::json::value() : boost::json::value(options.closes_at);
   }
-  if (!options.hold_seconds.empty()) {
-    body["hold_seconds"] = boost::json::parse(options.hold_seconds);
+  if (options.hold_seconds) {
+    body["hold_seconds"] = *options.hold_seconds;
   }
-  if (!options.waitlist_capacity.empty()) {
-    body["waitlist_capacity"] = boost::json::parse(options.waitlist_capacity);
+  if (options.waitlist_capacity) {
+    body["waitlist_capacity"] = *options.waitlist_capacity;
   }
   if (body.empty()) {
     throw ConfigError(

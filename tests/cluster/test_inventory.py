@@ -95,6 +95,16 @@ def test_hold_seconds_need_an_explicit_waitlist_capacity(shared_cluster):
     assert edit_sale(cluster, sale, hold_seconds=5, waitlist_capacity=0).status == 200
 
 
+@pytest.mark.parametrize("field", ["hold_seconds", "waitlist_capacity"])
+def test_hold_options_are_decimal_integers(shared_cluster, field):
+    sale = shared_cluster.create_sale(1, hold_seconds=5, waitlist_capacity=5)
+    command = "sale", "edit", sale, "--" + field.replace("_", "-")
+    assert shared_cluster.run_json_command(*command, "010")[field] == 10
+    result = shared_cluster.run_command(*command, "10m", check=False)
+    assert result.returncode == 2
+    assert "expected a decimal integer, got '10m'" in result.stderr
+
+
 def test_first_seat_continues_the_numbering(shared_cluster):
     cluster, sale = shared_cluster, "general"
     cluster.run_command("sale", "create", sale, "--capacity", 5, "--first-seat", 501)

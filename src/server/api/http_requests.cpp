@@ -93,8 +93,9 @@ HoldStatusMask parse_status_list(std::string_view text) {
   for (const std::string& name : names) {
     const auto* match = std::find(kHoldStatusNames.begin(), kHoldStatusNames.end(), name);
     if (match == kHoldStatusNames.end()) {
-      throw InvalidRequest(fmt::format("status must be unsold, or a comma-separated list of: {}",
-                                       fmt::join(kHoldStatusNames, ", ")));
+      throw InvalidRequest(fmt::format(
+          "status must be a comma-separated list of: {}; /seats also takes unsold by itself",
+          fmt::join(kHoldStatusNames, ", ")));
     }
     mask |= 1U << static_cast<unsigned>(match - kHoldStatusNames.begin());
   }
