@@ -28,6 +28,7 @@ so the last column says what holds in version 0.3.0.
 | [incarnations](incarnations.md) | Incarnations exclude a cloned replica | Yes |
 | [root-ticks](root-ticks.md) | Ticks detect a restored root | Yes |
 | [verified-logs](verified-logs.md) | A root election need not wait for every shard | Yes |
+| [five-replicas](five-replicas.md) | A group has three or five replicas, fixed at `init` | Yes |
 | [group-clock](group-clock.md) | A quorum of clocks decides the time | Yes |
 | [failover](failover.md) | The phases of a failover | Partly: the fixed timeouts are gone |
 | [measured-timeouts](measured-timeouts.md) | Timeouts on leaders follow measured delays | Yes |
@@ -103,7 +104,7 @@ so the last column says what holds in version 0.3.0.
 
 | Entry | Decision | Still holds |
 |-|-|-|
-| [planner](planner.md) | `plan` derives the shape | Yes |
+| [planner](planner.md) | `plan` derives the shape | For a tree with combiners; sizing.md covers the others |
 | [sizing](sizing.md) | A compact cluster has no combiners and few nodes; `plan` estimates its capacity | Yes |
 | [operator-commands](operator-commands.md) | No group is created twice | Yes |
 | [status-polling](status-polling.md) | Polling a large cluster | Yes |

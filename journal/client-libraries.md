@@ -45,3 +45,16 @@ One of the three gateways got SIGSTOP for 1.5 s. One run each, with no failed cl
 
 Detection takes 70 to 80 ms by design. The last row looked like a storm of copies, but the gateways saw only 1.02 claims per call: the time is the garbage collector's, with tens of
 thousands of goroutines. The first open loop had no limit on them, and at 300,000/s on a busy machine it fell 5.7 s behind.
+
+## Separate machines
+
+These are runs of `tallytree-load`, whose target was 500,000 claims/s. From one 8-core machine over TLS to a cluster on three others, in three runs:
+
+| Options | Claims/s | p50, ms | Gateway CPU per claim, µs | Client CPU per claim, µs |
+|-|-|-|-|-|
+| `-concurrency 10000` | 360,000 to 413,000 | 23 to 27 | 1.5 to 1.7 | 8 to 9 |
+| `-concurrency 1000 -unbatched` | 31,000 to 36,000 | 27 to 32 | 37 | 106 to 116 |
+| `-rate 100` | 100 | 15 to 17 | | |
+| `-rate 100 -unbatched` | 100 | 14 to 18 | | |
+
+A closed loop's rate is its concurrency divided by the latency. With the cluster on the same 32-core machine, the first row reaches 794,000 to 902,000 claims/s.

@@ -3,7 +3,7 @@
 ## Problem
 
 A starting replica needs answers from a majority that excludes itself. With three replicas that is both peers, so one restart beside one
-dead machine stops the group. [docs/replication.md](../docs/replication.md#three-or-five-replicas) has the cost of five.
+dead machine stops the group.
 
 ## The model
 
@@ -54,3 +54,15 @@ waits for a timeout of about 185 ms. Each row changes the one above.
 
 The size follows from the ids in `cluster.toml`, so it has no key that could contradict them. A record stores five incarnations only if one of
 the last two is set, so the records of a group of three are unchanged, and a replica can tell the size of its stored group.
+
+## The cost
+
+| Three runs each | Three | Five |
+|-|-|-|
+| Granted p50, ms | 7.0, 6.9, 7.3 | 47.6, 7.5, 7.9 |
+| Granted p99, ms | 20, 11, 10 | 285, 13, 14 |
+| Cores of all replicas at peak | 2.7, 2.5, 2.7 | 2.1, 3.9, 4.4 |
+| Messages/s of the busiest node | 5,108, 5,134, 5,477 | 4,236, 6,507, 6,555 |
+
+These are `bench/run five-replicas` (500,000 grants/s, 2 shards), and the same with `--set cluster.root_replicas=3 --set cluster.shard_replicas=3`, at 8a5fea9 on one
+32-core machine with one disk. The first run with five spent most of its time in commits.
