@@ -8,7 +8,6 @@
 
 #include "base/block_pool.h"
 #include "base/time.h"
-#include "io/net/resource_limits.h"
 
 namespace tallytree {
 namespace {

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <thread>
 
-#include "io/net/memory_limits.h"
+#include "io/net/resource_limits.h"
 
 namespace tallytree {
 

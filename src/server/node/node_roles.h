@@ -1,4 +1,5 @@
 // Creates the protocol logic of each role. The result refers to every argument but the configs.
+// The programs in experiments/ replace these functions at link time.
 #pragma once
 
 #include <memory>

@@ -191,7 +191,8 @@ void NodeServer::add_operational_routes() {
         : replica && replica->state == RaftState::kFenced
             ? "the replica is fenced: a later process runs with its id"
         : store_ ? "the replica is not initialized, or has not recovered or repaired its data"
-                 : "the node has no parent or has not synchronized with the root";
+                 : "the node has no parent, has not synchronized with the root or is cut off from "
+                   "a shard";
     return http::create_problem_response({.status = 503, .code = "unavailable", .detail = detail});
   };
   add_route("/readyz", Access::kPublic, check_readiness);
@@ -309,23 +310,21 @@ void NodeServer::advance_drain() {
 
 void NodeServer::reload_configuration() {
   reload_errors_.clear();
-  const auto reload_part = [this](std::string_view part, void (NodeServer::*reload)()) {
+  const auto reload_part = [this](std::string_view part, const auto& reload) {
     try {
-      (this->*reload)();
+      reload();
       spdlog::info("reloaded {}", part);
     } catch (const std::runtime_error& error) {
       reload_errors_.push_back(fmt::format("cannot reload {}: {}", part, error.what()));
       spdlog::error("{}", reload_errors_.back());
     }
   };
-  reload_part("the tokens", &NodeServer::reload_tokens);
+  reload_part("the tokens", [this] { tokens_.reload_tokens(); });
   // A failed reload may have revoked tokens too.
   clients_.close_revoked_connections();
-  reload_part("the configuration", &NodeServer::reload_cluster_config);
-  reload_part("the certificates", &NodeServer::reload_certificates);
+  reload_part("the configuration", [this] { reload_cluster_config(); });
+  reload_part("the certificates", [this] { reload_certificates(); });
 }
-
-void NodeServer::reload_tokens() { tokens_.reload_tokens(); }
 
 void NodeServer::reload_cluster_config() {
   const ClusterConfig cluster = load_cluster_config(options_.config_path);

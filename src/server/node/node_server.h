@@ -60,7 +60,6 @@ class NodeServer {
   void advance_drain();
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] const net::TlsContext* get_client_tls() const;
-  void reload_tokens();
   void reload_cluster_config();
   void reload_certificates();
 

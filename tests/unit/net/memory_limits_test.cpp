@@ -1,4 +1,4 @@
-#include "io/net/memory_limits.h"
+#include "io/net/resource_limits.h"
 
 #include <gtest/gtest.h>
 
