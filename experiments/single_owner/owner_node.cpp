@@ -186,7 +186,7 @@ TimePoint OwnerNode::propose_entry(TimePoint now) {
   }
   leader.proposal_deadline = std::min(leader.proposal_deadline, now + kMaxReceiptDeferral);
   if (leader.has_urgent_operation || now >= leader.proposal_deadline) {
-    get_replica().propose(encode(environment_.get_wall_time()) + leader.operations);
+    get_replica().propose_command(encode(environment_.get_wall_time()) + leader.operations);
     leader.operations.clear();
     leader.has_urgent_operation = false;
     leader.proposal_deadline = kNever;

@@ -57,7 +57,7 @@ void Election::draw_timeout() {
 void Election::reset_campaign(TimePoint now) {
   pre_vote_id_.reset();
   candidacy_.reset();
-  timer_.restart(now, timeout_ + leader_timeout_.get_margin(now));
+  timer_.restart_timer(now, timeout_ + leader_timeout_.get_margin(now));
 }
 
 void Election::disable_campaigns(TimePoint now) {
@@ -130,7 +130,7 @@ void Election::clear_term_state() {
 
 void Election::record_contact(PeerIndex peer, TimePoint now, bool is_loaded) {
   reset_campaign(now);
-  timer_.restart(now, leader_timeout_.record_frame(is_loaded, now));
+  timer_.restart_timer(now, leader_timeout_.record_frame(is_loaded, now));
   leader_ = peer;
   for (Peer& other : peers_) {
     other.deferred_request.reset();
@@ -241,7 +241,7 @@ void Election::handle_grant(PeerIndex peer, Term term, const VoteGrant& grant, T
   }
 }
 
-void Election::advance(TimePoint now) {
+void Election::advance_state(TimePoint now) {
   if (!timer_.poll_expiry(now)) {
     return;
   }
@@ -250,7 +250,7 @@ void Election::advance(TimePoint now) {
                  get_replica_index(context_.config, *leader_));
   }
   draw_timeout();
-  timer_.restart(now, timeout_);
+  timer_.restart_timer(now, timeout_);
   forget_leader();
   pre_vote_id_.reset();
   // Otherwise a vote, possibly for itself, still waits for the disk.

@@ -45,7 +45,7 @@ class Election {
   // `term` is the sender's, and at most the current term.
   void handle_request(PeerIndex peer, Term term, const VoteRequest& request, TimePoint now);
   void handle_grant(PeerIndex peer, Term term, const VoteGrant& grant, TimePoint now);
-  void advance(TimePoint now);
+  void advance_state(TimePoint now);
   [[nodiscard]] TimePoint get_poll_time() const { return timer_.get_poll_time(); }
 
   [[nodiscard]] bool has_message(PeerIndex peer) const;

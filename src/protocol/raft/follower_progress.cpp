@@ -41,7 +41,7 @@ void FollowerProgress::handle_replacement() {
   is_restarting_ = true;
 }
 
-void FollowerProgress::advance(TimePoint now) {
+void FollowerProgress::advance_state(TimePoint now) {
   if (reply_time_ || !retention_deadline_) {
     retention_deadline_ = reply_time_.value_or(now) + kRetentionTimeout;
   }

@@ -38,7 +38,7 @@ class FollowerProgress {
   void handle_replacement();
   void handle_reply(const AppendReply& reply, TimePoint now);
   // Releases the snapshot of an absent follower, and one that the log no longer continues.
-  void advance(TimePoint now);
+  void advance_state(TimePoint now);
 
   // `read_number` is the latest read that the leader's rounds have started. `is_trailing` says that
   // other followers are ahead and complete the quorum.

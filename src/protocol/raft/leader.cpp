@@ -80,7 +80,7 @@ void Leader::handle_reply(PeerIndex peer, const AppendReply& reply, TimePoint no
   const TimePoint time = select_reached_value(reply_times_, get_quorum_peer_count(context_.config));
   if (time > quorum_time_) {
     quorum_margin_.record_delay(time - std::exchange(quorum_time_, time) - kHeartbeatInterval, now);
-    quorum_timer_.restart(time, kMaxElectionTimeout + quorum_margin_.get_timeout(now));
+    quorum_timer_.restart_timer(time, kMaxElectionTimeout + quorum_margin_.get_timeout(now));
   }
 }
 
@@ -134,7 +134,7 @@ void Leader::discard_entries(std::uint64_t snapshot_size_estimate, TimePoint now
 const char* Leader::poll_failure(TimePoint now) {
   SyncComparison::SyncedIndexes synced_indexes;
   for (FollowerProgress& follower : followers_) {
-    follower.advance(now);
+    follower.advance_state(now);
     synced_indexes.push_back(follower.get_match_index());
   }
   synced_indexes.push_back(context_.writer.get_durable_index());
@@ -144,7 +144,7 @@ const char* Leader::poll_failure(TimePoint now) {
   const LogIndex durable_index = context_.writer.get_durable_index();
   if (std::exchange(polled_durable_index_, durable_index) != durable_index ||
       get_quorum_match_index() <= durable_index) {
-    sync_timer_.restart(now, kMaxElectionTimeout);
+    sync_timer_.restart_timer(now, kMaxElectionTimeout);
     stall_start_ = now;
   }
   probe_follower_disks(now);
@@ -152,7 +152,7 @@ const char* Leader::poll_failure(TimePoint now) {
     if (now - stall_start_ >= get_tolerated_stall()) {
       return "its sync outlasted the election timeout";
     }
-    sync_timer_.restart(now, kHeartbeatInterval);
+    sync_timer_.restart_timer(now, kHeartbeatInterval);
   }
   return quorum_timer_.poll_expiry(now) ? "too few followers answered within the election timeout"
                                         : nullptr;

@@ -127,7 +127,7 @@ bool Recovery::finish_bootstrap(LogPosition best_answer) {
   return true;
 }
 
-void Recovery::advance(TimePoint now) {
+void Recovery::advance_state(TimePoint now) {
   // Readiness means that the group survives the loss of another disk, which needs the term too.
   if (!is_ready_ && floor_ && context_.writer.get_durable_position() >= lowest_floor_ &&
       context_.writer.is_hard_state_durable()) {

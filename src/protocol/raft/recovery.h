@@ -31,7 +31,7 @@ class Recovery {
   bool handle_answer(PeerIndex peer, Term term, const GroupIncarnations& incarnations,
                      const RecoveryAnswer& answer);
   // Updates readiness and repeats the query.
-  void advance(TimePoint now);
+  void advance_state(TimePoint now);
   [[nodiscard]] TimePoint get_poll_time() const;
 
   [[nodiscard]] bool has_message(PeerIndex peer) const;

@@ -51,7 +51,7 @@ NodeId Replica::get_peer_id(PeerIndex peer) const {
 
 void Replica::request_bootstrap(TimePoint now) {
   recovery_.request_bootstrap();
-  recovery_.advance(now);
+  recovery_.advance_state(now);
 }
 
 void Replica::handle_connect(NodeId peer, TimePoint /*now*/) {
@@ -256,13 +256,13 @@ void Replica::update_role(TimePoint now) {
   }
 }
 
-void Replica::advance(TimePoint now) {
+void Replica::advance_state(TimePoint now) {
   if (std::holds_alternative<Fenced>(role_)) {
     return;
   }
   advance_time_ = now;
   writer_.poll_writes(now);
-  recovery_.advance(now);
+  recovery_.advance_state(now);
   if (std::holds_alternative<Follower>(role_)) {
     update_role(now);
   }
@@ -279,7 +279,7 @@ void Replica::advance(TimePoint now) {
   if (leader != nullptr) {
     advance_leader(*leader, now);
   } else if (std::holds_alternative<Follower>(role_)) {
-    election_.advance(now);
+    election_.advance_state(now);
     if (now >= transfer_deadline_.value_or(kNever)) {
       transfer_deadline_.reset();
     }
@@ -441,7 +441,7 @@ std::optional<Term> Replica::get_leader_term() const {
   return writer_.get_term();
 }
 
-LogIndex Replica::propose(Bytes command) {
+LogIndex Replica::propose_command(Bytes command) {
   TALLYTREE_ASSERT(get_leader_term() && !command.empty());
   return std::get<Leader>(role_).append_command(std::move(command));
 }

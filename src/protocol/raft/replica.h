@@ -19,7 +19,7 @@
 namespace tallytree::raft {
 
 // One member of a Raft group. Performs no I/O and reads no clock. Not thread-safe.
-// Calls StateMachine::apply_entry only from the constructor, handle_frame and `advance`.
+// Calls StateMachine::apply_entry only from the constructor, handle_frame and advance_state.
 class Replica {
  public:
   // Replays `store` into `state_machine`. The three references must outlive the replica. Throws
@@ -44,8 +44,8 @@ class Replica {
   // DecodeError if it is out of range.
   void observe_own_incarnation(Incarnation incarnation, TimePoint now);
   // Processes completed writes and expired timers, and applies committed entries.
-  void advance(TimePoint now);
-  // Submits writes and sends the frames that pacing allows. Returns the time at which `advance`
+  void advance_state(TimePoint now);
+  // Submits writes and sends the frames that pacing allows. Returns the time at which advance_state
   // and `flush` must be called next.
   [[nodiscard]] TimePoint flush(TimePoint now);
 
@@ -54,7 +54,7 @@ class Replica {
   [[nodiscard]] std::optional<Term> get_leader_term() const;
   // Preconditions: get_leader_term(), and `command` is not empty. The entry is lost if another term
   // replaces it.
-  LogIndex propose(Bytes command);
+  LogIndex propose_command(Bytes command);
   // Starts a ReadIndex. Precondition: get_leader_term(). Calls between two rounds are merged.
   [[nodiscard]] ReadNumber request_read();
   // A read up to this number is confirmed: a quorum accepted this leader after the request, and

@@ -12,10 +12,10 @@ namespace tallytree::raft {
 // period instead, which grows with the lateness of that poll.
 class SilenceTimer {
  public:
-  SilenceTimer(TimePoint now, Duration timeout) { restart(now, timeout); }
+  SilenceTimer(TimePoint now, Duration timeout) { restart_timer(now, timeout); }
 
   // `timeout` includes kMinGracePeriod.
-  void restart(TimePoint now, Duration timeout) {
+  void restart_timer(TimePoint now, Duration timeout) {
     poll_time_ = now + timeout - kMinGracePeriod;
     is_in_grace_period_ = false;
   }

@@ -51,7 +51,7 @@ void ReplicaNode::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
 }
 
 TimePoint ReplicaNode::flush(TimePoint now) {
-  replica_.advance(now);
+  replica_.advance_state(now);
   observe_leadership(now);
   tracer_.record_commit(replica_.get_applied_index());
   const TimePoint role_deadline = flush_role(now);

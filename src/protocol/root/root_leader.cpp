@@ -48,7 +48,7 @@ RootLeader::RootLeader(const Context& context, raft::Term term)
   for (const auto& [version, record] : context_.state.get_directory().get_records()) {
     if (is_alarm_pending(*record)) {
       // The previous leader's settlement has used up an unknown part of the alarm's time.
-      propose(AlarmCommand{record->id});
+      propose_command(AlarmCommand{record->id});
     }
   }
 }
@@ -93,7 +93,7 @@ TimePoint RootLeader::flush(TimePoint now) {
     settlements_.start_alarm(sale_id, now);
   }
   for (const SaleId sale_id : settlements_.flush(now)) {
-    propose(AlarmCommand{sale_id});
+    propose_command(AlarmCommand{sale_id});
   }
   while (!queued_commands_.empty() && queued_commands_.front().deadline <= now) {
     queued_commands_.pop_front();
@@ -209,7 +209,7 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
   } else if (const auto* loss = std::get_if<LossReport>(&message)) {
     spdlog::critical("shard {} has lost committed keys of sale_id {}; stopping that sale", shard,
                      loss->sale_id);
-    propose(FailSaleCommand{loss->sale_id});
+    propose_command(FailSaleCommand{loss->sale_id});
   }
 }
 
@@ -251,7 +251,7 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
 
 void RootLeader::propose_detected_loss() {
   if (const auto command = loss_detector_.take_command()) {
-    propose(*command);
+    propose_command(*command);
     settlements_.declare_lost_commits();
   }
 }
@@ -281,7 +281,7 @@ void RootLeader::propose_cut(TimePoint now) {
                    [get_rank](const ShardReport& left, const ShardReport& right) {
                      return get_rank(left) < get_rank(right);
                    });
-  propose(RootCommand(std::move(cut)));
+  propose_command(RootCommand(std::move(cut)));
 }
 
 bool RootLeader::exceeds_memory_budget(const RootCommand& command) const {
@@ -304,7 +304,7 @@ void RootLeader::propose_admin_commands(TimePoint now) {
       continue;
     }
     std::visit(set_time, queued_commands_.front().command);
-    propose(queued_commands_.front().command);
+    propose_command(queued_commands_.front().command);
     proposed_commands_.push_back(std::move(queued_commands_.front()));
   }
 }
@@ -320,7 +320,7 @@ TimePoint RootLeader::propose_schedule(TimePoint now) {
   }
   if (const WallTime time = clock.get_confirmed_time(now); *due_time <= time) {
     if (now >= next_schedule_proposal_time_) {
-      propose(ScheduleCommand{time});
+      propose_command(ScheduleCommand{time});
       next_schedule_proposal_time_ = now + kScheduleCheckInterval;
     }
     return next_schedule_proposal_time_;
@@ -338,7 +338,7 @@ TimePoint RootLeader::propose_tick(TimePoint now) {
     return kNever;
   }
   if (now >= next_tick_time_) {
-    propose(TickCommand{});
+    propose_command(TickCommand{});
     next_tick_time_ = now + kRootTickInterval;
   }
   return next_tick_time_;

@@ -73,7 +73,9 @@ class RootLeader final : private RootObserver {
   [[nodiscard]] TimePoint propose_schedule(TimePoint now);
   [[nodiscard]] TimePoint propose_tick(TimePoint now);
   void publish_tick();
-  void propose(const RootCommand& command) { context_.replica.propose(encode(command)); }
+  void propose_command(const RootCommand& command) {
+    context_.replica.propose_command(encode(command));
+  }
 
   Context context_;
   raft::Term term_;

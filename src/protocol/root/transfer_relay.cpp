@@ -51,7 +51,7 @@ TimePoint TransferRelay::flush(TimePoint now) {
     return kNever;
   }
   if (!command_.reports.empty()) {
-    replica_.propose(encode(RootCommand(std::exchange(command_, {}))));
+    replica_.propose_command(encode(RootCommand(std::exchange(command_, {}))));
   }
   for (const SaleId sale_id : std::exchange(changed_sales_, {})) {
     const SeatTransfers* transfers = state_.find_transfers(sale_id);
@@ -95,7 +95,7 @@ TimePoint TransferRelay::publish_offers(TimePoint now) {
         now + std::max<Duration>(kOfferEventInterval,
                                  kOfferEventIntervalPerSale * std::ssize(unpublished_sales_));
     for (const SaleId sale_id : std::exchange(unpublished_sales_, {})) {
-      replica_.propose(encode(RootCommand(PublishOffersCommand{sale_id})));
+      replica_.propose_command(encode(RootCommand(PublishOffersCommand{sale_id})));
     }
   }
   return unpublished_sales_.empty() ? kNever : next_publication_time_;

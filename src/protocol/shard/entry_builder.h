@@ -99,7 +99,7 @@ class EntryBuilder {
         unlogged_tick_.reset();
       }
       // The copy has no spare capacity, and entry_ keeps its buffer.
-      replica.propose(entry_);
+      replica.propose_command(entry_);
       entry_.clear();
       last_claim_ = {};
       range_offset_ = 0;

@@ -74,7 +74,7 @@ TEST_F(RaftIncarnation, IgnoresASupersededProcessAndTellsItSo) {
 TEST_F(RaftIncarnation, DropsTheMatchIndexOfASupersededProcess) {
   node.recover_unchanged();
   node.establish_leader();
-  const LogIndex index = node.replica->propose("x");
+  const LogIndex index = node.replica->propose_command("x");
   node.run_step();
   node.receive_reply(1, {.match_index = index});
 

@@ -40,8 +40,8 @@ TEST_F(RaftLeader, PacesFramesAndWritesByRound) {
         make_replica_id(1),
         encode(Frame{.term = 2, .append_reply = AppendReply{.match_index = submitted_index}}),
         node.now);
-    node.replica->advance(node.now);
-    node.replica->propose("x");
+    node.replica->advance_state(node.now);
+    node.replica->propose_command("x");
     std::ignore = node.replica->request_read();
     std::ignore = node.replica->flush(node.now);
     node.store.complete_all_writes();
@@ -52,7 +52,7 @@ TEST_F(RaftLeader, PacesFramesAndWritesByRound) {
 }
 
 TEST_F(RaftLeader, SpendsNoFrameOrWriteOnTheCommitIndex) {
-  const LogIndex index = node.replica->propose("x");
+  const LogIndex index = node.replica->propose_command("x");
   node.run_step();
   node.complete_writes();
   node.sent_frames = {};
@@ -69,7 +69,7 @@ TEST_F(RaftLeader, SpendsNoFrameOrWriteOnTheCommitIndex) {
 
 TEST_F(RaftLeader, PipelinesUpToTheWindow) {
   for (int count = 0; count < 20; ++count) {
-    node.replica->propose(Bytes(kCommandSize, 'x'));
+    node.replica->propose_command(Bytes(kCommandSize, 'x'));
   }
   node.run_for(20ms);
   ASSERT_EQ(node.sent_frames[1].size(), 3);
@@ -80,7 +80,7 @@ TEST_F(RaftLeader, PipelinesUpToTheWindow) {
 }
 
 TEST_F(RaftLeader, RewindsOnceForTheRejectionsOfOnePipeline) {
-  node.replica->propose("x");
+  node.replica->propose_command("x");
   node.run_step();
   const SequenceNumber sequence = node.take_message(2, &Frame::append).value().sequence;
 
@@ -92,7 +92,7 @@ TEST_F(RaftLeader, RewindsOnceForTheRejectionsOfOnePipeline) {
 
 TEST_F(RaftLeader, SendsNothingToAPeerWithABacklog) {
   node.environment.has_backlog[2] = true;
-  node.replica->propose("x");
+  node.replica->propose_command("x");
   node.run_for(2 * kHeartbeatInterval);
   EXPECT_TRUE(node.sent_frames[2].empty());
   EXPECT_GT(node.replica->flush(node.now), node.now);
@@ -119,7 +119,7 @@ TEST_F(RaftLeader, ReadDoesNotJoinAStartedRound) {
 TEST_F(RaftLeader, ReadWaitsForCommittedEntriesAndApplyIsBounded) {
   LogIndex index = 0;
   for (int count = 0; count < 10; ++count) {
-    index = node.replica->propose(Bytes(kCommandSize, 'x'));
+    index = node.replica->propose_command(Bytes(kCommandSize, 'x'));
   }
   node.run_step();
   node.complete_writes();

@@ -51,7 +51,7 @@ TEST(RaftRestartRule, AnswerIncludesUnsyncedEntries) {
   ScriptedReplica node(make_disk(1, {1}));
   node.recover_unchanged();
   node.establish_leader();
-  const LogIndex index = node.replica->propose("x");
+  const LogIndex index = node.replica->propose_command("x");
 
   node.receive_frame(2, {.recovery_query = RecoveryQuery{42}});
 
@@ -147,7 +147,7 @@ class RaftRestartRuleLeader : public testing::Test {
   RaftRestartRuleLeader() {
     node.recover_unchanged();
     node.establish_leader();
-    index = node.replica->propose("x");
+    index = node.replica->propose_command("x");
     node.run_step();
   }
 

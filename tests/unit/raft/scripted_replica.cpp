@@ -39,7 +39,7 @@ ScriptedReplica::ScriptedReplica(MemoryLogStore::Disk disk, const ReplicaConfig&
 
 void ScriptedReplica::run_step() {
   now += frame_interval_;
-  replica->advance(now);
+  replica->advance_state(now);
   std::ignore = replica->flush(now);
 }
 

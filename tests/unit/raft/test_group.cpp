@@ -258,7 +258,7 @@ void TestGroup::propose_command(ReplicaIndex index, Bytes command) {
   }
   send_input(index, [command = std::move(command)](Process& process) {
     if (process.replica->get_leader_term()) {
-      process.replica->propose(command);
+      process.replica->propose_command(command);
     }
   });
 }
@@ -337,7 +337,7 @@ void TestGroup::schedule_input(ReplicaIndex index, Duration delay,
 
 void TestGroup::flush_replica(ReplicaIndex index) {
   Process& process = *get_node(index).process;
-  process.replica->advance(now_);
+  process.replica->advance_state(now_);
   const TimePoint time = std::max(process.replica->flush(now_), now_ + kStepDuration);
   if (process.timer_time <= now_ || time < process.timer_time) {
     process.timer_time = time;

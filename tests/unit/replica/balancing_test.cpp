@@ -33,8 +33,8 @@ class BalancingTest : public testing::Test, protected HostMonitor {
       }
       std::ignore = policy.flush({}, node.now);
       if (node.now >= busy_time && node.replica->get_leader_term()) {
-        node.replica->propose("claims");
-        node.replica->propose("block");
+        node.replica->propose_command("claims");
+        node.replica->propose_command("block");
       }
       std::ignore = policy.flush({}, node.now);
       node.run_for(commit_latency);
