@@ -1,5 +1,7 @@
 """Holds and the waitlist while nodes fail. `tallytree load --check` verifies every reply."""
 
+from datetime import datetime
+
 import pytest
 
 from harness import disks
@@ -43,6 +45,11 @@ def test_returned_seats_reach_the_waitlist(experiment, name, target):
     assert load.report["check"]["offer_count"] > 500
 
 
+def collect_hold_seconds(rows):
+    return {(datetime.fromisoformat(row["expires_at"])
+             - datetime.fromisoformat(row["granted_at"])).total_seconds() for row in rows}
+
+
 def test_added_seats_and_longer_holds_survive_a_failover(experiment):
     cluster, deployment = experiment.cluster, experiment.deployment
     with run_load(cluster, SCENARIO) as load:
@@ -57,6 +64,9 @@ def test_added_seats_and_longer_holds_survive_a_failover(experiment):
         fault.repair_fault()
     rows = deployment.call_api("GET", f"{path}/seats?after=9000")["seats"]
     assert {row["seat"] for row in rows} == set(range(9001, 9201))
+    assert collect_hold_seconds(rows) == {2}
+    rows = deployment.call_api("GET", f"{path}/seats")["seats"]
+    assert collect_hold_seconds(row for row in rows if row["position"] is None) == {1}
 
 
 def call_key_api(experiment, method, path, body=None):

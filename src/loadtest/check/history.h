@@ -146,6 +146,8 @@ struct FaultRecord {
 struct HistorySale {
   std::string name;
   SeatCount capacity = 0;
+  // Before the run. Also 0 in the history of a release that did not record it.
+  std::uint32_t hold_seconds = 0;
 
   friend bool operator==(const HistorySale&, const HistorySale&) = default;
 };

@@ -12,7 +12,7 @@
 namespace tallytree {
 
 BOOST_DESCRIBE_STRUCT(FaultRecord, (), (action, node, began_at, ended_at))
-BOOST_DESCRIBE_STRUCT(HistorySale, (), (name, capacity))
+BOOST_DESCRIBE_STRUCT(HistorySale, (), (name, capacity, hold_seconds))
 BOOST_DESCRIBE_STRUCT(GeneratorRecord, (),
                       (index, thread_count, cpu_seconds, peak_core_count, write_count,
                        max_poll_delay))
@@ -90,7 +90,11 @@ History parse_history(std::istream& file, std::uintmax_t file_size) {
   }
   std::string header;
   std::getline(file, header);
-  auto history = boost::json::value_to<History>(boost::json::parse(header));
+  boost::json::value fields = boost::json::parse(header);
+  for (boost::json::value& sale : fields.at("sales").as_array()) {
+    sale.as_object().emplace("hold_seconds", 0);
+  }
+  auto history = boost::json::value_to<History>(fields);
   if (history.sales.empty()) {
     throw std::runtime_error("the history is empty, because its run did not finish");
   }

@@ -47,6 +47,7 @@ class HoldChecker {
         sale_ = static_cast<SaleIndex>(index);
         check_waitlist(*holds);
         check_holders(*holds);
+        check_expiry_times(*holds);
         measure_offers(*holds);
       }
     }
@@ -170,7 +171,7 @@ class HoldChecker {
                                row.position));
       }
       if (!row.is_foreign) {
-        check_status(holds, row);
+        check_status(row);
       }
     }
     context_.result.returned_count += holds.holders.size() - live_count;
@@ -181,15 +182,31 @@ class HoldChecker {
     }
   }
 
-  void check_status(const ExportedHolds& holds, const HolderRow& row) {
+  // An edit during the run applies only to later holds and offers, so both values of hold_seconds
+  // are valid. Among the first grants, the former value cannot follow the edited one.
+  void check_expiry_times(const ExportedHolds& holds) {
+    const std::uint32_t former_seconds = context_.history.sales[sale_].hold_seconds;
+    bool has_edited_grant = false;
+    for (const HolderRow& row : holds.holders) {
+      if (row.is_foreign) {
+        continue;
+      }
+      const bool is_first_grant = row.position == 0;
+      if (row.expires_at == compute_expiry_time(row.granted_at, holds.hold_seconds)) {
+        has_edited_grant |= is_first_grant;
+      } else if (former_seconds == 0 || (is_first_grant && has_edited_grant) ||
+                 row.expires_at != compute_expiry_time(row.granted_at, former_seconds)) {
+        report_key(Violation::kWrongStatus, row.key,
+                   fmt::format("does not expire {} s after its grant", holds.hold_seconds));
+      }
+    }
+  }
+
+  void check_status(const HolderRow& row) {
     KeyEvidence& key = keys_[pack_key(row.key)];
     key.has_holder_row = true;
     const bool is_complete = context_.result.is_history_complete;
-    const auto expires_at = compute_expiry_time(row.granted_at, holds.hold_seconds);
-    if (row.expires_at != expires_at) {
-      report_key(Violation::kWrongStatus, row.key,
-                 fmt::format("does not expire {} s after its grant", holds.hold_seconds));
-    }
+    const std::optional<WallTime> expires_at = row.expires_at;
     if (key.final_status && key.final_status != row.status && row.status != kVoided) {
       report_key(
           key.final_status == kConfirmed ? Violation::kConfirmationLost : Violation::kWrongStatus,

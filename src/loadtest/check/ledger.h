@@ -30,7 +30,7 @@ struct HolderRow {
 };
 
 struct ExportedHolds {
-  // The generator never edits it.
+  // After the run.
   std::uint32_t hold_seconds = 0;
   SeatCount waitlist_capacity = 0;
   // After the export, with the added seats.

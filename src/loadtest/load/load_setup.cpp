@@ -74,7 +74,8 @@ std::vector<HistorySale> create_sales(const ClusterClient& client, const SaleOpt
   }
   std::vector<HistorySale> sales(options.count);
   run_concurrently(sales.size(), kMaxConcurrentCreationCount, [&](std::size_t index) {
-    sales[index] = {fmt::format("load-{:08x}-{}", run_id >> 32U, index), options.capacity};
+    sales[index] = {fmt::format("load-{:08x}-{}", run_id >> 32U, index), options.capacity,
+                    options.hold_seconds};
     client.call_api({.method = "PUT",
                      .target = format_sale_path(sales[index].name),
                      .body = fmt::format(R"({{"capacity":{},"max_quantity":{}{}}})",
@@ -113,6 +114,9 @@ LoadPlan prepare_load(const ClusterClient& client, const std::string& token,
   } else {
     const boost::json::value reading = client.call_api({.target = format_sale_path(options.sale)});
     plan.sales = {{options.sale, reading.at("capacity").to_number<SeatCount>()}};
+    if (const auto* hold_seconds = reading.as_object().if_contains("hold_seconds")) {
+      plan.sales.front().hold_seconds = hold_seconds->to_number<std::uint32_t>();
+    }
   }
   return plan;
 }

@@ -124,5 +124,23 @@ TEST_F(HoldCheckTest, DetectsAnExpiryTimeThatDiffersFromHoldSeconds) {
   EXPECT_THAT(find_violations(), ElementsAre("wrong_status"));
 }
 
+TEST_F(HoldCheckTest, AcceptsOnlyTheTwoValuesOfAnEditedHoldSeconds) {
+  history.sales[0].hold_seconds = 1;
+  holds.hold_seconds = 3;
+  holds.holders[1].expires_at = 3'003'000;
+  EXPECT_THAT(find_violations(), IsEmpty());
+  holds.holders[1].expires_at = 2'003'000;
+  EXPECT_THAT(find_violations(), ElementsAre("wrong_status"));
+}
+
+TEST_F(HoldCheckTest, DetectsTheFormerHoldSecondsAfterAFirstGrantWithTheEditedOne) {
+  history.sales[0].hold_seconds = 2;
+  holds.live_count = 2;
+  holds.holders.push_back({2, 0, {4, 1}, false, kHeld, 150, 0, 1'000'150});
+  EXPECT_THAT(find_violations(), IsEmpty());
+  holds.holders.back().expires_at = 2'000'150;
+  EXPECT_THAT(find_violations(), ElementsAre("wrong_status"));
+}
+
 }  // namespace
 }  // namespace tallytree
