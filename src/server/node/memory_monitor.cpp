@@ -5,9 +5,9 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/block_pool.h"
-#include "base/time.h"
 
 namespace tallytree {
 namespace {
@@ -38,28 +38,35 @@ MemoryMonitor::MemoryMonitor(std::uint64_t configured_budget)
   thread_ = std::jthread([this](const std::stop_token& stop_token) { monitor_usage(stop_token); });
 }
 
-void MemoryMonitor::update_usage() {
+MemoryUsage MemoryMonitor::read_usage() const {
   const net::MemoryReading reading = limits_.read_memory(get_released_pool_size());
   const std::uint64_t configured_budget = configured_budget_;
-  used_size_ = reading.used_size;
-  budget_size_ = configured_budget != 0 ? configured_budget : compute_default_budget(reading);
+  return {reading.used_size,
+          configured_budget != 0 ? configured_budget : compute_default_budget(reading)};
+}
+
+void MemoryMonitor::update_usage() {
+  MemoryUsage usage = read_usage();
+  // Free heap memory, such as that of a deleted sale, is resident until it is trimmed. It is no
+  // reason for a refusal, so only the usage after the trim is published.
+  if (const TimePoint now = std::chrono::steady_clock::now();
+      usage.is_full() && now >= next_trim_time_) {
+    malloc_trim(0);
+    next_trim_time_ = now + kTrimInterval;
+    usage = read_usage();
+  }
+  if (std::exchange(was_full_, usage.is_full()) != usage.is_full()) {
+    spdlog::warn("{} the memory budget: {} of {} MiB used", was_full_ ? "reached" : "back below",
+                 usage.used_size >> 20U, usage.budget_size >> 20U);
+  }
+  used_size_ = usage.used_size;
+  budget_size_ = usage.budget_size;
 }
 
 void MemoryMonitor::monitor_usage(const std::stop_token& stop_token) {
-  TimePoint trim_time;
-  for (bool was_full = false; !stop_token.stop_requested(); update_usage()) {
-    const MemoryUsage usage = get_usage();
-    if (usage.is_full() != was_full) {
-      was_full = usage.is_full();
-      spdlog::warn("{} the memory budget: {} of {} MiB used", was_full ? "reached" : "back below",
-                   usage.used_size >> 20U, usage.budget_size >> 20U);
-    }
-    // Free heap memory, such as that of a deleted sale, is resident until it is trimmed.
-    if (const TimePoint now = std::chrono::steady_clock::now(); was_full && now >= trim_time) {
-      malloc_trim(0);
-      trim_time = now + kTrimInterval;
-    }
+  while (!stop_token.stop_requested()) {
     std::this_thread::sleep_for(kSampleInterval);
+    update_usage();
   }
 }
 

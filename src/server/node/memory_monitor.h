@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <thread>
 
+#include "base/time.h"
 #include "io/net/resource_limits.h"
 
 namespace tallytree {
@@ -30,6 +31,7 @@ class MemoryMonitor {
   [[nodiscard]] MemoryUsage get_usage() const { return {used_size_, budget_size_}; }
 
  private:
+  [[nodiscard]] MemoryUsage read_usage() const;
   void update_usage();
   void monitor_usage(const std::stop_token& stop_token);
 
@@ -37,6 +39,9 @@ class MemoryMonitor {
   std::atomic<std::uint64_t> configured_budget_;
   std::atomic<std::uint64_t> used_size_ = 0;
   std::atomic<std::uint64_t> budget_size_ = 0;
+  // Only update_usage accesses these two.
+  TimePoint next_trim_time_;
+  bool was_full_ = false;
   std::jthread thread_;
 };
 
