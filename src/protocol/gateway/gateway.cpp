@@ -326,7 +326,7 @@ void Gateway::fail_pending_claims(GroupMask groups) {
       }
       return find_filter_refusal(claim).value_or(Status::kUnavailable);
     };
-    uplink_.answer_queued_requests(get_request_lane(group), find_failure, true);
+    uplink_.answer_queued_requests(get_request_lane(group), find_failure);
   });
 }
 

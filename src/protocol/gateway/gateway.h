@@ -62,7 +62,8 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   void handle_sale_change(const SaleRecord& record) override;
   void handle_grant_update() override { client_handler_->handle_grant_update(); }
   [[nodiscard]] std::optional<Status> find_filter_refusal(const ClaimRequest& claim);
-  // Applies the filters to the claims that were queued before a chunk of their shard arrived.
+  // Applies the filters to the claims that were queued or sent before a chunk of their shard
+  // arrived. Replies keep their order, so one claim at a slow shard delays its whole connection.
   void filter_queued_claims();
   // Returns true if a claim that the filter has passed is refused during an outage of
   // `shard`. Replies keep their order, so it would delay the filter's answers on its connection.

@@ -242,11 +242,10 @@ void RequestLane::trim_queue(std::size_t max_count) {
   release_answered();
 }
 
-void RequestLane::answer_queued_requests(const LocalAnswerFinder& find_answer, bool includes_sent) {
-  for (std::size_t position = includes_sent ? head_ : send_position_; position < slots_.size();
-       ++position) {
+void RequestLane::answer_queued_requests(const LocalAnswerFinder& find_answer) {
+  for (std::size_t position = head_; position < slots_.size(); ++position) {
     const Slot& slot = slots_[position];
-    if (slot.parent == kAnswered || (slot.was_sent && !includes_sent) || slot.is_run) {
+    if (slot.parent == kAnswered || slot.is_run) {
       continue;
     }
     // The handler may add slots and requests.

@@ -84,9 +84,8 @@ class RequestLane {
   void expire_requests(std::size_t window, TimePoint now);
   // Refuses the newest requests that were never sent, until at most `max_count` are pending.
   void trim_queue(std::size_t max_count);
-  // Completes each request that `find_answer` answers, except in runs. Without `includes_sent`,
-  // only those that were never sent.
-  void answer_queued_requests(const LocalAnswerFinder& find_answer, bool includes_sent = false);
+  // Completes each request that `find_answer` answers, except in runs. It may have been sent.
+  void answer_queued_requests(const LocalAnswerFinder& find_answer);
 
  private:
   static constexpr ParentIndex kUnsent = 0xFF;

@@ -250,8 +250,7 @@ void Uplink::record_lateness(Duration lateness, TimePoint now) {
 void Uplink::refuse_claims_without_path(TimePoint now) {
   lanes_.visit_lanes(cuts_.update_groups(~other_groups_, now), [](RequestLane& lane) {
     if (is_claim_lane(lane.get_index())) {
-      lane.answer_queued_requests([](const Origin&, ByteView) { return Status::kUnavailable; },
-                                  true);
+      lane.answer_queued_requests([](const Origin&, ByteView) { return Status::kUnavailable; });
     }
   });
 }

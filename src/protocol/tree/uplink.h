@@ -47,9 +47,8 @@ class Uplink {
                       now);
     }
   }
-  void answer_queued_requests(LaneIndex lane, const LocalAnswerFinder& find_answer,
-                              bool includes_sent = false) {
-    lanes_.get_or_create_lane(lane).answer_queued_requests(find_answer, includes_sent);
+  void answer_queued_requests(LaneIndex lane, const LocalAnswerFinder& find_answer) {
+    lanes_.get_or_create_lane(lane).answer_queued_requests(find_answer);
   }
   // Returns how much earlier than kRequestTimeout a new request expires. A gateway that was
   // recently late, for lack of a core, reads a request late and will write its reply late too.

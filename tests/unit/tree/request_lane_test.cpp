@@ -272,18 +272,18 @@ TEST_F(RequestLaneTest, TrimsTheNewestUnsentRequestsOnly) {
   EXPECT_THAT(send_frame(0), ElementsAre(Pair(2, 1)));
 }
 
-TEST_F(RequestLaneTest, AnswersLocallyOnlyTheRequestsThatWereNeverSent) {
+TEST_F(RequestLaneTest, AnswersLocallyBothSentAndUnsentRequests) {
   window = 2;
   submit_claims(0, 5);
   send_frame(0);
-  lane.rewind_requests(0);
   lane.answer_queued_requests([](const Origin& origin, ByteView /*request*/) {
-    return origin.sequence == 3 ? std::nullopt : std::optional(Status::kSoldOut);
+    return origin.sequence % 2 != 0 ? std::nullopt : std::optional(Status::kSoldOut);
   });
-  EXPECT_THAT(seats, ElementsAre(Pair(2, 0), Pair(4, 0)));
+  EXPECT_THAT(seats, ElementsAre(Pair(0, 0), Pair(2, 0), Pair(4, 0)));
   EXPECT_EQ(last_status, Status::kSoldOut);
+  lane.rewind_requests(0);
   window = 5;
-  EXPECT_THAT(send_frame(1), ElementsAre(Pair(0, 2), Pair(3, 1)));
+  EXPECT_THAT(send_frame(1), ElementsAre(Pair(1, 1), Pair(3, 1)));
 }
 
 TEST_F(RequestLaneTest, ExpiresOnlyTheRequestsPastTheirTimeout) {
