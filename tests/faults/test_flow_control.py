@@ -74,9 +74,13 @@ def test_cluster_recovers_from_starvation_under_retries(cluster_directory, cores
 
 def test_overload_of_a_shard_ends_at_the_sell_out(cluster_directory, cores):
     """The shard has a twentieth of a core, and clients close their connections after 1 s."""
-    with run_cluster(cluster_directory, Shape(shard_count=1)) as cluster:
+    def assign_shard_sessions(cluster):
+        cluster.session_leaders.update(cluster.deployment.get_nodes("shard"))
+
+    with run_cluster(cluster_directory, Shape(shard_count=1), assign_shard_sessions) as cluster:
         confine_nodes(cluster, cluster.deployment.get_nodes("shard"), cores)
-        with run_load(cluster, SELL_OUT_SCENARIO) as load, run_busy_processes(19, cores):
+        with (run_load(cluster, SELL_OUT_SCENARIO) as load,
+              run_busy_processes(19, cores, start_new_session=True)):
             load.sleep_until(8)
     assert load.report["check"]["seat_count"] == load.report["check"]["capacity"]
     alarm_delay = load.report["alarm_delay"]

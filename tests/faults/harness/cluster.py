@@ -54,6 +54,8 @@ class Cluster:
         self.exit_stack = ExitStack()  # Unwinds after the nodes have stopped.
         self.processes: dict[Node, subprocess.Popen[bytes]] = {}
         self.message_peaks: dict[str, int] = {}
+        # Each of these nodes starts in its own session; see run_busy_processes.
+        self.session_leaders: set[Node] = set()
         node_count = (shape.gateway_count + sum(shape.combiner_counts) + shape.root_replica_count
                       + shape.shard_replica_count * shape.shard_count)
         # Client ports use TLS on any address outside 127.0.0.0/8.
@@ -88,7 +90,8 @@ class Cluster:
                 ["setpriv", "--pdeathsig", "KILL", BINARY, "node", "--id", node.id, "--config",
                  config_path or self.deployment.config_path,
                  "--data-dir", data_directory or self.get_data_directory(node)],
-                stdin=subprocess.DEVNULL, stdout=log, stderr=log)
+                stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                start_new_session=node in self.session_leaders)
 
     def signal_node(self, node: Node, signal_number: int) -> None:
         process = self.processes[node]

@@ -52,13 +52,21 @@ def confine_processes(pids: Iterable[int], cores: Collection[int]) -> Iterator[N
 
 
 @contextmanager
-def run_busy_processes(process_count: int, cores: Collection[int] | None = None) -> Iterator[None]:
-    """The processes run on `cores`, by default the caller's, and end with the calling thread."""
+def run_busy_processes(process_count: int, cores: Collection[int] | None = None,
+                       start_new_session: bool = False) -> Iterator[None]:
+    """The processes run on `cores`, by default the caller's, and end with the calling thread.
+
+    With autogroups, Linux divides a session's weight among the cores by its load on each. Busy
+    processes thus also starve their session's processes on other cores, once another session
+    competes there. `start_new_session` prevents that. A process that shares `cores` then needs its
+    own session too, to get the same share as a busy process.
+    """
     processes: list[subprocess.Popen[bytes]] = []
     try:
         for _ in range(process_count):
             processes.append(subprocess.Popen(
-                ["setpriv", "--pdeathsig", "KILL", "sh", "-c", "while :; do :; done"]))
+                ["setpriv", "--pdeathsig", "KILL", "sh", "-c", "while :; do :; done"],
+                start_new_session=start_new_session))
             if cores:
                 os.sched_setaffinity(processes[-1].pid, cores)
         yield
