@@ -38,8 +38,36 @@ of the gateway's total, and the exemption ends when the first reply is complete,
 Not built: starting no claims during a build, which would stall other sales for seconds at 22 million seats, and building at the
 seal, which competes with the receipts that the alarm waits for.
 
-## What remains
+## On a busy machine
 
 Four runs in one autogroup, while other autogroups saturated the machine, failed in 4 of 4 before and 3 of 4 after. The generator
 was then up to 4 s behind its schedule, probably because the 76 busy processes held most of the group's weight. It timed out
 its connections and did not recover from its own retries. Such a run is invalid, but the test does not detect that.
+
+Before 0.3.0 the test failed three times beside other jobs. Sampling each process's core confirmed that guess. Linux divides a session's
+weight among the cores by its load, so the test had almost none outside the starved core. Beside 24 busy sessions, the scheduler moved the generator, the
+gateways, the combiners and the root to that core for most of the first 3 s. Each busy process and each shard replica now has its own
+session, and the CI's stages share one.
+
+The table counts the runs in which the overload outlasted the alarm by more than 1 s. The versions of a row ran at the same time, 6 to 12 runs at once on 32 cores.
+Other jobs varied between the rows.
+
+| Added load | Test | 0.2.0 | Before | The filter also answers sent claims | No `RefusalLimiter` |
+|-|-|-|-|-|-|
+| None | One session | 1 of 18 | 2 of 18 | | |
+| 24 busy processes in one session | One session | 0 of 18, median 200 ms | 0 of 18, median 381 ms | | |
+| 24 busy sessions | One session | 11 of 14 | 14 of 14 | 13 of 14 | |
+| 24 busy sessions | One session, only the shard on the starved core | | 14 of 14 | 11 of 14 | |
+| 24 busy sessions | **Own sessions** | 2 of 12 | 8 of 12 | **4 of 12** | |
+| 24 busy sessions | **Own sessions** | | 12 of 14 | **7 of 14** | 6 of 14 |
+
+An arriving chunk used to answer only the unsent claims, and their replies waited behind the sent ones. It now answers both.
+
+Wrong guess: that the fetcher's credit delays the chunks. In the traces, every request left it positive.
+
+## What remains
+
+- Under heavy contention 0.2.0 still recovered more often. The cause of that difference was not found.
+- A gateway that waits for a core for longer than it runs stops reading a connection after about 400 refusals. At 75,000 claims/s on that
+  connection, the queue is then in the socket again, and the client times out. The limiter stays, since it protects shards that share their cores with many gateways.
+- A starved leader can get the first chunk request before its last block is logged. It refuses that request, and the next one arrived 160 to 240 ms later.
