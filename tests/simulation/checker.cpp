@@ -29,7 +29,7 @@ void Checker::add_sale(const std::string& name, const SaleSettings& settings) {
 }
 
 void Checker::declare_quiescence() {
-  quiescence_.record_step(++step_);
+  ++step_;
   for (auto& [name, sale] : sales_) {
     for (Toggle& toggle : sale.toggles) {
       toggle.end = std::min(toggle.end, step_);
@@ -80,10 +80,11 @@ void Checker::record_grant(SaleHistory& sale, KeyHistory& key, const ClaimResult
           key.seats.size(), sale.name, key.key, result.quantity);
 }
 
-// One wrong clock has no effect, and several have none after their correction.
+// One wrong clock has no effect, and several have none once the leader knows of their correction.
 void Checker::check_grant_time(const SaleHistory& sale, const KeyHistory& key,
                                WallTime granted_at) const {
-  if (context_.skewed_roots.size() > 1 && !quiescence_.is_known_before(key.claimed.get_step())) {
+  if (context_.skewed_roots.size() > 1 &&
+      !clock_agreement_.is_known_before(key.claimed.get_step())) {
     return;
   }
   const WallTime now = get_true_wall_time(context_.get_time());

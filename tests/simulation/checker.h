@@ -37,9 +37,10 @@ class Checker {
   [[nodiscard]] const std::map<std::string, SaleHistory>& get_sales() const { return sales_; }
   [[nodiscard]] HoldChecker& get_holds() { return holds_; }
 
-  // Declares that no earlier pause or resume request can still take effect, and that every clock is
-  // correct.
+  // Declares that no earlier pause or resume request can still take effect.
   void declare_quiescence();
+  // Every wall clock is correct, and each leader has received its followers' readings.
+  void declare_clock_agreement() { clock_agreement_.record_step(++step_); }
 
   // In claim_checker.cpp.
   [[nodiscard]] StartedClaim begin_claim(const Claim& claim);
@@ -95,7 +96,7 @@ class Checker {
   std::function<WallTime()> get_root_wall_time_;
   std::map<std::string, SaleHistory> sales_;
   Step step_ = 0;
-  Fact quiescence_;
+  Fact clock_agreement_;
   HoldChecker holds_;
 };
 

@@ -99,6 +99,9 @@ class Simulation {
   void run_recovery_phase() {
     const TrueTime stop_time = context_.get_time();
     cluster_.wait_until_healthy();
+    // The reply to the next heartbeat carries a follower's corrected clock.
+    context_.scheduler.schedule_after(2 * raft::kHeartbeatInterval,
+                                      [this] { cluster_.get_checker().declare_clock_agreement(); });
     // Requests that started under faults may still fail; those that start from now on may not.
     require_availability();
     context_.trace_event("the cluster is healthy after {}", context_.get_time() - stop_time);
