@@ -384,7 +384,7 @@ The same cluster then took three loads of 3 million attempts/s for 3.5 s on 7.5 
 
 ## 56 machines with flow control, traces and filters (789d294)
 
-`docs/separate-machines.md` at 59e1d26 has the layout and the method. All runs used one set of machines within 31 minutes, and are
+`docs/separate-machines.md` at 222d8c3 has the layout and the method. All runs used one set of machines within 31 minutes, and are
 listed in order. *S* is the commit "Spread the first leaders over the hosts". Times are in ms. *Steal* is the mean and the highest number of
 cores withheld from a machine while seats were granted. *Late generators* counts those that missed their own schedule; the merged report was valid
 unless marked. Every listed history passed `check`. A node's peak of messages/s counts from its start.
