@@ -277,8 +277,9 @@ void NodeHost::flush_node() {
 
   cpu_.add_cost(context_.get_time(), take_claim_cost());
   if (is_alive() && context_.scenario.is_open_loop()) {
-    const Duration interval = wakeup_pacer_->update_interval(node_->get_parent_load(), now);
-    cpu_.sleep_until(context_.get_time() + (wakeup_time > now ? interval : 0ns));
+    const auto intervals = wakeup_pacer_->update_intervals(node_->get_parent_load(), now);
+    node_->set_min_batch_interval(intervals.batch_interval);
+    cpu_.sleep_until(context_.get_time() + (wakeup_time > now ? intervals.wakeup_interval : 0ns));
   }
   spin_count_ = wakeup_time <= now + 1us ? spin_count_ + 1 : 0;
   // A flush that starts claims from the backlog has had input.

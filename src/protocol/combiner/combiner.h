@@ -21,6 +21,9 @@ class Combiner : public ProtocolNode, private DownlinkHandler, private UplinkHan
   [[nodiscard]] TimePoint flush(TimePoint now) override;
   [[nodiscard]] bool can_defer_clients() const override { return uplink_.is_batching_requests(); }
   [[nodiscard]] ParentLoad get_parent_load() const override { return uplink_.get_parent_load(); }
+  void set_min_batch_interval(Duration interval) override {
+    uplink_.set_min_batch_interval(interval);
+  }
   void begin_drain(TimePoint now) override;
   [[nodiscard]] bool is_drained() const override;
   [[nodiscard]] NodeStatus get_status() const override;

@@ -28,6 +28,9 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
     return uplink_.is_batching_requests() && !filters_.is_refusing_most_claims();
   }
   [[nodiscard]] ParentLoad get_parent_load() const override { return uplink_.get_parent_load(); }
+  void set_min_batch_interval(Duration interval) override {
+    uplink_.set_min_batch_interval(interval);
+  }
   void begin_drain(TimePoint now) override;
   [[nodiscard]] bool is_drained() const override;
   [[nodiscard]] NodeStatus get_status() const override;

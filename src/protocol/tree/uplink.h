@@ -32,6 +32,7 @@ class Uplink {
   [[nodiscard]] TimePoint flush(TimePoint now, const DemandTable* child_demands = nullptr);
   // Returns true while new requests wait for a parent's frame or the deadline of the last flush.
   [[nodiscard]] bool is_batching_requests() const { return sender_.is_batching_requests(); }
+  void set_min_batch_interval(Duration interval) { sender_.set_min_batch_interval(interval); }
 
   // Calls the handler with exactly one answer, which is kOverloaded, at once, if the lane is full.
   void submit_request(LaneIndex lane, const Origin& origin, ByteView request, TimePoint now);

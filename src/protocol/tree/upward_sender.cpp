@@ -62,7 +62,8 @@ TimePoint UpwardSender::flush(const LaneTable::Totals& totals, const DemandTable
   }
   if (batch_size > 0) {
     // Batches stay a tenth below the granted rate, so that their answers never wait for a pacer.
-    batch_clock_.record_batch(batch_size, granted_interval * 11 / 10, now);
+    batch_clock_.record_batch(batch_size, std::max(granted_interval, min_batch_interval_) * 11 / 10,
+                              now);
   }
   const TimePoint next_batch_time = batch_clock_.get_send_time(awaits_answers || batch_size > 0);
   is_batching_requests_ = now < next_batch_time;

@@ -22,6 +22,7 @@ class UpwardSender {
 
   [[nodiscard]] Duration get_interval(const ParentLink& link) const;
   [[nodiscard]] bool is_batching_requests() const { return is_batching_requests_; }
+  void set_min_batch_interval(Duration interval) { min_batch_interval_ = interval; }
   void record_answers(TimePoint now) { batch_clock_.record_answers(now); }
   void set_tracer(ClaimTracer& tracer) { tracer_ = &tracer; }
   [[nodiscard]] ClaimTracer* get_tracer() const { return tracer_; }
@@ -51,6 +52,7 @@ class UpwardSender {
   LaneTable& lanes_;
   const SaleDirectory& directory_;
   Duration min_interval_;
+  Duration min_batch_interval_{};
   bool is_pyramid_;
   // A shard replica keeps checking the root while idle, so that LeaderPolicy has a current view.
   bool is_shard_replica_;

@@ -10,25 +10,33 @@
 namespace tallytree {
 namespace {
 
+// Intervals are in multiples of the granted one, which grows with the number of siblings.
 struct RoleTuning {
-  // The share of its time for which a leader may wait for a core without raising the contention.
-  int normal_wait_percent;
   // The time in which the contention rises from 0 to 1 if a leader does nothing but wait.
   Duration rise_time;
-  // The longest interval in multiples of the granted one, which grows with the number of siblings.
+  // The intervals at a contention of 0 and of 1.
+  double min_interval_count;
   double max_interval_count;
+  // A longer interval applies to wakeups instead of batches.
+  double max_batch_interval_count;
+  // The interval without a contended leader, in multiples of a wakeup's wait for a core.
+  double wait_factor;
 };
-// Combiners react first, because their interval is short. It stays so, since their children wait
-// for their echoes.
-constexpr RoleTuning kCombinerTuning{10, 15ms, 2};
-constexpr RoleTuning kGatewayTuning{30, 120ms, 6};
+// A combiner is woken by the leaders and by each child, so fewer batches save it little. Its
+// interval stays short, since its children wait for its echoes.
+constexpr RoleTuning kCombinerTuning{40ms, 1.0 / 3, 2, 0.4, 2};
+// A gateway wakes about once per batch, until the interval exceeds a batch's round trip.
+constexpr RoleTuning kGatewayTuning{120ms, 1, 6, 2.2, 5};
+// A leader that waits for a core for more than the first share of its time causes kMinContention
+// at once. Its wait beyond the second share raises the contention further.
+constexpr int kContendedWaitPercent = 10;
+constexpr int kTargetWaitPercent = 30;
+constexpr double kMinContention = 0.1;
 // The time in which the contention falls from 1 to 0. Pacing removes the leader's wait, so after a
 // fast fall the backlog would form again.
 constexpr Duration kContentionDecayTime = 6s;
-// In multiples of a wakeup's wait for a core: the longest interval that a leader causes, and the
-// interval without such a leader.
+// The longest interval that a leader causes, in multiples of a wakeup's wait for a core.
 constexpr double kMaxWaitFactor = 200;
-constexpr double kMinWaitFactor = 5;
 
 }  // namespace
 
@@ -37,29 +45,32 @@ WakeupPacer::WakeupPacer(CpuSampler::UsageReader read_cpu_usage, Role role, bool
       role_(role),
       has_separate_cores_(has_separate_cores) {}
 
-Duration WakeupPacer::update_interval(const ParentLoad& load, TimePoint now) {
+WakeupPacer::Intervals WakeupPacer::update_intervals(const ParentLoad& load, TimePoint now) {
   if (load.granted_interval == 0s) {
     return {};
   }
   const RoleTuning& tuning = role_ == Role::kGateway ? kGatewayTuning : kCombinerTuning;
   const Seconds elapsed = std::min(now - std::exchange(update_time_, now), kCpuSampleInterval);
-  if (!has_separate_cores_ && load.leader_wait_percent > tuning.normal_wait_percent) {
-    const double excess = (load.leader_wait_percent - tuning.normal_wait_percent) /
-                          (100.0 - tuning.normal_wait_percent);
-    leader_contention_ = std::min(leader_contention_ + excess * (elapsed / tuning.rise_time), 1.0);
+  if (!has_separate_cores_ && load.leader_wait_percent > kContendedWaitPercent) {
+    const double excess =
+        std::max(load.leader_wait_percent - kTargetWaitPercent, 0) / (100.0 - kTargetWaitPercent);
+    leader_contention_ =
+        std::clamp(leader_contention_ + excess * (elapsed / tuning.rise_time), kMinContention, 1.0);
   }
   if (const auto sample = sampler_.take_sample(now)) {
     update_averages(*sample);
   }
-  const Seconds max_interval = load.granted_interval * tuning.max_interval_count;
   const Seconds leader_interval = std::min<Seconds>(
-      load.granted_interval * std::lerp(1.0, tuning.max_interval_count, leader_contention_),
+      load.granted_interval *
+          std::lerp(tuning.min_interval_count, tuning.max_interval_count, leader_contention_),
       mean_cpu_wait_ * kMaxWaitFactor);
-  const Seconds own_interval = mean_cpu_wait_ * kMinWaitFactor;
-  const auto interval =
-      std::chrono::round<Duration>(std::min(std::max(leader_interval, own_interval), max_interval));
-  // More wakeups than batches would save too little.
-  return interval <= load.granted_interval ? Duration() : interval;
+  const auto interval = std::chrono::round<Duration>(
+      std::min<Seconds>(std::max<Seconds>(leader_interval, mean_cpu_wait_ * tuning.wait_factor),
+                        load.granted_interval * tuning.max_interval_count));
+  if (interval <= load.granted_interval * tuning.max_batch_interval_count) {
+    return {.batch_interval = interval};
+  }
+  return {.wakeup_interval = interval};
 }
 
 void WakeupPacer::update_averages(const CpuSample& sample) {

@@ -4,8 +4,9 @@
 
 namespace tallytree {
 
-// Decides the least time between two wakeups of a gateway or combiner, as a network card moderates
-// its interrupts. Not thread-safe.
+// Decides how often a gateway or combiner wakes, as a network card moderates its interrupts. A
+// short interval separates only its batches, so that answers still wake it at once. A long one
+// separates all its wakeups. Not thread-safe.
 //
 // Where hundreds of nodes share cores, Linux often runs a woken process on the core of the one that
 // woke it, so children take the core of the shard leader for which they wait. A node that wakes on
@@ -14,11 +15,17 @@ namespace tallytree {
 // node with a core of its own is never delayed. See journal/wakeup-pacing.md.
 class WakeupPacer {
  public:
+  // Lower bounds, of which at most one is not 0.
+  struct Intervals {
+    Duration batch_interval{};
+    Duration wakeup_interval{};
+  };
+
   // With `has_separate_cores`, this node cannot be the cause of a leader's wait, and ignores it.
   WakeupPacer(CpuSampler::UsageReader read_cpu_usage, Role role, bool has_separate_cores);
 
-  // Call after every flush. Returns 0 if every event should wake the node at once.
-  [[nodiscard]] Duration update_interval(const ParentLoad& load, TimePoint now);
+  // Call after every flush.
+  [[nodiscard]] Intervals update_intervals(const ParentLoad& load, TimePoint now);
 
  private:
   void update_averages(const CpuSample& sample);

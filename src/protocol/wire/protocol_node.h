@@ -132,6 +132,8 @@ class ProtocolNode {
   [[nodiscard]] virtual bool can_defer_clients() const { return false; }
   // Returns zeros on a replica.
   [[nodiscard]] virtual ParentLoad get_parent_load() const { return {}; }
+  // Lengthens the granted interval between batches of requests, from the next batch on.
+  virtual void set_min_batch_interval(Duration /*interval*/) {}
 
   [[nodiscard]] virtual bool is_leader() const { return false; }
 

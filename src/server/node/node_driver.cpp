@@ -14,7 +14,9 @@ void NodeDriver::flush_node() {
   const TimePoint now = loop_.get_now();
   wakeup_timer_.set_deadline(node_.flush(now));
   loop_.set_deferring(node_.can_defer_clients());
-  loop_.set_wakeup_interval(wakeup_pacer_.update_interval(node_.get_parent_load(), now));
+  const auto intervals = wakeup_pacer_.update_intervals(node_.get_parent_load(), now);
+  node_.set_min_batch_interval(intervals.batch_interval);
+  loop_.set_wakeup_interval(intervals.wakeup_interval);
   batch_durations_.record_duration(std::chrono::steady_clock::now() - now);
 }
 

@@ -9,20 +9,21 @@ class WakeupPacerTest : public testing::Test {
  protected:
   static constexpr Duration kGrantedInterval = 7ms;
 
-  // Wakes the node every 5 ms for `duration`, and returns the last interval.
+  // Wakes the node every 5 ms for `duration`, and returns the last interval of either kind.
   Duration run_node(Duration duration, Duration cpu_wait, std::uint8_t leader_wait_percent,
                     Duration granted_interval = kGrantedInterval) {
-    Duration interval{};
     for (const TimePoint end_time = now + duration; now < end_time; now += 5ms) {
       usage.waiting_time += cpu_wait;
       ++usage.wait_count;
-      interval = pacer.update_interval({leader_wait_percent, granted_interval}, now);
+      intervals = pacer.update_intervals({leader_wait_percent, granted_interval}, now);
     }
-    return interval;
+    return intervals.wakeup_interval +
+           (intervals.batch_interval > granted_interval ? intervals.batch_interval : 0s);
   }
 
   TimePoint now = TimePoint() + 1h;
   CpuUsage usage;
+  WakeupPacer::Intervals intervals;
   WakeupPacer pacer{[this] { return usage; }, Role::kGateway, false};
 };
 
@@ -31,11 +32,29 @@ TEST_F(WakeupPacerTest, NodeWithItsOwnCoreIsNotDelayedByAContendedLeader) {
 }
 
 TEST_F(WakeupPacerTest, ShortWaitsCauseAnIntervalOnlyOnceALeaderWaitsToo) {
-  EXPECT_EQ(run_node(1s, 200us, 20), 0s);
+  EXPECT_EQ(run_node(1s, 200us, 10), 0s);
   const Duration interval = run_node(10ms, 200us, 70);
   EXPECT_GT(interval, kGrantedInterval);
   EXPECT_LT(interval, 2 * kGrantedInterval);
   EXPECT_GE(run_node(150ms, 200us, 70), 3 * kGrantedInterval);
+}
+
+TEST_F(WakeupPacerTest, GatewayDelaysAnswersOnlyIfLongerBatchesDoNotRelieveTheLeader) {
+  run_node(1s, 200us, 20);
+  EXPECT_GT(intervals.batch_interval, kGrantedInterval);
+  EXPECT_LT(intervals.batch_interval, 2 * kGrantedInterval);
+  EXPECT_EQ(intervals.wakeup_interval, 0s);
+  run_node(150ms, 200us, 70);
+  EXPECT_EQ(intervals.batch_interval, 0s);
+  EXPECT_GE(intervals.wakeup_interval, 3 * kGrantedInterval);
+}
+
+TEST_F(WakeupPacerTest, CombinerStartsWithSeveralWakeupsPerBatch) {
+  pacer = WakeupPacer([this] { return usage; }, Role::kCombiner, false);
+  EXPECT_EQ(run_node(1s, 200us, 10), 0s);
+  run_node(1s, 200us, 20);
+  EXPECT_GT(intervals.wakeup_interval, 0s);
+  EXPECT_LE(intervals.wakeup_interval, kGrantedInterval / 2);
 }
 
 TEST_F(WakeupPacerTest, NodeOnSeparateCoresIgnoresTheLeader) {
