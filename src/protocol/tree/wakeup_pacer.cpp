@@ -78,8 +78,11 @@ void WakeupPacer::update_averages(const CpuSample& sample) {
   leader_contention_ = std::max(leader_contention_ - elapsed / kContentionDecayTime, 0.0);
   if (!sample.includes_start && sample.wait_count > 0) {
     const Duration wait = sample.waiting_time / static_cast<Duration::rep>(sample.wait_count);
+    // A long sample was mostly idle, so a single slow wakeup can determine its mean.
+    const Seconds weight =
+        wait > mean_cpu_wait_ ? std::min<Seconds>(elapsed, kCpuSampleInterval) : elapsed;
     mean_cpu_wait_ += std::chrono::duration_cast<Duration>(
-        (wait - mean_cpu_wait_) * std::min(elapsed / kCpuAveragingTime, 1.0));
+        (wait - mean_cpu_wait_) * std::min(weight / kCpuAveragingTime, 1.0));
   }
 }
 

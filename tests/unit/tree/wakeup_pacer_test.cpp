@@ -57,6 +57,13 @@ TEST_F(WakeupPacerTest, CombinerStartsWithSeveralWakeupsPerBatch) {
   EXPECT_LE(intervals.wakeup_interval, kGrantedInterval / 2);
 }
 
+TEST_F(WakeupPacerTest, OneSlowWakeupAfterAnIdlePeriodDelaysNoAnswer) {
+  run_node(1s, 0us, 0);
+  now += 500ms;
+  run_node(5ms, 8ms, 0);
+  EXPECT_EQ(intervals.wakeup_interval, 0s);
+}
+
 TEST_F(WakeupPacerTest, NodeOnSeparateCoresIgnoresTheLeader) {
   pacer = WakeupPacer([this] { return usage; }, Role::kGateway, true);
   EXPECT_EQ(run_node(1s, 500us, 90), 0s);
