@@ -72,6 +72,8 @@ def test_sale_without_holds(shared_cluster, client):
     assert [row["key"] for row in list_seats(shared_cluster, sale)] == 2 * ["a"] + 2 * [SPECIAL_KEY]
     assert client.run_call("claim", sale, "b") == {"status": "sold_out"}
     assert client.run_call("lookup", sale, "b") == {"status": "no_seat", "final": True}
+    # A claim can get sold_out before the alarm, which changes the state between two reads.
+    wait_until(lambda: read_sale(shared_cluster, sale)["state"] == "sold_out", "the alarm fires")
     assert client.run_call("read", sale) == normalize_fields(read_sale(shared_cluster, sale))
 
 

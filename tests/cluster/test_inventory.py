@@ -7,6 +7,7 @@ import redis
 
 from api_clients import (EventStream, connect_redis, format_future_time, get_error, list_seats,
                          read_sale)
+from local_cluster import wait_until
 from test_holds import LONG_HOLD_SECONDS, change_hold, look_up_key, read_counts, wait_for_status
 from test_live_feed import LiveFeed
 
@@ -35,6 +36,7 @@ def test_seats_added_after_the_sell_out_are_offered_in_order(shared_cluster):
     for _ in range(2):
         assert cluster.run_json_command("sale", "edit", sale, "--capacity", 4)["capacity"] == 4
     assert [wait_for_status(cluster, sale, key, "offered")["seats"] for key in "cd"] == [[3], [4]]
+    wait_until(lambda: read_sale(cluster, sale)["state"] == "sold_out", "the alarm fires")
     assert read_sale(cluster, sale).items() >= {
         "state": "sold_out", "capacity": 4, "granted": 2, "count": 2, "added": 2,
         "remaining": 0}.items()
