@@ -158,5 +158,30 @@ TEST_F(RequestServerTest, LogsReceiptsAsMasksAndAnswersThemOnceApplied) {
   EXPECT_THAT(committed_indexes, ElementsAre(0, 62, 63, 64, 65, 69));
 }
 
+TEST_F(RequestServerTest, ClosedSaleMayOfferUntilItsProposedTimerCommandIsApplied) {
+  SaleServer& sale = *sales.find_sale(kSaleId);
+  SaleRecord record = sale.get_record();
+  ++record.version;
+  record.settings.hold_seconds = 1;
+  directory.store_record(record);
+  const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
+  server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
+  apply_entry(propose_entry({}));
+  const Block block{.range = {0, 1}, .first_seat = 1};
+  holds.prepare_block(sale, block);
+  ASSERT_TRUE(sale.handle_block(block));
+  apply_entry(propose_entry({}));
+  (void)holds.flush();
+  const Bytes timer_entry = propose_entry({});
+
+  ++record.version;
+  record.state = SaleState::kClosed;
+  record.final_lengths = {1};
+  directory.store_record(record);
+  EXPECT_TRUE(holds.has_late_offer(sale.get_record()));
+  apply_entry(timer_entry);
+  EXPECT_FALSE(holds.has_late_offer(sale.get_record()));
+}
+
 }  // namespace
 }  // namespace tallytree
