@@ -52,12 +52,13 @@ void RequestLane::submit_request(const Origin& origin, ByteView request, TimePoi
                                  TimePoint now) {
   if (is_read(request)) {
     const auto [entry, is_new] = unsent_reads_.try_emplace(Bytes(request), next_sequence_);
-    if (!is_new) {
+    if (!is_new && deadline - slots_[find_slot(entry->second)].deadline <= kMaxQueueDelay) {
       slots_[find_slot(entry->second)].has_merged_origins = true;
       merged_origins_[entry->second].push_back(origin);
       ++pending_count_;
       return;
     }
+    entry->second = next_sequence_;
   }
   add_slot({origin, deadline, next_sequence_, first_stream_offset_ + requests_.size()}, now);
   append_encoded(requests_, request);

@@ -65,7 +65,8 @@ class RequestLane {
   [[nodiscard]] LaneAdmission& get_admission() { return admission_; }
 
   // A read shares the slot of an equal read that has not been sent yet. It never shares one that
-  // has, because that read may observe a state from before this one started.
+  // has, because that read may observe a state from before this one started. It expires with
+  // the slot, so it shares none whose deadline is more than kMaxQueueDelay before its own.
   void submit_request(const Origin& origin, ByteView request, TimePoint deadline, TimePoint now);
   // Copies the bytes of `run` without looking at its requests.
   void submit_run(const ReceivedRun& run, TimePoint now);

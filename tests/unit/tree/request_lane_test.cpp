@@ -148,6 +148,15 @@ TEST_F(RequestLaneTest, MergesAReadOnlyWithAnUnsentRead) {
   EXPECT_EQ(lane.get_pending_count(), 2);
 }
 
+TEST_F(RequestLaneTest, ReadDoesNotExpireWithAMuchOlderOne) {
+  const TimePoint now(kRequestTimeout);
+  submit(10, ReadRequest{1});
+  submit(11, ReadRequest{1}, now);
+  EXPECT_THAT(send_frame(0, now), ElementsAre(Pair(1, 1)));
+  EXPECT_THAT(seats, ElementsAre(Pair(10, 0)));
+  EXPECT_EQ(last_status, Status::kUnavailable);
+}
+
 TEST_F(RequestLaneTest, DoesNotMergeWithASentReadThatTheHandlerSubmitted) {
   follow_up_request = ReadRequest{1};
   submit_claims(abandoned_origin, 1);
