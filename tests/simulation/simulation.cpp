@@ -32,7 +32,6 @@ class Simulation {
 
   void run_phases() {
     cluster_.initialize_groups();
-    const std::uint64_t first_term_sum = cluster_.sum_terms();
     run_monitor();
     if (context_.scenario.is_open_loop()) {
       return run_open_loop_test(context_, cluster_);
@@ -52,7 +51,7 @@ class Simulation {
     audit_.check_sales();
     require(context_.scheduler.run_until([this] { return !find_missing_alarm(); }, kAlarmTimeout),
             "a gateway has no alarm at the end");
-    require(context_.scenario.mode != Mode::kNoFaults || cluster_.sum_terms() == first_term_sum,
+    require(context_.scenario.mode != Mode::kNoFaults || cluster_.sum_terms() == first_term_sum_,
             "a leader changed without a fault");
     record_maxima();
     if (context_.scenario.mode == Mode::kMixedFaults && context_.scenario.has_holds &&
@@ -127,8 +126,22 @@ class Simulation {
     }
   }
 
+  // Until then, a shard leader that is still dialing the root may hand over.
+  [[nodiscard]] bool do_shard_leaders_reach_root() {
+    const auto reaches_root = [](const ReplicaHost* replica) {
+      return replica->is_leader() && !replica->get_status().active_parents.empty();
+    };
+    return std::all_of(
+        cluster_.get_groups().begin() + 1, cluster_.get_groups().end(),
+        [&](const Cluster::Group& shard) { return std::ranges::any_of(shard, reaches_root); });
+  }
+
   // Checks the deadlines of what has not happened yet.
   void run_monitor() {
+    if (context_.scenario.mode == Mode::kNoFaults && !first_term_sum_ &&
+        do_shard_leaders_reach_root()) {
+      first_term_sum_ = cluster_.sum_terms();
+    }
     for (const GatewayHost* gateway : cluster_.get_gateways()) {
       gateway->check_deadlines();
     }
@@ -181,6 +194,7 @@ class Simulation {
   FinalAudit audit_;
   // The time from which requests and alarms must meet their deadlines.
   std::optional<TrueTime> available_time_;
+  std::optional<std::uint64_t> first_term_sum_;
   Duration max_alarm_delay_{};
 };
 
