@@ -98,18 +98,18 @@ std::unique_ptr<ProtocolNode> GatewayHost::create_node() {
   return gateway;
 }
 
-std::shared_ptr<char> GatewayHost::map_shared_memory(std::uint64_t id, std::size_t size) {
+SharedSegment GatewayHost::map_shared_memory(std::uint64_t id, std::size_t size) {
   Context& context = get_context();
   auto& segment =
       context.shared_segments[{get_id().index / context.scenario.gateways_per_host, id}];
   if (!segment.expired()) {
     context.statistics.record_event("filter.shared");
-    return segment.lock();
+    return {segment.lock()};
   }
   const auto bytes = std::make_shared<std::vector<char>>(size);
   std::shared_ptr<char> memory(bytes, bytes->data());
   segment = memory;
-  return memory;
+  return {memory};
 }
 
 void GatewayHost::handle_exit(bool is_drained) {

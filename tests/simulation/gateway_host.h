@@ -99,8 +99,7 @@ class GatewayHost : public NodeHost, public ClientHandler {
   };
 
   [[nodiscard]] std::unique_ptr<ProtocolNode> create_node() override;
-  [[nodiscard]] std::shared_ptr<char> map_shared_memory(std::uint64_t id,
-                                                        std::size_t size) override;
+  [[nodiscard]] SharedSegment map_shared_memory(std::uint64_t id, std::size_t size) override;
   void handle_exit(bool is_drained) override;
 
   [[nodiscard]] RequestToken get_first_pending_token() const {

@@ -79,8 +79,7 @@ class PeerTransport final : public Environment, private PeerObserver {
   [[nodiscard]] bool is_writable(NodeId peer) const override;
   [[nodiscard]] WallTime get_wall_time() const override;
   [[nodiscard]] CpuUsage read_cpu_usage() override { return cpu_usage_.read_usage(); }
-  [[nodiscard]] std::shared_ptr<char> map_shared_memory(std::uint64_t id,
-                                                        std::size_t size) override {
+  [[nodiscard]] SharedSegment map_shared_memory(std::uint64_t id, std::size_t size) override {
     return shared_memory_.map_segment(id, size);
   }
   [[nodiscard]] std::uint64_t generate_random() override;

@@ -9,7 +9,6 @@
 #include <string>
 #include <string_view>
 #include <system_error>
-#include <tuple>
 
 namespace tallytree::net {
 namespace {
@@ -27,7 +26,7 @@ SharedMemoryDirectory::SharedMemoryDirectory(EventLoop& loop, std::filesystem::p
 
 SharedMemoryDirectory::~SharedMemoryDirectory() { remove_expired_files(kNever); }
 
-std::shared_ptr<char> SharedMemoryDirectory::map_segment(std::uint64_t id, std::size_t size) {
+SharedSegment SharedMemoryDirectory::map_segment(std::uint64_t id, std::size_t size) {
   const std::filesystem::path path = directory_ / fmt::format("{}{:016x}", kFilePrefix, id);
   const auto file_size = static_cast<off_t>(size);
   constexpr int kFlags = O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
@@ -39,40 +38,50 @@ std::shared_ptr<char> SharedMemoryDirectory::map_segment(std::uint64_t id, std::
   const int descriptor = file.get_descriptor();
   struct stat status {};
   if (!file.is_open() || fstat(descriptor, &status) != 0 || status.st_uid != geteuid() ||
-      (status.st_mode & (S_IRWXG | S_IRWXO)) != 0 || status.st_size != file_size) {
-    return nullptr;
+      (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+    return {};
+  }
+  if (status.st_size != file_size) {
+    // The creator of a stale file was killed or paused during the allocation.
+    return {.is_pending = status.st_size < file_size && !is_stale(path)};
   }
   files_.emplace_back(loop_.get_now() + name_lifetime_, path);
   expiry_timer_.set_deadline(files_.front().first);
   void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
   if (address == MAP_FAILED) {
-    return nullptr;
+    return {};
   }
-  return {static_cast<char*>(address), [size](char* bytes) { munmap(bytes, size); }};
+  return {.memory = {static_cast<char*>(address), [size](char* bytes) { munmap(bytes, size); }}};
 }
 
-// The file gets its name only once it is complete, so that opening it takes no lock. On a saturated
-// host, hundreds of gateways that queue for one kernel lock wait for seconds.
+// Only one process allocates, and the others neither repeat its work nor wait for it. On a
+// saturated host, hundreds of gateways that queue for one kernel lock wait for seconds.
 void SharedMemoryDirectory::create_file(const std::filesystem::path& path, off_t size) const {
-  const Socket file(open(directory_.c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  const std::string link = fmt::format("/proc/self/fd/{}", file.get_descriptor());
-  // A write to a sparse file would raise SIGBUS if the file system were full.
-  if (file.is_open() && fallocate(file.get_descriptor(), 0, 0, size) == 0 &&
-      access(path.c_str(), F_OK) != 0) {
-    remove_stale_files();
-    // Fails if another process has just linked its own file, which the caller then opens.
-    std::ignore = linkat(AT_FDCWD, link.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW);
+  const Socket file(open(path.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file.is_open()) {
+    return;
   }
+  remove_stale_files();
+  // A write to a sparse file would raise SIGBUS if the file system were full. The file reaches
+  // `size` only once all its pages exist.
+  if (fallocate(file.get_descriptor(), 0, 0, size) != 0) {
+    unlink(path.c_str());
+  }
+}
+
+bool SharedMemoryDirectory::is_stale(const std::filesystem::path& path) const {
+  std::error_code error;
+  const auto write_time = std::filesystem::last_write_time(path, error);
+  return !error && std::chrono::abs(std::filesystem::file_time_type::clock::now() - write_time) >
+                       name_lifetime_;
 }
 
 void SharedMemoryDirectory::remove_stale_files() const {
   namespace fs = std::filesystem;
-  const auto stale_time = fs::file_time_type::clock::now() - name_lifetime_;
   std::error_code error;
   for (fs::directory_iterator entry(directory_, error); entry != fs::directory_iterator();
        entry.increment(error)) {
-    if (entry->path().filename().string().starts_with(kFilePrefix) &&
-        entry->last_write_time(error) < stale_time) {
+    if (entry->path().filename().string().starts_with(kFilePrefix) && is_stale(entry->path())) {
       unlink(entry->path().c_str());
     }
   }

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "io/net/event_loop.h"
+#include "protocol/wire/protocol_node.h"
 
 namespace tallytree::net {
 
@@ -24,12 +25,13 @@ class SharedMemoryDirectory {
   SharedMemoryDirectory& operator=(const SharedMemoryDirectory&) = delete;
   ~SharedMemoryDirectory();
 
-  // Returns `size` bytes that start as zeros. Returns nullptr if the directory is missing or full,
+  // Maps `size` bytes that start as zeros. Maps nothing if the directory is missing or full,
   // or if the file of `id` has another size or is accessible to another user.
-  [[nodiscard]] std::shared_ptr<char> map_segment(std::uint64_t id, std::size_t size);
+  [[nodiscard]] SharedSegment map_segment(std::uint64_t id, std::size_t size);
 
  private:
   void create_file(const std::filesystem::path& path, off_t size) const;
+  [[nodiscard]] bool is_stale(const std::filesystem::path& path) const;
   // Removes the files that killed processes have left.
   void remove_stale_files() const;
   void remove_expired_files(TimePoint now);

@@ -5,7 +5,6 @@
 
 #include "base/invariant.h"
 #include "base/mapped_memory.h"
-#include "protocol/wire/protocol_node.h"
 
 namespace tallytree {
 namespace {
@@ -129,14 +128,20 @@ bool FilterFetcher::has_whole_filter(SaleId sale_id, std::uint8_t shard) const {
 }
 
 void FilterFetcher::start_transfer(const SaleRecord& record, Sale& sale) {
-  reserved_size_ += sale.size;
-  queues_.resize(std::max(queues_.size(), sale.final_lengths.size()));
   std::vector<std::size_t> offsets{0};
   for (const LedgerIndex final_length : sale.final_lengths) {
     offsets.push_back(offsets.back() +
                       FilterStore::compute_memory_size(final_length, limits_.chunk_block_count));
   }
-  sale.memory = map_memory(record, offsets.back());
+  SharedSegment segment = map_memory(record, offsets.back());
+  if (segment.is_pending) {
+    // An attempt costs system calls, so the next one waits for more claims.
+    sale.claim_count -= sale.chunk_count / 4;
+    return;
+  }
+  sale.memory = std::move(segment.memory);
+  reserved_size_ += sale.size;
+  queues_.resize(std::max(queues_.size(), sale.final_lengths.size()));
   for (std::size_t shard = 0; shard < sale.final_lengths.size(); ++shard) {
     sale.stores.emplace_back(sale.final_lengths[shard], limits_.chunk_block_count,
                              sale.memory.get() + offsets[shard]);
@@ -145,7 +150,7 @@ void FilterFetcher::start_transfer(const SaleRecord& record, Sale& sale) {
   }
 }
 
-std::shared_ptr<char> FilterFetcher::map_memory(const SaleRecord& record, std::size_t size) const {
+SharedSegment FilterFetcher::map_memory(const SaleRecord& record, std::size_t size) const {
   // Filters that fit one chunk cost less to fetch than to share.
   if (map_shared_memory_ && size > limits_.chunk_block_count * WinnerFilter::kBlockSize) {
     // The hash key is random and secret, so no other sale or user has this id. The seal's time
@@ -153,14 +158,15 @@ std::shared_ptr<char> FilterFetcher::map_memory(const SaleRecord& record, std::s
     const Bytes identity = encode(kWireVersion) + encode(limits_.chunk_block_count) +
                            encode(record.id) + encode(record.sealed_at) +
                            encode(record.final_lengths);
-    if (auto memory = map_shared_memory_(hash_claim_key(record.hash_key, identity), size)) {
-      return memory;
+    if (auto segment = map_shared_memory_(hash_claim_key(record.hash_key, identity), size);
+        segment.memory || segment.is_pending) {
+      return segment;
     }
   }
   const auto memory = std::make_shared<MappedMemory>(size);
   // Otherwise every gateway would zero a whole filter at the seal, however little it fetches.
   disable_huge_pages(memory->get_bytes());
-  return {memory, memory->get_bytes().data()};
+  return {.memory = {memory, memory->get_bytes().data()}};
 }
 
 void FilterFetcher::update_filter(SaleId sale_id, std::uint8_t shard) {

@@ -11,13 +11,14 @@
 
 #include "protocol/filter/filter_store.h"
 #include "protocol/wire/frames.h"
+#include "protocol/wire/protocol_node.h"
 
 namespace tallytree {
 
 // Submits a request on a lane of the node's Uplink, which may answer inside the call.
 using RequestSubmitter = std::function<void(LaneIndex lane, ByteView request, TimePoint now)>;
 // As Environment::map_shared_memory.
-using SharedMemoryMapper = std::function<std::shared_ptr<char>(std::uint64_t id, std::size_t size)>;
+using SharedMemoryMapper = std::function<SharedSegment(std::uint64_t id, std::size_t size)>;
 
 // Tests use smaller values, so that small sales have several chunks and fill the budget.
 struct FilterLimits {
@@ -99,7 +100,7 @@ class FilterFetcher {
   [[nodiscard]] std::optional<Status> find_sealed_refusal(const SaleRecord& record,
                                                           std::uint64_t key_hash);
   void start_transfer(const SaleRecord& record, Sale& sale);
-  [[nodiscard]] std::shared_ptr<char> map_memory(const SaleRecord& record, std::size_t size) const;
+  [[nodiscard]] SharedSegment map_memory(const SaleRecord& record, std::size_t size) const;
   void update_filter(SaleId sale_id, std::uint8_t shard);
   void remove_sale(SaleId sale_id);
   void remove_idle_sales();

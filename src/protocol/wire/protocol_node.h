@@ -31,6 +31,13 @@ struct ParentLoad {
   Duration granted_interval{};
 };
 
+struct SharedSegment {
+  // nullptr if nothing is mapped.
+  std::shared_ptr<char> memory;
+  // Another node is still allocating the memory, so a later call can map it.
+  bool is_pending = false;
+};
+
 // Services that protocol logic calls. No method calls back into the ProtocolNode.
 class Environment {
  public:
@@ -45,11 +52,11 @@ class Environment {
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
   // May make a system call. The default describes a node whose work takes no time.
   [[nodiscard]] virtual CpuUsage read_cpu_usage() { return {}; }
-  // Returns `size` aligned bytes that start as zeros, or nullptr. Nodes of one host that pass
+  // Maps `size` aligned bytes that start as zeros, if possible. Nodes of one host that pass
   // the same arguments at about the same time get the same memory.
-  [[nodiscard]] virtual std::shared_ptr<char> map_shared_memory(std::uint64_t /*id*/,
-                                                                std::size_t /*size*/) {
-    return nullptr;
+  [[nodiscard]] virtual SharedSegment map_shared_memory(std::uint64_t /*id*/,
+                                                        std::size_t /*size*/) {
+    return {};
   }
   // Unpredictable in the server, seeded in the simulator.
   [[nodiscard]] virtual std::uint64_t generate_random() = 0;

@@ -23,8 +23,11 @@ class SharedFilterTest : public testing::Test {
           },
           FilterLimits{.chunk_block_count = 2},
           [this](std::uint64_t id, std::size_t size) {
+            if (is_segment_pending) {
+              return SharedSegment{.is_pending = true};
+            }
             std::vector<char>& bytes = segments.try_emplace(id, size).first->second;
-            return std::shared_ptr<char>(std::shared_ptr<void>(), bytes.data());
+            return SharedSegment{.memory = {std::shared_ptr<void>(), bytes.data()}};
           });
     }
   }
@@ -64,6 +67,7 @@ class SharedFilterTest : public testing::Test {
   TimePoint now = TimePoint() + 1h;
   FinishedSale sale{1, 1000, 1};
   std::map<std::uint64_t, std::vector<char>> segments;
+  bool is_segment_pending = false;
   std::array<std::vector<FilterRequest>, kGatewayCount> requests;
   std::vector<FilterFetcher> fetchers;
 };
@@ -78,6 +82,16 @@ TEST_F(SharedFilterTest, HostFetchesEachBlockOnce) {
     EXPECT_EQ(fetcher.take_updated_groups(), get_group_bit(get_shard_group(0)));
     EXPECT_TRUE(fetcher.has_whole_filter(sale.record.id, 0));
   }
+}
+
+TEST_F(SharedFilterTest, GatewayFetchesNothingUntilAPendingSegmentIsComplete) {
+  is_segment_pending = true;
+  claim_new_keys(fetchers[0], sale);
+  EXPECT_EQ(run_gateways(0), 0);
+  EXPECT_EQ(fetchers[0].get_memory_size(), 0);
+  is_segment_pending = false;
+  EXPECT_EQ(run_gateways(0), sale.get_filter(0).get_loaded_block_count());
+  EXPECT_TRUE(fetchers[0].has_whole_filter(sale.record.id, 0));
 }
 
 TEST_F(SharedFilterTest, GatewayTakesOverTheChunkOfOneThatHasStopped) {

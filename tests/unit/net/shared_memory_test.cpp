@@ -24,9 +24,9 @@ class SharedMemoryTest : public testing::Test {
 TEST_F(SharedMemoryTest, SharesAnIdAndKeepsTheMemoryAfterItsFileIsRemoved) {
   SharedMemoryDirectory writer(loop, path, 500ms);
   SharedMemoryDirectory reader(loop, path, 500ms);
-  const auto written = writer.map_segment(1, kSize);
-  const auto same = reader.map_segment(1, kSize);
-  const auto other = reader.map_segment(2, kSize);
+  const auto written = writer.map_segment(1, kSize).memory;
+  const auto same = reader.map_segment(1, kSize).memory;
+  const auto other = reader.map_segment(2, kSize).memory;
   ASSERT_TRUE(written && same && other);
   EXPECT_TRUE(loop.run_until([this] { return fs::is_empty(path); }, 10s));
   written.get()[kSize - 1] = 7;
@@ -39,21 +39,35 @@ TEST_F(SharedMemoryTest, RemovesItsOwnAndStaleFilesOnly) {
     std::ofstream(file).put('x');
     fs::last_write_time(file, fs::file_time_type::clock::now() - 1h);
   }
-  EXPECT_TRUE(SharedMemoryDirectory(loop, path).map_segment(2, kSize));
+  EXPECT_TRUE(SharedMemoryDirectory(loop, path).map_segment(2, kSize).memory);
   EXPECT_TRUE(fs::remove(path / "other"));
   EXPECT_TRUE(fs::is_empty(path));
 }
 
 TEST_F(SharedMemoryTest, RefusesAFileThatOthersCanWriteOrThatHasAnotherSize) {
   SharedMemoryDirectory memory(loop, path);
-  ASSERT_TRUE(memory.map_segment(1, kSize));
-  EXPECT_FALSE(memory.map_segment(1, kSize - 1));
+  ASSERT_TRUE(memory.map_segment(1, kSize).memory);
+  EXPECT_FALSE(memory.map_segment(1, kSize - 1).memory);
   fs::permissions(first_file, fs::perms::group_write, fs::perm_options::add);
-  EXPECT_FALSE(memory.map_segment(1, kSize));
+  EXPECT_FALSE(memory.map_segment(1, kSize).memory);
+}
+
+TEST_F(SharedMemoryTest, FileThatAnotherProcessAllocatesIsPendingUntilCompleteOrStale) {
+  SharedMemoryDirectory memory(loop, path, 10min);
+  std::ofstream(first_file).close();
+  fs::permissions(first_file, fs::perms::owner_read | fs::perms::owner_write);
+  const SharedSegment pending = memory.map_segment(1, kSize);
+  EXPECT_TRUE(pending.is_pending && !pending.memory);
+  EXPECT_EQ(fs::file_size(first_file), 0U);
+  fs::last_write_time(first_file, fs::file_time_type::clock::now() - 1h);
+  const SharedSegment stale = memory.map_segment(1, kSize);
+  EXPECT_FALSE(stale.is_pending || stale.memory);
+  fs::resize_file(first_file, kSize);
+  EXPECT_TRUE(memory.map_segment(1, kSize).memory);
 }
 
 TEST_F(SharedMemoryTest, ReturnsNoMemoryWithoutTheDirectory) {
-  EXPECT_FALSE(SharedMemoryDirectory(loop, path / "missing").map_segment(1, kSize));
+  EXPECT_FALSE(SharedMemoryDirectory(loop, path / "missing").map_segment(1, kSize).memory);
 }
 
 }  // namespace
