@@ -129,3 +129,16 @@ delay the receipts, to the full 500 ms.
 
 A gateway now fetches a number of bytes for each claim of the sale. With own addresses, busy clients and no shared memory, single runs had a sold-out p99 of 942 ms at 256 bytes, and of 90 and 836 at 64.
 The shared filter gave 64 to 71, so it stays. Each private copy was on huge pages, which 800 gateways zeroed at the seal. That is a likely cause of the slow runs, and they now use small pages; the two runs since had 11% steal and prove nothing.
+
+## One gateway allocates the shared memory
+
+With 800 gateways and 15 million seats, claims sent at the sell-out took up to 862 ms, where 0.2.0 took at most 156. We first suspected the filter's build, and then a read
+that waits for the receipts behind it; a run without reads stalled too. Every gateway that found no file allocated a whole filter under no name, and linked it only when it was complete.
+Each of them slowed the others, so more found no file. In 0.2.0 gateways ran with `SCHED_BATCH`, which probably let the first one finish.
+
+The first gateway now creates the file under its name, and the others try again after more claims while it is short. Three alternating runs each, at 0.2 to 0.5% steal time but for the first (4.1%):
+
+| | Slowest claim, ms | Last alarm, ms |
+|-|-|-|
+| Each allocates | 827, 469, 862 | 291, 444, 728 |
+| One allocates | 113, 147, 100 | 67, 142, 60 |

@@ -71,8 +71,28 @@ With one connection per gateway the best fixed interval is about 8 ms (48, again
 
 With the earlier peak signal and a limit of 4, lasting grants had a p99 of 483.
 
-What remains: with one connection per gateway the p99 is still above 0.1.0's. At 17 to 24% steal it was better (129, 143 and 200, against 270), but busy clients then overload the
+With one connection per gateway the p99 was then still above 0.1.0's. At 17 to 24% steal it was better (129, 143 and 200, against 270), but busy clients then overload the
 machine with or without pacing (420 to 595), as they do on 22 cores (460, 496 and 937).
+
+## Batches first
+
+The trace showed why: a gateway on a timer also leaves its answers unread, so `gateway_link` took 9 to 12 ms at the median instead of 2. We had dismissed longer batches
+after trying them with busy clients only. Fixed intervals, two runs each; the granted intervals are about 8.5 ms for gateways and 2 ms for combiners:
+
+| Gateways | Combiners' timer | One connection | Busy clients |
+|-|-|-|-|
+| 0.1.0 | | 64, 42 | |
+| The adaptive timer | Adaptive | 56, 45 | 315, 99 |
+| Not paced | 1 ms | 72, 49 | |
+| A timer of 9 ms; 16; 18; 24 | 1 ms | 42, 40; 51, 40; -; - | -; -; 416, 214; 121, 77 |
+| Batches at 1.4 intervals; **1.7**; 2.5; 4 | 1 ms | 40, 30; **34, 35**; -; - | -; -; 550, 322; 323, 189 |
+| Batches at 1.7 intervals | None; 2 ms | 51, 35; 42, 41 | |
+
+So a gateway's interval now applies to its batches up to 2.2 granted ones, and to all its wakeups beyond. Both roles start at a leader's wait of 10%, with 1.5 intervals and
+half of one, and go further above 30%. That gave 37 and 40 against 0.1.0's 64 and 71, and with busy clients 90 to 117 against 86 and 89 before. Going further only above 50% gave 36 and 34, but 112 and 105.
+
+Under `up`, the first 50 ms of a sale had a p99 of 52 to 62, and 41 to 44 without pacing. The first sample after an idle period had the full weight, although it held a single wakeup.
+A rise now has at most the weight of one sample interval, which gave 37 to 45 in the runs with under 0.3% steal time.
 
 ## Placement
 
