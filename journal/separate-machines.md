@@ -889,3 +889,52 @@ The load is 1.25 million claims/s per shard for 1.2 s, and goodput covers its la
 | 16 | 19.03, 19.44, 19.80 | 60, 45, 43 | 99, 77, 76 | 12,373 |
 
 A traced claim's median grows only from 12 to 21 ms. The rest is probably the batch's wait for its slowest shard. Longer loads and higher rates were not run.
+
+## The independent check of 0.3.0
+
+The same shape and load, with a fresh cluster for each run. During each fault, a seventh machine ran the black-box recorder, with single requests, batches and both libraries, on a sale that sold
+out during the fault. For the loss or isolation of a machine it also ran the Go client at 50,000/s. **No history violated a promise;** [fault-tests.md](fault-tests.md#the-check-of-030) has two false reports.
+† marks a run in which any generator missed its schedule, and the steal is in parentheses. Except where stated, the servers were those with the least steal in a short probe.
+
+### The on-sale and faults
+
+| Case | 6da95a7 | eabe8c2 | Target |
+|-|-|-|-|
+| The whole `compact-on-sale`: granted p50/p99 | 26/51† (1.2), 36/83† (2.4), 19/44† (1.5) | 36/58† (1.8), 29/46 (1.3) | 50 |
+| The root leader is killed | 262† (3.5), 109† (2.5), 338 (4.0) | 274 (3.0) | 75 |
+| A shard leader is killed | 171† (2.2), 155† (1.6), 482† (3.1) | 111 (1.2) | 75 |
+| The root leader is stopped for 1 s | 152 (2.4), 157† (1.7), 170† (2.5) | 212 (1.5) | 150 |
+| A shard leader is stopped for 1 s | 1,211† (5.0), 177† (1.7), 172† (1.3) | 249† (2.1) | 150 |
+| Two machines are cut from each other for 4 s | 2,505† (3.6), 1,480 (4.1), 887 (3.8) | | 400 |
+| One is cut from both others, but not from the clients: Go | 545† (3.5), 468 (2.2), 455† (4.9) | 440 (3.8) | |
+| A silent power loss: Go | 332† (2.0), 291 (1.2), 301 (3.8) | 249 (0.7) | 200 |
+| That machine's return, 4.6 s later: Go | 148†, 113, 6,110 | 111 | 100 |
+| Groups of five on five machines, one loses power: Go | 538 (5.6), 730† (5.2), 831† (5.5) | 220† (2.6) | 200 |
+| Every node of the root leader's machine then restarts: Go | 4,673; 5,745†; 3,139† | 177† | 200 |
+
+The generator's stall is the slowest claim of the whole run, so a burst of steal can exceed the fault's. The Go client's is that of the seconds from the event on. It never failed a claim.
+In the first power loss it started 1.3 s behind its schedule.
+
+Unselected servers, with a steal of 3.4 to 5.0, gave these on eabe8c2: a killed shard leader 304; cuts 579†, 1,751 and 1,046†; a power loss 426† and its return 4,019†; an isolated machine 1,894†,
+where 32,485 of the generator's claims gave up. On 6d33cd1, a power loss gave 633† and its return 237† (3.4), an isolated machine 282 (4.2), and a cut 3,463† (4.6).
+
+- **A cut is detected in two consecutive steps.** A follower logs the silence after 55 to 105 ms. But a gateway seeks another leader only after its echo timeout of 200 ms, and the leader then waits 225 ms, so
+  handovers came after 425 to 670 ms. Each election took 20 to 40 ms. With four leaders to move, the backlog reached 1.5 million claims, and the oldest were refused and retried for another second.
+- **A returning machine can overload the others.** In both slow returns, the catch-up lasted 5 to 6 s, and the stall began 2 s after the restart. In one, 68,121 of the generator's claims gave up. A leader does not
+  pace the entries of a catch-up, which is the likely cause. In the other, balancing and the failover had put all four leaders on one machine.
+- **Groups of five kept granting, but not at this rate under 5 cores of steal.** In the first run, both new leaders were elected within 0.1 s of the restart. The generator, with its timeout of 1 s, then
+  retried 16, 41 and 37 million times in the three runs, and 0.07, 2.0 and 3.8 of its 42 million claims gave up. With half the steal, none did.
+- The generator does not probe readiness, so its claims at an isolated gateway wait 1.9 s for `unavailable`.
+
+### Ten minutes at 500,000/s
+
+Twenty consecutive loads, as above, on the machines with the *most* steal. Every load was valid, and no claim failed.
+
+| Commit | Mean steal of the worst server | Elections after a timeout | Handovers by balancing | p99 per load | Slowest claim |
+|-|-|-|-|-|-|
+| eabe8c2 | 2.4 | 0 | 3 | 57 to 205 | 397 |
+| 6da95a7 | 1.4 | 0 | 0 | 58 to 156 | 396 |
+| 6da95a7 | 2.3 | 0 | 7 | 59 to 562 | 1,501 |
+| 6da95a7 | 2.7 | 0 | 1 | 67 to 269 | 472 |
+
+On eabe8c2, a root whose commits took over 10 ms counted as idle at any load. 370bc9f corrects that.
