@@ -271,3 +271,22 @@ No round collapsed or broke a promise, but the stall depends steeply on spare CP
 The stall was 414 ms with 0.3 cores of steal in that second, and 1,074 to 2,089 with 1.8 to 4.0. A burst of steal is therefore the likely cause of the old collapse, and can cause another.
 
 **784a3ef recovered more slowly than 222d8c3** in both pairs, and the cause was not isolated. The libraries' drivers and a generator on the shards' cores were wrong guesses.
+Each round includes a sell-out, and a [stall at the sell-out](filter-transfer.md#one-gateway-allocates-the-shared-memory) was fixed later. These rounds were not repeated on an idle machine afterwards.
+
+### The last runs
+
+The last change to `src/` is in 5f333bb. No run reported a violation.
+
+| Commit | Run | Result |
+|-|-|-|
+| 5f333bb | `tests/faults`, groups of three, in `./run test` | All 399 passed |
+| 5f333bb | `peak.py --quick`, beside 24 simulators at the lowest priority | 40.1 million attempts. 2.95 and 1.83 million/s with stalls of 2,961† and 3,834† ms; 4,559† under overload. Alarm within 683 ms |
+| 5f333bb | The same with `--own-addresses` | 42.1 million. 2.29 and 2.97 million/s with 3,716† and 3,108†; 4,848† under overload. Alarm within 635 ms |
+| 5f333bb | Three unselected machines, steal 2.6 to 3.0 cores: one is isolated; one loses power and returns | The Go client's stalls were 1,094†; 544 and 141. No claim failed |
+| 6d33cd1 | `peak.py --quick`; a full build started during the run | 34.2 million attempts. Stalls of 1,444 and 316, and 3,627† under overload |
+| 6da95a7 | `tests/faults`, groups of five, at a load average of 260 | 397 of 398 passed. `test_overload_of_a_shard_ends_at_the_sell_out` took 1,599 ms against its 1,000 |
+| 6da95a7 | Soak, 20 minutes, groups of five | 177 rounds and 727,339 operations. The largest root replica had 29.6, 32.1 and 32.5 MB |
+| 6da95a7 | [Separate machines](separate-machines.md#the-independent-check-of-030) | 27 runs at 3 million/s, and three of 10 minutes |
+
+**Without spare CPU time, the full cluster still collapses.** By mistake, `--own-addresses` also ran beside that build, with no idle core. It fell to about 0.2 million/s, and millions of claims gave up.
+We suspected the latest change to the pacing, but 784a3ef and 6d33cd1 did the same in two alternating runs each. The answers stayed right, and the alarm took at most 582 ms.
