@@ -114,6 +114,51 @@ hear of its leader, the audit did not repeat a retry that got `overloaded`, and 
 Two models were wrong at first. On shared cores, one burst of gateways slowed a leader's whole slice, so no interval could pass. With wakeup
 pacing, clients were read only at a tick that found their gateway awake, which failed 4 of 400 `recovery` seeds.
 
+## Every mode before 0.3.0
+
+Each mode ran from seed 1, in parallel chunks, so the last few chunks of a row can be missing from its range. Only five modes reach the target of 100,000 seeds, and only
+with three replicas; the others would take about 300 core-hours. Neither commit has the later change to the allocation of a shared filter, and 6da95a7 lacks the fix for merged reads below.
+
+| Mode | Commit | Seeds, three replicas | CPU s per seed | Failed | Seeds, five | CPU s per seed | Failed |
+|-|-|-|-|-|-|-|-|
+| `cut` | 60c6dd0 | 100,000 | 0.017 | None | 40,000 | 0.032 | None |
+| `loss` | 60c6dd0 | 100,000 | 0.014 | None | 40,500 | 0.026 | None |
+| `mixed` | 60c6dd0 | 100,000 | 0.02 | None | 40,000 | 0.037 | None |
+| `none` | 60c6dd0 | 100,000 | 0.018 | None | 40,000 | 0.032 | None |
+| `single` | 60c6dd0 | 100,000 | 0.017 | None | 39,500 | 0.031 | None |
+| `peak` | 60c6dd0 | 1,425 | 0.4 | None | 875 | 0.46 | None |
+| `overload` | 60c6dd0 | 285 | 3.3 | None | 165 | 3.3 | None |
+| `balancing` | 6da95a7 | 1,675 | 0.2 | None | 1,000 | 0.33 | None |
+| `crossed` | 6da95a7 | 1,675 | 0.26 | None | 1,000 | 0.36 | None |
+| `slow_disks` | 6da95a7 | 1,675 | 0.17 | None | 1,000 | 0.23 | None |
+| `latency_step` | 6da95a7 | 1,650 | 0.39 | None | 1,000 | 0.49 | None |
+| `lost_gateway` | 6da95a7 | 1,650 | 0.28 | None | 1,000 | 0.4 | None |
+| `no_path` | 6da95a7 | 1,650 | 0.35 | None | 1,000 | 0.55 | None |
+| `shared_cores` | 6da95a7 | 1,650 | 0.22 | None | 1,000 | 0.26 | None |
+| `slow_leader` | 6da95a7 | 1,650 | 0.21 | 1502 | 1,000 | 0.27 | None |
+| `zones` | 6da95a7 | 1,625 | 0.9 | 403, 1442, 1485 | 950 | 1.1 | 510, 652 |
+| `recovery` | 6da95a7 | 1,600 | 0.69 | None | 975 | 0.83 | None |
+| `excess` | 6da95a7 | 660 | 0.73 | None | 400 | 0.82 | None |
+| `low_bandwidth` | 6da95a7 | 330 | 1.2 | None | 200 | 1.6 | None |
+
+The six failures are not fixed. The `zones` seeds have a granted p99 of 755 to 793 ms against 750, at ten times the capacity. Seed 403 takes 440 ms without any queue, and
+its core, not its log, is the limit; we did not trace further. The `slow_leader` seed has a p99 of 51 ms after the recovery, against 11 before and a limit of 42; it is not traced.
+
+The sweeps before this one found these failures. `recovery` seed 70 already passed.
+
+| Seeds | Cause | Fix |
+|-|-|-|
+| `zones` 108, 146, 197; with five replicas also 14 and 192 | The log's rate limit came late, left a queue in the combiners, or ended under load | [flow-control.md](flow-control.md#distant-zones-with-a-saturated-log) |
+| `recovery` 43, with five replicas | Goodput of 81% under a new leader, probably from a queue in the combiners | It passes with the first two of those changes |
+| `no_path` 106, 164, 168 | Idle combiners offered a lost shard | [flow-control.md](flow-control.md#no-path) |
+| `single` 31572 | After a gateway's pause, a new read merged with an expired one and got `unavailable` | Reads merge only if their deadlines are within 500 ms |
+| `mixed` 12683 | The check expected a correct `granted_at` 27 ms after the correction of several clocks, within one heartbeat interval | It starts two heartbeats after the cluster is healthy |
+| `none` 34933 | The check counted a handover at startup, by a shard leader that had not reached the root yet | It starts when every shard leader has |
+
+With `--replicas 5`, 81 of the 90 mutations at 685d885 are detected. The simulation of one group runs an eighth as many seeds with five replicas, and we did not try more. Not detected are
+`hold_partial_offer_after_close`, `replaced_leader_confirms`, `raft_replaced_leader_resumes`, and `raft_restart_` followed by `campaigns_below_floor`, `ignores_election_id`,
+`keeps_term`, `ready_before_term`, `vote_unspent` and `votes_below_floor`.
+
 ## The handover
 
 A shard leader that has lost the root cannot tell whether the root is down or the link is cut.
