@@ -47,7 +47,7 @@ so the last column says what holds in version 0.3.0.
 | [starved-gateway](starved-gateway.md) | Late replies from a starved gateway | Partly: the failover timeouts are now measured |
 | [rounds](rounds.md) | Rounds instead of intervals | No: see batching.md |
 | [batching](batching.md) | One batch clock | Yes, without its terms for CPU wait and round trip |
-| [wakeup-pacing](wakeup-pacing.md) | Nodes wake on a timer where cores are contended | Yes |
+| [wakeup-pacing](wakeup-pacing.md) | Longer batches, then wakeups on a timer, where cores are contended | Yes |
 | [core-placement](core-placement.md) | A crowded host's cores are divided | Partly: the supervisor does it, not the node |
 
 ## Clients

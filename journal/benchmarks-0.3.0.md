@@ -16,3 +16,40 @@ One 32-core AMD EPYC virtual machine, one generator for all versions, and idle l
 | `own-addresses` | 80, 104, 170* | 518 | 493, 513*, 702 | 60 |
 
 Every target is missed.
+
+## The release, 5f333bb
+
+The same kind of machine, three rounds, with the versions alternating within each. The 3 s peaks are cut to 1.5 s after 3 s of idle time. Each version runs its own `bench`, except with own
+addresses: there a script starts every node at the default priority, and the release's `load` runs at nice 0 for all. Steal time in percent follows each figure. Every history passed its check.
+
+| Shape | 5f333bb | 222d8c3 | 59e1d26 | Target |
+|-|-|-|-|-|
+| `on-sale-peak` | 41 (0.4), 45 (1.2), 32 (0.1), 36 (0.4), 39 (0.4), 31 (0.1) | 56 (2.7), 65 (4.2), 42 (0.7), 42 (0.1), 28 (0.2), 39 (0.9) | 85 (2.8), 49 (0.3), 42 (0.1) | Median 25, worst 35 |
+| `on-sale`, 120 s, once | 38 (0.2) | 27 (0.2) | | 25 |
+| `on-sale-peak`, own addresses | 40 (0.1), 47 (0.0), 37 (0.0) | 145 (0.5), 68 (0.0), 81 (0.1) | 48 (0.2), 52 (0.1), 41 (0.1) | No slower than 59e1d26 |
+| Its sold-out p99 | 30, 38, 33 | 80, 55, 43 | 31, 27, 26 | |
+| `busy-clients-peak` | 91† (0.3), 96† (0.0), 90† (0.0) | 95 (0.1), 109 (0.1), 101† (0.0) | | 45 |
+| `own-addresses` | 99† (0.1), 96 (0.0), 77 (0.0) | 465† (0.1), 287† (0.1), 414† (0.4) | 304† (0.0), 317 (0.0), 198† (0.0) | 60 |
+| Its sold-out p99 | 85, 88, 68 | 916, 181, 870 | 224, 199, 84 | At most the granted p99 |
+
+The baseline, c45913c, had an infinite p99 in three invalid runs of `on-sale-peak` (5.1, 3.4 and 1.4% steal time).
+
+The first row flatters the release, because 222d8c3 had more steal time. In quiet runs 222d8c3 has a median of 17 to 18 ms against 18 to 22, and its best p99 is lower. Its gateways
+use 10 to 20% less CPU time. A profile of both is flat and dominated by cache misses; about half of the difference is the removed Unix sockets.
+
+| 5f333bb alone | Runs | Target |
+|-|-|-|
+| `busy-clients-22-cores` | 549 (0.0), 571 (0.2), 750 (0.0) | 100 |
+| `own-addresses-failovers`, faults included | 120 (1.5) | 75 outside the faults |
+| `many-sales` | 78 (0.3), 75 (0.3), 72 (0.3) | 1.5 times the plain p99 |
+| `mixed-sales`; `on-sale-holds` | 193† (6.6), 142† (1.0), 174† (6.7); 92† (0.6) | The same |
+| Stall of `kill-shard-leader`, its sell-out included | 110 (0.1), 204 (0.2), 103 (0.2) | 45 |
+| The same of `pause-shard-leader` | 148 (0.9), 114 (0.2), 172 (0.5) | 100 |
+| `compact` for 4 s, µs per grant | 1.86, 1.82, 2.11 (0.0) | 1.2 |
+| `compact-holds` for 4 s, µs per grant | 3.10 (0.1), 2.92 (0.0), 3.37 (0.0) | 2.5 |
+| `offered-2x`, goodput in million/s | 1.43, 1.45, 0.91 (0.0) | 90% of the maximum |
+| `offered-10x` | 1.23 (1.6), 1.18 (0.8), 1.15 (1.0), or 79 to 85% of the best run above | The same |
+| The slowest refusal of those six, ms | 625 to 821 | 1,000 |
+| `low-rate`; alternating with 222d8c3 | 3.2, 3.3, 4.0; 3.2, 3.0, 3.4 (0.0) | No slower |
+
+The p99 of `compact-holds` was 466 to 1,713 ms without steal time. We did not trace it.
