@@ -11,6 +11,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+bool is_refused(const SharedSegment& segment) { return !segment.memory && !segment.is_pending; }
+
 class SharedMemoryTest : public testing::Test {
  protected:
   static constexpr std::size_t kSize = 10'000;
@@ -47,9 +49,9 @@ TEST_F(SharedMemoryTest, RemovesItsOwnAndStaleFilesOnly) {
 TEST_F(SharedMemoryTest, RefusesAFileThatOthersCanWriteOrThatHasAnotherSize) {
   SharedMemoryDirectory memory(loop, path);
   ASSERT_TRUE(memory.map_segment(1, kSize).memory);
-  EXPECT_FALSE(memory.map_segment(1, kSize - 1).memory);
+  EXPECT_TRUE(is_refused(memory.map_segment(1, kSize - 1)));
   fs::permissions(first_file, fs::perms::group_write, fs::perm_options::add);
-  EXPECT_FALSE(memory.map_segment(1, kSize).memory);
+  EXPECT_TRUE(is_refused(memory.map_segment(1, kSize)));
 }
 
 TEST_F(SharedMemoryTest, FileThatAnotherProcessAllocatesIsPendingUntilCompleteOrStale) {
@@ -60,14 +62,13 @@ TEST_F(SharedMemoryTest, FileThatAnotherProcessAllocatesIsPendingUntilCompleteOr
   EXPECT_TRUE(pending.is_pending && !pending.memory);
   EXPECT_EQ(fs::file_size(first_file), 0U);
   fs::last_write_time(first_file, fs::file_time_type::clock::now() - 1h);
-  const SharedSegment stale = memory.map_segment(1, kSize);
-  EXPECT_FALSE(stale.is_pending || stale.memory);
+  EXPECT_TRUE(is_refused(memory.map_segment(1, kSize)));
   fs::resize_file(first_file, kSize);
   EXPECT_TRUE(memory.map_segment(1, kSize).memory);
 }
 
 TEST_F(SharedMemoryTest, ReturnsNoMemoryWithoutTheDirectory) {
-  EXPECT_FALSE(SharedMemoryDirectory(loop, path / "missing").map_segment(1, kSize).memory);
+  EXPECT_TRUE(is_refused(SharedMemoryDirectory(loop, path / "missing").map_segment(1, kSize)));
 }
 
 }  // namespace
