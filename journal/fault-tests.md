@@ -271,7 +271,7 @@ No round collapsed or broke a promise, but the stall depends steeply on spare CP
 The stall was 414 ms with 0.3 cores of steal in that second, and 1,074 to 2,089 with 1.8 to 4.0. A burst of steal is therefore the likely cause of the old collapse, and can cause another.
 
 **784a3ef recovered more slowly than 222d8c3** in both pairs, and the cause was not isolated. The libraries' drivers and a generator on the shards' cores were wrong guesses.
-Each round includes a sell-out, and a [stall at the sell-out](filter-transfer.md#one-gateway-allocates-the-shared-memory) was fixed later. These rounds were not repeated on an idle machine afterwards.
+Each round includes a sell-out, and a [stall at the sell-out](filter-transfer.md#one-gateway-allocates-the-shared-memory) was fixed later. With that fix and the later pacing, 5f333bb gave 155, 273 and 324 on the idle machine, at 1% steal time.
 
 ### The last runs
 
@@ -280,6 +280,8 @@ The last change to `src/` is in 5f333bb. No run reported a violation.
 | Commit | Run | Result |
 |-|-|-|
 | 5f333bb | `tests/faults`, groups of three, in `./run test` | All 399 passed |
+| 5f333bb | `peak.py --quick` on the idle machine, at 1% steal time | 33.1 million attempts. Stalls of 172 and 294† ms; 3,537† under overload. Alarm within 300 ms |
+| 5f333bb | The same with `--own-addresses` | 36.0 million. 687 and 257; 3,680† under overload. Alarm within 374 ms |
 | 5f333bb | `peak.py --quick`, beside 24 simulators at the lowest priority | 40.1 million attempts. 2.95 and 1.83 million/s with stalls of 2,961† and 3,834† ms; 4,559† under overload. Alarm within 683 ms |
 | 5f333bb | The same with `--own-addresses` | 42.1 million. 2.29 and 2.97 million/s with 3,716† and 3,108†; 4,848† under overload. Alarm within 635 ms |
 | 5f333bb | Three unselected machines, steal 2.6 to 3.0 cores: one is isolated; one loses power and returns | The Go client's stalls were 1,094†; 544 and 141. No claim failed |

@@ -142,3 +142,5 @@ The first gateway now creates the file under its name, and the others try again 
 |-|-|-|
 | Each allocates | 827, 469, 862 | 291, 444, 728 |
 | One allocates | 113, 147, 100 | 67, 142, 60 |
+
+What remains: a gateway that is killed during the allocation leaves an empty file until the next sale sells out. After 2 s the other gateways of its host then fetch private copies.

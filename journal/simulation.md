@@ -206,3 +206,5 @@ the same statistics. The table has CPU seconds per seed on a loaded machine; the
 | `mixed` | 0.025 | 0.024 |
 
 jemalloc was no faster than those tunables. The remaining profile is flat.
+
+At 5f333bb, the release's code, 32,528 seeds with groups of three passed: the first 5,000 or 10,000 of the five fast modes, and the first 64 to 300 of the others. They include none of the six failing seeds.
