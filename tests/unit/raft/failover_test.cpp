@@ -55,15 +55,19 @@ TEST(RaftFailover, KillTakesOneElectionWhateverTheOrderOfClosesAndLogs) {
   }
 }
 
+void expect_silent_leader_replaced(LoadedGroup& test, Duration timeout, Duration network_delay) {
+  test.group.pause_replica(test.leader);
+  const Duration stall = measure_failover(test.group, test.term);
+  EXPECT_GT(stall, timeout - 5ms);
+  EXPECT_LT(stall, timeout + 8 * network_delay + 10ms);
+  EXPECT_EQ(test.group.get_status(test.followers[0]).term, test.term + 1);
+}
+
 TEST(RaftFailover, SilentLeaderIsReplacedAfterOneElectionTimeout) {
   for (const Duration network_delay : {100us, 15000us}) {
     for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
       LoadedGroup test(seed, network_delay);
-      test.group.pause_replica(test.leader);
-      const Duration stall = measure_failover(test.group, test.term);
-      EXPECT_GT(stall, kMinIdleLeaderTimeout - 5ms);
-      EXPECT_LT(stall, kMinIdleLeaderTimeout + 8 * network_delay + 10ms);
-      EXPECT_EQ(test.group.get_status(test.followers[0]).term, test.term + 1);
+      expect_silent_leader_replaced(test, kMinIdleLeaderTimeout, network_delay);
     }
   }
 }
@@ -73,11 +77,7 @@ TEST(RaftFailover, SilentLeaderUnderSustainedLoadIsReplacedAfterTheMinimumTimeou
     for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
       LoadedGroup test(seed, network_delay);
       test.group.run_for(kLoadOnsetDelay);
-      test.group.pause_replica(test.leader);
-      const Duration stall = measure_failover(test.group, test.term);
-      EXPECT_GT(stall, kMinLoadedLeaderTimeout - 5ms);
-      EXPECT_LT(stall, kMinLoadedLeaderTimeout + 8 * network_delay + 10ms);
-      EXPECT_EQ(test.group.get_status(test.followers[0]).term, test.term + 1);
+      expect_silent_leader_replaced(test, kMinLoadedLeaderTimeout, network_delay);
     }
   }
 }
