@@ -14,6 +14,8 @@ namespace {
 
 constexpr std::size_t kRegionSize = 32 * kHugePageSize;
 constexpr Duration kRebalanceInterval = 50ms;
+// Per interval, which is 10 MiB/s. Allocations pause at the sell-out, but the load does not.
+constexpr std::size_t kRefillBlockCount = 8;
 
 class BlockPool {
  public:
@@ -110,10 +112,11 @@ BlockPoolRebalancer::BlockPoolRebalancer(std::size_t reserve_size)
           std::make_unique<Thread>(Thread{std::jthread([reserve_size](const std::stop_token& stop) {
             const std::size_t count = reserve_size / kMemoryBlockSize;
             for (std::size_t min_count = count; !stop.stop_requested();) {
-              if (!get_pool()->adjust_reserve(min_count, 2 * count)) {
+              // A burst needs the CPU time that replacing all its blocks at once would take.
+              min_count = get_pool()->poll_use() ? count / 4 : min_count;
+              if (!get_pool()->adjust_reserve(min_count, count * 3 / 2)) {
                 std::this_thread::sleep_for(kRebalanceInterval);
-                // A burst needs the CPU time that replacing all its blocks at once would take.
-                min_count = get_pool()->poll_use() ? count / 2 : count;
+                min_count = std::min(min_count + kRefillBlockCount, count);
               }
             }
           })})) {}

@@ -21,7 +21,7 @@ using MemoryBlock = std::shared_ptr<void>;
 
 // While it exists, a thread keeps about `reserve_size` bytes of the pool's free blocks resident, so
 // that allocating takes no page fault, and returns the other free blocks to the system. It replaces
-// the first half of the reserve only once allocations pause.
+// the first three quarters of the reserve slowly, and only once allocations pause.
 class BlockPoolRebalancer {
  public:
   explicit BlockPoolRebalancer(std::size_t reserve_size);

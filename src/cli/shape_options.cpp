@@ -22,7 +22,7 @@ void apply_option(const T& value, T& target) {
 void add_shape_options(Command& command, ShapeOptions& options) {
   command.add_option("--gateways", options.gateway_count, "The number of gateways")
       .set_range(1, kMaxGatewayCount);
-  command.add_option("--peak-rate", options.peak_rate, "Claim attempts per second at peak")
+  command.add_option("--peak-rate", options.peak_rate, "Claims and hold changes per second at peak")
       .set_range(1, kMaxPeakRate);
   command.add_option("--hosts", options.hosts, "Comma-separated HOST or HOST@ZONE entries");
   command.add_option("--shards", options.shard_count, "The number of shards; derived by default")

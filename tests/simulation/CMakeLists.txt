@@ -58,6 +58,9 @@ if(NOT TALLYTREE_SANITIZERS)
   set_tests_properties(simulation.latency_step simulation.zones PROPERTIES PROCESSORS 4)
   add_test(NAME simulation.shared_cores COMMAND cluster_simulation --mode shared_cores --count 8)
   add_test(NAME simulation.no_path COMMAND cluster_simulation --mode no_path --count 16)
+  add_test(NAME simulation.machines
+           COMMAND cluster_simulation --mode machines --count 24 --require trigger.machine_cut
+                   trigger.machine_power_loss trigger.gateway_restart trigger.scheduling_stalls)
   add_test(NAME simulation.balancing
            COMMAND cluster_simulation --mode balancing --count 16 --require trigger.leader_restart
                    trigger.contended_leader)
@@ -68,9 +71,16 @@ if(NOT TALLYTREE_SANITIZERS)
     add_test(NAME simulation.slow_disks_seed_${seed}
              COMMAND cluster_simulation --mode slow_disks --seed ${seed})
   endforeach()
+  # Every gateway absorbs a burst, three distant links below the shard.
+  add_test(NAME simulation.zones_seed_403 COMMAND cluster_simulation --mode zones --seed 403)
+  # The commits of a drain alone show 1.5 times the log's bandwidth.
+  add_test(NAME simulation.zones_seed_2406 COMMAND cluster_simulation --mode zones --seed 2406)
+  # The first slow sync starts late in a period of SyncComparison, and ends in the next.
+  add_test(NAME simulation.slow_leader_seed_1502
+           COMMAND cluster_simulation --mode slow_leader --seed 1502)
   add_test(NAME simulation.five_loss
            COMMAND cluster_simulation --mode loss --replicas 5 --count 500 --jobs 4)
-  foreach(mode recovery slow_disks slow_leader)
+  foreach(mode recovery slow_disks slow_leader machines)
     add_test(NAME simulation.five_${mode}
              COMMAND cluster_simulation --mode ${mode} --replicas 5 --count 4)
   endforeach()

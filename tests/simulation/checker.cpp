@@ -71,7 +71,7 @@ void Checker::record_grant(SaleHistory& sale, KeyHistory& key, const ClaimResult
             "granted_at of {}/{} changed", sale.name, key.key);
     return;
   }
-  key.grant = result;
+  key.grant = KeyHistory::Grant{result.seat, result.quantity, result.granted_at};
   check_grant_time(sale, key, result.granted_at);
   for (SeatCount offset = 0; offset < result.quantity; ++offset) {
     record_seat(sale, key, result.seat + offset);

@@ -13,6 +13,8 @@ struct Claim {
   std::string sale;
   std::string key;
   Quantity quantity = 1;
+  // Set by the first attempt, so that a retry needs no lookup. Reset it with `sale` or `key`.
+  mutable const KeyHistory* history = nullptr;
 };
 
 // A claim that has entered a gateway.

@@ -4,7 +4,11 @@ namespace tallytree::simulation {
 
 StartedClaim Checker::begin_claim(const Claim& claim) {
   SaleHistory& sale = sales_.at(claim.sale);
-  KeyHistory& key = sale.keys.get_or_create_value(claim.key);
+  if (claim.history == nullptr) {
+    claim.history = &sale.keys.get_or_create_value(claim.key);
+  }
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-const-cast): the history belongs to sales_.
+  auto& key = const_cast<KeyHistory&>(*claim.history);
   key.claimed.record_step(++step_);
   ++key.pending_claim_count;
   key.is_excluded = false;

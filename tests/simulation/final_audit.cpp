@@ -15,6 +15,9 @@ constexpr Duration kCompletionTimeout = 2 * GatewayHost::kRequestTimeout;
 constexpr std::uint64_t kProbeBatchSize = 10;
 constexpr int kMaxProbeBatchCount = 50;
 constexpr Duration kProbeInterval = 100ms;
+// A gateway fetches in proportion to its claims. One more claim per this many seats in each
+// kProbeInterval pays for a large sale's filters within kMaxProbeBatchCount intervals.
+constexpr SeatCount kSeatsPerExtraClaim = 1000;
 
 }  // namespace
 
@@ -108,6 +111,7 @@ void FinalAudit::check_ledger(const SaleHistory& sale, bool is_retried) {
     check_voids(sale, reading, rows);
   }
   for (const Row& row : rows) {
+    sale.prefetch_owners_after(row.seat);
     check_row(sale, row, is_retried);
   }
   if (!is_retried) {
@@ -191,6 +195,9 @@ void FinalAudit::check_filters(const SaleHistory& sale) {
     if (gateway->get_status().filtered_claim_count == previous_count + kProbeBatchSize) {
       return;
     }
+    for (SeatCount index = 0; index < sale.settings.capacity / kSeatsPerExtraClaim; ++index) {
+      gateway->submit_claim({sale.name, fmt::format("extra{}-{}", batch, index)}, [](auto) {});
+    }
     context_.scheduler.run_for(kProbeInterval);
   }
   require(false, "{} answers no whole batch of new keys of {} from its filters", gateway->get_id(),
@@ -200,9 +207,15 @@ void FinalAudit::check_filters(const SaleHistory& sale) {
 void FinalAudit::retry_claims() {
   std::deque<Claim> claims;
   for (const SaleHistory* sale : list_live_sales()) {
-    for (const KeyHistory* key : sale->keys.list_values()) {
+    const std::vector<const KeyHistory*> keys = sale->keys.list_values();
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      if (index + 2 * kPrefetchDistance < keys.size()) {
+        prefetch_object(*keys[index + 2 * kPrefetchDistance]);
+        prefetch_address(keys[index + kPrefetchDistance]->key.data());
+      }
+      const KeyHistory* key = keys[index];
       for (const Quantity quantity : SmallSet<Quantity>(key->quantities)) {
-        claims.push_back({sale->name, key->key, quantity});
+        claims.push_back({sale->name, key->key, quantity, key});
       }
     }
   }
@@ -210,6 +223,9 @@ void FinalAudit::retry_claims() {
   while (!claims.empty()) {
     const std::size_t previous_count = claims.size();
     for (std::size_t count = std::min(previous_count, kRetryBatchSize); count > 0; --count) {
+      if (claims.size() > kPrefetchDistance) {
+        prefetch_object(*claims[kPrefetchDistance].history);
+      }
       const Claim claim = std::move(claims.front());
       claims.pop_front();
       context_.random.draw_element(cluster_.get_gateways())

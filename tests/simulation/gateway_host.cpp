@@ -238,6 +238,14 @@ std::size_t GatewayHost::get_request_index(RequestToken token) const {
   const std::size_t index = token - get_first_pending_token();
   require(index < pending_requests_.size() && pending_requests_[index],
           "{} uses request #{} after its completion", get_id(), token);
+  // Requests mostly complete in the order of their tokens.
+  if (index + kPrefetchDistance < pending_requests_.size()) {
+    if (const auto& request = pending_requests_[index + kPrefetchDistance];
+        request && request->claim.key != nullptr) {
+      request->claim.key->prefetch_claim_members();
+      prefetch_address(request->connection.get());
+    }
+  }
   return index;
 }
 

@@ -11,15 +11,20 @@
 #include <string>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/gateway/client_port.h"
 #include "simulation/key_table.h"
 #include "simulation/scheduler.h"
 
 namespace tallytree::simulation {
 
-// Numbers the starts and completions of all requests at all gateways.
-using Step = std::uint64_t;
+// Numbers the starts and completions of all requests at all gateways. The largest run has about
+// 10^7.
+using Step = std::uint32_t;
 inline constexpr Step kNoStep = std::numeric_limits<Step>::max();
+
+// In elements of a sequence that refer to KeyHistory objects.
+inline constexpr std::size_t kPrefetchDistance = 8;
 
 // A condition that stays true once it is observed.
 class Fact {
@@ -64,18 +69,27 @@ template <typename Value>
 using SmallSet = boost::container::small_flat_set<Value, 1>;
 
 struct KeyHistory {
-  std::string key;
-  Fact claimed;
+  struct Grant {
+    SeatCount seat = 0;
+    Quantity quantity = 0;
+    WallTime granted_at = 0;
+  };
+
+  // Prefetches the members that every claim uses.
+  void prefetch_claim_members() const { prefetch_members(claim_time, grant); }
+
   TrueTime claim_time = TrueTime::max();
   SmallSet<Quantity> quantities;
+  Fact claimed;
   int pending_claim_count = 0;
   // The last completion of a claim with a status other than not_open.
   Step last_effective_step = 0;
   // From a not_open that no other claim of the key can outlive, until the next claim starts.
   bool is_excluded = false;
-
   Fact granted;
-  std::optional<ClaimResult> grant;
+  std::optional<Grant> grant;
+
+  std::string key;
   SmallSet<SeatCount> seats;  // From grants and from seat pages.
   Fact refused;               // sold_out, closed or a final no_seat.
   Fact void_requested;
@@ -115,6 +129,19 @@ struct SaleHistory {
   }
   [[nodiscard]] bool is_finished_before(Step step) const {
     return sold_out.is_known_before(step) || closed.is_known_before(step);
+  }
+  // For a scan in seat order: prefetches a later seat's history, and the key of a closer one.
+  void prefetch_owners_after(SeatCount seat) const {
+    const std::size_t index = std::size_t{seat} + kPrefetchDistance;
+    if (index + kPrefetchDistance >= seat_owners.size()) {
+      return;
+    }
+    if (const KeyHistory* owner = seat_owners[index + kPrefetchDistance]) {
+      prefetch_object(*owner);
+    }
+    if (const KeyHistory* owner = seat_owners[index]) {
+      prefetch_address(owner->key.data());
+    }
   }
 
   std::string name;

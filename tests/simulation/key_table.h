@@ -2,24 +2,24 @@
 
 #include <algorithm>
 #include <boost/container/deque.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
-#include <functional>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "simulation/violation.h"
 
 namespace tallytree::simulation {
 
-// Values with stable addresses, found by their member `key`.
+// Values with stable addresses, found by their member `key`. It is a chained hash table whose hash
+// is the number in the key, so that consecutive keys share cache lines.
 template <typename Value>
 class KeyTable {
  public:
-  [[nodiscard]] std::size_t get_size() const { return values_.size(); }
+  [[nodiscard]] std::size_t get_size() const { return nodes_.size(); }
 
   [[nodiscard]] const Value* find_value(std::string_view key) const {
-    const auto found = index_.find(create_entry(key));
-    return found == index_.end() ? nullptr : found->value;
+    const std::size_t index = get_bucket_index(key);
+    return index < buckets_.size() ? find_in_chain(buckets_[index], key) : nullptr;
   }
   [[nodiscard]] const Value& get_value(std::string_view key) const {
     const Value* value = find_value(key);
@@ -27,21 +27,24 @@ class KeyTable {
     return *value;
   }
   [[nodiscard]] Value& get_or_create_value(std::string_view key) {
-    const Entry entry = create_entry(key);
-    if (const auto found = index_.find(entry); found != index_.end()) {
-      return *found->value;
+    const std::size_t index = get_bucket_index(key);
+    if (index >= buckets_.size()) {
+      buckets_.resize(2 * index + 1);
     }
-    Value& value = values_.emplace_back();
-    value.key = key;
-    index_.insert({entry.hash, value.key, &value});
-    return value;
+    if (Value* value = find_in_chain(buckets_[index], key)) {
+      return *value;
+    }
+    Node& node = nodes_.emplace_back();
+    node.next = std::exchange(buckets_[index], &node);
+    node.value.key = key;
+    return node.value;
   }
 
   // In ascending order of key.
   [[nodiscard]] std::vector<const Value*> list_values() const {
     std::vector<std::pair<std::string_view, const Value*>> entries;
-    for (const Value& value : values_) {
-      entries.emplace_back(value.key, &value);
+    for (const Node& node : nodes_) {
+      entries.emplace_back(node.value.key, &node.value);
     }
     std::sort(entries.begin(), entries.end());
     std::vector<const Value*> values(entries.size());
@@ -51,26 +54,35 @@ class KeyTable {
   }
 
  private:
-  // With its hash, so that growing the index reads no value.
-  struct Entry {
-    bool operator==(const Entry& other) const { return hash == other.hash && key == other.key; }
-
-    std::size_t hash = 0;
-    std::string_view key;
-    Value* value = nullptr;
-  };
-  struct EntryHash {
-    std::size_t operator()(const Entry& entry) const { return entry.hash; }
+  struct Node {
+    Node* next = nullptr;
+    Value value;
   };
 
-  static Entry create_entry(std::string_view key) {
-    return {std::hash<std::string_view>()(key), key};
+  static constexpr std::size_t kMaxBucketCount = 1 << 22;
+
+  // Concatenates the digits before the padding.
+  static std::size_t get_bucket_index(std::string_view key) {
+    std::size_t number = 0;
+    for (std::size_t index = 0; index < key.size() && key[index] != '.'; ++index) {
+      if (key[index] >= '0' && key[index] <= '9') {
+        number = 10 * number + (key[index] - '0');
+      }
+    }
+    return number % kMaxBucketCount;
   }
 
-  boost::container::deque<Value, void,
+  static Value* find_in_chain(Node* node, std::string_view key) {
+    while (node != nullptr && node->value.key != key) {
+      node = node->next;
+    }
+    return node == nullptr ? nullptr : &node->value;
+  }
+
+  boost::container::deque<Node, void,
                           boost::container::deque_options_t<boost::container::block_size<64>>>
-      values_;
-  boost::unordered_flat_set<Entry, EntryHash> index_;
+      nodes_;
+  std::vector<Node*> buckets_;
 };
 
 }  // namespace tallytree::simulation

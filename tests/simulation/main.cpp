@@ -36,9 +36,11 @@ class SeedRunner {
     const auto start_time = std::chrono::steady_clock::now();
     {
       std::vector<std::jthread> threads;
-      for (unsigned index = 0; index < options_.job_count; ++index) {
+      for (unsigned index = 1; index < options_.job_count; ++index) {
         threads.emplace_back([this] { run_worker(); });
       }
+      // In a process with one thread, reference counts need no atomic instructions.
+      run_worker();
     }
     if (options_.prints_statistics) {
       print_statistics();
@@ -76,6 +78,7 @@ class SeedRunner {
   void record_result(std::uint64_t seed, const RunResult& result) {
     const std::lock_guard lock(mutex_);
     ++run_count_;
+    digest_ += result.digest;
     if (!result.violation.empty()) {
       ++failure_count_;
       fmt::print("seed {}: {}\n", seed, result.violation);
@@ -96,6 +99,7 @@ class SeedRunner {
     for (const auto& [name, maximum] : maxima_) {
       fmt::print("max {:<32} {:>12} (seed {})\n", name, maximum.first, maximum.second);
     }
+    fmt::print("{:<32} {:016x}\n", "digest of all frames", digest_);
   }
 
   const Options& options_;
@@ -103,6 +107,7 @@ class SeedRunner {
   std::atomic<std::uint64_t> failure_count_ = 0;
   std::mutex mutex_;  // Guards the members below.
   std::uint64_t run_count_ = 0;
+  std::uint64_t digest_ = 0;
   Statistics statistics_;
   // The value and its seed.
   std::map<std::string, std::pair<std::uint64_t, std::uint64_t>> maxima_;

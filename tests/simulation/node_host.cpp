@@ -231,7 +231,7 @@ Duration NodeHost::take_claim_cost() {
                                                         : 0ns;
   std::uint64_t claim_count = 0;
   if (claim_cost > 0ns && is_alive()) {
-    claim_count = get_status().claims_received - charged_claim_count_;
+    claim_count = node_->get_received_claim_count() - charged_claim_count_;
     charged_claim_count_ += claim_count;
   }
   return claim_cost * static_cast<std::int64_t>(claim_count);
@@ -284,7 +284,7 @@ void NodeHost::flush_node() {
   spin_count_ = wakeup_time <= now + 1us ? spin_count_ + 1 : 0;
   // A flush that starts claims from the backlog has had input.
   if (spin_count_ > 0) {
-    const std::uint64_t claim_count = get_status().claims_received;
+    const std::uint64_t claim_count = node_->get_received_claim_count();
     spin_count_ = std::exchange(spin_claim_count_, claim_count) == claim_count ? spin_count_ : 1;
   }
   require(spin_count_ <= kMaxSpinCount || ++excess_spin_count_ <= get_max_apply_count(),
@@ -336,10 +336,9 @@ void NodeHost::count_message() {
   cpu_.add_cost(context_.get_time(),
                 costs.message + (get_id().role == Role::kGateway ? costs.gateway_message : 0ns));
   message_times_.push_back(context_.get_time());
-  while (message_times_.front() <= context_.get_time() - 1s) {
+  if (message_times_.front() <= context_.get_time() - 1s) {
     message_times_.pop_front();
   }
-  peak_message_rate_ = std::max(peak_message_rate_, message_times_.size());
   require(message_times_.size() <= kMessageLimit, "{} exceeds {} messages in one second", get_id(),
           kMessageLimit);
 }

@@ -46,7 +46,7 @@ class NodeHost : public Endpoint, public Environment {
   [[nodiscard]] bool is_draining() const { return is_draining_; }
   // Precondition: is_alive().
   [[nodiscard]] NodeStatus get_status() const { return node_->get_status(); }
-  [[nodiscard]] std::size_t get_peak_message_rate() const { return peak_message_rate_; }
+  [[nodiscard]] std::size_t get_peak_message_rate() const { return message_times_.size(); }
   // Returns the highest wall time that the node has read.
   [[nodiscard]] WallTime get_max_wall_time() const { return max_wall_time_; }
 
@@ -154,8 +154,8 @@ class NodeHost : public Endpoint, public Environment {
   std::uint64_t spin_claim_count_ = 0;
   // This process's total of such flushes beyond the limit.
   std::uint64_t excess_spin_count_ = 0;
-  std::deque<TrueTime> message_times_;  // Of the last second.
-  std::size_t peak_message_rate_ = 0;
+  // Of the last N messages, where N is the highest number of messages in any second so far.
+  std::deque<TrueTime> message_times_;
 };
 
 }  // namespace tallytree::simulation

@@ -27,7 +27,8 @@ void OpenLoopClients::run_tick() {
   for (arrival_remainder_ += arrival_rate_; arrival_remainder_ >= kTicksPerSecond;
        arrival_remainder_ -= kTicksPerSecond) {
     ++backlog_;
-    start_attempt({.key_index = key_count_++});
+    histories_.push_back(nullptr);
+    start_attempt({.key_index = static_cast<std::uint32_t>(histories_.size() - 1)});
   }
   for (std::size_t index = 0; index < unread_attempts_.size(); ++index) {
     // A paced gateway reads its clients at each wakeup, which rarely coincides with a tick.
@@ -44,6 +45,9 @@ void OpenLoopClients::run_tick() {
 
 void OpenLoopClients::start_attempt(Client client) {
   ++client.attempt_count;
+  if (const KeyHistory* history = histories_[client.key_index]) {
+    history->prefetch_claim_members();
+  }
   auto attempt = std::make_shared<Attempt>();
   attempt->client = client;
   attempt->start_time = context_.get_time();
@@ -51,8 +55,9 @@ void OpenLoopClients::start_attempt(Client client) {
     context_.scheduler.schedule_after(*policy_.timeout,
                                       [this, attempt] { finish_attempt(*attempt, std::nullopt); });
   }
-  unread_attempts_[context_.random.draw_index(unread_attempts_.size())].push_back(
-      std::move(attempt));
+  const std::size_t gateway_index = context_.random.draw_index(unread_attempts_.size());
+  attempt->gateway_index = static_cast<std::uint16_t>(gateway_index);
+  unread_attempts_[gateway_index].push_back(std::move(attempt));
 }
 
 void OpenLoopClients::submit_attempts(std::size_t gateway_index) {
@@ -68,9 +73,12 @@ void OpenLoopClients::submit_attempts(std::size_t gateway_index) {
     claim_.key.assign("key").append(digits.data(), digits.size());
     claim_.key.resize(std::max(claim_.key.size(), context_.scenario.open_loop_plan.min_key_size),
                       '.');
+    const KeyHistory*& history = histories_[attempt.client.key_index];
+    claim_.history = history;
     gateway.submit_claim(
         claim_, [this, &attempt](std::optional<Status> status) { finish_attempt(attempt, status); },
         std::move(attempts.front()));
+    history = claim_.history;
     attempts.pop_front();
   }
 }
@@ -79,7 +87,7 @@ void OpenLoopClients::finish_attempt(Attempt& attempt, std::optional<Status> sta
   if (std::exchange(attempt.is_closed, true)) {
     return;
   }
-  attempts_.push_back({attempt.start_time, context_.get_time(), status});
+  attempts_.push_back({attempt.start_time, context_.get_time(), status, attempt.gateway_index});
   if (status == Status::kGranted) {
     ++granted_count_;
     --backlog_;

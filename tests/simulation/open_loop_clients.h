@@ -20,6 +20,7 @@ class OpenLoopClients {
     TrueTime end_time;
     // Empty after a client timeout.
     std::optional<Status> status;
+    std::uint16_t gateway_index = 0;
   };
 
   OpenLoopClients(Context& context, Cluster& cluster, std::string sale);
@@ -28,7 +29,7 @@ class OpenLoopClients {
   void set_arrival_rate(std::int64_t rate) { arrival_rate_ = rate; }
 
   // In the order of end_time.
-  [[nodiscard]] const std::vector<AttemptRecord>& get_attempts() const { return attempts_; }
+  [[nodiscard]] const std::deque<AttemptRecord>& get_attempts() const { return attempts_; }
   [[nodiscard]] std::int64_t get_granted_count() const { return granted_count_; }
   // Returns the number of clients that wait for a reply or for their next attempt.
   [[nodiscard]] std::int64_t get_backlog() const { return backlog_; }
@@ -46,6 +47,7 @@ class OpenLoopClients {
   struct Attempt : ClientConnection {
     Client client;
     TrueTime start_time{};
+    std::uint16_t gateway_index = 0;
   };
 
   void run_tick();
@@ -62,10 +64,11 @@ class OpenLoopClients {
   std::int64_t arrival_rate_ = 0;
   // The remainder of the arrivals of earlier ticks, multiplied by the ticks per second.
   std::int64_t arrival_remainder_ = 0;
-  std::uint32_t key_count_ = 0;
+  // Claim::history for each key_index.
+  std::vector<const KeyHistory*> histories_;
   // For each gateway, the attempts that it has not read from its sockets yet.
   std::vector<std::deque<std::shared_ptr<Attempt>>> unread_attempts_;
-  std::vector<AttemptRecord> attempts_;
+  std::deque<AttemptRecord> attempts_;
   std::int64_t granted_count_ = 0;
   std::int64_t backlog_ = 0;
   std::int64_t unresolved_count_ = 0;

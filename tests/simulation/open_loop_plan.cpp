@@ -52,6 +52,10 @@ void draw_trigger(Random& random, Mode mode, OpenLoopPlan& plan) {
     plan.trigger = Trigger::kShardCut;
     plan.trigger_load_percent = 5;
     plan.retry_policy.max_attempt_count = 1;
+  } else if (mode == Mode::kMachines) {
+    plan.trigger = random.draw_element({Trigger::kMachineCut, Trigger::kMachinePowerLoss,
+                                        Trigger::kGatewayRestart, Trigger::kSchedulingStalls});
+    plan.trigger_load_percent = 10;
   } else if (mode == Mode::kSlowDisks) {
     plan.trigger = random.draw_element({Trigger::kSlowLeaderDisk, Trigger::kSlowShardDisks});
     plan.trigger_load_percent = 20;
@@ -102,6 +106,9 @@ bool has_open_loop_topology(const Scenario& scenario) {
   const TreeConfig& first_node = scenario.nodes.front();
   if (first_node.routing != Routing::kTree) {
     return false;
+  }
+  if (scenario.mode == Mode::kMachines) {
+    return !scenario.has_combiners();
   }
   if (scenario.mode == Mode::kCrossedCuts) {
     // A third top-level combiner would reach both shards.

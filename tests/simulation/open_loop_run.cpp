@@ -7,6 +7,7 @@
 #include <utility>
 #include <vector>
 
+#include "simulation/machine_faults.h"
 #include "simulation/open_loop_clients.h"
 
 namespace tallytree::simulation {
@@ -70,6 +71,10 @@ class OpenLoopTest {
     if (context_.scenario.mode == Mode::kBalancing) {
       run_balancing();
       return report_misses();
+    }
+    if (context_.scenario.mode == Mode::kMachines) {
+      set_load(plan_.trigger_load_percent);
+      return run_machine_fault(context_, cluster_, clients_);
     }
     if (plan_.trigger == Trigger::kShardCut) {
       run_without_path();
@@ -363,6 +368,10 @@ class OpenLoopTest {
       case Trigger::kLeaderRestart:
       case Trigger::kContendedLeader:
       case Trigger::kShardCut:
+      case Trigger::kMachineCut:
+      case Trigger::kMachinePowerLoss:
+      case Trigger::kGatewayRestart:
+      case Trigger::kSchedulingStalls:
         break;
     }
   }

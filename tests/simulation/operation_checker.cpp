@@ -401,6 +401,7 @@ void Checker::check_result(const ListSeats& request, Step start, const Operation
 }
 
 void Checker::check_row(SaleHistory& sale, Step start, const SeatRow& row) {
+  sale.prefetch_owners_after(row.seat.get_value());
   KeyHistory& key = sale.keys.get_or_create_value(row.key);
   record_seat(sale, key, row.seat.get_value());
   require(!key.grant || key.grant->granted_at == row.granted_at,

@@ -60,7 +60,8 @@ void FinalAudit::check_replaced_leader() {
   context_.has_lost_data = true;
   context_.damaged_replica = leader.get_id();
   for (std::size_t index = 0; index < followers.size(); ++index) {
-    followers[index]->kill_process(0ns, 1ms);
+    // Four followers would recover from each other, and elect a leader before this one resumes.
+    followers[index]->kill_process(0ns, index <= followers.size() / 2 ? Duration(1ms) : 24h);
     followers[index]->restore_disk(backups[index]);
   }
   context_.scheduler.run_for(kStepDuration);

@@ -38,6 +38,16 @@ std::unique_ptr<ProtocolNode> ReplicaHost::create_node() {
   return replica;
 }
 
+void ReplicaHost::send_frame(NodeId peer, ByteView frame) {
+  if (get_context().scenario.mode == Mode::kMachines && is_same_group(peer, get_id())) {
+    const std::optional<raft::Resignation> resignation = raft::decode_frame(frame).resignation;
+    if (resignation && resignation->action == raft::Resignation::Action::kStartVote) {
+      ++handover_count_;
+    }
+  }
+  NodeHost::send_frame(peer, frame);
+}
+
 NodeId ReplicaHost::get_preferred_leader() const {
   NodeId id = get_id();
   id.index = get_replica_group(id) % Scenario::kZoneCount;

@@ -38,6 +38,10 @@ class ReplicaHost : public NodeHost, private raft::LogStore, private HostMonitor
   // Returns true once the replica has a log and has caught up since its last start, unless it is
   // cloned.
   [[nodiscard]] bool has_recovered() const;
+  // Returns how often this replica has named a successor. Counted only in Mode::kMachines.
+  [[nodiscard]] int get_handover_count() const { return handover_count_; }
+
+  void send_frame(NodeId peer, ByteView frame) override;
 
  private:
   [[nodiscard]] std::unique_ptr<ProtocolNode> create_node() override;
@@ -59,6 +63,7 @@ class ReplicaHost : public NodeHost, private raft::LogStore, private HostMonitor
   [[nodiscard]] std::uint64_t get_stored_size() const override { return store_.get_stored_size(); }
 
   [[nodiscard]] raft::HostReport get_report() const override;
+  [[nodiscard]] Duration get_recent_delay() const override { return wakeup_delay_; }
 
   void start_sync();
 
@@ -67,6 +72,7 @@ class ReplicaHost : public NodeHost, private raft::LogStore, private HostMonitor
   std::vector<raft::MemoryLogStore::Disk> backups_;
   bool is_cloned_ = false;
   bool is_syncing_ = false;
+  int handover_count_ = 0;
   Duration extra_sync_latency_{};
   Duration fixed_sync_latency_{};
   Duration wakeup_delay_{};

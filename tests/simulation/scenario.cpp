@@ -87,6 +87,7 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
     case Mode::kSharedCores:
     case Mode::kBalancing:
     case Mode::kNoPath:
+    case Mode::kMachines:
       return {};
     case Mode::kSingleFault:
     case Mode::kPeakLoad:
@@ -127,6 +128,9 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode,
   scenario.mode = mode.value_or(draw_mode(random));
   if (scenario.is_open_loop()) {
     draw_open_loop_plan(random, scenario);
+    if (scenario.mode == Mode::kMachines) {
+      scenario.open_loop_plan.gateway_count = static_cast<int>(sizes.shard);
+    }
     do {
       scenario.nodes = draw_nodes(random, sizes, scenario.open_loop_plan.gateway_count);
     } while (!has_open_loop_topology(scenario));

@@ -54,11 +54,14 @@ enum class Mode : std::uint8_t {
   kBalancing,
   // A gateway has no path to a shard that is running.
   kNoPath,
+  // Faults of whole machines, each with a gateway and a replica of every group; no combiners.
+  kMachines,
 };
 inline constexpr auto kModeNames = std::to_array<std::string_view>(
-    {"mixed", "single", "cut", "none", "peak", "overload", "loss", "excess", "recovery", "crossed",
-     "slow_disks", "slow_leader", "lost_gateway", "low_bandwidth", "latency_step", "zones",
-     "shared_cores", "balancing", "no_path"});
+    {"mixed",      "single",       "cut",          "none",          "peak",
+     "overload",   "loss",         "excess",       "recovery",      "crossed",
+     "slow_disks", "slow_leader",  "lost_gateway", "low_bandwidth", "latency_step",
+     "zones",      "shared_cores", "balancing",    "no_path",       "machines"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,

@@ -1,62 +1,95 @@
 #include "simulation/scheduler.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace tallytree::simulation {
-namespace {
 
-constexpr auto kIsLater = [](const auto& left, const auto& right) {
-  return left.time != right.time ? left.time > right.time : left.number > right.number;
-};
+void Scheduler::schedule_at(TrueTime time, Action action) { add_event(time).action.swap(action); }
 
-}  // namespace
-
-void Scheduler::schedule_at(TrueTime time, Action action) {
-  if (time < period_end_time_) {
-    push_event(std::max(time, time_), ++event_count_, std::move(action));
-  } else {
-    buckets_[time / kPeriod % kBucketCount].push_back({time, ++event_count_, std::move(action)});
+Scheduler::Event& Scheduler::add_event(TrueTime time) {
+  time = std::max(time, time_);
+  const std::uint64_t period = time / kPeriod;
+  if (period == current_period_) {
+    push_heap_entry(time, current_events_.size());
   }
+  EventList& list =
+      period == current_period_ ? current_events_ : get_or_create_list(period % kBucketCount);
+  Event& event = list.emplace_back();
+  event.time = time;
+  return event;
 }
 
-void Scheduler::start_next_period() {
-  std::vector<LaterEvent>& bucket = buckets_[period_end_time_ / kPeriod % kBucketCount];
-  period_end_time_ += kPeriod;
-  for (LaterEvent& event : bucket) {
-    if (event.time < period_end_time_) {
-      push_event(event.time, event.number, std::move(event.action));
+Scheduler::EventList& Scheduler::get_or_create_list(std::size_t bucket) {
+  std::uint64_t& mask = nonempty_masks_[bucket / kBucketsPerMask];
+  const std::uint64_t bit = std::uint64_t{1} << bucket % kBucketsPerMask;
+  if ((mask & bit) == 0) {
+    mask |= bit;
+    if (free_list_indexes_.empty()) {
+      free_list_indexes_.push_back(static_cast<std::uint16_t>(lists_.size()));
+      lists_.emplace_back();
+    }
+    list_indexes_[bucket] = free_list_indexes_.back();
+    free_list_indexes_.pop_back();
+  }
+  return lists_[list_indexes_[bucket]];
+}
+
+void Scheduler::push_heap_entry(TrueTime time, std::size_t index) {
+  const std::uint64_t offset = (time % kPeriod).count();
+  heap_.push(offset << 32U | index);
+}
+
+void Scheduler::advance_period(std::uint64_t max_period) {
+  const std::uint64_t next_period = current_period_ + 1;
+  std::uint64_t& mask = nonempty_masks_[next_period % kBucketCount / kBucketsPerMask];
+  // The last bucket of the mask ends the search.
+  const std::uint64_t candidates = mask | std::uint64_t{1} << (kBucketsPerMask - 1);
+  current_period_ = std::min(
+      max_period, next_period + std::countr_zero(candidates >> next_period % kBucketsPerMask));
+  const std::uint64_t bit = std::uint64_t{1} << current_period_ % kBucketsPerMask;
+  if ((mask & bit) == 0) {
+    return;
+  }
+  mask &= ~bit;
+  const std::uint16_t list_index = list_indexes_[current_period_ % kBucketCount];
+  current_events_.clear();
+  current_events_.swap(lists_[list_index]);
+  free_list_indexes_.push_back(list_index);
+  const TrueTime end_time = static_cast<std::int64_t>(current_period_ + 1) * kPeriod;
+  for (std::size_t index = 0; index < current_events_.size(); ++index) {
+    Event& event = current_events_[index];
+    if (const TrueTime time = event.time; time < end_time) {
+      push_heap_entry(time, index);
+    } else {
+      add_event(time) = std::move(event);
     }
   }
-  std::erase_if(bucket, [this](const LaterEvent& event) { return event.time < period_end_time_; });
 }
 
-void Scheduler::push_event(TrueTime time, std::uint64_t number, Action&& action) {
-  if (free_action_indexes_.empty()) {
-    free_action_indexes_.push_back(actions_.size());
-    actions_.emplace_back();
+void Scheduler::run_first_event() {
+  Event& event = current_events_[static_cast<std::uint32_t>(heap_.top())];
+  heap_.pop();
+  time_ = event.time;
+  if (event.timer != nullptr) {
+    event.timer->handle_event();
+  } else {
+    std::exchange(event.action, nullptr)();
   }
-  const std::size_t action_index = free_action_indexes_.back();
-  free_action_indexes_.pop_back();
-  actions_[action_index] = std::move(action);
-  events_.push_back({time, number, action_index});
-  std::push_heap(events_.begin(), events_.end(), kIsLater);
 }
 
 void Scheduler::run_for(Duration duration) {
   const TrueTime end_time = time_ + duration;
-  while (events_.empty() ? period_end_time_ <= end_time : events_.front().time <= end_time) {
-    if (events_.empty()) {
-      start_next_period();
-      continue;
+  const std::uint64_t last_period = end_time / kPeriod;
+  while (heap_.empty()
+             ? current_period_ < last_period
+             : current_events_[static_cast<std::uint32_t>(heap_.top())].time <= end_time) {
+    if (heap_.empty()) {
+      advance_period(last_period);
+    } else {
+      run_first_event();
     }
-    std::pop_heap(events_.begin(), events_.end(), kIsLater);
-    const Event event = events_.back();
-    events_.pop_back();
-    time_ = event.time;
-    const Action action = std::move(actions_[event.action_index]);
-    free_action_indexes_.push_back(event.action_index);
-    action();
   }
   time_ = end_time;
 }
@@ -76,7 +109,7 @@ void Timer::set_deadline(TrueTime deadline) {
   deadline_ = std::max(deadline, scheduler_.get_time());
   if (deadline_ < event_time_) {
     event_time_ = deadline_;
-    scheduler_.schedule_at(event_time_, [this] { handle_event(); });
+    scheduler_.add_event(event_time_).timer = this;
   }
 }
 

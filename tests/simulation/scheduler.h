@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <functional>
+#include <queue>
 #include <vector>
 
 #include "base/time.h"
@@ -11,6 +12,8 @@ namespace tallytree::simulation {
 
 // The true time since the start of a run. Nodes see only their own clocks.
 using TrueTime = Duration;
+
+class Timer;
 
 // Runs actions in order of time, and in order of submission at equal times.
 class Scheduler {
@@ -29,34 +32,41 @@ class Scheduler {
   [[nodiscard]] bool run_until(const std::function<bool()>& condition, Duration timeout);
 
  private:
-  struct Event {
-    TrueTime time;
-    std::uint64_t number;
-    std::size_t action_index;
-  };
+  friend class Timer;
 
-  struct LaterEvent {
-    TrueTime time;
-    std::uint64_t number;
+  // Has either `timer` or `action`.
+  struct Event {
+    TrueTime time{};
+    Timer* timer = nullptr;
     Action action;
   };
+  // In order of submission.
+  using EventList = std::vector<Event>;
 
-  // A power of two of about 1 ms.
-  static constexpr Duration kPeriod{1 << 20};
-  static constexpr std::size_t kBucketCount = 1024;
+  // A power of two of about 66 us.
+  static constexpr Duration kPeriod{1 << 16};
+  static constexpr std::size_t kBucketCount = 1 << 14;
+  static constexpr std::size_t kBucketsPerMask = 64;
 
-  void push_event(TrueTime time, std::uint64_t number, Action&& action);
-  void start_next_period();
+  // The result is valid until the next call.
+  [[nodiscard]] Event& add_event(TrueTime time);
+  [[nodiscard]] EventList& get_or_create_list(std::size_t bucket);
+  void push_heap_entry(TrueTime time, std::size_t index);
+  // Skips empty buckets, at most up to `max_period`, and makes one period the current one.
+  void advance_period(std::uint64_t max_period);
+  void run_first_event();
 
   TrueTime time_{};
-  std::uint64_t event_count_ = 0;
-  TrueTime period_end_time_ = kPeriod;
-  // A timing wheel of the events from period_end_time_ on, which keeps the heap small.
-  std::array<std::vector<LaterEvent>, kBucketCount> buckets_;
-  // A heap of the earlier events. Actions are stored apart, which keeps its moves cheap.
-  std::vector<Event> events_;
-  std::vector<Action> actions_;
-  std::vector<std::size_t> free_action_indexes_;
+  std::uint64_t current_period_ = 0;
+  EventList current_events_;
+  // Each entry is a time within the current period, followed by a 32-bit index in current_events_.
+  std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> heap_;
+  // A timing wheel of the later events. Only a nonempty bucket has a list, so that the lists in use
+  // stay in the cache.
+  std::array<std::uint64_t, kBucketCount / kBucketsPerMask> nonempty_masks_{};
+  std::array<std::uint16_t, kBucketCount> list_indexes_{};
+  std::vector<EventList> lists_;
+  std::vector<std::uint16_t> free_list_indexes_;
 };
 
 // Runs one action at a deadline that can move. Must not outlive the scheduler's last run.
@@ -73,6 +83,8 @@ class Timer {
   void cancel() { deadline_ = TrueTime::max(); }
 
  private:
+  friend class Scheduler;
+
   void handle_event();
 
   Scheduler& scheduler_;

@@ -202,43 +202,53 @@ void Workload::add_requests_after_deletion(const std::string& sale) {
 }
 
 void Workload::schedule_claim(Duration delay, const Claim& claim) {
-  ++unfinished_count_;
-  context_.scheduler.schedule_after(delay, [this, claim = claim] { submit_claim(claim); });
+  clients_.push_back({cluster_.get_checker().get_sales().at(claim.sale), claim});
+  schedule_attempt(delay, clients_.back());
 }
 
-void Workload::submit_claim(const Claim& claim) {
-  const SaleHistory& sale = cluster_.get_checker().get_sales().at(claim.sale);
-  auto handle_reply = [this, claim = claim, &sale](std::optional<Status> status) {
-    --unfinished_count_;
-    bool should_retry = false;
-    if (!status || status == Status::kNotOpen) {
-      // Only a client that gives up after not_open shows whether a delayed copy takes a seat.
-      should_retry = random_.draw_chance(status ? 70 : 50);
-    } else {
-      should_retry = is_outcome_unknown(*status) ||
-                     (status == Status::kUnknownSale && !sale.deleted.is_known());
-    }
-    if (should_retry) {
-      schedule_claim(draw_backoff(), claim);
-    } else if (has_holds(sale.settings) &&
-               (status == Status::kGranted || status == Status::kWaitlisted)) {
-      start_checkout(sale, claim.key);
-    }
-  };
-  auto submit = [this, claim = claim, &sale, handle_reply](GatewayHost* gateway) {
-    if (gateway == nullptr) {
-      handle_reply(Status::kUnavailable);
-      return;
-    }
-    const bool had_unclaimed_seats = sale.requested_count < sale.settings.capacity;
-    gateway->submit_claim(claim, handle_reply);
-    if (had_unclaimed_seats && sale.requested_count >= sale.settings.capacity) {
-      handle_last_claim_();
-      // These meet the transfer of the winners' filters, and the faults that follow the last claim.
-      add_late_claims(sale, context_.scenario.late_claim_count);
-    }
-  };
-  submit_key_request(claim.sale, KeyAction::kClaim, std::move(submit));
+void Workload::schedule_attempt(Duration delay, const Client& client) {
+  ++unfinished_count_;
+  context_.scheduler.schedule_after(delay, [this, &client] {
+    submit_key_request(client.claim.sale, KeyAction::kClaim,
+                       [this, &client](GatewayHost* gateway) { submit_attempt(client, gateway); });
+  });
+}
+
+void Workload::submit_attempt(const Client& client, GatewayHost* gateway) {
+  if (gateway == nullptr) {
+    finish_attempt(client, Status::kUnavailable);
+    return;
+  }
+  const SaleHistory& sale = client.sale;
+  prefetch_address(client.claim.key.data());
+  const bool had_unclaimed_seats = sale.requested_count < sale.settings.capacity;
+  gateway->submit_claim(client.claim, [this, &client](std::optional<Status> status) {
+    finish_attempt(client, status);
+  });
+  if (had_unclaimed_seats && sale.requested_count >= sale.settings.capacity) {
+    handle_last_claim_();
+    // These meet the transfer of the winners' filters, and the faults that follow the last claim.
+    add_late_claims(sale, context_.scenario.late_claim_count);
+  }
+}
+
+void Workload::finish_attempt(const Client& client, std::optional<Status> status) {
+  --unfinished_count_;
+  const SaleHistory& sale = client.sale;
+  bool should_retry = false;
+  if (!status || status == Status::kNotOpen) {
+    // Only a client that gives up after not_open shows whether a delayed copy takes a seat.
+    should_retry = random_.draw_chance(status ? 70 : 50);
+  } else {
+    should_retry =
+        is_outcome_unknown(*status) || (status == Status::kUnknownSale && !sale.deleted.is_known());
+  }
+  if (should_retry) {
+    schedule_attempt(draw_backoff(), client);
+  } else if (has_holds(sale.settings) &&
+             (status == Status::kGranted || status == Status::kWaitlisted)) {
+    start_checkout(sale, client.claim.key);
+  }
 }
 
 void Workload::submit_key_request(const std::string& sale, KeyAction action, Submitter submit) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <deque>
 #include <functional>
 #include <map>
 #include <string>
@@ -29,6 +30,11 @@ class Workload {
   [[nodiscard]] bool has_only_claims() const { return unfinished_operation_count_ == 0; }
 
  private:
+  struct Client {
+    const SaleHistory& sale;
+    Claim claim;
+  };
+
   void add_sale(const std::string& sale);
   void add_claims(const std::vector<Claim>& claims, Quantity max_quantity);
   void add_queries(const std::vector<Claim>& claims);
@@ -44,7 +50,9 @@ class Workload {
   void continue_checkout(const LookUpKey& lookup, const ClaimState& state);
 
   void schedule_claim(Duration delay, const Claim& claim);
-  void submit_claim(const Claim& claim);
+  void schedule_attempt(Duration delay, const Client& client);
+  void submit_attempt(const Client& client, GatewayHost* gateway);
+  void finish_attempt(const Client& client, std::optional<Status> status);
   // `repeat_count` more requests follow, each as soon as the previous one completes.
   void schedule_operation(Duration delay, const Operation& operation, int repeat_count = 0);
   void submit_operation(const Operation& operation, int repeat_count);
@@ -64,6 +72,8 @@ class Workload {
   Cluster& cluster_;
   Scheduler::Action handle_last_claim_;
   Scheduler::Action handle_deletion_;
+  // Callbacks refer to these, and so fit in a std::function without an allocation.
+  std::deque<Client> clients_;
   TrueTime checkout_end_time_{};
   std::map<std::pair<std::string, KeyAction>, std::vector<Submitter>> open_batches_;
   std::size_t unfinished_count_ = 0;

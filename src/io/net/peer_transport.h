@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "io/net/background_worker.h"
 #include "io/net/cpu_usage_reader.h"
 #include "io/net/listener.h"
 #include "io/net/log_limiter.h"
@@ -82,6 +83,7 @@ class PeerTransport final : public Environment, private PeerObserver {
   [[nodiscard]] SharedSegment map_shared_memory(std::uint64_t id, std::size_t size) override {
     return shared_memory_.map_segment(id, size);
   }
+  void run_in_background(Callback task) override { worker_.submit_task(std::move(task)); }
   [[nodiscard]] std::uint64_t generate_random() override;
   void close_connections() override;
 
@@ -130,6 +132,7 @@ class PeerTransport final : public Environment, private PeerObserver {
   ConnectionCounts counts_;
   CpuUsageReader cpu_usage_;
   SharedMemoryDirectory shared_memory_{context_.loop};
+  BackgroundWorker worker_{context_.loop};
   // Separate, so that unauthenticated connections cannot suppress the messages about peers.
   LogLimiter peer_log_{300};
   LogLimiter refusal_log_{10};

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -32,18 +33,26 @@ SharedSegment SharedMemoryDirectory::map_segment(std::uint64_t id, std::size_t s
   constexpr int kFlags = O_RDWR | O_CLOEXEC | O_NOFOLLOW | O_NONBLOCK;
   Socket file(open(path.c_str(), kFlags));
   if (!file.is_open()) {
-    create_file(path, file_size);
-    file = Socket(open(path.c_str(), kFlags));
+    // O_CREAT can lock the directory even if the file exists.
+    file = Socket(open(path.c_str(), kFlags | O_CREAT, S_IRUSR | S_IWUSR));
   }
   const int descriptor = file.get_descriptor();
   struct stat status {};
   if (!file.is_open() || fstat(descriptor, &status) != 0 || status.st_uid != geteuid() ||
-      (status.st_mode & (S_IRWXG | S_IRWXO)) != 0) {
+      (status.st_mode & (S_IRWXG | S_IRWXO)) != 0 || status.st_size > file_size) {
     return {};
   }
-  if (status.st_size != file_size) {
-    // The creator of a stale file was killed or paused during the allocation.
-    return {.is_pending = status.st_size < file_size && !is_stale(path)};
+  if (status.st_size < file_size) {
+    // Only the holder of the lock allocates, and the kernel releases it if that process is killed.
+    // On a saturated host, hundreds of gateways that queued for it would wait for seconds.
+    if (flock(descriptor, LOCK_EX | LOCK_NB) != 0) {
+      // The holder of a stale file's lock is paused.
+      return {.is_pending = !is_stale(path)};
+    }
+    if (!allocate_file(descriptor, file_size)) {
+      unlink(path.c_str());
+      return {};
+    }
   }
   files_.emplace_back(loop_.get_now() + name_lifetime_, path);
   expiry_timer_.set_deadline(files_.front().first);
@@ -54,19 +63,13 @@ SharedSegment SharedMemoryDirectory::map_segment(std::uint64_t id, std::size_t s
   return {.memory = {static_cast<char*>(address), [size](char* bytes) { munmap(bytes, size); }}};
 }
 
-// Only one process allocates, and the others neither repeat its work nor wait for it. On a
-// saturated host, hundreds of gateways that queue for one kernel lock wait for seconds.
-void SharedMemoryDirectory::create_file(const std::filesystem::path& path, off_t size) const {
-  const Socket file(open(path.c_str(), O_CREAT | O_EXCL | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!file.is_open()) {
-    return;
-  }
+bool SharedMemoryDirectory::allocate_file(int descriptor, off_t size) const {
+  // Otherwise a file that a killed process has created could count as stale.
+  futimens(descriptor, nullptr);
   remove_stale_files();
   // A write to a sparse file would raise SIGBUS if the file system were full. The file reaches
   // `size` only once all its pages exist.
-  if (fallocate(file.get_descriptor(), 0, 0, size) != 0) {
-    unlink(path.c_str());
-  }
+  return fallocate(descriptor, 0, 0, size) == 0;
 }
 
 bool SharedMemoryDirectory::is_stale(const std::filesystem::path& path) const {

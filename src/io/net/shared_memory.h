@@ -26,11 +26,11 @@ class SharedMemoryDirectory {
   ~SharedMemoryDirectory();
 
   // Maps `size` bytes that start as zeros. Maps nothing if the directory is missing or full,
-  // or if the file of `id` has another size or is accessible to another user.
+  // or if the file of `id` is larger or is accessible to another user.
   [[nodiscard]] SharedSegment map_segment(std::uint64_t id, std::size_t size);
 
  private:
-  void create_file(const std::filesystem::path& path, off_t size) const;
+  [[nodiscard]] bool allocate_file(int descriptor, off_t size) const;
   [[nodiscard]] bool is_stale(const std::filesystem::path& path) const;
   // Removes the files that killed processes have left.
   void remove_stale_files() const;

@@ -14,24 +14,16 @@ constexpr std::string_view kChannelPrefix = "offered:";
 // That of the gateways' retry_after_ms.
 constexpr Duration kRetryDelay = 50ms;
 
-// Returns the last time in a grant's reply, which in either protocol is expires_at, or 0.
-WallTime find_expiry_time(ByteView reply) {
-  const std::size_t last_index = reply.rfind('Z');
-  return last_index == ByteView::npos || last_index + 1 < kTimestampSize
-             ? 0
-             : parse_timestamp(reply.substr(last_index + 1 - kTimestampSize, kTimestampSize))
-                   .value_or(0);
-}
-
 }  // namespace
 
 CheckoutClients::CheckoutClients(ThreadContext& thread,
                                  const std::vector<const GatewayTarget*>& gateways,
-                                 FastRandom& random)
+                                 FastRandom& random, std::size_t expected_request_count)
     : thread_(thread),
       scenario_(thread.run.scenario),
       random_(random),
       end_time_(to_run_time(get_duration(scenario_.phases))),
+      records_(expected_request_count),
       offers_(*this, *gateways.front()),
       waitlists_(thread.run.sales.size()),
       send_timer_(thread.loop, [this] { send_due_requests(); }) {
@@ -84,6 +76,19 @@ bool CheckoutClients::is_idle() const {
   return requests_.is_empty() &&
          std::all_of(connections_.begin(), connections_.end(),
                      [](const auto& connection) { return connection->is_idle(); });
+}
+
+WallTime CheckoutClients::find_expiry_time(ByteView reply) {
+  const std::size_t last_index = reply.rfind('Z');
+  if (last_index == ByteView::npos || last_index + 1 < kTimestampSize) {
+    return 0;
+  }
+  if (const ByteView text = reply.substr(last_index + 1 - kTimestampSize, kTimestampSize);
+      text != expiry_text_) {
+    expiry_text_ = text;
+    expiry_time_ = parse_timestamp(text).value_or(0);
+  }
+  return expiry_time_;
 }
 
 void CheckoutClients::decide_payment(HoldRecord record, RunTime now) {

@@ -19,7 +19,7 @@ class CheckoutClients {
  public:
   // `gateways` is not empty. The first one also delivers the `offered` events.
   CheckoutClients(ThreadContext& thread, const std::vector<const GatewayTarget*>& gateways,
-                  FastRandom& random);
+                  FastRandom& random, std::size_t expected_request_count);
 
   // `claim` is granted or waitlisted. `reply` is its text, or empty.
   void start_checkout(const ClaimRecord& claim, ByteView reply);
@@ -56,6 +56,8 @@ class CheckoutClients {
     std::priority_queue<RankedRecord> entries;
   };
 
+  // Returns the last time in a grant's reply, which in either protocol is expires_at, or 0.
+  [[nodiscard]] WallTime find_expiry_time(ByteView reply);
   // `record` names a key with live seats. Its expires_at is 0 if that is unknown.
   void decide_payment(HoldRecord record, RunTime now);
   void handle_offers(SaleIndex sale, SeatCount position);
@@ -66,13 +68,16 @@ class CheckoutClients {
   const Scenario& scenario_;
   FastRandom& random_;
   RunTime end_time_;
-  RecordLog<HoldRecord> records_{0};
+  RecordLog<HoldRecord> records_;
   std::vector<std::unique_ptr<RequestConnection<HoldRecord, CheckoutClients>>> connections_;
   OfferConnection offers_;
   // By sale.
   std::vector<Waitlist> waitlists_;
   DelayQueue<HoldRecord> requests_;
   net::Timer send_timer_;
+  // The last result of find_expiry_time. The grants of one cut share their time.
+  Bytes expiry_text_;
+  WallTime expiry_time_ = 0;
 };
 
 }  // namespace tallytree

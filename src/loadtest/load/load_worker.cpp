@@ -67,7 +67,13 @@ LoadWorker::LoadWorker(RunContext& run, const std::vector<ConnectionAssignment>&
     std::vector<const GatewayTarget*> gateways(assignments.size());
     std::transform(assignments.begin(), assignments.end(), gateways.begin(),
                    std::mem_fn(&ConnectionAssignment::gateway));
-    checkout_clients_.emplace(thread_, gateways, random_);
+    double seat_count = 0;
+    for (const HistorySale& sale : run.sales) {
+      seat_count += sale.capacity;
+    }
+    const double granted_fraction = std::min(seat_count / count_requests(scenario_.phases), 1.0);
+    checkout_clients_.emplace(thread_, gateways, random_,
+                              estimate_request_count(scenario_, assignments, granted_fraction));
   }
 }
 

@@ -27,6 +27,7 @@ class Combiner : public ProtocolNode, private DownlinkHandler, private UplinkHan
   void begin_drain(TimePoint now) override;
   [[nodiscard]] bool is_drained() const override;
   [[nodiscard]] NodeStatus get_status() const override;
+  [[nodiscard]] std::uint64_t get_received_claim_count() const override { return claims_received_; }
 
  protected:
   [[nodiscard]] Uplink& get_uplink() { return uplink_; }

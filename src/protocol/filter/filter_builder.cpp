@@ -1,14 +1,18 @@
 #include "protocol/filter/filter_builder.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <cstring>
 #include <utility>
 
-#include "base/invariant.h"
+#include "base/mapped_memory.h"
+#include "base/prefetch.h"
 
 namespace tallytree {
 namespace {
+
+constexpr std::size_t kPrefetchDistance = 8;
 
 // Returns pseudorandom bits, one per column. They are the same in every process.
 std::uint64_t generate_free_row(std::uint64_t row) {
@@ -19,20 +23,27 @@ std::uint64_t generate_free_row(std::uint64_t row) {
 
 }  // namespace
 
-bool FilterBuilder::allocate_rows(std::size_t max_row_count) {
-  equations_.reserve(layout_.get_row_count());
-  equations_.resize(equations_.size() +
-                    std::min(max_row_count, layout_.get_row_count() - equations_.size()));
-  return equations_.size() == layout_.get_row_count();
+void FilterBuilder::allocate_equations() {
+  if (equations_.empty()) {
+    const std::size_t row_count = layout_.get_row_count();
+    equations_.reserve(row_count);
+    request_huge_pages({reinterpret_cast<char*>(equations_.data()), row_count * sizeof(Word)});
+    equations_.resize(row_count);
+  }
 }
 
 void FilterBuilder::insert_keys(std::span<const std::uint64_t> key_hashes) {
-  TALLYTREE_ASSERT(equations_.size() == layout_.get_row_count() && solved_row_count_ == 0);
-  for (const std::uint64_t key_hash : key_hashes) {
-    __builtin_prefetch(&equations_[layout_.select_rows(key_hash).first_row]);
-  }
-  for (const std::uint64_t key_hash : key_hashes) {
-    insert_equation(layout_.select_rows(key_hash));
+  allocate_equations();
+  for (std::size_t index = 0; index < key_hashes.size(); ++index) {
+    if (index + kPrefetchDistance < key_hashes.size()) {
+      // When most rows are used, an elimination reads several cache lines.
+      const std::size_t row = layout_.select_rows(key_hashes[index + kPrefetchDistance]).first_row;
+      for (std::size_t offset = 0; offset < WinnerFilter::kWordBitCount / 2;
+           offset += kCacheLineSize / sizeof(Word)) {
+        prefetch_address(&equations_[row + offset]);
+      }
+    }
+    insert_equation(layout_.select_rows(key_hashes[index]));
   }
 }
 
@@ -51,14 +62,14 @@ void FilterBuilder::insert_equation(WinnerFilter::RowSelection equation) {
   equations_[row] = mask;
 }
 
-bool FilterBuilder::solve_rows(std::size_t max_row_count) {
-  TALLYTREE_ASSERT(equations_.size() == layout_.get_row_count());
-  blocks_.resize(layout_.get_missing_block_count() * WinnerFilter::kBlockSize);
-  const std::size_t end_row = layout_.get_row_count() - solved_row_count_;
-  const std::size_t row_count = std::min(max_row_count, end_row);
-  auto windows = windows_;
-  for (std::size_t row = end_row; row-- > end_row - row_count;) {
-    const Word mask = equations_[row];
+Bytes FilterBuilder::solve_equations() {
+  allocate_equations();
+  const std::vector<Word> equations = std::exchange(equations_, {});
+  Bytes blocks(get_filter_size(), 0);
+  // By column: the 64 rows that were solved last.
+  std::array<Word, WinnerFilter::kColumnCount> windows{};
+  for (std::size_t row = equations.size(); row-- > 0;) {
+    const Word mask = equations[row];
     const Word free_bits = mask == 0 ? generate_free_row(row) : 0;
     for (std::size_t column = 0; column < windows.size(); ++column) {
       const Word later_rows = windows[column] << 1U;
@@ -69,18 +80,11 @@ bool FilterBuilder::solve_rows(std::size_t max_row_count) {
       for (std::size_t column = 0; column < windows.size(); ++column) {
         const std::size_t word_index =
             (column * layout_.get_row_count() + row) / WinnerFilter::kWordBitCount;
-        std::memcpy(blocks_.data() + word_index * sizeof(Word), &windows[column], sizeof(Word));
+        std::memcpy(blocks.data() + word_index * sizeof(Word), &windows[column], sizeof(Word));
       }
     }
   }
-  windows_ = windows;
-  solved_row_count_ += row_count;
-  return solved_row_count_ == layout_.get_row_count();
-}
-
-Bytes FilterBuilder::take_blocks() {
-  TALLYTREE_ASSERT(solved_row_count_ == layout_.get_row_count());
-  return std::move(blocks_);
+  return blocks;
 }
 
 }  // namespace tallytree

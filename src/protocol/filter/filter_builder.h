@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <span>
 #include <vector>
 
@@ -8,38 +7,35 @@
 
 namespace tallytree {
 
-// Builds a WinnerFilter by Gaussian elimination, in steps of bounded cost: allocate_rows until it
-// returns true, insert_keys for all winners, and solve_rows until it returns true. The equations
-// are homogeneous, so every set of keys has a solution. Needs 9 bytes per seat beside the filter.
+// Builds a WinnerFilter by Gaussian elimination. The equations are homogeneous, so every set of
+// keys has a solution. The constructor allocates nothing.
 class FilterBuilder {
  public:
   explicit FilterBuilder(LedgerIndex final_length) : layout_(final_length) {}
 
-  [[nodiscard]] bool allocate_rows(std::size_t max_row_count);
   // Each hash is as in WinnerFilter::excludes_key. The cache misses of one call overlap.
   void insert_keys(std::span<const std::uint64_t> key_hashes);
-  [[nodiscard]] bool solve_rows(std::size_t max_row_count);
-  // Precondition: solve_rows has returned true.
-  [[nodiscard]] Bytes take_blocks();
+  // Returns the blocks of the filter of the inserted keys, and frees the equations.
+  [[nodiscard]] Bytes solve_equations();
 
+  // Returns the peak, which is 9 bytes per seat beside the filter. Thread-safe.
   [[nodiscard]] std::size_t get_memory_size() const {
-    return equations_.size() * sizeof(Word) + blocks_.size();
+    return layout_.get_row_count() * sizeof(Word) + get_filter_size();
   }
 
  private:
   using Word = WinnerFilter::Word;
 
+  [[nodiscard]] std::size_t get_filter_size() const {
+    return layout_.get_missing_block_count() * WinnerFilter::kBlockSize;
+  }
+  void allocate_equations();
   void insert_equation(WinnerFilter::RowSelection equation);
 
   // Has no blocks.
   WinnerFilter layout_;
-  Bytes blocks_;
   // By row: the mask of the equation that starts there, or 0 if the row is free.
   std::vector<Word> equations_;
-  // The rows are solved from the last to the first.
-  std::size_t solved_row_count_ = 0;
-  // By column: the 64 rows that were solved last.
-  std::array<Word, WinnerFilter::kColumnCount> windows_{};
 };
 
 }  // namespace tallytree

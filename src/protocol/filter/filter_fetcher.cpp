@@ -11,6 +11,8 @@ namespace {
 
 // The bound on chunks per round trip, so that a slow link or combiner builds no queue.
 constexpr int kChunksPerRoundTrip = 4;
+// An attempt to map a pending segment makes five system calls, which this many claims amortize.
+constexpr int kClaimsPerMapAttempt = 32;
 
 }  // namespace
 
@@ -128,6 +130,9 @@ bool FilterFetcher::has_whole_filter(SaleId sale_id, std::uint8_t shard) const {
 }
 
 void FilterFetcher::start_transfer(const SaleRecord& record, Sale& sale) {
+  if (sale.claims_until_retry > 0 && --sale.claims_until_retry > 0) {
+    return;
+  }
   std::vector<std::size_t> offsets{0};
   for (const LedgerIndex final_length : sale.final_lengths) {
     offsets.push_back(offsets.back() +
@@ -135,8 +140,7 @@ void FilterFetcher::start_transfer(const SaleRecord& record, Sale& sale) {
   }
   SharedSegment segment = map_memory(record, offsets.back());
   if (segment.is_pending) {
-    // An attempt costs system calls, so the next one waits for more claims.
-    sale.claim_count -= sale.chunk_count / 4;
+    sale.claims_until_retry = kClaimsPerMapAttempt;
     return;
   }
   sale.memory = std::move(segment.memory);

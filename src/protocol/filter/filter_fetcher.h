@@ -78,6 +78,8 @@ class FilterFetcher {
     std::size_t chunk_count = 0;
     // In the current retention period.
     std::size_t claim_count = 0;
+    // Positive while the shared segment is pending.
+    int claims_until_retry = 0;
     // The bytes that its claims have allowed and that are not requested yet. A request may make it
     // negative, and the next one then waits.
     std::int64_t credit = 0;

@@ -11,11 +11,8 @@ TaskPointer TaskRunner::start_task(RequestToken token, bool is_claim, TimePoint 
   ++unfinished_count_;
   advance_time(start_time);
   const TimePoint deadline = start_time + kRequestTimeout - uplink_.get_reply_margin();
-  const auto position = std::partition_point(
-      tasks_.begin(), tasks_.end(),
-      [deadline](const TaskPointer& task) { return task->deadline <= deadline; });
-  return *tasks_.insert(position,
-                        std::make_shared<Task>(Task{token, is_claim, start_time, deadline}));
+  auto task = std::make_shared<Task>(Task{token, is_claim, start_time});
+  return tasks_.emplace_hint(tasks_.end(), deadline, std::move(task))->second;
 }
 
 void TaskRunner::dismiss_task(Task& task) {
@@ -92,10 +89,11 @@ void TaskRunner::flush() {
       step();
     }
   }
-  for (; !tasks_.empty() && (tasks_.front()->is_finished || tasks_.front()->deadline <= now_);
-       tasks_.pop_front()) {
-    if (!tasks_.front()->is_finished) {
-      finish_task(*tasks_.front(), {Status::kUnavailable});
+  while (!tasks_.empty() &&
+         (tasks_.begin()->second->is_finished || tasks_.begin()->first <= now_)) {
+    const TaskPointer task = std::move(tasks_.extract(tasks_.begin()).mapped());
+    if (!task->is_finished) {
+      finish_task(*task, {Status::kUnavailable});
     }
   }
   while (!directory_steps_.empty() && directory_steps_.begin()->second.first->is_finished) {
@@ -105,7 +103,7 @@ void TaskRunner::flush() {
 
 TimePoint TaskRunner::get_deadline() const {
   // The deadlines of a burst are microseconds apart, and share one wakeup.
-  return tasks_.empty() ? kNever : std::max(tasks_.front()->deadline, now_ + kMinLinkInterval);
+  return tasks_.empty() ? kNever : std::max(tasks_.begin()->first, now_ + kMinLinkInterval);
 }
 
 }  // namespace tallytree

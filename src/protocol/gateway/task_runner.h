@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -18,7 +17,6 @@ struct Task {
   RequestToken token = 0;
   bool is_claim = false;
   TimePoint start_time;
-  TimePoint deadline;
   bool is_finished = false;
   // Set by synchronize_directory if the root may have lost the record of a sale.
   bool is_directory_incomplete = false;
@@ -66,8 +64,8 @@ class TaskRunner {
   Uplink& uplink_;
   ClientHandler* client_handler_ = nullptr;
   TimePoint now_;
-  // In order of deadline.
-  std::deque<TaskPointer> tasks_;
+  // By deadline. A resubmitted claim expires before the tasks that started after its arrival.
+  std::multimap<TimePoint, TaskPointer> tasks_;
   std::size_t unfinished_count_ = 0;
   SequenceNumber next_request_number_ = 0;
   boost::unordered_flat_map<SequenceNumber, std::pair<TaskPointer, AnswerStep>> answer_steps_;

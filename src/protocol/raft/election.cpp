@@ -67,6 +67,7 @@ void Election::disable_campaigns(TimePoint now) {
 
 void Election::forget_leader() {
   leader_.reset();
+  expired_timeout_us_.reset();
   stickiness_end_time_ = kImmediately;
 }
 
@@ -108,11 +109,12 @@ void Election::start_vote(TimePoint now) {
 }
 
 void Election::handle_victory(TimePoint now) {
-  // The wait for this election is a delay, and the time as the leader is none.
-  std::ignore = leader_timeout_.record_frame(false, now);
-  leader_timeout_.handle_disconnect();
   reset_campaign(now);
   clear_term_state();
+}
+
+void Election::record_own_append(bool is_loaded, TimePoint now) {
+  std::ignore = leader_timeout_.record_frame(is_loaded, now);
 }
 
 void Election::clear_term_state() {
@@ -202,6 +204,11 @@ void Election::handle_request(PeerIndex peer, Term term, const VoteRequest& requ
 void Election::handle_pre_vote_request(PeerIndex peer, const VoteRequest& request, TimePoint now) {
   if (leader_) {
     peers_[peer].deferred_request = request;
+    // Every follower measures the leader's own stalls, so the shortest timeout covers them. The
+    // rest of a longer one covers a single link, whose delay would not have reached the requester.
+    if (request.expired_timeout_us) {
+      timer_.limit_timeout(now, std::chrono::microseconds(*request.expired_timeout_us));
+    }
     return;
   }
   const bool is_voting = std::any_of(peers_.begin(), peers_.end(), [](const Peer& other) {
@@ -245,13 +252,16 @@ void Election::advance_state(TimePoint now) {
   if (!timer_.poll_expiry(now)) {
     return;
   }
+  std::optional<std::uint32_t> expired_timeout_us;
   if (leader_) {
+    expired_timeout_us = static_cast<std::uint32_t>(timer_.get_timeout() / 1us);
     spdlog::info("{}: replica {} is silent", format_node_id(context_.config.id),
                  get_replica_index(context_.config, *leader_));
   }
   draw_timeout();
   timer_.restart_timer(now, timeout_);
   forget_leader();
+  expired_timeout_us_ = expired_timeout_us;
   pre_vote_id_.reset();
   // Otherwise a vote, possibly for itself, still waits for the disk.
   if (context_.writer.is_hard_state_durable()) {
@@ -280,7 +290,7 @@ void Election::fill_frame(PeerIndex peer, Frame& frame, TimePoint now) {
     return;
   }
   if (pre_vote_id_) {
-    frame.vote_request = {*pre_vote_id_, true, context_.log.get_last()};
+    frame.vote_request = {*pre_vote_id_, true, context_.log.get_last(), false, expired_timeout_us_};
   } else if (candidacy_) {
     frame.vote_request = {candidacy_->election_id, false, context_.log.get_last(),
                           count_votes() + 1 == get_quorum_peer_count(context_.config)};

@@ -34,6 +34,8 @@ class Election {
 
   // This replica starts to lead.
   void handle_victory(TimePoint now);
+  // A leader measures its own delays, so that it later has the same history as the other followers.
+  void record_own_append(bool is_loaded, TimePoint now);
   // Forgets the leader, the candidacy and the unsent grants of the previous term or role.
   void clear_term_state();
   // `peer` leads the current term or has this replica's vote in it.
@@ -88,7 +90,8 @@ class Election {
   LeaderTimeout leader_timeout_;
   PeerVector<Peer> peers_;
   std::optional<std::uint64_t> pre_vote_id_;
-  std::bitset<kMaxPeerCount> pre_votes_;  // For pre_vote_id_, in the current term.
+  std::optional<std::uint32_t> expired_timeout_us_;  // For VoteRequest.
+  std::bitset<kMaxPeerCount> pre_votes_;             // For pre_vote_id_, in the current term.
   std::optional<Candidacy> candidacy_;
   std::optional<PeerIndex> leader_;  // Or the candidate that has this replica's vote.
   TimePoint stickiness_end_time_ = kImmediately;

@@ -14,7 +14,8 @@ FollowerProgress::FollowerProgress(const Context& context)
     : context_(context), sent_index_(context.writer.get_submitted_index()) {}
 
 bool FollowerProgress::is_healthy(TimePoint now) const {
-  const bool is_trailing_by_design = now - context_.config.trailing_interval < trailing_time_;
+  const bool is_trailing_by_design =
+      !has_backlog_ && now - context_.config.trailing_interval < trailing_time_;
   return reply_time_ && now - *reply_time_ < kMaxElectionTimeout && is_electable_ &&
          match_index_ > 0 &&
          (sent_index_ >= context_.log.get_commit_index() || is_trailing_by_design);
@@ -112,7 +113,8 @@ TimePoint FollowerProgress::get_send_time(ReadNumber read_number, bool is_traili
   return std::min(heartbeat_time_, sender_ ? sender_->get_send_time() : kNever);
 }
 
-Append FollowerProgress::take_append(ReadNumber read_number, bool is_loaded, TimePoint now) {
+Append FollowerProgress::take_append(ReadNumber read_number, bool is_loaded, bool is_spare,
+                                     TimePoint now) {
   const Log& log = context_.log;
   heartbeat_time_ = now + get_heartbeat_interval(is_loaded);
   sent_read_ = read_number;
@@ -127,24 +129,28 @@ Append FollowerProgress::take_append(ReadNumber read_number, bool is_loaded, Tim
   }
   // A follower behind the base rejects it, and only that rejection starts a snapshot.
   append.previous = log.get_position(std::max(sent_index_, log.get_base().index));
+  catch_up_pacer_.renew_budget(now);
   if (can_send_entries()) {
-    add_entries(append);
-    // A follower that is catching up gets the rest at once.
-    const bool is_complete = sent_index_ == context_.writer.get_submitted_index();
-    trailing_time_ = is_complete ? now + context_.config.trailing_interval : kImmediately;
+    const std::uint64_t max_size =
+        is_spare ? catch_up_pacer_.get_max_frame_size() : context_.config.batch_size;
+    catch_up_pacer_.record_send(add_entries(append, max_size));
+    has_backlog_ = sent_index_ < context_.writer.get_submitted_index();
+    const TimePoint backlog_time = is_spare ? catch_up_pacer_.get_send_time() : kImmediately;
+    trailing_time_ = has_backlog_ ? backlog_time : now + context_.config.trailing_interval;
   }
   return append;
 }
 
-void FollowerProgress::add_entries(Append& append) {
+std::uint64_t FollowerProgress::add_entries(Append& append, std::uint64_t max_size) {
   std::uint64_t size = 0;
-  while (sent_index_ < context_.writer.get_submitted_index() && size < context_.config.batch_size) {
+  while (sent_index_ < context_.writer.get_submitted_index() && size < max_size) {
     const LogEntry& entry = context_.log.get_entry(++sent_index_);
     append.entries.push_back({entry.term, entry.command.view});
     size += get_entry_size(entry);
   }
   in_flight_appends_.push_back({sent_index_, size});
   in_flight_size_ += size;
+  return size;
 }
 
 }  // namespace tallytree::raft

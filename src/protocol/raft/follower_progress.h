@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "protocol/raft/catch_up_pacer.h"
 #include "protocol/raft/context.h"
 #include "protocol/raft/snapshot_transfer.h"
 
@@ -15,7 +16,7 @@ class FollowerProgress {
  public:
   explicit FollowerProgress(const Context& context);
 
-  [[nodiscard]] std::uint8_t get_flags() const { return flags_; }
+  [[nodiscard]] FollowerFlags get_flags() const { return flags_; }
   [[nodiscard]] std::optional<HostReport> get_host_report() const { return host_report_; }
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
   [[nodiscard]] ReadNumber get_acknowledged_read() const { return acknowledged_read_; }
@@ -43,7 +44,9 @@ class FollowerProgress {
   // `read_number` is the latest read that the leader's rounds have started. `is_trailing` says that
   // other followers are ahead and complete the quorum.
   [[nodiscard]] TimePoint get_send_time(ReadNumber read_number, bool is_trailing) const;
-  [[nodiscard]] Append take_append(ReadNumber read_number, bool is_loaded, TimePoint now);
+  // `is_spare` says that the group currently commits without this follower.
+  [[nodiscard]] Append take_append(ReadNumber read_number, bool is_loaded, bool is_spare,
+                                   TimePoint now);
 
  private:
   struct InFlightAppend {
@@ -52,7 +55,8 @@ class FollowerProgress {
   };
 
   [[nodiscard]] bool can_send_entries() const;
-  void add_entries(Append& append);
+  // Ends with the first entry that reaches `max_size`, and returns the size of the entries.
+  [[nodiscard]] std::uint64_t add_entries(Append& append, std::uint64_t max_size);
   void handle_rejection(const Rejection& rejection);
 
   const Context& context_;
@@ -68,12 +72,14 @@ class FollowerProgress {
   TimePoint heartbeat_time_ = kImmediately;
   // When new entries and reads are due while this follower trails.
   TimePoint trailing_time_ = kImmediately;
+  bool has_backlog_ = false;  // The last frame with entries left some unsent.
+  CatchUpPacer catch_up_pacer_{context_};
   std::optional<TimePoint> reply_time_;  // Unset while the follower is absent.
   // Until then, the leader retains entries for an absent follower. Unset before the first advance.
   std::optional<TimePoint> retention_deadline_;
   bool is_electable_ = false;
   bool is_restarting_ = false;
-  std::uint8_t flags_ = 0;
+  FollowerFlags flags_ = 0;
   std::optional<HostReport> host_report_;
   std::optional<SnapshotSender> sender_;
   std::uint64_t snapshot_size_ = 0;

@@ -204,6 +204,10 @@ TimePoint Leader::get_round_time() const {
 }
 
 void Leader::start_round(TimePoint now) {
+  const LogIndex commit_index = context_.log.get_commit_index();
+  if (std::exchange(observed_commit_index_, commit_index) != commit_index) {
+    commit_time_ = now;
+  }
   if (now < get_round_time()) {
     return;
   }
@@ -238,7 +242,8 @@ bool Leader::is_in_quorum(PeerIndex peer) const {
 Append Leader::take_append(PeerIndex peer, TimePoint now) {
   const bool is_loaded = last_round_time_ - load_start_ >= kLoadOnsetDelay &&
                          now - last_round_time_ < kHeartbeatInterval;
-  return followers_.at(peer).take_append(started_read_, is_loaded, now);
+  const bool is_spare = !is_in_quorum(peer) && now - kHeartbeatInterval < commit_time_;
+  return followers_.at(peer).take_append(started_read_, is_loaded, is_spare, now);
 }
 
 }  // namespace tallytree::raft

@@ -73,6 +73,8 @@ class Leader {
   LogIndex last_command_index_ = 0;
   LogIndex barrier_index_;
   Pacer round_pacer_;
+  LogIndex observed_commit_index_ = 0;
+  TimePoint commit_time_ = kImmediately;  // When observed_commit_index_ last changed.
   TimePoint last_round_time_;
   // The first of the rounds that have followed one another within kHeartbeatInterval.
   TimePoint load_start_;

@@ -51,6 +51,8 @@ struct VoteRequest {
   LogPosition last;
   // One more vote elects the candidate.
   bool lacks_one_vote = false;
+  // The sender's timeout on the leader, if its expiry has started this pre-vote.
+  std::optional<std::uint32_t> expired_timeout_us;
 };
 
 // A refusal has no message.
@@ -105,6 +107,8 @@ struct HostReport {
   std::uint32_t wakeup_delay_us = 0;
 };
 
+using FollowerFlags = std::uint64_t;
+
 // Cumulative: one reply answers every append received in the term.
 struct AppendReply {
   // The follower's log is durable and equal to the leader's up to this index.
@@ -113,7 +117,7 @@ struct AppendReply {
   // The follower has reached its vote floor and is not draining.
   bool is_electable = false;
   // Opaque to Raft; see Replica::set_own_flags.
-  std::uint8_t flags = 0;
+  FollowerFlags flags = 0;
   std::optional<Rejection> rejection;
   std::optional<SnapshotProgress> snapshot;
   // Opaque to Raft; see Replica::set_host_report.

@@ -420,6 +420,7 @@ void Replica::send_frame(PeerIndex peer, TimePoint now) {
   if (auto* leader = std::get_if<Leader>(&role_)) {
     frame.append = leader->take_append(peer, now);
     frame.append->verification_id = verification_id_;
+    election_.record_own_append(frame.append->is_loaded, now);
   } else if (auto* follower = std::get_if<Follower>(&role_);
              follower != nullptr && follower->get_send_time(peer) != kNever) {
     frame.append_reply = follower->take_reply();
@@ -457,7 +458,7 @@ ReadNumber Replica::get_confirmed_read() const {
   return leader != nullptr ? leader->get_confirmed_read() : 0;
 }
 
-std::uint8_t Replica::get_follower_flags(PeerIndex peer, TimePoint now) const {
+FollowerFlags Replica::get_follower_flags(PeerIndex peer, TimePoint now) const {
   if (!get_leader_term()) {
     return 0;
   }

@@ -75,9 +75,9 @@ class Replica {
   [[nodiscard]] const GroupClock& get_clock() const { return clock_; }
 
   // A follower sends its flags to the leader with every reply. Raft does not interpret them.
-  void set_own_flags(std::uint8_t flags) { own_flags_ = flags; }
+  void set_own_flags(FollowerFlags flags) { own_flags_ = flags; }
   // Returns 0 unless get_leader_term() and the follower is healthy.
-  [[nodiscard]] std::uint8_t get_follower_flags(PeerIndex peer, TimePoint now) const;
+  [[nodiscard]] FollowerFlags get_follower_flags(PeerIndex peer, TimePoint now) const;
   // A follower sends its report with every reply too.
   void set_host_report(std::optional<HostReport> report) { host_report_ = report; }
   // Precondition: get_leader_term().
@@ -147,7 +147,7 @@ class Replica {
   // Set while a leader looks for a successor, and then until the successor leads.
   std::optional<TimePoint> transfer_deadline_;
   std::optional<PeerIndex> required_successor_;
-  std::uint8_t own_flags_ = 0;
+  FollowerFlags own_flags_ = 0;
   std::optional<HostReport> host_report_;
   std::uint64_t snapshot_size_estimate_ = 0;
   TimePoint compaction_check_time_;

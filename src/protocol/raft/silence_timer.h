@@ -16,8 +16,17 @@ class SilenceTimer {
 
   // `timeout` includes kMinGracePeriod.
   void restart_timer(TimePoint now, Duration timeout) {
+    timeout_ = timeout;
     poll_time_ = now + timeout - kMinGracePeriod;
     is_in_grace_period_ = false;
+  }
+
+  // Keeps the start time, and leaves a grace period after `now`.
+  void limit_timeout(TimePoint now, Duration max_timeout) {
+    if (max_timeout < timeout_ && now < poll_time_ && !is_in_grace_period_) {
+      poll_time_ = std::max(now, poll_time_ - (timeout_ - max_timeout));
+      timeout_ = max_timeout;
+    }
   }
 
   [[nodiscard]] bool poll_expiry(TimePoint now) {
@@ -29,8 +38,10 @@ class SilenceTimer {
   }
 
   [[nodiscard]] TimePoint get_poll_time() const { return poll_time_; }
+  [[nodiscard]] Duration get_timeout() const { return timeout_; }
 
  private:
+  Duration timeout_{};
   TimePoint poll_time_;
   bool is_in_grace_period_ = false;
 };

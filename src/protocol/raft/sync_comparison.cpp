@@ -27,6 +27,10 @@ void SyncComparison::record_write(LogIndex last_index, TimePoint now) {
 }
 
 void SyncComparison::record_progress(const SyncedIndexes& indexes, TimePoint now) {
+  if (const Write* oldest = find_oldest_write(replicas_.back());
+      oldest != nullptr && is_slow_delay(now - oldest->submit_time)) {
+    slow_start_ = std::min(slow_start_, oldest->submit_time);
+  }
   for (std::size_t replica = 0; replica < replicas_.size(); ++replica) {
     Progress& progress = replicas_.at(replica);
     accumulate_delay(progress, now);
@@ -45,7 +49,7 @@ void SyncComparison::record_progress(const SyncedIndexes& indexes, TimePoint now
   }
   if (now - period_start_ >= kPeriod) {
     period_start_ = now;
-    finish_period(now);
+    finish_period();
   }
 }
 
@@ -71,7 +75,7 @@ Duration SyncComparison::get_sampled_delay(PeerIndex peer) const {
 
 bool SyncComparison::is_leader_slow() const {
   if (slow_period_count_ < kSlowPeriodCount ||
-      progress_time_ - slow_start_ < kSlowPeriodCount * kPeriod) {
+      progress_time_ - kSlowPeriodCount * kPeriod < slow_start_) {
     return false;
   }
   // The slow periods may have been one sync, which has ended.
@@ -100,17 +104,14 @@ void SyncComparison::accumulate_delay(Progress& progress, TimePoint now) const {
   progress.delay += (mean_age - progress.delay) * (elapsed / progress.busy_time);
 }
 
-void SyncComparison::finish_period(TimePoint now) {
+void SyncComparison::finish_period() {
   if (const Progress& leader = replicas_.back(); leader.busy_time > Seconds::zero()) {
     if (is_slow_delay(leader.delay)) {
-      if (slow_period_count_ == 0) {
-        const Write* oldest = find_oldest_write(leader);
-        slow_start_ = oldest != nullptr ? oldest->submit_time : now;
-      }
       slow_period_count_ = std::min(slow_period_count_ + 1, kSlowPeriodCount);
     } else if (leader.delay <= std::max<Seconds>(get_quorum_delay(), kMinSlowDelay)) {
       // A smaller difference proves nothing: the burst after a slow sync delays the replies too.
       slow_period_count_ = 0;
+      slow_start_ = kNever;
     }
   }
   for (Progress& progress : replicas_) {

@@ -65,7 +65,7 @@ class SyncComparison {
 
   [[nodiscard]] const Write* find_oldest_write(const Progress& progress) const;
   void accumulate_delay(Progress& progress, TimePoint now) const;
-  void finish_period(TimePoint now);
+  void finish_period();
   // Returns the delay of a commit by the fastest majority without the leader.
   [[nodiscard]] Seconds get_quorum_delay() const;
   [[nodiscard]] bool is_slow_delay(Seconds delay) const;
@@ -82,7 +82,8 @@ class SyncComparison {
   TimePoint period_start_;
   // Since the last period in which the leader synced as fast as the followers.
   int slow_period_count_ = 0;
-  TimePoint slow_start_;
+  // The submit time of the first slow write since that period.
+  TimePoint slow_start_ = kNever;
 };
 
 }  // namespace tallytree::raft

@@ -11,20 +11,19 @@ namespace tallytree {
 namespace {
 
 // The bits of AppendReply::flags.
-constexpr std::uint8_t kReachesRoot = 1;
-constexpr std::uint8_t kChildrenReportNoLeader = 2;
-constexpr std::uint8_t kShardReportsNoLeader = 4;
-constexpr std::uint8_t kMemoryFull = 8;
+constexpr raft::FollowerFlags kReachesRoot = 1;
+constexpr raft::FollowerFlags kMemoryFull = 2;
+constexpr unsigned kSeekingChildrenShift = 2;
+constexpr unsigned kSeekingShardsShift = kSeekingChildrenShift + kChildMaskWidth;
 
 // A leader leaves a machine whose wakeup delay exceeds this multiple of a follower's.
 constexpr int kContentionFactor = 3;
 constexpr int kCandidacyBackoffFactor = 8;
 
-std::uint8_t encode_flags(const NeighborStatus& status) {
-  return (status.reaches_root ? kReachesRoot : 0) |
-         (status.children_report_no_leader ? kChildrenReportNoLeader : 0) |
-         (status.shard_reports_no_leader ? kShardReportsNoLeader : 0) |
-         (status.is_memory_full ? kMemoryFull : 0);
+raft::FollowerFlags encode_flags(const NeighborStatus& status) {
+  return (status.reaches_root ? kReachesRoot : 0) | (status.is_memory_full ? kMemoryFull : 0) |
+         raft::FollowerFlags{status.children.seeking} << kSeekingChildrenShift |
+         raft::FollowerFlags{status.shards.seeking} << kSeekingShardsShift;
 }
 
 Duration get_wakeup_delay(const raft::HostReport& report) {
@@ -34,7 +33,7 @@ Duration get_wakeup_delay(const raft::HostReport& report) {
 }  // namespace
 
 bool has_full_follower(const raft::Replica& replica, TimePoint now) {
-  std::uint8_t flags = 0;
+  raft::FollowerFlags flags = 0;
   for (raft::PeerIndex peer = 0; peer < replica.get_peer_count(); ++peer) {
     flags |= replica.get_follower_flags(peer, now);
   }
@@ -105,18 +104,17 @@ std::optional<LeaderPolicy::Advantage> LeaderPolicy::find_advantage(const Neighb
                                                                     TimePoint now) const {
   // Only a follower that reaches what this leader does not has an advantage, so a failure of the
   // other level causes no transfer.
-  const std::uint8_t flags = replica_.get_follower_flags(peer, now);
+  const raft::FollowerFlags flags = replica_.get_follower_flags(peer, now);
   if (status.has_lost_root && (flags & kReachesRoot) != 0) {
     return Advantage{kHandoverDelay, "only a follower reaches the root"};
   }
-  // A leader that is only slow still gets frames from the children that have timed it out.
-  if (!status.reaches_children && (flags & kChildrenReportNoLeader) != 0) {
-    return status.has_gateways
-               ? Advantage{kGatewayHandoverDelay, "a gateway reaches only a follower"}
-               : Advantage{kHandoverDelay, "most combiners reach only a follower"};
+  // A stalled child sends no probes, and a stalled leader finds them when it resumes. Only a broken
+  // path lets a follower hear a child that the leader does not.
+  if (((flags >> kSeekingChildrenShift) & status.children.silent) != 0) {
+    return Advantage{kHandoverDelay, "a gateway or most combiners reach only a follower"};
   }
-  if ((flags & kShardReportsNoLeader) != 0) {
-    return Advantage{kRootHandoverDelay, "a shard reaches only a follower"};
+  if (((flags >> kSeekingShardsShift) & status.shards.silent) != 0) {
+    return Advantage{kHandoverDelay, "a shard reaches only a follower"};
   }
   if (find_better_host(now) == peer) {
     return Advantage{kBalancingDelay, peer == preferred_peer_
@@ -131,9 +129,11 @@ std::optional<raft::PeerIndex> LeaderPolicy::find_better_host(TimePoint now) con
     return std::nullopt;
   }
   // A handover delays the requests in flight, so during a sale only severe contention causes one.
+  // It must also be current, because the average outlasts a burst by more than kBalancingDelay.
   const bool is_idle = now - kBalancingDelay >= busy_time_;
   const raft::HostReport own_report = monitor_->get_report();
-  const Duration own_delay = get_wakeup_delay(own_report);
+  const Duration own_delay = std::min(get_wakeup_delay(own_report),
+                                      is_idle ? Duration::max() : monitor_->get_recent_delay());
   const bool is_contended = own_delay >= (is_idle ? kMinWakeupDelay : kSevereWakeupDelay);
   std::optional<raft::PeerIndex> successor;
   Duration successor_delay = own_delay / kContentionFactor;

@@ -5,6 +5,7 @@
 
 #include "base/pacer.h"
 #include "protocol/raft/replica.h"
+#include "protocol/tree/child_status.h"
 
 namespace tallytree {
 
@@ -13,14 +14,9 @@ struct NeighborStatus {
   // On a shard replica: the root leader has just answered, or has stopped answering.
   bool reaches_root = false;
   bool has_lost_root = false;
-  // The children are gateways. Each is then required, since it has no other path to this group;
-  // of combiners, a majority is.
-  bool has_gateways = false;
-  // The required children have just sent a frame.
-  bool reaches_children = false;
-  // Required children, or some shard's leader, report that they reach no leader of this group.
-  bool children_report_no_leader = false;
-  bool shard_reports_no_leader = false;
+  // The combiners or gateways, and on the root also the shard replicas.
+  ChildStatus children;
+  ChildStatus shards;
   // This replica is at its memory budget.
   bool is_memory_full = false;
 };
@@ -35,6 +31,8 @@ class HostMonitor {
 
   // Called after every batch of events, so it must not make a system call.
   [[nodiscard]] virtual raft::HostReport get_report() const = 0;
+  // Returns the wakeup delay over kCpuAveragingTime instead of kWakeupAveragingTime.
+  [[nodiscard]] virtual Duration get_recent_delay() const = 0;
 };
 
 // Decides when a leader that still has its quorum hands over; Raft alone would never replace it.

@@ -80,13 +80,7 @@ NodeStatus ReplicaNode::get_status() const {
 }
 
 TimePoint ReplicaNode::flush_leader_policy(TimePoint now) {
-  const Downlink::ChildCounts counts = combiners_.count_children(now);
-  NeighborStatus status{.has_gateways = counts.has_gateways,
-                        .reaches_children = counts.has_gateways
-                                                ? counts.reachable == counts.known
-                                                : 2 * counts.reachable > counts.known,
-                        .children_report_no_leader =
-                            counts.seeking > (counts.has_gateways ? 0 : counts.connected / 2),
+  NeighborStatus status{.children = combiners_.get_child_status(now),
                         .is_memory_full = is_memory_full_()};
   describe_neighbors(status, now);
   return leader_policy_.flush(status, now);

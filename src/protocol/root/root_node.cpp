@@ -85,7 +85,7 @@ TimePoint RootNode::flush_role(TimePoint now) {
 }
 
 void RootNode::describe_neighbors(NeighborStatus& status, TimePoint now) const {
-  status.shard_reports_no_leader = shards_.count_children(now).seeking > 0;
+  status.shards = shards_.get_child_status(now);
 }
 
 // A child sends its requests again when it learns of the next leader.

@@ -9,8 +9,6 @@ namespace {
 
 // A delivery id is the term followed by a counter of this many bits.
 constexpr unsigned kDeliveryCounterBits = 40;
-// A larger table of trackings is shrunk once it is mostly empty, since settle_prefix scans it.
-constexpr std::size_t kMaxSparseBucketCount = 4096;
 
 }  // namespace
 
@@ -28,7 +26,6 @@ DeliveryTracker::DeliveryTracker(SaleId sale_id, Ledger& ledger, EntryBuilder& e
 
 void DeliveryTracker::record_served_length(TimePoint now) {
   expire_originals(now);
-  shrink_trackings();
   timeouts_.emplace_back(now + kDeliveryTimeout, ledger_.get_served_length());
 }
 
@@ -40,16 +37,16 @@ std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range,
                ? kNoReceiptNeeded
                : ++last_delivery_id_;
   }
-  auto entry = trackings_.find(range.first_index);
-  if (entry == trackings_.end() && state == DeliveryState::kGap) {
-    entry = trackings_.emplace(range.first_index, Tracking{range.count}).first;
-  } else if (entry == trackings_.end() && has_only_original_delivery(range.first_index)) {
-    const Tracking tracking{range.count, {original_delivery_id_}, now + kDeliveryTimeout};
-    entry = trackings_.emplace(range.first_index, tracking).first;
-  } else if (entry == trackings_.end()) {
+  Tracking* entry = trackings_.find_value(range.first_index);
+  if (entry == nullptr && state == DeliveryState::kGap) {
+    entry = &trackings_.set_value(range.first_index, {range.count});
+  } else if (entry == nullptr && has_only_original_delivery(range.first_index)) {
+    entry = &trackings_.set_value(range.first_index,
+                                  {range.count, {original_delivery_id_}, now + kDeliveryTimeout});
+  } else if (entry == nullptr) {
     return ++last_delivery_id_;
   }
-  Tracking& tracking = entry->second;
+  Tracking& tracking = *entry;
   if (state == DeliveryState::kGap || tracking.is_gap_proposed) {
     if (!std::exchange(tracking.is_revocation_proposed, true)) {
       ++proposed_revocation_count_;
@@ -69,14 +66,10 @@ std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range,
 
 void DeliveryTracker::record_written(IndexRange range) {
   ledger_.deliveries.set_state(range, DeliveryState::kAcknowledged);
-  for (LedgerIndex index = range.first_index; index < range.get_end() && !trackings_.empty();
-       ++index) {
-    const auto entry = trackings_.find(index);
-    if (entry != trackings_.end() && !entry->second.is_gap_proposed &&
-        !entry->second.is_revocation_proposed) {
-      trackings_.erase(entry);
-    }
-  }
+  trackings_.erase_values(range.first_index, range.get_end(),
+                          [](LedgerIndex, const Tracking& tracking) {
+                            return !tracking.is_gap_proposed && !tracking.is_revocation_proposed;
+                          });
 }
 
 void DeliveryTracker::record_undelivered(IndexRange range, std::uint64_t delivery_id) {
@@ -84,48 +77,53 @@ void DeliveryTracker::record_undelivered(IndexRange range, std::uint64_t deliver
       delivery_id == kNoReceiptNeeded) {
     return;
   }
-  auto entry = trackings_.find(range.first_index);
-  if (entry == trackings_.end()) {
+  Tracking* entry = trackings_.find_value(range.first_index);
+  if (entry == nullptr) {
     if (delivery_id != original_delivery_id_ || !has_only_original_delivery(range.first_index)) {
       return;
     }
-    entry = trackings_.emplace(range.first_index, Tracking{range.count, {delivery_id}}).first;
+    entry = &trackings_.set_value(range.first_index, {range.count, {delivery_id}});
   }
-  auto& deliveries = entry->second.outstanding_deliveries;
+  auto& deliveries = entry->outstanding_deliveries;
   const auto delivery = std::find(deliveries.begin(), deliveries.end(), delivery_id);
   if (delivery == deliveries.end()) {
     return;
   }
   deliveries.erase(delivery);
   if (deliveries.empty()) {
-    entry->second.is_gap_proposed = true;
-    entries_.append_range(DeclareGap{sale_id_, {range.first_index, entry->second.count}});
+    entry->is_gap_proposed = true;
+    entries_.append_range(DeclareGap{sale_id_, {range.first_index, entry->count}});
   }
 }
 
 void DeliveryTracker::handle_applied_gap(IndexRange range) {
-  for (LedgerIndex index = range.first_index; index < range.get_end();) {
-    const auto entry = trackings_.find(index);
-    TALLYTREE_ASSERT(entry != trackings_.end() && entry->second.is_gap_proposed);
-    index += entry->second.count;
-    entry->second.is_gap_proposed = false;
-    if (!entry->second.is_revocation_proposed) {
-      trackings_.erase(entry);
-    }
-  }
+  SeatCount tracked_count = 0;
+  trackings_.erase_values(range.first_index, range.get_end(),
+                          [&](LedgerIndex index, Tracking& tracking) {
+                            // An invalid receipt can have added a tracking among another key's
+                            // seats.
+                            if (index != range.first_index + tracked_count) {
+                              return false;
+                            }
+                            TALLYTREE_ASSERT(tracking.is_gap_proposed);
+                            tracked_count += tracking.count;
+                            tracking.is_gap_proposed = false;
+                            return !tracking.is_revocation_proposed;
+                          });
+  TALLYTREE_ASSERT(tracked_count >= range.count);
 }
 
 IndexRange DeliveryTracker::handle_applied_revocation(LedgerIndex first_index, TimePoint now) {
-  Tracking& tracking = trackings_.at(first_index);
-  tracking = {tracking.count, {}, now + kDeliveryTimeout, ++revocation_count_};
-  return {first_index, tracking.count};
+  Tracking* tracking = trackings_.find_value(first_index);
+  TALLYTREE_ASSERT(tracking != nullptr);
+  *tracking = {tracking->count, {}, now + kDeliveryTimeout, ++revocation_count_};
+  return {first_index, tracking->count};
 }
 
 std::optional<PrefixCounts> DeliveryTracker::settle_prefix(LedgerIndex length,
                                                            std::uint64_t start_revocation_count,
                                                            TimePoint now) {
   expire_originals(now);
-  shrink_trackings();
   if (counted_length_ < length) {
     const LedgerIndex settled_length =
         ledger_.deliveries.find_unconfirmed(std::max(counted_length_, timed_out_length_));
@@ -134,31 +132,28 @@ std::optional<PrefixCounts> DeliveryTracker::settle_prefix(LedgerIndex length,
       return std::nullopt;
     }
   }
-  const auto is_blocking = [&](const auto& entry) {
-    const Tracking& tracking = entry.second;
-    return entry.first < length && tracking.revocation_number <= start_revocation_count &&
-           is_in_transit(entry.first, tracking, now);
+  const auto is_blocking = [&](LedgerIndex index, const Tracking& tracking) {
+    return index < length && tracking.revocation_number <= start_revocation_count &&
+           is_in_transit(index, tracking, now);
   };
-  if (const auto entry = trackings_.find(last_blocking_index_);
-      entry != trackings_.end() && is_blocking(*entry)) {
+  if (const Tracking* tracking = trackings_.find_value(last_blocking_index_);
+      tracking != nullptr && is_blocking(last_blocking_index_, *tracking)) {
+    return std::nullopt;
+  }
+  // The highest index tends to block for longest.
+  if (const auto index = trackings_.find_last(length, is_blocking)) {
+    last_blocking_index_ = *index;
     return std::nullopt;
   }
   SeatCount revoked_count = 0;
-  for (auto entry = trackings_.begin(); entry != trackings_.end();) {
-    const Tracking& tracking = entry->second;
-    if (entry->first >= length ||
-        ledger_.deliveries.get_state(entry->first) != DeliveryState::kUnconfirmed) {
-      ++entry;
-    } else if (tracking.revocation_number > start_revocation_count) {
-      revoked_count += tracking.count;
-      ++entry;
-    } else if (is_blocking(*entry)) {
-      last_blocking_index_ = entry->first;
-      return std::nullopt;
-    } else {
-      trackings_.erase(entry++);
+  trackings_.erase_values(0, length, [&](LedgerIndex index, const Tracking& tracking) {
+    if (ledger_.deliveries.get_state(index) != DeliveryState::kUnconfirmed) {
+      return false;
     }
-  }
+    const bool is_revoked = tracking.revocation_number > start_revocation_count;
+    revoked_count += is_revoked ? tracking.count : 0;
+    return !is_revoked;
+  });
   const DeliveryMap::Counts counts = ledger_.deliveries.count_prefix(length);
   const SeatCount gaps = counts.gaps + revoked_count;
   const SeatCount granted = length.get_value();
@@ -179,11 +174,10 @@ PrefixCounts DeliveryTracker::count_prefix(LedgerIndex length, TimePoint now) {
 SeatCount DeliveryTracker::count_unconfirmed(TimePoint now) const {
   const DeliveryMap::Counts counts = ledger_.deliveries.count_prefix(timed_out_length_);
   SeatCount count = timed_out_length_.get_value() - counts.acknowledged - counts.gaps;
-  for (auto entry = trackings_.begin(); count > 0 && entry != trackings_.end(); ++entry) {
-    if (entry->first < timed_out_length_ && is_in_transit(entry->first, entry->second, now)) {
-      count -= std::min(count, entry->second.count);
-    }
-  }
+  trackings_.find_last(timed_out_length_, [&](LedgerIndex index, const Tracking& tracking) {
+    count -= is_in_transit(index, tracking, now) ? std::min(count, tracking.count) : 0;
+    return count == 0;
+  });
   return count;
 }
 
@@ -195,12 +189,6 @@ bool DeliveryTracker::is_in_transit(LedgerIndex index, const Tracking& tracking,
 
 bool DeliveryTracker::has_only_original_delivery(LedgerIndex index) const {
   return index >= term_start_length_ && index >= counted_length_;
-}
-
-void DeliveryTracker::shrink_trackings() {
-  if (trackings_.bucket_count() > std::max(kMaxSparseBucketCount, 64 * trackings_.size())) {
-    trackings_.rehash(kMaxSparseBucketCount / 2);
-  }
 }
 
 void DeliveryTracker::expire_originals(TimePoint now) {

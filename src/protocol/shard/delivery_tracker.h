@@ -1,13 +1,13 @@
 #pragma once
 
 #include <boost/container/small_vector.hpp>
-#include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <optional>
 
 #include "protocol/raft/log_store.h"
 #include "protocol/shard/entry_builder.h"
 #include "protocol/shard/ledger.h"
+#include "protocol/shard/ledger_index_map.h"
 
 namespace tallytree {
 
@@ -69,7 +69,6 @@ class DeliveryTracker {
   };
 
   [[nodiscard]] bool has_only_original_delivery(LedgerIndex index) const;
-  void shrink_trackings();
   [[nodiscard]] bool is_in_transit(LedgerIndex index, const Tracking& tracking,
                                    TimePoint now) const;
   [[nodiscard]] SeatCount count_unconfirmed(TimePoint now) const;
@@ -94,7 +93,7 @@ class DeliveryTracker {
   std::uint64_t revocation_count_ = 0;
   std::uint64_t proposed_revocation_count_ = 0;
   // By first ledger index.
-  boost::unordered_flat_map<LedgerIndex, Tracking> trackings_;
+  LedgerIndexMap<Tracking> trackings_;
   // The tracking that last made a settlement wait. Checking it first avoids most scans.
   LedgerIndex last_blocking_index_ = 0;
   // The last result of count_unconfirmed, which scans every tracking.

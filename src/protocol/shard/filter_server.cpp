@@ -8,16 +8,15 @@
 namespace tallytree {
 namespace {
 
-// About 0.2 ms of work, which is the longest that a claim waits for the build on an idle leader.
+// About 0.1 ms of work, which is the longest that a claim waits for the build on an idle leader.
 constexpr std::size_t kSliceKeyCount = 4096;
-// A busy leader flushes rarely, and builds one more slice for each kMaxFilterSliceInterval since
+// A busy leader flushes rarely, and hashes one more slice for each kMaxFilterSliceInterval since
 // the last one, up to this total. Otherwise the build would be slowest on an overloaded leader,
 // whose overload only the filter ends.
 constexpr Duration::rep kMaxSlicesPerFlush = 16;
 constexpr std::size_t kBatchKeyCount = 64;
-// Inserting a key takes as long as allocating this many rows, or solving this many.
-constexpr std::size_t kAllocatedRowsPerKey = 8;
-constexpr std::size_t kSolvedRowsPerKey = 2;
+// Bounds the memory of the hashes that wait for a background task, at 8 MiB.
+constexpr std::size_t kMaxQueuedKeyCount = std::size_t{1} << 20U;
 
 }  // namespace
 
@@ -32,8 +31,8 @@ void FilterServer::handle_request(const SaleServer& sale, const Origin& origin,
       entries_.try_emplace(request.sale_id, request.final_length, sale.get_ledger().keys);
   Entry& entry = position->second;
   if (is_new) {
-    slice_time_ = build_queue_.empty() ? context_.now : slice_time_;
-    build_queue_.push_back(request.sale_id);
+    slice_time_ = hash_queue_.empty() ? context_.now : slice_time_;
+    hash_queue_.push_back(request.sale_id);
   }
   entry.is_requested = true;
   if (entry.blocks) {
@@ -44,10 +43,14 @@ void FilterServer::handle_request(const SaleServer& sale, const Origin& origin,
 }
 
 TimePoint FilterServer::flush() {
-  if (!build_queue_.empty() && context_.now >= slice_time_) {
+  if (can_hash_keys() && context_.now >= slice_time_) {
     const Duration::rep missed_count = (context_.now - slice_time_) / kMaxFilterSliceInterval;
     slice_time_ = context_.now + kMinFilterSliceInterval;
-    build_filters(kSliceKeyCount * std::min(missed_count + 1, kMaxSlicesPerFlush));
+    hash_slice(kSliceKeyCount * std::min(missed_count + 1, kMaxSlicesPerFlush));
+  }
+  for (; !solve_queue_.empty() && entries_.at(solve_queue_.front()).build->is_complete;
+       solve_queue_.pop_front()) {
+    finish_build(solve_queue_.front());
   }
   if (context_.now >= period_end_time_) {
     period_end_time_ = context_.now + kFilterRetentionPeriod;
@@ -57,14 +60,14 @@ TimePoint FilterServer::flush() {
       entry.is_requested = false;
     }
   }
-  return std::min(build_queue_.empty() ? kNever : slice_time_,
+  return std::min(can_hash_keys() ? std::max(slice_time_, context_.now + 1ns) : kNever,
                   entries_.empty() ? kNever : period_end_time_);
 }
 
 std::size_t FilterServer::get_memory_size() const {
-  std::size_t size = 0;
+  std::size_t size = *queued_key_count_ * sizeof(std::uint64_t);
   for (const auto& [sale_id, entry] : entries_) {
-    size += entry.builder ? entry.builder->get_memory_size() : 0;
+    size += entry.build ? entry.build->builder.get_memory_size() : 0;
     size += entry.blocks ? entry.blocks->size() : 0;
   }
   return size;
@@ -78,34 +81,51 @@ bool FilterServer::has_final_keys(const SaleServer& sale, LedgerIndex final_leng
          !sale.is_suspect() && sale.get_ledger().logged_block_length >= final_length;
 }
 
-void FilterServer::build_filters(std::size_t max_key_count) {
-  for (std::size_t key_count = 0; !build_queue_.empty() && key_count < max_key_count;) {
-    const auto position = entries_.find(build_queue_.front());
-    Entry& entry = position->second;
-    const SaleServer* sale = sales_.find_used_sale(position->first);
-    if (sale != nullptr && has_final_keys(*sale, entry.final_length)) {
-      if (!continue_build(sale->get_ledger(), entry, max_key_count - key_count)) {
-        return;
-      }
-      key_count += entry.final_length.get_value();
+const Ledger* FilterServer::find_final_ledger(SaleId sale_id) const {
+  const SaleServer* sale = sales_.find_used_sale(sale_id);
+  return sale != nullptr && has_final_keys(*sale, entries_.at(sale_id).final_length)
+             ? &sale->get_ledger()
+             : nullptr;
+}
+
+bool FilterServer::can_hash_keys() const {
+  return !hash_queue_.empty() && *queued_key_count_ < kMaxQueuedKeyCount;
+}
+
+void FilterServer::hash_slice(std::size_t max_key_count) {
+  for (std::size_t key_count = 0; !hash_queue_.empty() && key_count < max_key_count;
+       hash_queue_.pop_front()) {
+    const SaleId sale_id = hash_queue_.front();
+    const Ledger* ledger = find_final_ledger(sale_id);
+    if (ledger == nullptr) {
+      finish_build(sale_id);
+      continue;
     }
-    for (const auto& [origin, request] : std::exchange(entry.waiters, {})) {
-      answer_request(entry, origin, request);
+    Entry& entry = entries_.at(sale_id);
+    std::vector<std::uint64_t> key_hashes = hash_keys(*ledger, entry, max_key_count - key_count);
+    key_count += key_hashes.size();
+    *queued_key_count_ += key_hashes.size();
+    environment_.run_in_background(
+        [build = entry.build, hashes = std::move(key_hashes), queued_count = queued_key_count_] {
+          build->builder.insert_keys(hashes);
+          *queued_count -= hashes.size();
+        });
+    if (entry.next_index < entry.final_length) {
+      return;
     }
-    if (!entry.blocks) {
-      entries_.erase(position);
-    }
-    build_queue_.pop_front();
+    environment_.run_in_background([build = entry.build] {
+      build->blocks = build->builder.solve_equations();
+      build->is_complete = true;
+    });
+    solve_queue_.push_back(sale_id);
   }
 }
 
-bool FilterServer::continue_build(const Ledger& ledger, Entry& entry, std::size_t max_key_count) {
-  FilterBuilder& builder = entry.builder.value();
-  if (!builder.allocate_rows(kAllocatedRowsPerKey * max_key_count)) {
-    return false;
-  }
-  std::size_t key_count = 0;
-  while (entry.next_index < entry.final_length && key_count < max_key_count) {
+std::vector<std::uint64_t> FilterServer::hash_keys(const Ledger& ledger, Entry& entry,
+                                                   std::size_t max_key_count) {
+  std::vector<std::uint64_t> key_hashes;
+  key_hashes.reserve(std::min<std::size_t>(max_key_count, entry.final_length - entry.next_index));
+  while (entry.next_index < entry.final_length && key_hashes.size() < max_key_count) {
     boost::container::static_vector<HashedKey, kBatchKeyCount> keys;
     // The last winner's record can end after the final length.
     while (entry.next_index < entry.final_length && keys.size() < kBatchKeyCount) {
@@ -114,20 +134,25 @@ bool FilterServer::continue_build(const Ledger& ledger, Entry& entry, std::size_
       entry.next_index += record.quantity;
     }
     hash_claim_keys({keys.data(), keys.size()});
-    boost::container::static_vector<std::uint64_t, kBatchKeyCount> key_hashes;
     for (const HashedKey& key : keys) {
       key_hashes.push_back(key.key_hash);
     }
-    builder.insert_keys({key_hashes.data(), key_hashes.size()});
-    key_count += keys.size();
   }
-  if (key_count >= max_key_count ||
-      !builder.solve_rows(kSolvedRowsPerKey * (max_key_count - key_count))) {
-    return false;
+  return key_hashes;
+}
+
+void FilterServer::finish_build(SaleId sale_id) {
+  Entry& entry = entries_.at(sale_id);
+  if (const auto build = std::exchange(entry.build, nullptr);
+      build->is_complete && find_final_ledger(sale_id) != nullptr) {
+    entry.blocks = std::move(build->blocks);
   }
-  entry.blocks = builder.take_blocks();
-  entry.builder.reset();
-  return true;
+  for (const auto& [origin, request] : std::exchange(entry.waiters, {})) {
+    answer_request(entry, origin, request);
+  }
+  if (!entry.blocks) {
+    entries_.erase(sale_id);
+  }
 }
 
 void FilterServer::answer_request(const Entry& entry, const Origin& origin,

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <map>
+#include <memory>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -11,12 +13,14 @@
 
 namespace tallytree {
 
-// Builds a shard leader's WinnerFilters on their first request, and answers FilterRequests. It
-// builds in short slices, so that no claim or heartbeat waits for a whole filter.
+// Builds a shard leader's WinnerFilters on their first request, and answers FilterRequests. The
+// leader only hashes the keys, in short slices. Background tasks do the elimination, so that no
+// claim or heartbeat waits for it.
 class FilterServer {
  public:
   // The references must outlive this object.
-  FilterServer(LeaderContext& context, const SaleTable& sales) : context_(context), sales_(sales) {}
+  FilterServer(LeaderContext& context, const SaleTable& sales, Environment& environment)
+      : context_(context), sales_(sales), environment_(environment) {}
 
   // A filter that is built never changes.
   [[nodiscard]] bool is_built(SaleId sale_id) const {
@@ -32,17 +36,26 @@ class FilterServer {
   [[nodiscard]] std::size_t get_memory_size() const;
 
  private:
+  // Only background tasks modify it.
+  struct Build {
+    explicit Build(LedgerIndex final_length) : builder(final_length) {}
+
+    FilterBuilder builder;
+    // Valid once `is_complete` is set.
+    Bytes blocks;
+    std::atomic<bool> is_complete = false;
+  };
   struct Entry {
     Entry(LedgerIndex length, const KeyStore& keys)
-        : final_length(length), builder(length), cursor(keys) {}
+        : final_length(length), build(std::make_shared<Build>(length)), cursor(keys) {}
 
     LedgerIndex final_length;
     // Exactly one of these two is set.
-    std::optional<FilterBuilder> builder;
+    std::shared_ptr<Build> build;
     std::optional<Bytes> blocks;
     // Valid while the sale exists. A new one would first scan up to a whole chunk of keys.
     KeyStore::Cursor cursor;
-    // The keys that start below this ledger index are inserted.
+    // The keys that start below this ledger index are hashed.
     LedgerIndex next_index = 0;
     // In the current retention period.
     bool is_requested = true;
@@ -51,16 +64,26 @@ class FilterServer {
 
   // Returns whether the ledger of `sale` is known to hold exactly the winners below `final_length`.
   [[nodiscard]] bool has_final_keys(const SaleServer& sale, LedgerIndex final_length) const;
-  void build_filters(std::size_t max_key_count);
-  // Does the work of about `max_key_count` keys at most. Returns true once the filter is built.
-  static bool continue_build(const Ledger& ledger, Entry& entry, std::size_t max_key_count);
+  // Returns nullptr unless the sale of that entry exists and has its final keys.
+  [[nodiscard]] const Ledger* find_final_ledger(SaleId sale_id) const;
+  [[nodiscard]] bool can_hash_keys() const;
+  void hash_slice(std::size_t max_key_count);
+  [[nodiscard]] static std::vector<std::uint64_t> hash_keys(const Ledger& ledger, Entry& entry,
+                                                            std::size_t max_key_count);
+  // Answers the waiters, and drops the entry unless its build is complete and valid.
+  void finish_build(SaleId sale_id);
   void answer_request(const Entry& entry, const Origin& origin, const FilterRequest& request);
 
   LeaderContext& context_;
   const SaleTable& sales_;
+  Environment& environment_;
   std::map<SaleId, Entry> entries_;
-  // The entries that are not built, in the order of their first request.
-  std::deque<SaleId> build_queue_;
+  // An entry that is not built is in one of these, in the order of the first requests.
+  std::deque<SaleId> hash_queue_;
+  std::deque<SaleId> solve_queue_;
+  // The hashes that background tasks have yet to insert.
+  std::shared_ptr<std::atomic<std::size_t>> queued_key_count_ =
+      std::make_shared<std::atomic<std::size_t>>(0);
   TimePoint slice_time_;
   TimePoint period_end_time_;
 };

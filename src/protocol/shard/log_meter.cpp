@@ -44,15 +44,16 @@ void LogMeter::record_commits(raft::LogIndex applied_index, bool has_excess_dema
     state_ = State::kDraining;
     lateness_ = {.proposal_time = proposals_.front().time};
   }
-  if (state_ == State::kOpen && !bandwidth_) {
-    period_ = {};
-  } else if (state_ == State::kOpen && period_.busy_time >= kMaxQueueDelay) {
+  if (state_ != State::kOpen || !bandwidth_) {
+    return;
+  }
+  if (period_.busy_time >= kMaxQueueDelay) {
     // The window exceeds what the bandwidth needs, so it finds a higher one. Only a probe lowers
     // it.
     bandwidth_ = std::max(*bandwidth_, std::exchange(period_, {}).get_rate());
     is_first_period_ = false;
     is_confirmed_ = true;
-  } else if (state_ == State::kOpen && is_first_period_) {
+  } else if (is_first_period_) {
     // The rate of a drain is far too low if the late commit was a single stall.
     bandwidth_ = std::max(*bandwidth_, period_.get_rate());
     is_confirmed_ = is_confirmed_ || lateness_.is_standing_queue(now);
@@ -94,6 +95,11 @@ void LogMeter::record_commit(const Proposal& proposal, TimePoint now) {
       std::max((1 - weight) * peak_rate_, Period{proposal.uncommitted_count, latency}.get_rate());
   period_ = {period_.claim_count + proposal.claim_count, period_.busy_time + busy_time,
              std::max(period_.max_latency, latency)};
+  // A period starts after a commit without a queue. Any later, the log may already have done much
+  // of the work for the next commit, and the period's rate would exceed the bandwidth.
+  if (state_ == State::kOpen && !bandwidth_ && 2 * latency <= get_latency_limit()) {
+    period_ = {};
+  }
 }
 
 void LogMeter::finish_probe(Duration latency, TimePoint now) {

@@ -18,6 +18,9 @@ namespace tallytree {
 // See journal/flow-control.md.
 class LogMeter {
  public:
+  // Slow start begins at `known_rate` claims per second.
+  explicit LogMeter(double known_rate = 0) : peak_rate_(known_rate) {}
+
   void record_claims(std::size_t count) { started_count_ += count; }
   // Called after each flush, with the last index of the leader's log.
   void record_proposal(raft::LogIndex last_index, TimePoint now);

@@ -15,7 +15,7 @@ constexpr double kPriorRate = 1e6;
 
 void RateController::update_quota(const Inputs& inputs, TimePoint now) {
   if (const auto sample = sampler_.take_sample(now)) {
-    update_averages(*sample, inputs.has_waiting_claims);
+    update_averages(*sample, inputs.waiting_count);
   }
   log_.record_commits(inputs.applied_index, inputs.demand > quota_.window, now);
   quota_ = compute_quota(std::min(get_cpu_rate(), log_.get_rate_limit()),
@@ -28,6 +28,16 @@ void RateController::update_quota(const Inputs& inputs, TimePoint now) {
   }
 }
 
+void RateController::observe_log(std::uint64_t applied_claim_count, TimePoint now) {
+  const std::uint64_t count =
+      applied_claim_count - std::exchange(applied_claim_count_, applied_claim_count);
+  // The first count is that of the replay, which wrote nothing.
+  if (const auto previous_time = std::exchange(observation_time_, now)) {
+    applied_rate_ = applied_rate_ * std::exp(-Seconds(now - *previous_time) / kMaxQueueDelay) +
+                    static_cast<double>(count) / Seconds(kMaxQueueDelay).count();
+  }
+}
+
 double RateController::get_cpu_rate() const {
   // The prior fades as the leader gets busy, and has no weight from half of the time on.
   const double idleness = std::max(1 - 2 * busy_fraction_, 0.0);
@@ -35,14 +45,18 @@ double RateController::get_cpu_rate() const {
   return (claim_rate_ + prior_fraction * kPriorRate) / (busy_fraction_ + prior_fraction);
 }
 
-void RateController::update_averages(const CpuSample& sample, bool has_waiting_claims) {
+void RateController::update_averages(const CpuSample& sample, std::size_t waiting_count) {
   const Seconds elapsed = sample.elapsed;
   const Seconds waiting_time = sample.waiting_time;
   const Seconds busy_time = sample.running_time + waiting_time;
   wait_percent_ = static_cast<std::uint8_t>(100 * std::clamp(waiting_time / elapsed, 0.0, 1.0));
   const auto claim_count = static_cast<double>(std::exchange(claim_count_, 0));
+  // By Little's law, claims then wait for longer than a window lasts. The leader is idle because of
+  // the log or the root, and the prior would replace the rate that it has measured.
+  const bool is_stalled =
+      static_cast<double>(waiting_count) * elapsed > claim_count * (quota_.window_ms * 1ms);
   // A leader wakes for every heartbeat, so one that was idle for longer was suspended.
-  if ((has_waiting_claims && claim_count == 0) || elapsed - busy_time > kTargetDelay) {
+  if (is_stalled || elapsed - busy_time > kTargetDelay) {
     return;
   }
   const double weight = 1 - std::exp(-elapsed / kCpuAveragingTime);

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "protocol/shard/log_meter.h"
 #include "protocol/tree/quota.h"
@@ -19,8 +20,8 @@ class RateController {
   struct Inputs {
     raft::LogIndex applied_index = 0;
     Duration root_latency{};
-    // Claims wait for the log or the root, so a period without new claims is an outage.
-    bool has_waiting_claims = false;
+    // The claims that have started, and wait for the log or the root.
+    std::size_t waiting_count = 0;
     // The sum of the children's demands.
     std::uint64_t demand = 0;
   };
@@ -38,8 +39,10 @@ class RateController {
   void record_proposal(raft::LogIndex last_index, TimePoint now) {
     log_.record_proposal(last_index, now);
   }
-  // Forgets the log of the previous term. The CPU rate still applies.
-  void start_term() { log_ = {}; }
+  // Called on followers too, with the number of claims that this process has applied.
+  void observe_log(std::uint64_t applied_claim_count, TimePoint now);
+  // Forgets the log of the previous term, except for its recent rate. The CPU rate still applies.
+  void start_term() { log_ = LogMeter(applied_rate_); }
 
   [[nodiscard]] LaneQuota get_quota() const { return quota_; }
   // In claims per second.
@@ -50,7 +53,7 @@ class RateController {
   [[nodiscard]] std::size_t get_start_limit() const { return log_.get_start_limit(); }
 
  private:
-  void update_averages(const CpuSample& sample, bool has_waiting_claims);
+  void update_averages(const CpuSample& sample, std::size_t waiting_count);
 
   CpuSampler sampler_;
   LogMeter log_;
@@ -60,6 +63,10 @@ class RateController {
   // Moving averages: claims per second, and the fraction of the time that the leader was busy.
   double claim_rate_ = 0;
   double busy_fraction_ = 0;
+  // The applied claims per second over kMaxQueueDelay, and the last arguments of observe_log.
+  double applied_rate_ = 0;
+  std::uint64_t applied_claim_count_ = 0;
+  std::optional<TimePoint> observation_time_;
 };
 
 }  // namespace tallytree

@@ -20,6 +20,7 @@ ShardLeader::ShardLeader(const Dependencies& dependencies, std::uint8_t shard, r
       root_(dependencies.root, dependencies.environment, state_, term,
             [this] { return holds_.list_assignments(); }),
       sales_(context_, directory_, state_),
+      filters_(context_, sales_, dependencies.environment),
       suspect_sales_(replica_) {
   state_.set_observer(&commits_);
 }

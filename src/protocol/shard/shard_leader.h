@@ -63,7 +63,7 @@ class ShardLeader {
   bool is_serving_ = false;
   bool is_replaced_ = false;
   SaleTable sales_;
-  FilterServer filters_{context_, sales_};
+  FilterServer filters_;
   HoldServer holds_{context_, sales_, state_, root_, replica_};
   RequestServer requests_{{context_, sales_, directory_, replica_, root_, filters_, holds_}};
   CommitHandler commits_{context_, sales_, holds_};

@@ -75,6 +75,7 @@ void ShardNode::change_leadership(std::optional<raft::Term> term, TimePoint now)
 }
 
 TimePoint ShardNode::flush_role(TimePoint now) {
+  controller_.observe_log(state_.get_applied_claim_count(), now);
   TimePoint deadline = kNever;
   if (leader_) {
     leader_->set_time(now);
@@ -119,7 +120,7 @@ void ShardNode::start_deferred_runs(TimePoint now) {
   const DemandTable& demands = get_combiners().get_demands();
   controller_.update_quota({.applied_index = get_replica().get_applied_index(),
                             .root_latency = leader_->get_root_latency(),
-                            .has_waiting_claims = leader_->get_waiting_claim_count() > 0,
+                            .waiting_count = leader_->get_waiting_claim_count(),
                             .demand = demands.get_total(get_shard_group(shard_))},
                            now);
   leader_->set_window(controller_.get_quota().window);

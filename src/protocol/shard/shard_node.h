@@ -22,6 +22,7 @@ class ShardNode final : private boost::base_from_member<ShardState>,
   void handle_disconnect(NodeId peer, TimePoint now) override;
   void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
   [[nodiscard]] NodeStatus get_status() const override;
+  [[nodiscard]] std::uint64_t get_received_claim_count() const override { return claims_received_; }
 
  private:
   void change_leadership(std::optional<raft::Term> term, TimePoint now) override;

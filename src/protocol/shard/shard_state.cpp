@@ -103,6 +103,7 @@ void ShardState::apply_claims(Decoder& decoder, LoggedClaim& last_claim, ShardOb
     batch.push_back({last_claim});
   }
   find_ledgers(batch, observer);
+  applied_claim_count_ += batch.size();
   static constexpr HashKey kUnusedHashKey{};
   boost::container::static_vector<HashedKey, kPrefetchCount> keys;
   for (const auto& [claim, ledger] : batch) {

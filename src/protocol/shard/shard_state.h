@@ -46,6 +46,8 @@ class ShardState final : public raft::StateMachine {
   [[nodiscard]] std::uint64_t estimate_snapshot_size() const override;
   [[nodiscard]] std::unique_ptr<raft::SnapshotLoader> create_loader() override;
   [[nodiscard]] std::uint64_t get_deletion_count() const override { return deletion_count_; }
+  // Counts from the start of this process.
+  [[nodiscard]] std::uint64_t get_applied_claim_count() const { return applied_claim_count_; }
 
  private:
   template <class Operation>
@@ -70,6 +72,7 @@ class ShardState final : public raft::StateMachine {
   void apply_operation(const ShardOperation& operation, Ledger* ledger);
 
   LedgerMap ledgers_;
+  std::uint64_t applied_claim_count_ = 0;
   // The highest that is logged.
   RootTick root_tick_;
   // The ledgers that this process has deleted. Not replicated.

@@ -36,7 +36,7 @@ class DemandTable {
   // Appends a child's GroupQuotas to `output`. `quotas` is in ascending order of group.
   // Returns true if the child's part of one of them is only kMinQuota.
   bool append_quotas(std::span<const GroupQuota> quotas, const ChildDemands& demands,
-                     std::size_t child_count, Bytes& output) const {
+                     std::size_t child_count, Role child_role, Bytes& output) const {
     bool has_min_quota = false;
     auto demand = demands.begin();
     for (const auto& [group, quota] : quotas) {
@@ -44,8 +44,8 @@ class DemandTable {
         ++demand;
       }
       const bool has_demand = demand != demands.end() && demand->group == group;
-      const LaneQuota part =
-          divide_quota(quota, has_demand ? demand->count : 0, totals_[group], child_count);
+      const LaneQuota part = divide_quota(quota, has_demand ? demand->count : 0, totals_[group],
+                                          child_count, child_role);
       has_min_quota = has_min_quota || part.max_pending_count == kMinQuota.max_pending_count;
       append_encoded(output, GroupQuota{group, part});
     }

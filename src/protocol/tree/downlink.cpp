@@ -108,6 +108,7 @@ void Downlink::record_header(Child& child, const UpHeader& header, TimePoint now
 }
 
 TimePoint Downlink::flush(const Offer& offer, TimePoint now) {
+  dial_deadline_ = std::min(dial_deadline_, now + kWatermarkTimeout);
   const LinkShare share =
       divide_among_children(offer.message_rate, active_count_, connected_count_ - active_count_);
   TimePoint deadline = kNever;
@@ -157,15 +158,30 @@ bool Downlink::has_unsent_answers() const {
                      [](const Child& child) { return !child.answers.is_empty(); });
 }
 
-Downlink::ChildCounts Downlink::count_children(TimePoint now) const {
-  ChildCounts counts{.known = children_.size(), .connected = connected_count_};
+ChildStatus Downlink::get_child_status(TimePoint now) const {
+  ChildStatus status;
+  ChildMask unknown_children = now >= dial_deadline_ ? kAllChildren : 0;
+  std::size_t silent_count = 0;
+  std::size_t seeking_count = 0;
+  bool has_only_combiners = true;
   for (const Child& child : children_) {
-    const bool is_reachable = child.link.receive_time > now - kRecentFrameAge;
-    counts.reachable += is_reachable ? 1 : 0;
-    counts.seeking += is_reachable && child.link.is_seeking_leader ? 1 : 0;
-    counts.has_gateways = counts.has_gateways || child.id.role == Role::kGateway;
+    const ChildMask bit = get_child_bit(child.id);
+    unknown_children &= ~bit;
+    if (child.link.receive_time <= now - kRecentFrameAge) {
+      status.silent |= bit;
+      ++silent_count;
+    } else if (child.link.is_seeking_leader) {
+      status.seeking |= bit;
+      ++seeking_count;
+    }
+    has_only_combiners = has_only_combiners && child.id.role == Role::kCombiner;
   }
-  return counts;
+  status.silent |= unknown_children;
+  if (has_only_combiners) {
+    status.silent = 2 * silent_count >= children_.size() ? status.silent : 0;
+    status.seeking = 2 * seeking_count > connected_count_ ? status.seeking : 0;
+  }
+  return status;
 }
 
 GroupMask Downlink::get_child_groups(TimePoint now) const {
@@ -217,7 +233,7 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
   link.sends_heartbeats = link.needs_heartbeats;
   quotas_.clear();
   const bool has_min_quota =
-      demands_.append_quotas(offer.quotas, child.demands, active_count_, quotas_);
+      demands_.append_quotas(offer.quotas, child.demands, active_count_, child.id.role, quotas_);
   // An idle child would otherwise keep an overload's quota, and refuse claims after its end.
   link.echo_time = has_min_quota ? now + kRecentFrameAge : kNever;
   DownHeader header{.echoed_frame_number = link.echoed_frame_number,

@@ -8,6 +8,7 @@
 #include "base/pacer.h"
 #include "protocol/tree/answer_clock.h"
 #include "protocol/tree/answer_queue.h"
+#include "protocol/tree/child_status.h"
 #include "protocol/tree/claim_tracer.h"
 #include "protocol/tree/demand_table.h"
 #include "protocol/tree/grant_table.h"
@@ -77,15 +78,7 @@ class Downlink {
   // Every later frame passes watermark.cut_count on to its child.
   void record_watermark(const Watermark& watermark) { watermark_.merge_watermark(watermark); }
 
-  struct ChildCounts {
-    std::size_t known = 0;  // Includes the children that have disconnected.
-    std::size_t connected = 0;
-    // The children whose last frame is recent, and those of them that seek a leader.
-    std::size_t reachable = 0;
-    std::size_t seeking = 0;
-    bool has_gateways = false;
-  };
-  [[nodiscard]] ChildCounts count_children(TimePoint now) const;
+  [[nodiscard]] ChildStatus get_child_status(TimePoint now) const;
   // On the root: returns the groups of the shard leaders that have recently sent a frame.
   [[nodiscard]] GroupMask get_child_groups(TimePoint now) const;
   // Returns the latest time at which an active gateway is known to have been below this node.
@@ -144,6 +137,8 @@ class Downlink {
   std::size_t grant_subscriber_count_ = 0;
   DemandTable demands_;
   Watermark watermark_;
+  // Until then a child that has never connected may still be dialing. Set by the first flush.
+  TimePoint dial_deadline_ = kNever;
   // When a child last sent a request in a claim lane.
   TimePoint claim_time_ = TimePoint::min();
   TimePoint gateway_time_ = TimePoint::min();

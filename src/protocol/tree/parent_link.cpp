@@ -11,6 +11,12 @@ ParentLink::ParentLink(NodeId id, Duration min_timeout)
       timeout_(min_timeout - get_echo_delay(min_timeout),
                kEchoTimeout + kMaxTimeoutMargin - kMaxEchoDelay) {}
 
+TimePoint ParentLink::get_overdue_time() const {
+  return unechoed_send_times_.empty()
+             ? kNever
+             : get_silence_start() + get_normal_silence() + get_echo_delay(min_timeout_);
+}
+
 TimePoint ParentLink::get_echo_deadline() const {
   if (unechoed_send_times_.empty()) {
     return kNever;
@@ -41,7 +47,10 @@ TimePoint ParentLink::get_probe_time(bool is_seeking_leader) const {
   if (!is_seeking_leader) {
     return was_seeking_leader_ ? last_send_time_ : kNever;
   }
-  return unechoed_send_times_.empty() ? last_send_time_ + kBusyHeartbeatInterval : kNever;
+  // A silent leader gets the same probes as its followers, so that only a broken path makes them
+  // hear more than it does. After a lost packet, the next probe also makes TCP retransmit at once.
+  const TimePoint probe_time = last_send_time_ + kBusyHeartbeatInterval;
+  return probe_time < get_echo_deadline() ? probe_time : kNever;
 }
 
 void ParentLink::reset_connection(bool is_connected) {

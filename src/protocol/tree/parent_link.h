@@ -36,6 +36,8 @@ class ParentLink {
     return is_claim_lane(lane) ? get_quota(get_lane_group(lane)).window : SIZE_MAX;
   }
 
+  // Returns when an echo is twice as late as a healthy parent's; kNever if the parent owes none.
+  [[nodiscard]] TimePoint get_overdue_time() const;
   // Returns when the parent is left unless it echoes; kNever if it owes no echo.
   [[nodiscard]] TimePoint get_echo_deadline() const;
   [[nodiscard]] bool is_usable(TimePoint now) const {

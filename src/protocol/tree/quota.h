@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cstdint>
 
+#include "base/node_id.h"
 #include "protocol/wire/frames.h"
 #include "protocol/wire/timing.h"
 
@@ -61,23 +62,24 @@ inline constexpr LaneQuota kInitialQuota{kMinQuota.window, 8192, kMinQuota.windo
 // Returns the part of `quota` for a child with `demand`, where `total_demand` is the sum over
 // `child_count` children.
 //
-// While the window covers every demand, each child gets its own and an equal part of the rest, and
-// any child may absorb a burst. Otherwise both limits are divided in proportion to demand, so that
-// claims wait equally long at every gateway.
+// While the window covers every demand, each child gets its own and an equal part of the rest.
+// Otherwise the parts are proportional to demand, so that claims wait equally long at every
+// gateway.
 [[nodiscard]] constexpr LaneQuota divide_quota(LaneQuota quota, std::uint64_t demand,
-                                               std::uint64_t total_demand,
-                                               std::size_t child_count) {
-  if (total_demand <= quota.window) {
-    const std::uint64_t spare =
-        (quota.window - total_demand) / std::max<std::size_t>(child_count, 1);
-    quota.window = static_cast<std::uint32_t>(demand + spare);
-  } else {
-    quota.window = static_cast<std::uint32_t>(quota.window * demand / total_demand);
-    quota.max_pending_count =
-        static_cast<std::uint32_t>(quota.max_pending_count * demand / total_demand);
-  }
-  return {std::max(quota.window, kMinQuota.window),
-          std::max(quota.max_pending_count, kMinQuota.max_pending_count), quota.window_ms};
+                                               std::uint64_t total_demand, std::size_t child_count,
+                                               Role child_role) {
+  const std::uint64_t total = std::max<std::uint64_t>(total_demand, quota.window);
+  const std::uint64_t part =
+      demand + (total - total_demand) / std::max<std::size_t>(child_count, 1);
+  // Any child may queue what is unused, since its demand may have grown. If all do, the excess
+  // waits for the next quota. That takes longer below a combiner, so there the whole window counts
+  // as used.
+  const auto used_count = static_cast<std::uint32_t>(std::min<std::uint64_t>(
+      child_role == Role::kGateway ? total_demand - demand : total, quota.max_pending_count));
+  return {std::max(static_cast<std::uint32_t>(quota.window * part / total), kMinQuota.window),
+          std::max({static_cast<std::uint32_t>(quota.max_pending_count * part / total),
+                    quota.max_pending_count - used_count, kMinQuota.max_pending_count}),
+          quota.window_ms};
 }
 
 }  // namespace tallytree

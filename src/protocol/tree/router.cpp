@@ -22,13 +22,14 @@ std::optional<ParentIndex> Router::find_parent(NodeId peer) const {
 }
 
 TimePoint Router::select_parents(bool is_busy, TimePoint now) {
+  const GroupMask previous_offered_groups = offered_groups_;
   update_offers(now);
+  TimePoint deadline = update_sought_groups(previous_offered_groups, now);
   GroupMask kept_groups = 0;
   for (Parent& parent : parents_) {
     parent.active_groups = update_kept_groups(parent, now);
     kept_groups |= parent.active_groups;
   }
-  TimePoint deadline = kNever;
   GroupMask taken_groups = 0;
   // Requests for a group without a leader wait in a combiner, from where they leave soonest.
   GroupMask unoffered_groups = ~offered_groups_;
@@ -80,6 +81,27 @@ void Router::update_offers(TimePoint now) {
     parent.offered_groups = groups;
     offered_groups_ |= groups;
   }
+}
+
+TimePoint Router::update_sought_groups(GroupMask previous_offered_groups, TimePoint now) {
+  if (parents_.empty() || !is_replica(parents_.front().link.get_id())) {
+    return kNever;
+  }
+  if ((previous_offered_groups & ~offered_groups_) != 0 || reconnect_deadline_ == kNever) {
+    reconnect_deadline_ = now + kEchoTimeout;
+  }
+  const bool may_reconnect = now < reconnect_deadline_;
+  sought_groups_ = ~offered_groups_ & (may_reconnect ? sought_groups_ : ~GroupMask{0});
+  TimePoint deadline = may_reconnect ? reconnect_deadline_ : kNever;
+  for (const Parent& parent : parents_) {
+    const TimePoint time = parent.offered_groups != 0 ? parent.link.get_overdue_time() : kNever;
+    if (now >= time) {
+      sought_groups_ |= parent.offered_groups;
+    } else {
+      deadline = std::min(deadline, time);
+    }
+  }
+  return deadline;
 }
 
 GroupMask Router::update_kept_groups(Parent& parent, TimePoint now) const {

@@ -39,6 +39,10 @@ class Router {
   [[nodiscard]] std::optional<ParentIndex> find_parent(NodeId peer) const;
   // Returns the groups that any parent offers.
   [[nodiscard]] GroupMask get_offered_groups() const { return offered_groups_; }
+  // Returns the groups whose replicas this node probes, so that a leader which it cannot reach
+  // hands over (LeaderPolicy). That starts when the leader's echo is overdue. A node without a
+  // connection to a leader may merely be reconnecting, and waits for kEchoTimeout.
+  [[nodiscard]] GroupMask get_sought_groups() const { return sought_groups_; }
 
   // Updates every Parent. A node that `is_busy` returns to a preferred parent only once that is
   // stable. Returns when the result can next change without a frame being sent or received.
@@ -46,12 +50,17 @@ class Router {
 
  private:
   void update_offers(TimePoint now);
+  // Returns when the next group becomes sought, unless a frame arrives.
+  [[nodiscard]] TimePoint update_sought_groups(GroupMask previous_offered_groups, TimePoint now);
   // Returns the active groups that `parent` may keep.
   [[nodiscard]] GroupMask update_kept_groups(Parent& parent, TimePoint now) const;
 
   Routing routing_;
   std::vector<Parent> parents_;
   GroupMask offered_groups_ = 0;
+  GroupMask sought_groups_ = 0;
+  // When the groups that no parent offers become sought; kNever before the first selection.
+  TimePoint reconnect_deadline_ = kNever;
 };
 
 }  // namespace tallytree

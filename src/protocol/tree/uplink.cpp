@@ -77,8 +77,9 @@ TimePoint Uplink::flush(TimePoint now, const DemandTable* child_demands) {
     // A burst can be admitted under a quota that is about to shrink. The margin keeps the ordinary
     // variation of quotas from refusing what was admitted.
     if (is_claim_lane(index)) {
-      const std::size_t limit = quotas_[get_lane_group(index)].max_pending_count;
-      lane.trim_queue(limit + limit / 8);
+      const LaneQuota quota = quotas_[get_lane_group(index)];
+      const std::size_t margin = (quota.max_pending_count - quota.window) / 8;
+      lane.trim_queue(quota.max_pending_count + margin);
     }
     if (lane.get_expiry_time() <= now) {
       const bool is_limited =

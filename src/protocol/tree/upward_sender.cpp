@@ -86,13 +86,15 @@ Duration UpwardSender::get_interval(const ParentLink& link) const {
 bool UpwardSender::is_seeking_leader(const Router::Parent& parent) const {
   const NodeId id = parent.link.get_id();
   return is_enabled_ && is_replica(id) &&
-         (router_.get_offered_groups() & get_group_bit(get_replica_group(id))) == 0;
+         (router_.get_sought_groups() & get_group_bit(get_replica_group(id))) != 0;
 }
 
 TimePoint UpwardSender::get_frame_time(const Router::Parent& parent, GroupMask pending_groups,
                                        TimePoint batch_time) {
   const ParentLink& link = parent.link;
-  const bool is_waiting = is_shard_replica_ || (parent.outstanding_groups & pending_groups) != 0;
+  // A busy node also checks its idle link to the root, so that one cut moves all leaders at once.
+  const bool is_waiting = is_shard_replica_ || (parent.outstanding_groups & pending_groups) != 0 ||
+                          (parent.active_groups != 0 && pending_groups != 0);
   TimePoint time =
       std::min(link.get_heartbeat_time(parent.active_groups != 0 && is_enabled_, is_waiting),
                link.get_probe_time(is_seeking_leader(parent)));

@@ -76,7 +76,7 @@ struct UpHeader {
   std::uint32_t batch_interval_us = 0;
   // False on a backup link.
   bool is_active = false;
-  // Towards a replica: the child reaches no leader of that replica's group.
+  // Towards a replica: no leader of that replica's group answers; see Router::get_sought_groups.
   bool is_seeking_leader = false;
   // The time since the child last knew of an active gateway at or below it.
   std::uint16_t gateway_age_ms = kUnknownGatewayAge;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -58,6 +59,10 @@ class Environment {
                                                         std::size_t /*size*/) {
     return {};
   }
+  // Runs the tasks in order, either inside this call or on another thread. The node is flushed
+  // after each. A task may outlive the node, so it must own the data that it uses.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): an override stores the task.
+  virtual void run_in_background(std::function<void()> task) { task(); }
   // Unpredictable in the server, seeded in the simulator.
   [[nodiscard]] virtual std::uint64_t generate_random() = 0;
   // The node is fenced. Closes its connections, later, and opens no more. Safety does not depend on
@@ -148,6 +153,10 @@ class ProtocolNode {
   virtual void begin_drain(TimePoint now) = 0;
   [[nodiscard]] virtual bool is_drained() const = 0;
   [[nodiscard]] virtual NodeStatus get_status() const = 0;
+  // Overridden where get_status is too slow to call for every frame.
+  [[nodiscard]] virtual std::uint64_t get_received_claim_count() const {
+    return get_status().claims_received;
+  }
   // Returns nullptr unless this node is a gateway.
   [[nodiscard]] virtual const TraceLog* get_trace_log() const { return nullptr; }
   // On a root replica, returns up to `max_count` sales as of its last applied entry.

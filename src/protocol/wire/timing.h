@@ -136,11 +136,6 @@ static_assert(kMinOutageDelay < kAbsenceTimeout && kAbsenceTimeout < kRetentionT
 
 // How long the follower must report its advantage.
 inline constexpr Duration kHandoverDelay = raft::kMinElectionTimeout / 2;
-// A shard leader and the root leader both notice a cut between them. The shard moves first, since
-// a change of the root leader delays every shard.
-inline constexpr Duration kRootHandoverDelay = 2 * kHandoverDelay;
-// One gateway that is a direct child may merely be reconnecting to the leader.
-inline constexpr Duration kGatewayHandoverDelay = 3 * kHandoverDelay;
 // The bounds of the exponential backoff between two handovers by one replica.
 inline constexpr Duration kMinHandoverBackoff = 1s;
 inline constexpr Duration kMaxHandoverBackoff = 32 * kMinHandoverBackoff;

@@ -19,8 +19,9 @@ constexpr Duration kTrimInterval = 2s;
 
 // A follower that receives a snapshot holds its state twice. The last fifth is for the log's tail,
 // filters, voids and offers, which are not refused.
-std::uint64_t compute_default_budget(const net::MemoryReading& reading) {
-  return (reading.used_size + reading.available_size) / 5 * 2;
+std::uint64_t compute_budget(std::uint64_t configured_budget, const net::MemoryReading& reading) {
+  return configured_budget != 0 ? configured_budget
+                                : (reading.used_size + reading.available_size) / 5 * 2;
 }
 
 }  // namespace
@@ -32,6 +33,11 @@ void limit_malloc_arenas() {
   }
 }
 
+std::uint64_t read_memory_budget(std::uint64_t configured_budget) {
+  return compute_budget(configured_budget,
+                        net::MemoryLimits().read_memory(get_released_pool_size()));
+}
+
 MemoryMonitor::MemoryMonitor(std::uint64_t configured_budget)
     : configured_budget_(configured_budget) {
   update_usage();
@@ -40,9 +46,7 @@ MemoryMonitor::MemoryMonitor(std::uint64_t configured_budget)
 
 MemoryUsage MemoryMonitor::read_usage() const {
   const net::MemoryReading reading = limits_.read_memory(get_released_pool_size());
-  const std::uint64_t configured_budget = configured_budget_;
-  return {reading.used_size,
-          configured_budget != 0 ? configured_budget : compute_default_budget(reading)};
+  return {reading.used_size, compute_budget(configured_budget_, reading)};
 }
 
 void MemoryMonitor::update_usage() {

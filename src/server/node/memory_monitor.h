@@ -20,6 +20,9 @@ struct MemoryUsage {
 // each arena maps tens of MiB that it does not use. Call it before any other thread starts.
 void limit_malloc_arenas();
 
+// Returns what a MemoryMonitor with this argument would report now.
+[[nodiscard]] std::uint64_t read_memory_budget(std::uint64_t configured_budget);
+
 // Compares a replica's memory with its budget, on a thread of its own, because reading a cgroup's
 // statistics can block. See journal/memory-budget.md. Thread-safe.
 class MemoryMonitor {

@@ -14,7 +14,9 @@ namespace tallytree {
 namespace {
 
 // Holds the keys of about one second at a shard's planned peak.
-constexpr std::size_t kShardMemoryReserve = std::size_t{24} << 20U;
+constexpr std::size_t kShardMemoryReserve = std::size_t{48} << 20U;
+// The reserve counts as used memory, so it is at most the budget divided by this.
+constexpr std::uint64_t kReserveDivisor = 8;
 
 // Returns how much the heap of `role` grows between idle and its share of the planned peak.
 std::size_t get_heap_reserve_size(Role role) {
@@ -58,7 +60,8 @@ void run_node(const NodeOptions& options) {
   check_listen_address(*cluster, get_node_config(*cluster, options.id));
   std::optional<BlockPoolRebalancer> pool_rebalancer;
   if (options.id.role == Role::kShard) {
-    pool_rebalancer.emplace(kShardMemoryReserve);
+    pool_rebalancer.emplace(std::min<std::uint64_t>(
+        kShardMemoryReserve, read_memory_budget(cluster->memory_budget) / kReserveDivisor));
   }
   // A replay uses up the reserve as the same entries did in the previous process. Populating the
   // heap afterwards would add a second reserve to it.

@@ -30,6 +30,7 @@ WakeupMonitor::WakeupMonitor()
 
 void WakeupMonitor::measure_wakeups(const std::stop_token& stop_token) {
   Duration mean_delay{};
+  Duration recent_delay{};
   while (!stop_token.stop_requested()) {
     const TimePoint deadline = std::chrono::steady_clock::now() + kSampleInterval;
     std::this_thread::sleep_until(deadline);
@@ -37,6 +38,8 @@ void WakeupMonitor::measure_wakeups(const std::stop_token& stop_token) {
                                       Duration::zero(), kSampleInterval);
     mean_delay += (delay - mean_delay) / (kWakeupAveragingTime / kSampleInterval);
     delay_us_.store(static_cast<std::uint32_t>(mean_delay / 1us), std::memory_order_relaxed);
+    recent_delay += (delay - recent_delay) / (kCpuAveragingTime / kSampleInterval);
+    recent_delay_.store(recent_delay, std::memory_order_relaxed);
   }
 }
 

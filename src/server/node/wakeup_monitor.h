@@ -17,12 +17,16 @@ class WakeupMonitor final : public HostMonitor {
   [[nodiscard]] raft::HostReport get_report() const override {
     return {machine_id_, delay_us_.load(std::memory_order_relaxed)};
   }
+  [[nodiscard]] Duration get_recent_delay() const override {
+    return recent_delay_.load(std::memory_order_relaxed);
+  }
 
  private:
   void measure_wakeups(const std::stop_token& stop_token);
 
   std::uint64_t machine_id_;
   std::atomic<std::uint32_t> delay_us_ = 0;
+  std::atomic<Duration> recent_delay_{};
   std::jthread thread_;
 };
 

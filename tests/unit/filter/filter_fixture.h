@@ -24,15 +24,13 @@ struct FinishedSale {
   }
 
   [[nodiscard]] Bytes build_blocks(std::uint8_t shard, std::vector<std::uint64_t> key_hashes,
-                                   std::size_t step_row_count = 1000) const {
+                                   std::size_t slice_size = 1000) const {
     std::erase_if(key_hashes, [&](std::uint64_t key_hash) { return get_shard(key_hash) != shard; });
     FilterBuilder builder(record.final_lengths[shard]);
-    while (!builder.allocate_rows(step_row_count)) {
+    for (std::size_t offset = 0; offset < key_hashes.size(); offset += slice_size) {
+      builder.insert_keys({&key_hashes[offset], std::min(slice_size, key_hashes.size() - offset)});
     }
-    builder.insert_keys(key_hashes);
-    while (!builder.solve_rows(step_row_count)) {
-    }
-    return builder.take_blocks();
+    return builder.solve_equations();
   }
   [[nodiscard]] WinnerFilter get_filter(std::uint8_t shard) const {
     return WinnerFilter(record.final_lengths.at(shard), blocks.at(shard));

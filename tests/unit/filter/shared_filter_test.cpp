@@ -23,6 +23,7 @@ class SharedFilterTest : public testing::Test {
           },
           FilterLimits{.chunk_block_count = 2},
           [this](std::uint64_t id, std::size_t size) {
+            ++map_attempt_count;
             if (is_segment_pending) {
               return SharedSegment{.is_pending = true};
             }
@@ -68,6 +69,7 @@ class SharedFilterTest : public testing::Test {
   FinishedSale sale{1, 1000, 1};
   std::map<std::uint64_t, std::vector<char>> segments;
   bool is_segment_pending = false;
+  int map_attempt_count = 0;
   std::array<std::vector<FilterRequest>, kGatewayCount> requests;
   std::vector<FilterFetcher> fetchers;
 };
@@ -92,6 +94,15 @@ TEST_F(SharedFilterTest, GatewayFetchesNothingUntilAPendingSegmentIsComplete) {
   is_segment_pending = false;
   EXPECT_EQ(run_gateways(0), sale.get_filter(0).get_loaded_block_count());
   EXPECT_TRUE(fetchers[0].has_whole_filter(sale.record.id, 0));
+}
+
+TEST_F(SharedFilterTest, PendingSegmentOfFewChunksIsNotPolledForEveryClaim) {
+  const FinishedSale small_sale(2, 50, 1);
+  ASSERT_LE(small_sale.get_filter(0).get_loaded_block_count(), 6);
+  is_segment_pending = true;
+  claim_new_keys(fetchers[0], small_sale);
+  EXPECT_GE(map_attempt_count, 10);
+  EXPECT_LE(map_attempt_count, 50);
 }
 
 TEST_F(SharedFilterTest, GatewayTakesOverTheChunkOfOneThatHasStopped) {

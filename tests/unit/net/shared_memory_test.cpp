@@ -1,6 +1,8 @@
 #include "io/net/shared_memory.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/file.h>
 
 #include <fstream>
 
@@ -16,6 +18,13 @@ bool is_refused(const SharedSegment& segment) { return !segment.memory && !segme
 class SharedMemoryTest : public testing::Test {
  protected:
   static constexpr std::size_t kSize = 10'000;
+
+  // Returns the locked, empty file of a process that has started to allocate segment 1.
+  [[nodiscard]] Socket start_allocation() const {
+    Socket file(open(first_file.c_str(), O_CREAT | O_RDWR | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    EXPECT_EQ(flock(file.get_descriptor(), LOCK_EX | LOCK_NB), 0);
+    return file;
+  }
 
   EventLoop loop;
   TemporaryDirectory directory;
@@ -56,8 +65,7 @@ TEST_F(SharedMemoryTest, RefusesAFileThatOthersCanWriteOrThatHasAnotherSize) {
 
 TEST_F(SharedMemoryTest, FileThatAnotherProcessAllocatesIsPendingUntilCompleteOrStale) {
   SharedMemoryDirectory memory(loop, path, 10min);
-  std::ofstream(first_file).close();
-  fs::permissions(first_file, fs::perms::owner_read | fs::perms::owner_write);
+  const Socket locked_file = start_allocation();
   const SharedSegment pending = memory.map_segment(1, kSize);
   EXPECT_TRUE(pending.is_pending && !pending.memory);
   EXPECT_EQ(fs::file_size(first_file), 0U);
@@ -65,6 +73,23 @@ TEST_F(SharedMemoryTest, FileThatAnotherProcessAllocatesIsPendingUntilCompleteOr
   EXPECT_TRUE(is_refused(memory.map_segment(1, kSize)));
   fs::resize_file(first_file, kSize);
   EXPECT_TRUE(memory.map_segment(1, kSize).memory);
+}
+
+TEST_F(SharedMemoryTest, CompletesAndSharesTheFileOfAProcessThatExitedDuringTheAllocation) {
+  for (const auto file_age : {0h, 1h}) {
+    SharedMemoryDirectory writer(loop, path, 10min);
+    SharedMemoryDirectory reader(loop, path, 10min);
+    {
+      const Socket locked_file = start_allocation();
+      EXPECT_TRUE(writer.map_segment(1, kSize).is_pending);
+    }
+    fs::last_write_time(first_file, fs::file_time_type::clock::now() - file_age);
+    const auto written = writer.map_segment(1, kSize).memory;
+    const auto same = reader.map_segment(1, kSize).memory;
+    ASSERT_TRUE(written && same);
+    written.get()[kSize - 1] = 7;
+    EXPECT_EQ(same.get()[kSize - 1], 7);
+  }
 }
 
 TEST_F(SharedMemoryTest, ReturnsNoMemoryWithoutTheDirectory) {

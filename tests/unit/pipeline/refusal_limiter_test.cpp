@@ -16,6 +16,11 @@ class RefusalLimiterTest : public testing::Test {
     now += running_time + waiting_time;
     return limiter.get_refusal_delay(now);
   }
+  void start_lasting_overload() {
+    for (int count = 0; count < 3; ++count) {
+      EXPECT_EQ(refuse_after(kRequestTimeout / 2, 0ms), 0us);
+    }
+  }
 
   CpuUsage usage;
   TimePoint now = TimePoint() + 1h;
@@ -23,20 +28,20 @@ class RefusalLimiterTest : public testing::Test {
 };
 
 TEST_F(RefusalLimiterTest, GatewayThatMostlyRunsIsNotLimited) {
-  EXPECT_EQ(refuse_after(0ms, 0ms), 0us);
+  start_lasting_overload();
   EXPECT_EQ(refuse_after(500ms, 0ms), 0us);
   EXPECT_EQ(refuse_after(250ms, 250ms), 0us);
 }
 
 TEST_F(RefusalLimiterTest, DelayGrowsWithTheWaitAndEndsWithIt) {
-  refuse_after(0ms, 0ms);
+  start_lasting_overload();
   EXPECT_EQ(refuse_after(125ms, 375ms), kContendedRefusalInterval / 2);
   EXPECT_EQ(refuse_after(0ms, 500ms), kContendedRefusalInterval);
   EXPECT_EQ(refuse_after(500ms, 0ms), 0us);
 }
 
 TEST_F(RefusalLimiterTest, PausedConnectionsShareTheRate) {
-  refuse_after(0ms, 0ms);
+  start_lasting_overload();
   limiter.record_pause();
   limiter.record_pause();
   EXPECT_EQ(refuse_after(0ms, 500ms), 3 * kContendedRefusalInterval);
@@ -45,8 +50,15 @@ TEST_F(RefusalLimiterTest, PausedConnectionsShareTheRate) {
 }
 
 TEST_F(RefusalLimiterTest, WaitBeforeTheOverloadDoesNotCount) {
-  refuse_after(0ms, 0ms);
+  start_lasting_overload();
   EXPECT_EQ(refuse_after(1s, 9s), 0us);
+  EXPECT_EQ(refuse_after(0ms, 500ms), 0us);
+}
+
+TEST_F(RefusalLimiterTest, OverloadIsLimitedOnlyAfterTheRequestTimeout) {
+  EXPECT_EQ(refuse_after(0ms, 0ms), 0us);
+  EXPECT_EQ(refuse_after(0ms, kRequestTimeout / 2), 0us);
+  EXPECT_EQ(refuse_after(0ms, kRequestTimeout / 2), kContendedRefusalInterval);
 }
 
 }  // namespace

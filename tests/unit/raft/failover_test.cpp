@@ -82,6 +82,37 @@ TEST(RaftFailover, SilentLeaderUnderSustainedLoadIsReplacedAfterTheMinimumTimeou
   }
 }
 
+// Lengthens the timeout of `follower` on its leader, but not that of the other follower.
+void stall_follower(LoadedGroup& test, ReplicaIndex follower) {
+  test.group.run_for(kLoadOnsetDelay);
+  test.group.pause_replica(follower);
+  test.group.run_for(100ms);
+  test.group.resume_replica(follower);
+  test.group.run_for(20ms);
+}
+
+TEST(RaftFailover, SilentLeaderIsReplacedAfterTheShortestTimeoutOfItsFollowers) {
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    LoadedGroup test(seed);
+    stall_follower(test, test.followers.at(seed % 2));
+    expect_silent_leader_replaced(test, kMinLoadedLeaderTimeout + kMinGracePeriod, 100us);
+  }
+}
+
+TEST(RaftFailover, RepeatedPreVotesOfACutOffFollowerShortenNoTimeout) {
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    LoadedGroup test(seed);
+    stall_follower(test, test.followers[1]);
+    auto& is_link_cut = test.group.get_node(test.leader).is_link_cut;
+    is_link_cut.at(test.followers[0]) = true;
+    test.group.run_for(2 * kMinLoadedLeaderTimeout);
+    is_link_cut.at(test.followers[1]) = true;
+    test.group.run_for(250ms);
+    is_link_cut.at(test.followers[1]) = false;
+    test.expect_stable_leader(1s);
+  }
+}
+
 TEST(RaftFailover, RecurringStallsOfEveryLeaderStopCausingElections) {
   LoadedGroup test;
   for (int count = 0; count < 5; ++count) {

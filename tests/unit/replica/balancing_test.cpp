@@ -20,6 +20,9 @@ class BalancingTest : public testing::Test, protected HostMonitor {
   }
 
   [[nodiscard]] HostReport get_report() const override { return {0, own_delay_us}; }
+  [[nodiscard]] Duration get_recent_delay() const override {
+    return node.now < contention_end_time ? own_delay_us * 1us : 0us;
+  }
 
   // Returns the replica that gets the leadership within `duration`, or kNoSuccessor.
   ReplicaIndex run_leader(std::optional<raft::PeerIndex> preferred_peer, Duration duration = 7s) {
@@ -63,6 +66,7 @@ class BalancingTest : public testing::Test, protected HostMonitor {
   raft::ScriptedReplica node{raft::make_disk(1, {1})};
   LeaderPolicy policy{*node.replica};
   std::uint32_t own_delay_us = 0;
+  TimePoint contention_end_time = kNever;
   std::array<std::optional<HostReport>, kDefaultReplicaCount> reports = {
       std::nullopt, HostReport{.machine_id = 1}, HostReport{.machine_id = 2}};
   // From then on the log grows by two entries per step.
@@ -103,6 +107,13 @@ TEST_F(BalancingTest, ABusyLeaderMovesOnlyUnderSevereContention) {
   EXPECT_EQ(run_leader(0), kNoSuccessor);
   own_delay_us = 1100;
   EXPECT_EQ(run_leader(0), 1);
+}
+
+TEST_F(BalancingTest, ABusyLeaderStaysOnceTheContentionHasEnded) {
+  busy_time = node.now;
+  own_delay_us = 3000;
+  contention_end_time = node.now + kWakeupAveragingTime + kBalancingDelay / 2;
+  EXPECT_EQ(run_leader(0), kNoSuccessor);
 }
 
 TEST_F(BalancingTest, ALeaderWithConsecutiveSlowCommitsIsBusy) {

@@ -19,8 +19,7 @@ class HandoverTest : public testing::Test {
   }
   void run_without_root(Duration duration) {
     for (const TimePoint end = node.now + duration; node.now < end; node.run_step()) {
-      EXPECT_GT(policy.flush({.has_lost_root = true, .reaches_children = true}, node.now),
-                node.now);
+      EXPECT_GT(policy.flush({.has_lost_root = true}, node.now), node.now);
     }
   }
 

@@ -35,7 +35,15 @@ class FilterServerTest : public testing::Test, public DownlinkHandler, public Cp
 
   void handle_run(const ReceivedRun& /*run*/, TimePoint /*now*/) override {}
   void send_frame(NodeId /*peer*/, ByteView frame) override { last_frame = frame; }
+  void run_in_background(std::function<void()> task) override {
+    is_deferring_tasks ? deferred_tasks.push_back(std::move(task)) : task();
+  }
 
+  void run_deferred_tasks() {
+    for (const auto& task : std::exchange(deferred_tasks, {})) {
+      task();
+    }
+  }
   void apply_operation(const ShardOperation& operation) {
     state.apply_entry({1, 1, share_bytes(encode(operation))});
   }
@@ -62,11 +70,13 @@ class FilterServerTest : public testing::Test, public DownlinkHandler, public Cp
   SaleDirectory directory{Role::kShard};
   ShardState state;
   SaleTable sales{context, directory, state};
-  FilterServer filters{context, sales};
+  FilterServer filters{context, sales, *this};
   FilterRequest request{.sale_id = kSaleId,
                         .final_length = kFinalLength,
                         .block_count = WinnerFilter::compute_block_count(kFinalLength)};
   Bytes last_frame;
+  bool is_deferring_tasks = false;
+  std::vector<std::function<void()>> deferred_tasks;
 };
 
 TEST_F(FilterServerTest, ServesAFilterOfTheWinners) {
@@ -104,6 +114,27 @@ TEST_F(FilterServerTest, RefusesALedgerThatBecomesSuspectBeforeTheBuild) {
   request_chunk();
   sales.find_sale(kSaleId)->mark_suspect();
   EXPECT_EQ(take_answer().status, Status::kUnavailable);
+}
+
+TEST_F(FilterServerTest, AnswersOnceTheBackgroundTasksHaveRunAndDoesNotPollThem) {
+  is_deferring_tasks = true;
+  set_logged_block_length(kFinalLength);
+  request_chunk();
+  EXPECT_EQ(filters.flush(), context.now + kFilterRetentionPeriod);
+  EXPECT_FALSE(filters.is_built(kSaleId));
+  run_deferred_tasks();
+  EXPECT_TRUE(WinnerFilter::verify_chunk(request, take_answer()));
+}
+
+TEST_F(FilterServerTest, RefusesALedgerThatBecomesSuspectDuringTheBackgroundTasks) {
+  is_deferring_tasks = true;
+  set_logged_block_length(kFinalLength);
+  request_chunk();
+  (void)filters.flush();
+  sales.find_sale(kSaleId)->mark_suspect();
+  run_deferred_tasks();
+  EXPECT_EQ(take_answer().status, Status::kUnavailable);
+  EXPECT_EQ(filters.get_memory_size(), 0);
 }
 
 }  // namespace

@@ -24,7 +24,7 @@ class RateControllerTest : public testing::Test {
         uncommitted_count -= entries.front().count;
         ++inputs.applied_index;
       }
-      inputs.has_waiting_claims = uncommitted_count > 0;
+      inputs.waiting_count = uncommitted_count + unassigned_count;
       controller.update_quota(inputs, now);
       admit_claims(offered_rate / 1000);
       start_claims();
@@ -74,6 +74,8 @@ class RateControllerTest : public testing::Test {
   std::deque<Entry> entries;
   std::size_t queued_count = 0;
   std::size_t uncommitted_count = 0;
+  // Committed claims that wait for the root.
+  std::size_t unassigned_count = 0;
   std::size_t refused_count = 0;
 };
 
@@ -99,6 +101,15 @@ TEST_F(RateControllerTest, OutageLeavesTheCpuRate) {
   run_for(1s, 100'000);
   log_idle_time = now + 1h;
   run_for(2s, 100'000);
+  EXPECT_NEAR(controller.get_cpu_rate(), 100'000, 1000);
+}
+
+// While the children's parts of a full window vary, a few claims still arrive.
+TEST_F(RateControllerTest, FewClaimsDuringAStallOfTheRootLeaveTheCpuRate) {
+  claim_cost = 10us;
+  run_for(1s, 100'000);
+  unassigned_count = controller.get_quota().window;
+  run_for(500ms, 1000);
   EXPECT_NEAR(controller.get_cpu_rate(), 100'000, 1000);
 }
 
@@ -141,6 +152,26 @@ TEST_F(RateControllerTest, FirstBurstPutsNoLongQueueIntoASlowLog) {
   run_for(1s, 1000);
   run_for(100ms, 1'000'000);
   EXPECT_LT(log_idle_time - now, kTargetDelay);
+}
+
+TEST_F(RateControllerTest, NewLeaderStartsAtTheRateThatItsLogHasJustHad) {
+  for (std::uint64_t step = 0; step < 2000; ++step) {
+    now += 1ms;
+    controller.observe_log(1000 * step, now);
+  }
+  controller.start_term();
+  EXPECT_NEAR(controller.get_start_limit(), 100'000, 5000);
+
+  controller.observe_log(1'999'000, now + 5s);
+  controller.start_term();
+  EXPECT_EQ(controller.get_start_limit(), kMinWindow);
+}
+
+TEST_F(RateControllerTest, ReplayedClaimsAreNoEvidenceOfARate) {
+  controller.observe_log(10'000'000, now);
+  controller.observe_log(10'000'000, now + 1ms);
+  controller.start_term();
+  EXPECT_EQ(controller.get_start_limit(), kMinWindow);
 }
 
 TEST_F(RateControllerTest, OneSlowSyncCausesNoRefusal) {

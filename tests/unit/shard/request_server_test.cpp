@@ -86,7 +86,7 @@ class RequestServerTest : public testing::Test,
       .term = 1, .combiners = children, .unlogged_claims = ReadQueue<UnloggedClaim>(*node.replica)};
   SaleDirectory directory{Role::kShard};
   SaleTable sales{context, directory, state};
-  FilterServer filters{context, sales};
+  FilterServer filters{context, sales, *this};
   HoldServer holds{context, sales, state, root, *node.replica};
   CommitHandler commits{context, sales, holds};
   RequestServer server{{context, sales, directory, *node.replica, root, filters, holds}};

@@ -9,16 +9,30 @@ namespace {
 constexpr LaneQuota kQuota = compute_quota(20'000, 0ms);
 
 TEST(QuotaTest, GivesEachChildItsDemandAndAPartOfTheRest) {
-  const LaneQuota quota = divide_quota(kQuota, 400, 1000, 10);
+  const LaneQuota quota = divide_quota(kQuota, 400, 1000, 10, Role::kGateway);
   EXPECT_EQ(quota.window, 600);
-  EXPECT_EQ(quota.max_pending_count, 10'000);
+  EXPECT_EQ(quota.max_pending_count, 9400);
+}
+
+TEST(QuotaTest, CombinerAbsorbsOnlyTheBurstThatItsParentMayQueue) {
+  EXPECT_EQ(divide_quota(kQuota, 400, 1000, 10, Role::kCombiner).max_pending_count, 7000);
+  // This window lasts kMaxQueueDelay, so the parent has no queue.
+  const LaneQuota quota = compute_quota(20'000, 350ms);
+  EXPECT_EQ(divide_quota(quota, 100, 1000, 10, Role::kCombiner).max_pending_count, 1000);
+  EXPECT_EQ(divide_quota(quota, 100, 1000, 10, Role::kGateway).max_pending_count, 9100);
+}
+
+// After a stall, one child reports its queue before the others do.
+TEST(QuotaTest, ChildWithAStaleDemandMayQueueWhatIsUnused) {
+  EXPECT_EQ(divide_quota(kQuota, 50, 4000, 10, Role::kCombiner).max_pending_count, 6000);
+  EXPECT_EQ(divide_quota(kQuota, 50, 4000, 10, Role::kGateway).max_pending_count, 6050);
 }
 
 TEST(QuotaTest, DividesBothLimitsByDemandUnderOverload) {
-  const LaneQuota quota = divide_quota(kQuota, 3000, 30'000, 10);
+  const LaneQuota quota = divide_quota(kQuota, 3000, 30'000, 10, Role::kGateway);
   EXPECT_EQ(quota.window, 300);
   EXPECT_EQ(quota.max_pending_count, 1000);
-  EXPECT_EQ(divide_quota(kQuota, 0, 30'000, 10).window, kMinQuota.window);
+  EXPECT_EQ(divide_quota(kQuota, 0, 30'000, 10, Role::kGateway).window, kMinQuota.window);
 }
 
 TEST(QuotaTest, LatencyLengthensTheWindowAndKeepsThePendingLimit) {

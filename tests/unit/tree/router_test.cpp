@@ -54,6 +54,36 @@ TEST_F(RouterTest, LeavesASilentParentAndReturnsOnceItIsStable) {
   EXPECT_EQ(get_parent(1).active_groups, 0);
 }
 
+TEST_F(RouterTest, SeeksALeaderWhoseEchoIsOverdueWithoutLeavingIt) {
+  connect_parents(Role::kRoot, 1, 1);
+  get_link(0).record_send(true, 1ms, now);
+  EXPECT_EQ(router.select_parents(true, now), now + 2 * kMaxEchoDelay);
+  EXPECT_EQ(router.get_sought_groups(), 0);
+  EXPECT_EQ(select_after(2 * kMaxEchoDelay), 0);
+  EXPECT_EQ(router.get_sought_groups(), 1);
+  get_link(0).record_header({.echoed_frame_number = 1, .service = {.groups = 1}}, now);
+  EXPECT_EQ(select_after(0s), 0);
+  EXPECT_EQ(router.get_sought_groups(), 0);
+}
+
+TEST_F(RouterTest, SeeksNoLeaderWhileItMayBeReconnecting) {
+  connect_parents(Role::kRoot, 1, 1);
+  EXPECT_EQ(select_after(0s), 0);
+  get_link(0).reset_connection(false);
+  EXPECT_EQ(select_after(1s), -1);
+  EXPECT_EQ(router.select_parents(true, now), now + kEchoTimeout);
+  EXPECT_EQ(router.get_sought_groups() & 1, 0);
+  EXPECT_EQ(select_after(kEchoTimeout), -1);
+  EXPECT_EQ(router.get_sought_groups() & 1, 1);
+}
+
+TEST_F(RouterTest, ProbesASilentLeaderUntilItsTimeout) {
+  get_link(0).record_send(true, 1ms, now);
+  EXPECT_EQ(get_link(0).get_probe_time(true), now + kBusyHeartbeatInterval);
+  get_link(0).record_send(true, 1ms, now + kEchoTimeout - 1ms);
+  EXPECT_EQ(get_link(0).get_probe_time(true), kNever);
+}
+
 TEST_F(RouterTest, WaitsLongerForAParentThatWasRecentlySlow) {
   get_link(0).record_send(true, 1ms, now);
   get_link(0).record_header({.echoed_frame_number = 1, .service = {.groups = kAllGroups}}, now);

@@ -74,8 +74,9 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
     EXPECT_THAT(statuses, ElementsAre());
     quota = small_quota;
     run_for(100ms);
-    EXPECT_EQ(uplink.get_status().pending_claims,
-              quota.max_pending_count + quota.max_pending_count / 8);
+    // The link's round trip is one step of run_for.
+    const std::size_t queued_count = quota.max_pending_count - extend_quota(quota, 1ms).window;
+    EXPECT_EQ(uplink.get_status().pending_claims, quota.max_pending_count + queued_count / 8);
     EXPECT_THAT(statuses, testing::Each(Status::kOverloaded));
   }
 
