@@ -32,6 +32,7 @@ so the last column says what holds in version 0.3.0.
 | [group-clock](group-clock.md) | A quorum of clocks decides the time | Yes |
 | [failover](failover.md) | The phases of a failover | Partly: the fixed timeouts are gone |
 | [measured-timeouts](measured-timeouts.md) | Timeouts on leaders follow measured delays | Yes |
+| [cuts](cuts.md) | A leader hands over when only a follower hears a child | Yes |
 | [slow-leader](slow-leader.md) | A leader with a slow disk hands over | Yes, within one leader policy |
 | [leader-balancing](leader-balancing.md) | One policy moves leaders | Yes |
 | [gateway-lifecycle](gateway-lifecycle.md) | Gateways drain, and can be added and removed | Yes |
@@ -77,6 +78,8 @@ so the last column says what holds in version 0.3.0.
 | Entry | Decision | Still holds |
 |-|-|-|
 | [log-storage](log-storage.md) | Prewritten log segments | Yes |
+| [catch-up](catch-up.md) | A follower that the quorum does not need catches up at 1.5 times the log's rate | Yes |
+| [late-seats](late-seats.md) | A new leader skips slow start, and tracks redelivered seats in index order | Yes; a sustained overload of one shard still wastes work |
 | [shared-disk](shared-disk.md) | One follower trails, to save syncs | Yes, on every host |
 | [storage-repair](storage-repair.md) | A running replica repairs its files | Yes |
 | [erasing-deleted-keys](erasing-deleted-keys.md) | Deletion erases keys from the disk | Yes |

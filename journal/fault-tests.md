@@ -292,3 +292,26 @@ The last change to `src/` is in 5f333bb. No run reported a violation.
 
 **Without spare CPU time, the full cluster still collapses.** By mistake, `--own-addresses` also ran beside that build, with no idle core. It fell to about 0.2 million/s, and millions of claims gave up.
 We suspected the latest change to the pacing, but 784a3ef and 6d33cd1 did the same in two alternating runs each. The answers stayed right, and the alarm took at most 582 ms.
+
+## The check of the frozen source (88431ac)
+
+The promises were listed again, and none was new. No run reported a violation.
+
+| Run | Result |
+|-|-|
+| `tests/faults`, groups of five, at a load average of 170 | All 398 passed |
+| `test_cluster_recovers_from_starvation_under_retries`, groups of five, beside a simulator sweep at the lowest priority | **Failed:** 5,089 ms against its 1,000. The refusals ended at 9 s, but from 11 s goodput fell below the offered rate again |
+| The same, once, on the idle machine that it requires | Passed, but its calibration chose 198,000 claims/s instead of 274,000 |
+| Soak, 20 minutes, groups of three | 208 rounds and 763,343 operations. The largest root replica had 29.8, 31.3 and 33.7 MB, and the largest shard replica 122, 126 and 124 |
+| `peak.py --quick` on the idle machine, without steal time | 34.3 million attempts. Stalls of 115 and 194 ms; 3,438† under overload. Alarm within 303 ms |
+| The same with `--own-addresses` | 35.1 million. 121 and 220; 3,932† under overload. Alarm within 327 ms |
+| `check_upgrade.py` from 59e1d26 and from 222d8c3 | All 6 passed with each |
+| `test_winners_filter.py` with a server under ThreadSanitizer (98e50bc) | All 6 passed without a report |
+| [Separate machines](separate-machines.md#the-check-of-the-frozen-source-88431ac) | 29 runs at 3 million/s |
+
+The simulator runs background tasks inline, so only real processes solve a filter on a second thread. No test in `./run test` has a real follower that lags by enough to exercise the paced catch-up for seconds.
+
+Two checks changed in strictness since 1f1dc4b:
+
+- The simulator's filter audit (1732caa) sends more claims in the same 5 s: 49 times as many at 480,000 seats. It still detects a transfer that is stuck, but would miss one that is merely slower.
+- With five replicas, two mutations are skipped as redundant (6a3598a). A new one removes both rules, and the audit of a replaced leader now detects it.

@@ -143,4 +143,21 @@ The first gateway now creates the file under its name, and the others try again 
 | Each allocates | 827, 469, 862 | 291, 444, 728 |
 | One allocates | 113, 147, 100 | 67, 142, 60 |
 
-What remains: a gateway that is killed during the allocation leaves an empty file until the next sale sells out. After 2 s the other gateways of its host then fetch private copies.
+A gateway that was killed during the allocation left an empty file, so the others waited for 2 s and then fetched private copies. The allocator is now whichever gateway gets a
+non-blocking `flock` on the short file, which the kernel releases at its exit. Only a paused allocator still causes private copies. The retry followed a quarter of the chunk count in
+claims, which is every claim below eight chunks; it now follows 32 claims.
+
+## The elimination leaves the leader's thread
+
+The sold-out p99 was above 0.1.0's: with own addresses 36 and 30 ms against 23 and 29, and on `gateways-100` 22, 8.8 and 10 against 8.8, 8.8 and 8.9. The timelines put all of it
+into the build, where latency rose as the rows filled. A slice was sized for 50 ns per key, but a late key's elimination reads several cache lines, and a sold-out claim waits for a slice
+in each of its two flushes. Our reading of the jump in the first row: a slice of over 2 ms counted as a late flush, and so caused a larger one.
+
+| `gateways-100` | p99 of each 30 ms from the sell-out on |
+|-|-|
+| Slices on the leader's thread, the worst run | 8, 8, 9, 10, 12, 13, 14, 13, 16, 43, 41, 14, 8, 8, 8, 2 |
+| The best | 8, 8, 9, 8, 11, 11, 13, 13, 8, 8, 7, 2 |
+| **The leader only hashes** | 8, 8, 8, 8, 8, 8, 4, 2 |
+
+The tasks own their hashes, so they share nothing with a ledger that may be deleted. The same change put the equations on huge pages and prefetches four cache lines per key; those
+were not measured alone. Smaller slices were not tried, since they would lengthen the build. [plumbing.md](plumbing.md#against-010) has the whole runs.

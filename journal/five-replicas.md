@@ -66,3 +66,27 @@ the last two is set, so the records of a group of three are unchanged, and a rep
 
 These are `bench/run five-replicas` (500,000 grants/s, 2 shards), and the same with `--set cluster.root_replicas=3 --set cluster.shard_replicas=3`, at 8a5fea9 on one
 32-core machine with one disk. The first run with five spent most of its time in commits.
+
+## Undetected mutations
+
+Nine mutations passed with five replicas. Six of them break the restart rule. They need a decision by exactly three replicas, of which the other two stay
+uninformed until a voter has lost its disk and recovered. The 1,000 random seeds never had that. More seeds would find five of the six, at several times the cost.
+`five_lost_disk_test.cpp` has four directed schedules instead, which take milliseconds. Each mutation violates a safety property there, so none of these rules is redundant.
+
+| `raft_restart_` | Failed random seeds | The first | Violation in the directed schedule |
+|-|-|-|-|
+| `ready_before_term` | 10 of 5,068 | 1,658 | Election durability |
+| `keeps_term` | 10 of 6,003 | 1,705 | Election durability; two leaders |
+| `votes_below_floor` | 2 of 8,000 | 2,783 | Leader completeness |
+| `campaigns_below_floor` | 2 of 8,000 | 3,350 | Commit durability |
+| `vote_unspent` | 1 of 8,000 | 3,626 | Two leaders |
+| `ignores_election_id` | 0 of 8,000 | | Election durability |
+
+`hold_partial_offer_after_close` has been checked by a unit test since 94acbbf, at any group size.
+
+`replaced_leader_confirms` and `raft_replaced_leader_resumes` remove the resignation after two concurrent restarts. That rule is redundant with five. The old leader needs two followers in
+its term, so at least one of its successor's three voters. The first of those to recover that term needs three answers without the successor's term, and only the old leader and one follower
+never knew it. The third is therefore from a voter that is recovering too, which causes the random step of the term, and that deposes the old leader.
+
+**A wrong guess:** this argument seemed to explain the passing audit, but it also passed without both rules. It restarted four followers, which elected a leader before the old one resumed.
+One follower now stays down. Without both rules (`replaced_leader_five_confirms`), seed 1 has two holders of a seat. Without the resignation alone, 3,000 seeds pass.

@@ -203,3 +203,59 @@ load balancer would lose every gateway. The root's frames therefore name the sha
 About 1.5% of the `no_path` seeds refused up to 123 ms late. The three that we traced had two levels of combiners. An idle combiner sent a heartbeat every 500 ms,
 so it offered a lost shard for up to 700 ms, and the claims tried one such combiner after another. A parent that has received a claim in the last 500 ms now
 asks its combiners for a heartbeat every 50 ms. Busy combiners send more than that anyway.
+
+## A burst on a long path
+
+Eleven of 4,000 `zones` seeds had a granted p99 of 750 to 799 ms. In seed 403 a claim takes 460 ms without a queue, and 550 ms during the overload. Only the claims
+of its first 50 ms were late. Every level gave each child its whole pending limit, so the gateways queued twice what the shard allowed. The shard's division reached
+them about 230 ms later, across three links, and a claim that had waited that long still needed a whole window.
+
+The table has the seeds with zones 70 ms apart at ten times the capacity: seed 403, and the 191 among the first 3,000.
+
+| Change | p99 of seed 403, ms | Highest of the 191 |
+|-|-|-|
+| None | 793 | At least 793 |
+| A child's limit is its window plus the parent's queue (pending limit minus window) | 782 | |
+| **M**: the margin for trimming is an eighth of the queue, not of the pending limit | 739 | 750 |
+| M at gateways only | 777 | |
+| M, and a child's limit excludes the others' demand | 711 | 751 |
+| **Q**: a combiner's limit is its share, or the parent's queue if that is larger | 719 | 721 |
+| **M and Q** | 676 | 676 |
+| M and Q, with Q for gateways too | 646 | 660 |
+
+The last row is the best here, but we did not take it. A long path leaves no queue, so a busy gateway among many quiet ones would refuse at every fluctuation. Q has
+a smaller form of that price: on such a path, a sudden burst below one combiner can be refused until the next quota, although the shard has room. The simulator's gateways
+have equal loads, so neither is measured. Not built: trimming by a claim's age, which would also refuse the claims that wait out a failover.
+
+Seed 2406 then failed for another reason, at 800 ms. `LogMeter` measured the bandwidth over the drain alone, whose first commit was mostly complete at its start, and got
+29,400 claims/s. The excess caused a second probe, which got 31,700.
+
+| The measurement starts | Highest p99 of 273 seeds with a saturated log at 70 ms; with five replicas | |
+|-|-|-|
+| With the drain | 800; 687 | |
+| At the first late entry's proposal | 641; 633 | 24% too low in the unit test of a standing queue |
+| **After the last commit without a queue** | 680; 705 | 22,500 to 22,900 claims/s in four traced seeds |
+
+## Refusals after a stall
+
+A stall of 500 ms at 65% load leaves a backlog that the shard serves in 325 ms, so it should cause no refusal. We ran 160 `recovery` seeds with that duration.
+Each cell has the runs with a refusal, and the refusals; each row adds to the one above.
+
+| Change | Root paused, 28 runs | All shard replicas, 33 | One combiner, 34 | One leader, 41 | Starvation, 24 |
+|-|-|-|-|-|-|
+| M and Q | 23; 21,437 | 6; 7,174 | 1; 16 | 0 | 23; 47,541 |
+| Any child may queue what is unused | 22; 19,485 | 0 | 0 | 0 | 19; 30,152 |
+| No CPU sample while claims wait for longer than a window | 0 | 0 | 0 | 0 | 16; 26,693 |
+
+- The pending limit was divided by demand as soon as the demands exceeded the *window*. After a stall the reports arrive one by one, so a child with an old
+  demand got a small limit for a moment, and its gateways trimmed their queues.
+- A leader that waited for the root still started a few claims, because the children's shares vary, and so counted as idle. The prior moved its rate from 19,000 to
+  53,000 claims/s and back. It then held more than 1.25 windows, and each refusal opened a gateway's window for the next claim.
+
+Starvation does lower the capacity, so we left those refusals. Not built: deferring claims at the leader's limit instead of refusing them, which would block retries and
+confirmations throughout an outage of the root.
+
+One limit remains, by calculation. A gateway holds 393,216 claims, divided equally among the shards. At 1 million claims/s per gateway, it refuses after a stall of 390 ms,
+whatever the shard could serve.
+
+With these changes, at d963d56, none of 20,425 new seeds of the 14 slow modes failed. A third of them had five replicas.

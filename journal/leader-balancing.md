@@ -67,6 +67,16 @@ log's growth. A former leader was excluded for 5 minutes, which left two leaders
 On slow machines the root then counted as idle at 500,000 claims/s: it proposes one cut per commit, and a commit took over 10 ms. Only the time
 without an uncommitted entry counts now.
 
+Four runs of 10 minutes at 500,000 claims/s then had 0, 7, 1 and 2 handovers for contention. In the last, the median p99 of a 30 s load was 50 ms before them and 78 after. A burst of steal keeps the
+4 s average high for seconds after its end, so the rule that an advantage must last 1 s tested nothing. A busy leader now takes the lower of that average and one over 100 ms.
+That did not end them. These runs of 10 minutes are of 98e50bc, each on its own machines. No claim failed, every history passed `check`, and no election followed a timeout.
+
+| Mean steal of the servers, cores | Handovers | Suspicions | p99 per load | Slowest claim |
+|-|-|-|-|-|
+| 3.7, 0.5, 0.3 | One for a silent gateway, and one back from the contended machine | 0 | 47 to 174 | 434 |
+| 1.5, 0.3, 0.2 | Two for contention | 0 | 29 to 152 | 369 |
+| 1.4, 0.9, 0.9; not every load was valid | One for a slow disk | 5 | 49 to 155 | 400 |
+
 ## Fewer shards
 
 The p99 is that of the worst leader's machine, so fewer leaders are better as long as each has headroom. Fewer shards also report to the root

@@ -62,6 +62,24 @@ A frame can still arrive between the pre-vote and the vote. The replicas with be
 leader for one election instead of one election timeout. Keeping the term itself would need a candidate that raises its term only after it has
 won, which was not built.
 
+## The shortest timeout is the group's
+
+On three machines the two followers' timeouts differed by up to 104 ms, and the election waited for the longer. A follower's margin covers the
+leader's stalls, which every follower measures, and its own link's and machine's, which cannot reach the other follower. A pre-vote now carries the
+timeout that has expired, and a follower that still has its leader shortens its own to it, with a new grace period. It must itself have heard nothing for that
+long, so one bad link still deposes nobody. Only the first pre-vote carries the value: a follower that stays cut off measures nothing more.
+
+All processes of one machine were stopped at 3 million claims/s. These are the ms until its shard had a new leader, in runs that partly alternated:
+
+| Longest timeout | Shortest timeout |
+|-|-|
+| 149, 186, 252, 138, 133, 91 | 136, 101, 148, 129, 119, 100, 108 |
+
+The first version failed `RecurringStallsOfEveryLeaderStopCausingElections`: a deposed leader had not measured its own stall, so it had the shortest timeout and deposed
+its successor at the next one. A leader now measures the lateness of its own appends. A restarted follower still has no history.
+
+After the election, the new leader serves within 5 ms, and needs 40 to 50 ms for the 100,000 waiting claims, which is its core's rate. Slow start costs one commit of that.
+
 ## Slow disks
 
 With three slow disks, `slow_disks` seeds 823 and 9945 changed the leader because a follower's only sync was short by chance. The comparison now

@@ -938,3 +938,48 @@ Twenty consecutive loads, as above, on the machines with the *most* steal. Every
 | 6da95a7 | 2.7 | 0 | 1 | 67 to 269 | 472 |
 
 On eabe8c2, a root whose commits took over 10 ms counted as idle at any load. 370bc9f corrects that.
+
+## The check of the frozen source (88431ac)
+
+The method is that of the previous check, but the Go client ran at 10,000/s, with the default garbage collector. The five servers were those of nine with the least mean steal
+in the preceding 10 minutes (0.24 to 0.89 cores), and the best three ran the groups of three. **No history of the 29 runs violated a promise,** and the Go client failed no claim.
+The steal in parentheses is the most of any server in half a second. The latest alarm took 325 ms.
+
+| Case | Runs | Go client | Target |
+|-|-|-|-|
+| The whole `compact-on-sale`: granted p50/p99 | 34/63† (1.8), 35/74 (3.3), 22/37 (0.6) | | 50 |
+| Its sold-out p99 | 41†, 63, 30 | | |
+| The root leader is killed | 117 (2.3), 93 (2.4), 75.1 (1.5) | | 75 |
+| A shard leader is killed | 179 (1.7), 514 (4.5), 269 (4.7) | | 75 |
+| The root leader is stopped for 1 s | 160 (2.0), 194 (2.5), 170 (2.7) | | 150 |
+| A shard leader is stopped for 1 s | 437 (2.5), 217 (2.7), 264 (2.5) | | 150 |
+| 20 IOPS on the machine of two leaders | 867† (1.8), 769 (1.9), 755 (1.2) | 779†, 435, 442 | 400 |
+| The same, but both leaders had already left it | 72 (2.1) | 77 | |
+| Two machines are cut from each other for 4 s | 548 (2.7), 861 (1.9), 466 (2.0) | 486, 671, 438 | 400 |
+| One is cut from both others | 493 (2.0) | 412 | |
+| A silent power loss | Claims gave up (3.2); gave up† (3.2); 1,478 (2.5) | 499, 270†, 337 | 200 |
+| That machine's return, 4.8 s later | | 6,243; 9,268†; 119 | 100 |
+| Groups of five, one machine loses power | 383 (3.8), 254 (2.1), 238 (2.5) | 243, 231, 170 | 200 |
+| Every node of the root leader's machine then restarts | | 246, 186, 235 | 200 |
+
+The generator's stall covers the whole run, as `check --failed-gateways` reports it. With the failed gateways' claims, it was 1,252 to 1,389 with groups of five, and 2,198 for the isolated machine.
+The second power loss came 0.2 s before the load by a scheduling error, so its 270 is no failover at peak.
+
+**No target is met in all three runs.** A new leader took office 11 to 43 ms after a kill, 82 to 92 ms after a stop, and within 200 ms of a cut. The rest of a stall is the backlog, and in
+the longer ones the retries of claims that got `unavailable` or `overloaded`. The slow disk is worse than the 431 to 469 of 554da29 on other machines; the two commits were not compared directly.
+
+### A return can still overload a survivor
+
+Two of three returns did, in spite of the [paced catch-up](catch-up.md). Of 36 million claims, the generator gave up 166,843 and 7.5 million. Both overloads lasted until the load ended.
+
+| After the return | First run | Second run |
+|-|-|-|
+| The survivor with the root's and two shards' leaders: busy cores; steal | 3.6 to 4.2; 2.6 to 3.1 | 3.7 to 4.6; 2.3 to 3.3 |
+| Its shard leaders' threads, each about 50% busy before | Up to 86% and 66% | Both up to 88% |
+| Its gateway's thread, about 60% before | 36 to 56% | 34 to 58% |
+| The other survivor: busy cores; steal | 2.6 to 3.2; 0.5 to 1.5 | 1.8 to 2.8; 0 to 1.5 |
+| `shard_queue` near the p99, ms | 519 | 573 |
+
+The queue was at those shard leaders, on a machine that had about one idle core. The slowest claims already took about 200 ms in each second before the return, against 106 to 180 in the good run, where the survivors
+had two leaders each. In the second run, goodput began to fall within 0.6 s of the restart, before any new refusal, so the return is the trigger; the generator's 60 million retries then sustained the overload.
+Balancing moved no leader until the load had ended, probably because it needs every replica to be healthy, and a follower that lags is not. No profile was taken.

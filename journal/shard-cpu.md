@@ -81,3 +81,20 @@ by sale was not built, because it removes none of that work:
 
 The time is spread over seven visits to a cold sale's state: arrival, apply, report, block, logged block, receipt and
 logged receipt. Only longer batches make those rarer, and a saturated leader gets them by itself.
+
+## The reserve ran out in the middle of the on-sale
+
+In most runs of `on-sale-peak`, latency rose after about 0.4 s. We had blamed the gateways' CPU time. A profile in steps of 60 ms showed that all twelve replicas had then used half
+of their 24 MiB, and that their pools' threads zeroed huge pages on up to 3 of the shards' 8 cores. The reserve is now 48 MiB, at most an eighth of the memory budget, and is
+refilled during a burst only below a quarter. That covers about 600,000 keys per shard; a longer burst pays as before. Alternating runs, with at most 0.1% steal time:
+
+| Reserve | The shards' peak cores | Granted p99, ms | Highest p99 of 30 ms before 0.35 s; after |
+|-|-|-|-|
+| 24 MiB | 5.3, 4.6 | 38, 26 | 29, 24; 47, 31 |
+| **48 MiB** | 3.7, 3.7 | 22, 22 | 27, 23; 24, 54 |
+
+Not tried: `SCHED_IDLE` for the thread. Linux treats its core as idle, so a woken leader could wait there for a page fault of 7 ms.
+
+The refill then began 50 ms after the sell-out, on 6 of the 8 cores and during the filter's build: the sold-out p99 was 35 and 37. An idle pool now refills 10 MiB/s. With that, the granted p99 was
+25, 29 and 22 and the sold-out p99 25, 32 and 20, against 133 and 45, and 39 and 52, before these changes; steal time was at most 0.3%. The first two figures are from a shorter peak.
+The first 30 to 60 ms after the sell-out still have a p99 of 40 to 74 ms. The builder's huge pages and the reserve's last quarter are suspects; neither was measured.

@@ -141,8 +141,8 @@ with three replicas; the others would take about 300 core-hours. Neither commit 
 | `excess` | 6da95a7 | 660 | 0.73 | None | 400 | 0.82 | None |
 | `low_bandwidth` | 6da95a7 | 330 | 1.2 | None | 200 | 1.6 | None |
 
-The six failures are not fixed. The `zones` seeds have a granted p99 of 755 to 793 ms against 750, at ten times the capacity. Seed 403 takes 440 ms without any queue, and
-its core, not its log, is the limit; we did not trace further. The `slow_leader` seed has a p99 of 51 ms after the recovery, against 11 before and a limit of 42; it is not traced.
+The `zones` seeds had a granted p99 of 755 to 793 ms against 750, at ten times the capacity. The `slow_leader` seed had a p99 of 51 ms after the recovery, against 11 before and a
+limit of 42. Both causes were fixed later: see [flow-control.md](flow-control.md#a-burst-on-a-long-path) and [slow-leader.md](slow-leader.md#the-start-of-the-240-ms).
 
 The sweeps before this one found these failures. `recovery` seed 70 already passed.
 
@@ -158,6 +158,7 @@ The sweeps before this one found these failures. `recovery` seed 70 already pass
 With `--replicas 5`, 81 of the 90 mutations at 685d885 are detected. The simulation of one group runs an eighth as many seeds with five replicas, and we did not try more. Not detected are
 `hold_partial_offer_after_close`, `replaced_leader_confirms`, `raft_replaced_leader_resumes`, and `raft_restart_` followed by `campaigns_below_floor`, `ignores_election_id`,
 `keeps_term`, `ready_before_term`, `vote_unspent` and `votes_below_floor`.
+[five-replicas.md](five-replicas.md#undetected-mutations) has the causes and the fixes.
 
 ## The handover
 
@@ -208,3 +209,65 @@ the same statistics. The table has CPU seconds per seed on a loaded machine; the
 jemalloc was no faster than those tunables. The remaining profile is flat.
 
 At 5f333bb, the release's code, 32,528 seeds with groups of three passed: the first 5,000 or 10,000 of the five fast modes, and the first 64 to 300 of the others. They include none of the six failing seeds.
+
+## A build for sweeps
+
+100,000 seeds of every mode cost about 260 core-hours. The profiles showed cache misses in the checker's key table (20% of the modes with an excess load), `malloc`
+(10 to 25%), the scheduler (10%), and in `overload` an insertion into the middle of the gateway's task deque (13%), which was waste in the product itself.
+
+On the loaded machine, one binary's CPU time varied by 50% between runs, and the first comparisons were useless. Running all candidates at once on one core gave the
+same ratios within a few percent. The table has user CPU seconds for one seed of each mode, averaged over 3 to 40 seeds. Each row includes those above it.
+Every row has the same statistics and the same digest of all frames, which `--statistics` now prints.
+
+| Change | All 19 modes | Gain | `overload` | `low_bandwidth` | `mixed` |
+|-|-|-|-|-|-|
+| None | 11.4 | | 3.47 | 1.55 | 0.030 |
+| Tasks in a map; keys hashed by their number; no copies of a claim in callbacks; no second thread, and so no atomic reference counts | 9.6 | 17% | 2.65 | 1.30 | 0.028 |
+| Retries reuse and prefetch their history; 32-bit steps; contiguous events; no `get_status` for each frame | 9.0 | 6% | 2.61 | 1.09 | 0.027 |
+| Prefetching in the final audit | 8.7 | 3% | 2.38 | 1.08 | 0.028 |
+| mimalloc on huge pages, only in `tools/run_sweep` | 6.9 | 21% | 1.62 | 0.79 | 0.027 |
+
+The total speedup is 1.7. Profile-guided and link-time optimization of the whole binary gained another 9%, much less than we expected, and was in `tools/run_sweep` at first.
+At 88431ac that build failed every seed: in `Link::push_segment`, g++ 12.2 loaded `Timer::event_time_` before the store to it, so no frame arrived. We first suspected
+the new scheduler, and then the type punning in Boost's `flat_map`; the disassembly cleared both. We did not reduce it to a test case. The tool now uses the release build.
+
+The rest of the profile is flat, and a third to a half of it is protocol code; the largest function is `Uplink::flush`, with 12% in the cheaper modes.
+
+| Not kept | Result |
+|-|-|
+| clang 14 with its own profile | As fast as GCC, but a seed gives another run, probably because random draws are arguments of one call |
+| `-march=native` | Not measured alone. On the unchanged sources, a profile-guided build with it gained only 6% |
+| tcmalloc; glibc's `malloc` with huge pages and a large thread cache | 16% and 18% slower than mimalloc |
+| Our own LIFO free lists by size class | 2% faster than mimalloc, which does not justify the code |
+| Linked lists as the timing wheel's buckets | Following them missed the cache, for 5% of the time under an excess load |
+
+## Every mode at 88431ac
+
+This is the code of 0.3.0. `tools/run_sweep` ran each mode from seed 1, for 769,141 seeds in 18.5 core-hours. Only the five fast modes reach the target of 100,000 seeds, and only
+with three replicas; the other 15 would take about 175 more core-hours.
+
+| Mode | Seeds, three replicas | CPU s per seed | Failed | Seeds, five | CPU s per seed | Failed |
+|-|-|-|-|-|-|-|
+| `balancing` | 15,110 | 0.2 | None | 1,000 | 0.35 | None |
+| `crossed` | 12,488 | 0.24 | None | 1,000 | 0.33 | None |
+| `cut` | 100,000 | 0.019 | None | 20,000 | 0.037 | None |
+| `excess` | 5,808 | 0.52 | None | 1,000 | 0.59 | None |
+| `latency_step` | 9,261 | 0.32 | None | 1,000 | 0.38 | None |
+| `loss` | 100,000 | 0.015 | None | 20,000 | 0.031 | None |
+| `lost_gateway` | 12,251 | 0.25 | None | 1,000 | 0.37 | None |
+| `low_bandwidth` | 3,553 | 0.85 | None | 1,000 | 0.96 | None |
+| `machines` | 14,365 | 0.21 | 11929 | 1,000 | 0.39 | None |
+| `mixed` | 100,000 | 0.021 | None | 20,000 | 0.043 | None |
+| `no_path` | 8,870 | 0.34 | None | 1,000 | 0.55 | None |
+| `none` | 100,000 | 0.019 | None | 20,000 | 0.038 | None |
+| `overload` | 2,000 | 1.8 | None | 1,000 | 1.6 | None |
+| `peak` | 9,879 | 0.3 | None | 1,000 | 0.36 | None |
+| `recovery` | 5,539 | 0.54 | None | 1,000 | 0.64 | None |
+| `shared_cores` | 15,840 | 0.19 | None | 1,000 | 0.26 | None |
+| `single` | 100,000 | 0.019 | None | 20,000 | 0.037 | None |
+| `slow_disks` | 18,974 | 0.16 | 9963, 15497 | 1,000 | 0.24 | None |
+| `slow_leader` | 15,536 | 0.19 | None | 1,000 | 0.25 | None |
+| `zones` | 4,667 | 0.65 | None | 1,000 | 0.73 | None |
+
+The three failures are unnecessary changes of leader, and are not fixed. In the `slow_disks` seeds all disks of the shard are slow, and in the `machines` seed scheduling stalls
+cause one handover. The ranges include the six seeds of `zones` and `slow_leader` that failed at 6da95a7, which now pass with the same limits.

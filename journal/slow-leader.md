@@ -66,3 +66,9 @@ With N = 4, about 10% of the seeds of `slow_leader` were not back to normal late
 Three slow disks caused no election in 700 seeds of `slow_disks`. The price is that one sync of 240 to 300 ms now causes a handover if
 both followers are fast. Our first fix of the split vote made every replica with a stalled disk ignore pre-votes, and a group of two with
 syncs of 500 ms then stopped committing.
+
+## The start of the 240 ms
+
+Seed 1502 handed over almost 400 ms after the fault. Its first slow sync began late in one period and ended in the next, and the 240 ms counted from the oldest write at the *end* of
+the first slow period, which was already the second sync. They now count from the first slow write. The worst of 1,600 seeds is then back to normal latency 127 ms before
+the limit; before, the worst of 600 had 27 ms left.
