@@ -19,7 +19,7 @@
 
 namespace tallytree {
 
-inline constexpr std::uint32_t kWireVersion = 3;
+inline constexpr std::uint32_t kWireVersion = 4;
 inline constexpr std::size_t kMaxFrameSize = std::size_t{64} << 20U;
 // The bound on frames sent plus received by one node in any second.
 inline constexpr std::uint32_t kMessageLimit = 20'000;
