@@ -81,11 +81,11 @@ bool TaskRunner::handle_answer(const Origin& origin, const Answer& answer) {
 }
 
 void TaskRunner::flush() {
-  while (!directory_steps_.empty() &&
-         directory_steps_.begin()->first <= get_directory().get_version()) {
+  for (std::size_t count = 0; count < kMaxResumedElementCount && has_ready_step();) {
     const auto [task, step] = std::move(directory_steps_.begin()->second);
     directory_steps_.erase(directory_steps_.begin());
     if (!task->is_finished) {
+      count += task->element_count;
       step();
     }
   }
@@ -102,6 +102,9 @@ void TaskRunner::flush() {
 }
 
 TimePoint TaskRunner::get_deadline() const {
+  if (has_ready_step()) {
+    return now_ + 1ns;
+  }
   // The deadlines of a burst are microseconds apart, and share one wakeup.
   return tasks_.empty() ? kNever : std::max(tasks_.begin()->first, now_ + kMinLinkInterval);
 }

@@ -31,6 +31,10 @@ class TaskRunner {
   using AnswerStep = std::function<void(const Answer&)>;
   using Step = std::function<void()>;
 
+  // One flush resumes no further task after this many elements. One directory update can release
+  // every request of a gateway, and each element then becomes a task of its own.
+  static constexpr std::size_t kMaxResumedElementCount = 4096;
+
   explicit TaskRunner(Uplink& uplink) : uplink_(uplink) {}
 
   void set_client_handler(ClientHandler& handler) { client_handler_ = &handler; }
@@ -61,6 +65,11 @@ class TaskRunner {
   [[nodiscard]] TimePoint get_deadline() const;
 
  private:
+  [[nodiscard]] bool has_ready_step() const {
+    return !directory_steps_.empty() &&
+           directory_steps_.begin()->first <= get_directory().get_version();
+  }
+
   Uplink& uplink_;
   ClientHandler* client_handler_ = nullptr;
   TimePoint now_;
