@@ -37,6 +37,7 @@ void FinalAudit::check_sales() {
   for (const SaleHistory* sale : list_live_sales()) {
     SaleSettings other_settings = sale->settings;
     other_settings.capacity = sale->max_capacity + 1;
+    other_settings.first_seat -= has_valid_seat_numbers(other_settings) ? 0 : 1;
     run_operation(CreateSale{sale->name, other_settings, "auditor"}, [](const auto&) {});
     check_ledger(*sale, false);
     check_grant_table(*sale);

@@ -54,6 +54,10 @@ void Workload::add_sale(const std::string& sale) {
   settings.first_seat = random_.draw_element<SeatCount>({1, 1, 2, 1'000'000'000});
   if (scenario.has_holds) {
     draw_hold_settings(settings, demand);
+    // The numbers of the last seat and of the first position are then consecutive.
+    if (!scenario.has_sale_control && settings.first_seat > 2) {
+      settings.first_seat = kMaxCapacity - settings.capacity + 1;
+    }
   }
   if (scenario.has_sale_control && random_.draw_chance(40)) {
     settings.opens_at = get_true_wall_time(context_.get_time() + draw_time());
