@@ -167,6 +167,9 @@ class OpenLoopTest {
   void create_sale() {
     SaleSettings settings;
     settings.capacity = 10'000'000;
+    if (plan_.trigger == Trigger::kGatewayLoss) {
+      settings.waitlist_capacity = context_.random.draw_element<SeatCount>({0, 1000});
+    }
     cluster_.get_checker().add_sale(kSale, settings);
     const Status status = run_operation(CreateSale{kSale, settings, "operator"}).status;
     require(status == Status::kCreated, "create got {}", status);

@@ -15,9 +15,9 @@ void replace_counts(PrefixCounts& totals, PrefixCounts& part, const PrefixCounts
   part = new_part;
 }
 
-// The prefixes of a paused sale still grow, and receipts on a waitlist are not for seats.
+// The prefixes of a paused sale still grow.
 bool can_end_by_receipts(const SaleReading& reading) {
-  return reading.state != SaleState::kPaused && reading.settings.waitlist_capacity == 0;
+  return reading.state != SaleState::kPaused && !reading.paused_at;
 }
 
 }  // namespace
@@ -188,7 +188,8 @@ TimePoint Settlements::get_end_time(const Sale& sale, const Settlement& settleme
   const bool awaits_later_seats =
       uses_receipts && settlement.totals.unconfirmed > 0 &&
       sale.receipt_count + settlement.totals.recent >= count &&
-      state_.get_directory().find_by_id(settlement.reading.sale_id)->state == SaleState::kOpen;
+      get_seat_state(*state_.get_directory().find_by_id(settlement.reading.sale_id)) ==
+          SaleState::kOpen;
   return settlement.start_time + (awaits_later_seats ? kDeliveryTimeout : 0ms);
 }
 

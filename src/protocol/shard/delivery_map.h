@@ -53,7 +53,6 @@ class DeliveryMap {
 
   // Returns the counts of the indexes below `end`. Takes time in proportion to the indexes above.
   [[nodiscard]] Counts count_prefix(LedgerIndex end) const;
-  [[nodiscard]] SeatCount get_acknowledged_count() const { return totals_.acknowledged; }
   [[nodiscard]] SeatCount get_gap_count() const { return totals_.gaps; }
   // Return the first such index from `begin` on.
   [[nodiscard]] LedgerIndex find_unconfirmed(LedgerIndex begin) const { return find(begin, true); }

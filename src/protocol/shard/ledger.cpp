@@ -6,6 +6,16 @@
 
 namespace tallytree {
 
+LedgerIndex Ledger::get_served_seat_length() const {
+  if (!is_position_number(last_block.first_seat)) {
+    return get_served_length();
+  }
+  return std::partition_point(
+             blocks.begin(), blocks.end(),
+             [](const Block& block) { return !is_position_number(block.first_seat); })
+      ->range.first_index;
+}
+
 bool Ledger::add_block(const Block& block) {
   if (block.range.get_end() <= get_served_length()) {
     return true;

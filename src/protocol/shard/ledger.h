@@ -23,6 +23,8 @@ struct Ledger {
 
   // Returns the length of the prefix that has blocks.
   [[nodiscard]] LedgerIndex get_served_length() const { return last_block.range.get_end(); }
+  // Returns the same without the waitlist positions.
+  [[nodiscard]] LedgerIndex get_served_seat_length() const;
   [[nodiscard]] bool is_voided(ByteView key) const { return voids.contains(key); }
   void prefetch_for_new_claim() const { prefetch_address(this); }
   void prefetch_for_applied_claim() const { prefetch_members(hash_key, voids.get_keys()); }

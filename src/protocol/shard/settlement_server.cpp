@@ -49,6 +49,10 @@ void SettlementServer::handle_request(const SettleRequest& request) {
   watch->requests.push_back(
       {request, replica_.request_read(), sale->get_deliveries().get_revocation_count()});
   watch->last_request_time = context_.now;
+  // No seat follows a position.
+  if (request.prefix.length <= sale->get_ledger().get_served_seat_length()) {
+    watch->receipt_deadline = context_.now + kRequestTimeout;
+  }
   if (request.first_open_id == request.settle_id) {
     // The root keeps a sale's receipt counts only while it has a settlement.
     watch->sent_receipt_count = 0;
@@ -105,7 +109,11 @@ void SettlementServer::flush_watch(SaleServer& sale, Watch& watch) {
         ledger, open.request,
         deliveries.count_prefix(get_seat_length(ledger, open.request), context_.now), false));
   }
-  const SeatCount receipt_count = sale.get_ledger().deliveries.get_acknowledged_count();
+  if (context_.now > watch.receipt_deadline) {
+    return;
+  }
+  const SeatCount receipt_count =
+      ledger.deliveries.count_prefix(ledger.get_served_seat_length()).acknowledged;
   if (std::exchange(watch.sent_receipt_count, receipt_count) != receipt_count) {
     root_.send_message(ReceiptCount{sale_id, receipt_count});
   }

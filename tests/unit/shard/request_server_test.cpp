@@ -140,7 +140,7 @@ TEST_F(RequestServerTest, LogsReceiptsAsMasksAndAnswersThemOnceApplied) {
   send_receipt(1, {0, 1});
   send_receipt(2, {69, 1});
   const DeliveryMap& deliveries = state.get_ledgers().at(kSaleId)->deliveries;
-  EXPECT_EQ(deliveries.get_acknowledged_count(), 6);
+  EXPECT_EQ(deliveries.count_prefix(LedgerIndex(kMaxCapacity)).acknowledged, 6);
   EXPECT_THAT(propose_entry({}), IsEmpty());
   const Bytes entry = propose_entry(TimePoint(kMaxEntryDeferral));
   EXPECT_EQ(entry.size(), 2 * encode(ShardOperation(ReceiptMask())).size());
