@@ -15,10 +15,13 @@ OFFSET_LIBRARY_SOURCE = """
 #include <unistd.h>
 
 int clock_gettime(clockid_t clock, struct timespec* time) {
-  static const volatile long* const offset_seconds = static_cast<long*>(mmap(
+  static const volatile long* const offset_us = static_cast<long*>(mmap(
       nullptr, sizeof(long), PROT_READ, MAP_SHARED, open(getenv("OFFSET_FILE"), O_RDONLY), 0));
   const int result = syscall(SYS_clock_gettime, clock, time);
-  time->tv_sec += clock == CLOCK_REALTIME ? *offset_seconds : 0;
+  if (clock == CLOCK_REALTIME) {
+    const long time_us = time->tv_sec * 1000000 + time->tv_nsec / 1000 + *offset_us;
+    *time = {time_us / 1000000, time_us % 1000000 * 1000};
+  }
   return result;
 }
 """
@@ -27,7 +30,7 @@ int clock_gettime(clockid_t clock, struct timespec* time) {
 def set_clock_offset(cluster, seconds, *node_ids):
     for node_id in node_ids:
         with open(cluster.node_environments[node_id]["OFFSET_FILE"], "r+b") as file:
-            file.write(struct.pack("l", seconds))
+            file.write(struct.pack("l", round(seconds * 1e6)))
 
 
 def build_offset_library(directory):

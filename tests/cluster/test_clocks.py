@@ -1,6 +1,7 @@
 """Wrong wall clocks on single replicas."""
 
 import time
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 
 import pytest
@@ -138,3 +139,30 @@ def test_status_and_metrics_name_the_replica_with_the_wrong_clock(cluster):
             [seconds if root == node_id else 0 for root in roots], abs=1)
         set_clock_offset(cluster, 0, node_id)
         cluster.wait_until_healthy()
+
+
+def sleep_until(wall_time):
+    time.sleep(max(0, wall_time - time.time()))
+
+
+def test_slow_leader_clock_does_not_delay_the_close(cluster):
+    set_clock_offset(cluster, -0.95, list_roots(cluster)[0])
+    closes_at = format_future_time(2)
+    sale = cluster.create_sale(5, closes_at=closes_at)
+    sleep_until(parse_time(closes_at) + 0.5)
+    assert cluster.claim_seat(sale, "late").body.get("code") == "closed"
+
+
+def test_root_that_pauses_across_closes_at_grants_no_later_claim(cluster):
+    for _ in range(3):
+        closes_at = format_future_time(1.5)
+        sale = cluster.create_sale(5, closes_at=closes_at)
+        # Loads the sale into the gateway and the shards.
+        cluster.claim_seat(sale, "early")
+        sleep_until(parse_time(closes_at) - 0.03)
+        with ThreadPoolExecutor(1) as executor:
+            with cluster.pause_nodes(*cluster.list_nodes("root")):
+                sleep_until(parse_time(closes_at) + 0.01)
+                claim = executor.submit(cluster.claim_seat, sale, "late")
+                time.sleep(0.05)
+            assert claim.result().body.get("code") == "closed"

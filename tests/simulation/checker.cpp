@@ -127,7 +127,16 @@ void Checker::record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat) {
           sale.name, key.key, seat);
   require(sale.allows_pause_state(false, start), "{}/{} got seat {} during a pause", sale.name,
           key.key, seat);
+  check_closing_time(sale, key);
   record_granted_count(sale, seat);
+}
+
+// One wrong clock delays the close while another replica is down.
+void Checker::check_closing_time(const SaleHistory& sale, const KeyHistory& key) const {
+  require(!context_.skewed_roots.empty() ||
+              !sale.closing_edit.is_known_before(key.claimed.get_step()) ||
+              !has_time_passed(sale.settings.closes_at, get_true_wall_time(key.claim_time)),
+          "{}/{} started after closes_at and was served", sale.name, key.key);
 }
 
 void Checker::record_granted_count(SaleHistory& sale, SeatCount granted) {

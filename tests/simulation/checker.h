@@ -67,6 +67,8 @@ class Checker {
   void record_grant(SaleHistory& sale, KeyHistory& key, const ClaimResult& result);
   void record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat);
   void check_grant_time(const SaleHistory& sale, const KeyHistory& key, WallTime granted_at) const;
+  // Precondition: `key` has a seat or a position.
+  void check_closing_time(const SaleHistory& sale, const KeyHistory& key) const;
   void record_granted_count(SaleHistory& sale, SeatCount granted);
   void record_sell_out(SaleHistory& sale, std::optional<SeatCount> capacity = std::nullopt);
   void record_open(SaleHistory& sale);

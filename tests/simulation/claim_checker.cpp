@@ -70,6 +70,7 @@ void Checker::check_claim(const StartedClaim& claim, const ClaimResult& result, 
       break;
     case Status::kWaitlisted:
       require(sale.settings.waitlist_capacity > 0, "{} has no waitlist", sale.name);
+      check_closing_time(sale, key);
       record_sell_out(sale);
       break;
     case Status::kReleased:

@@ -157,6 +157,8 @@ struct SaleHistory {
   // The value of the only edit of hold_seconds, once that has succeeded in the opened sale.
   std::uint32_t edited_hold_seconds = 0;
   Fact hold_edit;
+  // The only edit of closes_at has succeeded.
+  Fact closing_edit;
   // The sale's first capacity, and then those that were seen after its opening.
   Watermark min_capacity;
   SaleId id = 0;

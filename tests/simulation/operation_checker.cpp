@@ -217,6 +217,9 @@ void Checker::check_result(const EditSale& request, Step start, const OperationR
     sale.edited_hold_seconds = *request.edit.hold_seconds;
     sale.hold_edit.record_step(step_);
   }
+  if (request.edit.closes_at) {
+    sale.closing_edit.record_step(step_);
+  }
   context_.statistics.record_event(request.edit.capacity
                                        ? (record.added_count > 0 ? "edit.added" : "edit.capacity")
                                    : request.edit.hold_seconds      ? "edit.hold_seconds"

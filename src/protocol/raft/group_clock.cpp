@@ -66,13 +66,22 @@ WallTime GroupClock::estimate_time(TimePoint now) const {
   return is_within_limit(own_time - median_time, kMaxClockSkew / 1us) ? own_time : median_time;
 }
 
+WallTime GroupClock::estimate_max_time(TimePoint now) const {
+  const WallTime own_time = environment_.get_wall_time();
+  PeerVector<WallTime> readings;
+  for (const Peer& peer : peers_) {
+    readings.push_back(peer.offset ? convert_to_microseconds(now) + peer.offset->max_us : own_time);
+  }
+  return std::max(own_time, get_median(own_time, readings));
+}
+
 WallTime GroupClock::get_confirmed_time(TimePoint now) const {
   PeerVector<WallTime> readings;
   for (const Peer& peer : peers_) {
     const bool is_recent = peer.last_stamp && now - peer.receive_time <= kMaxClockSkew;
     readings.push_back(is_recent ? peer.last_stamp->wall_time : 0);
   }
-  return std::min(get_median(environment_.get_wall_time(), readings), estimate_time(now));
+  return get_median(environment_.get_wall_time(), readings);
 }
 
 WallTime GroupClock::get_median_time(WallTime own_time, TimePoint now) const {

@@ -25,9 +25,15 @@ class GroupClock {
   // Returns this replica's wall time, or the median of the group's clocks if those two differ by
   // more than kMaxClockSkew. A peer that is down still counts with its last known offset.
   [[nodiscard]] WallTime estimate_time(TimePoint now) const;
-  // Returns a time that the clocks of a majority have recently read, and that is not after
-  // estimate_time; 0 if too few peers have recently sent a frame. After a ReadIndex it is as recent
-  // as the start of that ReadIndex. Irreversible decisions use this time.
+  // Returns the median of the group's clocks, however close this replica's is.
+  [[nodiscard]] WallTime estimate_median_time(TimePoint now) const {
+    return get_median_time(environment_.get_wall_time(), now);
+  }
+  // Returns the latest time that a majority's clocks can have reached, and at least this replica's.
+  [[nodiscard]] WallTime estimate_max_time(TimePoint now) const;
+  // Returns a time that the clocks of a majority have recently read; 0 if too few peers have
+  // recently sent a frame. After a ReadIndex it is as recent as the start of that ReadIndex.
+  // Irreversible decisions use this time.
   [[nodiscard]] WallTime get_confirmed_time(TimePoint now) const;
   // Returns the microseconds by which this replica's clock was certainly ahead of the group's when
   // the last frame arrived; negative if it was behind.

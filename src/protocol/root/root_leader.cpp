@@ -70,13 +70,20 @@ void RootLeader::handle_request(const Origin& origin, ByteView request, TimePoin
   }
 }
 
-void RootLeader::handle_shard_messages(std::uint8_t shard, LinkKey link, ByteView messages) {
+void RootLeader::handle_shard_messages(std::uint8_t shard, LinkKey link, ByteView messages,
+                                       TimePoint now) {
+  const bool defers_reports = !deferred_reports_.empty() || can_schedule_be_due(now);
   for (Decoder decoder(messages); !decoder.is_empty();) {
     const auto message = decoder.read<ShardMessage>();
     if (const auto* join = std::get_if<Join>(&message)) {
       confirmed_actions_.add_item(
           [this, shard, link, pending_join = *join] { complete_join(shard, link, pending_join); });
-    } else if (sessions_.has_session(shard, link)) {
+    } else if (!sessions_.has_session(shard, link)) {
+      continue;
+    } else if (defers_reports && (std::holds_alternative<Report>(message) ||
+                                  std::holds_alternative<ReturnReport>(message))) {
+      deferred_reports_.push_back({shard, link, message, context_.replica.request_read()});
+    } else {
       handle_session_message(shard, link, message);
     }
   }
@@ -106,6 +113,7 @@ TimePoint RootLeader::flush(TimePoint now) {
                         {loss_detector_.has_lost_commits() ? Status::kDataLoss : Status::kOk});
   });
   // A sale that is due to close does so before the cut.
+  release_deferred_reports(now);
   const TimePoint schedule_deadline = propose_schedule(now);
   propose_cut(now);
   propose_admin_commands(now);
@@ -213,6 +221,32 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
   }
 }
 
+bool RootLeader::can_schedule_be_due(TimePoint now) const {
+  const std::optional<WallTime> due_time = context_.state.get_next_scheduled_time();
+  return due_time && *due_time <= context_.replica.get_clock().estimate_max_time(now);
+}
+
+void RootLeader::release_deferred_reports(TimePoint now) {
+  if (deferred_reports_.empty()) {
+    return;
+  }
+  const bool needs_clocks = can_schedule_be_due(now);
+  if (needs_clocks && context_.replica.get_clock().get_confirmed_time(now) == 0) {
+    return;
+  }
+  for (; !deferred_reports_.empty(); deferred_reports_.pop_front()) {
+    const DeferredReport& report = deferred_reports_.front();
+    if (needs_clocks && report.read_number > context_.replica.get_confirmed_read()) {
+      return;
+    }
+    next_schedule_proposal_time_ = now;
+    // A shard repeats its reports in a new session.
+    if (sessions_.has_session(report.shard, report.link)) {
+      handle_session_message(report.shard, report.link, report.message);
+    }
+  }
+}
+
 void RootLeader::record_report(const ShardReport& report) {
   const auto [entry, is_new] =
       report_indexes_.try_emplace({report.report.sale_id, report.shard}, reports_.size());
@@ -315,15 +349,15 @@ TimePoint RootLeader::propose_schedule(TimePoint now) {
     return kNever;
   }
   const raft::GroupClock& clock = context_.replica.get_clock();
-  if (const WallTime time = clock.estimate_time(now); *due_time > time) {
-    return now + std::min<WallTime>(*due_time - time, kMaxScheduleWait / 1us) * 1us;
-  }
   if (const WallTime time = clock.get_confirmed_time(now); *due_time <= time) {
     if (now >= next_schedule_proposal_time_) {
       propose_command(ScheduleCommand{time});
       next_schedule_proposal_time_ = now + kScheduleCheckInterval;
     }
     return next_schedule_proposal_time_;
+  }
+  if (const WallTime time = clock.estimate_median_time(now); *due_time > time) {
+    return now + std::min<WallTime>(*due_time - time, kMaxScheduleWait / 1us) * 1us;
   }
   if (now >= next_clock_poll_time_) {
     // The followers' replies carry their clocks.

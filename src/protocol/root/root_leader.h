@@ -33,7 +33,7 @@ class RootLeader final : private RootObserver {
 
   [[nodiscard]] raft::Term get_term() const override { return term_; }
   void handle_request(const Origin& origin, ByteView request, TimePoint now);
-  void handle_shard_messages(std::uint8_t shard, LinkKey link, ByteView messages);
+  void handle_shard_messages(std::uint8_t shard, LinkKey link, ByteView messages, TimePoint now);
   // While this is set, or a shard reports the same, new sales are refused.
   void set_memory_full(bool is_full) { full_groups_[kRootGroup] = is_full; }
   [[nodiscard]] TimePoint flush(TimePoint now);
@@ -46,6 +46,15 @@ class RootLeader final : private RootObserver {
     std::string description;
     TimePoint deadline;
     // Its confirmation brings a clock reading of a follower from after the request.
+    raft::ReadNumber read_number = 0;
+  };
+
+  // A Report or ReturnReport that arrived when a sale may have been due to close.
+  struct DeferredReport {
+    std::uint8_t shard = 0;
+    LinkKey link;
+    ShardMessage message;
+    // Its confirmation brings a majority's clock readings from after the arrival.
     raft::ReadNumber read_number = 0;
   };
 
@@ -63,6 +72,9 @@ class RootLeader final : private RootObserver {
   [[nodiscard]] std::string_view get_sale_name(SaleId sale_id) const;
   void answer_with_version(const Origin& origin, const CommandResult& result);
   void handle_session_message(std::uint8_t shard, LinkKey link, const ShardMessage& message);
+  [[nodiscard]] bool can_schedule_be_due(TimePoint now) const;
+  // propose_schedule must follow before any proposal of their seats.
+  void release_deferred_reports(TimePoint now);
   void record_report(const ShardReport& report);
   void complete_join(std::uint8_t shard, LinkKey link, const Join& join);
   void propose_detected_loss();
@@ -86,6 +98,7 @@ class RootLeader final : private RootObserver {
   // The next cut's reports in order of arrival, and the index of each by sale and shard.
   std::vector<ShardReport> reports_;
   boost::unordered_flat_map<std::pair<SaleId, std::uint8_t>, std::size_t> report_indexes_;
+  std::deque<DeferredReport> deferred_reports_;
   std::uint32_t cut_count_ = 0;
   std::vector<SaleId> sealed_sales_;
   ReadQueue<std::pair<SaleId, Origin>> reads_;

@@ -100,9 +100,9 @@ void RootNode::handle_run(const ReceivedRun& run, TimePoint now) {
   }
 }
 
-void RootNode::handle_messages(NodeId child, LinkKey link, ByteView messages, TimePoint /*now*/) {
+void RootNode::handle_messages(NodeId child, LinkKey link, ByteView messages, TimePoint now) {
   if (leader_) {
-    leader_->handle_shard_messages(child.shard, link, messages);
+    leader_->handle_shard_messages(child.shard, link, messages, now);
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/wire/timing.h"
+
 namespace tallytree::raft {
 namespace {
 
@@ -56,6 +58,16 @@ TEST_F(GroupClockTest, OverrulesAndReportsAnyOneWrongClock) {
       }
     }
   }
+}
+
+TEST_F(GroupClockTest, ConfirmsTheMajoritysTimeWhileTheLeaderIsSlightlyBehind) {
+  leader.error_us = -kMaxClockSkew / 1us / 2;
+  run_heartbeats();
+  EXPECT_EQ(leader.clock.get_confirmed_time(now), get_true_time());
+  EXPECT_EQ(leader.clock.estimate_median_time(now), get_true_time());
+  exchange_frames(0, 5s);
+  exchange_frames(1, 5s);
+  EXPECT_EQ(leader.clock.estimate_max_time(now), get_true_time());
 }
 
 TEST_F(GroupClockTest, OverrulesAJumpBeforeTheNextFrame) {
