@@ -37,6 +37,7 @@ inline std::string_view get_status_name(Status status) {
                                                                   "no_holds",
                                                                   "memory_full",
                                                                   "too_many_voids",
+                                                                  "indeterminate",
                                                                   "overloaded",
                                                                   "unavailable"});
   static_assert(kNames.size() == static_cast<std::size_t>(Status::kUnavailable) + 1);

@@ -47,6 +47,18 @@ std::string format_result(const OperationResult& result) {
   return std::string(get_status_name(result.status));
 }
 
+// Returns nullptr unless `operation` is a creation, edit or control.
+const std::string* find_changed_sale(const Operation& operation) {
+  return std::visit(
+      [](const auto& request) -> const std::string* {
+        if constexpr (requires { request.expected_version; }) {
+          return &request.sale;
+        }
+        return nullptr;
+      },
+      operation);
+}
+
 // The Checker numbers every sale's seats from 1, so these remove the offset of first_seat.
 void remove_offset(ClaimResult& result, SeatCount offset) {
   result.seat -= result.status != Status::kWaitlisted && result.quantity > 0 ? offset : 0;
@@ -361,6 +373,13 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
   get_context().statistics.record_event(
       fmt::format("{}.{}", get_operation_name(request->operation), result.status));
   OperationResult renumbered = result;
+  if (result.status == Status::kIndeterminate) {
+    const std::string* sale = find_changed_sale(request->operation);
+    require(sale != nullptr && (get_context().scenario.mode != Mode::kNoFaults ||
+                                checker_.get_sales().at(*sale).delete_requested.is_known()),
+            "request #{} at {} got {} without a cause", token, get_id(), result.status);
+    renumbered.status = Status::kUnavailable;
+  }
   const auto* page = std::get_if<ListSeats>(&request->operation);
   remove_offset(renumbered, get_seat_offset(checker_, request->operation),
                 page != nullptr && page->is_waitlist);

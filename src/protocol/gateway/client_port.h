@@ -83,22 +83,29 @@ struct KeyBatch {
   std::span<const BatchElement> elements;
 };
 
-// `actor` is the name of the admin token, for the audit log.
+// `actor` is the name of the admin token, for the audit log. With an `expected_version`, a request
+// that would change the sale gets kVersionConflict unless that version of the record is current.
+// Version 0 stands for a sale that does not exist.
 struct CreateSale {  // kCreated or kOk, with a SaleRecord.
   std::string sale;
   SaleSettings settings;
   std::string actor;
   SaleExistence existence = SaleExistence::kOptional;
+  std::optional<std::uint64_t> expected_version;
+  // Set by the gateway.
+  HashKey hash_key{};
 };
 struct EditSale {  // kOk, with a SaleRecord.
   std::string sale;
   SaleEdit edit;
   std::string actor;
+  std::optional<std::uint64_t> expected_version;
 };
 struct ControlSale {  // kOk, with a SaleReading unless action is kDelete.
   std::string sale;
   SaleAction action = SaleAction::kPause;
   std::string actor;
+  std::optional<std::uint64_t> expected_version;
 };
 struct ResolveSale {  // kOk, with a SaleRecord confirmed by the root.
   std::string sale;

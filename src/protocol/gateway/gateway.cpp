@@ -1,6 +1,8 @@
 #include "protocol/gateway/gateway.h"
 
 #include <algorithm>
+#include <array>
+#include <bit>
 #include <functional>
 
 #include "protocol/gateway/request_source.h"
@@ -10,7 +12,8 @@ namespace tallytree {
 
 Gateway::Gateway(const TreeConfig& config, Environment& environment,
                  const FilterLimits& filter_limits)
-    : tracer_(config.id, environment),
+    : environment_(environment),
+      tracer_(config.id, environment),
       uplink_(config, environment, *this),
       receipts_(uplink_),
       tasks_(uplink_),
@@ -159,9 +162,10 @@ void Gateway::route_elements(RequestToken token, const SaleRecord& record, const
   complete_refused();
   visit_bits(used_shards, [&](unsigned shard) {
     const unsigned first = std::countr_zero(members[shard]);
-    const Origin origin{.link = is_claim ? create_claim_link(start_time) : kOperationSource,
-                        .lane = get_request_lane(get_shard_group(static_cast<std::uint8_t>(shard))),
-                        .sequence = token + first};
+    const Origin origin{
+        .link = create_claim_link(start_time) + (is_claim ? kClaimSource : kOperationSource),
+        .lane = get_request_lane(get_shard_group(static_cast<std::uint8_t>(shard))),
+        .sequence = token + first};
     if ((skipped_groups & get_group_bit(get_lane_group(origin.lane))) != 0) {
       handle_answer_set(origin, members[shard] >> first, {Status::kUnavailable});
     } else {
@@ -223,6 +227,10 @@ void Gateway::submit_operation(RequestToken token, Operation operation, TimePoin
                            request, tasks_.get_time());
     return;
   }
+  if (auto* creation = std::get_if<CreateSale>(&operation)) {
+    creation->hash_key = std::bit_cast<HashKey>(
+        std::array{environment_.generate_random(), environment_.generate_random()});
+  }
   start_operation(tasks_, token, start_time, operation);
 }
 
@@ -246,7 +254,8 @@ void Gateway::handle_answer(const Origin& origin, ByteView request, const Answer
   } else if (source == kOperationSource && group == kRootGroup) {
     client_handler_->complete_operation(origin.sequence, create_read_result(answer));
   } else if (source == kOperationSource) {
-    client_handler_->complete_operation(origin.sequence, create_key_result(group, answer));
+    resubmit_release(tasks_, origin.sequence, get_claim_start_time(origin, tasks_.get_time()),
+                     group, std::get<HoldRequest>(decode<Request>(request)));
   } else if (is_request_of_type<FilterRequest>(request)) {
     filters_.handle_answer(request, answer);
   } else if (source == kReceiptSource) {

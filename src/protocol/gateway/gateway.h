@@ -75,6 +75,7 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   // were sent before the filter arrived get its answer, if it has one.
   void fail_pending_claims(GroupMask groups);
 
+  Environment& environment_;
   ClientHandler* client_handler_ = nullptr;
   ClaimTracer tracer_;
   Uplink uplink_;

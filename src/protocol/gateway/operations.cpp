@@ -36,24 +36,49 @@ void use_any_record(TaskRunner& runner, const TaskPointer& task, const std::stri
   (is_known ? use_record : use_current_record)(runner, task, sale, step);
 }
 
-void read_sale(TaskRunner& runner, const TaskPointer& task, SaleId sale_id) {
+// Finishes `task` with a reading, or with `deleted_status` if the sale has been deleted.
+void read_sale(TaskRunner& runner, const TaskPointer& task, SaleId sale_id, Status deleted_status) {
   runner.send_request(task, kRootGroup, ReadRequest{sale_id},
-                      [&runner, task](const Answer& answer) {
-                        runner.finish_task(*task, create_read_result(answer));
+                      [&runner, task, deleted_status](const Answer& answer) {
+                        runner.finish_task(*task, answer.status == Status::kUnknownSale
+                                                      ? OperationResult{deleted_status}
+                                                      : create_read_result(answer));
                       });
 }
 
 void send_key_request(TaskRunner& runner, const TaskPointer& task, const SaleRecord& record,
                       std::string_view key, const Request& request) {
   const GroupIndex group = select_key_group(record, key);
-  const bool is_hold_request = std::holds_alternative<HoldRequest>(request);
-  runner.send_request(
-      task, group, request, [&runner, task, group, is_hold_request](const Answer& answer) {
-        const ClaimResult claim = create_claim_result(group, answer);
-        runner.finish_task(*task, is_hold_request && is_confirmation(claim)
-                                      ? OperationResult{Status::kOk, create_confirmed_state(claim)}
-                                      : create_key_result(group, answer));
-      });
+  runner.send_request(task, group, request, [&runner, task, group](const Answer& answer) {
+    runner.finish_task(*task, create_key_result(group, answer));
+  });
+}
+
+// Sends the release that follows `probe`.
+void send_release(TaskRunner& runner, const TaskPointer& task, GroupIndex group,
+                  HoldRequest probe) {
+  probe.is_key_served = true;
+  runner.send_request(task, group, probe, [&runner, task, group](const Answer& answer) {
+    // Another copy of this request could still take effect after kNoSeat.
+    runner.finish_task(*task, answer.status == Status::kNoSeat
+                                  ? OperationResult{Status::kUnavailable}
+                                  : create_key_result(group, answer));
+  });
+}
+
+void send_hold_request(TaskRunner& runner, const TaskPointer& task, GroupIndex group,
+                       const HoldRequest& request) {
+  runner.send_request(task, group, request,
+                      [&runner, task, group, encoded = encode(request)](const Answer& answer) {
+                        if (answer.status == Status::kVersionConflict) {
+                          send_release(runner, task, group, decode<HoldRequest>(encoded));
+                        } else if (const ClaimResult claim = create_claim_result(group, answer);
+                                   is_confirmation(claim)) {
+                          runner.finish_task(*task, {Status::kOk, create_confirmed_state(claim)});
+                        } else {
+                          runner.finish_task(*task, create_key_result(group, answer));
+                        }
+                      });
 }
 
 // kVersionConflict proves a later opening, so the next attempt need not wait for the directory.
@@ -89,11 +114,16 @@ OperationResult create_refusal(const Answer& answer) {
 
 // Sends a request that changes a sale, and finishes `task` if the root refuses it. Once the
 // directory is as new as the answer, calls `retry` after a version conflict and `finish` otherwise.
+// The lanes report a conflict only for a request that was sent once, which thus has had no effect.
 void send_admin_request(TaskRunner& runner, const TaskPointer& task, const Request& request,
                         const std::function<void()>& retry,
                         const std::function<void(Status)>& finish) {
   runner.send_request(
       task, kRootGroup, request, [&runner, task, retry, finish](const Answer& answer) {
+        if (answer.status == Status::kIndeterminate) {
+          runner.finish_task(*task, {answer.status});
+          return;
+        }
         runner.wait_for_directory(
             task, answer, [&runner, task, retry, finish, result = create_refusal(answer)] {
               if (result.status == Status::kVersionConflict) {
@@ -115,16 +145,31 @@ void finish_with_record(TaskRunner& runner, const TaskPointer& task, const std::
                                               : OperationResult{status, *record});
 }
 
+// Returns the version that the request of `operation` names. `record` is current.
+template <class AdminOperation>
+std::uint64_t select_version(const AdminOperation& operation, const SaleRecord& record) {
+  const std::uint64_t version = operation.expected_version.value_or(record.version);
+  // A version that the sale has not reached must not become valid while the request is in transit.
+  return version <= record.version ? version : 0;
+}
+
+template <class AdminOperation>
+void handle_version_conflict(TaskRunner& runner, const TaskPointer& task,
+                             const AdminOperation& operation);
+
 void send_creation(TaskRunner& runner, const TaskPointer& task, const CreateSale& operation) {
   const SaleRecord* record = runner.get_directory().find_by_name(operation.sale);
   // With version 0, the root changes no existing sale.
   const bool may_replace = operation.existence != SaleExistence::kForbidden;
-  const std::uint64_t version = record == nullptr || !may_replace ? 0 : record->version;
+  const std::uint64_t version =
+      record == nullptr || !may_replace ? 0 : select_version(operation, *record);
   send_admin_request(
-      runner, task, CreateRequest{operation.sale, operation.settings, version, operation.actor},
+      runner, task,
+      CreateRequest{operation.sale, operation.settings, version, operation.actor,
+                    operation.hash_key},
       [&runner, task, operation, may_replace] {
         if (may_replace) {
-          send_creation(runner, task, operation);
+          handle_version_conflict(runner, task, operation);
         } else {
           runner.finish_task(*task,
                              {Status::kSaleExists, SaleConflict{.state = SaleState::kScheduled}});
@@ -135,22 +180,24 @@ void send_creation(TaskRunner& runner, const TaskPointer& task, const CreateSale
       });
 }
 
+// Each admin operation first synchronizes the directory. That read, which is safe to repeat, also
+// moves the lane away from a failed parent, so that kIndeterminate needs a failure just after it.
 void run_operation(TaskRunner& runner, const TaskPointer& task, const CreateSale& operation) {
+  const auto send = [&runner, task, operation] { send_creation(runner, task, operation); };
   if (operation.existence != SaleExistence::kRequired) {
-    return send_creation(runner, task, operation);
+    return runner.synchronize_directory(task, send);
   }
   // A name is never reused, so a deletion after this check cannot make the request create a sale.
-  use_any_record(runner, task, operation.sale,
-                 [&runner, task, operation](const SaleRecord& /*record*/) {
-                   send_creation(runner, task, operation);
-                 });
+  use_current_record(runner, task, operation.sale,
+                     [send](const SaleRecord& /*record*/) { send(); });
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const EditSale& operation) {
-  use_any_record(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
+  use_current_record(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
     send_admin_request(
-        runner, task, EditRequest{record.id, operation.edit, record.version, operation.actor},
-        [&runner, task, operation] { run_operation(runner, task, operation); },
+        runner, task,
+        EditRequest{record.id, operation.edit, select_version(operation, record), operation.actor},
+        [&runner, task, operation] { handle_version_conflict(runner, task, operation); },
         [&runner, task, sale = operation.sale](Status status) {
           finish_with_record(runner, task, sale, status);
         });
@@ -173,17 +220,18 @@ void prepare_deletion(TaskRunner& runner, const TaskPointer& task, const SaleRec
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const ControlSale& operation) {
   // The root accepts the deletion of a deleted sale, since that may be a resent request.
-  const auto use = operation.action == SaleAction::kDelete ? use_current_record : use_any_record;
-  use(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
-    const auto send_control = [&runner, task, operation, id = record.id, version = record.version] {
+  use_current_record(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
+    const auto send_control = [&runner, task, operation, id = record.id,
+                               version = select_version(operation, record)] {
       send_admin_request(
           runner, task, ControlRequest{id, operation.action, version, operation.actor},
-          [&runner, task, operation] { run_operation(runner, task, operation); },
+          [&runner, task, operation] { handle_version_conflict(runner, task, operation); },
           [&runner, task, action = operation.action, id](Status status) {
             if (action == SaleAction::kDelete) {
               runner.finish_task(*task, {status});
             } else {
-              read_sale(runner, task, id);
+              // kUnknownSale would deny that the action has taken effect.
+              read_sale(runner, task, id, Status::kIndeterminate);
             }
           });
     };
@@ -197,6 +245,16 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ControlSal
   });
 }
 
+template <class AdminOperation>
+void handle_version_conflict(TaskRunner& runner, const TaskPointer& task,
+                             const AdminOperation& operation) {
+  if (operation.expected_version) {
+    runner.finish_task(*task, {Status::kVersionConflict});
+  } else {
+    run_operation(runner, task, operation);
+  }
+}
+
 void run_operation(TaskRunner& runner, const TaskPointer& task, const ResolveSale& operation) {
   use_current_record(runner, task, operation.sale, [&runner, task](const SaleRecord& record) {
     runner.finish_task(*task, {Status::kOk, record});
@@ -204,8 +262,9 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ResolveSal
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const ReadSale& operation) {
-  use_any_record(runner, task, operation.sale,
-                 [&runner, task](const SaleRecord& record) { read_sale(runner, task, record.id); });
+  use_any_record(runner, task, operation.sale, [&runner, task](const SaleRecord& record) {
+    read_sale(runner, task, record.id, Status::kUnknownSale);
+  });
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const ListSales& /*operation*/) {
@@ -239,8 +298,9 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const VoidKey& o
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const ChangeHold& operation) {
   use_any_record(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
-    send_key_request(runner, task, record, operation.key,
-                     HoldRequest{record.id, operation.action, operation.key, operation.expires_at});
+    send_hold_request(
+        runner, task, select_key_group(record, operation.key),
+        HoldRequest{record.id, operation.action, operation.key, operation.expires_at});
   });
 }
 
@@ -305,6 +365,11 @@ void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time
                     const ClaimRequest& claim) {
   send_claim(runner, runner.start_task(token, true, start_time), group,
              create_next_attempt(runner, claim));
+}
+
+void resubmit_release(TaskRunner& runner, RequestToken token, TimePoint start_time,
+                      GroupIndex group, const HoldRequest& probe) {
+  send_release(runner, runner.start_task(token, false, start_time), group, probe);
 }
 
 std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quantity) {

@@ -16,6 +16,9 @@ void start_unresolved_batch(TaskRunner& runner, RequestToken first_token, TimePo
 // Continues a claim that `group` has answered with kVersionConflict.
 void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time, GroupIndex group,
                     const ClaimRequest& claim);
+// The same for the probe of a release.
+void resubmit_release(TaskRunner& runner, RequestToken token, TimePoint start_time,
+                      GroupIndex group, const HoldRequest& probe);
 
 // Returns the reason for which every claim of `quantity` on `record` fails, if there is one.
 [[nodiscard]] std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quantity);

@@ -17,15 +17,16 @@ inline constexpr LinkKey kOperationSource = 3;
   return origin.link % (1U << kSourceBitCount);
 }
 
-// The other bits of a claim's link hold its start time in milliseconds, modulo 12 days, so that a
-// resubmitted claim keeps its deadline without any state per claim.
+// The other bits of the link of a batch's element hold its start time in milliseconds, modulo 12
+// days, so that a resubmitted claim or release keeps its deadline without any state per request.
 [[nodiscard]] inline LinkKey create_claim_link(TimePoint start_time) {
   return static_cast<LinkKey>(start_time.time_since_epoch() / 1ms) << kSourceBitCount;
 }
 
-// Returns the start time of a claim, or a time up to 1 ms earlier.
+// Returns the start time of a batch's element, or a time up to 1 ms earlier.
 [[nodiscard]] inline TimePoint get_claim_start_time(const Origin& origin, TimePoint now) {
-  const LinkKey age_ms = (create_claim_link(now) - origin.link) >> kSourceBitCount;
+  const LinkKey start_link = origin.link - get_request_source(origin);
+  const LinkKey age_ms = (create_claim_link(now) - start_link) >> kSourceBitCount;
   return std::chrono::floor<std::chrono::milliseconds>(now) - age_ms * 1ms;
 }
 

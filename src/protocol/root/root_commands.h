@@ -61,6 +61,19 @@ struct EditCommand {
   std::uint64_t expected_version = 0;
 };
 
+// One of these that changes nothing keeps the sale's version, and a repeated creation gets kOk.
+namespace format3 {
+struct CreateCommand {
+  tallytree::CreateCommand creation;
+};
+struct ControlCommand {
+  tallytree::ControlCommand control;
+};
+struct EditCommand {
+  tallytree::EditCommand edit;
+};
+}  // namespace format3
+
 // Opens every scheduled sale whose opens_at is not after `time`, and closes every unfinished sale
 // whose closes_at is not.
 struct ScheduleCommand {
@@ -111,6 +124,7 @@ using RootCommand =
     std::variant<format1::CutCommand, format1::CreateCommand, format2::ControlCommand,
                  ScheduleCommand, AlarmCommand, FailSaleCommand, FailDirectoryCommand, TickCommand,
                  CutCommand, format2::CreateCommand, format2::EditCommand, format2::TransferCommand,
-                 PublishOffersCommand, ControlCommand, CreateCommand, EditCommand, TransferCommand>;
+                 PublishOffersCommand, format3::ControlCommand, format3::CreateCommand,
+                 format3::EditCommand, TransferCommand, ControlCommand, CreateCommand, EditCommand>;
 
 }  // namespace tallytree

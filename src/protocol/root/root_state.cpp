@@ -228,6 +228,26 @@ void RootState::apply_command(const format1::CutCommand& command) {
   serve_reports(command.cut.reports, data_.format1_grant_time);
 }
 
+void RootState::apply_command(const CreateCommand& command) {
+  const SaleRecord* existing = data_.directory.find_by_name(command.name);
+  if (existing != nullptr && existing->state != SaleState::kDeleted &&
+      existing->hash_key == command.hash_key) {
+    // Another copy of this request has created the sale.
+    report_result({Status::kCreated});
+    return;
+  }
+  run_admin_command(existing == nullptr ? SaleId(0) : existing->id,
+                    [&] { return create_sale(command, false); });
+}
+
+void RootState::apply_command(const EditCommand& command) {
+  run_admin_command(command.sale_id, [&] { return edit_sale(command, false); });
+}
+
+void RootState::apply_command(const ControlCommand& command) {
+  run_admin_command(command.sale_id, [&] { return control_sale(command, false); });
+}
+
 void RootState::apply_command(const format1::CreateCommand& command) {
   const CreateCommand creation{command.time,
                                command.name,
@@ -306,6 +326,19 @@ void RootState::apply_command(const FailDirectoryCommand& command) {
   for (SaleRecord& record : records) {
     change_state(std::move(record), SaleState::kFailed);
   }
+}
+
+void RootState::run_admin_command(SaleId sale_id, const std::function<CommandResult()>& execute) {
+  const std::uint64_t previous_version = data_.directory.get_version();
+  const CommandResult result = execute();
+  if (result.status == Status::kOk && data_.directory.get_version() == previous_version) {
+    // No request can change a deleted sale.
+    if (const SaleRecord& record = *data_.directory.find_by_id(sale_id);
+        record.state != SaleState::kDeleted) {
+      store_change(record);
+    }
+  }
+  report_result(result);
 }
 
 void RootState::report_result(const CommandResult& result) {

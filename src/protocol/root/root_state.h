@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <map>
 #include <set>
 #include <span>
@@ -99,12 +100,21 @@ class RootState final : public raft::StateMachine {
 
   void apply_command(const CutCommand& command);
   void apply_command(const format1::CutCommand& command);
-  void apply_command(const CreateCommand& command) { report_result(create_sale(command, false)); }
+  void apply_command(const CreateCommand& command);
+  void apply_command(const format3::CreateCommand& command) {
+    report_result(create_sale(command.creation, false));
+  }
   void apply_command(const format2::CreateCommand& command);
   void apply_command(const format1::CreateCommand& command);
-  void apply_command(const EditCommand& command) { report_result(edit_sale(command, false)); }
+  void apply_command(const EditCommand& command);
+  void apply_command(const format3::EditCommand& command) {
+    report_result(edit_sale(command.edit, false));
+  }
   void apply_command(const format2::EditCommand& command);
-  void apply_command(const ControlCommand& command) { report_result(control_sale(command, false)); }
+  void apply_command(const ControlCommand& command);
+  void apply_command(const format3::ControlCommand& command) {
+    report_result(control_sale(command.control, false));
+  }
   void apply_command(const format2::ControlCommand& command);
   void apply_command(const ScheduleCommand& command);
   void apply_command(const AlarmCommand& command);
@@ -117,6 +127,9 @@ class RootState final : public raft::StateMachine {
   }
   void apply_command(const PublishOffersCommand& command);
 
+  // Calls `execute`, and reports its result. If that is kOk, the sale gets a new version even if
+  // nothing has changed, so that no copy of an earlier request can take effect afterwards.
+  void run_admin_command(SaleId sale_id, const std::function<CommandResult()>& execute);
   void report_result(const CommandResult& result);
   void serve_reports(std::span<const ShardReport> reports, WallTime time);
   void prefetch_sales(std::span<const ShardReport> reports) const;

@@ -67,7 +67,7 @@ bool HoldServer::needs_barrier(const SaleServer& sale, const HoldRequest& reques
   return !find_served_record(sale.get_ledger(), request.key);
 }
 
-void HoldServer::handle_request(const SaleServer& sale, const Origin& origin,
+bool HoldServer::handle_request(const SaleServer& sale, const Origin& origin,
                                 const HoldRequest& request) {
   if (!is_valid_key(request.key) || request.action > HoldAction::kRelease) {
     throw DecodeError("hold request has an invalid key or action");
@@ -77,13 +77,23 @@ void HoldServer::handle_request(const SaleServer& sale, const Origin& origin,
     // The barrier has confirmed the record, unless the key has a seat and the settings are final.
     context_.combiners.send_answer(
         origin, {has_holds(record.settings) ? Status::kNoSeat : Status::kNoHolds});
-    return;
+    return true;
+  }
+  if (request.is_probe()) {
+    return false;
   }
   enable_holds(sale);
   pending_changes_.push_back({origin});
   append_command(record.id, request.action == HoldAction::kConfirm
                                 ? HoldCommand(ConfirmClaim{request.key, request.expires_at})
                                 : HoldCommand(ReleaseClaim{request.key}));
+  return true;
+}
+
+void HoldServer::answer_probe(const SaleServer& sale, const Origin& origin, ByteView key) {
+  context_.combiners.send_answer(origin, find_served_record(sale.get_ledger(), key)
+                                             ? Answer{Status::kVersionConflict}
+                                             : sale.look_up_key(key));
 }
 
 std::uint64_t HoldServer::handle_requests(const SaleServer& sale, const Origin& origin,
@@ -110,6 +120,11 @@ std::uint64_t HoldServer::handle_requests(const SaleServer& sale, const Origin& 
         (command.action == HoldAction::kConfirm &&
          find_expiry_time(ledger, record->first_index) != requests[index].expires_at)) {
       other_requests |= create_mask(index, 1);
+      continue;
+    }
+    if (requests[index].is_probe()) {
+      // A key stays served, so this answer needs no quorum.
+      context_.combiners.send_answer(origin.advance_by(index), {Status::kVersionConflict});
       continue;
     }
     command.records.push_back({record->first_index, record->quantity});

@@ -30,10 +30,14 @@ class HoldServer {
   void append_void(const SaleServer& sale, ByteView key, std::optional<ByteView> actor);
   // Returns true if the answer to `request` may depend on a block that has not arrived.
   [[nodiscard]] static bool needs_barrier(const SaleServer& sale, const HoldRequest& request);
-  void handle_request(const SaleServer& sale, const Origin& origin, const HoldRequest& request);
+  // Returns false if `request` is a probe that needs answer_probe, after a quorum check.
+  [[nodiscard]] bool handle_request(const SaleServer& sale, const Origin& origin,
+                                    const HoldRequest& request);
+  void answer_probe(const SaleServer& sale, const Origin& origin, ByteView key);
   // Logs those of `requests` whose keys have a block, and for a confirmation that expires_at, by
-  // ledger index, so that no replica looks them up again. Returns a mask of the others, which need
-  // handle_request. Precondition: they have one sale and action, and its ledger has holds.
+  // ledger index, so that no replica looks them up again; a probe among them is only answered.
+  // Returns a mask of the others, which need handle_request. Precondition: they have one sale and
+  // action, and its ledger has holds.
   [[nodiscard]] std::uint64_t handle_requests(const SaleServer& sale, const Origin& origin,
                                               std::span<const HoldRequest> requests);
   // Also for a sale without holds.

@@ -295,7 +295,12 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
     holds_.append_void(sale, client_void->key, std::nullopt);
     context_.entries.push_origin(origin);
   } else if (const auto* hold = std::get_if<HoldRequest>(&request)) {
-    holds_.handle_request(sale, origin, *hold);
+    if (!holds_.handle_request(sale, origin, *hold)) {
+      answer_after_read(hold->sale_id, origin,
+                        [this, origin, key = Bytes(hold->key)](const SaleServer& current) {
+                          holds_.answer_probe(current, origin, key);
+                        });
+    }
   } else if (const auto* lookup = std::get_if<LookupRequest>(&request)) {
     answer_after_read(lookup->sale_id, origin,
                       [this, origin, key = Bytes(lookup->key)](const SaleServer& current) {

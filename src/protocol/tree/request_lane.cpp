@@ -46,6 +46,24 @@ Answer advance_answer(Answer answer, std::uint32_t offset) {
   return answer;
 }
 
+// Returns what `answer` to one copy says about a request that was sent more than once.
+Answer adapt_resent_answer(LaneIndex lane, const Answer& answer) {
+  switch (answer.status) {
+    case Status::kOverloaded:
+      return {Status::kUnavailable};
+    case Status::kVersionConflict:
+      // A claim or release takes effect at most once, so its gateway can make a further attempt.
+      return get_lane_group(lane) == kRootGroup ? Answer{Status::kIndeterminate} : answer;
+    case Status::kInvalidState:
+    case Status::kSaleExists:
+    case Status::kTooManySales:
+    case Status::kTooManyVoids:
+      return {Status::kIndeterminate};
+    default:
+      return answer;
+  }
+}
+
 }  // namespace
 
 void RequestLane::submit_request(const Origin& origin, ByteView request, TimePoint deadline,
@@ -194,9 +212,9 @@ void RequestLane::complete_run(const AnswerRun& run, ParentIndex parent) {
     const std::uint64_t unanswered = slot.was_sent ? slot.unanswered : 0;
     const std::uint32_t slot_offset = offset - first;
     if ((mask & unanswered) != 0 && (!is_refusal || slot.parent == parent)) {
-      const bool may_have_seat = slot.was_rewound && run.answer.status == Status::kOverloaded;
       complete_slot(position, mask & unanswered,
-                    may_have_seat ? Answer{Status::kUnavailable} : run.answer, slot_offset);
+                    slot.was_rewound ? adapt_resent_answer(index_, run.answer) : run.answer,
+                    slot_offset);
     }
     visit_ranges(mask & ~unanswered, [&](unsigned first_bit, unsigned bit_count) {
       report_unmatched(run, slot_offset + first_bit, slot_offset + first_bit + bit_count);

@@ -73,6 +73,12 @@ struct HoldRequest {
   ByteView key;
   // With kConfirm: that of the hold or offer.
   WallTime expires_at = 0;
+  // With kRelease: a shard has reported that the key has a seat or a position. Without this flag, a
+  // release changes nothing and such a key gets kVersionConflict, because another copy of the
+  // request may have got kNoSeat.
+  bool is_key_served = false;
+
+  [[nodiscard]] bool is_probe() const { return action == HoldAction::kRelease && !is_key_served; }
 };
 
 // Answered with the shard's first SeatRows in (after, last]: all of them if there are fewer than
@@ -119,12 +125,14 @@ struct SyncRequest {};
 // kSaleExists or kInvalidState.
 //
 // `expected_version` is the sale's version, or 0 for a new sale. It keeps a delayed copy of a
-// request from undoing a later change.
+// request from undoing a later one: every accepted request raises the version.
 struct CreateRequest {
   ByteView name;
   SaleSettings settings;
   std::uint64_t expected_version = 0;
   ByteView actor;
+  // That of a new sale. It is random, so it also identifies the copies of this request.
+  HashKey hash_key{};
 };
 
 struct ControlRequest {

@@ -170,7 +170,7 @@ struct SaleRecord {
   bool has_granted_last_seat = false;
   // Every position up to this one has its seat logged in its shard, or has left the waitlist.
   SeatCount offered_position = 0;
-  // The version of the last change other than of offered_position.
+  // The version of the last accepted admin request, or change other than of offered_position.
   std::uint64_t control_version = 0;
   // Set from a pause to the resume in a sale with holds, also across the last seat and the close.
   std::optional<WallTime> paused_at;
@@ -231,7 +231,7 @@ enum class Status : std::uint8_t {
   kInvalidQuantity,  // Above the sale's max_quantity.
   kInvalidState,     // The sale's state does not allow this action.
   kTooManySales,
-  kVersionConflict,  // Between nodes only: the sale changed after the gateway resolved it.
+  kVersionConflict,  // The request names an outdated state of its sale or key.
   kDataLoss,         // The sale is in state kFailed.
   kWaitlisted,       // Towards clients only: kGranted with a position.
   kReleased,
@@ -241,6 +241,8 @@ enum class Status : std::uint8_t {
   kNoHolds,       // The sale has neither hold_seconds nor waitlist_capacity.
   kMemoryFull,    // A new key or sale, while a replica is at its memory budget.
   kTooManyVoids,  // A client's void of an unknown key exceeds kMaxUnknownVoidCount.
+  // Another copy of the request may take or have taken effect. Clients see it as kUnavailable.
+  kIndeterminate,
   kOverloaded,
   kUnavailable,
 };

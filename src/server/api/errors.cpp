@@ -80,6 +80,7 @@ ApiError describe_error(Status status) {
     case Status::kGranted:
     case Status::kWaitlisted:
     case Status::kVersionConflict:
+    case Status::kIndeterminate:
     case Status::kUnavailable:
       break;
   }

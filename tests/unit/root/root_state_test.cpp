@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <bit>
+
 namespace tallytree {
 namespace {
 
@@ -28,8 +30,12 @@ class RootStateTest : public testing::Test, public RootObserver {
     state.apply_entry({++index, 1, share_bytes(encode(command))});
     return status;
   }
+  // Each request has its own.
+  [[nodiscard]] HashKey create_hash_key() const {
+    return std::bit_cast<HashKey>(std::array<std::uint64_t, 2>{1, index.get_value()});
+  }
   Status create_sale(const std::string& name, SaleSettings settings, std::uint64_t version = 0) {
-    return apply(CreateCommand{0, name, settings, version, {}, 2});
+    return apply(CreateCommand{0, name, settings, version, create_hash_key(), 2});
   }
   Status control_sale(SaleAction action, std::uint64_t version) {
     return apply(ControlCommand{0, get_sale().id, action, version});
@@ -149,6 +155,61 @@ TEST_F(RootStateTest, RefusesADelayedCopyOfAPause) {
   EXPECT_EQ(control_sale(SaleAction::kResume, get_sale().version), Status::kOk);
   EXPECT_EQ(control_sale(SaleAction::kPause, open_version), Status::kVersionConflict);
   EXPECT_EQ(get_sale().state, SaleState::kOpen);
+}
+
+TEST_F(RootStateTest, RefusesADelayedCopyAfterARequestThatChangedNothing) {
+  create_sale("tour", {2, 1, 50});
+  const std::vector<std::function<Status()>> requests = {
+      [this] {
+        return create_sale("tour", {2, 1, 50});
+      },
+      [this] {
+        return apply(EditCommand{0, get_sale().id, {.capacity = 2}});
+      }};
+  for (const auto& send_request : requests) {
+    const EditCommand delayed_edit{0, get_sale().id, {.capacity = 3}, get_sale().version};
+    EXPECT_EQ(send_request(), Status::kOk);
+    EXPECT_EQ(apply(delayed_edit), Status::kVersionConflict);
+  }
+  apply(ScheduleCommand{50});
+  control_sale(SaleAction::kPause, get_sale().version);
+  const std::uint64_t paused_version = get_sale().version;
+  EXPECT_EQ(control_sale(SaleAction::kPause, 0), Status::kOk);
+  EXPECT_EQ(control_sale(SaleAction::kResume, paused_version), Status::kVersionConflict);
+  EXPECT_EQ(get_sale().state, SaleState::kPaused);
+}
+
+TEST_F(RootStateTest, KeepsTheVersionForACommandOfFormat3ThatChangesNothing) {
+  const CreateCommand creation{.name = "tour", .settings = {2}, .shard_count = 1, .id_offset = 700};
+  apply(format3::CreateCommand{creation});
+  const SaleId id = get_sale().id;
+  EXPECT_EQ(apply(format3::CreateCommand{creation}), Status::kOk);
+  EXPECT_EQ(apply(format3::EditCommand{{0, id, {.capacity = 2}, 701}}), Status::kOk);
+  EXPECT_EQ(apply(format3::ControlCommand{{0, id, SaleAction::kResume, 701}}), Status::kOk);
+  EXPECT_EQ(state.get_directory().get_version(), 701);
+  EXPECT_EQ(apply(format3::ControlCommand{{0, id, SaleAction::kPause, 701}}), Status::kOk);
+  create_sale("encore", {2});
+  EXPECT_EQ(get_sale("encore").id, 703);
+}
+
+TEST_F(RootStateTest, AcceptsARepeatedDeletionWithoutAChange) {
+  create_sale("tour", {2});
+  control_sale(SaleAction::kClose, get_sale().version);
+  const std::uint64_t closed_version = get_sale().version;
+  control_sale(SaleAction::kDelete, closed_version);
+  const std::uint64_t deleted_version = get_sale().version;
+  EXPECT_EQ(control_sale(SaleAction::kDelete, closed_version), Status::kOk);
+  EXPECT_EQ(get_sale().version, deleted_version);
+}
+
+TEST_F(RootStateTest, AnswersCreatedOnlyToTheCopiesOfTheRequestThatCreatedTheSale) {
+  const CreateCommand creation{0, "tour", {2, 1, 50}, 0, create_hash_key(), 2};
+  EXPECT_EQ(apply(creation), Status::kCreated);
+  EXPECT_EQ(create_sale("tour", creation.settings), Status::kOk);
+  EXPECT_EQ(apply(creation), Status::kCreated);
+  edit_sale({.capacity = 3});
+  EXPECT_EQ(apply(creation), Status::kCreated);
+  EXPECT_EQ(get_sale().settings.capacity, 3);
 }
 
 TEST_F(RootStateTest, DeletesOnlyAFinishedSaleAndNeverReusesItsName) {
