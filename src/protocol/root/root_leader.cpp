@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bit>
 #include <utility>
 
 #include "protocol/wire/timing.h"
@@ -140,15 +139,13 @@ void RootLeader::queue_creation(const Origin& origin, const CreateRequest& reque
   if (!is_valid_sale_name(request.name) || !is_valid_settings(request.settings)) {
     throw DecodeError("create request has an invalid name or settings");
   }
-  const std::array random_words = {context_.environment.generate_random(),
-                                   context_.environment.generate_random()};
   queue_command(
       origin,
       CreateCommand{
           .name = std::string(request.name),
           .settings = request.settings,
           .expected_version = request.expected_version,
-          .hash_key = std::bit_cast<HashKey>(random_words),
+          .hash_key = request.hash_key,
           .shard_count = context_.shard_count,
           .id_offset = static_cast<std::uint32_t>(context_.environment.generate_random())},
       "create", fmt::format("sale={} capacity={}", request.name, request.settings.capacity),
