@@ -33,8 +33,7 @@ void OutputQueue::Window::consume(std::size_t size) {
   begin_offset = consumed_offset;
 }
 
-int OutputQueue::Window::send_to(const Socket& socket) {
-  const ByteView data = get_unconsumed();
+int OutputQueue::Window::send_to(const Socket& socket, ByteView data) {
   if (data.empty()) {
     consume(0);
     return 0;
@@ -54,7 +53,7 @@ Bytes& OutputQueue::get_plaintext() {
 
 int OutputQueue::write_to(const Socket& socket, TlsSession* tls) {
   if (tls == nullptr) {
-    const int result = plaintext_.send_to(socket);
+    const int result = plaintext_.send_to(socket, get_writable_plaintext());
     written_size_ = plaintext_.consumed_offset;
     return result;
   }
@@ -63,16 +62,18 @@ int OutputQueue::write_to(const Socket& socket, TlsSession* tls) {
     if (tls->is_established() && !encrypt_records(*tls)) {
       return EPROTO;
     }
-    result = ciphertext_.send_to(socket);
+    // One byte is enough for a peer that has closed its socket to reset the connection.
+    const std::size_t max_size = plaintext_.consumed_offset > write_limit_ ? 1 : ByteView::npos;
+    result = ciphertext_.send_to(socket, ciphertext_.get_unconsumed().substr(0, max_size));
     retire_records();
-  } while (result == 0 && tls->is_established() && !plaintext_.get_unconsumed().empty());
+  } while (result == 0 && tls->is_established() && !get_writable_plaintext().empty());
   return result;
 }
 
 bool OutputQueue::encrypt_records(TlsSession& tls) {
-  while (!plaintext_.get_unconsumed().empty() &&
+  while (!get_writable_plaintext().empty() &&
          ciphertext_.get_unconsumed().size() < kMaxCiphertextSize) {
-    const std::size_t size = tls.encrypt_record(plaintext_.get_unconsumed());
+    const std::size_t size = tls.encrypt_record(get_writable_plaintext());
     if (size == 0) {
       return false;
     }

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
+#include <limits>
 #include <vector>
 
 #include "base/bytes.h"
@@ -14,11 +16,19 @@ class TlsSession;
 // accepted. Not thread-safe.
 class OutputQueue {
  public:
+  static constexpr std::uint64_t kNoWriteLimit = std::numeric_limits<std::uint64_t>::max();
+
   [[nodiscard]] Bytes& get_plaintext();
   // The buffer to which the connection's TlsSession appends.
   [[nodiscard]] Bytes& get_ciphertext() { return ciphertext_.bytes; }
   [[nodiscard]] std::uint64_t get_appended_size() const { return plaintext_.get_end_offset(); }
   [[nodiscard]] std::uint64_t get_written_size() const { return written_size_; }
+  // See Stream::set_write_limit.
+  void set_write_limit(std::uint64_t limit) { write_limit_ = limit; }
+  // Returns the written size at which write_to stops.
+  [[nodiscard]] std::uint64_t get_writable_end() const {
+    return std::max(plaintext_.consumed_offset, std::min(get_appended_size(), write_limit_));
+  }
   [[nodiscard]] std::size_t get_memory_size() const {
     return plaintext_.bytes.capacity() + ciphertext_.bytes.capacity();
   }
@@ -33,7 +43,8 @@ class OutputQueue {
     [[nodiscard]] std::uint64_t get_end_offset() const { return begin_offset + bytes.size(); }
     [[nodiscard]] ByteView get_unconsumed() const;
     void consume(std::size_t size);
-    [[nodiscard]] int send_to(const Socket& socket);
+    // `data` is a prefix of get_unconsumed.
+    [[nodiscard]] int send_to(const Socket& socket, ByteView data);
 
     Bytes bytes;
     std::uint64_t begin_offset = 0;
@@ -44,6 +55,9 @@ class OutputQueue {
     std::uint64_t ciphertext_offset = 0;
   };
 
+  [[nodiscard]] ByteView get_writable_plaintext() const {
+    return plaintext_.get_unconsumed().substr(0, get_writable_end() - plaintext_.consumed_offset);
+  }
   [[nodiscard]] bool encrypt_records(TlsSession& tls);
   void retire_records();
 
@@ -52,6 +66,7 @@ class OutputQueue {
   // The records in `ciphertext_` that are not completely written.
   std::vector<RecordEnd> record_ends_;
   std::uint64_t written_size_ = 0;
+  std::uint64_t write_limit_ = kNoWriteLimit;
 };
 
 }  // namespace tallytree::net

@@ -67,8 +67,15 @@ std::uint64_t Stream::get_written_size() const { return connection_->output_.get
 
 bool Stream::has_unacknowledged_output() const {
   int size = 0;
-  return get_unwritten_size() != 0 ||
+  return get_written_size() < connection_->output_.get_writable_end() ||
          (ioctl(connection_->socket_.get_descriptor(), SIOCOUTQ, &size) == 0 && size > 0);
+}
+
+void Stream::guard_output() { connection_->guarded_size_ = get_appended_size(); }
+
+void Stream::set_write_limit(std::uint64_t limit) {
+  connection_->output_.set_write_limit(limit);
+  connection_->write_task_.schedule();
 }
 
 void Stream::close_after_output() {

@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "io/net/connector.h"
 #include "io/net/event_loop.h"
+#include "io/net/output_queue.h"
 #include "io/net/socket.h"
 #include "io/net/tls_context.h"
 #include "io/net/unauthenticated_pool.h"
@@ -26,6 +27,9 @@ class StreamHandler {
   // The peer has closed its sending direction, and all earlier input has been offered to
   // handle_input. Writing is still possible; the stream stays open until the handler closes it.
   virtual void handle_input_end() = 0;
+  // The peer has closed its sending direction, possibly behind unread input. Runs once, also while
+  // reading is paused and after close_after_output, and before handle_input_end.
+  virtual void handle_peer_shutdown() {}
   // Stream::get_written_size has grown. BatchHooks run again afterwards.
   virtual void handle_write() {}
   // The last callback. `error` describes a reset or another failure, and is empty after
@@ -75,8 +79,14 @@ class Stream {
   [[nodiscard]] std::size_t get_unwritten_size() const {
     return get_appended_size() - get_written_size();
   }
-  // Returns whether the peer's kernel has yet to acknowledge an appended byte.
+  // Returns whether the peer's kernel has yet to acknowledge an appended byte below the write limit.
   [[nodiscard]] bool has_unacknowledged_output() const;
+  // Polls the socket directly before each write of the output appended so far, so that a FIN that
+  // has arrived causes handle_peer_shutdown first. The loop's events can be arbitrarily old by then.
+  void guard_output();
+  // Writes nothing beyond the total size `limit`. TLS records that are already encrypted beyond it
+  // advance by one byte per write. OutputQueue::kNoWriteLimit ends the limit.
+  void set_write_limit(std::uint64_t limit);
   // Stops delivering input, writes the remaining output, closes the sending direction, and calls
   // handle_close once the peer has closed too or after 1 s. Input is discarded meanwhile, because
   // closing with unread input would reset the connection and could destroy the last reply.

@@ -3,6 +3,7 @@
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/ioctl.h>
 
@@ -16,6 +17,11 @@ namespace tallytree::net {
 namespace {
 
 constexpr Duration kLingerTimeout = 1s;
+
+bool has_received_fin(const Socket& socket) {
+  pollfd entry{.fd = socket.get_descriptor(), .events = POLLRDHUP};
+  return poll(&entry, 1, 0) == 1 && (entry.revents & POLLRDHUP) != 0;
+}
 
 }  // namespace
 
@@ -90,11 +96,25 @@ void Stream::Connection::apply_liveness_timeout() {
 void Stream::Connection::update_watcher() {
   if (socket_.is_open()) {
     watcher_.watch(socket_.get_descriptor(), (is_reading() ? EPOLLIN | EPOLLRDHUP : 0U) |
+                                                 (is_peer_shutdown_reported_ ? 0U : EPOLLRDHUP) |
                                                  (is_write_blocked_ ? EPOLLOUT : 0U));
   }
 }
 
+void Stream::Connection::report_peer_shutdown() {
+  if (state_ != State::kClosed && !std::exchange(is_peer_shutdown_reported_, true)) {
+    update_watcher();
+    handler_->handle_peer_shutdown();
+  }
+}
+
 void Stream::Connection::handle_events(std::uint32_t events) {
+  if ((events & EPOLLRDHUP) != 0) {
+    report_peer_shutdown();
+  }
+  if (state_ == State::kClosed) {
+    return;
+  }
   if ((events & EPOLLOUT) != 0) {
     is_write_blocked_ = false;
     write_task_.schedule();
@@ -115,8 +135,16 @@ void Stream::Connection::write_output() {
     return;
   }
   const std::uint64_t previous_size = output_.get_written_size();
+  if (previous_size < guarded_size_ && !is_peer_shutdown_reported_ && has_received_fin(socket_)) {
+    loop_.request_batch_hooks();
+    report_peer_shutdown();
+    if (state_ == State::kClosed) {
+      return;
+    }
+  }
   const int result = output_.write_to(socket_, tls_.get());
-  const bool is_finished = result == 0 && state_ == State::kFinishing && is_established();
+  const bool is_finished = result == 0 && state_ == State::kFinishing && is_established() &&
+                           output_.get_written_size() == output_.get_appended_size();
   if (is_finished && tls_) {
     // The peer needs no close_notify to parse complete output, so a full buffer may drop it.
     tls_->send_close_notify();

@@ -68,6 +68,8 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   void deliver_input(ByteView data);
   void handle_input_end();
   void report_input_end();
+  // The handler may close the stream, so the caller must expect State::kClosed.
+  void report_peer_shutdown();
   // Makes the callbacks that are due without a socket event.
   void notify_handler();
   void write_output();
@@ -85,10 +87,13 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   bool is_read_size_shared_ = false;
   bool has_input_ended_ = false;
   bool is_input_end_reported_ = false;
+  bool is_peer_shutdown_reported_ = false;
   bool is_write_blocked_ = false;
   bool has_write_notification_ = true;
   Duration liveness_timeout_{};
   std::uint64_t consumed_size_ = 0;
+  // The appended size at the last Stream::guard_output.
+  std::uint64_t guarded_size_ = 0;
   // A suffix of `stored_input_`, or during handle_input possibly of the thread's ReadBuffers.
   ByteView input_;
   Bytes stored_input_;

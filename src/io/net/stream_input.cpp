@@ -130,6 +130,9 @@ void Stream::Connection::process_input(ByteView data) {
     return;
   }
   report_open();
+  if (has_input_ended_) {
+    report_peer_shutdown();
+  }
   deliver_input(data);
   if (has_input_ended_) {
     handle_input_end();

@@ -33,6 +33,7 @@ class RespConnection final : public ClientConnection {
   std::size_t release_parser_memory() override { return parser_.release_memory(); }
   // Like Redis, RESP has no half-close: a client that has stopped sending is gone.
   void handle_input_end() override { abandon_replies(); }
+  void withhold_seats() override { abandon_replies(); }
   [[nodiscard]] Bytes encode_refusal() const override;
   [[nodiscard]] bool is_bound_to_token() const override { return true; }
   [[nodiscard]] bool is_subscribed() const override { return !subscriptions_.empty(); }

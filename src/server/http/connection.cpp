@@ -32,7 +32,14 @@ ClientConnection::ParseProgress Connection::parse_request(ByteView input) {
   if (is_subscribed()) {
     return {input.size(), true};
   }
+  // The claim of a client that has already left must take no seat.
+  if (is_probe_due() && input.starts_with("POST ")) {
+    withhold_seats();
+    is_reply_started_ = true;
+    return {0, true};
+  }
   const ParseResult result = parser_.parse_request(input);
+  is_reply_started_ = is_reply_started_ && result.status == ParseStatus::kIncomplete;
   if (result.status == ParseStatus::kComplete) {
     Request request = parser_.get_request();
     server_.dispatch_request(request, *this);
@@ -51,15 +58,19 @@ ClientConnection::ParseProgress Connection::parse_request(ByteView input) {
   return {result.consumed_size, result.status == ParseStatus::kComplete};
 }
 
-// The client has closed either the connection or only its sending direction. A write tells which.
 void Connection::handle_input_end() {
+  if (is_reply_started_) {
+    add_response(create_problem_response({400, "invalid_request", "the request is incomplete"}), {});
+  }
   if (is_subscribed()) {
     send_heartbeat();
   } else {
     close_after_replies();
   }
-  probe_client("H");
 }
+
+// The client has closed either the connection or only its sending direction. A write tells which.
+void Connection::withhold_seats() { probe_client("H"); }
 
 Bytes Connection::encode_refusal() const {
   return encode_response(create_problem_response({429, "overloaded", "too many connections"}),

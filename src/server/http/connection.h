@@ -30,6 +30,7 @@ class Connection final : public ClientConnection {
   ParseProgress parse_request(ByteView input) override;
   std::size_t release_parser_memory() override { return parser_.release_memory(); }
   void handle_input_end() override;
+  void withhold_seats() override;
   [[nodiscard]] Bytes encode_refusal() const override;
   [[nodiscard]] Bytes encode_last_bytes() const override;
   void mark_last_reply(Bytes& output, std::size_t begin_index) const override;
@@ -41,6 +42,8 @@ class Connection final : public ClientConnection {
   RequestParser parser_;
   std::shared_ptr<void> subscription_;
   bool is_chunked_ = false;
+  // Set from a probe before a request until that request is answered.
+  bool is_reply_started_ = false;
   std::optional<net::Timer> heartbeat_timer_;
 };
 

@@ -77,6 +77,10 @@ void ClientConnection::handle_input() {
   // A finishing connection keeps reading, to notice a client that leaves.
   stream_->consume_input(is_finishing_ ? input.size() : offset);
   parser_size_ = release_parser_memory();
+  if (is_client_shut_down_) {
+    // This task precedes the BatchHook that would send the new claims.
+    reply_task_.schedule();
+  }
   if (credential_ == nullptr) {
     // Replies stay charged after they are written, because the kernel may still hold them.
     stream_->set_handler_memory_size(parser_size_ + unauthenticated_reply_size_);
@@ -87,7 +91,7 @@ void ClientConnection::handle_input() {
 bool ClientConnection::can_accept_request() const {
   const ClientLimits& limits = context_.limits;
   return has_reply_capacity() && replies_.get_text_size() < limits.max_output_size &&
-         !exclusive_operation_id_.has_value() && !is_paused_by_refusals_;
+         !exclusive_operation_id_.has_value() && !is_paused_by_refusals_ && !sender_.is_probing();
 }
 
 bool ClientConnection::has_reply_capacity() const {
@@ -162,7 +166,19 @@ void ClientConnection::submit_precondition(Operation operation,
                    });
 }
 
+void ClientConnection::handle_peer_shutdown() {
+  is_client_shut_down_ = true;
+  check_client_shutdown();
+}
+
+void ClientConnection::check_client_shutdown() {
+  if (stream_ && is_probe_due() && (sender_.has_unwritten_seats() || replies_.has_claims())) {
+    withhold_seats();
+  }
+}
+
 void ClientConnection::process_replies() {
+  check_client_shutdown();
   if (!stream_ || is_output_ended_) {
     return;
   }
@@ -240,8 +256,9 @@ void ClientConnection::abandon_replies() {
 }
 
 void ClientConnection::probe_client(ByteView reply_prefix) {
-  sender_.probe_client(*stream_, reply_prefix);
-  reply_task_.schedule();
+  if (is_probe_due()) {
+    sender_.probe_client(*stream_, reply_prefix);
+  }
 }
 
 void ClientConnection::enable_liveness_check() { stream_->set_liveness_timeout(kLivenessTimeout); }

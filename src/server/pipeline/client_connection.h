@@ -69,12 +69,17 @@ class ClientConnection : private net::StreamHandler {
   [[nodiscard]] virtual bool is_bound_to_token() const = 0;
   // Returns true if the connection waits for events, and so has no idle timeout.
   [[nodiscard]] virtual bool is_subscribed() const = 0;
+  // Runs while the client has closed its sending direction and a claim's reply is unwritten. Must
+  // call abandon_replies or probe_client.
+  virtual void withhold_seats() = 0;
 
   // Calls finish, after the pending exclusive operation if there is one, unless is_subscribed.
   void close_unless_subscribed();
-  // For handle_input_end: treats the client as gone, and writes no further seat.
+  // Treats the client as gone, and writes no further seat.
   void abandon_replies();
-  // For handle_input_end: see ReplySender::probe_client.
+  // Returns true if the client has closed its sending direction, and probe_client has not run.
+  [[nodiscard]] bool is_probe_due() const { return is_client_shut_down_ && !sender_.has_probed(); }
+  // Has no effect unless is_probe_due. Parses no request meanwhile. See ReplySender::probe_client.
   void probe_client(ByteView reply_prefix);
   // Makes the kernel detect a client that vanishes while it waits for events.
   void enable_liveness_check();
@@ -85,12 +90,15 @@ class ClientConnection : private net::StreamHandler {
 
   void handle_open() override { is_open_ = true; }
   void handle_input() override;
+  void handle_peer_shutdown() override;
   void handle_write() override;
   void handle_close(const std::string& error) override;
 
   [[nodiscard]] bool can_accept_request() const;
   [[nodiscard]] bool has_reply_capacity() const;
   void end_refusal_pause();
+  // May close the connection.
+  void check_client_shutdown();
   void process_replies();
   void update_buffered_size();
 
@@ -134,6 +142,7 @@ class ClientConnection : private net::StreamHandler {
   std::size_t buffered_size_ = 0;
   // Set once the TLS handshake, if any, is complete.
   bool is_open_ = false;
+  bool is_client_shut_down_ = false;
   bool is_paused_ = false;
   bool is_paused_by_refusals_ = false;
   bool is_finish_deferred_ = false;

@@ -40,6 +40,9 @@ void ReplySender::send_replies(net::Stream& stream, const ReplyEditor& edit_last
     if (probe_size_ != 0) {
       output.erase(begin_index, std::exchange(probe_size_, 0));
     }
+    if (replies_.get_head().has_seats()) {
+      stream.guard_output();
+    }
     replies_.visit_deliveries(replies_.get_head(), [&](const Delivery& delivery) {
       deliveries_.add_delivery(delivery, base_offset + begin_index, base_offset + output.size());
     });
@@ -72,22 +75,26 @@ void ReplySender::discard_replies() {
 }
 
 void ReplySender::probe_client(net::Stream& stream, ByteView reply_prefix) {
-  if (replies_.has_claims()) {
+  if (stream.get_unwritten_size() == 0) {
     stream.get_output().append(reply_prefix);
-    probed_stream_ = &stream;
     probe_size_ = reply_prefix.size();
-    probe_deadline_ = context_.loop.get_now() + kProbeTimeout;
-    probe_timer_.set_timeout(kProbePollInterval);
   }
+  has_probed_ = true;
+  probed_stream_ = &stream;
+  probe_offset_ = stream.get_written_size();
+  stream.set_write_limit(probe_offset_ + 1);
+  probe_timer_.set_timeout(kProbePollInterval);
 }
 
 // A reset arrives through handle_close, which cancels the timer.
 void ReplySender::check_probe() {
+  probe_deadline_ =
+      std::min(probe_deadline_, context_.loop.get_now() + kProbeTimeout - kProbePollInterval);
   if (context_.loop.get_now() < probe_deadline_ && probed_stream_->has_unacknowledged_output()) {
     probe_timer_.set_timeout(kProbePollInterval);
     return;
   }
-  probed_stream_ = nullptr;
+  std::exchange(probed_stream_, nullptr)->set_write_limit(net::OutputQueue::kNoWriteLimit);
   reply_task_.schedule();
 }
 
@@ -98,7 +105,10 @@ void ReplySender::handle_write(std::uint64_t written_size) {
 }
 
 void ReplySender::handle_close(std::uint64_t written_size) {
-  probed_stream_ = nullptr;
+  // The probe alone does not make a reply partly written.
+  if (std::exchange(probed_stream_, nullptr) != nullptr && written_size == probe_offset_ + 1) {
+    written_size = probe_offset_;
+  }
   probe_timer_.cancel();
   if (has_unwritten_seats()) {
     deliveries_.report_closed(written_size, *context_.port);

@@ -28,9 +28,10 @@ class ReplySender {
   void end_output_at(ReplyId id);
   // Sends the complete replies before the first that has seats, and discards the rest.
   void send_replies_without_seats(net::Stream& stream);
-  // Holds queued claims' replies if the client has closed both directions. To find out, writes
-  // `reply_prefix`, with which the next reply must start, and waits for the client's kernel to
-  // acknowledge it or to reset the connection. `stream` must exist until handle_close.
+  // Holds the unwritten replies if the client has closed both directions. To find out, writes the
+  // next unwritten byte or else `reply_prefix`, with which the next reply must start, and waits for
+  // the client's kernel to acknowledge it or to reset the connection. `stream` must exist until
+  // handle_close. Precondition: !has_probed().
   void probe_client(net::Stream& stream, ByteView reply_prefix);
 
   // `written_size` is Stream::get_written_size.
@@ -39,6 +40,8 @@ class ReplySender {
   void handle_close(std::uint64_t written_size);
 
   [[nodiscard]] bool has_unwritten_seats() const { return !deliveries_.is_empty(); }
+  [[nodiscard]] bool is_probing() const { return probed_stream_ != nullptr; }
+  [[nodiscard]] bool has_probed() const { return has_probed_; }
   void release_memory() { deliveries_.release_memory(); }
 
  private:
@@ -52,8 +55,12 @@ class ReplySender {
   std::optional<ReplyId> end_id_;
 
   // Null unless a probe is unanswered.
-  const net::Stream* probed_stream_ = nullptr;
-  TimePoint probe_deadline_;
+  net::Stream* probed_stream_ = nullptr;
+  // The written size before the probe.
+  std::uint64_t probe_offset_ = 0;
+  // Set by the first check, which follows the probe's write however long the process was paused.
+  TimePoint probe_deadline_ = kNever;
+  bool has_probed_ = false;
   // The size of the prefix of the next reply that was written as a probe.
   std::size_t probe_size_ = 0;
   net::Timer probe_timer_;
