@@ -1,6 +1,7 @@
 #include "io/net/stream.h"
 
 #include <linux/sockios.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <optional>
@@ -49,9 +50,16 @@ void Stream::pause_reading() {
 
 void Stream::resume_reading() {
   if (std::exchange(connection_->is_paused_, false)) {
+    connection_->record_wait_time_ = connection_->loop_.get_now();
     connection_->update_watcher();
     connection_->notify_task_.schedule();
   }
+}
+
+bool Stream::is_record_stalled_since(TimePoint time) const {
+  const TlsSession* session = connection_->get_established_session();
+  return session != nullptr && session->has_partial_record() && connection_->is_reading() &&
+         connection_->record_wait_time_ <= time;
 }
 
 void Stream::share_read_size() { connection_->is_read_size_shared_ = true; }
@@ -70,6 +78,8 @@ bool Stream::has_unacknowledged_output() const {
   return get_written_size() < connection_->output_.get_writable_end() ||
          (ioctl(connection_->socket_.get_descriptor(), SIOCOUTQ, &size) == 0 && size > 0);
 }
+
+bool Stream::is_reset() const { return connection_->poll_socket(POLLERR); }
 
 void Stream::guard_output() { connection_->guarded_size_ = get_appended_size(); }
 

@@ -64,6 +64,8 @@ class Stream {
   // While paused, there is no handle_input and no handle_input_end; a reset is still reported.
   void pause_reading();
   void resume_reading();
+  // Returns whether the stream has waited for the rest of one TLS record since `time`.
+  [[nodiscard]] bool is_record_stalled_since(TimePoint time) const;
   // Divides the size of a read by the number of ready descriptors. Many such streams with a backlog
   // then lengthen an iteration, and so delay timers and other input, about as much as one does.
   void share_read_size();
@@ -79,10 +81,14 @@ class Stream {
   [[nodiscard]] std::size_t get_unwritten_size() const {
     return get_appended_size() - get_written_size();
   }
-  // Returns whether the peer's kernel has yet to acknowledge an appended byte below the write limit.
+  // Returns whether the peer's kernel has yet to acknowledge an appended byte below the write
+  // limit.
   [[nodiscard]] bool has_unacknowledged_output() const;
+  // Returns whether a reset has arrived, even if the loop has not yet caused handle_close.
+  [[nodiscard]] bool is_reset() const;
   // Polls the socket directly before each write of the output appended so far, so that a FIN that
-  // has arrived causes handle_peer_shutdown first. The loop's events can be arbitrarily old by then.
+  // has arrived causes handle_peer_shutdown first. The loop's events can be arbitrarily old by
+  // then.
   void guard_output();
   // Writes nothing beyond the total size `limit`. TLS records that are already encrypted beyond it
   // advance by one byte per write. OutputQueue::kNoWriteLimit ends the limit.

@@ -18,11 +18,6 @@ namespace {
 
 constexpr Duration kLingerTimeout = 1s;
 
-bool has_received_fin(const Socket& socket) {
-  pollfd entry{.fd = socket.get_descriptor(), .events = POLLRDHUP};
-  return poll(&entry, 1, 0) == 1 && (entry.revents & POLLRDHUP) != 0;
-}
-
 }  // namespace
 
 Stream::Connection::Connection(EventLoop& loop, const TlsContext* tls,
@@ -101,6 +96,11 @@ void Stream::Connection::update_watcher() {
   }
 }
 
+bool Stream::Connection::poll_socket(std::int16_t event) const {
+  pollfd entry{.fd = socket_.get_descriptor(), .events = event};
+  return poll(&entry, 1, 0) == 1 && (entry.revents & event) != 0;
+}
+
 void Stream::Connection::report_peer_shutdown() {
   if (state_ != State::kClosed && !std::exchange(is_peer_shutdown_reported_, true)) {
     update_watcher();
@@ -135,7 +135,7 @@ void Stream::Connection::write_output() {
     return;
   }
   const std::uint64_t previous_size = output_.get_written_size();
-  if (previous_size < guarded_size_ && !is_peer_shutdown_reported_ && has_received_fin(socket_)) {
+  if (previous_size < guarded_size_ && !is_peer_shutdown_reported_ && poll_socket(POLLRDHUP)) {
     loop_.request_batch_hooks();
     report_peer_shutdown();
     if (state_ == State::kClosed) {

@@ -51,18 +51,22 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void update_watcher();
+  // Returns whether the poll(2) event `event` is set now.
+  [[nodiscard]] bool poll_socket(std::int16_t event) const;
   void handle_events(std::uint32_t events);
   // Reads once, and again only while the handler waits for the rest of a large message. A backlog
   // on one connection then delays neither the others nor timers, and after a pause each peer still
   // delivers a message before a timeout can conclude that it is silent.
   void read_message();
-  // Returns whether the socket may hold more input.
+  // Returns whether the socket may hold more input, and the read was mostly application data.
   bool read_input();
   void start_handshake_step(ByteView ciphertext);
   void finish_handshake_step();
   void process_handshake_output(ByteView output, ByteView remaining_input);
   // `data` is what the socket has returned.
   void process_input(ByteView data);
+  // Returns the plaintext, which is valid until the next read.
+  ByteView decrypt_input(ByteView ciphertext);
   void report_open();
   // Offers the stored input followed by `data` to the handler, and stores what remains.
   void deliver_input(ByteView data);
@@ -91,7 +95,11 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   bool is_write_blocked_ = false;
   bool has_write_notification_ = true;
   Duration liveness_timeout_{};
+  // When the stream began to wait for its partial TLS record, if it has one.
+  TimePoint record_wait_time_;
   std::uint64_t consumed_size_ = 0;
+  // The ciphertext that answers the peer's TLS messages, since the output was last empty.
+  std::size_t tls_answer_size_ = 0;
   // The appended size at the last Stream::guard_output.
   std::uint64_t guarded_size_ = 0;
   // A suffix of `stored_input_`, or during handle_input possibly of the thread's ReadBuffers.

@@ -17,6 +17,8 @@ constexpr std::size_t kReadSize = std::size_t{128} << 10U;
 constexpr std::size_t kMinReadSize = std::size_t{4} << 10U;
 // See Stream::Connection::read_message.
 constexpr int kMaxReadCount = 64;
+// OpenSSL answers each KeyUpdate at once, and a handler's limits count only plaintext.
+constexpr std::size_t kMaxTlsAnswerSize = std::size_t{4} << 10U;
 
 // Every stream of a thread receives into these buffers. Only unconsumed input is copied out.
 struct ReadBuffers {
@@ -53,6 +55,7 @@ bool Stream::Connection::read_input() {
     return false;
   }
   const ByteView data(buffers.received.data(), size);
+  const std::size_t previous_input_size = input_.size();
   has_input_ended_ = size == 0;
   if (!is_accepted_ || size == 0 || is_established()) {
     process_input(data);
@@ -68,7 +71,8 @@ bool Stream::Connection::read_input() {
   if (is_full) {
     loop_.skip_deferral();
   }
-  return is_full;
+  // Small TLS records and those without data cost far more per byte.
+  return is_full && input_.size() >= previous_input_size + max_size / 2;
 }
 
 void Stream::Connection::start_handshake_step(ByteView ciphertext) {
@@ -110,8 +114,7 @@ void Stream::Connection::process_input(ByteView data) {
   if (state_ == State::kLingering) {
     data = {};
   } else if (tls_ && !has_input_ended_ && (!is_accepted_ || tls_->is_established())) {
-    ReadBuffers& buffers = get_read_buffers();
-    data = ByteView(buffers.decrypted.data(), tls_->decrypt(data, buffers.decrypted));
+    data = decrypt_input(data);
     has_input_ended_ = tls_->has_received_close_notify();
     // A ticket leaves together with the reply to a request that came with the handshake.
     const bool is_ticket_held =
@@ -129,6 +132,10 @@ void Stream::Connection::process_input(ByteView data) {
     close(tls_->get_error());
     return;
   }
+  if (tls_answer_size_ > kMaxTlsAnswerSize) {
+    close("TLS: the peer does not read the answers to its KeyUpdate messages");
+    return;
+  }
   report_open();
   if (has_input_ended_) {
     report_peer_shutdown();
@@ -138,6 +145,21 @@ void Stream::Connection::process_input(ByteView data) {
     handle_input_end();
   }
   update_pool_entry();
+}
+
+ByteView Stream::Connection::decrypt_input(ByteView ciphertext) {
+  ReadBuffers& buffers = get_read_buffers();
+  const bool is_open = state_ != State::kOpening;
+  const bool had_partial_record = is_open && tls_->has_partial_record();
+  const std::size_t output_size = output_.get_ciphertext().size();
+  const ByteView plaintext(buffers.decrypted.data(), tls_->decrypt(ciphertext, buffers.decrypted));
+  if (!had_partial_record || !plaintext.empty()) {
+    record_wait_time_ = loop_.get_now();
+  }
+  tls_answer_size_ = is_open && output_size != 0
+                         ? tls_answer_size_ + output_.get_ciphertext().size() - output_size
+                         : 0;
+  return plaintext;
 }
 
 void Stream::Connection::report_open() {

@@ -62,6 +62,7 @@ TlsRecordLayer::TlsRecordLayer(const TlsHandshakeResult& handshake,
 std::size_t TlsRecordLayer::decrypt_records(ByteView ciphertext, std::span<char> plaintext,
                                             Bytes& output) {
   TALLYTREE_ASSERT(plaintext.size() >= ciphertext.size() + kMaxRecordSize);
+  key_update_count_ = 0;
   std::size_t size = 0;
   while (!ciphertext.empty() && !fatal_alert_ && !has_received_close_notify_) {
     size += read_next_record(ciphertext, plaintext.data() + size, output);
@@ -144,6 +145,8 @@ void TlsRecordLayer::process_handshake(ByteView content, Bytes& output) {
       break;
     } else if (is_key_update && read_big_endian(rest) > SSL_KEY_UPDATE_REQUESTED) {
       send_alert(SSL_AD_ILLEGAL_PARAMETER, output);
+    } else if (is_key_update && ++key_update_count_ > kMaxKeyUpdateCount) {
+      send_alert(SSL_AD_UNEXPECTED_MESSAGE, output);
     } else if (is_key_update) {
       receive_key_.update_secret();
       control_record_count_ = 0;

@@ -34,6 +34,8 @@ class TlsRecordLayer {
   static constexpr std::size_t kMaxContentSize = std::size_t{16} << 10U;
   // The limit on consecutive records that neither have application data nor complete a KeyUpdate.
   static constexpr int kMaxControlRecordCount = 32;
+  // The limit on KeyUpdates in one call of decrypt_records. Each costs as much as 10 KiB of data.
+  static constexpr int kMaxKeyUpdateCount = 32;
 
   // Sends a KeyUpdate after every `max_records_per_key` records of application data.
   TlsRecordLayer(const TlsHandshakeResult& handshake, std::uint64_t max_records_per_key);
@@ -47,6 +49,7 @@ class TlsRecordLayer {
   void send_close_notify(Bytes& output);
 
   [[nodiscard]] bool has_received_close_notify() const { return has_received_close_notify_; }
+  [[nodiscard]] bool has_partial_record() const { return !partial_record_.empty(); }
   [[nodiscard]] const std::optional<TlsAlert>& get_fatal_alert() const { return fatal_alert_; }
   [[nodiscard]] std::size_t get_memory_size() const {
     return sizeof(*this) + partial_record_.capacity() + partial_message_.capacity();
@@ -67,6 +70,7 @@ class TlsRecordLayer {
   // The application data records that the current sending key has encrypted.
   std::uint64_t data_record_count_ = 0;
   int control_record_count_ = 0;
+  int key_update_count_ = 0;
   std::optional<TlsAlert> fatal_alert_;
   bool is_client_;
   bool is_key_update_requested_ = false;

@@ -154,6 +154,7 @@ std::size_t TlsSession::decrypt(ByteView ciphertext, std::span<char> plaintext) 
     return decrypt_records(std::exchange(incoming_, {}), plaintext);
   }
   clear_stale_errors();
+  key_update_count_ = 0;
   std::size_t total_size = 0;
   while (is_established_ && (!incoming_.empty() || SSL_has_pending(handle_.get()) == 1)) {
     const std::span<char> space = plaintext.subspan(total_size);
@@ -166,6 +167,35 @@ std::size_t TlsSession::decrypt(ByteView ciphertext, std::span<char> plaintext) 
   }
   incoming_ = {};
   return total_size;
+}
+
+// By itself, OpenSSL answers each attempt to renegotiate with a warning and reads on, and accepts
+// any number of KeyUpdates.
+void TlsSession::check_message(int is_sent, int /*version*/, int content_type, const void* message,
+                               std::size_t size, SSL* ssl, void* session) {
+  if (is_sent != 0 || content_type != SSL3_RT_HANDSHAKE || size == 0) {
+    return;
+  }
+  auto& self = *static_cast<TlsSession*>(session);
+  const std::uint8_t type = *static_cast<const std::uint8_t*>(message);
+  if (type == SSL3_MT_CLIENT_HELLO) {
+    self.error_ = "TLS: renegotiation is not supported";
+  } else if (type == SSL3_MT_KEY_UPDATE &&
+             ++self.key_update_count_ > TlsRecordLayer::kMaxKeyUpdateCount) {
+    self.error_ = "TLS: too many KeyUpdate messages in one read";
+  }
+  if (!self.error_.empty()) {
+    // Makes SSL_read_ex return before the next message.
+    SSL_set_shutdown(ssl, SSL_RECEIVED_SHUTDOWN);
+  }
+}
+
+bool TlsSession::has_partial_record() const {
+  if (record_layer_) {
+    return record_layer_->has_partial_record();
+  }
+  // "RB" is the state after a record's header.
+  return SSL_has_pending(handle_.get()) == 1 || ByteView(SSL_rstate_string(handle_.get())) == "RB";
 }
 
 std::size_t TlsSession::decrypt_records(ByteView ciphertext, std::span<char> plaintext) {
@@ -302,11 +332,15 @@ void TlsSession::continue_handshake() {
       handle_.reset();
     }
   }
+  if (is_established_ && !record_layer_ && context_.get_role() != TlsRole::kClient) {
+    SSL_set_msg_callback(handle_.get(), check_message);
+    SSL_set_msg_callback_arg(handle_.get(), this);
+  }
 }
 
 void TlsSession::handle_failure(int result) {
   const int error = SSL_get_error(handle_.get(), result);
-  if (error == SSL_ERROR_WANT_READ) {
+  if (error == SSL_ERROR_WANT_READ || !error_.empty()) {
     return;
   }
   if (error == SSL_ERROR_ZERO_RETURN && is_established_) {

@@ -61,6 +61,8 @@ class TlsSession {
   // Returns whether the rest of the handshake only verifies the client's Finished message.
   [[nodiscard]] bool is_last_step_cheap() const;
   [[nodiscard]] bool has_received_close_notify() const { return has_received_close_notify_; }
+  // Returns whether `decrypt` has received only the start of a record.
+  [[nodiscard]] bool has_partial_record() const;
   // Not empty once the session has failed.
   [[nodiscard]] const std::string& get_error() const { return error_; }
   // Returns what OpenSSL and the record layer have allocated for this session.
@@ -75,6 +77,9 @@ class TlsSession {
 
  private:
   static bio_st* create_bio();
+  // OpenSSL's message callback once the handshake is complete.
+  static void check_message(int is_sent, int version, int content_type, const void* message,
+                            std::size_t size, ssl_st* ssl, void* session);
   [[nodiscard]] x509_st* get_peer_certificate() const;
   void continue_handshake();
   // Returns false if the sending key is used up and cannot be replaced.
@@ -95,6 +100,8 @@ class TlsSession {
   std::uint64_t key_record_count_ = 0;
   std::uint64_t key_block_count_ = 0;
   std::int64_t memory_size_ = 0;
+  // In the current call of `decrypt`.
+  int key_update_count_ = 0;
   std::string error_;
   bool is_established_ = false;
   bool has_sent_handshake_ = false;

@@ -60,7 +60,8 @@ ClientConnection::ParseProgress Connection::parse_request(ByteView input) {
 
 void Connection::handle_input_end() {
   if (is_reply_started_) {
-    add_response(create_problem_response({400, "invalid_request", "the request is incomplete"}), {});
+    add_response(create_problem_response({400, "invalid_request", "the request is incomplete"}),
+                 {});
   }
   if (is_subscribed()) {
     send_heartbeat();

@@ -56,6 +56,7 @@ bool ClientConnection::authenticate_token(const TokenStore& tokens, std::string_
 void ClientConnection::handle_input() {
   const ByteView input = stream_->get_input();
   const TimePoint now = context_.loop.get_now();
+  TimePoint charged_time = std::chrono::steady_clock::now();
   std::size_t offset = 0;
   while (offset < input.size() && !is_finishing_) {
     if (!can_accept_request()) {
@@ -70,6 +71,10 @@ void ClientConnection::handle_input() {
       break;
     }
     activity_.record_complete_request(now);
+    if (!std::exchange(is_batch_parsed_, false)) {
+      const TimePoint start_time = std::exchange(charged_time, std::chrono::steady_clock::now());
+      server_.parse_budget_.charge_request(charged_time - start_time, parse_waiter_);
+    }
   }
   if (is_paused_ || is_finishing_) {
     activity_.record_input_pause();
@@ -91,7 +96,8 @@ void ClientConnection::handle_input() {
 bool ClientConnection::can_accept_request() const {
   const ClientLimits& limits = context_.limits;
   return has_reply_capacity() && replies_.get_text_size() < limits.max_output_size &&
-         !exclusive_operation_id_.has_value() && !is_paused_by_refusals_ && !sender_.is_probing();
+         !exclusive_operation_id_.has_value() && !is_paused_by_refusals_ && !sender_.is_probing() &&
+         !parse_waiter_.is_waiting();
 }
 
 bool ClientConnection::has_reply_capacity() const {
@@ -274,7 +280,8 @@ void ClientConnection::check_timeouts() {
       (is_authentication_late && credential_ == nullptr) ||
       (is_idle_for(is_open_ ? limits.idle_timeout : limits.stall_timeout) && !is_subscribed())) {
     close();
-  } else if (is_authentication_late || activity_.is_input_stalled_since(stall_threshold)) {
+  } else if (is_authentication_late || activity_.is_input_stalled_since(stall_threshold) ||
+             stream_->is_record_stalled_since(stall_threshold)) {
     close_after_replies();
   }
 }

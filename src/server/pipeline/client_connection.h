@@ -26,6 +26,7 @@ class ClientConnection : private net::StreamHandler {
   void add_reply(Bytes reply);
   // RequestOrder states when these two defer a request.
   void submit_batch(const KeyBatch& batch, const BatchEncoding& encoding) {
+    is_batch_parsed_ = true;
     dispatcher_.submit_batch(batch, encoding);
   }
   void submit_operation(Operation operation, OperationEncoder encoder);
@@ -127,6 +128,7 @@ class ClientConnection : private net::StreamHandler {
   RequestDispatcher dispatcher_;
   ReplySender sender_;
   ConnectionActivity activity_;
+  ParseBudget::Waiter parse_waiter_{reply_task_};
   net::Timer refusal_timer_;
   TimePoint refusal_delay_end_;
 
@@ -142,6 +144,8 @@ class ClientConnection : private net::StreamHandler {
   std::size_t buffered_size_ = 0;
   // Set once the TLS handshake, if any, is complete.
   bool is_open_ = false;
+  // Whether the request that is being parsed has called submit_batch.
+  bool is_batch_parsed_ = false;
   bool is_client_shut_down_ = false;
   bool is_paused_ = false;
   bool is_paused_by_refusals_ = false;

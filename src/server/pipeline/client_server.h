@@ -11,6 +11,7 @@
 #include "io/net/tls_context.h"
 #include "io/net/unauthenticated_pool.h"
 #include "server/pipeline/client_context.h"
+#include "server/pipeline/parse_budget.h"
 #include "server/pipeline/refusal_limiter.h"
 
 namespace tallytree {
@@ -87,6 +88,7 @@ class ClientServer {
   net::UnauthenticatedPool unauthenticated_pool_;
   net::CpuUsageReader cpu_usage_;
   RefusalLimiter refusal_limiter_{[this] { return cpu_usage_.read_usage(); }};
+  ParseBudget parse_budget_{context_.loop};
   std::size_t authenticated_count_ = 0;
   // The total unparsed input and unwritten replies of the authenticated connections.
   std::size_t buffered_size_ = 0;

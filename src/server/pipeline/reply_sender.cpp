@@ -90,7 +90,8 @@ void ReplySender::probe_client(net::Stream& stream, ByteView reply_prefix) {
 void ReplySender::check_probe() {
   probe_deadline_ =
       std::min(probe_deadline_, context_.loop.get_now() + kProbeTimeout - kProbePollInterval);
-  if (context_.loop.get_now() < probe_deadline_ && probed_stream_->has_unacknowledged_output()) {
+  if (probed_stream_->has_unacknowledged_output() &&
+      (context_.loop.get_now() < probe_deadline_ || probed_stream_->is_reset())) {
     probe_timer_.set_timeout(kProbePollInterval);
     return;
   }
