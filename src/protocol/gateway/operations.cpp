@@ -237,7 +237,8 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ControlSal
     };
     // A shard answers retries and voids without the root, so it must be prepared before the root
     // deletes. The root refuses a deletion that names the version of an unfinished record.
-    if (operation.action == SaleAction::kDelete && is_deletable(record)) {
+    if (operation.action == SaleAction::kDelete && is_deletable(record) &&
+        select_version(operation, record) >= record.control_version) {
       prepare_deletion(runner, task, record, send_control);
     } else {
       send_control();
