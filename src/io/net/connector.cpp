@@ -27,6 +27,18 @@ bool has_source_host(const ConnectOptions& options) {
   return !host.empty() && host != "0.0.0.0" && host != "::";
 }
 
+std::vector<SocketAddress> list_destinations(const ConnectOptions& options) {
+  if (options.addresses.empty()) {
+    return resolve_endpoint(options.endpoint);
+  }
+  std::vector<SocketAddress> destinations;
+  destinations.reserve(options.addresses.size());
+  for (const std::string& address : options.addresses) {
+    destinations.push_back(resolve_endpoint({address, options.endpoint.port}).front());
+  }
+  return destinations;
+}
+
 // Returns 0 or an errno value.
 int start_connection(const Route& route, Socket& socket) {
   socket = create_tcp_socket(route.destination.get_family());
@@ -63,7 +75,7 @@ Connector::Connector(EventLoop& loop, const ConnectOptions& options, ResultCallb
                [this](std::uint32_t /*events*/) { finish_attempt(get_pending_error(socket_)); }),
       timer_(loop, [this] { finish_attempt(ETIMEDOUT); }),
       start_task_(loop, [this] { start_next_attempt(); }) {
-  if (is_ip_address(options.endpoint.host) &&
+  if ((!options.addresses.empty() || is_ip_address(options.endpoint.host)) &&
       (!has_source_host(options) || is_ip_address(options.source_host))) {
     resolve_routes(options, *routes_);
     start_task_.schedule();
@@ -91,7 +103,7 @@ void Connector::resolve_routes(const ConnectOptions& options, Routes& routes) {
     const std::vector<SocketAddress> sources = has_source_host(options)
                                                    ? resolve_endpoint({options.source_host, 0})
                                                    : std::vector<SocketAddress>();
-    for (const SocketAddress& destination : resolve_endpoint(options.endpoint)) {
+    for (const SocketAddress& destination : list_destinations(options)) {
       // Without a source address of the destination's family, the kernel chooses one.
       const auto source = std::find_if(sources.begin(), sources.end(), [&](const auto& address) {
         return address.get_family() == destination.get_family();

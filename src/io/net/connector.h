@@ -25,6 +25,8 @@ struct ConnectOptions {
   // For Stream. An urgent socket is in two epoll instances, which its peer pays for with each
   // write.
   Urgency urgency = Urgency::kUrgent;
+  // The IP addresses of endpoint.host. If empty, they are looked up.
+  std::vector<std::string> addresses;
 };
 
 // Resolves an endpoint and opens a TCP connection to the first of its addresses that accepts.

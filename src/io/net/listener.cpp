@@ -1,7 +1,12 @@
 #include "io/net/listener.h"
 
 #include <fmt/format.h>
+#include <linux/filter.h>
+#include <netinet/tcp.h>
 #include <sys/epoll.h>
+
+#include <array>
+#include <cstddef>
 
 #include "io/net/address.h"
 #include "io/net/system_call.h"
@@ -51,6 +56,19 @@ void Listener::accept_backlog() {
   for (int count = 0; count < kBacklogSize && accept_connections();) {
     count += kMaxAcceptCount;
   }
+}
+
+void Listener::drop_new_connections() {
+  // A TCP socket's filter sees the TCP header at offset 0, and returns the size to keep.
+  std::array<sock_filter, 4> instructions = {{
+      {.code = BPF_LD | BPF_B | BPF_ABS, .k = offsetof(tcphdr, th_flags)},
+      {.code = BPF_JMP | BPF_JSET | BPF_K, .jt = 0, .jf = 1, .k = TH_SYN},
+      {.code = BPF_RET | BPF_K, .k = 0},
+      {.code = BPF_RET | BPF_K, .k = UINT32_MAX},
+  }};
+  const sock_fprog program{.len = instructions.size(), .filter = instructions.data()};
+  // After a failure, the close only resets a few more handshakes.
+  setsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program));
 }
 
 bool Listener::accept_connections() {

@@ -26,6 +26,9 @@ class Listener {
   [[nodiscard]] std::uint16_t get_port() const;
   // Accepts the waiting connections, which the destructor would reset.
   void accept_backlog();
+  // Drops every further SYN, so that the handshakes in progress can complete before the listener is
+  // destroyed. A client learns of the close only when it repeats its SYN.
+  void drop_new_connections();
 
  private:
   // Returns true if more connections may be waiting.

@@ -142,7 +142,20 @@ void PeerTransport::dial_peer(NodeId peer) {
   if (is_fenced_) {
     return;
   }
-  const ConnectOptions options{endpoints_.at(peer), listen_host_, kConnectTimeout};
+  const Endpoint& endpoint = endpoints_.at(peer);
+  // An outdated address fails or presents another node's certificate, and a later dial replaces it.
+  const AddressCache::Entry& entry = address_cache_.refresh_entry(endpoint.host);
+  if (entry.addresses.empty()) {
+    if (!entry.error.empty()) {
+      log_dial_failure(peer, format_endpoint(endpoint), entry.error, false);
+    }
+    schedule_redial(*dialers_.at(peer));
+    return;
+  }
+  const ConnectOptions options{.endpoint = endpoint,
+                               .source_host = listen_host_,
+                               .timeout = kConnectTimeout,
+                               .addresses = entry.addresses};
   add_handshake(std::make_unique<PeerConnection>(context_, options, peer));
 }
 
@@ -250,10 +263,20 @@ void PeerTransport::handle_failure(PeerConnection& connection, const std::string
   if (dialer == nullptr) {
     ++counts_.refused_count;
     refusal_log_.log_message(level, "refused " + description, now);
-  } else if (std::exchange(dialer->last_cause, cause) != cause) {
-    peer_log_.log_message(level, "cannot connect to " + description, now);
+  } else {
+    log_dial_failure(peer.value(), connection.get_address(), cause, is_protocol_error);
   }
   handshakes_.erase(&connection);
+}
+
+void PeerTransport::log_dial_failure(NodeId peer, const std::string& address,
+                                     const std::string& cause, bool is_protocol_error) {
+  if (std::exchange(dialers_.at(peer)->last_cause, cause) != cause) {
+    peer_log_.log_message(
+        is_protocol_error ? spdlog::level::err : spdlog::level::warn,
+        fmt::format("cannot connect to {} at {}: {}", format_node_id(peer), address, cause),
+        context_.loop.get_now());
+  }
 }
 
 void PeerTransport::schedule_redial(Dialer& dialer) {

@@ -11,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "io/net/address_cache.h"
 #include "io/net/background_worker.h"
 #include "io/net/cpu_usage_reader.h"
 #include "io/net/listener.h"
@@ -31,7 +32,7 @@ using PeerEndpoints = NodeMap<Endpoint>;
 struct TransportConfig {
   NodeId id;
   std::string cluster_id;
-  // The address to listen on and to connect from.
+  // The IP address to listen on and to connect from.
   std::string listen_host;
   // Not set on a node that accepts no peers. Port 0 selects a free port.
   std::optional<std::uint16_t> listen_port;
@@ -115,6 +116,8 @@ class PeerTransport final : public Environment, private PeerObserver {
   void accept_connection(Socket socket);
   void dial_peer(NodeId peer);
   void add_handshake(std::unique_ptr<PeerConnection> connection);
+  void log_dial_failure(NodeId peer, const std::string& address, const std::string& cause,
+                        bool is_protocol_error);
   void schedule_redial(Dialer& dialer);
   void close_outdated_connections();
   [[nodiscard]] bool is_inbound_allowed(NodeId peer) const;
@@ -122,6 +125,7 @@ class PeerTransport final : public Environment, private PeerObserver {
   PeerContext context_;
   std::string listen_host_;
   PeerEndpoints endpoints_;
+  AddressCache address_cache_{context_.loop};
   std::set<NodeId> removed_peers_;
   ProtocolNode* node_ = nullptr;
   std::unique_ptr<Listener> listener_;

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/metrics/exposition.h"
+#include "io/net/address.h"
 #include "io/storage/file_log_store.h"
 #include "protocol/tree/message_budget.h"
 #include "server/config/leader_placement.h"
@@ -48,10 +49,11 @@ net::PeerEndpoints list_peer_endpoints(const ClusterConfig& cluster, const TreeC
 }
 
 net::TransportConfig create_transport_config(const ClusterConfig& cluster, const NodeConfig& node,
-                                             const TreeConfig& tree) {
+                                             const TreeConfig& tree,
+                                             const std::string& listen_address) {
   return {node.id,
           cluster.cluster_id,
-          node.listen,
+          listen_address,
           node.peer_port == 0 ? std::nullopt : std::optional(node.peer_port),
           list_dialed_peers(tree),
           list_peer_endpoints(cluster, tree),
@@ -83,13 +85,15 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
       options_(options),
       settings_(copy_settings(cluster)),
       node_config_(get_node_config(cluster, options.id)),
+      listen_address_(net::resolve_endpoint({node_config_.listen, 0}).front().get_endpoint().host),
       tree_config_(create_tree_config(cluster, options.id)),
       handle_drained_(std::move(handle_drained)),
       restart_settings_(get_restart_settings(cluster, options.id)),
       certificates_(
           load_node_certificates(cluster, node_config_, uses_client_tls(cluster, node_config_))),
       tokens_(cluster.secrets_directory),
-      transport_(loop, create_transport_config(cluster, node_config_, tree_config_),
+      transport_(loop,
+                 create_transport_config(cluster, node_config_, tree_config_, listen_address_),
                  certificates_.peer),
       started_at_(transport_.get_wall_time()),
       clients_(loop, create_client_limits(tree_config_, certificates_.client.has_value())),
@@ -102,7 +106,7 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
   } else {
     create_replica(cluster);
   }
-  http_server_.listen({node_config_.listen, node_config_.http_port}, get_client_tls());
+  http_server_.listen({listen_address_, node_config_.http_port}, get_client_tls());
   add_operational_routes();
   loop.update_now();
   transport_.start(*node_);
@@ -117,7 +121,7 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
 void NodeServer::create_gateway() {
   GatewayService& service = gateway_service_.emplace(clients_, http_server_, tokens_);
   if (node_config_.resp_port != 0) {
-    service.listen_resp({node_config_.listen, node_config_.resp_port}, get_client_tls());
+    service.listen_resp({listen_address_, node_config_.resp_port}, get_client_tls());
   }
   node_ = create_gateway_node(tree_config_, transport_, clients_,
                               alarm_meter_.emplace(service, transport_));
@@ -131,9 +135,9 @@ void NodeServer::update_shared_ports() {
   if (is_ready()) {
     if (!std::exchange(shared_port_ready_time_, now)) {
       const auto [http_port, resp_port] = get_shared_ports(settings_.client_port);
-      http_server_.listen({node_config_.listen, http_port}, get_client_tls(),
+      http_server_.listen({listen_address_, http_port}, get_client_tls(),
                           net::PortSharing::kShared);
-      gateway_service_->listen_resp({node_config_.listen, resp_port}, get_client_tls(),
+      gateway_service_->listen_resp({listen_address_, resp_port}, get_client_tls(),
                                     net::PortSharing::kShared);
     }
   } else if (shared_port_ready_time_ && now - *shared_port_ready_time_ >= kSharedPortGracePeriod) {
@@ -148,7 +152,7 @@ void NodeServer::create_replica(const ClusterConfig& cluster) {
     throw ConfigError(fmt::format("{} is a replica and needs a data directory (--data-dir)",
                                   format_node_id(options_.id)));
   }
-  const ReplayResponder responder({node_config_.listen, node_config_.http_port}, get_client_tls(),
+  const ReplayResponder responder({listen_address_, node_config_.http_port}, get_client_tls(),
                                   tokens_);
   store_ = std::make_unique<storage::FileLogStore>(options_.data_directory, settings_.cluster_id,
                                                    options_.id, [this] { loop_.post({}); });

@@ -68,6 +68,8 @@ class NodeServer {
   // Without `nodes`, which a gateway should not keep in memory.
   ClusterConfig settings_;
   NodeConfig node_config_;
+  // NodeConfig::listen, resolved once: a later lookup would block the event loop, and can fail.
+  std::string listen_address_;
   TreeConfig tree_config_;
   net::Callback handle_drained_;
   State state_ = State::kServing;
