@@ -53,6 +53,7 @@ class GatewayHost : public NodeHost, public ClientHandler {
   void set_client_faults(bool has_client_faults) { has_client_faults_ = has_client_faults; }
   // If true, a request that starts from now on must not fail, except by overload in that mode.
   void set_availability_required(bool is_required);
+  void set_throttling(bool is_throttling) { is_throttling_ = is_throttling; }
   // Until this call, the gateway subscribes to the grants only now and then.
   void require_grants() { requires_grants_ = true; }
   [[nodiscard]] const GrantTable* find_grants() const { return port_->find_grants(); }
@@ -73,6 +74,7 @@ class GatewayHost : public NodeHost, public ClientHandler {
   void complete_operation(RequestToken token, const OperationResult& result) override;
   void handle_sale_change(const SaleRecord& record) override;
   [[nodiscard]] bool needs_grants() const override;
+  [[nodiscard]] bool is_throttling_clients() const override { return is_throttling_; }
   void handle_grant_update() override;
 
  private:
@@ -129,6 +131,7 @@ class GatewayHost : public NodeHost, public ClientHandler {
   std::uint64_t filtered_claim_count_ = 0;
   bool has_client_faults_ = true;
   bool requires_grants_ = false;
+  bool is_throttling_ = false;
   // Requests after this one must not fail.
   std::optional<RequestToken> last_fallible_token_;
   Duration max_claim_latency_{};

@@ -56,6 +56,8 @@ void draw_trigger(Random& random, Mode mode, OpenLoopPlan& plan) {
     plan.trigger = random.draw_element({Trigger::kMachineCut, Trigger::kMachinePowerLoss,
                                         Trigger::kGatewayRestart, Trigger::kSchedulingStalls});
     plan.trigger_load_percent = 10;
+  } else if (mode == Mode::kExpiry) {
+    plan.retry_policy.max_attempt_count = 1;
   } else if (mode == Mode::kSlowDisks) {
     plan.trigger = random.draw_element({Trigger::kSlowLeaderDisk, Trigger::kSlowShardDisks});
     plan.trigger_load_percent = 20;
@@ -85,7 +87,8 @@ void draw_open_loop_plan(Random& random, Scenario& scenario) {
   scenario.max_sync_latency = random.draw_element<Duration>({200us, 2ms});
   scenario.send_buffer_size = 1 << 20;
   scenario.open_loop_plan.shard_capacity = 1s / kCpuCosts.shard_claim;
-  if (scenario.mode == Mode::kLowBandwidth) {
+  if (scenario.mode == Mode::kLowBandwidth ||
+      (scenario.mode == Mode::kExpiry && random.draw_chance(50))) {
     draw_bandwidth_limit(random, scenario);
   } else if (scenario.mode == Mode::kZones) {
     scenario.zone_round_trip = random.draw_element<Duration>({1ms, 10ms, 30ms, 70ms});
@@ -120,7 +123,7 @@ bool has_open_loop_topology(const Scenario& scenario) {
   // The number of attempts, and so the run time, is proportional to the shard count.
   const bool has_one_shard = scenario.open_loop_plan.trigger_load_percent > 200 ||
                              scenario.mode == Mode::kLatencyStep ||
-                             scenario.mode == Mode::kSharedCores;
+                             scenario.mode == Mode::kSharedCores || scenario.mode == Mode::kExpiry;
   return first_node.shard_count <= (has_one_shard ? 1 : 2);
 }
 

@@ -88,6 +88,7 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
     case Mode::kBalancing:
     case Mode::kNoPath:
     case Mode::kMachines:
+    case Mode::kExpiry:
       return {};
     case Mode::kSingleFault:
     case Mode::kPeakLoad:

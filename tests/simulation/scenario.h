@@ -56,12 +56,14 @@ enum class Mode : std::uint8_t {
   kNoPath,
   // Faults of whole machines, each with a gateway and a replica of every group; no combiners.
   kMachines,
+  // A hold or offer meets a stalled disk, a cut from the root or a flood of requests.
+  kExpiry,
 };
 inline constexpr auto kModeNames = std::to_array<std::string_view>(
-    {"mixed",      "single",       "cut",          "none",          "peak",
-     "overload",   "loss",         "excess",       "recovery",      "crossed",
-     "slow_disks", "slow_leader",  "lost_gateway", "low_bandwidth", "latency_step",
-     "zones",      "shared_cores", "balancing",    "no_path",       "machines"});
+    {"mixed",        "single",        "cut",          "none",    "peak",         "overload",
+     "loss",         "excess",        "recovery",     "crossed", "slow_disks",   "slow_leader",
+     "lost_gateway", "low_bandwidth", "latency_step", "zones",   "shared_cores", "balancing",
+     "no_path",      "machines",      "expiry"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,

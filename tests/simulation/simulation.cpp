@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "simulation/expiry_run.h"
 #include "simulation/fault_injector.h"
 #include "simulation/final_audit.h"
 #include "simulation/open_loop_run.h"
@@ -33,6 +34,9 @@ class Simulation {
   void run_phases() {
     cluster_.initialize_groups();
     run_monitor();
+    if (context_.scenario.mode == Mode::kExpiry) {
+      return run_expiry_test(context_, cluster_);
+    }
     if (context_.scenario.is_open_loop()) {
       return run_open_loop_test(context_, cluster_);
     }

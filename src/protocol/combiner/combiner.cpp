@@ -57,7 +57,7 @@ TimePoint Combiner::flush(TimePoint now) {
   }
   uplink_.record_watermark(downlink_.get_watermark());
   downlink_.record_watermark(uplink_.get_watermark());
-  uplink_.set_gateway_time(downlink_.get_gateway_time());
+  uplink_.set_gateway_evidence(downlink_.get_gateway_evidence());
   uplink_.set_grants_subscribed(downlink_.has_grant_subscribers());
   const TimePoint uplink_deadline = uplink_.flush(now, &downlink_.get_demands());
   const SaleDirectory& directory = uplink_.get_directory();

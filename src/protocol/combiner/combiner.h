@@ -46,7 +46,7 @@ class Combiner : public ProtocolNode, private DownlinkHandler, private UplinkHan
   ChunkCache filter_chunks_;
   // For the grants that no child gets.
   std::vector<std::pair<LaneIndex, UndeliveredReceipt>> undelivered_receipts_;
-  std::vector<GroupQuota> quotas_;
+  std::vector<QuotaAssignment> quotas_;
   bool is_draining_ = false;
   std::uint64_t claims_received_ = 0;
 };

@@ -189,6 +189,8 @@ class ClientHandler {
   // While this returns true, the gateway subscribes to the granted seats of all sales. They arrive
   // no later than the result of a ListSales that is submitted afterwards, unless a link fails.
   [[nodiscard]] virtual bool needs_grants() const { return false; }
+  // Returns true while an overload leaves requests unread, of which any may be a confirmation.
+  [[nodiscard]] virtual bool is_throttling_clients() const { return false; }
   // The table of ClientPort::find_grants may have changed.
   virtual void handle_grant_update() {}
 };

@@ -5,6 +5,7 @@
 #include <bit>
 #include <functional>
 
+#include "protocol/gateway/lane_selection.h"
 #include "protocol/gateway/request_source.h"
 #include "protocol/wire/key_hasher.h"
 
@@ -60,10 +61,18 @@ TimePoint Gateway::flush(TimePoint now) {
   tasks_.flush();
   receipts_.flush(now);
   uplink_.set_grants_subscribed(client_handler_->needs_grants());
+  update_evidence(now);
   const TimePoint uplink_deadline = uplink_.flush(now);
   fail_pending_claims(outages_.update_groups(uplink_.get_reachable_groups(), now));
   return std::min({uplink_deadline, tasks_.get_deadline(), receipts_.get_deadline(),
                    is_draining_ ? kNever : filters_.get_deadline(now)});
+}
+
+void Gateway::update_evidence(TimePoint now) {
+  const bool is_ready = !is_draining_ && uplink_.can_serve_all_sales();
+  throttle_time_ = client_handler_->is_throttling_clients() ? now : throttle_time_;
+  uplink_.set_gateway_evidence({is_ready ? kNever : TimePoint::min(), throttle_time_,
+                                is_ready ? uplink_.get_directory().get_version() : 0});
 }
 
 void Gateway::begin_drain(TimePoint /*now*/) { is_draining_ = true; }
@@ -162,11 +171,12 @@ void Gateway::route_elements(RequestToken token, const SaleRecord& record, const
   complete_refused();
   visit_bits(used_shards, [&](unsigned shard) {
     const unsigned first = std::countr_zero(members[shard]);
+    const GroupIndex group = get_shard_group(static_cast<std::uint8_t>(shard));
     const Origin origin{
         .link = create_claim_link(start_time) + (is_claim ? kClaimSource : kOperationSource),
-        .lane = get_request_lane(get_shard_group(static_cast<std::uint8_t>(shard))),
+        .lane = select_key_lane(group, batch.action, &record),
         .sequence = token + first};
-    if ((skipped_groups & get_group_bit(get_lane_group(origin.lane))) != 0) {
+    if ((skipped_groups & get_group_bit(group)) != 0) {
       handle_answer_set(origin, members[shard] >> first, {Status::kUnavailable});
     } else {
       submit_members(origin, members[shard] >> first, record,

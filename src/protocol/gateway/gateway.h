@@ -46,6 +46,8 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   [[nodiscard]] Duration get_reply_margin() const override { return uplink_.get_reply_margin(); }
 
  private:
+  // Sets the GatewayEvidence of the next frames.
+  void update_evidence(TimePoint now);
   void route_batch(RequestToken token, const KeyBatch& batch, TimePoint start_time);
   // Adds one set of requests to the lane of each shard, or answers kUnavailable for those in
   // `skipped_groups`. Precondition: `batch` has at most kMaxRequestRunCount elements.
@@ -84,6 +86,7 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   FilterFetcher filters_;
   OutageTracker outages_;
   bool is_draining_ = false;
+  TimePoint throttle_time_ = TimePoint::min();
   std::uint64_t claims_received_ = 0;
   ClaimBuffer buffered_claims_;
 };

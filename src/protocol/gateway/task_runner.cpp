@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/gateway/lane_selection.h"
 #include "protocol/gateway/request_source.h"
 
 namespace tallytree {
@@ -35,8 +36,9 @@ void TaskRunner::finish_task(Task& task, const OperationResult& result) {
 
 void TaskRunner::send_request(const TaskPointer& task, GroupIndex group, const Request& request,
                               AnswerStep step) {
-  const Origin origin{
-      .link = kTaskSource, .lane = get_request_lane(group), .sequence = next_request_number_++};
+  const Origin origin{.link = kTaskSource,
+                      .lane = select_request_lane(group, request, get_directory()),
+                      .sequence = next_request_number_++};
   answer_steps_.emplace(origin.sequence, std::pair(task, std::move(step)));
   // A late read has no effect, and newer reads that are merged with it share its deadline.
   const bool is_read = std::holds_alternative<ReadRequest>(request) ||

@@ -50,7 +50,7 @@ struct AdvanceTimers {
   std::int64_t service_time_us = 0;
   // Extends the timers that start, because a later command may add this much of the past.
   std::int64_t pending_time_us = 0;
-  // That of the sale's record.
+  // That of the latest `offered` event that a gateway has sent.
   SeatCount offered_position = 0;
   // Bounds the timers that start, and the indexes that expire apart from those of the last key.
   SeatCount max_count = 0;

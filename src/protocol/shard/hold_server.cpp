@@ -244,13 +244,27 @@ bool HoldServer::handle_assignments(const SaleServer& sale, const AssignmentRun&
 TimePoint HoldServer::flush() {
   const TimePoint now = context_.now;
   prober_.record_answers(now);
-  clock_.record_gateway(context_.combiners.get_gateway_time(), now);
+  commit_prober_.record_commits(replica_.get_applied_index(), now);
+  const GatewayEvidence& gateways = context_.combiners.get_gateway_evidence();
+  clock_.record_gateway(gateways.ready_time, now);
+  clock_.record_degradation(gateways.throttle_time);
   clock_.advance_time(now);
+  announcements_.advance_version(gateways.directory_version,
+                                 [this](SaleId sale_id) { handle_change(sale_id); });
   for (; !changed_sales_.empty(); changed_sales_.erase(changed_sales_.begin())) {
     update_sale(*changed_sales_.begin());
   }
-  const TimePoint probe_time = has_running_timers() ? prober_.send_probe(now) : kNever;
+  const TimePoint probe_time = has_running_timers() ? send_probes() : kNever;
   return std::min(probe_time, propose_batch());
+}
+
+TimePoint HoldServer::send_probes() {
+  // A tick of 0 changes no state.
+  const auto propose_probe = [this] {
+    return replica_.propose_command(encode(ShardOperation(RootTick{})));
+  };
+  return std::min(prober_.send_probe(context_.now),
+                  commit_prober_.send_probe(context_.now, propose_probe));
 }
 
 void HoldServer::update_sale(SaleId sale_id) {
@@ -261,15 +275,20 @@ void HoldServer::update_sale(SaleId sale_id) {
   const SaleServer* sale = sales_.find_used_sale(sale_id);
   if (sale == nullptr) {
     timers_.remove_sale(sale_id);
+    announcements_.remove_sale(sale_id);
     progress_.erase(entry);
   } else if (const HoldLedger* holds = find_holds(sale_id)) {
     report_streams(sale_id, *holds, entry->second);
     const SaleRecord& record = sale->get_record();
     const bool can_offer = is_unfinished(record);
+    announcements_.record_sale(record);
     timers_.update_sale(
-        sale_id,
-        {is_paused(record), holds->has_unstarted_timers(record.offered_position, can_offer),
-         holds->find_remaining_time(can_offer), record.settings.hold_seconds * 1s});
+        sale_id, {.is_paused = is_paused(record),
+                  .has_unstarted_timers =
+                      holds->has_unstarted_timers(announcements_.get_position(sale_id), can_offer),
+                  .remaining_time = holds->find_remaining_time(can_offer),
+                  .hold_duration = record.settings.hold_seconds * 1s,
+                  .awaits_event = holds->has_unstarted_timers(record.offered_position, can_offer)});
   }
 }
 
@@ -399,7 +418,7 @@ TimePoint HoldServer::propose_batch() {
       append_command(
           sale_id,
           AdvanceTimers{std::chrono::ceil<std::chrono::microseconds>(service_time).count(),
-                        clock_.get_pending_time() / 1us, sale.get_record().offered_position,
+                        clock_.get_pending_time() / 1us, announcements_.get_position(sale_id),
                         static_cast<SeatCount>(kBatchIndexCount / due_sales.size()), can_offer});
       ++unapplied_count_;
     }

@@ -4,6 +4,8 @@
 #include <map>
 #include <set>
 
+#include "protocol/shard/commit_prober.h"
+#include "protocol/shard/offer_announcements.h"
 #include "protocol/shard/root_session.h"
 #include "protocol/shard/sale_table.h"
 #include "protocol/shard/service_prober.h"
@@ -56,6 +58,7 @@ class HoldServer {
   // offer.
   [[nodiscard]] bool has_late_offer(const SaleRecord& record) const;
   [[nodiscard]] bool has_running_timers() const { return timers_.has_running_timers(); }
+  void record_confirmation_overload() { clock_.record_degradation(context_.now); }
   [[nodiscard]] TimePoint flush();
 
  private:
@@ -89,6 +92,8 @@ class HoldServer {
   [[nodiscard]] const HoldLedger* find_holds(SaleId sale_id) const;
   void report_streams(SaleId sale_id, const HoldLedger& holds, Progress& progress);
   void update_sale(SaleId sale_id);
+  // Returns the time of the next probe.
+  [[nodiscard]] TimePoint send_probes();
   // Proposes the next assignments and AdvanceTimers of all sales, if the last batch is applied.
   [[nodiscard]] TimePoint propose_batch();
 
@@ -104,7 +109,9 @@ class HoldServer {
   std::deque<PendingChange> pending_changes_;
   ServiceClock clock_;
   ServiceProber prober_{replica_, root_, clock_};
+  CommitProber commit_prober_{clock_};
   TimerScheduler timers_{clock_};
+  OfferAnnouncements announcements_;
   // Counted in Progress::proposed_assignments already.
   std::deque<std::pair<SaleId, AssignSeats>> queued_assignments_;
   // The commands of the last batch that are not applied yet.

@@ -14,10 +14,13 @@ namespace tallytree {
 // Limits the claims that a shard leader starts between two flushes, so that a full window does not
 // delay its heartbeats, receipts and blocks. The others wait here, and start in order of deadline:
 // after a failover every child sends its whole backlog at once, and in arrival order the last
-// child's oldest claims would wait for the others' newest. One child's runs keep their order.
+// child's oldest claims would wait for the others' newest. One child's runs keep their order
+// within their lane. While both lanes have runs, they start equally many requests.
 class RunBacklog {
  public:
-  [[nodiscard]] bool is_empty() const { return runs_.empty(); }
+  [[nodiscard]] bool is_empty() const {
+    return claims_.runs.empty() && confirmations_.runs.empty();
+  }
 
   // Sets the size of the slice that end_slice is about to end.
   void set_window(std::size_t window, TimePoint now) {
@@ -35,27 +38,31 @@ class RunBacklog {
 
   // Returns false if `run` fits the current slice and must be started now; otherwise copies it.
   [[nodiscard]] bool defer_run(const ReceivedRun& run) {
-    if (runs_.empty() && started_count_ < std::min(slice_count_, start_limit_)) {
+    if (is_empty() && started_count_ < std::min(slice_count_, start_limit_)) {
       started_count_ += run.count;
       return false;
     }
-    if (runs_.empty()) {
-      latest_deadlines_.clear();
+    Queue& queue = is_confirmation_lane(run.origin.lane) ? confirmations_ : claims_;
+    if (queue.runs.empty()) {
+      queue.latest_deadlines.clear();
     }
-    TimePoint& latest_deadline = latest_deadlines_[run.origin.link];
+    TimePoint& latest_deadline = queue.latest_deadlines[run.origin.link];
     latest_deadline = std::max(latest_deadline, run.deadline);
-    runs_.emplace(latest_deadline, DeferredRun{run, Bytes(run.requests)});
-    deferred_count_ += run.count;
+    queue.runs.emplace(latest_deadline, DeferredRun{run, Bytes(run.requests)});
+    queue.request_count += run.count;
     return true;
   }
 
-  // Removes the newest runs beyond `max_count` requests, and calls refuse(origin, count) for each.
+  // Removes each lane's newest runs beyond `max_count` requests, and calls refuse(origin, count)
+  // for each.
   template <class Refuse>
   void trim_runs(std::size_t max_count, Refuse&& refuse) {
-    for (; deferred_count_ > max_count; runs_.erase(std::prev(runs_.end()))) {
-      const ReceivedRun& run = runs_.rbegin()->second.run;
-      deferred_count_ -= run.count;
-      refuse(run.origin, run.count);
+    for (Queue* queue : {&claims_, &confirmations_}) {
+      for (; queue->request_count > max_count; queue->runs.erase(std::prev(queue->runs.end()))) {
+        const ReceivedRun& run = queue->runs.rbegin()->second.run;
+        queue->request_count -= run.count;
+        refuse(run.origin, run.count);
+      }
     }
   }
 
@@ -64,15 +71,15 @@ class RunBacklog {
   template <class Start>
   void end_slice(Start&& start) {
     const std::size_t previous_count = started_count_;
-    for (; !runs_.empty() && started_count_ < std::min(slice_count_, start_limit_);
-         runs_.erase(runs_.begin())) {
-      auto& [run, requests] = runs_.begin()->second;
+    while (!is_empty() && started_count_ < std::min(slice_count_, start_limit_)) {
+      Queue& queue = select_next_queue();
+      auto& [run, requests] = queue.runs.begin()->second;
       run.requests = requests;
-      deferred_count_ -= run.count;
+      queue.request_count -= run.count;
       started_count_ += start(run) ? run.count : 0;
+      queue.runs.erase(queue.runs.begin());
     }
-    timed_count_ =
-        runs_.empty() || start_limit_ < slice_count_ ? 0 : started_count_ - previous_count;
+    timed_count_ = is_empty() || start_limit_ < slice_count_ ? 0 : started_count_ - previous_count;
     started_count_ = 0;
   }
 
@@ -85,11 +92,31 @@ class RunBacklog {
     ReceivedRun run;
     Bytes requests;
   };
+  // The deferred runs of one lane.
+  struct Queue {
+    // By the latest deadline of the run and of those before it on its link.
+    std::multimap<TimePoint, DeferredRun> runs;
+    boost::container::flat_map<LinkKey, TimePoint> latest_deadlines;
+    std::size_t request_count = 0;
+  };
 
-  // By the latest deadline of the run and of those before it on its link.
-  std::multimap<TimePoint, DeferredRun> runs_;
-  boost::container::flat_map<LinkKey, TimePoint> latest_deadlines_;
-  std::size_t deferred_count_ = 0;
+  // Returns the queue whose first run starts next. Precondition: !is_empty().
+  [[nodiscard]] Queue& select_next_queue() {
+    if (claims_.runs.empty() || confirmations_.runs.empty()) {
+      confirmation_surplus_ = 0;
+      return claims_.runs.empty() ? confirmations_ : claims_;
+    }
+    const bool starts_claims = confirmation_surplus_ > 0;
+    Queue& queue = starts_claims ? claims_ : confirmations_;
+    const int count = queue.runs.begin()->second.run.count;
+    confirmation_surplus_ += starts_claims ? -count : count;
+    return queue;
+  }
+
+  Queue claims_;
+  Queue confirmations_;
+  // The started requests of confirmations_ minus those of claims_, since either was empty.
+  int confirmation_surplus_ = 0;
   std::size_t slice_count_ = 0;
   std::size_t start_limit_ = SIZE_MAX;
   std::size_t started_count_ = 0;

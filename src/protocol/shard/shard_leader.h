@@ -38,6 +38,8 @@ class ShardLeader {
   // which would turn a long outage of the root into ever more gaps.
   void set_window(std::size_t window) { context_.max_waiting_claim_count = window + window / 4; }
   [[nodiscard]] bool has_running_timers() const { return holds_.has_running_timers(); }
+  // Must be called while confirmations queue at the gateways or are refused.
+  void record_confirmation_overload() { holds_.record_confirmation_overload(); }
   // While set, new keys are refused, and the root refuses new sales.
   void set_memory_full(bool is_full);
   [[nodiscard]] RequestServer& get_request_server() { return requests_; }

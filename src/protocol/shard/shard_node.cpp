@@ -1,6 +1,7 @@
 #include "protocol/shard/shard_node.h"
 
 #include <algorithm>
+#include <array>
 
 #include "protocol/tree/message_budget.h"
 
@@ -100,11 +101,13 @@ TimePoint ShardNode::flush_role(TimePoint now) {
     }
   }
   get_combiners().record_watermark(root_.get_watermark());
-  const GroupQuota quota{get_shard_group(shard_), controller_.get_quota()};
+  const GroupIndex group = get_shard_group(shard_);
+  const std::array quotas{QuotaAssignment{get_request_lane(group), controller_.get_quota()},
+                          QuotaAssignment{get_confirmation_lane(group), controller_.get_quota()}};
   Downlink::Offer offer{.message_rate = get_shard_child_rate(shard_count_, group_sizes_)};
   if (leader_ && leader_->is_serving()) {
-    offer.service = {get_group_bit(quota.group), leader_->get_term()};
-    offer.quotas = {&quota, 1};
+    offer.service = {get_group_bit(group), leader_->get_term()};
+    offer.quotas = quotas;
     offer.needs_heartbeats = leader_->has_running_timers();
     offer.leader_wait_percent = controller_.get_wait_percent();
   }
@@ -118,11 +121,17 @@ TimePoint ShardNode::flush_role(TimePoint now) {
 
 void ShardNode::start_deferred_runs(TimePoint now) {
   const DemandTable& demands = get_combiners().get_demands();
-  controller_.update_quota({.applied_index = get_replica().get_applied_index(),
-                            .root_latency = leader_->get_root_latency(),
-                            .waiting_count = leader_->get_waiting_claim_count(),
-                            .demand = demands.get_total(get_shard_group(shard_))},
-                           now);
+  const GroupIndex group = get_shard_group(shard_);
+  const std::uint64_t confirmation_demand = demands.get_total(get_confirmation_lane(group));
+  if (confirmation_demand > controller_.get_quota().window) {
+    leader_->record_confirmation_overload();
+  }
+  controller_.update_quota(
+      {.applied_index = get_replica().get_applied_index(),
+       .root_latency = leader_->get_root_latency(),
+       .waiting_count = leader_->get_waiting_claim_count(),
+       .demand = demands.get_total(get_request_lane(group)) + confirmation_demand},
+      now);
   leader_->set_window(controller_.get_quota().window);
   backlog_.set_window(compute_quota(controller_.get_cpu_rate(), 0ns).window, now);
   backlog_.set_start_limit(controller_.get_start_limit());

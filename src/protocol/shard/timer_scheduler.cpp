@@ -17,6 +17,13 @@ void TimerScheduler::update_sale(SaleId sale_id, const SaleTimers& timers) {
   const Duration service_time = clock_.get_service_time();
   Sale& sale = sales_.try_emplace(sale_id, Sale{service_time}).first->second;
   due_times_.erase({sale.due_time, sale_id});
+  withhold_degraded_time(sale);
+  if (!timers.has_unstarted_timers && !timers.remaining_time) {
+    sale.withheld_time = sale.max_withheld_time = {};
+  }
+  // An edit of hold_seconds leaves the running timers as they are.
+  sale.max_withheld_time =
+      std::max({sale.max_withheld_time, timers.hold_duration, timers.remaining_time.value_or(0ns)});
   if (timers.is_paused) {
     sale.pause_time = sale.pause_time.value_or(service_time);
   } else if (const auto pause_time = std::exchange(sale.pause_time, std::nullopt)) {
@@ -24,11 +31,12 @@ void TimerScheduler::update_sale(SaleId sale_id, const SaleTimers& timers) {
     sale.logged_time += service_time + clock_.get_pending_time() - *pause_time;
   }
   running_count_ -= sale.is_running ? 1 : 0;
-  sale.is_running = !timers.is_paused && (timers.has_unstarted_timers || timers.remaining_time);
-  if (!sale.is_running) {
+  const bool has_timers = timers.has_unstarted_timers || timers.remaining_time;
+  sale.is_running = !timers.is_paused && (has_timers || timers.awaits_event);
+  running_count_ += sale.is_running ? 1 : 0;
+  if (!sale.is_running || !has_timers) {
     return;
   }
-  ++running_count_;
   // A first timer starts at once. The interval between checkpoints doubles from the start of the
   // term, so even a short term logs half of its time.
   const Duration interval =
@@ -56,12 +64,32 @@ bool TimerScheduler::has_due_sale() const {
 std::vector<TimerScheduler::DueSale> TimerScheduler::take_due_sales(std::size_t max_count) {
   const Duration service_time = clock_.get_service_time();
   std::vector<DueSale> due_sales;
-  for (; due_sales.size() < max_count && has_due_sale(); due_times_.erase(due_times_.begin())) {
-    const SaleId sale_id = due_times_.begin()->second;
-    due_sales.push_back(
-        {sale_id, service_time - std::exchange(sales_.at(sale_id).logged_time, service_time)});
+  for (std::size_t count = 0; count < max_count && has_due_sale(); ++count) {
+    const SaleId sale_id = due_times_.extract(due_times_.begin()).value().second;
+    Sale& sale = sales_.at(sale_id);
+    withhold_degraded_time(sale);
+    if (sale.due_time > service_time) {
+      due_times_.emplace(sale.due_time, sale_id);
+    } else {
+      due_sales.push_back({sale_id, service_time - std::exchange(sale.logged_time, service_time)});
+    }
   }
   return due_sales;
+}
+
+void TimerScheduler::withhold_degraded_time(Sale& sale) const {
+  const Duration service_time = clock_.get_service_time();
+  const Duration elapsed = service_time - std::exchange(sale.checked_time, service_time);
+  const Duration degraded =
+      clock_.get_degraded_time() - std::exchange(sale.degraded_time, clock_.get_degraded_time());
+  if (!sale.is_running) {
+    return;
+  }
+  sale.withheld_time = std::max(sale.withheld_time - (elapsed - degraded), 0ns);
+  const Duration withheld = std::min(degraded, sale.max_withheld_time - sale.withheld_time);
+  sale.withheld_time += withheld;
+  sale.logged_time += withheld;
+  sale.due_time += withheld;
 }
 
 }  // namespace tallytree

@@ -13,6 +13,9 @@ namespace tallytree {
 // Decides when each sale logs its share of the leader's service time in an AdvanceTimers. Only
 // logged service time brings an expiry nearer, so every other time is a deferral, whichever leader
 // comes next.
+//
+// Degraded service time is withheld too. Clients can cause it without end, so a sale withholds at
+// most one hold duration of it, and each other second of service time restores a second of that.
 class TimerScheduler {
  public:
   // A sale's timers as of its last applied AdvanceTimers.
@@ -22,6 +25,8 @@ class TimerScheduler {
     // Until the first running timer ends.
     std::optional<Duration> remaining_time;
     Duration hold_duration{};
+    // An offer's timer starts once a gateway reports its event.
+    bool awaits_event = false;
   };
   struct DueSale {
     SaleId sale_id = 0;
@@ -35,7 +40,7 @@ class TimerScheduler {
   void update_sale(SaleId sale_id, const SaleTimers& timers);
   void remove_sale(SaleId sale_id);
 
-  // Returns whether any sale waits for service time.
+  // Returns whether any sale waits for service time, or for a gateway's report.
   [[nodiscard]] bool has_running_timers() const { return running_count_ > 0; }
   [[nodiscard]] bool has_due_sale() const;
   // Returns at most `max_count` sales, longest due first, each with its unlogged service time.
@@ -44,12 +49,22 @@ class TimerScheduler {
  private:
   // The times are values of the service time.
   struct Sale {
-    // Excludes the sale's pauses: it advances by the length of each.
+    // Excludes the sale's pauses and withheld times: it advances by the length of each.
     Duration logged_time{};
     std::optional<Duration> pause_time;
     Duration due_time{};
     bool is_running = false;
+    // The clock's two times at the last withhold_degraded_time.
+    Duration checked_time{};
+    Duration degraded_time{};
+    Duration withheld_time{};
+    // The longest hold duration since the sale last had no timer.
+    Duration max_withheld_time{};
   };
+
+  // Postpones `sale` by the degraded time since the last call. Precondition: `sale` is not in
+  // due_times_.
+  void withhold_degraded_time(Sale& sale) const;
 
   const ServiceClock& clock_;
   std::size_t running_count_ = 0;

@@ -30,6 +30,10 @@ ReceivedRun validate_run(const RequestRun& run, LinkKey link, TimePoint now) {
   return received;
 }
 
+TimePoint subtract_age(TimePoint now, std::uint16_t age_ms) {
+  return age_ms == kUnknownGatewayAge ? TimePoint::min() : now - age_ms * 1ms;
+}
+
 }  // namespace
 
 void Downlink::handle_connect(NodeId child) {
@@ -97,9 +101,10 @@ void Downlink::record_header(Child& child, const UpHeader& header, TimePoint now
   link.grants.record_subscription(header.grant_subscription);
   grant_subscriber_count_ += link.grants.is_subscribed() ? 1 : 0;
   link.is_seeking_leader = header.is_seeking_leader;
-  if (header.is_active && header.gateway_age_ms != kUnknownGatewayAge) {
-    link.gateway_time = now - header.gateway_age_ms * 1ms;
-    gateway_time_ = std::max(gateway_time_, link.gateway_time);
+  if (header.is_active) {
+    link.gateway_time = subtract_age(now, header.gateway_age_ms);
+    gateway_evidence_.merge_evidence({link.gateway_time, subtract_age(now, header.throttle_age_ms),
+                                      header.gateway_directory_version});
   }
   link.receive_time = now;
   watermark_.merge_watermark(header.watermark);
@@ -118,7 +123,7 @@ TimePoint Downlink::flush(const Offer& offer, TimePoint now) {
     // During a sale, an idle combiner must detect a cut before its children fail over to it.
     const bool verifies_path = has_claims && child.id.role == Role::kCombiner;
     child.link.needs_heartbeats = (needs_heartbeats || verifies_path) && child.link.is_active;
-    // For the offer, the heartbeats of one child with a gateway suffice.
+    // For the offer, the heartbeats of one child with a ready gateway suffice.
     needs_heartbeats = needs_heartbeats && !(child.link.is_active &&
                                              child.link.gateway_time > now - kMaxServiceGap / 2);
     const Duration interval = std::max(share.active_interval, child.link.min_interval);

@@ -11,6 +11,7 @@
 #include "protocol/tree/child_status.h"
 #include "protocol/tree/claim_tracer.h"
 #include "protocol/tree/demand_table.h"
+#include "protocol/tree/gateway_evidence.h"
 #include "protocol/tree/grant_table.h"
 #include "protocol/tree/message_budget.h"
 #include "protocol/tree/sale_directory.h"
@@ -38,8 +39,8 @@ class Downlink {
     const SaleDirectory* directory = nullptr;
     // For all links together.
     double message_rate = 0;
-    // In ascending order of group.
-    std::span<const GroupQuota> quotas;
+    // In ascending order of lane.
+    std::span<const QuotaAssignment> quotas;
     // nullptr if the node has none.
     const GrantTable* grants = nullptr;
     // For both, see DownHeader.
@@ -81,8 +82,7 @@ class Downlink {
   [[nodiscard]] ChildStatus get_child_status(TimePoint now) const;
   // On the root: returns the groups of the shard leaders that have recently sent a frame.
   [[nodiscard]] GroupMask get_child_groups(TimePoint now) const;
-  // Returns the latest time at which an active gateway is known to have been below this node.
-  [[nodiscard]] TimePoint get_gateway_time() const { return gateway_time_; }
+  [[nodiscard]] const GatewayEvidence& get_gateway_evidence() const { return gateway_evidence_; }
 
  private:
   static constexpr LinkKey kMaxChildCount = 1U << 16U;
@@ -141,7 +141,7 @@ class Downlink {
   TimePoint dial_deadline_ = kNever;
   // When a child last sent a request in a claim lane.
   TimePoint claim_time_ = TimePoint::min();
-  TimePoint gateway_time_ = TimePoint::min();
+  GatewayEvidence gateway_evidence_;
   Bytes quotas_;
   Bytes frame_;
 };

@@ -11,7 +11,7 @@ namespace tallytree {
 // may add one while another is in use.
 class LaneTable {
  public:
-  // `min_remaining_time` applies to the request lanes of shards.
+  // `min_remaining_time` applies to the claim lanes.
   LaneTable(AnswerHandler& handler, Duration min_remaining_time)
       : handler_(handler), min_remaining_time_(min_remaining_time) {
     lanes_.reserve(kLaneCount);
@@ -31,11 +31,12 @@ class LaneTable {
   template <class Visitor>
   void visit_lanes(GroupMask groups, Visitor&& visit) {
     // An active combiner has the bits of all groups that do not exist too.
-    const std::size_t group_count = (lanes_.size() + 1) / 2;
+    const std::size_t group_count = (lanes_.size() + kLanesPerGroup - 1) / kLanesPerGroup;
     const GroupMask used_groups =
-        group_count < kLaneCount / 2 ? get_group_bit(group_count) - 1 : ~GroupMask{0};
+        group_count < kLaneCount / kLanesPerGroup ? get_group_bit(group_count) - 1 : ~GroupMask{0};
     visit_groups(groups & used_groups, [&](GroupIndex group) {
-      for (const LaneIndex index : {get_request_lane(group), get_receipt_lane(group)}) {
+      for (const LaneIndex index :
+           {get_request_lane(group), get_receipt_lane(group), get_confirmation_lane(group)}) {
         if (index < lanes_.size()) {
           visit(lanes_[index]);
         }
@@ -45,7 +46,7 @@ class LaneTable {
 
   struct Totals {
     std::size_t pending_count = 0;
-    // In the request lanes of shards.
+    // In the claim lanes.
     std::size_t pending_claim_count = 0;
     // The groups with unanswered requests, and those to whose request lanes such were sent.
     GroupMask pending_groups = 0;

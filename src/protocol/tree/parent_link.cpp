@@ -82,15 +82,15 @@ void ParentLink::record_header(const DownHeader& header, TimePoint now) {
   leader_wait_percent_ = header.leader_wait_percent;
   granted_interval_ = std::chrono::microseconds(header.interval_us);
   for (Decoder decoder(header.quotas); !decoder.is_empty();) {
-    const auto [group, quota] = decoder.read<GroupQuota>();
-    if (group >= kLaneCount / 2 || quota.window == 0 || quota.window_ms == 0 ||
+    const auto [lane, quota] = decoder.read<QuotaAssignment>();
+    if (lane >= kLaneCount || quota.window == 0 || quota.window_ms == 0 ||
         quota.window_ms * 1ms > kMaxQueueDelay) {
-      throw DecodeError("quota has an invalid group, window or window_ms");
+      throw DecodeError("quota has an invalid lane, window or window_ms");
     }
-    if (group >= quotas_.size()) {
-      quotas_.resize(group + std::size_t{1}, kInitialQuota);
+    if (lane >= quotas_.size()) {
+      quotas_.resize(lane + std::size_t{1}, kInitialQuota);
     }
-    quotas_[group] = extend_quota(quota, min_round_trip_.value_or(0ns));
+    quotas_[lane] = extend_quota(quota, min_round_trip_.value_or(0ns));
   }
 }
 

@@ -27,13 +27,13 @@ class ParentLink {
   [[nodiscard]] bool needs_heartbeats() const { return needs_heartbeats_; }
   [[nodiscard]] std::uint8_t get_leader_wait_percent() const { return leader_wait_percent_; }
   [[nodiscard]] Duration get_granted_interval() const { return granted_interval_; }
-  [[nodiscard]] LaneQuota get_quota(GroupIndex group) const {
-    return group < quotas_.size() ? quotas_[group] : kInitialQuota;
+  [[nodiscard]] LaneQuota get_quota(LaneIndex lane) const {
+    return lane < quotas_.size() ? quotas_[lane] : kInitialQuota;
   }
   // Returns the most unanswered requests of `lane`. Only claims are limited, so that nothing else
   // queues behind them.
   [[nodiscard]] std::size_t get_window(LaneIndex lane) const {
-    return is_claim_lane(lane) ? get_quota(get_lane_group(lane)).window : SIZE_MAX;
+    return is_claim_lane(lane) ? get_quota(lane).window : SIZE_MAX;
   }
 
   // Returns when an echo is twice as late as a healthy parent's; kNever if the parent owes none.
@@ -79,7 +79,7 @@ class ParentLink {
   std::uint8_t leader_wait_percent_ = 0;
   Service service_;
   Duration granted_interval_ = kBackupInterval;
-  // By group.
+  // By lane.
   std::vector<LaneQuota> quotas_;
   Pacer pacer_;
   std::uint64_t sent_frame_count_ = 0;

@@ -15,6 +15,15 @@ std::vector<NodeId> list_parents(const TreeConfig& config) {
   return peers;
 }
 
+// Calls visit(lane) for each claim lane of `groups`, in ascending order.
+template <class Visitor>
+void visit_claim_lanes(GroupMask groups, Visitor&& visit) {
+  visit_groups(groups & ~get_group_bit(kRootGroup), [&visit](GroupIndex group) {
+    visit(get_request_lane(group));
+    visit(get_confirmation_lane(group));
+  });
+}
+
 }  // namespace
 
 Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler& handler)
@@ -77,14 +86,14 @@ TimePoint Uplink::flush(TimePoint now, const DemandTable* child_demands) {
     // A burst can be admitted under a quota that is about to shrink. The margin keeps the ordinary
     // variation of quotas from refusing what was admitted.
     if (is_claim_lane(index)) {
-      const LaneQuota quota = quotas_[get_lane_group(index)];
+      const LaneQuota quota = quotas_[index];
       const std::size_t margin = (quota.max_pending_count - quota.window) / 8;
       lane.trim_queue(quota.max_pending_count + margin);
     }
     if (lane.get_expiry_time() <= now) {
       const bool is_limited =
           is_claim_lane(index) && (reachable_groups_ & get_group_bit(get_lane_group(index))) != 0;
-      lane.expire_requests(is_limited ? quotas_[get_lane_group(index)].window : SIZE_MAX, now);
+      lane.expire_requests(is_limited ? quotas_[index].window : SIZE_MAX, now);
     }
   }
   const LaneTable::Totals totals = lanes_.sum_lanes();
@@ -143,17 +152,16 @@ inline std::optional<Status> Uplink::find_refusal(RequestLane& lane, std::size_t
     return Status::kUnavailable;
   }
   // Claims queue at the gateway, and a combiner holds only what its children's windows allow.
-  const bool is_admitted =
-      is_gateway_ && is_claim_lane(lane.get_index())
-          ? lane.get_admission().admit_request(pending_count, quotas_[group], max_claim_count_)
-          : pending_count < kMaxPendingCount;
+  const bool is_admitted = is_gateway_ && is_claim_lane(lane.get_index())
+                               ? lane.get_admission().admit_request(
+                                     pending_count, quotas_[lane.get_index()], max_claim_count_)
+                               : pending_count < kMaxPendingCount;
   return is_admitted ? std::nullopt : std::optional(Status::kOverloaded);
 }
 
 Duration Uplink::estimate_wait(LaneIndex lane) {
   RequestLane& queue = lanes_.get_or_create_lane(lane);
-  return queue.get_admission().estimate_wait(queue.get_pending_count(),
-                                             quotas_[get_lane_group(lane)]);
+  return queue.get_admission().estimate_wait(queue.get_pending_count(), quotas_[lane]);
 }
 
 bool Uplink::has_responsive_parent(TimePoint now) const {
@@ -169,9 +177,14 @@ bool Uplink::needs_heartbeats() const {
   });
 }
 
-void Uplink::list_quotas(std::vector<GroupQuota>& quotas) const {
-  visit_groups(reachable_groups_ & ~get_group_bit(kRootGroup), [&](GroupIndex group) {
-    quotas.push_back({group, quotas_[group]});
+bool Uplink::can_serve_all_sales() const {
+  return directory_.is_synchronized() && (reachable_groups_ & get_group_bit(kRootGroup)) != 0 &&
+         cuts_.get_failed_groups() == 0;
+}
+
+void Uplink::list_quotas(std::vector<QuotaAssignment>& quotas) const {
+  visit_claim_lanes(reachable_groups_, [&](LaneIndex lane) {
+    quotas.push_back({lane, quotas_[lane]});
   });
 }
 
@@ -266,7 +279,7 @@ TimePoint Uplink::update_routes(bool is_busy, TimePoint now) {
     const Router::Parent& parent = parents[index];
     abandon_parent(static_cast<ParentIndex>(index), parent.failed_groups);
     const GroupMask groups = parent.active_groups & parent.offered_groups;
-    visit_groups(groups, [&](GroupIndex group) { quotas_[group] = parent.link.get_quota(group); });
+    visit_claim_lanes(groups, [&](LaneIndex lane) { quotas_[lane] = parent.link.get_quota(lane); });
     reachable_groups_ |= groups;
     other_groups_ |= parent.offered_groups != 0 ? parent.link.get_service().other_groups : 0;
     message_rate_ +=

@@ -63,8 +63,10 @@ class Uplink {
     return {lane, lanes_.get_or_create_lane(lane).get_next_sequence()};
   }
 
-  // For a combiner. Sends no frame of its own.
-  void set_gateway_time(TimePoint time) { sender_.set_gateway_time(time); }
+  // Sends no frame of its own.
+  void set_gateway_evidence(const GatewayEvidence& evidence) {
+    sender_.set_gateway_evidence(evidence);
+  }
   // Returns DownHeader::needs_heartbeats of any active parent.
   [[nodiscard]] bool needs_heartbeats() const;
   // Adds what this node's children have seen to its next frames.
@@ -89,11 +91,13 @@ class Uplink {
   [[nodiscard]] bool has_responsive_parent(TimePoint now) const;
   // These describe the routes as of the last flush.
   [[nodiscard]] GroupMask get_reachable_groups() const { return reachable_groups_; }
+  // Returns true if the directory is synchronized, the root is reachable and no shard is cut off.
+  [[nodiscard]] bool can_serve_all_sales() const;
   // See Service::other_groups.
   [[nodiscard]] GroupMask get_other_groups() const { return other_groups_; }
   [[nodiscard]] double get_message_rate() const { return message_rate_; }
-  // Appends the quota of each reachable shard, in ascending order.
-  void list_quotas(std::vector<GroupQuota>& quotas) const;
+  // Appends the quotas of each reachable shard, in ascending order.
+  void list_quotas(std::vector<QuotaAssignment>& quotas) const;
   [[nodiscard]] ParentLoad get_parent_load() const;
   [[nodiscard]] NodeStatus get_status() const;
   [[nodiscard]] std::size_t count_pending_requests() const {
@@ -126,8 +130,8 @@ class Uplink {
   Router router_;
   LaneTable lanes_;
   UpwardSender sender_;
-  // By group: the quota from its latest active parent, which stays in force during an outage.
-  std::array<LaneQuota, kLaneCount / 2> quotas_;
+  // By lane: the quota from its latest active parent, which stays in force during an outage.
+  std::array<LaneQuota, kLaneCount> quotas_;
   // The time and the result of the last flush.
   TimePoint flush_time_;
   TimePoint flush_deadline_ = kNever;

@@ -35,8 +35,7 @@ UpwardSender::UpwardSender(const TreeConfig& config, Environment& environment, R
       directory_(directory),
       min_interval_(get_min_interval(config)),
       is_pyramid_(config.routing == Routing::kPyramid && !config.parents.empty()),
-      is_shard_replica_(is_replica(config.id)),
-      gateway_time_(config.id.role == Role::kGateway ? kNever : TimePoint::min()) {}
+      is_shard_replica_(is_replica(config.id)) {}
 
 TimePoint UpwardSender::flush(const LaneTable::Totals& totals, const DemandTable* child_demands,
                               TimePoint now) {
@@ -125,13 +124,13 @@ void UpwardSender::encode_demands(GroupMask groups, const DemandTable* child_dem
     if (!is_claim_lane(lane.get_index())) {
       return;
     }
-    const GroupIndex group = get_lane_group(lane.get_index());
     const std::uint64_t count = std::max<std::uint64_t>(
         lane.get_pending_count() + lane.get_admission().count_recent_refusals(now),
-        child_demands == nullptr ? 0 : child_demands->get_total(group));
+        child_demands == nullptr ? 0 : child_demands->get_total(lane.get_index()));
     if (count > 0) {
-      append_encoded(demands_, LaneDemand{group, static_cast<std::uint32_t>(
-                                                     std::min<std::uint64_t>(count, UINT32_MAX))});
+      append_encoded(demands_,
+                     LaneDemand{lane.get_index(), static_cast<std::uint32_t>(
+                                                      std::min<std::uint64_t>(count, UINT32_MAX))});
     }
   });
 }
@@ -149,7 +148,9 @@ std::size_t UpwardSender::send_frame(ParentIndex index, const DemandTable* child
       .batch_interval_us = static_cast<std::uint32_t>(batch_clock_.get_interval() / 1us),
       .is_active = is_active,
       .is_seeking_leader = is_seeking_leader(parent),
-      .gateway_age_ms = compute_age_ms(gateway_time_, now),
+      .gateway_age_ms = compute_age_ms(gateway_evidence_.ready_time, now),
+      .throttle_age_ms = compute_age_ms(gateway_evidence_.throttle_time, now),
+      .gateway_directory_version = gateway_evidence_.directory_version,
       .watermark = watermark_,
       .grant_subscription = (parent.active_groups & ~kShardGroups) != 0 ? grant_subscription_ : 0,
       .demands = demands_,

@@ -3,6 +3,7 @@
 #include "protocol/tree/batch_clock.h"
 #include "protocol/tree/claim_tracer.h"
 #include "protocol/tree/demand_table.h"
+#include "protocol/tree/gateway_evidence.h"
 #include "protocol/tree/lane_table.h"
 #include "protocol/tree/router.h"
 #include "protocol/tree/sale_directory.h"
@@ -30,7 +31,7 @@ class UpwardSender {
   // While disabled, every link is a backup link.
   void set_enabled(bool is_enabled) { is_enabled_ = is_enabled; }
   [[nodiscard]] bool is_enabled() const { return is_enabled_; }
-  void set_gateway_time(TimePoint time) { gateway_time_ = time; }
+  void set_gateway_evidence(const GatewayEvidence& evidence) { gateway_evidence_ = evidence; }
   void record_watermark(const Watermark& watermark) { watermark_.merge_watermark(watermark); }
   [[nodiscard]] const Watermark& get_watermark() const { return watermark_; }
   // Goes to the parents that are active for the root, with their next frames.
@@ -60,8 +61,7 @@ class UpwardSender {
   ClaimTracer* tracer_ = nullptr;
   bool is_batching_requests_ = false;
   bool is_enabled_ = true;
-  // kNever on a gateway.
-  TimePoint gateway_time_;
+  GatewayEvidence gateway_evidence_;
   Watermark watermark_;
   std::uint32_t grant_subscription_ = 0;
   Bytes outgoing_messages_;

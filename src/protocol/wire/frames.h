@@ -31,25 +31,39 @@ void visit_groups(GroupMask groups, Visitor&& visit) {
 }
 
 // A lane is one child's numbered stream of requests to one group. Receipts have a lane of their
-// own, so that consecutive claims stay consecutive and one block answers them all.
+// own, so that consecutive claims stay consecutive and one block answers them all. The confirmation
+// lane carries what a customer needs to keep a seat: confirmations, and the lookups of sales with
+// holds. It has its own quota, so that no number of claims displaces these requests.
 using LaneIndex = std::uint8_t;
 using SequenceNumber = std::uint64_t;
-inline constexpr LaneIndex kLaneCount = 128;
+inline constexpr LaneIndex kLanesPerGroup = 3;
+inline constexpr LaneIndex kLaneCount = 64 * kLanesPerGroup;
 
-[[nodiscard]] inline LaneIndex get_request_lane(GroupIndex group) { return group * 2; }
-[[nodiscard]] inline LaneIndex get_receipt_lane(GroupIndex group) { return group * 2 + 1; }
-[[nodiscard]] inline bool is_receipt_lane(LaneIndex lane) { return lane % 2 == 1; }
-[[nodiscard]] inline bool is_claim_lane(LaneIndex lane) { return lane >= 2 && lane % 2 == 0; }
-[[nodiscard]] inline GroupIndex get_lane_group(LaneIndex lane) { return lane / 2; }
+[[nodiscard]] inline LaneIndex get_request_lane(GroupIndex group) { return group * kLanesPerGroup; }
+[[nodiscard]] inline LaneIndex get_receipt_lane(GroupIndex group) {
+  return get_request_lane(group) + 1;
+}
+[[nodiscard]] inline LaneIndex get_confirmation_lane(GroupIndex group) {
+  return get_request_lane(group) + 2;
+}
+[[nodiscard]] inline GroupIndex get_lane_group(LaneIndex lane) { return lane / kLanesPerGroup; }
+[[nodiscard]] inline bool is_receipt_lane(LaneIndex lane) { return lane % kLanesPerGroup == 1; }
+[[nodiscard]] inline bool is_confirmation_lane(LaneIndex lane) {
+  return lane % kLanesPerGroup == 2;
+}
+// Returns true for the two lanes of a shard whose requests are admitted and batched as claims.
+[[nodiscard]] inline bool is_claim_lane(LaneIndex lane) {
+  return get_lane_group(lane) != kRootGroup && !is_receipt_lane(lane);
+}
 
-// The number of requests that a child and its descendants hold or have recently refused in the
-// request lane of one shard.
+// The number of requests that a child and its descendants hold or have recently refused in one
+// claim lane.
 struct LaneDemand {
-  GroupIndex group = 0;
+  LaneIndex lane = 0;
   std::uint32_t count = 0;
 };
 
-// What a parent allows a child in the request lane of one shard.
+// What a parent allows a child in one claim lane.
 struct LaneQuota {
   // The most requests that are sent and unanswered.
   std::uint32_t window = 0;
@@ -59,8 +73,8 @@ struct LaneQuota {
   std::uint16_t window_ms = 0;
 };
 
-struct GroupQuota {
-  GroupIndex group = 0;
+struct QuotaAssignment {
+  LaneIndex lane = 0;
   LaneQuota quota;
 };
 
@@ -78,12 +92,14 @@ struct UpHeader {
   bool is_active = false;
   // Towards a replica: no leader of that replica's group answers; see Router::get_sought_groups.
   bool is_seeking_leader = false;
-  // The time since the child last knew of an active gateway at or below it.
+  // The child's GatewayEvidence, with the time since its ready_time and since its throttle_time.
   std::uint16_t gateway_age_ms = kUnknownGatewayAge;
+  std::uint16_t throttle_age_ms = kUnknownGatewayAge;
+  std::uint64_t gateway_directory_version = 0;
   Watermark watermark;
   // Not 0 while the child needs GrantUpdates. Each new value asks for a complete one.
   std::uint32_t grant_subscription = 0;
-  // Consecutive LaneDemands. The demand of every other group is 0.
+  // Consecutive LaneDemands. The demand of every other lane is 0.
   ByteView demands;
   // Consecutive ShardMessages; empty on other links.
   ByteView messages;
@@ -144,7 +160,7 @@ struct DownHeader {
   // The highest share of the recent time for which a shard leader at or above the parent has waited
   // for a core; see WakeupPacer.
   std::uint8_t leader_wait_percent = 0;
-  // Consecutive GroupQuotas. Every other group keeps its quota.
+  // Consecutive QuotaAssignments. Every other lane keeps its quota.
   ByteView quotas;
   // Of the parent's Watermark, so it includes the cut of every block and grant in this frame.
   std::uint64_t cut_count = 0;

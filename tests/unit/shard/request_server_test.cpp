@@ -15,8 +15,8 @@ using testing::IsEmpty;
 
 constexpr SaleId kSaleId = 7;
 constexpr NodeId kChildId{Role::kCombiner, 0, 0};
-constexpr Origin kClaimOrigin{.lane = 2};
-constexpr Origin kReceiptOrigin{.lane = 3};
+constexpr Origin kClaimOrigin{.lane = kLanesPerGroup};
+constexpr Origin kReceiptOrigin{.lane = kLanesPerGroup + 1};
 
 class RequestServerTest : public testing::Test,
                           public DownlinkHandler,

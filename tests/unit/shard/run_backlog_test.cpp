@@ -45,8 +45,9 @@ TEST(RunBacklogTest, RefusesItsNewestRuns) {
 // Each run has one request and is identified by its sequence number. The first slice is empty.
 class RunOrderTest : public testing::Test {
  public:
-  void defer_run(SequenceNumber sequence, LinkKey link, Duration deadline) {
-    EXPECT_TRUE(backlog.defer_run({.origin = {.link = link, .sequence = sequence},
+  void defer_run(SequenceNumber sequence, LinkKey link, Duration deadline,
+                 LaneIndex lane = get_request_lane(1)) {
+    EXPECT_TRUE(backlog.defer_run({.origin = {.link = link, .lane = lane, .sequence = sequence},
                                    .count = 1,
                                    .deadline = TimePoint(deadline)}));
   }
@@ -71,6 +72,25 @@ TEST_F(RunOrderTest, StartsTheOldestRunsOfAllChildrenFirst) {
   EXPECT_THAT(start_runs(2), ElementsAre(1, 3));
   EXPECT_THAT(start_runs(2), ElementsAre(4, 2));
   EXPECT_TRUE(backlog.is_empty());
+}
+
+TEST_F(RunOrderTest, AlternatesBetweenConfirmationsAndOlderClaims) {
+  for (SequenceNumber sequence = 1; sequence <= 3; ++sequence) {
+    defer_run(sequence, 0, 10ms);
+    defer_run(10 + sequence, 0, 200ms, get_confirmation_lane(1));
+  }
+  EXPECT_THAT(start_runs(1), ElementsAre(11));
+  EXPECT_THAT(start_runs(1), ElementsAre(1));
+  EXPECT_THAT(start_runs(4), ElementsAre(12, 2, 13, 3));
+}
+
+TEST_F(RunOrderTest, RefusesNoConfirmationForABacklogOfClaims) {
+  for (SequenceNumber sequence = 1; sequence <= 3; ++sequence) {
+    defer_run(sequence, 0, 10ms);
+  }
+  defer_run(11, 0, 200ms, get_confirmation_lane(1));
+  backlog.trim_runs(1, [](const Origin& /*origin*/, std::uint32_t /*count*/) {});
+  EXPECT_THAT(start_runs(4), ElementsAre(11, 1));
 }
 
 TEST_F(RunOrderTest, KeepsTheOrderOfOneChildWhateverTheDeadlines) {

@@ -85,7 +85,7 @@ class ShardNodeTest : public testing::Test {
   void receive_answers(ByteView frame) {
     Decoder decoder(frame);
     if (const ByteView quotas = decoder.read<DownHeader>().quotas; !quotas.empty()) {
-      quota = decode<GroupQuota>(quotas).quota;
+      quota = Decoder(quotas).read<QuotaAssignment>().quota;
     }
     while (!decoder.is_empty()) {
       const auto run = decoder.read<AnswerRun>();

@@ -15,6 +15,10 @@ class TimerSchedulerTest : public testing::Test {
     if (is_available) {
       clock.record_gateway(now - evidence_delay, now);
       clock.record_probe(now, now);
+      clock.record_commit(now);
+    }
+    if (is_degraded) {
+      clock.record_degradation(now);
     }
     clock.advance_time(now);
   }
@@ -37,6 +41,7 @@ class TimerSchedulerTest : public testing::Test {
   Duration evidence_delay{};
   TimePoint now;
   bool is_paused = false;
+  bool is_degraded = false;
   Duration logged_time{};
   int command_count = 0;
 };
@@ -70,6 +75,38 @@ TEST_F(TimerSchedulerTest, DoesNotCountThePartOfAPauseWhoseEvidenceArrivesLate) 
   run_leader(700s);
   is_paused = false;
   evidence_delay = {};
+  run_leader(500s - 10ms);
+  EXPECT_LT(logged_time, 600s);
+  run_leader(10ms);
+  EXPECT_EQ(logged_time, 600s);
+}
+
+TEST_F(TimerSchedulerTest, WithholdsOneHoldDurationOfEndlessDegradation) {
+  run_leader(100s);
+  is_degraded = true;
+  run_leader(1100s - 10ms);
+  EXPECT_LT(logged_time, 600s);
+  run_leader(10ms);
+  EXPECT_EQ(logged_time, 600s);
+}
+
+TEST_F(TimerSchedulerTest, WithholdsDegradedTimeAgainAfterNormalService) {
+  is_degraded = true;
+  run_leader(600s);
+  is_degraded = false;
+  run_leader(300s);
+  is_degraded = true;
+  run_leader(600s - 10ms);
+  EXPECT_LT(logged_time, 600s);
+  run_leader(10ms);
+  EXPECT_EQ(logged_time, 600s);
+}
+
+TEST_F(TimerSchedulerTest, WithholdsADegradedPauseOnlyOnce) {
+  run_leader(100s);
+  is_paused = is_degraded = true;
+  run_leader(50s);
+  is_paused = is_degraded = false;
   run_leader(500s - 10ms);
   EXPECT_LT(logged_time, 600s);
   run_leader(10ms);

@@ -70,7 +70,7 @@ class RequestLaneTest : public testing::Test, public AnswerHandler {
     return runs;
   }
 
-  RequestLane lane{2, *this, kMinRemainingTime};
+  RequestLane lane{get_request_lane(1), *this, kMinRemainingTime};
   std::size_t window = SIZE_MAX;
   SequenceNumber abandoned_origin = 999;
   // Submitted from within the next answer.

@@ -106,7 +106,7 @@ TEST_F(RouterTest, AddsTheRoundTripOfADistantParentToItsTimeout) {
 
 TEST_F(RouterTest, AddsTheRoundTripOfADistantParentToItsWindow) {
   get_link(0).record_send(true, 1ms, now);
-  const Bytes quotas = encode(GroupQuota{1, compute_quota(20'000, 0ms)});
+  const Bytes quotas = encode(QuotaAssignment{1, compute_quota(20'000, 0ms)});
   get_link(0).record_header({.echoed_frame_number = 1, .quotas = quotas}, now + 50ms);
   EXPECT_EQ(get_link(0).get_quota(1).window, 4000);
 }

@@ -36,7 +36,7 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
   void run_for(Duration duration) {
     for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
       for (const auto& [parent, frame_number] : std::exchange(unechoed_frames, {})) {
-        const Bytes quotas = encode(GroupQuota{kShardGroup, quota});
+        const Bytes quotas = encode(QuotaAssignment{get_request_lane(kShardGroup), quota});
         const DownHeader header{
             .echoed_frame_number = frame_number, .service = {.groups = 0b11}, .quotas = quotas};
         uplink.handle_frame(parent, encode(header), now);
