@@ -16,6 +16,10 @@ withholds degraded time from its timers. Anyone with a client token can cause it
 expires" contradict each other. So a sale withholds at most `hold_seconds`, and regains one second of that for each normal second. A hold
 lasts twice its time under an endless flood of confirmations.
 
+**A further bug,** found by the simulator's flood of invalid confirmations: that of an unknown key was logged after its barrier. `LogMeter`
+did not attribute those entries to any request, so the log's queue had no bound. Commits took 4 s, which is an outage for every sale, and nothing
+expired. Such a confirmation is now answered after a ReadIndex, without an entry.
+
 **Rejected by reasoning.**
 
 | Option | Why |
@@ -32,5 +36,5 @@ lasts twice its time under an endless flood of confirmations.
 **Cost.** The wire format changes: lanes are numbered anew, a downward frame has 11 more bytes per shard, and an upward frame 10 more.
 With both lanes saturated, a node holds up to twice as many requests, and they wait twice as long.
 
-**Tests.** `cluster_simulation --mode expiry`, with the faults `claim_flood`, `confirmation_flood` and `throttling_gateway`. `RunOrderTest`,
+**Tests.** `cluster_simulation --mode expiry`, with the faults `claim_flood`, `confirmation_flood`, `unknown_key_flood` and `throttling_gateway`. `RunOrderTest`,
 `TimerSchedulerTest`, and the mutations `expiry_shared_lane`, `expiry_ignores_overload`, `expiry_ignores_throttling` and `expiry_withheld_forever`.

@@ -45,6 +45,7 @@ class ExpiryTest {
     // The simulation charges no CPU time for a confirmation, so only its log can overload a shard.
     if (context_.scenario.disk_byte_time + context_.scenario.replication_byte_time > 0ns) {
       faults.emplace_back("confirmation_flood", &ExpiryTest::run_confirmation_flood);
+      faults.emplace_back("unknown_key_flood", &ExpiryTest::run_unknown_key_flood);
     }
     const auto [name, run_fault] = context_.random.draw_element(faults);
     fault_name_ = name;
@@ -163,9 +164,26 @@ class ExpiryTest {
   // The flood has no end, so the hold gets one more hold_seconds and then expires.
   void run_confirmation_flood() {
     start_hold(0s);
+    submit_claim(create_long_key());
+    send_invalid_confirmations();
+    check_deferral(kHoldDuration, kHoldDuration);
+  }
+
+  // These confirmations need no log entry, so they overload nothing.
+  void run_unknown_key_flood() {
+    start_hold(0s);
+    send_invalid_confirmations();
+    check_deferral(0s, 0s);
+  }
+
+  [[nodiscard]] std::string create_long_key() const {
+    return std::string(context_.scenario.open_loop_plan.min_key_size, 'k');
+  }
+
+  // Offers twice the bandwidth of the log, until after the latest allowed expiry.
+  void send_invalid_confirmations() {
+    const std::string key = create_long_key();
     const std::int64_t count_per_tick = 2 * context_.scenario.open_loop_plan.shard_capacity / 1000;
-    std::string key = "unknown";
-    key.resize(context_.scenario.open_loop_plan.min_key_size, '.');
     while (context_.get_time() < start_time_ + 2 * kHoldDuration + kMaxLateness) {
       GatewayHost& gateway = draw_gateway();
       for (std::int64_t count = 0; count < count_per_tick; ++count) {
@@ -175,7 +193,6 @@ class ExpiryTest {
       run_for(1ms);
     }
     run_for(GatewayHost::kRequestTimeout);
-    check_deferral(kHoldDuration, kHoldDuration);
   }
 
   // The last of these ages is too late for any timeout to notice the fault.

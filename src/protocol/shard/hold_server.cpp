@@ -79,7 +79,10 @@ bool HoldServer::handle_request(const SaleServer& sale, const Origin& origin,
         origin, {has_holds(record.settings) ? Status::kNoSeat : Status::kNoHolds});
     return true;
   }
-  if (request.is_probe()) {
+  // The entry of such a confirmation would follow a barrier, and so escape the limit on the log's
+  // queue.
+  if (request.is_probe() ||
+      (request.action == HoldAction::kConfirm && needs_barrier(sale, request))) {
     return false;
   }
   enable_holds(sale);
@@ -90,9 +93,13 @@ bool HoldServer::handle_request(const SaleServer& sale, const Origin& origin,
   return true;
 }
 
-void HoldServer::answer_probe(const SaleServer& sale, const Origin& origin, ByteView key) {
+void HoldServer::answer_probe(const SaleServer& sale, const Origin& origin, ByteView key,
+                              HoldAction action) {
+  // A block that has arrived since the barrier is ordered after a confirmation.
+  const Status served_status =
+      action == HoldAction::kConfirm ? Status::kNoSeat : Status::kVersionConflict;
   context_.combiners.send_answer(origin, find_served_record(sale.get_ledger(), key)
-                                             ? Answer{Status::kVersionConflict}
+                                             ? Answer{served_status}
                                              : sale.look_up_key(key));
 }
 

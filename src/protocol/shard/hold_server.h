@@ -32,10 +32,11 @@ class HoldServer {
   void append_void(const SaleServer& sale, ByteView key, std::optional<ByteView> actor);
   // Returns true if the answer to `request` may depend on a block that has not arrived.
   [[nodiscard]] static bool needs_barrier(const SaleServer& sale, const HoldRequest& request);
-  // Returns false if `request` is a probe that needs answer_probe, after a quorum check.
+  // Returns false if `request` is not logged and needs answer_probe, after a quorum check. It is
+  // then a probe, or a confirmation of a key that is not served.
   [[nodiscard]] bool handle_request(const SaleServer& sale, const Origin& origin,
                                     const HoldRequest& request);
-  void answer_probe(const SaleServer& sale, const Origin& origin, ByteView key);
+  void answer_probe(const SaleServer& sale, const Origin& origin, ByteView key, HoldAction action);
   // Logs those of `requests` whose keys have a block, and for a confirmation that expires_at, by
   // ledger index, so that no replica looks them up again; a probe among them is only answered.
   // Returns a mask of the others, which need handle_request. Precondition: they have one sale and

@@ -296,10 +296,11 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
     context_.entries.push_origin(origin);
   } else if (const auto* hold = std::get_if<HoldRequest>(&request)) {
     if (!holds_.handle_request(sale, origin, *hold)) {
-      answer_after_read(hold->sale_id, origin,
-                        [this, origin, key = Bytes(hold->key)](const SaleServer& current) {
-                          holds_.answer_probe(current, origin, key);
-                        });
+      answer_after_read(
+          hold->sale_id, origin,
+          [this, origin, key = Bytes(hold->key), action = hold->action](const SaleServer& current) {
+            holds_.answer_probe(current, origin, key, action);
+          });
     }
   } else if (const auto* lookup = std::get_if<LookupRequest>(&request)) {
     answer_after_read(lookup->sale_id, origin,
