@@ -61,6 +61,15 @@ def parse_retry_after(body: bytes) -> float:
         return 0.0
 
 
+def is_final_refusal(body: bytes) -> bool:
+    """Returns whether every other attempt of the request gets this refusal too."""
+    with contextlib.suppress(ValueError, KeyError, TypeError):
+        problem = json.loads(body)
+        final_codes = ("confirmed", "key_reused", "invalid_request")
+        return problem["code"] in final_codes or problem.get("final") is True
+    return False
+
+
 def wait_for_opening(sale_url: str, token: str) -> None:
     """Returns once the sale is neither scheduled nor paused, or its event stream fails."""
     headers = {"Authorization": f"Bearer {token}"}
@@ -107,6 +116,7 @@ class Order:
         deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
         gateway_index = random.randrange(len(self.gateway_urls))
         max_delay = 0.05
+        has_unknown_attempt = False
         while True:
             sale_url = f"{self.gateway_urls[gateway_index]}/v1/sales/{self.sale}"
             url = f"{sale_url}/claims{path}"
@@ -115,6 +125,7 @@ class Order:
                 status, body = send_request(url, self.token, self.key, request_body)
             except (OSError, http.client.HTTPException) as error:
                 failure = str(error)
+                has_unknown_attempt = True
             else:
                 if status in (200, 202, 410):
                     return json.loads(body)
@@ -122,7 +133,12 @@ class Order:
                 if status == 409 and json.loads(body)["code"] == "not_open":
                     wait_for_opening(sale_url, self.token)
                     deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
-                elif status not in (429, 502, 503, 504):  # 502 and 504 come from a proxy.
+                elif status in (429, 502, 503, 504):  # 502 and 504 come from a proxy.
+                    has_unknown_attempt = True
+                elif has_unknown_attempt and not is_final_refusal(body):
+                    # That attempt can still take effect, for example once the sale is created.
+                    raise OutcomeUnknown(failure)
+                else:
                     raise ClaimRefused(failure)
                 retry_after = parse_retry_after(body)
 

@@ -75,14 +75,16 @@ func (c *Client) submitCall(ctx context.Context, id queueID, arguments arguments
 	return result, err
 }
 
-// runBatch completes each call that is not cancelled. A retry carries only the unanswered ones.
+// runBatch completes each call that is not cancelled. A retry or copy carries only the calls that
+// are neither answered nor cancelled.
 func (c *Client) runBatch(id queueID, calls []*call) {
 	buildRequest := func() (request, bool) {
 		calls = markSent(calls)
-		return request{http.MethodPost, "/v1/sales/" + id.sale + "/batch/" + id.operation, encodeBatch(calls)}, len(calls) > 0
+		path := "/v1/sales/" + id.sale + "/batch/" + id.operation
+		return request{http.MethodPost, path, encodeBatch(calls), id.operation, calls}, len(calls) > 0
 	}
-	err := c.retryRequest(c.lifetime, buildRequest, func(body []byte, hasOtherAttempts bool) (err error) {
-		calls, err = c.completeCalls(id, calls, body, hasOtherAttempts)
+	err := c.retryRequest(c.lifetime, buildRequest, func(reply response) (err error) {
+		calls, err = c.completeCalls(id, reply)
 		return err
 	})
 	for _, call := range calls {
@@ -90,9 +92,9 @@ func (c *Client) runBatch(id queueID, calls []*call) {
 	}
 }
 
-// markSent returns the calls that are not cancelled.
+// markSent returns the calls that are not cancelled. A copy in flight may still refer to calls.
 func markSent(calls []*call) []*call {
-	active := calls[:0]
+	active := make([]*call, 0, len(calls))
 	for _, call := range calls {
 		if call.state.CompareAndSwap(callQueued, callSent) || call.state.Load() == callSent {
 			active = append(active, call)
@@ -128,16 +130,17 @@ func encodeBatch(calls []*call) []byte {
 	return body.Bytes()
 }
 
-// completeCalls completes the calls that body answers. It returns the others, with a
+// completeCalls completes the calls that response answers. It returns the others, with a
 // *transientError if there are any.
-func (c *Client) completeCalls(id queueID, calls []*call, body []byte, hasOtherAttempts bool) ([]*call, error) {
+func (c *Client) completeCalls(id queueID, response response) ([]*call, error) {
+	calls := response.request.calls
 	var reply struct {
 		// An index into Outcomes, and the seat or position.
 		Results  [][2]int64 `json:"results"`
 		Outcomes []outcome  `json:"outcomes"`
 	}
 	reply.Results = make([][2]int64, 0, len(calls))
-	if err := json.Unmarshal(body, &reply); err != nil {
+	if err := json.Unmarshal(response.body, &reply); err != nil {
 		return calls, &transientError{cause: err}
 	}
 	if len(reply.Results) != len(calls) {
@@ -152,11 +155,9 @@ func (c *Client) completeCalls(id queueID, calls []*call, body []byte, hasOtherA
 			failure.cause = fmt.Errorf("the reply has no outcome with index %d", outcomeIndex)
 		} else if outcome := &reply.Outcomes[outcomeIndex]; !outcome.isRetryable() {
 			result, err := outcome.buildResult(number)
-			if result.Status == NotOpen && hasOtherAttempts {
-				// Another attempt can still reach the sale after it opens.
-				result, err = Result{}, &UnknownOutcomeError{Cause: &APIError{Code: string(NotOpen)}}
+			if !response.isConclusive(outcome.Code, outcome.Final) {
+				result, err = Result{}, &UnknownOutcomeError{id.sale, call.key, &APIError{outcome.Code, outcome.Detail}}
 			}
-			err = attachKey(qualifyError(err, hasOtherAttempts), id.sale, call.key)
 			if !call.complete(result, err) && id.operation == "claim" && number != 0 {
 				go c.onAbandonedClaim(id.sale, call.key, result)
 			}

@@ -115,7 +115,7 @@ func (c *Client) Void(ctx context.Context, sale, key string) (Result, error) {
 	}
 	reply := outcome{Code: string(Voided)}
 	path := "/v1/sales/" + sale + "/claims/" + url.PathEscape(key) + "/void"
-	err := c.fetchDocument(ctx, http.MethodPost, path, &reply)
+	err := c.fetchDocument(ctx, request{method: http.MethodPost, path: path, operation: "void"}, &reply)
 	var refusal *APIError
 	if err == nil {
 		return reply.buildResult(0)
@@ -131,7 +131,7 @@ func (c *Client) Read(ctx context.Context, sale string) (Reading, error) {
 	if err := validateSale(sale); err != nil {
 		return reading, err
 	}
-	err := c.fetchDocument(ctx, http.MethodGet, "/v1/sales/"+sale, &reading)
+	err := c.fetchDocument(ctx, request{method: http.MethodGet, path: "/v1/sales/" + sale, operation: "read"}, &reading)
 	return reading, attachKey(err, sale, "")
 }
 

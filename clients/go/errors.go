@@ -40,14 +40,27 @@ func (e *UnknownOutcomeError) Error() string {
 
 func (e *UnknownOutcomeError) Unwrap() error { return e.Cause }
 
-// qualifyError turns a refusal that says nothing about the other attempts of a call into an
-// *UnknownOutcomeError, if there were any.
-func qualifyError(err error, hasOtherAttempts bool) error {
-	if refusal, ok := err.(*APIError); ok && hasOtherAttempts {
-		switch refusal.Code {
-		case "unauthorized", "forbidden", "memory_full", unexpectedResponse:
-			return &UnknownOutcomeError{Cause: err}
+// isConclusive returns whether a reply's code also holds for the other attempts of its call. One
+// that is still pending can reach the sale after its creation, its opening or an edit, and the key
+// after its next claim.
+func (r response) isConclusive(code string, isFinal bool) bool {
+	switch code {
+	case "ok", "granted", "waitlisted", "sold_out", "closed", "confirmed", "released", "expired", "voided",
+		"key_reused", "invalid_request":
+		return true
+	case "unknown_sale", "no_seat", "no_holds", "hold_mismatch", "data_loss":
+		// A confirmation names its hold, so it cannot take effect on a later one.
+		if operation := r.request.operation; operation == "confirm" || operation == "lookup" || operation == "read" {
+			return true
 		}
+	}
+	return isFinal || !r.hasOtherAttempts
+}
+
+// qualifyError turns a refusal that is not conclusive into an *UnknownOutcomeError.
+func (r response) qualifyError(err error) error {
+	if refusal, ok := err.(*APIError); ok && !r.isConclusive(refusal.Code, false) {
+		return &UnknownOutcomeError{Cause: err}
 	}
 	return err
 }

@@ -124,15 +124,16 @@ func (p *gatewayPool) startRequest(ctx context.Context, target *gateway, request
 
 // sendWithFailover returns the first response that needs no retry, or the last failure. It sends a
 // copy whenever a healthier gateway exists, and after hedgeDelay. Earlier copies stay in flight,
-// so a wrong suspicion delays nothing.
-func (p *gatewayPool) sendWithFailover(parent context.Context, request request, previous *gateway) response {
+// so a wrong suspicion delays nothing. Each copy after first is a new result of buildRequest.
+func (p *gatewayPool) sendWithFailover(parent context.Context, first request, buildRequest requestBuilder,
+	previous *gateway) response {
 	const maxCopyCount = 4
 	// Cancellation closes the connections of the unanswered copies.
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	responses := make(chan response, maxCopyCount)
 	target, _ := p.selectGateway(previous)
-	p.startRequest(ctx, target, request, responses)
+	p.startRequest(ctx, target, first, responses)
 	copyCount, failureCount, copyTime := 1, 0, time.Now()
 	failOverIfDue := func() {
 		health, isLate := p.checkHealth(target, requestProbeInterval), time.Since(copyTime) >= hedgeDelay
@@ -140,8 +141,10 @@ func (p *gatewayPool) sendWithFailover(parent context.Context, request request, 
 			return
 		}
 		if other, otherHealth := p.selectGateway(target); otherHealth < health || isLate && copyCount == 1 {
-			target, copyCount, copyTime = other, copyCount+1, time.Now()
-			p.startRequest(ctx, target, request, responses)
+			if request, isNeeded := buildRequest(); isNeeded {
+				target, copyCount, copyTime = other, copyCount+1, time.Now()
+				p.startRequest(ctx, target, request, responses)
+			}
 		}
 	}
 	timer := time.NewTimer(requestProbeInterval)
@@ -160,7 +163,7 @@ func (p *gatewayPool) sendWithFailover(parent context.Context, request request, 
 					continue
 				}
 			}
-			reply.hasOtherCopies = copyCount > 1
+			reply.hasOtherAttempts = copyCount > 1 || previous != nil
 			return reply
 		}
 	}

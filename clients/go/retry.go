@@ -56,10 +56,13 @@ func sleepFor(ctx context.Context, delay time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// retryRequest sends the result of buildRequest until handleBody returns anything but a
+// requestBuilder returns the next copy of a request, or false if no call needs one.
+type requestBuilder func() (request, bool)
+
+// retryRequest sends the result of buildRequest until handleReply returns anything but a
 // *transientError, or buildRequest returns false.
-func (c *Client) retryRequest(parent context.Context, buildRequest func() (request, bool),
-	handleBody func(body []byte, hasOtherAttempts bool) error) error {
+func (c *Client) retryRequest(parent context.Context, buildRequest requestBuilder,
+	handleReply func(response) error) error {
 	if err := c.checkContext(parent); err != nil {
 		return err
 	}
@@ -67,19 +70,19 @@ func (c *Client) retryRequest(parent context.Context, buildRequest func() (reque
 	defer cancel()
 	var delays backoff
 	var reply response
-	for isFirst := true; ; isFirst = false {
+	for {
 		request, isNeeded := buildRequest()
 		if !isNeeded {
 			return nil
 		}
-		reply = c.gateways.sendWithFailover(ctx, request, reply.gateway)
-		err, hasOtherAttempts := reply.err, !isFirst || reply.hasOtherCopies
+		reply = c.gateways.sendWithFailover(ctx, request, buildRequest, reply.gateway)
+		err := reply.err
 		if err == nil {
-			err = handleBody(reply.body, hasOtherAttempts)
+			err = handleReply(reply)
 		}
 		failure, isTransient := err.(*transientError)
 		if !isTransient {
-			return qualifyError(err, hasOtherAttempts)
+			return reply.qualifyError(err)
 		}
 		c.gateways.checkReadiness(reply.gateway)
 		if c.gateways.isEveryGatewayUntrusted() || !sleepFor(ctx, delays.drawDelay(failure)) {
@@ -92,12 +95,12 @@ func (c *Client) retryRequest(parent context.Context, buildRequest func() (reque
 }
 
 // fetchDocument sends an unbatched request with retries, and decodes the reply into document.
-func (c *Client) fetchDocument(parent context.Context, method, path string, document any) error {
+func (c *Client) fetchDocument(parent context.Context, message request, document any) error {
 	ctx, cancel := c.deriveContext(parent)
 	defer cancel()
-	buildRequest := func() (request, bool) { return request{method: method, path: path}, true }
-	return c.retryRequest(ctx, buildRequest, func(body []byte, _ bool) error {
-		if err := json.Unmarshal(body, document); err != nil {
+	buildRequest := func() (request, bool) { return message, true }
+	return c.retryRequest(ctx, buildRequest, func(reply response) error {
+		if err := json.Unmarshal(reply.body, document); err != nil {
 			return &transientError{cause: err}
 		}
 		return nil

@@ -23,15 +23,21 @@ const (
 type request struct {
 	method, path string
 	body         []byte
+	// operation names the call: claim, confirm, release, lookup, void or read.
+	operation string
+	// calls are those of a batch, in the order of its body.
+	calls []*call
 }
 
 type response struct {
 	gateway *gateway
+	// request is the copy that this response answers.
+	request request
 	// statusCode is 0 if the gateway did not answer.
 	statusCode int
 	body       []byte
-	// hasOtherCopies is true if the request was also sent on another connection.
-	hasOtherCopies bool
+	// hasOtherAttempts is true if the request was also sent earlier or on another connection.
+	hasOtherAttempts bool
 	// err is nil, a *transientError or an *APIError.
 	err error
 }
@@ -88,11 +94,11 @@ func (p *gatewayPool) sendRequest(parent context.Context, target *gateway, reque
 	defer cancel()
 	reply, err := p.openResponse(ctx, target, request)
 	if err != nil {
-		return response{gateway: target, err: &transientError{cause: err}}
+		return response{gateway: target, request: request, err: &transientError{cause: err}}
 	}
 	defer reply.Body.Close()
 	body, err := readBody(reply)
-	return response{gateway: target, statusCode: reply.StatusCode, body: body, err: err}
+	return response{gateway: target, request: request, statusCode: reply.StatusCode, body: body, err: err}
 }
 
 // readBody returns the body of a successful reply, a *transientError or an *APIError.

@@ -228,11 +228,9 @@ def test_example_waits_for_the_opening(shared_cluster, language, state, action, 
     assert count_refusals() == expected_count
 
 
-@pytest.mark.parametrize("language", EXAMPLE_COMMANDS)
-def test_example_waits_for_retry_after(language):
-    replies = [(429, b'{"code":"overloaded","retry_after_ms":700}'), (502, b"<html>"),
-               (200, b'{"seat":7,"quantity":1}' if language == "python" else
-                b'{"results":[[0,7]],"outcomes":[{"code":"granted","quantity":1}]}')]
+@contextmanager
+def run_mock_gateway(replies):
+    """Answers POST requests with replies, in order. Yields its URL and the requests' times."""
     request_times = []
 
     class MockGateway(BaseHTTPRequestHandler):
@@ -250,11 +248,30 @@ def test_example_waits_for_retry_after(language):
 
     with HTTPServer(("127.0.0.1", 0), MockGateway) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        with start_program(*EXAMPLE_COMMANDS[language], f"http://127.0.0.1:{server.server_port}",
-                           "sale", "order", TALLYTREE_TOKEN="token") as process:
-            assert process.stdout.readline() == "order 7\n"
+        yield f"http://127.0.0.1:{server.server_port}", request_times
         server.shutdown()
+
+
+@pytest.mark.parametrize("language", EXAMPLE_COMMANDS)
+def test_example_waits_for_retry_after(language):
+    replies = [(429, b'{"code":"overloaded","retry_after_ms":700}'), (502, b"<html>"),
+               (200, b'{"seat":7,"quantity":1}' if language == "python" else
+                b'{"results":[[0,7]],"outcomes":[{"code":"granted","quantity":1}]}')]
+    with run_mock_gateway(replies) as (url, request_times):
+        with start_program(*EXAMPLE_COMMANDS[language], url, "sale", "order",
+                           TALLYTREE_TOKEN="token") as process:
+            assert process.stdout.readline() == "order 7\n"
     assert request_times[1] - request_times[0] >= 0.7
+
+
+@pytest.mark.parametrize("language", EXAMPLE_COMMANDS)
+def test_example_reports_a_refusal_after_a_timeout_as_unknown(language):
+    with run_mock_gateway([(504, b""), (404, b'{"code":"unknown_sale"}')]) as (url, _):
+        result = subprocess.run([*EXAMPLE_COMMANDS[language], url, "sale", "order"], text=True,
+                                env=DIRECT_ENVIRONMENT | {"TALLYTREE_TOKEN": "token"},
+                                capture_output=True, timeout=TIMEOUT_SECONDS)
+    assert result.returncode == 1
+    assert "unknown outcome" in result.stderr or "OutcomeUnknown: status 404" in result.stderr
 
 
 def test_haproxy_hides_a_killed_gateway(cluster):

@@ -4,7 +4,7 @@ import {
   convertFailure,
   createTransientFailure,
   type Failure,
-  qualifyRefusal,
+  isConclusive,
   UnknownOutcomeError,
 } from "./errors.js";
 import { type Fields, Outcome } from "./results.js";
@@ -49,7 +49,12 @@ export function computeMinBatchSize(inFlightCount: number): number {
   return Math.min(2 ** Math.max(inFlightCount + 1 - IMMEDIATE_BATCH_COUNT, 0), MAX_BATCH_SIZE);
 }
 
-/** A retry carries only the calls that are neither answered nor cancelled. */
+interface BatchRequest extends Request {
+  /** In the order of the body. */
+  calls: Call[];
+}
+
+/** A retry or copy carries only the calls that are neither answered nor cancelled. */
 class Batch implements Exchange {
   constructor(
     readonly queue: CallQueue,
@@ -57,7 +62,11 @@ class Batch implements Exchange {
     readonly onAbandonedClaim: AbandonedClaimHandler,
   ) {}
 
-  buildRequest(): Request | undefined {
+  get operation(): Operation {
+    return this.queue.operation;
+  }
+
+  buildRequest(): BatchRequest | undefined {
     this.calls = this.calls.filter((call) => call.state !== "cancelled");
     if (this.calls.length === 0) {
       return undefined;
@@ -73,23 +82,26 @@ class Batch implements Exchange {
       quantities: hasQuantities ? listArguments("quantity") : undefined,
       expires_at: operation === "confirm" ? listArguments("expiresAt") : undefined,
     });
-    return { method: "POST", path: `/v1/sales/${sale}/batch/${operation}`, body };
+    return {
+      method: "POST",
+      path: `/v1/sales/${sale}/batch/${operation}`,
+      body,
+      calls: this.calls,
+    };
   }
 
-  handleBody(body: string, hasOtherAttempts: boolean): Failure | undefined {
+  handleBody(
+    body: string,
+    { calls }: BatchRequest,
+    hasOtherAttempts: boolean,
+  ): Failure | undefined {
     const { results, outcomes: documents } = parseObject(body);
-    if (
-      !Array.isArray(documents) ||
-      !Array.isArray(results) ||
-      results.length !== this.calls.length
-    ) {
-      return createTransientFailure(
-        new Error(`expected a reply with ${this.calls.length} results`),
-      );
+    if (!Array.isArray(documents) || !Array.isArray(results) || results.length !== calls.length) {
+      return createTransientFailure(new Error(`expected a reply with ${calls.length} results`));
     }
     const outcomes = documents.map((document: object | null) => document && new Outcome(document));
     let failure: Failure | undefined;
-    this.calls = this.calls.filter((call, index) => {
+    this.calls = calls.filter((call, index) => {
       const element = results[index] as [outcomeIndex: number, number?: number] | null;
       const outcome = element && outcomes[element[0]];
       if (!outcome) {
@@ -113,11 +125,10 @@ class Batch implements Exchange {
   ) {
     const { sale, operation } = this.queue;
     const { key } = call.arguments;
-    if (outcome.error) {
-      call.reject(convertFailure(qualifyRefusal(outcome.error, hasOtherAttempts), sale, key));
-    } else if (outcome.status === "not_open" && hasOtherAttempts) {
-      // Another attempt can still reach the sale after it opens.
-      call.reject(new UnknownOutcomeError(sale, key, new ApiError("not_open")));
+    if (hasOtherAttempts && !outcome.isFinal && !isConclusive(outcome.code, operation)) {
+      call.reject(new UnknownOutcomeError(sale, key, outcome.error ?? new ApiError(outcome.code)));
+    } else if (outcome.error) {
+      call.reject(outcome.error);
     } else if (call.state !== "cancelled") {
       call.resolve(outcome.buildResult(number));
     } else if (operation === "claim" && number !== undefined) {

@@ -197,7 +197,8 @@ export class Client {
         ? undefined
         : createTransientFailure(new Error("the reply names no sale"));
     };
-    const exchange = { buildRequest: () => request, handleBody };
+    const operation = request.method === "GET" ? "read" : "void";
+    const exchange = { operation, buildRequest: () => request, handleBody };
     const failure = await retryExchange(this.#pool, this.#retryTimeoutMs, exchange, options.signal);
     if (failure) {
       throw convertFailure(failure, sale, key);

@@ -40,7 +40,12 @@ export class ClosedError extends Error {
 
 /** The code of a reply that is no problem document, such as a proxy's. */
 export const UNEXPECTED_RESPONSE = "unexpected_response";
-const INCONCLUSIVE_CODES = ["unauthorized", "forbidden", "memory_full", UNEXPECTED_RESPONSE];
+const FINAL_CODES = new Set([
+  ...["ok", "granted", "waitlisted", "sold_out", "closed", "confirmed", "released", "expired"],
+  ...["voided", "key_reused", "invalid_request"],
+]);
+/** The refusals that describe the current state of a sale or key. */
+const STATE_CODES = new Set(["unknown_sale", "no_seat", "no_holds", "hold_mismatch", "data_loss"]);
 
 /** Why an attempt or a call failed. */
 export interface Failure {
@@ -55,9 +60,15 @@ export function createTransientFailure(cause: unknown, retryAfterMs = 0): Failur
   return { cause, isOutcomeUnknown: true, retryAfterMs };
 }
 
-/** Some refusals say nothing about the other attempts of a call, if there were any. */
-export function qualifyRefusal(cause: ApiError, hasOtherAttempts: boolean): Failure {
-  return { cause, isOutcomeUnknown: hasOtherAttempts && INCONCLUSIVE_CODES.includes(cause.code) };
+/**
+ * Returns whether a reply's code also holds for the other attempts of its call. One that is still
+ * pending can reach the sale after its creation, its opening or an edit, and the key after its next
+ * claim.
+ */
+export function isConclusive(code: string, operation: string): boolean {
+  // A confirmation names its hold, so it cannot take effect on a later one.
+  const hasNoLaterEffect = ["confirm", "lookup", "read"].includes(operation);
+  return FINAL_CODES.has(code) || (hasNoLaterEffect && STATE_CODES.has(code));
 }
 
 export function convertFailure(failure: Failure, sale: string, key: string): unknown {

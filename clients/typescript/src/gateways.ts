@@ -20,6 +20,8 @@ const PROBE_REQUEST: Request = { method: "GET", path: "/readyz/gateway" };
 
 export interface Attempt {
   response: Response;
+  /** The copy that `response` answers. */
+  request: Request;
   gateway: Gateway;
   /** True if the request was also sent on another connection. */
   hasOtherCopies: boolean;
@@ -108,9 +110,14 @@ export class GatewayPool {
   /**
    * Returns the first response that needs no retry, or the last failure. Sends a copy whenever a
    * healthier gateway exists, and after HEDGE_DELAY_MS. Earlier copies stay in flight, so a wrong
-   * suspicion delays nothing.
+   * suspicion delays nothing. Each copy after `first` is a new result of `buildCopy`.
    */
-  sendWithFailover(request: Request, signal: AbortSignal, previous?: Gateway): Promise<Attempt> {
+  sendWithFailover(
+    first: Request,
+    buildCopy: () => Request | undefined,
+    signal: AbortSignal,
+    previous?: Gateway,
+  ): Promise<Attempt> {
     const scope = new AbortScope(signal);
     const startTime = performance.now();
     let target = previous;
@@ -118,7 +125,7 @@ export class GatewayPool {
     let failureCount = 0;
     let timer: NodeJS.Timeout;
     return new Promise<Attempt>((resolve) => {
-      const startCopy = async () => {
+      const startCopy = async (request: Request) => {
         const gateway = (target = this.selectGateway(target));
         copyCount++;
         const response = await this.#sendCopy(gateway, request, scope.signal);
@@ -126,7 +133,7 @@ export class GatewayPool {
           failOverIfDue();
         }
         if (!response.failure || ++failureCount === copyCount) {
-          resolve({ response, gateway, hasOtherCopies: copyCount > 1 });
+          resolve({ response, request, gateway, hasOtherCopies: copyCount > 1 });
         }
       };
       const failOverIfDue = () => {
@@ -136,14 +143,17 @@ export class GatewayPool {
         const health = this.checkHealth(target, REQUEST_PROBE_INTERVAL_MS);
         const isLate = copyCount === 1 && performance.now() - startTime >= HEDGE_DELAY_MS;
         if (isLate || (health !== Health.Ready && this.getBestHealth() < health)) {
-          void startCopy();
+          const request = buildCopy();
+          if (request) {
+            void startCopy(request);
+          }
         }
       };
       const pollHealth = () => {
         failOverIfDue();
         timer = setTimeout(pollHealth, HEALTH_POLL_INTERVAL_MS);
       };
-      void startCopy();
+      void startCopy(first);
       timer = setTimeout(pollHealth, REQUEST_PROBE_INTERVAL_MS);
     }).finally(() => {
       clearTimeout(timer);

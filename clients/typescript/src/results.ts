@@ -25,15 +25,18 @@ export class Outcome {
   readonly error?: ApiError;
   /** Is set if the element must be retried. */
   readonly retryAfterMs?: number;
-  readonly status: string;
+  readonly code: string;
+  /** True with "no_seat" if the key can never get a seat. */
+  readonly isFinal: boolean;
   readonly #fields: Fields;
   readonly #isPosition: boolean;
 
   constructor(document: object) {
     const { code, detail, number, retryAfterMs, ...fields } = convertFields(document);
     const status = String(code === "ok" ? (fields.status ?? "granted") : code);
-    this.status = status;
-    this.#fields = { ...fields, status, ...(code === "no_seat" && { final: !!fields.final }) };
+    this.code = String(code);
+    this.isFinal = !!fields.final;
+    this.#fields = { ...fields, status, ...(code === "no_seat" && { final: this.isFinal }) };
     this.#isPosition = code === "waitlisted" || number === "position";
     if (code !== "ok" && !STATUS_CODES.has(status)) {
       this.error = new ApiError(status, detail as string | undefined);

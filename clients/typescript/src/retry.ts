@@ -1,7 +1,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { AbortScope } from "./cancellation.js";
-import { type Failure, qualifyRefusal } from "./errors.js";
+import { type Failure, isConclusive } from "./errors.js";
 import type { GatewayPool } from "./gateways.js";
 import { type Gateway, Health } from "./health.js";
 import type { Request } from "./transport.js";
@@ -21,10 +21,12 @@ export async function waitBeforeRetry(
 }
 
 export interface Exchange {
-  /** Returns undefined if no further attempt is needed. */
+  /** Names the call: claim, confirm, release, lookup, void or read. */
+  readonly operation: string;
+  /** Builds each attempt and copy. Returns undefined if no further one is needed. */
   buildRequest(): Request | undefined;
-  /** Returns a transient failure if the request must be repeated. */
-  handleBody(body: string, hasOtherAttempts: boolean): Failure | undefined;
+  /** Returns a transient failure if `request`, which `body` answers, must be repeated. */
+  handleBody(body: string, request: Request, hasOtherAttempts: boolean): Failure | undefined;
 }
 
 /** Repeats an exchange until it succeeds, or returns why it failed. */
@@ -44,19 +46,23 @@ export async function retryExchange(
     scope.abort(failure?.cause ?? new Error(`no reply in ${timeoutMs} ms`));
   }, timeoutMs);
   try {
+    const buildCopy = () => exchange.buildRequest();
     let previous: Gateway | undefined;
     for (let retryIndex = 0; !scope.signal.aborted; retryIndex++) {
       const request = exchange.buildRequest();
       if (!request) {
         return undefined;
       }
-      const attempt = await pool.sendWithFailover(request, scope.signal, previous);
+      const attempt = await pool.sendWithFailover(request, buildCopy, scope.signal, previous);
       const { body = "", refusal } = attempt.response;
       const hasOtherAttempts = retryIndex > 0 || attempt.hasOtherCopies;
       if (refusal) {
-        return qualifyRefusal(refusal, hasOtherAttempts);
+        const isOutcomeUnknown =
+          hasOtherAttempts && !isConclusive(refusal.code, exchange.operation);
+        return { cause: refusal, isOutcomeUnknown };
       }
-      failure = attempt.response.failure ?? exchange.handleBody(body, hasOtherAttempts);
+      failure =
+        attempt.response.failure ?? exchange.handleBody(body, attempt.request, hasOtherAttempts);
       if (!failure || pool.getBestHealth() === Health.Untrusted) {
         return failure;
       }
