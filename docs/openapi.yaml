@@ -428,6 +428,27 @@ paths:
         "409": {$ref: "#/components/responses/InvalidState"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/sales/{sale}/version:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    get:
+      operationId: readSaleVersion
+      summary: >-
+        Returns the value for the Sale-Version header, which any creation, edit or control accepts.
+        Needs the admin role.
+      responses:
+        "200":
+          description: The sale's current version.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version]
+                properties:
+                  version: {type: integer, minimum: 1}
+        "404": {$ref: "#/components/responses/UnknownSale"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/sales/{sale}/pause:
     parameters: [{$ref: "#/components/parameters/sale"}]
     post:

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "admin/client/changes.h"
 #include "admin/client/ledger_export.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
@@ -53,18 +54,23 @@ std::string format_response(const boost::json::object& response) {
   return format_table(rows);
 }
 
+boost::json::value send_request(const SaleOptions& options, const HttpRequest& request) {
+  if (request.method == "GET") {
+    return create_client(options.connection, options.key.empty() ? "monitor" : "auditor")
+        .call_api(request);
+  }
+  const ClusterClient client = create_client(options.connection, "admin");
+  return options.key.empty() ? change_sale(client, options.sale, request)
+                             : change_key(client, request);
+}
+
 // Makes `command` send one request and print the response. Returns the options to bind to.
 SaleOptions& bind_request(Command& command, RequestFactory create_request) {
   const auto options = std::make_shared<SaleOptions>();
   add_connection_options(command, options->connection);
   command.add_flag("--json", options->is_json, "Print the response as JSON");
   command.set_action([options, create_request = std::move(create_request)] {
-    const HttpRequest request = create_request(*options);
-    const boost::json::value response =
-        create_client(options->connection, request.method != "GET" ? "admin"
-                                           : options->key.empty()  ? "monitor"
-                                                                   : "auditor")
-            .call_api(request);
+    const boost::json::value response = send_request(*options, create_request(*options));
     fmt::print("{}", options->is_json ? serialize(response) + "\n"
                                       : format_response(response.as_object()));
     return 0;

@@ -2,8 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 #include <boost/json/parse.hpp>
+#include <map>
 #include <random>
 #include <thread>
 
@@ -20,13 +22,28 @@ bool is_retryable(const HttpResponse& response) {
   return response.status == 0 || response.status == 429 || response.status == 503;
 }
 
+std::vector<std::vector<NodeId>> shuffle_gateways_by_host(const ClusterConfig& cluster) {
+  std::mt19937 generator(std::random_device{}());
+  std::map<std::string, std::vector<NodeId>> gateways_by_host;
+  for (const NodeId id : list_nodes(cluster, Role::kGateway)) {
+    gateways_by_host[get_node_config(cluster, id).host].push_back(id);
+  }
+  std::vector<std::vector<NodeId>> host_gateways;
+  for (auto& [host, gateways] : gateways_by_host) {
+    std::ranges::shuffle(gateways, generator);
+    host_gateways.push_back(std::move(gateways));
+  }
+  std::ranges::shuffle(host_gateways, generator);
+  return host_gateways;
+}
+
 }  // namespace
 
 ClusterClient::ClusterClient(ClusterConfig cluster, std::string token)
     : cluster_(std::move(cluster)),
       http_client_(std::move(token)),
-      gateways_(list_nodes(cluster_, Role::kGateway)),
-      gateway_index_(std::random_device()()) {}
+      gateway_count_(list_nodes(cluster_, Role::kGateway).size()),
+      host_gateways_(shuffle_gateways_by_host(cluster_)) {}
 
 std::vector<HttpResponse> ClusterClient::send_to_nodes(std::span<const NodeId> nodes,
                                                        const HttpRequest& request,
@@ -49,19 +66,23 @@ std::vector<HttpResponse> ClusterClient::send_requests(std::span<const NodeReque
   return http_client_.send_requests(calls, timeout);
 }
 
-HttpResponse ClusterClient::send_to_gateway(const HttpRequest& request, Duration timeout) const {
+AttemptResult ClusterClient::send_attempts(const HttpRequest& request, Duration timeout) const {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   std::size_t index = gateway_index_;
+  bool has_unknown_attempt = false;
   for (std::size_t attempt_count = 1;; ++attempt_count, ++index) {
-    const std::array gateway = {gateways_[index % gateways_.size()]};
+    // The gateways of one host often fail together.
+    const std::vector<NodeId>& gateways = host_gateways_[index % host_gateways_.size()];
+    const std::array gateway = {gateways[index / host_gateways_.size() % gateways.size()]};
     HttpResponse response =
         std::move(send_to_nodes(gateway, request, std::min(timeout, kAttemptTimeout)).front());
+    has_unknown_attempt = has_unknown_attempt || (is_retryable(response) && response.was_sent);
     if (!is_retryable(response) || std::chrono::steady_clock::now() >= deadline) {
       gateway_index_ = is_retryable(response) ? index + 1 : index;
-      return response;
+      return {std::move(response), has_unknown_attempt};
     }
     if (response.status != 0 ||
-        attempt_count % std::min(gateways_.size(), kMaxImmediateRetryCount) == 0) {
+        attempt_count % std::min(gateway_count_, kMaxImmediateRetryCount) == 0) {
       std::this_thread::sleep_for(kRetryDelay);
     }
   }

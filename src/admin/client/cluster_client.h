@@ -16,9 +16,18 @@ struct NodeRequest {
   HttpRequest request;
 };
 
+struct AttemptResult {
+  // That of the last attempt.
+  HttpResponse response;
+  // An attempt may have reached a gateway, and has no definite answer.
+  bool has_unknown_attempt = false;
+};
+
 // Sends HTTP requests to the nodes of one cluster. Thread-safe.
 class ClusterClient {
  public:
+  static constexpr Duration kRetryTimeout = 15s;
+
   // `token` is usually read_token(cluster.secrets_directory / "admin.token").
   ClusterClient(ClusterConfig cluster, std::string token);
 
@@ -31,20 +40,27 @@ class ClusterClient {
   // Like send_to_nodes, with a request of its own for each node.
   [[nodiscard]] std::vector<HttpResponse> send_requests(std::span<const NodeRequest> requests,
                                                         Duration timeout) const;
-  // Sends the idempotent `request` to the gateway that last answered, at first a random one, and to
-  // the next one after a transport error, 429 or 503. Returns the first other response, or the last
-  // failure once `timeout` has elapsed.
+  // Sends `request` to the gateway that last answered, at first a random one, and to one of the
+  // next host after a transport error, 429 or 503. Ends with the first other response, or with the
+  // last failure once `timeout` has elapsed.
+  [[nodiscard]] AttemptResult send_attempts(const HttpRequest& request,
+                                            Duration timeout = kRetryTimeout) const;
+  // Like send_attempts, for a request whose late copies are harmless; changes.h has the others.
   [[nodiscard]] HttpResponse send_to_gateway(const HttpRequest& request,
-                                             Duration timeout = 15s) const;
+                                             Duration timeout = kRetryTimeout) const {
+    return send_attempts(request, timeout).response;
+  }
   // Like send_to_gateway, but returns the parsed body (null if empty). Throws std::runtime_error
   // unless the status is 2xx.
-  boost::json::value call_api(const HttpRequest& request, Duration timeout = 15s) const;
+  boost::json::value call_api(const HttpRequest& request, Duration timeout = kRetryTimeout) const;
 
  private:
   ClusterConfig cluster_;
   HttpClient http_client_;
-  std::vector<NodeId> gateways_;
-  mutable std::atomic<std::size_t> gateway_index_;
+  std::size_t gateway_count_;
+  // The gateways of each host. Both levels are in random order.
+  std::vector<std::vector<NodeId>> host_gateways_;
+  mutable std::atomic<std::size_t> gateway_index_ = 0;
 };
 
 [[nodiscard]] HttpEndpoint get_http_endpoint(const ClusterConfig& cluster, const NodeConfig& node);

@@ -48,6 +48,9 @@ Request create_request(const HttpCall& call, const std::string& token) {
   Request request(http::string_to_verb(call.request.method), call.request.target, kHttpVersion);
   request.set(http::field::host, format_authority(call.endpoint));
   request.set(http::field::authorization, "Bearer " + token);
+  if (call.request.sale_version) {
+    request.set("Sale-Version", std::to_string(*call.request.sale_version));
+  }
   if (!call.request.body.empty()) {
     request.set(http::field::content_type, "application/json");
     request.body() = call.request.body;
@@ -59,7 +62,9 @@ Request create_request(const HttpCall& call, const std::string& token) {
 }
 
 template <typename Stream>
-asio::awaitable<HttpResponse> exchange_messages(Stream& stream, const Request& request) {
+asio::awaitable<HttpResponse> exchange_messages(Stream& stream, const Request& request,
+                                                bool& was_sent) {
+  was_sent = true;
   // NOLINTNEXTLINE(clang-analyzer-core.NullDereference): the analyzer misreads coroutine frames.
   co_await http::async_write(stream, request, use_awaitable);
   beast::flat_buffer buffer;
@@ -96,7 +101,8 @@ struct ClientTls {
   asio::ssl::context adapter;
 };
 
-HttpResponse convert_error(const HttpEndpoint& endpoint, const std::exception_ptr& exception) {
+HttpResponse convert_error(const HttpEndpoint& endpoint, const std::exception_ptr& exception,
+                           bool was_sent) {
   std::string cause;
   try {
     std::rethrow_exception(exception);
@@ -105,7 +111,7 @@ HttpResponse convert_error(const HttpEndpoint& endpoint, const std::exception_pt
   } catch (const std::runtime_error& error) {
     cause = error.what();
   }
-  return {.body = fmt::format("{}: {}", format_url(endpoint), cause)};
+  return {.body = fmt::format("{}: {}", format_url(endpoint), cause), .was_sent = was_sent};
 }
 
 }  // namespace
@@ -118,7 +124,7 @@ struct HttpClient::State {
   }
 
   asio::awaitable<HttpResponse> run_call(const HttpCall& call, Duration timeout,
-                                         HostResolver& resolver) {
+                                         HostResolver& resolver, bool& was_sent) {
     const HttpEndpoint& endpoint = call.endpoint;
     const Request request = create_request(call, token);
     beast::tcp_stream stream(co_await asio::this_coro::executor);
@@ -126,13 +132,13 @@ struct HttpClient::State {
     const auto addresses = co_await resolver.resolve_host(endpoint.host, endpoint.port);
     co_await stream.async_connect(addresses, use_awaitable);
     if (!endpoint.uses_tls) {
-      co_return co_await exchange_messages(stream, request);
+      co_return co_await exchange_messages(stream, request, was_sent);
     }
     stream.socket().set_option(asio::ip::tcp::no_delay(true));
     asio::ssl::stream<beast::tcp_stream&> tls_stream(stream, get_tls_context(endpoint.ca_file));
     expect_server_name(tls_stream.native_handle(), endpoint);
     co_await tls_stream.async_handshake(asio::ssl::stream_base::client, use_awaitable);
-    co_return co_await exchange_messages(tls_stream, request);
+    co_return co_await exchange_messages(tls_stream, request, was_sent);
   }
 
   // Runs calls on this thread, taking their indexes from the shared `next_index`.
@@ -149,12 +155,15 @@ struct HttpClient::State {
       const std::size_t index = open_count < max_open_count ? next_index++ : calls.size();
       if (index < calls.size()) {
         ++open_count;
-        asio::co_spawn(*context, run_call(calls[index], timeout, resolver),
-                       [&, index](const std::exception_ptr& error, HttpResponse response) {
-                         --open_count;
-                         responses[index] = error ? convert_error(calls[index].endpoint, error)
-                                                  : std::move(response);
-                       });
+        responses[index].was_sent = false;
+        asio::co_spawn(
+            *context, run_call(calls[index], timeout, resolver, responses[index].was_sent),
+            [&, index](const std::exception_ptr& error, HttpResponse response) {
+              --open_count;
+              responses[index] =
+                  error ? convert_error(calls[index].endpoint, error, responses[index].was_sent)
+                        : std::move(response);
+            });
       } else if (open_count > 0) {
         context->run_one();
       } else {

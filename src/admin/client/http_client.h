@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,6 +28,8 @@ struct HttpRequest {
   std::string target;
   // Sent as application/json unless empty.
   std::string body;
+  // Sent as the Sale-Version header.
+  std::optional<std::uint64_t> sale_version;
 };
 
 struct HttpResponse {
@@ -34,6 +37,8 @@ struct HttpResponse {
   unsigned status = 0;
   std::string body;
   TimePoint received_at;
+  // False if no byte of the request can have reached the server.
+  bool was_sent = true;
 };
 
 struct HttpCall {

@@ -73,13 +73,15 @@ ApiError describe_error(Status status) {
       return {
           "ERR",
           {409, "too_many_voids", "the limit is about 100000 voided keys that have never claimed"}};
+    case Status::kVersionConflict:
+      return {"ERR",
+              {412, "precondition_failed", "Sale-Version is not the sale's current version"}};
     case Status::kOverloaded:
       return {"OVERLOADED", {429, "overloaded", "the gateway is overloaded; retry the request"}};
     case Status::kOk:
     case Status::kCreated:
     case Status::kGranted:
     case Status::kWaitlisted:
-    case Status::kVersionConflict:
     case Status::kIndeterminate:
     case Status::kUnavailable:
       break;

@@ -1,5 +1,7 @@
 #include "server/api/http_routes.h"
 
+#include <fmt/format.h>
+
 #include "server/api/batch_parser.h"
 #include "server/api/http_events.h"
 #include "server/api/http_replies.h"
@@ -68,6 +70,14 @@ void read_sale(const Request& request, Connection& connection) {
   connection.submit_operation(ReadSale{sale}, create_reading_encoder(request, sale));
 }
 
+void read_version(const Request& request, Connection& connection) {
+  connection.submit_operation(ResolveSale{std::string(get_sale_name(request))},
+                              create_encoder(request, [](const OperationResult& result) {
+                                return fmt::format("{{\"version\":{}}}\n",
+                                                   std::get<SaleRecord>(result.value).version);
+                              }));
+}
+
 bool is_precondition_false(SaleExistence existence, const OperationResult& result) {
   if (existence != SaleExistence::kForbidden) {
     return result.status == Status::kUnknownSale;
@@ -99,7 +109,8 @@ void create_sale(const Request& request, Connection& connection) {
                                   : may_replace ? SaleExistence::kOptional
                                                 : SaleExistence::kForbidden;
   connection.submit_operation(
-      CreateSale{sale, settings, request.credential->get_name(), existence},
+      CreateSale{sale, settings, request.credential->get_name(), existence,
+                 request.preconditions.sale_version},
       [existence, style = request.style,
        encode_sale = create_sale_encoder(request)](const OperationResult& result) {
         return is_precondition_false(existence, result)
@@ -118,8 +129,9 @@ void edit_sale(const Request& request, Connection& connection) {
   if (!request.preconditions.is_true(true)) {
     return refuse_conditional_change(request, connection);
   }
-  connection.submit_operation(EditSale{sale, edit, request.credential->get_name()},
-                              create_sale_encoder(request));
+  connection.submit_operation(
+      EditSale{sale, edit, request.credential->get_name(), request.preconditions.sale_version},
+      create_sale_encoder(request));
 }
 
 template <SaleAction kAction>
@@ -129,7 +141,8 @@ void control_sale(const Request& request, Connection& connection) {
   if (kAction == SaleAction::kDelete && !request.preconditions.is_true(true)) {
     return refuse_conditional_change(request, connection);
   }
-  connection.submit_operation(ControlSale{sale, kAction, request.credential->get_name()},
+  connection.submit_operation(ControlSale{sale, kAction, request.credential->get_name(),
+                                          request.preconditions.sale_version},
                               kAction != SaleAction::kDelete
                                   ? create_reading_encoder(request, sale)
                                   : create_encoder(request, [sale](const OperationResult&) {
@@ -229,6 +242,7 @@ void add_sale_routes(http::Server& server, ClientServer& clients, EventHub& even
   add_route(server, Method::kPost, "/v1/sales/{sale}/batch/lookup", Access::kLookup,
             submit_batch<KeyAction::kLookUp>);
   add_route(server, Method::kGet, "/v1/sales", Access::kMonitor, list_sales);
+  add_route(server, Method::kGet, "/v1/sales/{sale}/version", Access::kAdmin, read_version);
   add_route(server, Method::kPut, "/v1/sales/{sale}", Access::kAdmin, create_sale);
   add_route(server, Method::kPatch, "/v1/sales/{sale}", Access::kAdmin, edit_sale);
   add_route(server, Method::kPost, "/v1/sales/{sale}/open", Access::kAdmin,

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 
 namespace tallytree::http {
@@ -14,6 +15,8 @@ enum class PreconditionResult : std::uint8_t { kTrue, kIfMatchFalse, kIfNoneMatc
 struct Preconditions {
   TagList if_match = TagList::kAbsent;
   TagList if_none_match = TagList::kAbsent;
+  // The Sale-Version header, which the root evaluates.
+  std::optional<std::uint64_t> sale_version;
 
   // Follows the order of section 13.2.2.
   [[nodiscard]] PreconditionResult get_result(bool has_representation) const {

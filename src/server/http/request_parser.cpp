@@ -208,6 +208,12 @@ class MessageParser final : public beast::http::basic_parser<true> {
       ++idempotency_key_count_;
       storage_.idempotency_key.assign(value.data(), value.size());
       kind = VariableKind::kIdempotencyKey;
+    } else if (equals_ignoring_case(name, "sale-version")) {
+      const auto version = parse_unsigned(value, 0, UINT64_MAX);
+      if (std::exchange(preconditions_.sale_version, version) || !version) {
+        problem_ = Problem{400, "invalid_request", "Sale-Version must be one unsigned integer"};
+      }
+      kind.reset();
     }
     // An ignored field without a value stays a literal.
     if (kind && (kind != VariableKind::kIgnored || !value.empty()) &&
