@@ -109,7 +109,7 @@ struct KeyHistory {
 struct Toggle {
   bool is_pause = false;
   Step start = 0;
-  // After this step the request can no longer take effect.
+  // Even if its outcome is unknown, the request cannot undo one that starts after this step.
   Step end = kNoStep;
   bool is_confirmed = false;
 };

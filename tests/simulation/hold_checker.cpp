@@ -40,7 +40,7 @@ void HoldChecker::begin_change(const SaleHistory& sale, const ChangeHold& reques
   if (request.action == HoldAction::kConfirm) {
     holder.accepted_expiries.insert(request.expires_at);
   } else {
-    holder.release_requested.record_step(step_);
+    holder.releases.emplace(step_, kNoStep);
   }
 }
 
@@ -83,6 +83,14 @@ void HoldChecker::check_change(const SaleHistory& sale, const ChangeHold& reques
                                const OperationResult& result) {
   Holder& holder = get_holder(sale, request.key);
   const bool is_confirmation = request.action == HoldAction::kConfirm;
+  if (const auto release = holder.releases.find(start); release != holder.releases.end()) {
+    release->second = step_;
+    if (result.status == Status::kNoSeat) {
+      // No copy of this release, or of one that ended before it, may take effect.
+      holder.releases.erase(release);
+      std::erase_if(holder.releases, [start](const auto& other) { return other.second < start; });
+    }
+  }
   if (const auto* state = std::get_if<ClaimState>(&result.value)) {
     require(is_confirmation ? state->status == kConfirmed
                             : state->status == kReleased || state->status == kExpired,
@@ -285,7 +293,7 @@ void HoldChecker::check_cause(const SaleHistory& sale, Holder& holder, HoldStatu
     has_cause = holder.expires_at ? holder.accepted_expiries.contains(*holder.expires_at)
                                   : !holder.accepted_expiries.empty();
   } else if (status == kReleased) {
-    has_cause = holder.release_requested.is_known();
+    has_cause = !holder.releases.empty();
   } else if (status == kExpired) {
     has_cause = sale.settings.hold_seconds != 0 && holder.expires_at <= get_shard_wall_time_();
   } else if (status == kVoided) {
@@ -316,7 +324,7 @@ void HoldChecker::check_holders(const SaleHistory& sale, SeatCount seat) {
 }
 
 bool HoldChecker::may_have_returned(const SaleHistory& sale, const Holder& holder) const {
-  return holder.release_requested.is_known() || is_void_requested(sale, holder) ||
+  return !holder.releases.empty() || is_void_requested(sale, holder) ||
          (sale.settings.hold_seconds != 0 && holder.expires_at <= get_shard_wall_time_());
 }
 

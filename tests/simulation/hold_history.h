@@ -30,7 +30,8 @@ struct Holder {
   Step last_live_start = 0;
   Step last_waiting_start = 0;
   std::set<WallTime> accepted_expiries;
-  Fact release_requested;
+  // The start and end of each release that can have an effect. A pending one ends at kNoStep.
+  std::map<Step, Step> releases;
   // The seats of which this is a holder.
   std::set<SeatCount> seats;
 };

@@ -229,14 +229,14 @@ void Checker::check_result(const EditSale& request, Step start, const OperationR
 
 void Checker::check_result(const ControlSale& request, Step start, const OperationResult& result) {
   SaleHistory& sale = sales_.at(request.sale);
-  if (check_common_status(sale, start, result.status)) {
-    return;
-  }
   if (is_toggle(request.action)) {
     Toggle& toggle = *std::find_if(sale.toggles.begin(), sale.toggles.end(),
                                    [start](const Toggle& other) { return other.start == start; });
     toggle.end = step_;
     toggle.is_confirmed = result.status == Status::kOk;
+  }
+  if (check_common_status(sale, start, result.status)) {
+    return;
   }
   if (result.status == Status::kInvalidState) {
     const bool has_alarm = sale.alarm.is_known_before(start);

@@ -7,6 +7,7 @@
 #include "simulation/fault_injector.h"
 #include "simulation/final_audit.h"
 #include "simulation/open_loop_run.h"
+#include "simulation/stale_copies.h"
 #include "simulation/workload.h"
 
 namespace tallytree::simulation {
@@ -68,6 +69,10 @@ class Simulation {
     } else if (context_.scenario.mode == Mode::kNoFaults && context_.scenario.has_holds) {
       available_time_.reset();
       audit_.check_replaced_leader();
+    } else if (context_.scenario.mode == Mode::kPartialCut ||
+               context_.scenario.mode == Mode::kSingleFault) {
+      available_time_.reset();
+      check_stale_copies(context_, cluster_);
     }
   }
 

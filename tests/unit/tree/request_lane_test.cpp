@@ -127,6 +127,32 @@ TEST_F(RequestLaneTest, ResendsOnlyTheUnansweredRequestsOfTheFailedParent) {
   EXPECT_THAT(send_frame(1), IsEmpty());
 }
 
+TEST_F(RequestLaneTest, ReportsARefusalAsIndeterminateIfAnotherCopyCanHaveAnEffect) {
+  const auto get_reported_status = [this](GroupIndex group, Status status, bool is_resent) {
+    lane = RequestLane(get_request_lane(group), *this);
+    submit(0, ControlRequest{});
+    send_frame(0);
+    if (is_resent) {
+      lane.rewind_requests(0);
+      send_frame(1);
+    }
+    lane.complete_run({lane.get_index(), 0, 1, {status}}, is_resent ? 1 : 0);
+    return last_status;
+  };
+  const GroupIndex shard_group = get_shard_group(0);
+  for (const auto& [group, status] :
+       {std::pair(kRootGroup, Status::kVersionConflict),
+        std::pair(kRootGroup, Status::kInvalidState), std::pair(kRootGroup, Status::kSaleExists),
+        std::pair(kRootGroup, Status::kTooManySales),
+        std::pair(shard_group, Status::kTooManyVoids)}) {
+    EXPECT_EQ(get_reported_status(group, status, false), status);
+    EXPECT_EQ(get_reported_status(group, status, true), Status::kIndeterminate);
+  }
+  EXPECT_EQ(get_reported_status(kRootGroup, Status::kOk, true), Status::kOk);
+  EXPECT_EQ(get_reported_status(shard_group, Status::kVersionConflict, true),
+            Status::kVersionConflict);
+}
+
 TEST_F(RequestLaneTest, AnswersOnceAndReportsTheSecondGrant) {
   submit_claims(0, 1);
   send_frame(0);
