@@ -58,6 +58,13 @@ if(NOT TALLYTREE_SANITIZERS)
   set_tests_properties(simulation.latency_step simulation.zones PROPERTIES PROCESSORS 4)
   add_test(NAME simulation.shared_cores COMMAND cluster_simulation --mode shared_cores --count 8)
   add_test(NAME simulation.no_path COMMAND cluster_simulation --mode no_path --count 16)
+  add_test(NAME simulation.expiry
+           COMMAND cluster_simulation --mode expiry --count 150 --jobs 4 --require expiry.disk_stall
+                   expiry.short_disk_stalls expiry.slow_disks expiry.unready_gateways
+                   expiry.one_unready_gateway expiry.flapping_links expiry.delayed_event
+                   expiry.throttling_gateway expiry.claim_flood expiry.confirmation_flood
+                   expiry.unknown_key_flood)
+  set_tests_properties(simulation.expiry PROPERTIES PROCESSORS 4)
   add_test(NAME simulation.machines
            COMMAND cluster_simulation --mode machines --count 24 --require trigger.machine_cut
                    trigger.machine_power_loss trigger.gateway_restart trigger.scheduling_stalls)
