@@ -11,6 +11,8 @@ namespace {
 
 // Leaves room for the tag and the length of a ReceiptBatch.
 constexpr std::size_t kMaxBatchCount = kMaxRequestSize / sizeof(WrittenReceipt) - 1;
+// A shard budgets receipts in seats, and accepts or refuses each request whole.
+constexpr SeatCount kMaxReceiptSeatCount = 65'536;
 
 LaneIndex get_lane(std::size_t shard) {
   return get_receipt_lane(get_shard_group(static_cast<std::uint8_t>(shard)));
@@ -37,7 +39,8 @@ void ReceiptQueue::add_delivery(const Delivery& delivery, bool is_written) {
   }
   std::vector<WrittenReceipt>& receipts = written_[delivery.shard];
   if (!receipts.empty() && receipts.back().sale_id == delivery.sale_id &&
-      receipts.back().range.get_end() == range.first_index) {
+      receipts.back().range.get_end() == range.first_index &&
+      receipts.back().range.count + range.count <= kMaxReceiptSeatCount) {
     receipts.back().range.count += range.count;
   } else {
     receipts.push_back({delivery.sale_id, range});

@@ -40,10 +40,14 @@ bool Log::contains(LogPosition position) const {
 }
 
 void Log::append_entry(LogEntry entry) {
-  TALLYTREE_ASSERT(entry.index > commit_index_ && entry.index <= get_last_index() + 1);
-  truncation_count_ += entry.index <= get_last_index() ? 1 : 0;
-  entries_.resize(entry.index - base_.index - 1);
+  truncate_after(entry.index - 1);
   entries_.push_back(std::move(entry));
+}
+
+void Log::truncate_after(LogIndex index) {
+  TALLYTREE_ASSERT(index >= commit_index_ && index <= get_last_index());
+  truncation_count_ += index < get_last_index() ? 1 : 0;
+  entries_.resize(index - base_.index);
 }
 
 void Log::reset_to_snapshot(LogPosition base) {

@@ -35,6 +35,8 @@ class Log {
   // Replaces the entries from entry.index on.
   // Precondition: commit_index < entry.index <= last.index + 1.
   void append_entry(LogEntry entry);
+  // Removes the entries after `index`. Precondition: commit_index <= index <= last.index.
+  void truncate_after(LogIndex index);
   // Discards every entry. The state machine holds the snapshot at `base`.
   void reset_to_snapshot(LogPosition base);
   // Ignores an `index` below the commit index. Precondition: index <= last.index.

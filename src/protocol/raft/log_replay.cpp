@@ -1,9 +1,13 @@
 #include "protocol/raft/log_replay.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <limits>
 #include <memory>
 #include <utility>
+
+#include "protocol/wire/size_limits.h"
 
 namespace tallytree::raft {
 namespace {
@@ -56,13 +60,27 @@ class ReplayVisitor final : public LogVisitor {
   std::unique_ptr<SnapshotLoader> loader_;
 };
 
+// A leader of 0.3.0 could store an entry that fits no frame. No follower received it or any later
+// entry of this log, so none of them is committed. The next write replaces them in the store.
+void discard_unsendable_entries(Log& log) {
+  for (LogIndex index = log.get_commit_index() + 1; index <= log.get_last_index(); ++index) {
+    if (const std::size_t size = log.get_entry(index).command.view.size(); size > kMaxCommandSize) {
+      spdlog::warn("discarding the uncommitted entries from index {} on: its {} bytes exceed {}",
+                   index, size, kMaxCommandSize);
+      log.truncate_after(index - 1);
+    }
+  }
+}
+
 }  // namespace
 
 HardState replay_log(LogStore& store, Log& log, StateMachine& state_machine,
                      std::uint64_t retained_size) {
   ReplayVisitor visitor(log, state_machine, retained_size);
   store.replay_log(visitor);
-  return visitor.get_hard_state();
+  const HardState hard_state = visitor.get_hard_state();
+  discard_unsendable_entries(log);
+  return hard_state;
 }
 
 }  // namespace tallytree::raft

@@ -443,7 +443,7 @@ std::optional<Term> Replica::get_leader_term() const {
 }
 
 LogIndex Replica::propose_command(Bytes command) {
-  TALLYTREE_ASSERT(get_leader_term() && !command.empty());
+  TALLYTREE_ASSERT(get_leader_term() && !command.empty() && command.size() <= kMaxCommandSize);
   return std::get<Leader>(role_).append_command(std::move(command));
 }
 

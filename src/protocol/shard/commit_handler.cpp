@@ -60,6 +60,10 @@ void CommitHandler::handle_applied_operation(const ShardOperation& operation) {
     context_.combiners.send_answer(context_.entries.pop_origin(), {Status::kOk});
     return;
   }
+  if (std::holds_alternative<WrittenReceipt>(operation)) {
+    handle_applied_receipts(1);
+    return;
+  }
   if (const auto* hold = std::get_if<HoldOperation>(&operation)) {
     holds_.handle_applied_operation(*hold);
     return;

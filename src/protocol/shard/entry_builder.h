@@ -3,30 +3,43 @@
 #include <deque>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "protocol/raft/replica.h"
 #include "protocol/shard/origin_run.h"
 #include "protocol/shard/shard_operations.h"
 #include "protocol/wire/key_hasher.h"
+#include "protocol/wire/size_limits.h"
 #include "protocol/wire/timing.h"
 
 namespace tallytree {
 
-// Collects a shard leader's operations into the next log entry.
+// Collects a shard leader's operations into the next log entries. An entry can end before any
+// operation except one of append_continuation, and a failover can lose the entries after it.
 class EntryBuilder {
  public:
+  EntryBuilder() = default;
+  explicit EntryBuilder(std::size_t max_entry_size) : max_entry_size_(max_entry_size) {}
+
   // A client waits for `operation`, or it must be logged together with the root's tick.
   template <class Operation>
   void append_urgent(const Operation& operation) {
+    close_full_entry();
+    append_continuation(operation);
+  }
+  // Like append_urgent, but `operation` commits together with the previous one.
+  template <class Operation>
+  void append_continuation(const Operation& operation) {
     append_alternative<ShardOperation>(entry_, operation);
     is_urgent_ = true;
   }
 
   void append_claim(const LoggedClaim& claim, std::uint64_t key_hash) {
+    close_full_entry();
     if (claim.sale_id == last_claim_.sale_id && claim.quantity == last_claim_.quantity) {
-      append_urgent(NextClaim{claim.key});
+      append_continuation(NextClaim{claim.key});
     } else {
-      append_urgent(claim);
+      append_continuation(claim);
       last_claim_ = {claim.sale_id, claim.quantity, {}};
     }
     key_hashes_.push_back(key_hash);
@@ -42,6 +55,7 @@ class EntryBuilder {
   // Appends a DeclareGap or RevokeGap, or extends the last operation if this one continues it.
   template <class Operation>
   void append_range(Operation operation) {
+    close_full_entry();
     if (entry_.size() == range_end_offset_ &&
         starts_with_operation<Operation>(ByteView(entry_).substr(range_offset_))) {
       const auto last = decode<Operation>(ByteView(entry_).substr(range_offset_ + 1));
@@ -52,13 +66,14 @@ class EntryBuilder {
       }
     }
     range_offset_ = entry_.size();
-    append_urgent(operation);
+    append_continuation(operation);
     range_end_offset_ = entry_.size();
   }
 
   // `operation` can wait for an urgent one and share its disk write.
   template <class Operation>
   void append_deferrable(const Operation& operation) {
+    close_full_entry();
     append_alternative<ShardOperation>(entry_, operation);
   }
   // A client now waits for the operations appended so far.
@@ -87,23 +102,18 @@ class EntryBuilder {
   }
   [[nodiscard]] Origin pop_origin() { return pop_origins(1).first; }
 
-  // Proposes the entry if it is due. Returns the time at which it will be otherwise.
+  // Proposes the entries if they are due. Returns the time at which they will be otherwise.
   TimePoint flush(raft::Replica& replica, TimePoint now) {
     if (entry_.empty()) {
       return kNever;
     }
     deadline_ = std::min(deadline_, now + kMaxEntryDeferral);
     if (is_due(now)) {
-      if (is_urgent_ && unlogged_tick_) {
-        append_deferrable(*unlogged_tick_);
-        unlogged_tick_.reset();
+      close_entry();
+      for (Bytes& entry : closed_entries_) {
+        replica.propose_command(std::move(entry));
       }
-      // The copy has no spare capacity, and entry_ keeps its buffer.
-      replica.propose_command(entry_);
-      entry_.clear();
-      last_claim_ = {};
-      range_offset_ = 0;
-      range_end_offset_ = 0;
+      closed_entries_.clear();
       is_urgent_ = false;
       deadline_ = kNever;
     }
@@ -111,6 +121,30 @@ class EntryBuilder {
   }
 
  private:
+  // Precondition: an operation follows, so that entry_ is not empty while entries are closed.
+  void close_full_entry() {
+    if (entry_.size() >= max_entry_size_) [[unlikely]] {
+      close_entry();
+      mark_due();
+    }
+  }
+
+  void close_entry() {
+    if (is_urgent_ && unlogged_tick_) {
+      append_continuation(*unlogged_tick_);
+      unlogged_tick_.reset();
+    }
+    // The copy has no spare capacity, and entry_ keeps its buffer.
+    closed_entries_.push_back(entry_);
+    entry_.clear();
+    last_claim_ = {};
+    range_offset_ = 0;
+    range_end_offset_ = 0;
+  }
+
+  std::size_t max_entry_size_ = SizeLimits().entry_size;
+  // They precede entry_.
+  std::vector<Bytes> closed_entries_;
   Bytes entry_;
   // Without its key. The sale_id is 0 while entry_ has no claim.
   LoggedClaim last_claim_;

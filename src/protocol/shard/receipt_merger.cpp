@@ -5,15 +5,26 @@
 #include "protocol/shard/delivery_map.h"
 
 namespace tallytree {
+namespace {
+
+// A longer receipt shares few of its masks with others, and they take more space than its range.
+constexpr SeatCount kMaxMergedSeatCount = 4 * DeliveryMap::kWordBits;
+
+}  // namespace
 
 void ReceiptMerger::add_receipt(const WrittenReceipt& receipt) {
+  added_seat_count_ += receipt.range.count;
+  if (receipt.range.count > kMaxMergedSeatCount) {
+    long_receipts_.push_back(receipt);
+    return;
+  }
   DeliveryMap::visit_masks(receipt.range, [&](std::uint32_t word_index, std::uint64_t mask) {
     masks_[{receipt.sale_id, word_index}] |= mask;
   });
 }
 
 void ReceiptMerger::run_after_commit(std::function<void()> action) {
-  if (!masks_.empty()) {
+  if (!is_empty()) {
     actions_.push_back(std::move(action));
   } else if (!proposals_.empty()) {
     proposals_.back().actions.push_back(std::move(action));
@@ -23,7 +34,7 @@ void ReceiptMerger::run_after_commit(std::function<void()> action) {
 }
 
 TimePoint ReceiptMerger::flush(EntryBuilder& entries, TimePoint now) {
-  if (masks_.empty()) {
+  if (is_empty()) {
     return kNever;
   }
   deadline_ = std::min(deadline_, now + kMaxEntryDeferral);
@@ -35,11 +46,16 @@ TimePoint ReceiptMerger::flush(EntryBuilder& entries, TimePoint now) {
   for (const auto& [word, mask] : masks_) {
     entries.append_deferrable(ReceiptMask{word.first, word.second, mask});
   }
+  for (const WrittenReceipt& receipt : long_receipts_) {
+    entries.append_deferrable(receipt);
+  }
   entries.mark_due();
-  proposed_mask_count_ += masks_.size();
-  proposals_.push_back(
-      {proposed_mask_count_, std::exchange(origins_, {}), std::exchange(actions_, {})});
+  proposed_mask_count_ += masks_.size() + long_receipts_.size();
+  accepted_seat_count_ = added_seat_count_;
+  proposals_.push_back({proposed_mask_count_, added_seat_count_, std::exchange(origins_, {}),
+                        std::exchange(actions_, {})});
   masks_.clear();
+  long_receipts_.clear();
   deadline_ = kNever;
   return kNever;
 }

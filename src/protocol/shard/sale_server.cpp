@@ -183,7 +183,7 @@ bool SaleServer::has_indexes(IndexRange range) const {
 }
 
 bool SaleServer::handle_receipt(const WrittenReceipt& receipt) {
-  if (is_suspect_ || !has_indexes(receipt.range)) {
+  if (is_suspect_ || !has_indexes(receipt.range) || context_.receipts.is_full()) {
     return false;
   }
   deliveries_.record_written(receipt.range);

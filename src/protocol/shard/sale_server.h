@@ -91,8 +91,8 @@ class SaleServer {
   // Logs a ClientVoid that preceded the block of `record` again, behind that block or the seal.
   void repeat_client_void(const Origin& origin, const KeyRecord& record, WallTime time);
   [[nodiscard]] bool has_indexes(IndexRange range) const;
-  // Records and logs `receipt`. Returns false, with no effect, if this leader may be deposed; the
-  // gateway must then try again.
+  // Records and logs `receipt`. Returns false, with no effect, if this leader may be deposed or
+  // has too many unapplied receipts; the gateway must then try again.
   [[nodiscard]] bool handle_receipt(const WrittenReceipt& receipt);
   void handle_applied_revocation(IndexRange range);
   void prefetch_for_new_claim() const { prefetch_address(this); }

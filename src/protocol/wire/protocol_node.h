@@ -16,11 +16,11 @@
 #include "base/time.h"
 #include "protocol/wire/incarnation.h"
 #include "protocol/wire/raft_types.h"
+#include "protocol/wire/size_limits.h"
 
 namespace tallytree {
 
 inline constexpr std::uint32_t kWireVersion = 4;
-inline constexpr std::size_t kMaxFrameSize = std::size_t{64} << 20U;
 // The bound on frames sent plus received by one node in any second.
 inline constexpr std::uint32_t kMessageLimit = 20'000;
 
@@ -51,6 +51,7 @@ class Environment {
   // flushed when that changes.
   [[nodiscard]] virtual bool is_writable(NodeId peer) const = 0;
   [[nodiscard]] virtual WallTime get_wall_time() const = 0;
+  [[nodiscard]] virtual SizeLimits get_size_limits() const { return {}; }
   // May make a system call. The default describes a node whose work takes no time.
   [[nodiscard]] virtual CpuUsage read_cpu_usage() { return {}; }
   // Maps `size` aligned bytes that start as zeros, if possible. Nodes of one host that pass

@@ -57,7 +57,7 @@ TEST_F(TaskRunnerTest, StartingTasksOutOfOrderIsNotQuadratic) {
   const std::clock_t ordered_time = measure_tasks(kCount, [](int index) { return index * 1ns; });
   const std::clock_t unordered_time =
       measure_tasks(kCount, [](int index) { return index % (kCount / kShardCount) * 1ns; });
-  // The ratio is about 2 with a tree, and above 500 with a sorted sequence.
+  // The ratio is about 2 with a tree, and about 270 with a sorted sequence.
   EXPECT_LT(unordered_time, 50 * ordered_time);
 }
 

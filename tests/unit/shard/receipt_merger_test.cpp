@@ -25,5 +25,27 @@ TEST(ReceiptMergerTest, ActionWaitsForTheCommitOfEarlierReceiptsOnly) {
   EXPECT_EQ(call_count, 3);
 }
 
+TEST(ReceiptMergerTest, IsFullFromTheRequestThatReachesTheLimitUntilItIsApplied) {
+  constexpr SeatCount kHalf = ReceiptMerger::kMaxUnappliedSeatCount / 2;
+  ReceiptMerger merger;
+  EntryBuilder entries;
+  for (SeatCount index = 0; index < 3; ++index) {
+    merger.add_receipt({1, {LedgerIndex(index * kHalf), kHalf}});
+    EXPECT_FALSE(merger.is_full());
+  }
+  merger.add_origin({});
+  EXPECT_TRUE(merger.is_full());
+  (void)merger.flush(entries, TimePoint());
+  EXPECT_EQ(merger.flush(entries, TimePoint(kMaxEntryDeferral)), kNever);
+
+  int answer_count = 0;
+  const auto count_answers = [&answer_count](const OriginRun& /*run*/) { ++answer_count; };
+  merger.pop_origins(2, count_answers);
+  EXPECT_TRUE(merger.is_full());
+  merger.pop_origins(1, count_answers);
+  EXPECT_FALSE(merger.is_full());
+  EXPECT_EQ(answer_count, 1);
+}
+
 }  // namespace
 }  // namespace tallytree

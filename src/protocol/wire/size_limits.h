@@ -1,0 +1,26 @@
+// The bounds on log entries and on the messages between a shard and the root.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+namespace tallytree {
+
+// No larger command has ever been replicated, because a frame of 0.3.0 had at most this size.
+inline constexpr std::size_t kMaxCommandSize = std::size_t{64} << 20U;
+// Holds the largest command behind the ReplicaConfig::batch_size bytes that may precede it.
+inline constexpr std::size_t kMaxFrameSize = kMaxCommandSize + (std::size_t{2} << 20U);
+
+// Each limit is checked where the data is produced, before the next piece is added. The simulator
+// scales them down.
+struct SizeLimits {
+  // A shard leader starts another log entry at this many bytes.
+  std::size_t entry_size = std::size_t{1} << 20U;
+  // The most bytes of RootMessages or ShardMessages in one frame.
+  std::size_t message_size = std::size_t{1} << 20U;
+  // A session starts no further run of returns or assignments while this many are in flight in that
+  // direction, over all sales.
+  std::uint64_t session_item_count = 32'768;
+};
+
+}  // namespace tallytree

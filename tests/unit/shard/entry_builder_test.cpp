@@ -1,0 +1,98 @@
+#include "protocol/shard/entry_builder.h"
+
+#include <gmock/gmock.h>
+
+#include "protocol/shard/shard_state.h"
+#include "unit/raft/scripted_replica.h"
+
+namespace tallytree {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr SaleId kSaleId = 7;
+
+template <class... Operations>
+Bytes encode_entry(const Operations&... operations) {
+  return encode(ShardOperation(operations)...);
+}
+
+class EntryBuilderTest : public testing::Test {
+ protected:
+  EntryBuilderTest() {
+    node.recover_unchanged();
+    node.establish_leader();
+  }
+
+  // Returns the commands that one flush proposes.
+  std::vector<Bytes> propose_entries(EntryBuilder& entries) {
+    const raft::LogIndex previous_index = node.replica->get_last_index();
+    (void)entries.flush(*node.replica, node.now);
+    node.run_step();
+    node.complete_writes();
+    std::vector<Bytes> commands;
+    for (const raft::LogEntry& entry : node.store.get_disk().entries) {
+      if (entry.index > previous_index) {
+        commands.emplace_back(entry.command.view);
+      }
+    }
+    return commands;
+  }
+
+  raft::ScriptedReplica node{raft::make_disk(1, {1})};
+};
+
+// One barrier of the root can release hundreds of thousands of deferred claims.
+TEST_F(EntryBuilderTest, SplitsClaimsWithLongKeysAndLosesNone) {
+  constexpr int kClaimCount = 20'000;
+  EntryBuilder entries;
+  entries.append_deferrable(CreateLedger{kSaleId});
+  for (int index = 0; index < kClaimCount; ++index) {
+    Bytes key = std::to_string(index);
+    key.resize(kMaxKeySize, '-');
+    entries.append_claim({kSaleId, 1, key}, 0);
+  }
+  ShardState state;
+  for (const Bytes& command : propose_entries(entries)) {
+    EXPECT_LT(command.size(), SizeLimits().entry_size + 2 * kMaxKeySize);
+    state.apply_entry({1, 1, share_bytes(command)});
+  }
+  EXPECT_EQ(state.get_ledgers().at(kSaleId)->keys.get_key_count(), kClaimCount);
+}
+
+TEST_F(EntryBuilderTest, ExtendsNoRangeOfAClosedEntry) {
+  const DeclareGap first{kSaleId, {0, 2}};
+  const DeclareGap second{kSaleId, {2, 2}};
+  const DeclareGap third{kSaleId, {4, 2}};
+  EntryBuilder entries(1);
+  for (const DeclareGap& gap : {first, second, third}) {
+    entries.append_range(gap);
+  }
+  EXPECT_THAT(propose_entries(entries),
+              ElementsAre(encode_entry(first), encode_entry(second), encode_entry(third)));
+}
+
+TEST_F(EntryBuilderTest, LogsTheRootTickWithTheFirstUrgentEntry) {
+  const LoggedClaim first{kSaleId, 1, "a"};
+  const LoggedClaim second{kSaleId, 1, "b"};
+  EntryBuilder entries(1);
+  entries.set_root_tick({5});
+  entries.append_claim(first, 0);
+  entries.append_claim(second, 0);
+  EXPECT_THAT(propose_entries(entries),
+              ElementsAre(encode_entry(first, RootTick{5}), encode_entry(second)));
+}
+
+TEST_F(EntryBuilderTest, KeepsAContinuationInItsEntry) {
+  const HoldOperation hold{kSaleId, "command"};
+  const TimedVoid voiding{kSaleId, "key"};
+  EntryBuilder entries(1);
+  entries.append_urgent(hold);
+  entries.append_continuation(voiding);
+  entries.append_urgent(hold);
+  EXPECT_THAT(propose_entries(entries),
+              ElementsAre(encode_entry(hold, voiding), encode_entry(hold)));
+}
+
+}  // namespace
+}  // namespace tallytree
