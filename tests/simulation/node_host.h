@@ -64,6 +64,9 @@ class NodeHost : public Endpoint, public Environment {
   void send_frame(NodeId peer, ByteView frame) override;
   [[nodiscard]] bool is_writable(NodeId peer) const override;
   [[nodiscard]] WallTime get_wall_time() const override;
+  [[nodiscard]] SizeLimits get_size_limits() const override {
+    return context_.scenario.size_limits;
+  }
   [[nodiscard]] CpuUsage read_cpu_usage() override { return cpu_.get_usage(context_.get_time()); }
   [[nodiscard]] std::uint64_t generate_random() override { return context_.random.draw_bits(); }
 

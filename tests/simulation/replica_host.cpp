@@ -4,6 +4,7 @@
 
 #include "protocol/root/root_node.h"
 #include "protocol/shard/shard_node.h"
+#include "simulation/size_checker.h"
 
 namespace tallytree::simulation {
 namespace {
@@ -106,6 +107,7 @@ raft::WriteNumber ReplicaHost::submit_write(raft::LogWrite write) {
   }
   if (get_id().role == Role::kShard) {
     for (const raft::LogEntry& entry : write.entries) {
+      check_entry_size(get_context(), entry.command.view);
       transfer_time_ += get_context().scenario.disk_byte_time * std::ssize(entry.command.view);
     }
   }

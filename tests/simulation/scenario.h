@@ -117,6 +117,7 @@ struct Scenario {
   std::vector<TreeConfig> nodes;
   raft::ReplicaConfig replica_config;
   FilterLimits filter_limits;
+  SizeLimits size_limits;
   // The gateways of one host share the memory of their filters.
   int gateways_per_host = 1;
 

@@ -2,7 +2,7 @@
 file(GLOB entries CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *)
 if(TALLYTREE_SANITIZERS STREQUAL "thread")
   # These tests and their libraries start no thread, so TSan has nothing to check.
-  list(REMOVE_ITEM entries auth config filter plan raft replica resp root tree wire)
+  list(REMOVE_ITEM entries auth config filter gateway plan raft replica resp root tree wire)
 endif()
 foreach(name ${entries})
   if(IS_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/${name})
@@ -25,3 +25,4 @@ foreach(name ${entries})
 endforeach()
 # A shard leader serves only once it has joined the root.
 target_link_libraries(shard_test PRIVATE tallytree_root)
+target_link_libraries(gateway_test PRIVATE tallytree_root tallytree_shard)

@@ -94,7 +94,8 @@ class RootLeader final : private RootObserver {
   ShardSessions sessions_;
   Settlements settlements_;
   LossDetector loss_detector_;
-  TransferRelay transfers_{context_.state, context_.replica, sessions_};
+  TransferRelay transfers_{context_.state, context_.replica, sessions_,
+                           context_.environment.get_size_limits().session_item_count};
   // The next cut's reports in order of arrival, and the index of each by sale and shard.
   std::vector<ShardReport> reports_;
   boost::unordered_flat_map<std::pair<SaleId, std::uint8_t>, std::size_t> report_indexes_;

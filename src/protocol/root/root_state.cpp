@@ -571,6 +571,8 @@ void RootState::change_state(SaleRecord record, SaleState state, WallTime time) 
     if (data_.transfers.erase(record.id) > 0 && entry_observer_ != nullptr) {
       entry_observer_->handle_transfer_change(record.id);
     }
+  } else if (state == SaleState::kFailed && entry_observer_ != nullptr) {
+    entry_observer_->handle_transfer_change(record.id);
   }
   // No TickCommand need precede a sale's first keys, or the deletion of the ledgers that Join
   // lists.

@@ -3,10 +3,12 @@
 #include <deque>
 #include <map>
 #include <set>
+#include <vector>
 
 #include "protocol/raft/replica.h"
 #include "protocol/root/root_state.h"
 #include "protocol/root/shard_sessions.h"
+#include "protocol/tree/session_window.h"
 
 namespace tallytree {
 
@@ -15,8 +17,12 @@ namespace tallytree {
 class TransferRelay {
  public:
   // The references must outlive this object.
-  TransferRelay(const RootState& state, raft::Replica& replica, ShardSessions& sessions)
-      : state_(state), replica_(replica), sessions_(sessions) {}
+  TransferRelay(const RootState& state, raft::Replica& replica, ShardSessions& sessions,
+                std::uint64_t session_item_count)
+      : state_(state),
+        replica_(replica),
+        sessions_(sessions),
+        windows_(kMaxShardCount, SessionWindow(session_item_count)) {}
 
   // Restarts the streams of a shard whose session starts with `reply`.
   void restart_streams(std::uint8_t shard, JoinReply& reply);
@@ -32,13 +38,22 @@ class TransferRelay {
     std::uint64_t assignment_count = 0;
   };
 
+  // Merges `report` into the stream's last one in command_ if possible, so that the command stays
+  // bounded while it waits and sessions repeat their returns.
+  void queue_report(std::uint8_t shard, const ReturnReport& report);
+  // Returns nullptr for a deleted or failed sale, whose shards acknowledge no assignments.
+  [[nodiscard]] const SeatTransfers* find_active_transfers(SaleId sale_id) const;
   void send_run(SaleId sale_id, std::uint8_t shard, const SeatTransfers::ShardStreams& streams);
   [[nodiscard]] TimePoint publish_offers(TimePoint now);
 
   const RootState& state_;
   raft::Replica& replica_;
   ShardSessions& sessions_;
+  // Of each shard's assignments.
+  std::vector<SessionWindow> windows_;
   TransferCommand command_;
+  // The index of each stream's last report in command_.
+  std::map<std::pair<SaleId, std::uint8_t>, std::size_t> report_indexes_;
   std::set<SaleId> changed_sales_;
   std::map<std::pair<SaleId, std::uint8_t>, SentLengths> sent_lengths_;
   std::map<std::pair<SaleId, std::uint8_t>, StreamPrefix> reported_returns_;

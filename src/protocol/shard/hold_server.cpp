@@ -47,14 +47,15 @@ void HoldServer::append_void(const SaleServer& sale, ByteView key, std::optional
   }
   // A scheduled sale has no keys, and its settings can still change.
   const SaleRecord& record = sale.get_record();
-  if (has_holds(record.settings) && record.state != SaleState::kScheduled) {
+  const bool uses_holds = has_holds(record.settings) && record.state != SaleState::kScheduled;
+  if (uses_holds) {
     enable_holds(sale);
-    if (actor) {
-      append_command(record.id, VoidClaim{key});
-    }
   }
   const WallTime time = replica_.get_clock().estimate_time(context_.now);
-  if (actor) {
+  if (actor && uses_holds) {
+    append_command(record.id, VoidClaim{key});
+    context_.entries.append_continuation(TimedVoid{record.id, key, *actor, time});
+  } else if (actor) {
     context_.entries.append_urgent(TimedVoid{record.id, key, *actor, time});
   } else {
     context_.entries.append_urgent(
@@ -261,6 +262,9 @@ TimePoint HoldServer::flush() {
   for (; !changed_sales_.empty(); changed_sales_.erase(changed_sales_.begin())) {
     update_sale(*changed_sales_.begin());
   }
+  while (const auto sale_id = root_.get_return_window().find_ready_stream()) {
+    update_sale(*sale_id);
+  }
   const TimePoint probe_time = has_running_timers() ? send_probes() : kNever;
   return std::min(probe_time, propose_batch());
 }
@@ -279,12 +283,16 @@ void HoldServer::update_sale(SaleId sale_id) {
   if (entry == progress_.end()) {
     return;
   }
+  const HoldLedger* holds = find_holds(sale_id);
+  if (holds == nullptr) {
+    root_.get_return_window().remove_stream(sale_id);
+  }
   const SaleServer* sale = sales_.find_used_sale(sale_id);
   if (sale == nullptr) {
     timers_.remove_sale(sale_id);
     announcements_.remove_sale(sale_id);
     progress_.erase(entry);
-  } else if (const HoldLedger* holds = find_holds(sale_id)) {
+  } else if (holds != nullptr) {
     report_streams(sale_id, *holds, entry->second);
     const SaleRecord& record = sale->get_record();
     const bool can_offer = is_unfinished(record);
@@ -389,8 +397,10 @@ const HoldLedger* HoldServer::find_holds(SaleId sale_id) const {
 void HoldServer::report_streams(SaleId sale_id, const HoldLedger& holds, Progress& progress) {
   const HoldLedger::Data& data = holds.get_data();
   ReturnReport report{sale_id, data.assignments.length, progress.reported_return_count};
-  const std::uint64_t end = std::min<std::uint64_t>(holds.get_returns().get_length(),
-                                                    progress.logged_return_count + kStreamWindow);
+  const std::uint64_t end = root_.get_return_window().update_stream(
+      sale_id,
+      {progress.logged_return_count, progress.reported_return_count,
+       std::min(holds.get_returns().get_length(), progress.logged_return_count + kStreamWindow)});
   for (; progress.reported_return_count < end; ++progress.reported_return_count) {
     report.returns.push_back(holds.get_returns().get_return(progress.reported_return_count).number);
   }

@@ -14,7 +14,8 @@ RootSession::RootSession(Uplink& uplink, Environment& environment, const ShardSt
     : uplink_(uplink),
       environment_(environment),
       term_(term),
-      list_assignments_(std::move(list_assignments)) {
+      list_assignments_(std::move(list_assignments)),
+      return_window_(environment.get_size_limits().session_item_count) {
   for (const auto& [sale_id, ledger] : state.get_ledgers()) {
     if (ledger->get_served_length() < ledger->keys.get_length()) {
       inherited_lengths_.push_back({sale_id, ledger->keys.get_length()});
@@ -27,6 +28,7 @@ bool RootSession::accept_join_reply(const JoinReply& reply) {
     return false;
   }
   has_join_reply_ = true;
+  return_window_.restart_session();
   needs_barrier_ = !deferred_requests_.empty();
   return true;
 }

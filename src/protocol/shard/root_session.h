@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "protocol/shard/shard_state.h"
+#include "protocol/tree/session_window.h"
 #include "protocol/tree/uplink.h"
 
 namespace tallytree {
@@ -40,6 +41,9 @@ class RootSession {
     }
   }
 
+  // Restarts with each accepted JoinReply.
+  [[nodiscard]] SessionWindow& get_return_window() { return return_window_; }
+
   // Returns false if too many requests are deferred.
   [[nodiscard]] bool defer_request(const Origin& origin, ByteView request, TimePoint now);
   // Returns the number of a Barrier that is sent after this call.
@@ -59,6 +63,7 @@ class RootSession {
   Environment& environment_;
   raft::Term term_;
   AssignmentLister list_assignments_;
+  SessionWindow return_window_;
   std::vector<ServedLength> inherited_lengths_;
   std::optional<std::uint64_t> session_number_;
   std::uint64_t join_id_ = 0;

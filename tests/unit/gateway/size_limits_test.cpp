@@ -1,0 +1,98 @@
+// Valid requests whose log entries and messages once grew with their number of seats.
+#include <gtest/gtest.h>
+
+#include "test_cluster.h"
+
+namespace tallytree {
+namespace {
+
+constexpr int kSaleCount = 40;
+constexpr int kKeyCount = 5;
+// More than kStreamWindow.
+constexpr SeatCount kSeatCount = kKeyCount * kMaxQuantity;
+
+class SizeLimitsTest : public testing::Test {
+ protected:
+  static std::string get_sale_name(int index) { return "sale-" + std::to_string(index); }
+
+  SaleReading read_sale(const std::string& sale) {
+    const OperationResult result = cluster.run_operation(ReadSale{sale});
+    return result.status == Status::kOk ? std::get<SaleReading>(result.value) : SaleReading();
+  }
+
+  // In each sale, kKeyCount keys hold every seat and as many wait.
+  void create_waitlists(std::uint32_t hold_seconds) {
+    for (int index = 0; index < kSaleCount; ++index) {
+      const SaleSettings settings{.capacity = kSeatCount,
+                                  .max_quantity = kMaxQuantity,
+                                  .hold_seconds = hold_seconds,
+                                  .waitlist_capacity = kSeatCount};
+      ASSERT_EQ(cluster.run_operation(CreateSale{get_sale_name(index), settings}).status,
+                Status::kCreated);
+      cluster.run_batch(KeyAction::kClaim, get_sale_name(index), 0, 2 * kKeyCount);
+      cluster.report_deliveries();
+    }
+    cluster.run_for(100ms);
+  }
+
+  void expect_bounded_transfers() {
+    for (int index = 0; index < kSaleCount; ++index) {
+      EXPECT_TRUE(cluster.run_until(
+          [&] { return read_sale(get_sale_name(index)).offered_position == kSeatCount; }));
+    }
+    const std::size_t max_item_count = SizeLimits().session_item_count + kStreamWindow;
+    constexpr std::size_t kMaxOtherSize = 16 << 10;
+    EXPECT_LT((cluster.max_frame_sizes[{Role::kRoot, Role::kShard}]),
+              max_item_count * sizeof(Assignment) + kMaxOtherSize);
+    EXPECT_LT((cluster.max_frame_sizes[{Role::kShard, Role::kRoot}]),
+              max_item_count * sizeof(SeatNumber) + kMaxOtherSize);
+  }
+
+  TestCluster cluster;
+};
+
+TEST_F(SizeLimitsTest, LogsTheReceiptsOfManySeatsInSmallEntries) {
+  constexpr int kBatchCount = 80;
+  constexpr SeatCount kGrantedCount = kBatchCount * kMaxBatchSize * kMaxQuantity;
+  static_assert(kGrantedCount > ReceiptMerger::kMaxUnappliedSeatCount);
+  cluster.run_operation(CreateSale{"sale", {.capacity = kMaxCapacity, .max_quantity = 1000}});
+  for (int index = 0; index < kBatchCount; ++index) {
+    cluster.run_batch(KeyAction::kClaim, "sale", index * int{kMaxBatchSize}, kMaxBatchSize);
+  }
+  cluster.max_frame_sizes.clear();
+  cluster.report_deliveries();
+  cluster.get_gateway().begin_drain({});
+  ASSERT_TRUE(cluster.run_until([this] { return cluster.get_gateway().is_drained(); }));
+  EXPECT_LT((cluster.max_frame_sizes[{Role::kShard, Role::kShard}]), 64 << 10);
+
+  cluster.restart_nodes();
+  cluster.run_for(3s);
+  const SaleReading reading = read_sale("sale");
+  EXPECT_EQ(reading.granted, kGrantedCount);
+  EXPECT_EQ(reading.unconfirmed + reading.gaps, 0);
+}
+
+// The next two restart from the disks with which each root leader, or each shard leader, aborted.
+TEST_F(SizeLimitsTest, SendsThePendingOffersOfManySalesWithinAWindow) {
+  create_waitlists(3600);
+  cluster.cut_root_links();
+  for (int index = 0; index < kSaleCount; ++index) {
+    const EditSale edit{get_sale_name(index), {.capacity = 2 * kSeatCount}};
+    ASSERT_EQ(cluster.run_operation(edit).status, Status::kOk);
+  }
+  cluster.restart_nodes();
+  expect_bounded_transfers();
+}
+
+TEST_F(SizeLimitsTest, SendsThePendingReturnsOfManySalesWithinAWindow) {
+  create_waitlists(3600);
+  cluster.cut_root_links();
+  for (int index = 0; index < kSaleCount; ++index) {
+    cluster.run_batch(KeyAction::kRelease, get_sale_name(index), 0, kKeyCount);
+  }
+  cluster.restart_nodes();
+  expect_bounded_transfers();
+}
+
+}  // namespace
+}  // namespace tallytree

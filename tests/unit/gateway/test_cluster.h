@@ -1,0 +1,173 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <functional>
+#include <map>
+#include <random>
+
+#include "protocol/gateway/gateway.h"
+#include "protocol/root/root_node.h"
+#include "protocol/shard/shard_node.h"
+#include "support/memory_log_store.h"
+#include "unit/tree/cpu_environment.h"
+
+namespace tallytree {
+
+// A root, one shard and a gateway with the production limits, whose frames and syncs take one step.
+// Unlike the cluster simulation it keeps no history, so a test can use millions of seats.
+class TestCluster : private ClientHandler {
+ public:
+  TestCluster() {
+    for (const Role role : {Role::kRoot, Role::kShard}) {
+      for (std::uint16_t index = 0; index < kDefaultReplicaCount; ++index) {
+        hosts_[{role, 0, index}].random.seed(hosts_.size());
+      }
+    }
+    hosts_.try_emplace(kGateway);
+    restart_nodes();
+    run_for(100ms);
+    for (const Role role : {Role::kRoot, Role::kShard}) {
+      dynamic_cast<ReplicaNode&>(*hosts_.at({role, 0, 0}).node).request_bootstrap(now_);
+    }
+    run_for(2s);
+  }
+
+  // Starts a new process of every node, with all connections.
+  void restart_nodes() {
+    for (auto& [id, host] : hosts_) {
+      host.node.reset();
+      host.store.crash();
+      host.sent_frames.clear();
+      if (id.role == Role::kRoot) {
+        host.node = create_replica<RootNode>(id, host);
+      } else if (id.role == Role::kShard) {
+        host.node = create_replica<ShardNode>(id, host);
+      } else {
+        host.node = std::make_unique<Gateway>(TreeConfig{.id = id}, host);
+        get_gateway().set_client_handler(*this);
+      }
+    }
+    is_root_cut_ = false;
+    for (auto& [id, host] : hosts_) {
+      for (const NodeId peer : list_dialed_peers({.id = id})) {
+        host.node->handle_connect(peer, now_);
+        hosts_.at(peer).node->handle_connect(id, now_);
+      }
+    }
+  }
+
+  // Drops the frames between the shard and the root until restart_nodes.
+  void cut_root_links() { is_root_cut_ = true; }
+
+  void run_for(Duration duration) {
+    for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
+      for (auto& [id, host] : hosts_) {
+        host.wall_time = now_.time_since_epoch() / 1us;
+        host.store.complete_all_writes();
+        (void)host.node->flush(now_);
+        for (const auto& [peer, frame] : std::exchange(host.sent_frames, {})) {
+          if (!is_root_cut_ || !is_replica(id) || !is_replica(peer) || id.role == peer.role) {
+            std::size_t& max_size = max_frame_sizes[{id.role, peer.role}];
+            max_size = std::max(max_size, frame.size());
+            hosts_.at(peer).node->handle_frame(id, frame, now_);
+          }
+        }
+      }
+    }
+  }
+
+  // Returns false if `condition` is still false after 20 s.
+  [[nodiscard]] bool run_until(const std::function<bool()>& condition) {
+    for (const TimePoint deadline = now_ + 20s; now_ < deadline; run_for(1ms)) {
+      if (condition()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  OperationResult run_operation(const Operation& operation) {
+    get_gateway().submit_operation(next_token_++, operation, now_);
+    wait_for_results();
+    return last_result_;
+  }
+
+  // Sends the keys `first_key` to `first_key + count - 1`, and expects each to succeed.
+  void run_batch(KeyAction action, std::string_view sale, int first_key, int count) {
+    std::vector<std::string> keys;
+    std::vector<BatchElement> elements;
+    keys.reserve(count);
+    for (int index = 0; index < count; ++index) {
+      elements.push_back({keys.emplace_back(std::to_string(first_key + index)), kMaxQuantity});
+    }
+    get_gateway().submit_batch(std::exchange(next_token_, next_token_ + count),
+                               {action, sale, elements}, now_);
+    const std::size_t previous_count = failure_count_;
+    wait_for_results();
+    EXPECT_EQ(failure_count_, previous_count);
+  }
+
+  // Reports the seats of every grant since the last call as written.
+  void report_deliveries() {
+    for (const Delivery& delivery : std::exchange(deliveries_, {})) {
+      get_gateway().report_delivery(delivery, true);
+    }
+  }
+  [[nodiscard]] Gateway& get_gateway() { return dynamic_cast<Gateway&>(*hosts_.at(kGateway).node); }
+
+  // By the roles of the sender and the receiver.
+  std::map<std::pair<Role, Role>, std::size_t> max_frame_sizes;
+
+ private:
+  static constexpr NodeId kGateway{Role::kGateway, 0, 0};
+
+  struct Host : CpuEnvironment {
+    void send_frame(NodeId peer, ByteView frame) override { sent_frames.emplace_back(peer, frame); }
+    [[nodiscard]] WallTime get_wall_time() const override { return wall_time; }
+    [[nodiscard]] std::uint64_t generate_random() override { return random(); }
+
+    // NOLINTNEXTLINE(cert-msc32-c,cert-msc51-cpp): the test is deterministic.
+    std::mt19937_64 random;
+    WallTime wall_time = 0;
+    std::vector<std::pair<NodeId, Bytes>> sent_frames;
+    raft::MemoryLogStore store;
+    std::unique_ptr<ProtocolNode> node;
+  };
+
+  template <class Node>
+  [[nodiscard]] std::unique_ptr<Node> create_replica(NodeId id, Host& host) const {
+    return std::make_unique<Node>(TreeConfig{.id = id}, raft::ReplicaConfig{.id = id}, host,
+                                  host.store, now_);
+  }
+
+  void wait_for_results() {
+    EXPECT_TRUE(run_until([this] { return result_count_ == next_token_; }));
+  }
+
+  void complete_claim(RequestToken /*token*/, const ClaimResult& result) override {
+    ++result_count_;
+    if (result.status == Status::kGranted) {
+      deliveries_.push_back(result.delivery);
+    } else if (result.status != Status::kWaitlisted) {
+      ++failure_count_;
+    }
+  }
+  void complete_operation(RequestToken /*token*/, const OperationResult& result) override {
+    ++result_count_;
+    failure_count_ += result.status == Status::kOk ? 0 : 1;
+    last_result_ = result;
+  }
+  void handle_sale_change(const SaleRecord& /*record*/) override {}
+
+  TimePoint now_{1h};
+  std::map<NodeId, Host> hosts_;
+  bool is_root_cut_ = false;
+  RequestToken next_token_ = 0;
+  RequestToken result_count_ = 0;
+  std::size_t failure_count_ = 0;
+  OperationResult last_result_;
+  std::vector<Delivery> deliveries_;
+};
+
+}  // namespace tallytree
