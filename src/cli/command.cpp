@@ -152,7 +152,8 @@ int run_command_line(int argc, const char* const* argv,
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitCode;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "tallytree: {}\n", error.what());
+    // fmt::print would throw if the stream has closed.
+    static_cast<void>(std::fputs(fmt::format("tallytree: {}\n", error.what()).c_str(), stderr));
     return 1;
   }
 }

@@ -22,6 +22,14 @@ struct UpOptions {
   std::string host;
 };
 
+// Unlike fmt::print, does not throw if the terminal or pipe has closed, which would stop the nodes.
+template <class... Arguments>
+void print_message(std::FILE* stream, fmt::format_string<Arguments...> format,
+                   Arguments&&... arguments) {
+  const std::string text = fmt::format(format, std::forward<Arguments>(arguments)...);
+  static_cast<void>(std::fputs(text.c_str(), stream));
+}
+
 // Returns all nodes if `host` is empty.
 std::vector<NodeId> list_host_nodes(const ClusterConfig& cluster, const std::string& host) {
   std::vector<NodeId> ids;
@@ -50,10 +58,10 @@ void print_example(const ClusterConfig& cluster, NodeId gateway) {
     url = "https://" + endpoint.tls_name;
   }
   const auto print_request = [&](const char* token_name, const char* arguments, const char* path) {
-    fmt::print("  {} -H \"Authorization: Bearer $(cat {})\" {} {}{}\n", command,
-               quote_path(cluster.secrets_directory / token_name), arguments, url, path);
+    print_message(stdout, "  {} -H \"Authorization: Bearer $(cat {})\" {} {}{}\n", command,
+                  quote_path(cluster.secrets_directory / token_name), arguments, url, path);
   };
-  fmt::print("\nCreate a sale and claim a seat:\n");
+  print_message(stdout, "\nCreate a sale and claim a seat:\n");
   print_request("admin.token", R"(-X PUT --json '{"capacity": 1000}')", "/v1/sales/concert");
   print_request("client.token", "-X POST -H 'Idempotency-Key: order-1'",
                 "/v1/sales/concert/claims");
@@ -64,8 +72,8 @@ void reload_nodes(Supervisor& supervisor, const UpOptions& options, std::vector<
   std::vector<NodeId> new_nodes = nodes;
   try {
     new_nodes = list_host_nodes(load_cluster_config(options.config_path), options.host);
-  } catch (const ConfigError& error) {
-    fmt::print(stderr, "tallytree: {}\n", error.what());
+  } catch (const std::exception& error) {
+    print_message(stderr, "tallytree: {}\n", error.what());
   }
   for (const NodeId id : nodes) {
     if (std::binary_search(new_nodes.begin(), new_nodes.end(), id)) {
@@ -95,13 +103,14 @@ void supervise_nodes(Supervisor& supervisor, const UpOptions& options,
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
 
   std::vector<NodeId> nodes = list_host_nodes(cluster, options.host);
-  fmt::print("{} {} nodes. Logs are in {}. Stop with Ctrl-C.\n",
-             options.host.empty() ? "Ready:" : "Started", nodes.size(),
-             (options.directory / "logs").string());
+  print_message(stdout, "{} {} nodes. Logs are in {}. Stop with Ctrl-C.\n",
+                options.host.empty() ? "Ready:" : "Started", nodes.size(),
+                (options.directory / "logs").string());
   if (options.host.empty()) {
     print_example(cluster, list_nodes(cluster, Role::kGateway).front());
   } else {
-    fmt::print(
+    print_message(
+        stdout,
         "\nOn a replacement host, the replicas catch up by themselves. To see what the cluster\n"
         "needs, run this in the directory that `plan` wrote:\n"
         "  tallytree status --config {}\n",
@@ -116,8 +125,7 @@ void supervise_nodes(Supervisor& supervisor, const UpOptions& options,
       reload_nodes(supervisor, options, nodes);
     }
     for (const std::string& report : supervisor.take_exit_reports()) {
-      // Unlike fmt::print, fputs does not throw if the stream is closed.
-      static_cast<void>(std::fputs(fmt::format("Restarting: {}\n", report).c_str(), stderr));
+      print_message(stderr, "Restarting: {}\n", report);
     }
   }
 }
@@ -149,7 +157,7 @@ void run_local_cluster(UpOptions options) {
   options.config_path = options.directory / kConfigFileName;
   if (std::filesystem::exists(options.config_path)) {
     check_resumed_plan(options);
-    fmt::print("Resuming the cluster in {}\n", options.config_path.string());
+    print_message(stdout, "Resuming the cluster in {}\n", options.config_path.string());
   }
   LocalCluster cluster(
       {.directory = options.directory, .plan = apply_shape_options(options.shape, {})});

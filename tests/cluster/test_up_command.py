@@ -110,6 +110,19 @@ def test_crashed_node_is_restarted(up):
     assert up.read_pids()["shard-0-1"] != pid
 
 
+def test_invalid_reload_stops_no_node_once_the_output_has_failed(start_up):
+    up = start_up("--gateways", 1, "--hosts", generate_loopback_address(), "--base-port", BASE_PORT,
+                  prefix=["sh", "-c", 'exec "$@" 2>/dev/full', "sh"]).wait_until_started()
+    pids = up.read_pids()
+    config_path = up.directory / "cluster.toml"
+    config_path.write_text("misspelled_key = 1\n" + config_path.read_text())
+    up.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: up.process.poll() is not None
+               or "misspelled_key" in (up.directory / "logs/gateway-0.log").read_text(),
+               "the reload has reached the nodes")
+    assert up.process.poll() is None and up.read_pids() == pids
+
+
 def test_logs_are_rotated_without_losing_a_line(up, start_up):
     up.stop_process()
     logs = up.directory / "logs"
