@@ -2,6 +2,9 @@
 
 import shutil
 import signal
+import time
+
+import pytest
 
 from claim_load import ClaimLoad
 from local_cluster import generate_loopback_address, wait_until
@@ -66,6 +69,25 @@ def test_cluster_without_combiners_gets_a_shard_and_then_combiners(plan_cluster)
         with ClaimLoad(cluster):
             wait_until(lambda: get_node_status(cluster, "shard-1-0")["stored_key_count"] > 0,
                        "the new shard stores keys of the new sale")
+
+
+@pytest.mark.parametrize("combiner_count", [0, 2])
+def test_gateways_stay_ready_while_a_shard_is_added(plan_cluster, combiner_count):
+    cluster = plan_cluster("--combiners", combiner_count, gateways=2, shards=1)
+    cluster.start_cluster()
+    cluster.create_sale(1)
+    new_nodes, _ = parse_plan_steps(cluster.run_plan("--extend", "--shards", 2).stdout)
+    cluster.send_signal(signal.SIGHUP)
+    cluster.start_nodes(*new_nodes)
+    cluster.run_command("init")
+    for restarted_nodes in [], cluster.list_nodes("root"):
+        # A root replica that restarts before its turn has the new number of shards.
+        for node_id in restarted_nodes:
+            cluster.kill_nodes(node_id)
+            cluster.start_nodes(node_id)
+            cluster.wait_until_ready(node_id)
+        time.sleep(2)  # A gateway without a path to a shard is unready after 0.9 s.
+        wait_until(lambda: cluster.is_ready("gateway-0"), "the gateway is ready", timeout=10)
 
 
 def test_dead_replicas_move_to_a_new_host(cluster):

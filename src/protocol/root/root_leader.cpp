@@ -45,6 +45,7 @@ RootLeader::RootLeader(const Context& context, raft::Term term)
       confirmed_actions_(context.replica) {
   context_.state.set_observer(this);
   for (const auto& [version, record] : context_.state.get_directory().get_records()) {
+    used_shard_count_ = std::max(used_shard_count_, record->shard_count);
     if (is_alarm_pending(*record)) {
       // The previous leader's settlement has used up an unknown part of the alarm's time.
       propose_command(AlarmCommand{record->id});
@@ -130,6 +131,9 @@ void RootLeader::handle_command_result(const CommandResult& result) {
   if (status != Status::kVersionConflict) {
     const bool is_accepted = status == Status::kOk || status == Status::kCreated;
     spdlog::info("admin action {}: {}", is_accepted ? "accepted" : "refused", command.description);
+  }
+  if (status == Status::kCreated) {
+    used_shard_count_ = std::max(used_shard_count_, context_.shard_count);
   }
   answer_with_version(command.origin, result);
   proposed_commands_.pop_front();

@@ -36,6 +36,11 @@ class RootLeader final : private RootObserver {
   void handle_shard_messages(std::uint8_t shard, LinkKey link, ByteView messages, TimePoint now);
   // While this is set, or a shard reports the same, new sales are refused.
   void set_memory_full(bool is_full) { full_groups_[kRootGroup] = is_full; }
+  // Returns the shards that sales have used in this term, or else those that a new sale would.
+  [[nodiscard]] GroupMask get_used_shards() const {
+    const int count = used_shard_count_ != 0 ? used_shard_count_ : context_.shard_count;
+    return (get_group_bit(count) - 1) << get_shard_group(0);
+  }
   [[nodiscard]] TimePoint flush(TimePoint now);
 
  private:
@@ -101,6 +106,7 @@ class RootLeader final : private RootObserver {
   boost::unordered_flat_map<std::pair<SaleId, std::uint8_t>, std::size_t> report_indexes_;
   std::deque<DeferredReport> deferred_reports_;
   std::uint32_t cut_count_ = 0;
+  std::uint8_t used_shard_count_ = 0;
   std::vector<SaleId> sealed_sales_;
   ReadQueue<std::pair<SaleId, Origin>> reads_;
   ReadQueue<Origin> sync_requests_;

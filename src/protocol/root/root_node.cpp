@@ -73,8 +73,10 @@ TimePoint RootNode::flush_role(TimePoint now) {
   shards_.record_watermark(state_.get_watermark());
   const TimePoint sample_deadline =
       grant_sampler_.update_table(state_, leader_ && get_combiners().has_grant_subscribers(), now);
+  // A gateway needs no path to a shard that is being added.
+  const GroupMask used_shards = leader_ ? leader_->get_used_shards() : 0;
   const Downlink::Offer combiner_offer{
-      .service = {service.groups, service.term, shards_.get_child_groups(now)},
+      .service = {service.groups, service.term, shards_.get_child_groups(now) & used_shards},
       .directory = directory,
       .message_rate = get_root_child_rate(shard_count_, group_sizes_),
       .grants = &grant_sampler_.get_table()};
