@@ -164,16 +164,44 @@ def go_client(tmp_path_factory):
     return directory / "use_client"
 
 
+def run_redis_client(request, cluster, library, *arguments):
+    command = (["php", REDIS_CLIENTS / "use_client.php"] if library in ("phpredis", "predis")
+               else [request.getfixturevalue("go_client")])
+    return run_program(*command, library, *cluster.get_address(port="resp_port"),
+                       cluster.read_token("client"), *arguments)
+
+
+@pytest.mark.parametrize("library", ["phpredis", "predis", "redigo", "go-redis", "node-redis",
+                                     "ioredis", "redis-py"])
+def test_client_tells_the_refusals_of_a_batch_from_its_seats(request, shared_cluster, library):
+    sale = shared_cluster.create_sale(1, waitlist_capacity=1)
+    keys = ["granted", "waitlisted", "voided"]
+    shared_cluster.send_with_retries("POST", f"/v1/sales/{sale}/claims/voided/void")
+    for key in keys:
+        shared_cluster.claim_seat(sale, key)
+
+    def claim_batch():
+        if library == "redis-py":
+            return connect_redis(shared_cluster).execute_command("SALE.MCLAIM", sale, *keys)
+        if library not in ("node-redis", "ioredis"):
+            return json.loads(run_redis_client(request, shared_cluster, library, sale, *keys).stdout)
+        with start_node_client(shared_cluster, library, sale) as process:
+            assert process.stdout.readline() == "ready\n"
+            print(*keys, file=process.stdin)
+            return json.loads(process.stdout.readline())
+
+    reply = wait_until(lambda: "TRYAGAIN" not in str(result := claim_batch()) and result,
+                       "every key is answered")
+    assert reply == [1, "WAITLISTED 1", "VOIDED the key is voided"]
+
+
 @pytest.mark.parametrize("library", ["phpredis", "predis", "redigo", "go-redis"])
 def test_client_keeps_claiming_after_a_transaction_and_a_subscription(request, shared_cluster,
                                                                       library):
     """The program claims a, tries a transaction, claims b and c, subscribes until the alarm, ends
     the subscription and claims a again."""
     sale = shared_cluster.create_sale(2)
-    command = (["php", REDIS_CLIENTS / "use_client.php"] if library in ("phpredis", "predis")
-               else [request.getfixturevalue("go_client")])
-    result = run_program(*command, library, *shared_cluster.get_address(port="resp_port"),
-                         shared_cluster.read_token("client"), sale)
+    result = run_redis_client(request, shared_cluster, library, sale)
     assert result.stdout.split() == ["1", "refused", "2", "null", "sold_out", "1"]
 
 

@@ -73,8 +73,10 @@ bool parse_resp_token(ByteView& input, RespToken& token) {
   return true;
 }
 
-// An element of a batch reply has its error as a simple string.
-bool is_error(const RespToken& token) { return token.type == '-' || token.type == '+'; }
+// An element of a batch reply has its error as a bulk string.
+bool is_error(const RespToken& token) {
+  return token.type == '-' || (token.type == '$' && token.number >= 0);
+}
 
 struct ErrorCode {
   ByteView resp_prefix;

@@ -35,7 +35,7 @@ struct RespReply {
 [[nodiscard]] bool parse_reply(ClientProtocol protocol, ByteView& input, ReadRecord& read);
 // Precondition: `protocol` is kResp.
 [[nodiscard]] bool parse_reply(ClientProtocol protocol, ByteView& input, HoldRecord& record);
-// As parse_reply, for one element of the reply to a batch, whose error is a simple string.
+// As parse_reply, for one element of the reply to a batch, whose error is a bulk string.
 [[nodiscard]] bool parse_resp_element(ByteView& input, ClaimRecord& claim);
 [[nodiscard]] bool parse_resp_element(ByteView& input, HoldRecord& record);
 

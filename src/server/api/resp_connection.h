@@ -76,7 +76,7 @@ class RespConnection final : public ClientConnection {
   void subscribe_channels();
   // Returns the reply of SUBSCRIBE.
   [[nodiscard]] Bytes add_channels(const std::vector<std::string>& channels);
-  void add_channel(std::string_view channel, Bytes& reply);
+  void add_channel(std::string_view channel, Bytes& first_messages);
   void unsubscribe_channels();
   void unsubscribe_patterns() { confirm_no_subscription("punsubscribe", subscriptions_.size()); }
   void unsubscribe_shard_channels() { confirm_no_subscription("sunsubscribe", 0); }

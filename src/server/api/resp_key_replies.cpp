@@ -5,16 +5,22 @@
 namespace tallytree {
 namespace {
 
-void append_error(const ClaimResult& claim, bool is_list, Bytes& output) {
-  const std::size_t begin_index = output.size();
+void append_error(const ClaimResult& claim, Bytes& output) {
   if (claim.status == Status::kWaitlisted) {
     (TextBuffer<32>() << "-WAITLISTED " << claim.seat << "\r\n").move_text(output);
   } else {
     thread_local ClaimErrorCache errors(encode_resp_error);
     output += errors.get_encoding(claim).text;
   }
-  // Some clients discard an array that contains an error, and with it the other keys' seats.
-  output[begin_index] = is_list ? '+' : '-';
+}
+
+// Writes the error's text as a bulk string. Some clients discard an array that contains an error,
+// and with it the other keys' seats; phpredis converts every simple string to true.
+void write_error_element(const ClaimResult& claim, resp::ReplyWriter& writer) {
+  thread_local Bytes error;
+  error.clear();
+  append_error(claim, error);
+  writer.add_string(ByteView(error).substr(1, error.size() - ByteView("-\r\n").size()));
 }
 
 void write_seat_range(const ClaimResult& claim, resp::ReplyWriter& writer) {
@@ -46,8 +52,10 @@ void append_reply(const BatchResults& results, Bytes& output) {
       write_seat_range(result.claim.select_element(rank), writer);
     } else if (kShape != RespShape::kDocument && status == Status::kSoldOut) {
       kShape == RespShape::kSeat ? writer.add_null() : writer.add_null_array();
+    } else if (encoding.is_list) {
+      write_error_element(result.claim.select_element(rank), writer);
     } else {
-      append_error(result.claim.select_element(rank), encoding.is_list, output);
+      append_error(result.claim.select_element(rank), output);
     }
   });
 }

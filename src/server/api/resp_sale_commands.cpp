@@ -274,20 +274,22 @@ Bytes RespConnection::add_channels(const std::vector<std::string>& channels) {
   if (subscriptions_.empty()) {
     enable_liveness_check();
   }
-  Bytes reply;
+  // Clients expect every confirmation of a command before any message.
+  Bytes confirmations;
+  Bytes first_messages;
   for (const std::string& channel : channels) {
-    add_channel(channel, reply);
+    add_channel(channel, first_messages);
+    confirmations += encode_subscription_reply("subscribe", channel, subscriptions_.size());
   }
-  return reply;
+  return confirmations + first_messages;
 }
 
-void RespConnection::add_channel(std::string_view channel, Bytes& reply) {
+void RespConnection::add_channel(std::string_view channel, Bytes& first_messages) {
   const std::string_view sale = get_channel_sale(channel);
-  Bytes first_message;
   if (!subscriptions_.contains(channel)) {
     ChannelWatcher watcher(channel);
     if (const SaleRecord* record = port_.find_sale(sale)) {
-      first_message = watcher.encode_message(*record, version_);
+      first_messages += watcher.encode_message(*record, version_);
     }
     auto callback = [this, watcher](const SaleRecord& change) mutable {
       if (Bytes message = watcher.encode_message(change, version_); !message.empty()) {
@@ -297,7 +299,6 @@ void RespConnection::add_channel(std::string_view channel, Bytes& reply) {
     subscriptions_.emplace(channel,
                            events_.add_subscription(sale, *this, callback, watcher.get_topic()));
   }
-  reply += encode_subscription_reply("subscribe", channel, subscriptions_.size()) + first_message;
 }
 
 void RespConnection::unsubscribe_channels() {

@@ -2,7 +2,7 @@
 //
 // Uses the library's default settings. Prints "ready" once it has subscribed. Then it claims a seat
 // for each line of standard input and prints the reply as JSON; at the end of the input it waits
-// for the alarm and prints its message.
+// for the alarm and prints its message. A line with several keys is a batch.
 
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -10,6 +10,11 @@ import { Redis } from "ioredis";
 import { createClient } from "redis";
 
 const [library, url, sale] = process.argv.slice(2);
+
+/** @param {string} line */
+function getCommandName(line) {
+  return line.includes(" ") ? "SALE.MCLAIM" : "SALE.CLAIM";
+}
 
 /** @typedef {(key: string) => Promise<unknown>} ClaimFunction */
 
@@ -22,7 +27,7 @@ async function connectNodeRedis() {
   const client = await createClient({ url }).on("error", console.error).connect();
   const subscriber = await client.duplicate().on("error", console.error).connect();
   await subscriber.subscribe(`soldout:${sale}`, resolveAlarm);
-  return (key) => client.sendCommand(["SALE.CLAIM", sale, key]);
+  return (line) => client.sendCommand([getCommandName(line), sale, ...line.split(" ")]);
 }
 
 /** @returns {Promise<ClaimFunction>} */
@@ -31,7 +36,7 @@ async function connectIoredis() {
   const subscriber = client.duplicate().on("error", console.error);
   subscriber.on("message", (_channel, message) => resolveAlarm(message));
   await subscriber.subscribe(`soldout:${sale}`);
-  return (key) => client.call("SALE.CLAIM", sale, key);
+  return (line) => client.call(getCommandName(line), sale, ...line.split(" "));
 }
 
 /**

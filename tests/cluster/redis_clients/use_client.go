@@ -1,9 +1,11 @@
-// Usage: use_client redigo|go-redis HOST PORT TOKEN SALE
+// Usage: use_client redigo|go-redis HOST PORT TOKEN SALE [KEY...]
 //
 // Runs the steps that test_clients.py describes, with the library's default settings.
+// With keys, it only claims them in one batch and prints the reply.
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"log"
 	"net"
@@ -16,6 +18,7 @@ import (
 type client interface {
 	// Returns nil if the sale is sold out.
 	claimSeat(sale, key string) any
+	claimSeats(arguments ...any) any
 	runTransaction(sale, key string) error
 	receiveAlarm(channel string) string
 }
@@ -46,6 +49,17 @@ func (c redigoClient) claimSeat(sale, key string) any {
 	seat, err := connection.Do("SALE.CLAIM", sale, key)
 	checkError(err)
 	return seat
+}
+
+func (c redigoClient) claimSeats(arguments ...any) any {
+	elements, err := redigo.Values(c.pool.Get().Do("SALE.MCLAIM", arguments...))
+	checkError(err)
+	for index, element := range elements {
+		if text, err := redigo.String(element, nil); err == nil {
+			elements[index] = text
+		}
+	}
+	return elements
 }
 
 func (c redigoClient) runTransaction(sale, key string) error {
@@ -82,6 +96,12 @@ func (c goRedisClient) claimSeat(sale, key string) any {
 	return command.Val()
 }
 
+func (c goRedisClient) claimSeats(arguments ...any) any {
+	command := goredis.NewCmd(append([]any{"SALE.MCLAIM"}, arguments...)...)
+	checkError(c.client.Process(command))
+	return command.Val()
+}
+
 func (c goRedisClient) runTransaction(sale, key string) error {
 	_, err := c.client.TxPipelined(func(pipeline *goredis.Pipeline) error {
 		return pipeline.Process(goredis.NewCmd("SALE.CLAIM", sale, key))
@@ -115,6 +135,14 @@ func main() {
 		library = newRedigoClient(address, token)
 	} else {
 		library = goRedisClient{goredis.NewClient(&goredis.Options{Addr: address, Password: token})}
+	}
+	if len(os.Args) > 6 {
+		var arguments []any
+		for _, argument := range os.Args[5:] {
+			arguments = append(arguments, argument)
+		}
+		checkError(json.NewEncoder(os.Stdout).Encode(library.claimSeats(arguments...)))
+		return
 	}
 	printSeat := func(key string) {
 		if seat := library.claimSeat(sale, key); seat != nil {

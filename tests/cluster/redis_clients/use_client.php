@@ -1,7 +1,8 @@
 <?php
-// Usage: php use_client.php phpredis|predis HOST PORT TOKEN SALE
+// Usage: php use_client.php phpredis|predis HOST PORT TOKEN SALE [KEY...]
 //
 // Runs the steps that test_clients.py describes, with the library's default settings.
+// With keys, it only claims them in one batch and prints the reply.
 
 [, $library, $host, $port, $token, $sale] = $argv;
 $channel = "soldout:$sale";
@@ -11,6 +12,7 @@ if ($library === "phpredis") {
     $client->connect($host, (int) $port);
     $client->auth($token);
     $claimSeat = fn (string $key) => $client->rawCommand("SALE.CLAIM", $sale, $key);
+    $claimSeats = fn (array $keys) => $client->rawCommand("SALE.MCLAIM", $sale, ...$keys);
     $runTransaction = function () use ($client, $claimSeat) {
         $client->multi();
         $claimSeat("in-transaction");
@@ -35,6 +37,7 @@ if ($library === "phpredis") {
     Predis\Autoloader::register();
     $client = new Predis\Client(["host" => $host, "port" => $port, "password" => $token]);
     $claimSeat = fn (string $key) => $client->executeRaw(["SALE.CLAIM", $sale, $key]);
+    $claimSeats = fn (array $keys) => $client->executeRaw(["SALE.MCLAIM", $sale, ...$keys]);
     $runTransaction = fn () => $client->transaction()->executeCommand(
         Predis\Command\RawCommand::create("SALE.CLAIM", $sale, "in-transaction")
     )->execute();
@@ -54,6 +57,9 @@ function printSeat(mixed $seat): void
     echo $seat ?: "null", "\n";
 }
 
+if (count($argv) > 6) {
+    exit(json_encode($claimSeats(array_slice($argv, 6))));
+}
 printSeat($claimSeat("a"));
 try {
     $runTransaction();

@@ -166,7 +166,7 @@ def decode_resp_value(buffer: bytes, offset: int) -> tuple[Any, int]:
 
 
 def _decode_resp_result(operation: Operation, value: Any) -> Result:
-    """An error is a simple string in a batch, and an error reply otherwise."""
+    """An error is a bulk string in a batch, and an error reply otherwise."""
     if isinstance(value, RespError) or (operation.batch_size and isinstance(value, str)):
         prefix, _, detail = value.partition(" ")
         if prefix == "WAITLISTED":

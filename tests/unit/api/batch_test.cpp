@@ -50,7 +50,8 @@ TEST_F(BatchTest, ResultsOfSeveralElementsAreInterleavedInKeyOrder) {
       {Status::kGranted, 2, 11, 0, {.delivery_id = 5, .claim_count = 3}});
   grant_claim(0, 1);
   EXPECT_EQ(client.receive_until(":99\r\n"),
-            ":1\r\n*5\r\n*2\r\n:11\r\n:2\r\n+WAITLISTED 7\r\n*2\r\n:13\r\n:2\r\n+WAITLISTED 8\r\n"
+            ":1\r\n*5\r\n*2\r\n:11\r\n:2\r\n$12\r\nWAITLISTED 7\r\n"
+            "*2\r\n:13\r\n:2\r\n$12\r\nWAITLISTED 8\r\n"
             "*2\r\n:15\r\n:2\r\n:99\r\n");
   EXPECT_EQ(port.reports, (Reports{{1, true}, {5, true}, {99, true}}));
 }
@@ -129,7 +130,8 @@ TEST_F(BatchTest, FirstGrantStartsTheTimeoutOfItsBatchAndOfEarlierOnes) {
   EXPECT_EQ(client.receive_available(), "");
   grant_claim(2, 11);
   EXPECT_THAT(client.receive_until(":11\r\n"),
-              MatchesRegex("[*]1\r\n[+]TRYAGAIN[^\r]*\r\n[*]2\r\n[+]TRYAGAIN[^\r]*\r\n:11\r\n"));
+              MatchesRegex(
+                  "[*]1\r\n[$]55\r\nTRYAGAIN[^\r]*\r\n[*]2\r\n[$]55\r\nTRYAGAIN[^\r]*\r\n:11\r\n"));
   EXPECT_FALSE(server->service.is_claim_awaited(port.claims[1].token));
   grant_claim(1, 12);
   grant_claim(3, 13);
@@ -144,7 +146,7 @@ TEST_F(BatchTest, TimeoutOfABatchDoesNotFailAnEarlierRead) {
   complete_operation(1, {Status::kGranted, ClaimResult{Status::kGranted, 1, 5}});
   run_loop(50ms);
   complete_operation(0, {Status::kUnknownSale});
-  EXPECT_THAT(client.receive_until("+TRYAGAIN"), MatchesRegex("-NOSALE.*seat\r\n:5.*TRYAGAIN"));
+  EXPECT_THAT(client.receive_until("\nTRYAGAIN"), MatchesRegex("-NOSALE.*seat\r\n:5.*TRYAGAIN"));
 }
 
 TEST_F(BatchTest, ClientThatLeavesMakesEverySeatAGap) {

@@ -28,9 +28,9 @@ std::array<Record, 3> parse_in_parts(ClientProtocol protocol, const std::string&
 
 TEST(BatchReplyParserTest, GivesEachClaimItsOutcome) {
   for (const auto& claims :
-       {parse_in_parts<ClaimRecord>(
-            kResp,
-            "*3\r\n*2\r\n:41\r\n:2\r\n+WAITLISTED 7\r\n+OVERLOADED x retry_after_ms=150\r\n"),
+       {parse_in_parts<ClaimRecord>(kResp,
+                                    "*3\r\n*2\r\n:41\r\n:2\r\n$12\r\nWAITLISTED 7\r\n"
+                                    "$31\r\nOVERLOADED x retry_after_ms=150\r\n"),
         parse_in_parts<ClaimRecord>(kHttp,
                                     create_response(200, R"({"results":[[1,41],[0,7],[2]],)"
                                                          R"("outcomes":[{"code":"waitlisted"},)"
