@@ -73,7 +73,8 @@ const SeatTransfers* TransferRelay::find_active_transfers(SaleId sale_id) const 
 }
 
 TimePoint TransferRelay::flush(TimePoint now) {
-  if (command_.reports.empty() && changed_sales_.empty() && unpublished_sales_.empty()) {
+  if (command_.reports.empty() && changed_sales_.empty() &&
+      unpublished_sales_.get_deadline() == kNever) {
     return kNever;
   }
   if (!command_.reports.empty()) {
@@ -95,7 +96,7 @@ TimePoint TransferRelay::flush(TimePoint now) {
     }
     if (transfers->get_offered_position() >
         state_.get_directory().find_by_id(sale_id)->offered_position) {
-      unpublished_sales_.insert(sale_id);
+      unpublished_sales_.add_sale(sale_id);
     }
   }
   for (std::uint8_t shard = 0; shard < kMaxShardCount; ++shard) {
@@ -127,15 +128,10 @@ void TransferRelay::send_run(SaleId sale_id, std::uint8_t shard,
 }
 
 TimePoint TransferRelay::publish_offers(TimePoint now) {
-  if (!unpublished_sales_.empty() && now >= next_publication_time_) {
-    next_publication_time_ =
-        now + std::max<Duration>(kOfferEventInterval,
-                                 kOfferEventIntervalPerSale * std::ssize(unpublished_sales_));
-    for (const SaleId sale_id : std::exchange(unpublished_sales_, {})) {
-      replica_.propose_command(encode(RootCommand(PublishOffersCommand{sale_id})));
-    }
+  for (const SaleId sale_id : unpublished_sales_.take_due_sales(now)) {
+    replica_.propose_command(encode(RootCommand(PublishOffersCommand{sale_id})));
   }
-  return unpublished_sales_.empty() ? kNever : next_publication_time_;
+  return unpublished_sales_.get_deadline();
 }
 
 }  // namespace tallytree

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/raft/replica.h"
+#include "protocol/root/publication_queue.h"
 #include "protocol/root/root_state.h"
 #include "protocol/root/shard_sessions.h"
 #include "protocol/tree/session_window.h"
@@ -57,8 +58,7 @@ class TransferRelay {
   std::set<SaleId> changed_sales_;
   std::map<std::pair<SaleId, std::uint8_t>, SentLengths> sent_lengths_;
   std::map<std::pair<SaleId, std::uint8_t>, StreamPrefix> reported_returns_;
-  std::set<SaleId> unpublished_sales_;
-  TimePoint next_publication_time_;
+  PublicationQueue unpublished_sales_;
 };
 
 }  // namespace tallytree

@@ -70,9 +70,16 @@ struct ChangeRecords {
   std::vector<IndexRange> records;
 };
 
-using HoldCommand =
-    std::variant<EnableHolds, ConfirmClaim, ReleaseClaim, VoidClaim, format2::ExpireClaims,
-                 AssignSeats, AdvanceTimers, ChangeRecords, SetBlockHold>;
+// Replaces AdvanceTimers from disk format 4 on. The time of the command is one that a majority's
+// clocks have reached, which one wrong clock can hold back, so a partial offer has its own.
+struct AdvanceTimersWithOfferTime {
+  AdvanceTimers advance;
+  WallTime offer_time = 0;
+};
+
+using HoldCommand = std::variant<EnableHolds, ConfirmClaim, ReleaseClaim, VoidClaim,
+                                 format2::ExpireClaims, AssignSeats, AdvanceTimers, ChangeRecords,
+                                 SetBlockHold, AdvanceTimersWithOfferTime>;
 
 struct TimedHoldCommand {
   WallTime time = 0;

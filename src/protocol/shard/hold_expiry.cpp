@@ -67,9 +67,10 @@ void HoldLedger::add_timer(IndexRange range, WallTime start_time) {
   }
 }
 
-void HoldLedger::apply_change(const AdvanceTimers& command, WallTime time) {
+void HoldLedger::apply_change(const AdvanceTimersWithOfferTime& timed_command, WallTime time) {
+  const AdvanceTimers& command = timed_command.advance;
   timers_.service_time_us += command.service_time_us;
-  advance_incomplete_entry(command, time);
+  advance_incomplete_entry(command, timed_command.offer_time);
   start_timers(command);
   for (SeatCount count = 0;
        count < command.max_count && timers_.running.has_key_up_to(timers_.service_time_us);) {
@@ -114,6 +115,7 @@ void HoldLedger::start_timers(const AdvanceTimers& command) {
        ++count) {
     start_timer(timers_.unannounced.pop_item().range);
   }
+  has_timer_backlog_ = has_unstarted_timers(command.offered_position, false);
 }
 
 void HoldLedger::apply_change(const format2::ExpireClaims& /*command*/, WallTime time) {

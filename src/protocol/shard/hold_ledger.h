@@ -83,6 +83,8 @@ class HoldLedger {
   // Returns the status of an index whose seat or position has returned, and otherwise nullopt.
   [[nodiscard]] std::optional<Status> find_refusal(LedgerIndex index) const;
   [[nodiscard]] bool has_unstarted_timers(SeatCount offered_position, bool can_offer) const;
+  // Returns true if the max_count of the last AdvanceTimers has kept a timer from starting.
+  [[nodiscard]] bool has_timer_backlog() const { return has_timer_backlog_; }
   // Returns the service time until the first running timer ends.
   [[nodiscard]] std::optional<Duration> find_remaining_time(bool can_offer) const;
   // Returns the seat and the ledger index of every offer that was ever made.
@@ -102,7 +104,10 @@ class HoldLedger {
   void apply_change(const ReleaseClaim& command, WallTime time);
   void apply_change(const VoidClaim& command, WallTime time) { void_claim(command.key, time); }
   void apply_change(const format2::ExpireClaims& command, WallTime time);
-  void apply_change(const AdvanceTimers& command, WallTime time);
+  void apply_change(const AdvanceTimers& command, WallTime time) {
+    apply_change(AdvanceTimersWithOfferTime{command, time}, time);
+  }
+  void apply_change(const AdvanceTimersWithOfferTime& timed_command, WallTime time);
   void apply_change(const AssignSeats& command, WallTime time);
   void apply_change(const ChangeRecords& command, WallTime time);
 
@@ -134,6 +139,8 @@ class HoldLedger {
   Data data_;
   Timers timers_;
   ReturnLog returns_;
+  // Not in snapshots, because only the timing of a leader's proposals depends on it.
+  bool has_timer_backlog_ = false;
   // The rest is derived from data_.
   HoldCounts counts_;
   std::set<std::pair<SeatNumber, LedgerIndex>> offers_;

@@ -167,12 +167,12 @@ void HoldServer::handle_applied_operation(const HoldOperation& operation) {
     answer_changes(operation.sale_id, HoldAction::kRelease, 1, release->key);
   } else if (const auto* change = std::get_if<ChangeRecords>(&command)) {
     answer_changes(operation.sale_id, change->action, change->records.size());
-  } else if (std::holds_alternative<AdvanceTimers>(command) ||
+  } else if (std::holds_alternative<AdvanceTimersWithOfferTime>(command) ||
              std::holds_alternative<AssignSeats>(command)) {
     --unapplied_count_;
   }
   if (const auto entry = progress_.find(operation.sale_id);
-      entry != progress_.end() && std::holds_alternative<AdvanceTimers>(command)) {
+      entry != progress_.end() && std::holds_alternative<AdvanceTimersWithOfferTime>(command)) {
     entry->second.may_offer = false;
   }
   handle_change(operation.sale_id);
@@ -303,7 +303,8 @@ void HoldServer::update_sale(SaleId sale_id) {
                       holds->has_unstarted_timers(announcements_.get_position(sale_id), can_offer),
                   .remaining_time = holds->find_remaining_time(can_offer),
                   .hold_duration = record.settings.hold_seconds * 1s,
-                  .awaits_event = holds->has_unstarted_timers(record.offered_position, can_offer)});
+                  .awaits_event = holds->has_unstarted_timers(record.offered_position, can_offer),
+                  .has_backlog = holds->has_timer_backlog()});
   }
 }
 
@@ -348,7 +349,7 @@ void HoldServer::set_block_hold(const SaleServer& sale, const Block& block) {
 void HoldServer::append_command(SaleId sale_id, HoldCommand command) {
   const raft::GroupClock& clock = replica_.get_clock();
   // An expiry is irreversible, so one wrong clock must not advance it.
-  const WallTime time = std::holds_alternative<AdvanceTimers>(command)
+  const WallTime time = std::holds_alternative<AdvanceTimersWithOfferTime>(command)
                             ? clock.get_confirmed_time(context_.now)
                             : clock.estimate_time(context_.now);
   const Bytes encoded = encode(TimedHoldCommand{time, std::move(command)});
@@ -432,11 +433,12 @@ TimePoint HoldServer::propose_batch() {
       const SaleServer& sale = *sales_.find_used_sale(sale_id);
       const bool can_offer = is_unfinished(sale.get_record());
       enable_holds(sale).may_offer = can_offer;
-      append_command(
-          sale_id,
-          AdvanceTimers{std::chrono::ceil<std::chrono::microseconds>(service_time).count(),
-                        clock_.get_pending_time() / 1us, announcements_.get_position(sale_id),
-                        static_cast<SeatCount>(kBatchIndexCount / due_sales.size()), can_offer});
+      const AdvanceTimers advance{
+          std::chrono::ceil<std::chrono::microseconds>(service_time).count(),
+          clock_.get_pending_time() / 1us, announcements_.get_position(sale_id),
+          static_cast<SeatCount>(kBatchIndexCount / due_sales.size()), can_offer};
+      append_command(sale_id,
+                     AdvanceTimersWithOfferTime{advance, replica_.get_clock().estimate_time(now)});
       ++unapplied_count_;
     }
   }

@@ -37,11 +37,11 @@ void TimerScheduler::update_sale(SaleId sale_id, const SaleTimers& timers) {
   if (!sale.is_running || !has_timers) {
     return;
   }
-  // A first timer starts at once. The interval between checkpoints doubles from the start of the
-  // term, so even a short term logs half of its time.
+  // A first timer starts at once, as does a backlog. The interval between checkpoints doubles from
+  // the start of the term, so even a short term logs half of its time.
   const Duration interval =
       timers.has_unstarted_timers
-          ? (timers.remaining_time ? kOfferEventInterval : Duration())
+          ? (timers.remaining_time && !timers.has_backlog ? kOfferEventInterval : Duration())
           : std::clamp(sale.logged_time, kOfferEventInterval,
                        std::max(kMaxScheduleWait, timers.hold_duration / kCheckpointsPerHold));
   sale.due_time =

@@ -27,6 +27,8 @@ class TimerScheduler {
     Duration hold_duration{};
     // An offer's timer starts once a gateway reports its event.
     bool awaits_event = false;
+    // The last AdvanceTimers could start only some of the timers.
+    bool has_backlog = false;
   };
   struct DueSale {
     SaleId sale_id = 0;

@@ -99,6 +99,30 @@ TEST_F(HoldLedgerTest, OffersAnIncompleteEntryWhatItHasAndVacatesTheRest) {
   EXPECT_EQ(get_claim("trio").status, kOffered);
 }
 
+TEST_F(HoldLedgerTest, TimesAPartialOfferByTheOfferTime) {
+  grant_numbers("pair", 2, kPositionBase + 4);
+  apply_command(AssignSeats{0, {{0, 4, 8}}});
+  advance_timers(0);
+  const WallTime offer_time = time + 100 * kHoldUs;
+  apply_command(AdvanceTimersWithOfferTime{{kHoldUs, 0, 0, 100, true}, offer_time});
+  EXPECT_EQ(get_claim("pair").expires_at, offer_time + kHoldUs);
+}
+
+TEST_F(HoldLedgerTest, ReportsTheTimersThatOneCommandCouldNotStart) {
+  for (SeatNumber seat = 1; seat <= 3; ++seat, ++time) {
+    grant_numbers(std::to_string(seat.get_value()), 1, seat);
+  }
+  // A snapshot omits the backlog, so the entry bypasses apply_command.
+  const auto start_two_timers = [this] {
+    const Bytes command = encode(TimedHoldCommand{time, AdvanceTimers{.max_count = 2}});
+    state.apply_entry({1, 1, share_bytes(encode(ShardOperation(HoldOperation{kSaleId, command})))});
+  };
+  start_two_timers();
+  EXPECT_TRUE(get_ledger().holds->has_timer_backlog());
+  start_two_timers();
+  EXPECT_FALSE(get_ledger().holds->has_timer_backlog());
+}
+
 TEST_F(HoldLedgerTest, ExpiresALargeBlockInPartsOfWholeKeys) {
   for (int index = 0; index < 70; ++index) {
     apply_operation(LoggedClaim{kSaleId, 1000, std::to_string(index)});

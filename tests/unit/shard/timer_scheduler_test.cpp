@@ -113,6 +113,15 @@ TEST_F(TimerSchedulerTest, WithholdsADegradedPauseOnlyOnce) {
   EXPECT_EQ(logged_time, 600s);
 }
 
+TEST_F(TimerSchedulerTest, StartsABacklogOfTimersWithoutWaitingForServiceTime) {
+  TimerScheduler::SaleTimers timers{.has_unstarted_timers = true, .remaining_time = 600s};
+  scheduler.update_sale(kSaleId, timers);
+  EXPECT_FALSE(scheduler.has_due_sale());
+  timers.has_backlog = true;
+  scheduler.update_sale(kSaleId, timers);
+  EXPECT_TRUE(scheduler.has_due_sale());
+}
+
 TEST_F(TimerSchedulerTest, DoesNotCountAStoppedProcess) {
   now += 700s;
   run_leader(1s);
