@@ -22,7 +22,7 @@ constexpr std::size_t kMaxQueuedKeyCount = std::size_t{1} << 20U;
 
 void FilterServer::handle_request(const SaleServer& sale, const Origin& origin,
                                   const FilterRequest& request) {
-  if (request.shard != context_.shard || !has_final_keys(sale, request.final_length) ||
+  if (request.shard != context_.shard || !has_final_length(sale, request.final_length) ||
       WinnerFilter::compute_sale_size(sale.get_record()) > kFilterBudgetSize) {
     context_.combiners.send_answer(origin, {Status::kUnavailable});
     return;
@@ -73,17 +73,15 @@ std::size_t FilterServer::get_memory_size() const {
   return size;
 }
 
-// A leader that has lost commits can lack a winner's key, or have another key at its index. It
-// then logs no block for that index.
-bool FilterServer::has_final_keys(const SaleServer& sale, LedgerIndex final_length) const {
+bool FilterServer::has_final_length(const SaleServer& sale, LedgerIndex final_length) const {
   const SaleRecord& record = sale.get_record();
   return is_sealed(record.state) && record.final_lengths[context_.shard] == final_length &&
-         !sale.is_suspect() && sale.get_ledger().logged_block_length >= final_length;
+         !sale.is_suspect() && sale.get_ledger().keys.get_length() >= final_length;
 }
 
 const Ledger* FilterServer::find_final_ledger(SaleId sale_id) const {
   const SaleServer* sale = sales_.find_used_sale(sale_id);
-  return sale != nullptr && has_final_keys(*sale, entries_.at(sale_id).final_length)
+  return sale != nullptr && has_final_length(*sale, entries_.at(sale_id).final_length)
              ? &sale->get_ledger()
              : nullptr;
 }
@@ -143,8 +141,12 @@ std::vector<std::uint64_t> FilterServer::hash_keys(const Ledger& ledger, Entry& 
 
 void FilterServer::finish_build(SaleId sale_id) {
   Entry& entry = entries_.at(sale_id);
+  const Ledger* ledger = find_final_ledger(sale_id);
+  // A leader that has lost commits can have another key at a winner's index. It then logs no block
+  // for that index. Only the result waits for the last block, whose commit overlaps the build.
   if (const auto build = std::exchange(entry.build, nullptr);
-      build->is_complete && find_final_ledger(sale_id) != nullptr) {
+      build->is_complete && ledger != nullptr &&
+      ledger->logged_block_length >= entry.final_length) {
     entry.blocks = std::move(build->blocks);
   }
   for (const auto& [origin, request] : std::exchange(entry.waiters, {})) {

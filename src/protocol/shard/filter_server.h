@@ -62,9 +62,9 @@ class FilterServer {
     std::vector<std::pair<Origin, FilterRequest>> waiters;
   };
 
-  // Returns whether the ledger of `sale` is known to hold exactly the winners below `final_length`.
-  [[nodiscard]] bool has_final_keys(const SaleServer& sale, LedgerIndex final_length) const;
-  // Returns nullptr unless the sale of that entry exists and has its final keys.
+  // Returns whether the ledger of `sale` has a key at each index below the sealed `final_length`.
+  [[nodiscard]] bool has_final_length(const SaleServer& sale, LedgerIndex final_length) const;
+  // Returns nullptr unless the sale of that entry exists and has its final length.
   [[nodiscard]] const Ledger* find_final_ledger(SaleId sale_id) const;
   [[nodiscard]] bool can_hash_keys() const;
   void hash_slice(std::size_t max_key_count);

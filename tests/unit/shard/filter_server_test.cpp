@@ -95,6 +95,16 @@ TEST_F(FilterServerTest, RefusesUntilTheLastBlockIsLogged) {
   EXPECT_EQ(take_answer().status, Status::kUnavailable);
 }
 
+TEST_F(FilterServerTest, BuildOverlapsTheCommitOfTheLastBlock) {
+  is_deferring_tasks = true;
+  set_logged_block_length(kFinalLength - 1);
+  request_chunk();
+  (void)filters.flush();
+  run_deferred_tasks();
+  set_logged_block_length(kFinalLength);
+  EXPECT_TRUE(WinnerFilter::verify_chunk(request, take_answer()));
+}
+
 TEST_F(FilterServerTest, RefusesALengthThatIsNotFinal) {
   set_logged_block_length(kFinalLength);
   request.final_length = kFinalLength - 1;
