@@ -51,10 +51,12 @@ void RateController::update_averages(const CpuSample& sample, std::size_t waitin
   const Seconds busy_time = sample.running_time + waiting_time;
   wait_percent_ = static_cast<std::uint8_t>(100 * std::clamp(waiting_time / elapsed, 0.0, 1.0));
   const auto claim_count = static_cast<double>(std::exchange(claim_count_, 0));
-  // By Little's law, claims then wait for longer than a window lasts. The leader is idle because of
-  // the log or the root, and the prior would replace the rate that it has measured.
+  // By Little's law, claims then wait for longer than a window lasts. If the leader is idle because
+  // of the log or the root, the prior would replace the rate that it has measured. A busy leader's
+  // sample counts: a starved one starts claims in bursts, which alone would overstate its rate.
   const bool is_stalled =
-      static_cast<double>(waiting_count) * elapsed > claim_count * (quota_.window_ms * 1ms);
+      2 * busy_time<elapsed&& static_cast<double>(waiting_count) * elapsed> claim_count *
+      (quota_.window_ms * 1ms);
   // A leader wakes for every heartbeat, so one that was idle for longer was suspended.
   if (is_stalled || elapsed - busy_time > kTargetDelay) {
     return;

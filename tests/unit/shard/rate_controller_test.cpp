@@ -113,6 +113,19 @@ TEST_F(RateControllerTest, FewClaimsDuringAStallOfTheRootLeaveTheCpuRate) {
   EXPECT_NEAR(controller.get_cpu_rate(), 100'000, 1000);
 }
 
+// It starts a burst in one of its turns, and handles the commits and answers in the next.
+TEST_F(RateControllerTest, StarvedLeaderMeasuresItsMeanRateAndNotThatOfItsBursts) {
+  inputs.waiting_count = 10'000;
+  for (int turn = 0; turn < 100; ++turn) {
+    controller.record_claims(turn % 2 == 0 ? 10'000 : 0);
+    environment.usage.running_time += 2ms;
+    environment.usage.waiting_time += 48ms;
+    now += 50ms;
+    controller.update_quota(inputs, now);
+  }
+  EXPECT_NEAR(controller.get_cpu_rate(), 100'000, 30'000);
+}
+
 TEST_F(RateControllerTest, RateFollowsAStepInTheLogBandwidth) {
   run_for(1s, 1'000'000);
   log_bandwidth = 200'000;
