@@ -40,6 +40,9 @@ struct RecordingPort : ClientPort {
       }
     }
   }
+  [[nodiscard]] bool try_refuse_claim(std::string_view /*sale*/, Quantity /*quantity*/) override {
+    return is_overloaded;
+  }
   void submit_operation(RequestToken token, Operation operation, TimePoint /*now*/) override {
     operations.push_back({token, std::move(operation)});
   }
@@ -59,6 +62,7 @@ struct RecordingPort : ClientPort {
   Reports reports;
   std::map<std::string, SaleRecord, std::less<>> sales;
   GrantTable grants;
+  bool is_overloaded = false;
 };
 
 }  // namespace tallytree

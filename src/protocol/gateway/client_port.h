@@ -210,6 +210,11 @@ class ClientPort {
     const BatchElement element{key, quantity};
     submit_batch(token, {KeyAction::kClaim, sale, {&element, 1}}, start_time);
   }
+  // Returns true if a claim for `quantity` seats of `sale` would get kOverloaded whatever its key.
+  // It then counts as received and refused, and the caller answers it instead of submitting it.
+  [[nodiscard]] virtual bool try_refuse_claim(std::string_view /*sale*/, Quantity /*quantity*/) {
+    return false;
+  }
   virtual void submit_operation(RequestToken token, Operation operation, TimePoint start_time) = 0;
   // `is_written` is false only if no client can have received the seat number from this reply. If
   // that is unknown, as after a partial write, the handler makes no call.

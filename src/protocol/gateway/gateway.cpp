@@ -104,6 +104,17 @@ void Gateway::submit_batch(RequestToken first_token, const KeyBatch& batch, Time
   }
 }
 
+bool Gateway::try_refuse_claim(std::string_view sale, Quantity quantity) {
+  const SaleRecord* record = find_sale(sale);
+  // The filter of a sealed sale answers most keys without a shard.
+  if (record == nullptr || is_sealed(record->state) || find_claim_refusal(*record, quantity) ||
+      !uplink_.try_refuse_claim(record->shard_count)) {
+    return false;
+  }
+  ++claims_received_;
+  return true;
+}
+
 void Gateway::route_buffered_claims() {
   buffered_claims_.drain_claims(uplink_.get_directory(), [this](const ClientClaim& claim) {
     const BatchElement element{claim.key, claim.quantity};

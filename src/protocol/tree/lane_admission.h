@@ -11,19 +11,27 @@ namespace tallytree {
 // Decides whether a gateway queues another request in a shard's lane or refuses it at once.
 class LaneAdmission {
  public:
-  // Returns false, and counts the refusal, if the request would take longer than kMaxQueueDelay, or
-  // if the lane would hold more than `max_reply_count` replies of clients.
-  [[nodiscard]] bool admit_request(std::size_t pending_count, LaneQuota quota,
-                                   std::size_t max_reply_count) {
+  // Returns false if a request would take longer than kMaxQueueDelay, or if the lane would hold
+  // more than `max_reply_count` replies of clients.
+  [[nodiscard]] bool has_capacity(std::size_t pending_count, LaneQuota quota,
+                                  std::size_t max_reply_count) const {
     // A refusal's reply waits behind the queued claims of its connection. With so many arrivals the
     // window stays full without a queue, and replies then wait only for the window.
     const std::size_t queued_refusal_count =
         pending_count < quota.window ? 0 : refusal_count_ * kMaxQueueDelay / kTargetDelay;
-    const bool is_admitted = pending_count + queued_refusal_count < max_reply_count &&
-                             pending_count < quota.max_pending_count;
+    return pending_count + queued_refusal_count < max_reply_count &&
+           pending_count < quota.max_pending_count;
+  }
+
+  // Returns has_capacity, and counts a refusal.
+  [[nodiscard]] bool admit_request(std::size_t pending_count, LaneQuota quota,
+                                   std::size_t max_reply_count) {
+    const bool is_admitted = has_capacity(pending_count, quota, max_reply_count);
     refusal_count_ += is_admitted ? 0 : 1;
     return is_admitted;
   }
+
+  void record_refusal() { ++refusal_count_; }
 
   // Returns how long a request would wait behind `pending_count` others and the recently refused.
   [[nodiscard]] Duration estimate_wait(std::size_t pending_count, LaneQuota quota) const {

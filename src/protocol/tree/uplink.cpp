@@ -44,6 +44,7 @@ Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler
 void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
   const ParentIndex index = router_.find_parent(parent).value();
   Router::Parent& state = router_.get_parents()[index];
+  full_shard_count_ = 0;
   Decoder decoder(frame);
   auto header = decoder.read<DownHeader>();
   const bool is_new_term = header.service.term != state.link.get_service().term;
@@ -103,6 +104,7 @@ TimePoint Uplink::flush(TimePoint now, const DemandTable* child_demands) {
     // The deadlines of a burst are microseconds apart, and share one wakeup.
     deadline = std::min(deadline, std::max(lane.get_expiry_time(), now + kMinLinkInterval));
   }
+  full_shard_count_ = 0;
   flush_time_ = now;
   flush_deadline_ = std::max(deadline, now);
   return deadline;
@@ -144,11 +146,32 @@ MemberMask Uplink::admit_members(RequestLane& lane, const Origin& origin, Member
   return admitted;
 }
 
+bool Uplink::try_refuse_claim(std::uint8_t shard_count) {
+  const auto get_claim_lane = [this](std::uint8_t shard) -> RequestLane& {
+    return lanes_.get_or_create_lane(get_request_lane(get_shard_group(shard)));
+  };
+  for (; full_shard_count_ < shard_count; ++full_shard_count_) {
+    RequestLane& lane = get_claim_lane(full_shard_count_);
+    const LaneQuota quota = quotas_[lane.get_index()];
+    if (!has_path(lane.get_index()) ||
+        lane.get_admission().has_capacity(lane.get_pending_count(), quota, max_claim_count_)) {
+      return false;
+    }
+  }
+  refusing_shard_ = refusing_shard_ + 1 < shard_count ? refusing_shard_ + 1 : 0;
+  get_claim_lane(refusing_shard_).get_admission().record_refusal();
+  return true;
+}
+
+inline bool Uplink::has_path(LaneIndex lane) const {
+  const GroupMask cut_groups = is_claim_lane(lane) ? cuts_.get_failed_groups() : 0;
+  return (routed_groups_ & ~cut_groups & get_group_bit(get_lane_group(lane))) != 0;
+}
+
 inline std::optional<Status> Uplink::find_refusal(RequestLane& lane, std::size_t added_count) {
   const std::size_t pending_count = lane.get_pending_count() + added_count;
   const GroupIndex group = get_lane_group(lane.get_index());
-  const GroupMask cut_groups = is_claim_lane(lane.get_index()) ? cuts_.get_failed_groups() : 0;
-  if ((routed_groups_ & ~cut_groups & get_group_bit(group)) == 0) {
+  if (!has_path(lane.get_index())) {
     return Status::kUnavailable;
   }
   // Claims queue at the gateway, and a combiner holds only what its children's windows allow.

@@ -48,6 +48,9 @@ class Uplink {
                       now);
     }
   }
+  // Returns true, and counts one refusal, if each of the first `shard_count` shards would refuse a
+  // claim with kOverloaded.
+  [[nodiscard]] bool try_refuse_claim(std::uint8_t shard_count);
   void answer_queued_requests(LaneIndex lane, const LocalAnswerFinder& find_answer) {
     lanes_.get_or_create_lane(lane).answer_queued_requests(find_answer);
   }
@@ -109,6 +112,8 @@ class Uplink {
   // Sends the requests of `groups` that the parent holds again.
   void abandon_parent(ParentIndex index, GroupMask groups);
   void apply_directory_update(ParentLink& link, DirectoryUpdate& update);
+  // Returns false if the requests of `lane` get kUnavailable at once.
+  [[nodiscard]] bool has_path(LaneIndex lane) const;
   // Returns the status with which `lane` refuses a request after `added_count` others, or nullopt.
   [[nodiscard]] std::optional<Status> find_refusal(RequestLane& lane, std::size_t added_count = 0);
   // Answers the members that `lane` refuses, and returns the others.
@@ -142,6 +147,10 @@ class Uplink {
   // On a gateway, its failed groups are the running shards to which no parent has a path.
   OutageTracker cuts_;
   double message_rate_ = 0;
+  // For try_refuse_claim. The claim lanes of the first full_shard_count_ shards are full until the
+  // next frame or flush. Keys are uniform over the shards, so the lanes count refusals in turn.
+  std::uint8_t full_shard_count_ = 0;
+  std::uint8_t refusing_shard_ = 0;
 };
 
 }  // namespace tallytree

@@ -110,9 +110,12 @@ bool ClientConnection::has_reply_capacity() const {
   // Complete replies behind a pending one do not count. If they did, one claim at a slow shard
   // would limit the refusals behind it to max_in_flight_count per round trip, and further requests
   // would queue in the socket, where flow control cannot refuse them.
+  // For the same reason, pending requests do not count during an overload. Backpressure spares a
+  // bulk client refusals only while the gateway has none.
   return count < limits.max_in_flight_count ||
          (!replies_.is_head_complete() &&
-          replies_.get_pending_count() < limits.max_in_flight_count);
+          (replies_.get_pending_count() < limits.max_in_flight_count ||
+           context_.loop.get_now() < context_.overload_end_time));
 }
 
 void ClientConnection::charge_refusal() {
@@ -125,6 +128,7 @@ void ClientConnection::charge_refusal() {
   if (refusal_delay_end_ >= now + kMaxRefusalDelay) {
     server_.refusal_limiter_.record_pause();
     is_paused_by_refusals_ = true;
+    was_paused_by_refusals_ = true;
     refusal_delay_end_ = now + kMaxRefusalDelay;
     refusal_timer_.set_deadline(refusal_delay_end_);
   }
@@ -319,6 +323,9 @@ void ClientConnection::close() {
   server_.authenticated_count_ -= credential_ == nullptr ? 0 : 1;
   is_finishing_ = true;
   end_refusal_pause();
+  if (was_paused_by_refusals_) {
+    server_.refusal_limiter_.record_close(context_.loop.get_now());
+  }
   sender_.handle_close(written_size);
   update_buffered_size();
   server_.schedule_destruction(id_);

@@ -27,7 +27,11 @@ class ClientConnection : private net::StreamHandler {
   // RequestOrder states when these two defer a request.
   void submit_batch(const KeyBatch& batch, const BatchEncoding& encoding) {
     is_batch_parsed_ = true;
-    dispatcher_.submit_batch(batch, encoding);
+    if (dispatcher_.try_repeat_refusal(batch, encoding)) {
+      charge_refusal();
+    } else {
+      dispatcher_.submit_batch(batch, encoding);
+    }
   }
   void submit_operation(Operation operation, OperationEncoder encoder);
   // Parses no further request until `operation` completes. For a reply that can be large.
@@ -149,6 +153,7 @@ class ClientConnection : private net::StreamHandler {
   bool is_client_shut_down_ = false;
   bool is_paused_ = false;
   bool is_paused_by_refusals_ = false;
+  bool was_paused_by_refusals_ = false;
   bool is_finish_deferred_ = false;
   bool is_finishing_ = false;
   bool is_output_ended_ = false;

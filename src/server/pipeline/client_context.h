@@ -33,6 +33,8 @@ struct ClientContext {
   ClientStatistics statistics;
   // The total length of all connections' reply queues.
   std::size_t in_flight_count = 0;
+  // kRequestTimeout after the last claim that got kOverloaded.
+  TimePoint overload_end_time;
 };
 
 }  // namespace tallytree

@@ -92,6 +92,7 @@ void ClientServer::complete_claims(RequestToken token, ElementMask elements,
   ClientConnection* connection = find_connection(token);
   if (connection != nullptr && connection->dispatcher_.complete_elements(token, elements, result)) {
     if (result.status == Status::kOverloaded) {
+      context_.overload_end_time = context_.loop.get_now() + kRequestTimeout;
       visit_bits(elements, [connection](unsigned /*index*/) { connection->charge_refusal(); });
     }
     return;

@@ -53,6 +53,15 @@ void ReplyQueue::add_text(Bytes bytes) {
   add_reply(1, false).text = std::make_unique<Text>(Text{.bytes = std::move(bytes)});
 }
 
+bool ReplyQueue::ends_with_refusal(const BatchEncoding& encoding) const {
+  if (replies_.empty()) {
+    return false;
+  }
+  const Reply& last = replies_.back();
+  return last.result.claim.status == Status::kOverloaded && last.is_claim() && !encoding.is_list &&
+         last.encoding == encoding;
+}
+
 std::optional<ReplyId> ReplyQueue::find_pending_reply(ElementId id) const {
   if (!contains_element(id)) {
     return std::nullopt;
@@ -110,9 +119,15 @@ void ReplyQueue::complete_operation(ReplyId id, const OperationResult& result) {
 
 void ReplyQueue::encode_head(Bytes& output) {
   const Reply& reply = replies_.front();
-  if (reply.is_batch()) {
+  if (!repeated_bytes_.empty()) {
+    output.append(repeated_bytes_);
+  } else if (reply.is_batch()) {
+    const std::size_t begin_index = output.size();
     reply.encoding.append_reply(
         {reply, reply.encoding.has_sale_name ? sale_names_.take_string() : ByteView()}, output);
+    if (reply.repeat_count != 0) {
+      repeated_bytes_.assign(output, begin_index);
+    }
   } else {
     output.append(reply.text->bytes);
     text_size_ -= reply.text->bytes.size();
@@ -120,7 +135,13 @@ void ReplyQueue::encode_head(Bytes& output) {
 }
 
 std::size_t ReplyQueue::remove_head() {
-  const Reply& reply = replies_.front();
+  Reply& reply = replies_.front();
+  if (reply.repeat_count != 0) {
+    --reply.repeat_count;
+    --repeat_count_;
+    return 1;
+  }
+  repeated_bytes_.clear();
   const ElementId count = reply.element_count;
   text_size_ -= reply.overflow ? reply.overflow->text_size : 0;
   element_count_ -= count;
@@ -150,6 +171,7 @@ void ReplyQueue::clear() {
 void ReplyQueue::release_memory() {
   replies_.release_memory();
   sale_names_.release_memory();
+  repeated_bytes_.shrink_to_fit();
 }
 
 }  // namespace tallytree

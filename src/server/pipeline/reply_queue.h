@@ -47,6 +47,8 @@ struct BatchEncoding {
   bool has_sale_name = false;
   // Whether the client used a batch request, and not the form for a single key.
   bool is_list = false;
+
+  bool operator==(const BatchEncoding&) const = default;
 };
 
 // Runs when the operation completes, because its result is valid only then.
@@ -79,6 +81,8 @@ class ReplyQueue {
     ElementId first_element_id = 0;
     std::uint16_t element_count = 1;
     std::uint16_t pending_count = 0;
+    // The further requests that get the same bytes; see repeat_last_refusal.
+    std::uint32_t repeat_count = 0;
     KeyAction action = KeyAction::kLookUp;
     bool has_success = false;
 
@@ -109,6 +113,14 @@ class ReplyQueue {
   ReplyId add_batch(const KeyBatch& batch, const BatchEncoding& encoding, TimePoint now);
   ReplyId add_operation(OperationEncoder encoder, TimePoint now);
   void add_text(Bytes bytes);
+  // Returns true if the last reply refuses a single claim with kOverloaded in `encoding`.
+  [[nodiscard]] bool ends_with_refusal(const BatchEncoding& encoding) const;
+  // Answers one more request with the last reply's bytes. That needs no memory and no id, and
+  // counts as one element. Precondition: ends_with_refusal.
+  void repeat_last_refusal() {
+    ++replies_.back().repeat_count;
+    ++repeat_count_;
+  }
 
   [[nodiscard]] bool contains(ReplyId id) const { return id - first_id_ < replies_.size(); }
   // Precondition: `id` is in the queue.
@@ -154,7 +166,7 @@ class ReplyQueue {
   }
   [[nodiscard]] ElementId get_first_element_id() const { return first_element_id_; }
   // These two count elements.
-  [[nodiscard]] std::size_t get_count() const { return element_count_; }
+  [[nodiscard]] std::size_t get_count() const { return element_count_ + repeat_count_; }
   [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
   // Returns the total size of the encoded replies and of long lists of seats. Batches are encoded
   // only when they leave.
@@ -174,6 +186,10 @@ class ReplyQueue {
   std::size_t element_count_ = 0;
   std::size_t pending_count_ = 0;
   std::size_t text_size_ = 0;
+  // The sum over replies_.
+  std::size_t repeat_count_ = 0;
+  // The encoding of the first reply, if it has left and its repetitions remain.
+  Bytes repeated_bytes_;
 };
 
 // The complete batch at the head of a ReplyQueue.

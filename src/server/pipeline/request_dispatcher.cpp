@@ -43,6 +43,18 @@ void RequestDispatcher::submit_batch(const KeyBatch& batch, const BatchEncoding&
   defer_request(id, std::move(copy));
 }
 
+bool RequestDispatcher::try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding) {
+  if (batch.action != KeyAction::kClaim || !replies_.ends_with_refusal(encoding) ||
+      !context_.port->try_refuse_claim(batch.sale, batch.elements.front().quantity)) {
+    return false;
+  }
+  replies_.repeat_last_refusal();
+  ++context_.in_flight_count;
+  ++context_.statistics.claim_counts[static_cast<std::size_t>(Status::kOverloaded)];
+  context_.statistics.claim_latency.record_duration(Duration::zero(), 1);
+  return true;
+}
+
 void RequestDispatcher::submit_operation(Operation operation, OperationEncoder encoder) {
   const TimePoint now = context_.loop.get_now();
   const ReplyId id = replies_.add_operation(std::move(encoder), now);

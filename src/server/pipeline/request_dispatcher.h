@@ -27,6 +27,10 @@ class RequestDispatcher {
   // For a request that needs no ClientPort.
   void add_complete_reply(Bytes reply);
   void submit_batch(const KeyBatch& batch, const BatchEncoding& encoding);
+  // Returns true if `batch` is a single claim and now has the same kOverloaded as the previous
+  // request, without a lock, a route or a queued reply of its own. Retries can outnumber the grants
+  // many times, and at full cost their refusals would take the CPU time that ends the overload.
+  [[nodiscard]] bool try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding);
   void submit_operation(Operation operation, OperationEncoder encoder);
   // Submits the deferred requests that may start. Call from `reply_task`.
   void start_ready_requests();

@@ -40,6 +40,32 @@ TEST_F(RefusalLimiterTest, DelayGrowsWithTheWaitAndEndsWithIt) {
   EXPECT_EQ(refuse_after(500ms, 0ms), 0us);
 }
 
+TEST_F(RefusalLimiterTest, GatewayWithSpareTimeIsNotLimited) {
+  for (int count = 0; count < 10; ++count) {
+    now += 380ms;
+    EXPECT_EQ(refuse_after(40ms, 80ms), 0us);
+  }
+}
+
+TEST_F(RefusalLimiterTest, IdleTimeEndsTheLimitUnlessAPauseCausedIt) {
+  start_lasting_overload();
+  limiter.record_pause();
+  limiter.record_resume();
+  now += 400ms;
+  EXPECT_EQ(refuse_after(0ms, 100ms), kContendedRefusalInterval);
+  now += 400ms;
+  EXPECT_EQ(refuse_after(0ms, 100ms), 0us);
+}
+
+TEST_F(RefusalLimiterTest, CloseOfAPausedConnectionEndsTheLimitForTheRequestTimeout) {
+  start_lasting_overload();
+  EXPECT_EQ(refuse_after(0ms, 500ms), kContendedRefusalInterval);
+  limiter.record_close(now);
+  EXPECT_EQ(refuse_after(0ms, 0ms), 0us);
+  EXPECT_EQ(refuse_after(0ms, kRequestTimeout / 2), 0us);
+  EXPECT_EQ(refuse_after(0ms, kRequestTimeout / 2), kContendedRefusalInterval);
+}
+
 TEST_F(RefusalLimiterTest, PausedConnectionsShareTheRate) {
   start_lasting_overload();
   limiter.record_pause();

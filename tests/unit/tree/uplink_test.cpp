@@ -88,6 +88,20 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
   std::vector<Status> statuses;
 };
 
+TEST_F(UplinkTest, RefusesAClaimWithoutItsKeyOnlyWhileEveryShardsLaneIsFull) {
+  run_for(100ms);
+  submit_claims(quota.max_pending_count - 1);
+  EXPECT_FALSE(uplink.try_refuse_claim(1));
+  submit_claims(1);
+  const Duration wait = uplink.estimate_wait(get_request_lane(kShardGroup));
+  EXPECT_TRUE(uplink.try_refuse_claim(1));
+  EXPECT_GT(uplink.estimate_wait(get_request_lane(kShardGroup)), wait);
+  EXPECT_FALSE(uplink.try_refuse_claim(2));
+  quota.max_pending_count *= 2;
+  run_for(100ms);
+  EXPECT_FALSE(uplink.try_refuse_claim(1));
+}
+
 TEST_F(UplinkTest, LeavesASilentCombinerAfterTheHedgeDelay) {
   silence_preferred_parent();
   run_for(kDefaultHedgeDelay - 2ms);
