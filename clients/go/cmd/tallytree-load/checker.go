@@ -1,16 +1,20 @@
 package main
 
 import (
-	"context"
 	"fmt"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
 	"tallytree"
 )
 
-// One seat in this many is looked up again after the run.
-const sampleInterval = 101
+const seatsPerPage = 4096
+
+// seatPage has 1 + the index of the key that got each seat, or 0.
+type seatPage [seatsPerPage]atomic.Int64
+
+type lookupFunction func(key string) (tallytree.Result, error)
 
 // problemLog counts problems and keeps the first few.
 type problemLog struct {
@@ -35,17 +39,17 @@ type snapshot struct {
 
 // checker verifies that the seats of one process are unique, within the capacity, ordered and saved.
 type checker struct {
-	firstSeat, lastSeat int64
-	seatBits            []atomic.Uint64
-	maxSeat             atomic.Int64
-	isSoldOut           atomic.Bool
-	samples             sync.Map
-	violations          problemLog
+	firstSeat int64
+	keyPrefix string
+	// pages maps seat / seatsPerPage to a *seatPage. An edit can change the capacity during the run.
+	pages      sync.Map
+	maxSeat    atomic.Int64
+	isSoldOut  atomic.Bool
+	violations problemLog
 }
 
-func newChecker(firstSeat, capacity int64) *checker {
-	return &checker{firstSeat: firstSeat, lastSeat: firstSeat + capacity - 1,
-		seatBits: make([]atomic.Uint64, capacity/64+1)}
+func (c *checker) formatKey(keyIndex int64) string {
+	return c.keyPrefix + strconv.FormatInt(keyIndex, 10)
 }
 
 func (c *checker) addViolation(format string, values ...any) {
@@ -55,51 +59,72 @@ func (c *checker) addViolation(format string, values ...any) {
 func (c *checker) getSnapshot() snapshot { return snapshot{c.maxSeat.Load(), c.isSoldOut.Load()} }
 
 // markSeat returns false if seat was marked before.
-func (c *checker) markSeat(seat int64) bool {
-	word, bit := &c.seatBits[(seat-c.firstSeat)/64], uint64(1)<<(seat%64)
-	for bits := word.Load(); bits&bit == 0; bits = word.Load() {
-		if word.CompareAndSwap(bits, bits|bit) {
-			return true
-		}
+func (c *checker) markSeat(seat, keyIndex int64) bool {
+	page, exists := c.pages.Load(seat / seatsPerPage)
+	if !exists {
+		page, _ = c.pages.LoadOrStore(seat/seatsPerPage, new(seatPage))
 	}
-	return false
+	return page.(*seatPage)[seat%seatsPerPage].CompareAndSwap(0, keyIndex+1)
 }
 
-func (c *checker) checkClaim(key string, before snapshot, result tallytree.Result) {
+func (c *checker) checkClaim(keyIndex int64, before snapshot, result tallytree.Result) {
 	switch seat := result.Seat; {
 	case result.Status == tallytree.SoldOut || result.Status == tallytree.Waitlisted:
 		if !before.isSoldOut {
 			c.isSoldOut.Store(true)
 		}
-	case result.Status != tallytree.Granted || seat < c.firstSeat || seat > c.lastSeat || result.Quantity != 1:
-		c.addViolation("key %s got %+v; expected one seat from %d to %d", key, result, c.firstSeat, c.lastSeat)
-	case !c.markSeat(seat):
-		c.addViolation("key %s got seat %d, which another key has", key, seat)
+	case result.Status != tallytree.Granted || seat < c.firstSeat || result.Quantity != 1:
+		c.addViolation("key %s got %+v; expected one seat from %d", c.formatKey(keyIndex), result, c.firstSeat)
+	case !c.markSeat(seat, keyIndex):
+		c.addViolation("key %s got seat %d, which another key has", c.formatKey(keyIndex), seat)
 	case seat <= before.maxSeat || before.isSoldOut:
-		c.addViolation("key %s got seat %d, but started after %+v", key, seat, before)
+		c.addViolation("key %s got seat %d, but started after %+v", c.formatKey(keyIndex), seat, before)
 	default:
 		storeMaximum(&c.maxSeat, seat)
-		if seat%sampleInterval == 0 {
-			c.samples.Store(key, seat)
-		}
 	}
 }
 
-func (c *checker) checkSamples(client *tallytree.Client, sale string) {
-	slots := make(chan struct{}, 5000)
-	c.samples.Range(func(key, seat any) bool {
-		slots <- struct{}{}
+// checkReading takes a reading from after the last claim.
+func (c *checker) checkReading(reading tallytree.Reading) {
+	if lastSeat := c.firstSeat + reading.Capacity - reading.Added - 1; c.maxSeat.Load() > lastSeat {
+		c.addViolation("a key got seat %d, but the last seat is %d", c.maxSeat.Load(), lastSeat)
+	}
+	if c.isSoldOut.Load() && reading.Remaining > 0 {
+		c.addViolation("a key got sold_out or waitlisted, but %d seats remain", reading.Remaining)
+	}
+}
+
+// checkSavedSeats looks up every key that got a seat.
+func (c *checker) checkSavedSeats(lookUpKey lookupFunction) {
+	const workerCount = 5000
+	type grant struct{ seat, keyIndex int64 }
+	grants := make(chan grant, workerCount)
+	var group sync.WaitGroup
+	var hasFailed atomic.Bool
+	group.Add(workerCount)
+	for worker := 0; worker < workerCount; worker++ {
 		go func() {
-			defer func() { <-slots }()
-			if state, err := client.Lookup(context.Background(), sale, key.(string)); err != nil || state.Seat != seat {
-				c.addViolation("key %s got seat %d, but its lookup got seat %d and error %v", key, seat, state.Seat, err)
+			defer group.Done()
+			for grant := range grants {
+				key := c.formatKey(grant.keyIndex)
+				if state, err := lookUpKey(key); err != nil || state.Seat != grant.seat {
+					hasFailed.Store(true)
+					c.addViolation("key %s got seat %d, but its lookup got seat %d and error %v", key, grant.seat, state.Seat, err)
+				}
 			}
 		}()
-		return true
-	})
-	for index := 0; index < cap(slots); index++ {
-		slots <- struct{}{}
 	}
+	c.pages.Range(func(pageIndex, page any) bool {
+		for offset := int64(0); offset < seatsPerPage; offset++ {
+			if value := page.(*seatPage)[offset].Load(); value != 0 {
+				grants <- grant{pageIndex.(int64)*seatsPerPage + offset, value - 1}
+			}
+		}
+		// After a failure, each further lookup could take the whole RetryTimeout.
+		return !hasFailed.Load()
+	})
+	close(grants)
+	group.Wait()
 }
 
 func storeMaximum(maximum *atomic.Int64, value int64) {

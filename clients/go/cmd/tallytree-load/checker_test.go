@@ -1,6 +1,7 @@
 package main
 
 import (
+	"strconv"
 	"testing"
 
 	"tallytree"
@@ -19,11 +20,41 @@ func TestCheckerFindsEachViolation(t *testing.T) {
 		"out of order":         {snapshot{maxSeat: 5}, 4, 1},
 		"after sold_out":       {snapshot{isSoldOut: true}, 6, 1},
 	} {
-		checker := newChecker(3, 8)
-		checker.checkClaim("a", snapshot{}, tallytree.Result{Status: tallytree.Granted, Seat: 5, Quantity: 1})
-		checker.checkClaim("b", test.before, tallytree.Result{Status: tallytree.Granted, Seat: test.seat, Quantity: 1})
+		checker := &checker{firstSeat: 3}
+		checker.checkClaim(0, snapshot{}, tallytree.Result{Status: tallytree.Granted, Seat: 5, Quantity: 1})
+		checker.checkClaim(1, test.before, tallytree.Result{Status: tallytree.Granted, Seat: test.seat, Quantity: 1})
+		checker.checkReading(tallytree.Reading{Capacity: 8})
 		if checker.violations.count != test.expectedCount {
 			t.Errorf("%s: got the violations %v; expected %d", name, checker.violations.examples, test.expectedCount)
 		}
+	}
+}
+
+func TestCheckerFindsAnEarlySoldOut(t *testing.T) {
+	for remainingCount := 0; remainingCount < 2; remainingCount++ {
+		checker := &checker{firstSeat: 1}
+		checker.checkClaim(0, snapshot{}, tallytree.Result{Status: tallytree.SoldOut})
+		checker.checkReading(tallytree.Reading{Capacity: 8, Remaining: int64(remainingCount)})
+		if checker.violations.count != remainingCount {
+			t.Errorf("got the violations %v with %d remaining seats", checker.violations.examples, remainingCount)
+		}
+	}
+}
+
+func TestCheckerFindsOneLostSeat(t *testing.T) {
+	const seatCount, lostSeat = 3 * seatsPerPage, 5000
+	checker := &checker{firstSeat: 1}
+	for seat := int64(1); seat <= seatCount; seat++ {
+		checker.checkClaim(seat, snapshot{}, tallytree.Result{Status: tallytree.Granted, Seat: seat, Quantity: 1})
+	}
+	checker.checkSavedSeats(func(key string) (tallytree.Result, error) {
+		seat, err := strconv.ParseInt(key, 10, 64)
+		if seat == lostSeat {
+			return tallytree.Result{Status: tallytree.NoSeat}, err
+		}
+		return tallytree.Result{Status: tallytree.Granted, Seat: seat}, err
+	})
+	if checker.violations.count != 1 {
+		t.Errorf("got the violations %v; expected 1", checker.violations.examples)
 	}
 }

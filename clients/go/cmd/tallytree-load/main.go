@@ -14,7 +14,6 @@ import (
 	"log"
 	"math"
 	"os"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -40,14 +39,13 @@ type claimFunction func(key string) (tallytree.Result, error)
 type generator struct {
 	client    *tallytree.Client
 	claim     claimFunction
-	keyPrefix string
 	startTime time.Time
 	checker   *checker
 	recorder  *recorder
 }
 
 func (g *generator) runClaim(index int64, scheduledTime time.Duration) {
-	key := g.keyPrefix + strconv.FormatInt(index, 10)
+	key := g.checker.formatKey(index)
 	before := g.checker.getSnapshot()
 	result, err := g.claim(key)
 	if err != nil {
@@ -55,7 +53,7 @@ func (g *generator) runClaim(index int64, scheduledTime time.Duration) {
 		return
 	}
 	g.recorder.recordReply(scheduledTime-*warmup, time.Since(g.startTime)-scheduledTime, result.Status)
-	g.checker.checkClaim(key, before, result)
+	g.checker.checkClaim(index, before, result)
 	if *confirms && !result.ExpiresAt.IsZero() {
 		state, err := g.client.Confirm(context.Background(), *saleName, key, result.ExpiresAt)
 		if err != nil {
@@ -156,8 +154,9 @@ func runLoad() (report, error) {
 	if err != nil {
 		return report{}, err
 	}
-	load := &generator{client: client, keyPrefix: fmt.Sprintf("%x-%x-", os.Getpid(), time.Now().UnixNano()),
-		checker: newChecker(reading.FirstSeat, reading.Capacity), recorder: newRecorder(*duration), startTime: time.Now()}
+	keyPrefix := fmt.Sprintf("%x-%x-", os.Getpid(), time.Now().UnixNano())
+	load := &generator{client: client, checker: &checker{firstSeat: reading.FirstSeat, keyPrefix: keyPrefix},
+		recorder: newRecorder(*duration), startTime: time.Now()}
 	load.claim = func(key string) (tallytree.Result, error) { return client.Claim(context.Background(), *saleName, key) }
 	if *isUnbatched {
 		load.claim = newUnbatchedClaim(config, *saleName)
@@ -170,7 +169,14 @@ func runLoad() (report, error) {
 	}
 	result := load.recorder.buildReport(*duration, maxLag)
 	result.StartUnixSeconds = float64(load.startTime.Add(*warmup).UnixMilli()) / 1000
-	load.checker.checkSamples(client, *saleName)
+	if reading, err = client.Read(context.Background(), *saleName); err != nil {
+		load.checker.addViolation("the read after the run failed: %v", err)
+	} else {
+		load.checker.checkReading(reading)
+	}
+	load.checker.checkSavedSeats(func(key string) (tallytree.Result, error) {
+		return client.Lookup(context.Background(), *saleName, key)
+	})
 	result.ViolationCount, result.Violations = load.checker.violations.count, load.checker.violations.examples
 	return result, nil
 }
