@@ -76,3 +76,16 @@ def test_node_follows_a_changed_address(cluster: Cluster) -> None:
         connection, (source_address, _) = listener.accept()
         connection.close()
     assert source_address == cluster.host
+
+
+@pytest.mark.parametrize("is_status", [False, True], ids=["sale", "status"])
+def test_command_outlasts_a_silent_name_server(cluster: Cluster, is_status: bool) -> None:
+    """Each lookup takes as long as the resolver waits for its first name server."""
+    sale = cluster.create_sale(1)
+    set_record(cluster, cluster.host, delay_ms=5000)
+    if is_status:
+        nodes = cluster.run_json_command("status", check=False)["nodes"]
+        assert [node["reachable"] for node in nodes] == [True] * len(cluster.nodes)
+    else:
+        cluster.run_command("sale", "pause", sale)
+        assert cluster.send_with_retries("GET", f"/v1/sales/{sale}").body["state"] == "paused"

@@ -14,6 +14,15 @@ namespace tallytree {
 
 namespace asio = boost::asio;
 
+namespace {
+
+// The default of resolv.conf, after which a lookup asks the next name server.
+constexpr Duration kNameServerTimeout = 5s;
+// A call waits this long for a lookup before it uses the name's previous addresses.
+constexpr Duration kRefreshTimeout = 100ms;
+
+}  // namespace
+
 asio::awaitable<HostResolver::Addresses> HostResolver::resolve_host(std::string host,
                                                                     std::uint16_t port) {
   if (is_ip_address(host)) {
@@ -33,7 +42,7 @@ asio::awaitable<HostResolver::Addresses> HostResolver::resolve_host(std::string 
   co_return addresses;
 }
 
-HostResolver::Result HostResolver::look_up_host(const std::string& host) {
+HostCache::Result HostCache::look_up_host(const std::string& host) {
   Result result;
   try {
     for (const net::SocketAddress& address : net::resolve_endpoint({host, 0})) {
@@ -45,17 +54,46 @@ HostResolver::Result HostResolver::look_up_host(const std::string& host) {
   return result;
 }
 
+HostCache::History HostCache::request_lookup(const std::string& host, Callback callback) {
+  const std::lock_guard lock(mutex_);
+  const auto [entry, is_new] = entries_.try_emplace(host);
+  if (entry->second.callbacks.empty()) {
+    // getaddrinfo cannot be canceled, so nothing waits for this thread.
+    std::thread([cache = shared_from_this(), host] {
+      cache->finish_lookup(host, look_up_host(host));
+    }).detach();
+  }
+  entry->second.callbacks.push_back(std::move(callback));
+  return {is_new, entry->second.addresses};
+}
+
+void HostCache::finish_lookup(const std::string& host, const Result& result) {
+  std::unique_lock lock(mutex_);
+  Entry& entry = entries_.at(host);
+  entry.addresses = result.addresses;
+  const std::vector<Callback> callbacks = std::exchange(entry.callbacks, {});
+  lock.unlock();
+  for (const Callback& callback : callbacks) {
+    callback(result);
+  }
+}
+
 HostResolver::Lookup& HostResolver::start_lookup(const std::string& host) {
-  Lookup pending{asio::steady_timer(*context_, timeout_),
+  Lookup pending{asio::steady_timer(*context_),
                  {.error = fmt::format("cannot resolve host '{}': Timed out", host)}};
   Lookup& lookup = lookups_.emplace(host, std::move(pending)).first->second;
-  // getaddrinfo cannot be canceled, so nothing waits for this thread.
-  std::thread([context = context_, host, &lookup] {
-    asio::post(*context, [&lookup, result = look_up_host(host)] {
-      lookup.result = result;
-      lookup.timer.expires_after(Duration::zero());
-    });
-  }).detach();
+  const HostCache::History history = cache_->request_lookup(
+      host, [weak_context = std::weak_ptr(context_), &lookup](const HostCache::Result& result) {
+        if (const auto context = weak_context.lock()) {
+          asio::post(*context, [&lookup, result] {
+            lookup.result = result;
+            lookup.timer.expires_after(Duration::zero());
+          });
+        }
+      });
+  lookup.result.addresses = history.addresses;
+  const Duration timeout = history.is_first_request ? timeout_ + kNameServerTimeout : timeout_;
+  lookup.timer.expires_after(history.addresses.empty() ? timeout : kRefreshTimeout);
   return lookup;
 }
 

@@ -128,8 +128,8 @@ struct HttpClient::State {
     const HttpEndpoint& endpoint = call.endpoint;
     const Request request = create_request(call, token);
     beast::tcp_stream stream(co_await asio::this_coro::executor);
-    stream.expires_after(timeout);
     const auto addresses = co_await resolver.resolve_host(endpoint.host, endpoint.port);
+    stream.expires_after(timeout);
     co_await stream.async_connect(addresses, use_awaitable);
     if (!endpoint.uses_tls) {
       co_return co_await exchange_messages(stream, request, was_sent);
@@ -146,7 +146,7 @@ struct HttpClient::State {
                  std::span<HttpResponse> responses, std::atomic<std::size_t>& next_index) {
     const auto context = std::make_shared<asio::io_context>(1);
     const auto work_guard = asio::make_work_guard(*context);
-    HostResolver resolver(context, timeout);
+    HostResolver resolver(context, host_cache, timeout);
     std::size_t open_count = 0;
     while (true) {
       // A call starts only while this thread has no other work, so that its timeout measures the
@@ -173,6 +173,7 @@ struct HttpClient::State {
   }
 
   std::string token;
+  std::shared_ptr<HostCache> host_cache = std::make_shared<HostCache>();
   std::mutex mutex;
   std::map<std::filesystem::path, ClientTls> tls_contexts;  // Guarded by mutex.
 };
