@@ -239,6 +239,12 @@ paths:
     get:
       operationId: streamEvents
       summary: Streams the sale's changes of state, including the alarm. Needs any token.
+      parameters:
+        - $ref: "#/components/parameters/heartbeatInterval"
+        - name: Last-Event-ID
+          in: header
+          description: Marks a reconnection, which gets the last events of a deleted sale instead of 404.
+          schema: {type: string}
       responses:
         "200":
           description: >-
@@ -256,6 +262,7 @@ paths:
       operationId: streamLiveFeed
       summary: Streams the states and remaining seats of all sales with a prefix. Needs any token.
       parameters:
+        - $ref: "#/components/parameters/heartbeatInterval"
         - name: prefix
           in: query
           schema: {type: string, pattern: "^[A-Za-z0-9._:-]{0,64}$", default: ""}
@@ -574,6 +581,11 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    heartbeatInterval:
+      name: Heartbeat-Interval-Ms
+      in: header
+      description: The interval of the stream's empty comments. The response repeats the header.
+      schema: {type: integer, minimum: 250, maximum: 15000, default: 15000}
     sale: {name: sale, in: path, required: true, schema: {$ref: "#/components/schemas/SaleName"}}
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
     after:

@@ -12,6 +12,7 @@ import (
 	"log"
 	"os"
 	"strings"
+	"time"
 
 	"tallytree"
 )
@@ -25,7 +26,13 @@ func callPaymentProvider(action, sale, key string) bool {
 }
 
 func claimOnceOpen(ctx context.Context, client *tallytree.Client, sale, key string) (tallytree.Result, error) {
-	isNotOpen := func(event tallytree.Event) bool { return event.Type == "scheduled" || event.Type == "paused" }
+	isNotOpen := func(event tallytree.Event) bool {
+		if event.Type == "sold_out" {
+			// A sold-out sale keeps that state while its waitlist is paused, so poll it.
+			time.Sleep(500 * time.Millisecond)
+		}
+		return event.Type == "scheduled" || event.Type == "paused"
+	}
 	for {
 		claim, err := client.Claim(ctx, sale, key)
 		// After a failover, not_open is the cause of an UnknownOutcomeError.

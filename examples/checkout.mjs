@@ -4,6 +4,8 @@
 // Setup: run `npm install` in ../clients/typescript, and then in this directory.
 // Usage: TALLYTREE_TOKEN=... node checkout.mjs GATEWAY_URL[,GATEWAY_URL...] SALE ORDER_ID...
 
+import { setTimeout as sleep } from "node:timers/promises";
+
 import { ApiError, Client, UnknownOutcomeError } from "tallytree";
 
 /** @import { ClaimResult, ConfirmResult, LookupResult, ReleaseResult } from "tallytree" */
@@ -43,6 +45,10 @@ async function claimOnceOpen(client, sale, key) {
       }
     }
     for await (const event of client.subscribe(sale)) {
+      if (event.type === "sold_out") {
+        // A sold-out sale keeps that state while its waitlist is paused, so poll it.
+        await sleep(500);
+      }
       if (event.type !== "scheduled" && event.type !== "paused") {
         break;
       }

@@ -76,14 +76,19 @@ func (c *Client) submitCall(ctx context.Context, id queueID, arguments arguments
 }
 
 // runBatch completes each call that is not cancelled. A retry or copy carries only the calls that
-// are neither answered nor cancelled.
-func (c *Client) runBatch(id queueID, calls []*call) {
+// are neither answered nor cancelled. It calls onStart, unless nil, before the first attempt.
+func (c *Client) runBatch(id queueID, calls []*call, onStart func()) {
 	buildRequest := func() (request, bool) {
+		if onStart != nil {
+			onStart()
+			onStart = nil
+		}
 		calls = markSent(calls)
 		path := "/v1/sales/" + id.sale + "/batch/" + id.operation
-		return request{http.MethodPost, path, encodeBatch(calls), id.operation, calls}, len(calls) > 0
+		return request{method: http.MethodPost, path: path, body: encodeBatch(calls), operation: id.operation,
+			calls: calls}, len(calls) > 0
 	}
-	err := c.retryRequest(c.lifetime, buildRequest, func(reply response) (err error) {
+	err := c.retryRequest(c.lifetime, id.operation, buildRequest, func(reply response) (err error) {
 		calls, err = c.completeCalls(id, reply)
 		return err
 	})

@@ -34,6 +34,7 @@ type Config struct {
 // Client is safe for concurrent use. Share one per process, so that its batches are large.
 type Client struct {
 	gateways         *gatewayPool
+	attemptLimits    attemptLimits
 	retryTimeout     time.Duration
 	onAbandonedClaim func(sale, key string, result Result)
 	// lifetime is done after Close.
@@ -59,7 +60,7 @@ func NewClient(config Config) (*Client, error) {
 		config.OnAbandonedClaim = logAbandonedClaim
 	}
 	return &Client{gateways: gateways, retryTimeout: config.RetryTimeout, lifetime: lifetime,
-		cancel: cancel, onAbandonedClaim: config.OnAbandonedClaim}, nil
+		cancel: cancel, onAbandonedClaim: config.OnAbandonedClaim, attemptLimits: newAttemptLimits()}, nil
 }
 
 func logAbandonedClaim(sale, key string, result Result) {

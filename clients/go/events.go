@@ -11,8 +11,19 @@ import (
 	"time"
 )
 
-// Above the 15 s between the comments of an idle event stream.
-const streamTimeout = 20 * time.Second
+const (
+	// Several gateways can share a URL, so only heartbeats show that the stream's own one is alive.
+	heartbeatHeader     = "Heartbeat-Interval-Ms"
+	heartbeatIntervalMs = "250"
+	// For a stream whose response confirms that interval.
+	heartbeatTimeout = time.Second
+	// Above the 15 s between the heartbeats of any other stream.
+	streamTimeout = 20 * time.Second
+
+	// The types of the internal events for the start of a stream, and for an empty comment.
+	streamStartType = ":start"
+	heartbeatType   = ":heartbeat"
+)
 
 // Event is a change of a sale.
 type Event struct {
@@ -36,17 +47,26 @@ func (c *Client) Subscribe(ctx context.Context, sale string, handle func(Event) 
 		return err
 	}
 	var filter eventFilter
+	// What the current stream has reported.
+	var state string
+	var isPaused bool
 	deliverEvent := func(event Event) bool {
 		event.Sale = sale
 		return !filter.isNew(event) || handle(event) && event.Type != "deleted"
 	}
 	return c.followStream(ctx, "/v1/sales/"+sale+"/events", func(event Event) bool {
-		// A new stream starts with the state, and does not report a resumption that preceded it.
-		if filter.isPaused && event.Type == event.State {
-			if reading, err := c.Read(ctx, sale); err == nil && reading.PausedAt.IsZero() &&
-				!deliverEvent(Event{Type: "holds_resumed", State: event.State}) {
-				return false
-			}
+		switch event.Type {
+		case streamStartType:
+			isPaused = false
+			return true
+		case heartbeatType:
+			// A stream reports a pause before its first heartbeat, but no resumption that preceded it.
+			return isPaused || deliverEvent(Event{Type: "holds_resumed", State: state})
+		case "holds_paused":
+			isPaused = true
+		}
+		if event.State != "" {
+			state = event.State
 		}
 		return deliverEvent(event)
 	})
@@ -79,10 +99,13 @@ func (f *eventFilter) isNew(event Event) bool {
 // SubscribeFeed is like Subscribe for the live feed of all sales whose name starts with prefix.
 // After a reconnection, the state of each sale and "synchronized" are repeated.
 func (c *Client) SubscribeFeed(ctx context.Context, prefix string, handle func(Event) bool) error {
-	if prefix == "" {
-		return c.followStream(ctx, "/v1/events", handle)
+	path := "/v1/events"
+	if prefix != "" {
+		path += "?prefix=" + url.QueryEscape(prefix)
 	}
-	return c.followStream(ctx, "/v1/events?prefix="+url.QueryEscape(prefix), handle)
+	return c.followStream(ctx, path, func(event Event) bool {
+		return event.Type == streamStartType || event.Type == heartbeatType || handle(event)
+	})
 }
 
 func (c *Client) followStream(parent context.Context, path string, handle func(Event) bool) error {
@@ -90,10 +113,16 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 	defer cancel()
 	var target *gateway
 	var delays backoff
+	message := request{method: http.MethodGet, path: path, header: map[string]string{heartbeatHeader: heartbeatIntervalMs}}
 	for {
 		target, _ = c.gateways.selectGateway(target)
-		err := c.gateways.readStream(ctx, target, path, func(event Event) bool {
-			delays = backoff{}
+		err := c.gateways.readStream(ctx, target, message, func(event Event) bool {
+			if event.Type == streamStartType {
+				// With this header, a reconnection gets the last events of a sale that has been deleted.
+				message.header["Last-Event-ID"] = "0"
+			} else {
+				delays = backoff{}
+			}
 			return handle(event)
 		})
 		failure, isTransient := err.(*transientError)
@@ -110,7 +139,7 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 }
 
 // readStream returns nil once handle returns false.
-func (p *gatewayPool) readStream(parent context.Context, target *gateway, path string, handle func(Event) bool) error {
+func (p *gatewayPool) readStream(parent context.Context, target *gateway, message request, handle func(Event) bool) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	// A silent gateway closes no connection, so only probes detect it.
@@ -126,7 +155,7 @@ func (p *gatewayPool) readStream(parent context.Context, target *gateway, path s
 	}()
 	idleTimer := time.AfterFunc(attemptTimeout, cancel)
 	defer idleTimer.Stop()
-	reply, err := p.openResponse(ctx, target, request{method: http.MethodGet, path: path})
+	reply, err := p.openResponse(ctx, target, message)
 	if err != nil {
 		return &transientError{cause: err}
 	}
@@ -135,10 +164,23 @@ func (p *gatewayPool) readStream(parent context.Context, target *gateway, path s
 		_, err := readBody(reply)
 		return err
 	}
+	idleTimeout := streamTimeout
+	if reply.Header.Get(heartbeatHeader) == heartbeatIntervalMs {
+		idleTimeout = heartbeatTimeout
+	}
+	lines := bufio.NewScanner(reply.Body)
+	// The time that handle takes is no silence of the gateway.
+	scanLine := func() bool {
+		idleTimer.Reset(idleTimeout)
+		defer idleTimer.Stop()
+		return lines.Scan()
+	}
+	handle(Event{Type: streamStartType})
 	var event Event
-	for lines := bufio.NewScanner(reply.Body); lines.Scan(); {
-		idleTimer.Reset(streamTimeout)
+	for scanLine() {
 		switch field, value, _ := strings.Cut(lines.Text(), ": "); {
+		case field == ":":
+			event.Type = heartbeatType
 		case field == "event":
 			event.Type = value
 		case field == "data":

@@ -85,7 +85,6 @@ func (c *Client) runBatches(queue *callQueue, newest *call, calls []*call) {
 		queue.inFlightCount.Add(-1)
 		c.flushQueue(queue)
 	}
-	slotTimer := time.AfterFunc(maxQueueDelay, releaseSlot)
 	for newest != nil {
 		calls = append(calls, newest)
 		newest, newest.previous = newest.previous, nil
@@ -95,10 +94,12 @@ func (c *Client) runBatches(queue *callQueue, newest *call, calls []*call) {
 		calls[low], calls[high] = calls[high], calls[low]
 	}
 	for ; len(calls) > maxBatchSize; calls = calls[maxBatchSize:] {
-		go c.runBatch(queue.id, calls[:maxBatchSize])
+		go c.runBatch(queue.id, calls[:maxBatchSize], nil)
 	}
-	c.runBatch(queue.id, calls)
-	if slotTimer.Stop() {
+	// A batch that waits for attemptLimits keeps its slot, so that later calls form larger batches.
+	var slotTimer *time.Timer
+	c.runBatch(queue.id, calls, func() { slotTimer = time.AfterFunc(maxQueueDelay, releaseSlot) })
+	if slotTimer == nil || slotTimer.Stop() {
 		releaseSlot()
 	}
 }

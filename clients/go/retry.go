@@ -3,6 +3,7 @@ package tallytree
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"hash/maphash"
 	"time"
 )
@@ -11,6 +12,8 @@ const (
 	minBackoff = 50 * time.Millisecond
 	maxBackoff = time.Second
 )
+
+var errBacklog = errors.New("earlier requests occupied every connection until RetryTimeout")
 
 // transientError is the failure of an attempt whose outcome is unknown.
 type transientError struct {
@@ -61,7 +64,7 @@ type requestBuilder func() (request, bool)
 
 // retryRequest sends the result of buildRequest until handleReply returns anything but a
 // *transientError, or buildRequest returns false.
-func (c *Client) retryRequest(parent context.Context, buildRequest requestBuilder,
+func (c *Client) retryRequest(parent context.Context, operation string, buildRequest requestBuilder,
 	handleReply func(response) error) error {
 	if err := c.checkContext(parent); err != nil {
 		return err
@@ -70,12 +73,19 @@ func (c *Client) retryRequest(parent context.Context, buildRequest requestBuilde
 	defer cancel()
 	var delays backoff
 	var reply response
+	cause := errBacklog
 	for {
+		permits := c.attemptLimits.selectSemaphore(operation, reply.gateway != nil)
+		if !permits.acquirePermit(ctx) {
+			break
+		}
 		request, isNeeded := buildRequest()
 		if !isNeeded {
+			permits.releasePermit()
 			return nil
 		}
 		reply = c.gateways.sendWithFailover(ctx, request, buildRequest, reply.gateway)
+		permits.releasePermit()
 		err := reply.err
 		if err == nil {
 			err = handleReply(reply)
@@ -84,14 +94,19 @@ func (c *Client) retryRequest(parent context.Context, buildRequest requestBuilde
 		if !isTransient {
 			return reply.qualifyError(err)
 		}
+		cause = failure.cause
 		c.gateways.checkReadiness(reply.gateway)
 		if c.gateways.isEveryGatewayUntrusted() || !sleepFor(ctx, delays.drawDelay(failure)) {
-			if err = c.checkContext(parent); err == nil {
-				err = failure.cause
-			}
-			return &UnknownOutcomeError{Cause: err}
+			break
 		}
 	}
+	if err := c.checkContext(parent); err != nil {
+		if reply.gateway == nil {
+			return err
+		}
+		cause = err
+	}
+	return &UnknownOutcomeError{Cause: cause}
 }
 
 // fetchDocument sends an unbatched request with retries, and decodes the reply into document.
@@ -99,7 +114,7 @@ func (c *Client) fetchDocument(parent context.Context, message request, document
 	ctx, cancel := c.deriveContext(parent)
 	defer cancel()
 	buildRequest := func() (request, bool) { return message, true }
-	return c.retryRequest(ctx, buildRequest, func(reply response) error {
+	return c.retryRequest(ctx, message.operation, buildRequest, func(reply response) error {
 		if err := json.Unmarshal(reply.body, document); err != nil {
 			return &transientError{cause: err}
 		}

@@ -23,6 +23,8 @@ const (
 type request struct {
 	method, path string
 	body         []byte
+	// header has further fields, or is nil.
+	header map[string]string
 	// operation names the call: claim, confirm, release, lookup, void or read.
 	operation string
 	// calls are those of a batch, in the order of its body.
@@ -83,6 +85,9 @@ func (p *gatewayPool) openResponse(ctx context.Context, target *gateway, request
 		return nil, err
 	}
 	message.Header.Set("Authorization", p.authorization)
+	for name, value := range request.header {
+		message.Header.Set(name, value)
+	}
 	if request.body != nil {
 		message.Header.Set("Content-Type", "application/json")
 	}

@@ -164,6 +164,22 @@ def test_subscriber_learns_of_a_resumption_during_its_outage(shared_cluster, con
     shared_cluster.wait_until_healthy()
 
 
+def test_subscriber_gets_the_alarm_of_a_sale_deleted_during_its_outage(shared_cluster,
+                                                                       connect_client):
+    client = connect_client(shared_cluster, gateways=list_urls(shared_cluster)[2:])
+    sale = shared_cluster.create_sale(1)
+    events = client.start_call("subscribe", sale)
+    assert client.receive_message(events)["type"] == "open"
+    with kill_and_restart(shared_cluster, "gateway-2"):
+        shared_cluster.claim_seat(sale, "a")
+        wait_until(lambda: read_sale(shared_cluster, sale)["state"] == "sold_out", "the sell-out")
+        shared_cluster.send_with_retries("DELETE", f"/v1/sales/{sale}")
+    assert [client.receive_message(events).get("type") for _ in range(3)] == [
+        "sold_out", "deleted", None]
+    assert client.run_call("subscribe", sale) == {"error": "unknown_sale"}
+    shared_cluster.wait_until_healthy()
+
+
 def test_refusals_affect_only_their_own_calls(shared_cluster, client):
     sale = shared_cluster.create_sale(100, max_quantity=2)
     client.run_call("claim", sale, "a")
@@ -320,3 +336,18 @@ def test_load_program_reports_every_claim(shared_cluster, options):
     reading = read_sale(shared_cluster, sale)
     assert report["granted_count"] == reading["granted"] > 0
     assert reading["confirmed"] == reading["granted"] * ("-confirm" in options)
+
+
+def test_load_program_accepts_a_capacity_edit(shared_cluster):
+    sale = shared_cluster.create_sale(500)
+    with subprocess.Popen(
+            [REPOSITORY / "build/clients/tallytree-load", "-sale", sale, "-duration", "3s",
+             "-warmup", "0s", "-rate", "200", "-gateways", ",".join(list_urls(shared_cluster))],
+            env=os.environ | {"TALLYTREE_TOKEN": shared_cluster.read_token("client")},
+            stdout=subprocess.PIPE) as process:
+        wait_until(lambda: read_sale(shared_cluster, sale)["granted"], "the first grant")
+        # On a slow machine, the sale can sell out first and refuse the edit.
+        shared_cluster.send_with_retries("PATCH", f"/v1/sales/{sale}", {"capacity": 1000})
+        report = json.loads(process.communicate(timeout=TIMEOUT_SECONDS)[0])
+    assert process.returncode == 0, report
+    assert report["granted_count"] == read_sale(shared_cluster, sale)["granted"] >= 500

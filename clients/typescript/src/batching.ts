@@ -60,6 +60,8 @@ class Batch implements Exchange {
     readonly queue: CallQueue,
     public calls: Call[],
     readonly onAbandonedClaim: AbandonedClaimHandler,
+    /** Runs before each attempt and copy. */
+    readonly onSend: () => void,
   ) {}
 
   get operation(): Operation {
@@ -67,6 +69,7 @@ class Batch implements Exchange {
   }
 
   buildRequest(): BatchRequest | undefined {
+    this.onSend();
     this.calls = this.calls.filter((call) => call.state !== "cancelled");
     if (this.calls.length === 0) {
       return undefined;
@@ -193,7 +196,6 @@ export class Batcher {
   }
 
   async #runBatch(id: string, queue: CallQueue): Promise<void> {
-    const batch = new Batch(queue, queue.calls.splice(0, MAX_BATCH_SIZE), this.onAbandonedClaim);
     let hasSlot = true;
     const releaseSlot = () => {
       if (hasSlot) {
@@ -203,7 +205,12 @@ export class Batcher {
       }
     };
     queue.inFlightCount++;
-    const slotTimer = setTimeout(releaseSlot, MAX_QUEUE_DELAY_MS);
+    // A batch that waits for AttemptLimits keeps its slot, so that later calls form larger batches.
+    let slotTimer: NodeJS.Timeout | undefined;
+    const calls = queue.calls.splice(0, MAX_BATCH_SIZE);
+    const batch = new Batch(queue, calls, this.onAbandonedClaim, () => {
+      slotTimer ??= setTimeout(releaseSlot, MAX_QUEUE_DELAY_MS);
+    });
     const failure = await this.runExchange(batch);
     clearTimeout(slotTimer);
     releaseSlot();

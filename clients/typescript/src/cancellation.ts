@@ -2,19 +2,26 @@
 // share one signal.
 const listenerSets = new WeakMap<AbortSignal, Set<() => void>>();
 
+function notifyListeners(this: AbortSignal): void {
+  for (const notify of listenerSets.get(this) ?? []) {
+    notify();
+  }
+}
+
 /** Calls `listener` when `signal` is aborted later. Returns a function that removes it. */
 export function addAbortListener(signal: AbortSignal, listener: () => void): () => void {
   const listeners = listenerSets.get(signal) ?? new Set();
-  if (!listenerSets.has(signal)) {
+  if (listeners.size === 0) {
     listenerSets.set(signal, listeners);
-    signal.addEventListener("abort", () => {
-      for (const notify of listeners) {
-        notify();
-      }
-    });
+    signal.addEventListener("abort", notifyListeners);
   }
   listeners.add(listener);
-  return () => listeners.delete(listener);
+  return () => {
+    // Node.js never collects a signal of AbortSignal.any while it has a listener.
+    if (listeners.delete(listener) && listeners.size === 0) {
+      signal.removeEventListener("abort", notifyListeners);
+    }
+  };
 }
 
 /** Is aborted with any of its parents. Its owner must abort it at the end, to detach it. */

@@ -2,7 +2,7 @@ import type { ConnectionOptions } from "node:tls";
 
 import { type AbandonedClaimHandler, type Arguments, Batcher, type Operation } from "./batching.js";
 import { ApiError, ClosedError, convertFailure, createTransientFailure } from "./errors.js";
-import { EventFilter, followStream } from "./events.js";
+import { followFeed, followSale } from "./events.js";
 import { GatewayPool } from "./gateways.js";
 import { convertFields, type Fields, Outcome } from "./results.js";
 import { retryExchange } from "./retry.js";
@@ -157,22 +157,7 @@ export class Client {
    */
   async *subscribe(sale: string, options: CallOptions = {}): AsyncGenerator<types.SaleEvent, void> {
     validateSale(sale);
-    const filter = new EventFilter();
-    const path = `/v1/sales/${sale}/events`;
-    for await (const fields of followStream(this.#pool, path, options.signal)) {
-      const events = [{ ...fields, sale } as types.SaleEvent];
-      // A new stream starts with the state, and does not report a resumption that preceded it.
-      if (filter.isPaused && fields.type === fields.state) {
-        const reading = await this.read(sale, options).catch(() => undefined);
-        if (reading && !reading.pausedAt) {
-          events.unshift({ type: "holds_resumed", sale });
-        }
-      }
-      yield* events.filter((event) => filter.isNew(event));
-      if (fields.type === "deleted") {
-        return;
-      }
-    }
+    yield* followSale(this.#pool, sale, options.signal);
   }
 
   /**
@@ -181,7 +166,7 @@ export class Client {
    */
   subscribeFeed(prefix = "", options: CallOptions = {}): AsyncGenerator<types.FeedEvent, void> {
     const path = `/v1/events${prefix && `?prefix=${encodeURIComponent(prefix)}`}`;
-    return followStream(this.#pool, path, options.signal) as AsyncGenerator<types.FeedEvent, void>;
+    return followFeed(this.#pool, path, options.signal);
   }
 
   #submitCall<Result>(sale: string, operation: Operation, values: Arguments, options: CallOptions) {

@@ -1,30 +1,39 @@
-import type { IncomingMessage } from "node:http";
+import type { IncomingMessage, OutgoingHttpHeaders } from "node:http";
 
 import { AbortScope, addAbortListener } from "./cancellation.js";
 import { BACKGROUND_PROBE_INTERVAL_MS, type GatewayPool } from "./gateways.js";
 import { type Gateway, Health, MIN_PROBE_TIMEOUT_MS } from "./health.js";
 import { convertFields, type Fields } from "./results.js";
 import { waitBeforeRetry } from "./retry.js";
-import { parseObject, readResponse, type Response } from "./transport.js";
-import type { SaleEvent } from "./types.js";
+import { parseObject, readResponse, type Request, type Response } from "./transport.js";
+import type { FeedEvent, SaleEvent } from "./types.js";
 
-/** Above the 15 s between the comments of an idle event stream. */
+/** Several gateways can share a URL, so only heartbeats show that the stream's own one is alive. */
+const HEARTBEAT_HEADER = "heartbeat-interval-ms";
+const HEARTBEAT_INTERVAL_MS = "250";
+/** For a stream whose response confirms that interval. */
+const HEARTBEAT_TIMEOUT_MS = 1000;
+/** Above the 15 s between the heartbeats of any other stream. */
 const STREAM_TIMEOUT_MS = 20_000;
 
+/** The internal events for the start of a stream, and for an empty comment. */
+const STREAM_START: Fields = {};
+const HEARTBEAT: Fields = {};
+
 /** Detects the events that a reconnection repeats. */
-export class EventFilter {
-  isPaused = false;
+class EventFilter {
+  #isPaused = false;
   #state = "";
   #throughPosition = 0;
   #hasAlarm = false;
 
   isNew(event: SaleEvent): boolean {
-    const listFields = () => [this.isPaused, this.#state, this.#throughPosition, this.#hasAlarm];
+    const listFields = () => [this.#isPaused, this.#state, this.#throughPosition, this.#hasAlarm];
     const before = listFields();
     if (event.type === "offered") {
       this.#throughPosition = Math.max(this.#throughPosition, event.throughPosition);
     } else if (event.type === "holds_paused" || event.type === "holds_resumed") {
-      this.isPaused = event.type === "holds_paused";
+      this.#isPaused = event.type === "holds_paused";
     } else if (event.type === "sold_out") {
       this.#hasAlarm = true;
     } else {
@@ -34,12 +43,31 @@ export class EventFilter {
   }
 }
 
+/** Destroys `stream` if it is silent. The time that the consumer takes does not count. */
+async function* readChunks(stream: IncomingMessage): AsyncGenerator<string> {
+  const isConfirmed = stream.headers[HEARTBEAT_HEADER] === HEARTBEAT_INTERVAL_MS;
+  const timeoutMs = isConfirmed ? HEARTBEAT_TIMEOUT_MS : STREAM_TIMEOUT_MS;
+  // After a blocked event loop, timers run before the input that has arrived is read.
+  const startTimer = () =>
+    setTimeout(() => (timer = setTimeout(() => stream.destroy(), 1)), timeoutMs);
+  let timer: NodeJS.Timeout = startTimer();
+  try {
+    for await (const chunk of stream.setEncoding("utf8")) {
+      clearTimeout(timer);
+      yield String(chunk);
+      timer = startTimer();
+    }
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
 /** Ends when `stream` ends or fails. The comment that names the state becomes an event. */
 async function* parseEvents(stream: IncomingMessage): AsyncGenerator<Fields> {
   let pendingText = "";
   try {
-    for await (const chunk of stream.setEncoding("utf8")) {
-      const blocks = (pendingText + String(chunk)).split("\n\n");
+    for await (const chunk of readChunks(stream)) {
+      const blocks = (pendingText + chunk).split("\n\n");
       pendingText = blocks.pop() ?? "";
       for (const block of blocks) {
         // Any other state follows as an event, and after the alarm if there was one.
@@ -48,6 +76,8 @@ async function* parseEvents(stream: IncomingMessage): AsyncGenerator<Fields> {
         if (type) {
           const data = /^data: (.*)$/m.exec(block)?.[1];
           yield { ...(data ? convertFields(parseObject(data)) : { state }), type };
+        } else if (block === ":") {
+          yield HEARTBEAT;
         }
       }
     }
@@ -60,12 +90,16 @@ async function acceptStream(stream: IncomingMessage): Promise<Response> {
   if (stream.statusCode !== 200) {
     return readResponse(stream);
   }
-  stream.setTimeout(STREAM_TIMEOUT_MS, () => stream.destroy());
   return { statusCode: 200, stream };
 }
 
 /** Yields the events of one connection, and returns the response that opened it. */
-async function* readStream(pool: GatewayPool, target: Gateway, path: string, signal: AbortSignal) {
+async function* readStream(
+  pool: GatewayPool,
+  target: Gateway,
+  request: Request,
+  signal: AbortSignal,
+) {
   const scope = new AbortScope(signal);
   // A silent gateway closes no connection, so only probes detect it.
   const monitor = setInterval(() => {
@@ -79,7 +113,6 @@ async function* readStream(pool: GatewayPool, target: Gateway, path: string, sig
   }, MIN_PROBE_TIMEOUT_MS);
   addAbortListener(scope.signal, () => clearInterval(monitor));
   try {
-    const request = { method: "GET", path } as const;
     const response = await pool.transport.sendRequest(
       target.url,
       request,
@@ -88,6 +121,7 @@ async function* readStream(pool: GatewayPool, target: Gateway, path: string, sig
     );
     if (response.stream) {
       addAbortListener(scope.signal, () => response.stream?.destroy());
+      yield STREAM_START;
       yield* parseEvents(response.stream);
     }
     return response;
@@ -97,18 +131,22 @@ async function* readStream(pool: GatewayPool, target: Gateway, path: string, sig
 }
 
 /** Yields the events at `path`, and reconnects through any gateway. */
-export async function* followStream(pool: GatewayPool, path: string, signal?: AbortSignal) {
+async function* followStream(pool: GatewayPool, path: string, signal?: AbortSignal) {
   const scope = new AbortScope(pool.lifetime, signal);
   try {
+    const headers: OutgoingHttpHeaders = { [HEARTBEAT_HEADER]: HEARTBEAT_INTERVAL_MS };
+    const request = { method: "GET", path, headers } as const;
     let target: Gateway | undefined;
     for (let retryIndex = 0; ; retryIndex++) {
       scope.signal.throwIfAborted();
       target = pool.selectGateway(target);
-      const { stream, refusal, failure } = yield* readStream(pool, target, path, scope.signal);
+      const { stream, refusal, failure } = yield* readStream(pool, target, request, scope.signal);
       if (refusal) {
         throw refusal;
       } else if (stream) {
         retryIndex = 0;
+        // With this header, a reconnection gets the last events of a sale that has been deleted.
+        headers["last-event-id"] = "0";
       } else if (pool.getBestHealth() === Health.Untrusted) {
         throw failure?.cause;
       }
@@ -117,5 +155,39 @@ export async function* followStream(pool: GatewayPool, path: string, signal?: Ab
     }
   } finally {
     scope.abort();
+  }
+}
+
+/** Yields each event of `sale` once, until the sale is deleted. */
+export async function* followSale(pool: GatewayPool, sale: string, signal?: AbortSignal) {
+  const filter = new EventFilter();
+  let hasStreamReportedPause = false;
+  for await (const fields of followStream(pool, `/v1/sales/${sale}/events`, signal)) {
+    if (fields === STREAM_START) {
+      hasStreamReportedPause = false;
+      continue;
+    } else if (fields === HEARTBEAT && hasStreamReportedPause) {
+      continue;
+    }
+    hasStreamReportedPause ||= fields.type === "holds_paused";
+    // A stream reports a pause before its first heartbeat, but no resumption that preceded it.
+    const event = {
+      ...(fields === HEARTBEAT ? { type: "holds_resumed" } : fields),
+      sale,
+    } as SaleEvent;
+    if (filter.isNew(event)) {
+      yield event;
+    }
+    if (event.type === "deleted") {
+      return;
+    }
+  }
+}
+
+export async function* followFeed(pool: GatewayPool, path: string, signal?: AbortSignal) {
+  for await (const fields of followStream(pool, path, signal)) {
+    if (fields !== STREAM_START && fields !== HEARTBEAT) {
+      yield fields as FeedEvent;
+    }
   }
 }

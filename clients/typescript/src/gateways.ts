@@ -1,5 +1,6 @@
 import { randomInt } from "node:crypto";
 
+import { AttemptLimits } from "./attempt_limits.js";
 import { AbortScope } from "./cancellation.js";
 import { classifyHealth, Gateway, Health } from "./health.js";
 import type { Request, Response, Transport } from "./transport.js";
@@ -37,6 +38,7 @@ function parseGateway(address: string): Gateway {
 
 /** Balances requests over the gateways, and fails over between them. */
 export class GatewayPool {
+  readonly attemptLimits = new AttemptLimits();
   readonly #gateways: Gateway[];
 
   constructor(
@@ -56,11 +58,9 @@ export class GatewayPool {
    * requests in flight, and then the gateway that was selected least recently.
    */
   selectGateway(previous?: Gateway): Gateway {
+    this.#probeFailedGateways();
     const now = performance.now();
     const costs = this.#gateways.map((candidate) => {
-      if (candidate.observedHealth !== Health.Ready) {
-        this.checkHealth(candidate, BACKGROUND_PROBE_INTERVAL_MS);
-      }
       const similarity = Number(candidate === previous) + Number(candidate.host === previous?.host);
       return (3 * candidate.getHealth(now) + similarity) * 2 ** 24 + candidate.inFlightCount;
     });
@@ -69,7 +69,17 @@ export class GatewayPool {
     return best;
   }
 
+  /** Only a probe shows that a gateway has recovered. */
+  #probeFailedGateways(): void {
+    for (const gateway of this.#gateways) {
+      if (gateway.observedHealth !== Health.Ready) {
+        this.checkHealth(gateway, BACKGROUND_PROBE_INTERVAL_MS);
+      }
+    }
+  }
+
   getBestHealth(): Health {
+    this.#probeFailedGateways();
     const now = performance.now();
     return Math.min(...this.#gateways.map((gateway) => gateway.getHealth(now)));
   }

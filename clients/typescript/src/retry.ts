@@ -2,7 +2,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { AbortScope } from "./cancellation.js";
 import { type Failure, isConclusive } from "./errors.js";
-import type { GatewayPool } from "./gateways.js";
+import type { Attempt, GatewayPool } from "./gateways.js";
 import { type Gateway, Health } from "./health.js";
 import type { Request } from "./transport.js";
 
@@ -37,23 +37,33 @@ export async function retryExchange(
   signal?: AbortSignal,
 ): Promise<Failure | undefined> {
   const scope = new AbortScope(pool.lifetime, signal);
-  if (scope.signal.aborted) {
-    scope.abort();
-    return { cause: scope.signal.reason, isOutcomeUnknown: false };
-  }
   let failure: Failure | undefined;
+  let hasTimedOut = false;
   const timer = setTimeout(() => {
+    hasTimedOut = true;
     scope.abort(failure?.cause ?? new Error(`no reply in ${timeoutMs} ms`));
   }, timeoutMs);
   try {
     const buildCopy = () => exchange.buildRequest();
     let previous: Gateway | undefined;
     for (let retryIndex = 0; !scope.signal.aborted; retryIndex++) {
-      const request = exchange.buildRequest();
-      if (!request) {
-        return undefined;
+      const permits = pool.attemptLimits.selectSemaphore(exchange.operation, retryIndex > 0);
+      if (!(await permits.acquirePermit(scope.signal))) {
+        break;
       }
-      const attempt = await pool.sendWithFailover(request, buildCopy, scope.signal, previous);
+      let attempt: Attempt;
+      try {
+        if (scope.signal.aborted) {
+          break;
+        }
+        const request = exchange.buildRequest();
+        if (!request) {
+          return undefined;
+        }
+        attempt = await pool.sendWithFailover(request, buildCopy, scope.signal, previous);
+      } finally {
+        permits.releasePermit();
+      }
       const { body = "", refusal } = attempt.response;
       const hasOtherAttempts = retryIndex > 0 || attempt.hasOtherCopies;
       if (refusal) {
@@ -70,7 +80,7 @@ export async function retryExchange(
       pool.checkReadiness(previous);
       await waitBeforeRetry(retryIndex, failure, scope.signal);
     }
-    return { cause: scope.signal.reason, isOutcomeUnknown: true };
+    return { cause: scope.signal.reason, isOutcomeUnknown: hasTimedOut || previous !== undefined };
   } finally {
     clearTimeout(timer);
     scope.abort();

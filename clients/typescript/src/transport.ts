@@ -5,6 +5,7 @@ import type { ConnectionOptions, TLSSocket } from "node:tls";
 
 import { addAbortListener } from "./cancellation.js";
 import { ApiError, createTransientFailure, type Failure, UNEXPECTED_RESPONSE } from "./errors.js";
+import { HostResolver } from "./host_resolver.js";
 
 /** Above the gateway's own deadline of 2 s. */
 export const ATTEMPT_TIMEOUT_MS = 3000;
@@ -12,6 +13,7 @@ export const ATTEMPT_TIMEOUT_MS = 3000;
 export interface Request {
   method: "GET" | "POST";
   path: string;
+  headers?: http.OutgoingHttpHeaders;
   body?: string;
 }
 
@@ -62,7 +64,8 @@ export class Transport {
   readonly #headers: http.OutgoingHttpHeaders;
 
   constructor(token: string, tls: ConnectionOptions | undefined) {
-    const options = { keepAlive: true, maxFreeSockets: 1024, timeout: 60_000 };
+    const lookup = new HostResolver().lookUpHost;
+    const options = { keepAlive: true, maxFreeSockets: 1024, timeout: 60_000, lookup };
     this.#httpAgent = new http.Agent(options);
     this.#httpsAgent = new https.Agent({ ...options, ...tls });
     this.#headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
@@ -81,7 +84,7 @@ export class Transport {
     const isSecure = url.startsWith("https:");
     const outgoing = (isSecure ? https : http).request(url + request.path, {
       method: request.method,
-      headers: this.#headers,
+      headers: { ...this.#headers, ...request.headers },
       agent: isSecure ? this.#httpsAgent : this.#httpAgent,
     });
     const abort = (message: string) => outgoing.destroy(new Error(`${url}: ${message}`));
@@ -89,8 +92,10 @@ export class Transport {
     const removeListener = addAbortListener(signal, () => abort("the request was aborted"));
     return new Promise<Response>((resolve) => {
       const fail = (cause: unknown) => {
-        const socket = outgoing.socket as TLSSocket | null;
-        const isCertificateRejected = Boolean(socket?.authorizationError);
+        // With rejectUnauthorized: false, authorizationError is also set on a working connection.
+        const reason: unknown = (outgoing.socket as TLSSocket | null)?.authorizationError;
+        const { code, message } = cause as NodeJS.ErrnoException;
+        const isCertificateRejected = reason === (code ?? message);
         resolve({ statusCode: 0, failure: createTransientFailure(cause), isCertificateRejected });
       };
       outgoing.on("error", fail);

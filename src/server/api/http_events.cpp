@@ -41,6 +41,7 @@ class SaleWatcher {
 struct StreamOptions {
   http::ResponseStyle style;
   bool is_http_1_0 = false;
+  http::StreamHeaders headers;
 };
 
 // Returns the response to a request that starts no stream: HEAD, or a false precondition.
@@ -49,7 +50,8 @@ std::optional<Bytes> encode_streamless_response(const StreamOptions& options) {
     return http::encode_response({}, options.style);
   }
   if (options.style.is_head) {
-    return http::encode_event_stream_header(!options.is_http_1_0, options.style.persistence);
+    return http::encode_event_stream_header(!options.is_http_1_0, options.style.persistence,
+                                            options.headers.heartbeat_interval);
   }
   return std::nullopt;
 }
@@ -89,7 +91,11 @@ Bytes begin_stream(const SaleRecord& record, const StreamOptions& options,
   if (subscription == nullptr) {
     return encode_subscription_refusal(options);
   }
-  const Bytes header = connection.begin_event_stream(options.is_http_1_0, std::move(subscription));
+  const Bytes header = connection.begin_event_stream(options.is_http_1_0, std::move(subscription),
+                                                     options.headers.heartbeat_interval);
+  if (record.state == SaleState::kDeleted) {
+    connection.close_after_replies();
+  }
   return header + connection.encode_events(first_events);
 }
 
@@ -98,7 +104,7 @@ Bytes begin_stream(const SaleRecord& record, const StreamOptions& options,
 void serve_event_stream(const http::Request& request, http::Connection& connection,
                         const ClientPort& port, EventHub& events) {
   const std::string_view sale = get_sale_name(request);
-  const StreamOptions options{request.style, request.is_http_1_0};
+  const StreamOptions options{request.style, request.is_http_1_0, request.stream_headers};
   const SaleRecord* known_record = port.find_sale(sale);
   // Only the alarm is served from the local copy, which may be stale.
   if (known_record != nullptr && known_record->state == SaleState::kSoldOut &&
@@ -107,14 +113,19 @@ void serve_event_stream(const http::Request& request, http::Connection& connecti
     return;
   }
   connection.submit_exclusive_operation(
-      ResolveSale{std::string(sale)},
-      [options, &connection, &port, &events](const OperationResult& result) {
+      ResolveSale{std::string(sale)}, [options, name = std::string(sale), &connection, &port,
+                                       &events](const OperationResult& result) {
+        const SaleRecord* local_record = port.find_sale(name);
+        // The sale may have sold out and been deleted while the client had no stream.
+        if (options.headers.is_reconnection && local_record != nullptr &&
+            local_record->state == SaleState::kDeleted) {
+          return begin_stream(*local_record, options, connection, events);
+        }
         const auto* record = std::get_if<SaleRecord>(&result.value);
         if (result.status != Status::kOk || record == nullptr) {
           return http::encode_response(create_error_response(result.status), options.style);
         }
         // A later version may have been published while the operation was in flight.
-        const SaleRecord* local_record = port.find_sale(record->name);
         if (local_record != nullptr && local_record->version > record->version) {
           record = local_record;
         }
@@ -129,9 +140,10 @@ void serve_event_stream(const http::Request& request, http::Connection& connecti
 void serve_live_feed(const http::Request& request, http::Connection& connection, EventHub& events) {
   // The feed exists before the operation, so that the subscription to the grants travels with it.
   connection.submit_exclusive_operation(
-      ListSales{}, [feed = events.add_feed(parse_feed_prefix(request), connection),
-                    options = StreamOptions{request.style, request.is_http_1_0}, &connection,
-                    &events](const OperationResult& result) {
+      ListSales{},
+      [feed = events.add_feed(parse_feed_prefix(request), connection),
+       options = StreamOptions{request.style, request.is_http_1_0, request.stream_headers},
+       &connection, &events](const OperationResult& result) {
         if (result.status != Status::kOk) {
           return http::encode_response(create_error_response(result.status), options.style);
         }
@@ -142,7 +154,8 @@ void serve_live_feed(const http::Request& request, http::Connection& connection,
           return encode_subscription_refusal(options);
         }
         finish_if_revoked(connection);
-        return connection.begin_event_stream(options.is_http_1_0, feed);
+        return connection.begin_event_stream(options.is_http_1_0, feed,
+                                             options.headers.heartbeat_interval);
       });
 }
 

@@ -13,12 +13,16 @@ constexpr ByteView kContinueReply = "HTTP/1.1 100 Continue\r\n\r\n";
 
 }  // namespace
 
-Bytes encode_event_stream_header(bool is_chunked, Persistence persistence) {
+Bytes encode_event_stream_header(bool is_chunked, Persistence persistence,
+                                 std::optional<Duration> heartbeat_interval) {
   Bytes header;
   append_response_start(200, persistence, header);
   header.append("Content-Type: text/event-stream\r\nCache-Control: no-store\r\n");
   // Without this header, nginx holds the events until its proxy buffer is full.
   header.append("X-Accel-Buffering: no\r\n");
+  if (heartbeat_interval) {
+    header.append(fmt::format("Heartbeat-Interval-Ms: {}\r\n", *heartbeat_interval / 1ms));
+  }
   header.append(is_chunked ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n");
   return header;
 }
@@ -84,13 +88,15 @@ void Connection::mark_last_reply(Bytes& output, std::size_t begin_index) const {
   }
 }
 
-Bytes Connection::begin_event_stream(bool is_http_1_0, std::shared_ptr<void> subscription) {
+Bytes Connection::begin_event_stream(bool is_http_1_0, std::shared_ptr<void> subscription,
+                                     std::optional<Duration> heartbeat_interval) {
   subscription_ = std::move(subscription);
   is_chunked_ = !is_http_1_0;
   enable_liveness_check();
   heartbeat_timer_.emplace(get_loop(), [this] { send_heartbeat(); });
-  heartbeat_timer_->set_timeout(kHeartbeatInterval);
-  return encode_event_stream_header(is_chunked_, Persistence::kClose);
+  heartbeat_interval_ = heartbeat_interval.value_or(kHeartbeatInterval);
+  heartbeat_timer_->set_timeout(heartbeat_interval_);
+  return encode_event_stream_header(is_chunked_, Persistence::kClose, heartbeat_interval);
 }
 
 Bytes Connection::encode_events(std::string_view text) const {
@@ -101,7 +107,7 @@ Bytes Connection::encode_last_bytes() const { return is_chunked_ ? "0\r\n\r\n" :
 
 void Connection::send_heartbeat() {
   add_reply(encode_events(":\n\n"));
-  heartbeat_timer_->set_timeout(kHeartbeatInterval);
+  heartbeat_timer_->set_timeout(heartbeat_interval_);
 }
 
 }  // namespace tallytree::http

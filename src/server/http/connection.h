@@ -22,7 +22,9 @@ class Connection final : public ClientConnection {
 
   // Turns the connection into a stream of server-sent events, and returns the start of the
   // response, which the caller adds as its reply. `subscription` lives as long as the connection.
-  [[nodiscard]] Bytes begin_event_stream(bool is_http_1_0, std::shared_ptr<void> subscription);
+  // The response confirms a `heartbeat_interval`, which replaces the default.
+  [[nodiscard]] Bytes begin_event_stream(bool is_http_1_0, std::shared_ptr<void> subscription,
+                                         std::optional<Duration> heartbeat_interval);
   // Frames `text`, which consists of complete events or comments, for the stream.
   [[nodiscard]] Bytes encode_events(std::string_view text) const;
 
@@ -45,9 +47,11 @@ class Connection final : public ClientConnection {
   // Set from a probe before a request until that request is answered.
   bool is_reply_started_ = false;
   std::optional<net::Timer> heartbeat_timer_;
+  Duration heartbeat_interval_{};
 };
 
 // Returns the header of an event stream's response.
-[[nodiscard]] Bytes encode_event_stream_header(bool is_chunked, Persistence persistence);
+[[nodiscard]] Bytes encode_event_stream_header(bool is_chunked, Persistence persistence,
+                                               std::optional<Duration> heartbeat_interval);
 
 }  // namespace tallytree::http

@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "base/time.h"
 #include "server/auth/token_store.h"
 #include "server/http/preconditions.h"
 
@@ -25,6 +26,13 @@ struct ResponseStyle {
   PreconditionResult precondition = PreconditionResult::kTrue;
 };
 
+// The header fields that only a request for an event stream uses.
+struct StreamHeaders {
+  std::optional<Duration> heartbeat_interval;
+  // Last-Event-ID is present.
+  bool is_reconnection = false;
+};
+
 // The views are valid only during the handler's call.
 struct Request {
   // kGet also for HEAD.
@@ -36,6 +44,7 @@ struct Request {
   std::string_view authorization;
   std::optional<std::string_view> idempotency_key;
   Preconditions preconditions;
+  StreamHeaders stream_headers;
   ByteView body;
   // The percent-decoded segments that match the placeholders of the route's pattern.
   std::array<std::string_view, 2> path_parameters;

@@ -143,6 +143,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
       request.idempotency_key = storage_.idempotency_key;
     }
     request.preconditions = preconditions_;
+    request.stream_headers = stream_headers_;
     request.body = storage_.body;
     return request;
   }
@@ -214,6 +215,15 @@ class MessageParser final : public beast::http::basic_parser<true> {
         problem_ = Problem{400, "invalid_request", "Sale-Version must be one unsigned integer"};
       }
       kind.reset();
+    } else if (equals_ignoring_case(name, "heartbeat-interval-ms")) {
+      if (const auto interval_ms = parse_unsigned(value, 250, 15'000)) {
+        stream_headers_.heartbeat_interval = std::chrono::milliseconds(*interval_ms);
+      } else {
+        problem_ = Problem{400, "invalid_request", "Heartbeat-Interval-Ms must be 250 to 15000"};
+      }
+      kind.reset();
+    } else if (equals_ignoring_case(name, "last-event-id")) {
+      stream_headers_.is_reconnection = true;
     }
     // An ignored field without a value stays a literal.
     if (kind && (kind != VariableKind::kIgnored || !value.empty()) &&
@@ -254,6 +264,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
   bool is_http_1_0_ = false;
   bool expects_continue_ = false;
   Preconditions preconditions_;
+  StreamHeaders stream_headers_;
   int content_length_count_ = 0;
   int host_count_ = 0;
   int authorization_count_ = 0;

@@ -59,6 +59,7 @@ class RequestTemplate {
   ResponseStyle style_;
   bool is_http_1_0_ = false;
   Preconditions preconditions_;
+  StreamHeaders stream_headers_;
 };
 
 }  // namespace tallytree::http

@@ -1,0 +1,43 @@
+package tallytree
+
+import (
+	"net/http"
+	"testing"
+)
+
+func TestSubscriptionInfersAResumptionOnlyFromItsStream(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	const alarm = ": state sold_out\n\nevent: sold_out\ndata: {\"state\":\"sold_out\"}\n\n"
+	const pause = "event: holds_paused\ndata: {}\n\n"
+	// The second stream fails before it has reported the pause.
+	streams := []string{alarm + pause + ":\n\n", alarm, alarm + pause + ":\n\n", alarm + ":\n\n:\n\nevent: deleted\ndata: {}\n\n"}
+	f.serveRequests(func(request *mockRequest) {
+		if request.path != "/v1/sales/sale/events" {
+			request.sendReply(200, `{"sale":"sale"}`)
+			return
+		}
+		request.sendReply(200, streams[0])
+		streams = streams[1:]
+	})
+	var types []string
+	f.expectEqual(f.client.Subscribe(background, "sale", func(event Event) bool {
+		types = append(types, event.Type)
+		return true
+	}), nil)
+	f.expectEqual(types, []string{"sold_out", "holds_paused", "holds_resumed", "deleted"})
+}
+
+func TestSubscriptionLeavesAStreamWithoutHeartbeatsAlthoughProbesSucceed(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	done := make(chan error, 1)
+	go func() { done <- f.client.Subscribe(background, "sale", func(Event) bool { return true }) }()
+	testEnd := make(chan struct{})
+	defer close(testEnd)
+	f.receiveRequest().replies <- func(writer http.ResponseWriter) {
+		writer.Header().Set("Heartbeat-Interval-Ms", "250")
+		writer.(http.Flusher).Flush()
+		<-testEnd
+	}
+	f.receiveRequest().sendReply(200, "event: deleted\ndata: {}\n\n")
+	f.expectEqual(receiveValue(t, done), nil)
+}

@@ -1,0 +1,64 @@
+// Each attempt in flight needs a connection for each of its copies. Without these limits, the TLS
+// handshakes of a backlog outlast ATTEMPT_TIMEOUT_MS, and the backlog never ends.
+
+import { addAbortListener } from "./cancellation.js";
+
+export const MAX_FIRST_BATCH_ATTEMPT_COUNT = 128;
+/** For each other kind of attempt. */
+export const MAX_ATTEMPT_COUNT = 64;
+
+/** Grants its permits in the order of the requests. */
+class Semaphore {
+  readonly #waiters = new Set<() => void>();
+  // A new iterator would scan the deleted entries each time. This one never reaches the end.
+  readonly #nextWaiters = this.#waiters.values();
+
+  constructor(private permitCount: number) {}
+
+  /** Returns false if `signal` is aborted first. */
+  async acquirePermit(signal: AbortSignal): Promise<boolean> {
+    if (signal.aborted) {
+      return false;
+    } else if (this.permitCount > 0) {
+      this.permitCount--;
+      return true;
+    }
+    return new Promise((resolve) => {
+      const endWait = (hasPermit = true) => {
+        this.#waiters.delete(endWait);
+        removeListener();
+        resolve(hasPermit);
+      };
+      const removeListener = addAbortListener(signal, () => endWait(false));
+      this.#waiters.add(endWait);
+    });
+  }
+
+  releasePermit(): void {
+    if (this.#waiters.size === 0) {
+      this.permitCount++;
+    } else {
+      this.#nextWaiters.next().value?.();
+    }
+  }
+}
+
+/**
+ * Has one semaphore for each kind of attempt, so that a backlog of voids, or of retries for a
+ * failed shard, delays no new claim.
+ */
+export class AttemptLimits {
+  readonly #firstBatches = new Semaphore(MAX_FIRST_BATCH_ATTEMPT_COUNT);
+  readonly #repeatedBatches = new Semaphore(MAX_ATTEMPT_COUNT);
+  readonly #voids = new Semaphore(MAX_ATTEMPT_COUNT);
+  readonly #reads = new Semaphore(MAX_ATTEMPT_COUNT);
+
+  selectSemaphore(operation: string, isRetry: boolean): Semaphore {
+    if (operation === "void") {
+      return this.#voids;
+    } else if (operation === "read") {
+      return this.#reads;
+    }
+    return isRetry ? this.#repeatedBatches : this.#firstBatches;
+  }
+}

@@ -1,0 +1,83 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { MAX_ATTEMPT_COUNT, MAX_FIRST_BATCH_ATTEMPT_COUNT } from "../src/attempt_limits.js";
+import { ATTEMPT_TIMEOUT_MS, type Request, type Response, Transport } from "../src/transport.js";
+import { createFixture, type MockRequest } from "./mock_gateway.js";
+
+test("a backlog of voids is limited, and delays no claim", async (context) => {
+  const { client, serveRequests } = await createFixture(context);
+  const stalledVoids: MockRequest[] = [];
+  let isStalled = true;
+  serveRequests((request) => {
+    if (request.keys.length > 0) {
+      request.grantSeats();
+    } else if (isStalled) {
+      stalledVoids.push(request);
+    } else {
+      request.sendReply(200, { sale: "sale" });
+    }
+  });
+  const sendRequest = context.mock.method(Transport.prototype, "sendRequest");
+  const startTime = performance.now();
+  const voids = Array.from({ length: 4 * MAX_ATTEMPT_COUNT }, (_, index) =>
+    client.void("sale", String(index)),
+  );
+  const controller = new AbortController();
+  const cancelled = client.void("sale", "cancelled", controller);
+  controller.abort();
+  await assert.rejects(cancelled, { name: "AbortError" });
+  assert.equal((await client.claim("sale", "7")).status, "granted");
+
+  // Copies of one void have the same path. Only a timeout lets a further void start.
+  const paths = new Set(sendRequest.mock.calls.map((call) => call.arguments[1].path));
+  const voidCount = [...paths].filter((path) => path.endsWith("/void")).length;
+  assert(voidCount === MAX_ATTEMPT_COUNT || performance.now() - startTime >= ATTEMPT_TIMEOUT_MS);
+  isStalled = false;
+  for (const request of stalledVoids) {
+    request.sendReply(200, { sale: "sale" });
+  }
+  assert((await Promise.all(voids)).every(({ status }) => status === "voided"));
+});
+
+test("calls merge while batches wait for a permit", async (context) => {
+  const { client } = await createFixture(context);
+  let endOutage = () => {};
+  const outage = new Promise<void>((resolve) => (endOutage = resolve));
+  const batches = new Set<string>();
+  context.mock.method(
+    Transport.prototype,
+    "sendRequest",
+    async (_: string, { body }: Request): Promise<Response> => {
+      const { keys = [] } = JSON.parse(body ?? "{}") as { keys?: string[] };
+      if (keys.length > 0) {
+        batches.add(keys.join());
+        await outage;
+      }
+      const results = keys.map(() => [0]);
+      return {
+        statusCode: 200,
+        body: JSON.stringify({ outcomes: [{ code: "sold_out" }], results }),
+      };
+    },
+  );
+  const calls = Array.from({ length: MAX_FIRST_BATCH_ATTEMPT_COUNT }, (_, index) =>
+    client.claim(`other-${index}`, `other-${index}`),
+  );
+  for (let index = 0; index < 10; index++) {
+    await sleep(60);
+    calls.push(client.claim("sale", String(index)));
+  }
+  assert.equal(batches.size, MAX_FIRST_BATCH_ATTEMPT_COUNT);
+  endOutage();
+  await Promise.all(calls);
+  assert.deepEqual([...batches].slice(MAX_FIRST_BATCH_ATTEMPT_COUNT), [
+    "0",
+    "1",
+    "2",
+    "3",
+    "4,5",
+    "6,7,8,9",
+  ]);
+});
