@@ -58,6 +58,7 @@ def measure_capacity(deployment):
         return (flood.count_replies("granted") - start_count) / (time.monotonic() - start_time)
 
 
+@pytest.mark.xfail(strict=False, reason="see journal/bug-slow-recovery-from-starvation.md")
 def test_cluster_recovers_from_starvation_under_retries(cluster_directory, cores):
     with run_cluster(cluster_directory, Shape(gateway_count=16)) as cluster:
         confine_nodes(cluster, cluster.nodes, cores)

@@ -54,9 +54,9 @@ void RateController::update_averages(const CpuSample& sample, std::size_t waitin
   // By Little's law, claims then wait for longer than a window lasts. If the leader is idle because
   // of the log or the root, the prior would replace the rate that it has measured. A busy leader's
   // sample counts: a starved one starts claims in bursts, which alone would overstate its rate.
-  const bool is_stalled =
-      2 * busy_time<elapsed&& static_cast<double>(waiting_count) * elapsed> claim_count *
-      (quota_.window_ms * 1ms);
+  const bool is_mostly_idle = 2 * busy_time < elapsed;
+  const bool is_stalled = is_mostly_idle && static_cast<double>(waiting_count) * elapsed >
+                                                claim_count * (quota_.window_ms * 1ms);
   // A leader wakes for every heartbeat, so one that was idle for longer was suspended.
   if (is_stalled || elapsed - busy_time > kTargetDelay) {
     return;
