@@ -1,13 +1,16 @@
-"""Runs nginx in front of a cluster's gateways."""
+"""Runs nginx and HAProxy in front of a cluster's gateways."""
 
+import os
 import shutil
 import socket
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
-from local_cluster import wait_until
+from local_cluster import REPOSITORY, wait_until
+
+Address = tuple[str, int]
 
 
 def is_listening(address: tuple[str, int]) -> bool:
@@ -28,6 +31,40 @@ def run_nginx(http_directives: str, address: tuple[str, int], directory: Path) -
                            "-c", str(directory / "nginx.conf")]) as process:
         try:
             wait_until(lambda: is_listening(address), "nginx listens")
+            yield
+        finally:
+            process.terminate()
+
+
+@contextmanager
+def run_nginx_example(gateways: Sequence[Address], address: Address,
+                      directory: Path) -> Iterator[None]:
+    """Runs examples/nginx.conf on address, in front of two gateways' HTTP addresses."""
+    directives = (REPOSITORY / "examples/nginx.conf").read_text()
+    for example, (host, port) in zip(("8080", "10.0.0.1:7400", "10.0.1.1:7400"),
+                                     (address, *gateways), strict=True):
+        directives = directives.replace(example, f"{host}:{port}")
+    with run_nginx(directives, address, directory):
+        yield
+
+
+@contextmanager
+def run_haproxy_example(gateways: Sequence[tuple[Address, Address]], http_address: Address,
+                        resp_address: Address) -> Iterator[None]:
+    """Runs examples/haproxy.cfg in front of two gateways, each with an HTTP and a RESP address."""
+    addresses = {"HTTP_ADDRESS": http_address, "RESP_ADDRESS": resp_address}
+    environment = dict(os.environ)
+    for index, (gateway_http_address, gateway_resp_address) in enumerate(gateways):
+        addresses[f"GATEWAY_{index}_HTTP_ADDRESS"] = gateway_http_address
+        addresses[f"GATEWAY_{index}_RESP_ADDRESS"] = gateway_resp_address
+        environment[f"GATEWAY_{index}_HTTP_PORT"] = str(gateway_http_address[1])
+    environment |= {name: f"{host}:{port}" for name, (host, port) in addresses.items()}
+    haproxy = shutil.which("haproxy") or "/usr/sbin/haproxy"
+    with subprocess.Popen(["setpriv", "--pdeathsig", "KILL", haproxy, "-db", "-n", "200", "-f",
+                           str(REPOSITORY / "examples/haproxy.cfg")], env=environment) as process:
+        try:
+            wait_until(lambda: is_listening(http_address) and is_listening(resp_address),
+                       "HAProxy listens")
             yield
         finally:
             process.terminate()

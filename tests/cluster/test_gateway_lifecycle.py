@@ -8,9 +8,8 @@ import redis
 
 from api_clients import EventStream, read_sale
 from claim_load import ClaimLoad
-from local_cluster import (BASE_PORT, REPOSITORY, generate_loopback_address, run_tallytree,
-                           wait_until)
-from proxies import is_listening, run_nginx
+from local_cluster import BASE_PORT, generate_loopback_address, run_tallytree, wait_until
+from proxies import is_listening, run_nginx_example
 
 
 def test_sigterm_fails_readiness_and_serves_until_the_drain_period_ends(plan_cluster):
@@ -35,12 +34,9 @@ def test_rolling_restart_behind_nginx_fails_no_request(plan_cluster, tmp_path):
     cluster = plan_cluster(gateways=2, shards=1)
     cluster.start_cluster()
     address = (cluster.host, 5080)
-    directives = (REPOSITORY / "examples/nginx.conf").read_text()
-    for example, (host, port) in {"10.0.0.1:7400": cluster.get_address("gateway-0"),
-                                  "10.0.1.1:7400": cluster.get_address("gateway-1"),
-                                  "8080": address}.items():
-        directives = directives.replace(example, f"{host}:{port}")
-    with run_nginx(directives, address, tmp_path), ClaimLoad(cluster, address=address) as load:
+    gateways = [cluster.get_address(node_id) for node_id in cluster.list_nodes("gateway")]
+    with (run_nginx_example(gateways, address, tmp_path),
+          ClaimLoad(cluster, address=address) as load):
         stream = EventStream(cluster, address, load.sale)
         for node_id in ("gateway-0", "gateway-1", "gateway-0"):
             cluster.restart_node(node_id)

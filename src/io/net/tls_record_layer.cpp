@@ -138,18 +138,18 @@ void TlsRecordLayer::process_handshake(ByteView content, Bytes& output) {
     const ByteView rest = messages.substr(kMessageHeaderSize);
     if (is_key_update ? size != 1 : size > kMaxTicketSize) {
       send_alert(SSL_AD_DECODE_ERROR, output);
-    } else if (is_key_update ? rest.size() > size  // A KeyUpdate must end its record.
+    } else if (is_key_update ? rest.size() > size ||  // A KeyUpdate must end its record.
+                                   key_update_count_ == kMaxKeyUpdateCount
                              : !is_client_ || messages[0] != SSL3_MT_NEWSESSION_TICKET) {
       send_alert(SSL_AD_UNEXPECTED_MESSAGE, output);
     } else if (rest.size() < size) {
       break;
     } else if (is_key_update && read_big_endian(rest) > SSL_KEY_UPDATE_REQUESTED) {
       send_alert(SSL_AD_ILLEGAL_PARAMETER, output);
-    } else if (is_key_update && ++key_update_count_ > kMaxKeyUpdateCount) {
-      send_alert(SSL_AD_UNEXPECTED_MESSAGE, output);
     } else if (is_key_update) {
       receive_key_.update_secret();
       control_record_count_ = 0;
+      ++key_update_count_;
       is_key_update_requested_ = is_key_update_requested_ || rest[0] == SSL_KEY_UPDATE_REQUESTED;
     }
     messages = rest.substr(std::min(size, rest.size()));

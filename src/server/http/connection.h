@@ -36,6 +36,7 @@ class Connection final : public ClientConnection {
   [[nodiscard]] Bytes encode_refusal() const override;
   [[nodiscard]] Bytes encode_last_bytes() const override;
   void mark_last_reply(Bytes& output, std::size_t begin_index) const override;
+  [[nodiscard]] bool needs_last_reply() const override { return !is_subscribed(); }
   [[nodiscard]] bool is_bound_to_token() const override { return is_subscribed(); }
   [[nodiscard]] bool is_subscribed() const override { return subscription_ != nullptr; }
   void send_heartbeat();

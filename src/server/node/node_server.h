@@ -57,6 +57,7 @@ class NodeServer {
   void add_operational_routes();
   // Listens on the ports that the host's gateways share while this one can serve.
   void update_shared_ports();
+  void end_drain_period();
   void advance_drain();
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] const net::TlsContext* get_client_tls() const;
@@ -98,7 +99,8 @@ class NodeServer {
   std::optional<TimePoint> shared_port_ready_time_;
   net::Timer shared_port_timer_{loop_, [this] { update_shared_ports(); }};
   net::Timer drain_timer_;
-  net::Timer drain_period_timer_{loop_, [this] { begin_drain(); }};
+  net::Timer drain_period_timer_{loop_, [this] { end_drain_period(); }};
+  net::Timer last_handshake_timer_{loop_, [this] { begin_drain(); }};
 };
 
 }  // namespace tallytree

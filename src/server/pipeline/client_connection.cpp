@@ -9,8 +9,6 @@ namespace tallytree {
 namespace {
 
 constexpr Duration kLivenessTimeout = 60s;
-// A connection that was inactive for this long has no reply in transit.
-constexpr Duration kInactivityThreshold = 1s;
 // A queued reply's memory in addition to its text.
 constexpr std::size_t kReplyOverheadSize = 256;
 
@@ -71,6 +69,9 @@ void ClientConnection::handle_input() {
       break;
     }
     activity_.record_complete_request(now);
+    if (is_last_request_awaited_ && replies_.get_count() != 0) {
+      close_after_replies();
+    }
     if (!std::exchange(is_batch_parsed_, false)) {
       const TimePoint start_time = std::exchange(charged_time, std::chrono::steady_clock::now());
       server_.parse_budget_.charge_request(charged_time - start_time, parse_waiter_);
@@ -281,6 +282,7 @@ void ClientConnection::check_timeouts() {
   const TimePoint stall_threshold = context_.loop.get_now() - limits.stall_timeout;
   const bool is_authentication_late = context_.loop.get_now() >= authentication_deadline_;
   if (activity_.is_output_stalled_since(stall_threshold) ||
+      (is_last_request_awaited_ && is_idle_for(limits.drain_idle_timeout)) ||
       (is_authentication_late && credential_ == nullptr) ||
       (is_idle_for(is_open_ ? limits.idle_timeout : limits.stall_timeout) && !is_subscribed())) {
     close();
@@ -307,8 +309,10 @@ bool ClientConnection::is_idle_for(Duration duration) const {
 }
 
 void ClientConnection::begin_drain() {
-  if (stream_ &&
-      (!is_open_ || (is_idle_for(kInactivityThreshold) && encode_last_bytes().empty()))) {
+  if (needs_last_reply() && replies_.get_count() == 0) {
+    is_last_request_awaited_ = true;
+  } else if (stream_ && (!is_open_ || (is_idle_for(context_.limits.drain_idle_timeout) &&
+                                       encode_last_bytes().empty()))) {
     close();
   } else {
     close_after_replies();

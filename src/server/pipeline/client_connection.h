@@ -74,6 +74,8 @@ class ClientConnection : private net::StreamHandler {
   [[nodiscard]] virtual bool is_bound_to_token() const = 0;
   // Returns true if the connection waits for events, and so has no idle timeout.
   [[nodiscard]] virtual bool is_subscribed() const = 0;
+  // Returns true if the client learns of a close in time only from mark_last_reply.
+  [[nodiscard]] virtual bool needs_last_reply() const { return false; }
   // Runs while the client has closed its sending direction and a claim's reply is unwritten. Must
   // call abandon_replies or probe_client.
   virtual void withhold_seats() = 0;
@@ -154,6 +156,8 @@ class ClientConnection : private net::StreamHandler {
   bool is_paused_ = false;
   bool is_paused_by_refusals_ = false;
   bool was_paused_by_refusals_ = false;
+  // Set during a drain, while the connection waits for the request whose reply announces the close.
+  bool is_last_request_awaited_ = false;
   bool is_finish_deferred_ = false;
   bool is_finishing_ = false;
   bool is_output_ended_ = false;

@@ -38,6 +38,9 @@ struct ClientLimits {
   Duration idle_timeout = 1h;
   // For a TLS handshake, an incomplete request, and output that the client does not read.
   Duration stall_timeout = 10s;
+  // Replaces idle_timeout during a drain. A connection that was inactive for this long has no reply
+  // in transit, and examples/nginx.conf no longer reuses it.
+  Duration drain_idle_timeout = 1s;
   // From the arrival of a request that waits for another.
   Duration request_timeout = kRequestTimeout;
   // From a batch's first success to its reply, so that a failed shard neither delays the other

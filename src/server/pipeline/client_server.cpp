@@ -14,6 +14,14 @@ namespace {
 constexpr std::size_t kMinReleasedConnectionCount = 2048;
 // At least the free space that HeapReserve keeps resident on a gateway.
 constexpr std::size_t kRetainedHeapSize = std::size_t{2} << 20U;
+constexpr Duration kDrainCheckInterval = 100ms;
+
+void close_listeners(std::vector<std::unique_ptr<net::Listener>>& listeners) {
+  while (!listeners.empty()) {
+    listeners.back()->accept_backlog();
+    listeners.pop_back();
+  }
+}
 
 }  // namespace
 
@@ -38,12 +46,7 @@ std::uint16_t ClientServer::listen(const net::Endpoint& endpoint, const net::Tls
   return listeners.back()->get_port();
 }
 
-void ClientServer::close_shared_listeners() {
-  while (!shared_listeners_.empty()) {
-    shared_listeners_.back()->accept_backlog();
-    shared_listeners_.pop_back();
-  }
-}
+void ClientServer::close_shared_listeners() { close_listeners(shared_listeners_); }
 
 void ClientServer::accept_connection(net::Socket socket, const net::TlsContext* tls,
                                      const ConnectionFactory& factory) {
@@ -121,9 +124,17 @@ void ClientServer::complete_operation(RequestToken token, const OperationResult&
   }
 }
 
+void ClientServer::drop_new_connections() {
+  for (const auto& listener : listeners_) {
+    listener->drop_new_connections();
+  }
+}
+
 void ClientServer::begin_drain() {
-  close_shared_listeners();
-  listeners_.clear();
+  close_listeners(shared_listeners_);
+  close_listeners(listeners_);
+  context_.limits.timeout_check_interval = kDrainCheckInterval;
+  timeout_timer_.set_timeout(kDrainCheckInterval);
   for (const auto& entry : connections_) {
     entry.second->begin_drain();
   }

@@ -46,7 +46,10 @@ class ClientServer {
                        net::PortSharing sharing = net::PortSharing::kExclusive);
   // Leaves new connections to the other processes of each shared port.
   void close_shared_listeners();
-  // Closes the listeners, stops reading requests, and closes each connection after its replies.
+  // See net::Listener::drop_new_connections. Precedes begin_drain by at least one round trip.
+  void drop_new_connections();
+  // Closes the listeners, stops reading requests, and closes each connection after its replies. An
+  // HTTP connection without a pending reply first serves one more request, unless it stays idle.
   void begin_drain();
   // Returns true once every reply is written and its delivery is reported.
   [[nodiscard]] bool is_drained() const;

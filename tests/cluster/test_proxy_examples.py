@@ -1,0 +1,191 @@
+"""What examples/nginx.conf and examples/haproxy.cfg do when gateways fail."""
+
+import ctypes
+import http.client
+import signal
+import socket
+import struct
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+
+from local_cluster import TIMEOUT_SECONDS, Cluster, generate_loopback_address, wait_until
+from proxies import Address, run_haproxy_example, run_nginx_example
+
+SO_ATTACH_FILTER = 26
+BPF_RETURN = 6
+
+
+def drop_all_packets(connection: socket.socket) -> None:
+    """Makes the kernel ignore the connection, as a host without power does."""
+    instruction = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RETURN, 0, 0, 0))
+    connection.setsockopt(socket.SOL_SOCKET, SO_ATTACH_FILTER,
+                          struct.pack("HP", 1, ctypes.addressof(instruction)))
+
+
+class ScriptedHandler(BaseHTTPRequestHandler):
+    """The last segment of the path selects the behavior."""
+
+    server: "ScriptedGateway"
+
+    def serve_request(self) -> None:
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        behavior = self.path.rsplit("/", 1)[1]
+        if self.path == "/readyz/gateway":
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b'{"ready":true}')
+            return
+        self.server.requests.append((self.command, body))
+        if behavior == "crash":
+            return
+        if behavior != "pause":
+            self.send_response(self.server.status)
+            self.send_header("X-Accel-Buffering", "no")
+            self.end_headers()
+        if behavior == "silence":
+            drop_all_packets(self.connection)
+        if behavior in ("pause", "silence") or (behavior, self.server.status) == ("events", 200):
+            self.server.is_stopped.wait()
+
+    do_GET = do_POST = do_PUT = do_PATCH = do_DELETE = serve_request
+
+
+class ScriptedGateway(ThreadingHTTPServer):
+    request_queue_size = 128
+
+    def __init__(self, host: str) -> None:
+        super().__init__((host, 0), ScriptedHandler)
+        self.address: Address = (host, self.server_port)
+        self.status = 200
+        self.requests: list[tuple[str, bytes]] = []
+        self.is_stopped = threading.Event()
+        threading.Thread(target=self.serve_forever, args=(0.02,)).start()
+
+    def stop_server(self) -> None:
+        self.is_stopped.set()
+        self.shutdown()
+        self.server_close()
+
+
+class Deployment:
+    def __init__(self, directory: Path) -> None:
+        host = generate_loopback_address()
+        self.directory = directory
+        self.gateways = [ScriptedGateway(host) for _ in range(2)]
+        self.http_address, self.resp_address = (host, 5080), (host, 5379)
+
+    def run_nginx(self) -> AbstractContextManager[None]:
+        return run_nginx_example([gateway.address for gateway in self.gateways], self.http_address,
+                                 self.directory)
+
+    def run_haproxy(self) -> AbstractContextManager[None]:
+        return run_haproxy_example([(gateway.address,) * 2 for gateway in self.gateways],
+                                   self.http_address, self.resp_address)
+
+    def send_request(self, method: str, path: str) -> http.client.HTTPResponse:
+        connection = http.client.HTTPConnection(*self.http_address, timeout=TIMEOUT_SECONDS)
+        connection.request(method, path, None if method == "GET" else b"{}",
+                           {"Connection": "close"})
+        return connection.getresponse()
+
+    def list_requests(self) -> list[tuple[str, bytes]]:
+        return [request for gateway in self.gateways for request in gateway.requests]
+
+
+RunProxy = Callable[[Deployment], AbstractContextManager[None]]
+each_proxy = pytest.mark.parametrize("run_proxy", [Deployment.run_nginx, Deployment.run_haproxy])
+
+
+@pytest.fixture
+def deployment(tmp_path: Path) -> Iterator[Deployment]:
+    new_deployment = Deployment(tmp_path)
+    yield new_deployment
+    for gateway in new_deployment.gateways:
+        gateway.stop_server()
+
+
+@each_proxy
+@pytest.mark.parametrize("method", ["POST", "PUT", "PATCH", "DELETE"])
+def test_request_is_not_repeated_after_a_crash(deployment: Deployment, run_proxy: RunProxy,
+                                               method: str) -> None:
+    with run_proxy(deployment), deployment.send_request(method, "/crash") as response:
+        assert response.status in (502, 504)
+    assert deployment.list_requests() == [(method, b"{}")]
+
+
+def test_nginx_does_not_repeat_a_request_after_a_timeout(deployment: Deployment) -> None:
+    with deployment.run_nginx(), deployment.send_request("PUT", "/pause") as response:
+        assert response.status == 504
+    assert deployment.list_requests() == [("PUT", b"{}")]
+
+
+@each_proxy
+def test_unsent_request_goes_to_another_gateway(deployment: Deployment,
+                                                run_proxy: RunProxy) -> None:
+    with run_proxy(deployment):
+        deployment.gateways[0].stop_server()
+        for _ in range(20):
+            with deployment.send_request("PUT", "/sale") as response:
+                assert response.status == 200
+    assert deployment.list_requests() == [("PUT", b"{}")] * 20
+
+
+def test_nginx_does_not_prefer_a_gateway_without_event_streams(deployment: Deployment) -> None:
+    deployment.gateways[0].status = 503
+    with deployment.run_nginx(), ExitStack() as responses:
+        def send_requests(path: str) -> set[int]:
+            return {responses.enter_context(deployment.send_request("GET", path)).status
+                    for _ in range(50)}
+
+        assert 200 in send_requests("/v1/events")
+        assert 200 in send_requests("/sale")
+
+
+def test_haproxy_ends_the_connection_of_a_silent_host(deployment: Deployment) -> None:
+    with (deployment.run_haproxy(),
+          socket.create_connection(deployment.resp_address, timeout=15) as connection):
+        connection.sendall(b"GET /silence HTTP/1.0\r\n\r\n")
+        assert connection.makefile("rb").read().startswith(b"HTTP/1.0 200")
+
+
+def test_haproxy_ends_resp_connections_of_unready_but_not_draining_gateways(
+        plan_cluster: Callable[..., Cluster]) -> None:
+    cluster = plan_cluster(gateways=2, shards=1)
+    cluster.config_path.write_text("drain_period_ms = 60000\n" + cluster.config_path.read_text())
+    cluster.start_cluster()
+    gateways = [(cluster.get_address(node_id), cluster.get_address(node_id, "resp_port"))
+                for node_id in cluster.list_nodes("gateway")]
+    address = (cluster.host, 5379)
+    command = f"AUTH {cluster.read_token('client')}\r\n".encode()
+
+    def is_served(connection: socket.socket) -> bool:
+        try:
+            connection.sendall(command)
+            return connection.recv(64) == b"+OK\r\n"
+        except ConnectionError:
+            return False
+
+    with run_haproxy_example(gateways, (cluster.host, 5080), address), ExitStack() as stack:
+        def connect_clients() -> list[socket.socket]:
+            return [stack.enter_context(socket.create_connection(address, TIMEOUT_SECONDS))
+                    for _ in range(4)]
+
+        old_connections = connect_clients()
+        assert all(map(is_served, old_connections))
+        cluster.send_signal(signal.SIGTERM, "gateway-0")
+        # Longer than the four failed checks that mark a gateway as down.
+        time.sleep(3)
+        new_connections = connect_clients()
+        assert all(map(is_served, old_connections + new_connections))
+        cluster.stop_node("gateway-0")
+        assert all(map(is_served, new_connections))
+
+        cluster.kill_nodes(*cluster.list_nodes("combiner"))
+        wait_until(lambda: not any(map(is_served, new_connections)),
+                   "HAProxy ends the connections of gateway-1", timeout=20)

@@ -1,0 +1,69 @@
+// A drain loses no HTTP request that a proxy may already have sent.
+#include <poll.h>
+
+#include "api_fixture.h"
+
+namespace tallytree {
+namespace {
+
+using testing::AllOf;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+class DrainTest : public ApiTest {
+ protected:
+  void expect_last_claim_served(TestClient& client, std::size_t index) {
+    client.send_available(encode_http_claim("last"));
+    wait_for_claims(index + 1);
+    grant_claim(index, 7);
+    EXPECT_THAT(client.receive_until_closed(),
+                AllOf(StartsWith("HTTP/1.1 200"), HasSubstr("Connection: close\r\n")));
+    client.close();
+    wait_until([&] { return server->clients.is_drained(); });
+  }
+};
+
+TEST_F(DrainTest, AnswersTheNextRequestOfAnActiveConnection) {
+  start_server({.drain_idle_timeout = 1h});
+  TestClient client = connect_http();
+  client.send_bytes(encode_http_claim("first"));
+  grant_claim(0, 6);
+  client.receive_until("}\n");
+  server->clients.begin_drain();
+  run_loop();
+  expect_last_claim_served(client, 1);
+}
+
+TEST_F(DrainTest, AnswersAConnectionInTheAcceptQueue) {
+  start_server({.drain_idle_timeout = 1h});
+  TestClient client = connect_http();
+  server->clients.begin_drain();
+  expect_last_claim_served(client, 0);
+}
+
+TEST_F(DrainTest, ClosesAConnectionThatStaysIdle) {
+  start_server({.drain_idle_timeout = 100ms, .timeout_check_interval = 1h});
+  TestClient client = connect_http();
+  run_loop();
+  server->clients.begin_drain();
+  EXPECT_EQ(client.receive_until_closed(), "");
+  wait_until([&] { return server->clients.is_drained(); });
+}
+
+TEST_F(DrainTest, CompletesNoNewHandshakeBeforeTheListenerCloses) {
+  start_server({.drain_idle_timeout = 1h});
+  TestClient client = connect_http();
+  server->clients.drop_new_connections();
+  const net::Socket late_client(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  const sockaddr_in address{AF_INET, htons(server->http_port), {htonl(INADDR_LOOPBACK)}};
+  ASSERT_EQ(connect(late_client.get_descriptor(), reinterpret_cast<const sockaddr*>(&address),
+                    sizeof(address)),
+            -1);
+  pollfd entry{.fd = late_client.get_descriptor(), .events = POLLOUT};
+  EXPECT_EQ(poll(&entry, 1, 50), 0);
+  server->clients.begin_drain();
+  expect_last_claim_served(client, 0);
+}
+
+}  // namespace
+}  // namespace tallytree
