@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/shard/delivery_map.h"
-
 namespace tallytree {
 namespace {
 
@@ -21,6 +19,16 @@ void ReceiptMerger::add_receipt(const WrittenReceipt& receipt) {
   DeliveryMap::visit_masks(receipt.range, [&](std::uint32_t word_index, std::uint64_t mask) {
     masks_[{receipt.sale_id, word_index}] |= mask;
   });
+}
+
+void ReceiptMerger::add_uncommitted_receipts(SaleId sale_id, const DeliveryMap& deliveries) {
+  std::uint32_t word_index = 0;
+  for (const DeliveryMap::Word& word : deliveries.get_words()) {
+    if (const std::uint64_t mask = word.acknowledged & ~word.committed; mask != 0) {
+      masks_[{sale_id, word_index}] |= mask;
+    }
+    ++word_index;
+  }
 }
 
 void ReceiptMerger::run_after_commit(std::function<void()> action) {

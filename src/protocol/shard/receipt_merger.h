@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/shard/delivery_map.h"
 #include "protocol/shard/entry_builder.h"
 
 namespace tallytree {
@@ -24,6 +25,9 @@ class ReceiptMerger {
     return accepted_seat_count_ - applied_seat_count_ >= kMaxUnappliedSeatCount;
   }
   void add_receipt(const WrittenReceipt& receipt);
+  // Adds the acknowledgements that an earlier leader has recorded but not committed. This replica
+  // has them if it was that leader, or has installed its snapshot.
+  void add_uncommitted_receipts(SaleId sale_id, const DeliveryMap& deliveries);
   // `origin` awaits the receipts added so far. Precondition: it has added one since the last flush.
   void add_origin(const Origin& origin) {
     accepted_seat_count_ = added_seat_count_;

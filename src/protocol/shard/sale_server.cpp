@@ -18,7 +18,9 @@ SaleServer::SaleServer(LeaderContext& context, const SaleRecord& record, Ledger&
       record_(record),
       ledger_(ledger),
       proposed_block_length_(ledger.logged_block_length),
-      deliveries_(record.id, ledger, context.entries, context.term, context.start_time) {}
+      deliveries_(record.id, ledger, context.entries, context.term, context.start_time) {
+  context.receipts.add_uncommitted_receipts(record.id, ledger.deliveries);
+}
 
 bool SaleServer::is_drained() const {
   return record_.state != SaleState::kPaused ||

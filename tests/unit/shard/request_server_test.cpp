@@ -130,6 +130,22 @@ TEST_F(RequestServerTest, PostponedDuplicatesDoNotDelayTheLastSeat) {
   EXPECT_EQ(state.get_ledgers().at(kSaleId)->keys.get_key_count(), 1000);
 }
 
+TEST_F(RequestServerTest, NextTermLogsTheReceiptsThatAnEarlierOneHasNotCommitted) {
+  apply_entry(encode(ShardOperation(LoggedClaim{kSaleId, 1, "a"})), 0);
+  context.entries.mark_urgent();
+  apply_entry(propose_entry({}));
+  send_receipt(0, {0, 1});
+  context.receipts = {};
+  SaleTable next_sales{context, directory, state};
+  ASSERT_NE(next_sales.find_sale(kSaleId), nullptr);
+  bool is_page_sent = false;
+  context.receipts.run_after_commit([&is_page_sent] { is_page_sent = true; });
+  EXPECT_FALSE(is_page_sent);
+  apply_entry(propose_entry({}));
+  EXPECT_TRUE(is_page_sent);
+  EXPECT_TRUE(state.get_ledgers().at(kSaleId)->deliveries.has_committed_acknowledgement(0));
+}
+
 TEST_F(RequestServerTest, LogsReceiptsAsMasksAndAnswersThemOnceApplied) {
   for (int index = 0; index < 70; ++index) {
     apply_entry(encode(ShardOperation(LoggedClaim{kSaleId, 1, std::to_string(index)})), 0);
