@@ -382,3 +382,30 @@ def test_overview_requires_a_current_monitor_token(cluster, dashboard):
 def test_plaintext_is_refused_off_loopback(plan_cluster):
     result = plan_cluster().run_command("dashboard", "--listen", "192.0.2.1", check=False)
     assert result.returncode == 1 and "--certificate and --key are required" in result.stderr
+
+
+def test_sale_that_sells_out_and_closes_between_two_polls_raises_an_alarm(cluster, dashboard,
+                                                                          browser):
+    sold_out_sale, other_sale = (
+        cluster.create_sale(capacity, hold_seconds=600, waitlist_capacity=50) for capacity in (1, 2))
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, ".sale", "0 of 2 granted")
+    dashboard.send_signal(signal.SIGSTOP)
+    for sale in other_sale, sold_out_sale:
+        cluster.claim_seat(sale, "a")
+        cluster.run_command("sale", "close", sale)
+    dashboard.send_signal(signal.SIGCONT)
+    wait_for_text(browser, "#alarms", f"{sold_out_sale}: SOLD OUT")
+    wait_for_text(browser, ".sale.closed", "1 of 2 granted")
+    assert other_sale not in list_texts(browser, "#alarms")[0]
+
+
+def test_page_shows_added_seats_and_the_age_of_figures_without_a_shard(cluster, dashboard, browser):
+    sale = cluster.create_sale(1, hold_seconds=600, waitlist_capacity=50)
+    cluster.claim_seat(sale, "a")
+    assert cluster.send_with_retries("PATCH", f"/v1/sales/{sale}", {"capacity": 4}).status == 200
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, ".sale", "1 of 1 granted, 3 added")
+    cluster.kill_nodes("shard-0-0", "shard-0-1")
+    wait_until(lambda: re.search(r"sales as of ([89]|\d\d) s ago", list_texts(browser, "#age")[0]),
+               "the header has the age of the readings")

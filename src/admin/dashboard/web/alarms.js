@@ -7,11 +7,14 @@ import { createElement, getElement, renderExpandableList } from "./elements.js";
  *
  * @typedef {object} AlarmState
  * @property {Alarm[]} alarms Those not dismissed, newest first.
+ * @property {Alarm[]} [closedSales] Sales with holds that may have sold out before their close.
  * @property {string[]} [seenKeys] Those of the last list of sales. Undefined before the first.
  */
 
 const STORAGE_KEY = "alarms";
 const MAX_LISTED_ALARM_COUNT = 3;
+/** With a page of sales, these fit into one request. */
+const MAX_UNREAD_SALE_COUNT = 48;
 /** @type {Record<string, string | undefined>} */
 export const ALARM_LABELS = { sold_out: "SOLD OUT · alarm fired", failed: "FAILED · data loss" };
 
@@ -24,16 +27,47 @@ function storeState(state) {
   sessionStorage.setItem(STORAGE_KEY, JSON.stringify(state));
 }
 
-/** @param {Alarm[]} sales The list of all sales. The first list raises no alarm. */
+/** @param {import("./sales.js").Sale[]} sales All sales. The first list raises no alarm. */
 export function recordAlarms(sales) {
-  const getKey = (/** @type {Alarm} */ sale) => `${sale.sale_id} ${sale.state}`;
+  // A closed sale with holds has the key of its sell-out, if there was one.
+  const getKey = (/** @type {Alarm} */ { sale_id, state }) =>
+    `${sale_id} ${state === "closed" ? "sold_out" : state}`;
   const current = sales
-    .filter(({ state }) => state in ALARM_LABELS)
+    .filter((sale) => sale.state in ALARM_LABELS || (sale.state === "closed" && "hold_seconds" in sale))
     .map(({ sale, sale_id, state }) => ({ sale, sale_id, state }));
   const seenKeys = new Set(alarmState.seenKeys ?? current.map(getKey));
+  const unreadKeys = new Set(alarmState.closedSales?.map(getKey));
+  const isNew = (/** @type {Alarm} */ alarm) => !seenKeys.has(getKey(alarm));
   storeState({
-    alarms: [...current.filter((alarm) => !seenKeys.has(getKey(alarm))), ...alarmState.alarms],
+    alarms: [...current.filter((alarm) => alarm.state !== "closed" && isNew(alarm)), ...alarmState.alarms],
+    closedSales: current.filter(
+      (alarm) => alarm.state === "closed" && (isNew(alarm) || unreadKeys.has(getKey(alarm))),
+    ),
     seenKeys: current.map(getKey),
+  });
+}
+
+/** Returns the names of the closed sales whose readings recordClosedSales needs next. */
+export function listUnreadSales() {
+  return (alarmState.closedSales ?? []).slice(0, MAX_UNREAD_SALE_COUNT).map(({ sale }) => sale);
+}
+
+/**
+ * Raises the alarm of each sale that has sold out and closed between two lists.
+ * @param {import("./sales.js").Reading[]} readings
+ */
+export function recordClosedSales(readings) {
+  const remainingCounts = new Map(
+    readings.filter(({ state }) => state === "closed").map((read) => [read.sale, read.remaining]),
+  );
+  const closedSales = alarmState.closedSales ?? [];
+  const newAlarms = closedSales
+    .filter(({ sale }) => remainingCounts.get(sale) === 0)
+    .map((alarm) => ({ ...alarm, state: "sold_out" }));
+  storeState({
+    ...alarmState,
+    alarms: [...newAlarms, ...alarmState.alarms],
+    closedSales: closedSales.filter(({ sale }) => !remainingCounts.has(sale)),
   });
 }
 

@@ -1,6 +1,8 @@
 // Signs in, polls the dashboard's server and renders the page.
 
-import { dismissAlarms, hasAlarms, recordAlarms, renderAlarms } from "./alarms.js";
+import {
+  dismissAlarms, hasAlarms, listUnreadSales, recordAlarms, recordClosedSales, renderAlarms,
+} from "./alarms.js";
 import { formatDuration, getElement, getInput, setText } from "./elements.js";
 import { renderHealth } from "./health.js";
 import { SaleView } from "./sales.js";
@@ -38,10 +40,12 @@ function renderPage() {
   /** @param {number | undefined} age */
   const describeAge = (age) =>
     age === undefined ? "unknown" : `as of ${formatDuration(age + elapsedTime)} ago`;
-  setText(
-    "age",
-    `nodes ${describeAge(overview.nodes_age_ms)} · sales ${describeAge(overview.sales_age_ms)}`,
-  );
+  // Without a shard, the list is renewed but no reading is.
+  const failedAges = overview.sales.map(({ age_ms, error }) => (error ? (age_ms ?? 0) : 0));
+  const salesAge = overview.sales_age_ms === undefined
+    ? undefined
+    : Math.max(overview.sales_age_ms, ...failedAges);
+  setText("age", `nodes ${describeAge(overview.nodes_age_ms)} · sales ${describeAge(salesAge)}`);
   document.title = `${hasAlarms() ? "ALARM · " : ""}tallytree ${overview.cluster_id}`;
   renderAlarms();
   renderHealth(overview);
@@ -101,7 +105,7 @@ async function watchCluster(token) {
   getElement("sign-out").hidden = false;
   for (let salesVersion = 0; ; ) {
     try {
-      const names = saleView.listVisibleSales().map(({ sale }) => sale);
+      const names = [...saleView.listVisibleSales().map(({ sale }) => sale), ...listUnreadSales()];
       /** @type {Overview} */
       const overview = await fetchDocument(`v1/overview?sales=${names.join()}`, token);
       latest = { overview, receiveTime: Date.now() };
@@ -111,6 +115,7 @@ async function watchCluster(token) {
         recordAlarms(sales);
         salesVersion = overview.sales_version;
       }
+      recordClosedSales(overview.sales);
       showError("");
     } catch (error) {
       showError(`Not updating: ${error instanceof Error ? error.message : error}`);

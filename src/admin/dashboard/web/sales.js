@@ -19,6 +19,9 @@ import {
  *
  * @typedef {object} Reading
  * @property {string} sale
+ * @property {string} [state]
+ * @property {number} [remaining]
+ * @property {number} [added]
  * @property {number} [count]
  * @property {number} [granted]
  * @property {number} [gaps]
@@ -86,11 +89,14 @@ function createFigures(reading, age) {
  * @param {number} elapsedTime The milliseconds since `reading` arrived.
  */
 function createCard(sale, reading, elapsedTime) {
-  const granted = sale.state === "sold_out" ? sale.capacity : reading?.granted;
-  const fraction = (granted ?? 0) / sale.capacity;
+  // Seats that are added after the last one are offered, not granted.
+  const capacity = reading?.remaining === 0 ? (reading.granted ?? 0) : sale.capacity;
+  const granted = sale.state === "sold_out" ? capacity : reading?.granted;
+  const fraction = (granted ?? 0) / capacity;
+  const additions = reading?.added ? `, ${formatCount(reading.added)} added` : "";
   const bar = createBar(
     "div",
-    `${formatCount(granted)} of ${formatCount(sale.capacity)} granted`,
+    `${formatCount(granted)} of ${formatCount(capacity)} granted${additions}`,
     granted === undefined ? "" : `${Math.floor(100 * fraction)}%`,
   );
   const figures =
