@@ -96,6 +96,7 @@ TimePoint RootLeader::flush(TimePoint now) {
   publish_tick();
   settlements_.refuse_obsolete_reads();
   start_reads(now);
+  answer_closes();
   for (const SaleId sale_id : std::exchange(sealed_sales_, {})) {
     settlements_.start_alarm(sale_id, now);
   }
@@ -135,8 +136,23 @@ void RootLeader::handle_command_result(const CommandResult& result) {
   if (status == Status::kCreated) {
     used_shard_count_ = std::max(used_shard_count_, context_.shard_count);
   }
-  answer_with_version(command.origin, result);
+  if (const auto* control = std::get_if<ControlCommand>(&command.command);
+      control != nullptr && control->action == SaleAction::kClose && status == Status::kOk) {
+    unanswered_closes_.emplace_back(control->sale_id, command.origin);
+  } else {
+    answer_with_version(command.origin, result);
+  }
   proposed_commands_.pop_front();
+}
+
+void RootLeader::answer_closes() {
+  std::erase_if(unanswered_closes_, [this](const auto& close) {
+    if (is_alarm_pending(*context_.state.get_directory().find_by_id(close.first))) {
+      return false;
+    }
+    answer_with_version(close.second, {Status::kOk});
+    return true;
+  });
 }
 
 void RootLeader::queue_creation(const Origin& origin, const CreateRequest& request, TimePoint now) {

@@ -75,6 +75,7 @@ class RootLeader final : private RootObserver {
   void queue_command(const Origin& origin, RootCommand command, std::string_view action,
                      std::string_view details, ByteView actor, TimePoint now);
   [[nodiscard]] std::string_view get_sale_name(SaleId sale_id) const;
+  void answer_closes();
   void answer_with_version(const Origin& origin, const CommandResult& result);
   void handle_session_message(std::uint8_t shard, LinkKey link, const ShardMessage& message);
   [[nodiscard]] bool can_schedule_be_due(TimePoint now) const;
@@ -113,6 +114,9 @@ class RootLeader final : private RootObserver {
   ReadQueue<std::function<void()>> confirmed_actions_;
   std::deque<AdminCommand> queued_commands_;
   std::deque<AdminCommand> proposed_commands_;
+  // The applied closes of sales whose alarm is pending. Until then, such a sale reads as open and
+  // cannot be deleted.
+  std::vector<std::pair<SaleId, Origin>> unanswered_closes_;
   TimePoint next_clock_poll_time_;
   TimePoint next_schedule_proposal_time_;
   TimePoint next_tick_time_;

@@ -50,7 +50,7 @@ class LiveFeed::EventBatch {
 
 void LiveFeed::Sale::update_record(const SaleRecord& record) {
   id = record.id;
-  state = get_seat_state(record);
+  state = StateWatcher::get_announced_state(record);
   has_alarm_fired = record.has_alarm_fired;
   const SeatCount new_capacity = record.settings.capacity;
   const SeatCount new_granted = std::max(
@@ -73,8 +73,8 @@ void LiveFeed::Sale::append_event(std::string_view name, std::optional<SaleState
   TextBuffer<256> buffer;
   buffer << "event: " << (new_state ? state_name : "remaining") << "\ndata: {\"sale\":\"" << name
          << R"(","sale_id":)" << id.get_value() << R"(,"state":")" << state_name << "\"";
-  // The record of a deleted sale may lack its settings.
-  if (state != SaleState::kDeleted) {
+  // The record of a sale that is long deleted lacks its settings.
+  if (new_state.value_or(state) != SaleState::kDeleted && capacity != 0) {
     buffer << R"(,"capacity":)" << capacity << R"(,"remaining":)" << get_remaining();
   }
   buffer << "}\n\n";

@@ -15,6 +15,10 @@ class StateWatcher {
   explicit StateWatcher(std::optional<SaleState> known_state = std::nullopt)
       : state_(known_state) {}
 
+  // A close between the last seat and the alarm is announced after the alarm.
+  [[nodiscard]] static SaleState get_announced_state(const SaleRecord& record) {
+    return is_alarm_pending(record) ? SaleState::kSealed : get_seat_state(record);
+  }
   [[nodiscard]] bool is_outdated(const SaleRecord& record) const {
     return record.version < version_;
   }
@@ -28,7 +32,7 @@ class StateWatcher {
     if (record.has_alarm_fired && !std::exchange(has_alarm_fired_, true)) {
       state_ = states.emplace_back(SaleState::kSoldOut);
     }
-    if (const SaleState state = get_seat_state(record);
+    if (const SaleState state = get_announced_state(record);
         !state_ || format_sale_state(state) != format_sale_state(*state_)) {
       state_ = states.emplace_back(state);
     }

@@ -128,6 +128,15 @@ TEST_F(LiveFeedTest, SendsTheAlarmOfASaleThatIsAlreadyDeleted) {
   EXPECT_THAT(client.receive_until("event: deleted\n"), HasSubstr("event: sold_out\n"));
 }
 
+TEST_F(LiveFeedTest, AlarmThatArrivesWithTheDeletionHasItsCounts) {
+  set_granted(0);
+  TestClient client = open_feed("");
+  client.receive_until(kSynchronized);
+  store_sale("brief", SaleState::kDeleted);
+  EXPECT_THAT(client.receive_until("event: deleted\n"),
+              HasSubstr(format_event("sold_out", "brief", 1, "sold_out", 0)));
+}
+
 TEST_F(LiveFeedTest, NeedsGrantsOnlyWhileARequestOrStreamExists) {
   EXPECT_FALSE(server->service.needs_grants());
   TestClient refused_client = request_feed("");
