@@ -27,10 +27,12 @@ bool has_returns(const Ledger& ledger, const StreamPrefix& prefix) {
   return ledger.holds ? ledger.holds->get_returns().has_prefix(prefix) : prefix.length == 0;
 }
 
-// Returns the answer to an applied `action` that has left the key with `status`.
-Status get_action_status(HoldAction action, HoldStatus status) {
+// Returns the answer to an applied `action` that has left the key in `state`.
+Status get_action_status(HoldAction action, const ClaimState& state, WallTime expires_at) {
+  const HoldStatus status = state.status;
   if (action == HoldAction::kConfirm) {
-    return status == HoldStatus::kConfirmed
+    // Without hold_seconds, a seat is confirmed at once and has no expires_at.
+    return status == HoldStatus::kConfirmed && state.expires_at.value_or(expires_at) == expires_at
                ? Status::kOk
                : find_hold_refusal(status).value_or(Status::kHoldMismatch);
   }
@@ -74,20 +76,19 @@ bool HoldServer::handle_request(const SaleServer& sale, const Origin& origin,
     throw DecodeError("hold request has an invalid key or action");
   }
   const SaleRecord& record = sale.get_record();
-  if (!has_holds(record.settings) || record.state == SaleState::kScheduled) {
+  if (!has_holds(record.settings)) {
     // The barrier has confirmed the record, unless the key has a seat and the settings are final.
-    context_.combiners.send_answer(
-        origin, {has_holds(record.settings) ? Status::kNoSeat : Status::kNoHolds});
+    context_.combiners.send_answer(origin, {Status::kNoHolds});
     return true;
   }
   // The entry of such a confirmation would follow a barrier, and so escape the limit on the log's
-  // queue.
-  if (request.is_probe() ||
+  // queue. A scheduled sale has no seats, but can have voided keys.
+  if (request.is_probe() || record.state == SaleState::kScheduled ||
       (request.action == HoldAction::kConfirm && needs_barrier(sale, request))) {
     return false;
   }
   enable_holds(sale);
-  pending_changes_.push_back({origin});
+  pending_changes_.push_back({origin, request.expires_at});
   append_command(record.id, request.action == HoldAction::kConfirm
                                 ? HoldCommand(ConfirmClaim{request.key, request.expires_at})
                                 : HoldCommand(ReleaseClaim{request.key}));
@@ -136,8 +137,8 @@ std::uint64_t HoldServer::handle_requests(const SaleServer& sale, const Origin& 
       continue;
     }
     command.records.push_back({record->first_index, record->quantity});
-    pending_changes_.push_back(
-        {origin.advance_by(index), *record, ledger.create_grant(sale.get_id(), *record)});
+    pending_changes_.push_back({origin.advance_by(index), requests[index].expires_at, *record,
+                                ledger.create_grant(sale.get_id(), *record)});
   }
   if (!command.records.empty()) {
     enable_holds(sale);
@@ -360,20 +361,20 @@ void HoldServer::answer_changes(SaleId sale_id, HoldAction action, std::size_t c
                                 ByteView key) {
   const SaleServer* sale = sales_.find_used_sale(sale_id);
   for (; count > 0; --count, pending_changes_.pop_front()) {
-    const auto& [origin, record, grant] = pending_changes_.front();
+    const auto& [origin, expires_at, record, grant] = pending_changes_.front();
     if (sale == nullptr) {
       context_.combiners.send_answer(origin, {Status::kUnknownSale});
     } else if (key.empty() && action == HoldAction::kConfirm &&
                !is_position_number(grant.first_seat) && is_confirmed(sale->get_ledger(), record)) {
       context_.combiners.send_answer(origin, {Status::kOk, grant});
     } else {
-      answer_change(*sale, origin, key.empty() ? record.key : key, action);
+      answer_change(*sale, origin, key.empty() ? record.key : key, action, expires_at);
     }
   }
 }
 
 void HoldServer::answer_change(const SaleServer& sale, const Origin& origin, ByteView key,
-                               HoldAction action) {
+                               HoldAction action, WallTime expires_at) {
   const Ledger& ledger = sale.get_ledger();
   const auto record = ledger.find_record(key);
   if (!record || record->first_index >= ledger.logged_block_length) {
@@ -383,7 +384,7 @@ void HoldServer::answer_change(const SaleServer& sale, const Origin& origin, Byt
     return;
   }
   const ClaimState state = describe_claim(ledger, *record);
-  const Status status = get_action_status(action, state.status);
+  const Status status = get_action_status(action, state, expires_at);
   const Bytes body = status == Status::kOk ? encode(state) : Bytes();
   context_.combiners.send_answer(origin, {.status = status, .body = body});
 }

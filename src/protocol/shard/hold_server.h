@@ -78,6 +78,8 @@ class HoldServer {
   // A confirmation or release that is not applied yet. Only that of ChangeRecords has the rest.
   struct PendingChange {
     Origin origin;
+    // That of a confirmation.
+    WallTime expires_at = 0;
     KeyRecord record;
     Grant grant;
   };
@@ -88,7 +90,8 @@ class HoldServer {
   void append_command(SaleId sale_id, HoldCommand command);
   // Answers the next `count` of pending_changes_, whose keys are `key` unless that is empty.
   void answer_changes(SaleId sale_id, HoldAction action, std::size_t count, ByteView key = {});
-  void answer_change(const SaleServer& sale, const Origin& origin, ByteView key, HoldAction action);
+  void answer_change(const SaleServer& sale, const Origin& origin, ByteView key, HoldAction action,
+                     WallTime expires_at);
   // Returns nullptr if the sale is deleted, failed or suspect.
   [[nodiscard]] const HoldLedger* find_holds(SaleId sale_id) const;
   void report_streams(SaleId sale_id, const HoldLedger& holds, Progress& progress);

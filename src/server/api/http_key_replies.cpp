@@ -13,6 +13,13 @@ namespace {
 
 // In BatchEncoding::style, whose other bits are the Persistence.
 constexpr unsigned kHeadFlag = 0x80;
+constexpr unsigned kPersistenceMask = 0x0f;
+constexpr unsigned kPreconditionShift = 4;
+
+http::ResponseStyle decode_style(unsigned style) {
+  return {static_cast<http::Persistence>(style & kPersistenceMask), (style & kHeadFlag) != 0,
+          static_cast<http::PreconditionResult>((style & ~kHeadFlag) >> kPreconditionShift)};
+}
 
 Bytes encode_error_end(const ApiError& error) {
   return http::encode_response_end(http::create_problem_response(error.problem));
@@ -28,7 +35,7 @@ Bytes encode_error_outcome(const ApiError& error) {
 
 // `headers` ends with the empty line.
 void append_response(int status, unsigned style, ByteView headers, ByteView body, Bytes& output) {
-  http::append_response_start(status, static_cast<http::Persistence>(style & ~kHeadFlag), output);
+  http::append_response_start(status, decode_style(style).persistence, output);
   output.append(headers).append((style & kHeadFlag) == 0 ? body : "");
 }
 
@@ -47,6 +54,10 @@ void append_single_response(const BatchResults& results, Bytes& output) {
     const std::size_t body_index = text.find('{');
     append_response(status, style, ByteView(text).substr(0, body_index),
                     ByteView(text).substr(body_index), output);
+    return;
+  }
+  if (decode_style(style).precondition != http::PreconditionResult::kTrue) {
+    output += http::encode_response({}, decode_style(style));
     return;
   }
   thread_local Bytes body;
@@ -166,8 +177,10 @@ void append_batch_response(const BatchResults& results, Bytes& output) {
 
 BatchEncoding create_http_encoding(http::ResponseStyle style, bool is_list) {
   return {.append_reply = is_list ? append_batch_response : append_single_response,
-          .style = static_cast<std::uint8_t>(static_cast<unsigned>(style.persistence) |
-                                             (style.is_head ? kHeadFlag : 0U)),
+          .style = static_cast<std::uint8_t>(
+              static_cast<unsigned>(style.persistence) |
+              (static_cast<unsigned>(style.precondition) << kPreconditionShift) |
+              (style.is_head ? kHeadFlag : 0U)),
           .has_sale_name = true,
           .is_list = is_list};
 }

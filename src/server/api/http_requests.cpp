@@ -58,7 +58,8 @@ Integer get_positive_integer(const json::value& value, Integer max, std::string_
 // 0 disables the setting.
 std::uint32_t get_optional_count(const json::value& value, std::uint32_t max,
                                  std::string_view detail) {
-  return value.is_null() || value == 0 ? 0 : get_positive_integer(value, max, detail);
+  const bool is_zero = value.is_number() && value.to_number<double>() == 0;
+  return value.is_null() || is_zero ? 0 : get_positive_integer(value, max, detail);
 }
 
 std::optional<WallTime> get_optional_time(const json::value& value, std::string_view detail) {
@@ -168,6 +169,7 @@ Quantity parse_claim_body(ByteView body) {
 
 SaleEdit parse_edit_body(ByteView body) {
   SaleEdit edit;
+  bool is_waitlist_null = false;
   parse_object(body, [&](std::string_view name, const json::value& value) {
     if (name == "capacity") {
       edit.capacity = get_positive_integer(value, kMaxCapacity, kInvalidCapacity);
@@ -180,6 +182,7 @@ SaleEdit parse_edit_body(ByteView body) {
     } else if (name == "hold_seconds") {
       edit.hold_seconds = get_optional_count(value, kMaxHoldSeconds, kInvalidHoldSeconds);
     } else if (name == "waitlist_capacity") {
+      is_waitlist_null = value.is_null();
       edit.waitlist_capacity =
           get_optional_count(value, kMaxWaitlistCapacity, kInvalidWaitlistCapacity);
     } else if (name == "first_seat") {
@@ -189,21 +192,18 @@ SaleEdit parse_edit_body(ByteView body) {
     }
     return true;
   });
+  // A serializer writes null for a field that its caller has not set, so that states no capacity.
+  if (is_waitlist_null && edit.hold_seconds.value_or(0) != 0) {
+    edit.waitlist_capacity.reset();
+  }
   return edit;
 }
 
 SaleSettings parse_settings_body(ByteView body) {
-  SaleEdit edit = parse_edit_body(body);
+  const SaleEdit edit = parse_edit_body(body);
   if (!edit.capacity) {
     throw InvalidRequest("the body must be a JSON object with the field capacity");
   }
-  // A serializer writes null for a field that its caller has not set.
-  parse_object(body, [&](std::string_view name, const json::value& value) {
-    if (name == "waitlist_capacity" && value.is_null()) {
-      edit.waitlist_capacity.reset();
-    }
-    return true;
-  });
   if (const std::string_view error = find_creation_error(edit); !error.empty()) {
     throw InvalidRequest(error);
   }
