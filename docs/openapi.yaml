@@ -214,7 +214,7 @@ paths:
     post:
       operationId: voidKey
       summary: Cancels a key for good, whether it was seen or not. Needs the client or admin role.
-      responses:
+      responses: &voidResponses
         "200":
           description: The key is voided. The last three fields are null if it holds no seat.
           content:
@@ -233,6 +233,15 @@ paths:
         "404": {$ref: "#/components/responses/UnknownSale"}
         "409": {$ref: "#/components/responses/Problem", description: "For the client role, confirmed or too_many_voids."}
         default: {$ref: "#/components/responses/Problem"}
+
+  /v1/sales/{sale}/void:
+    parameters: [{$ref: "#/components/parameters/sale"}]
+    post:
+      operationId: voidHeaderKey
+      summary: Like voidKey, for a key that a proxy would refuse in a path. Needs the client or admin role.
+      parameters:
+        - {name: Idempotency-Key, in: header, required: true, schema: {type: string}}
+      responses: *voidResponses
 
   /v1/sales/{sale}/events:
     parameters: [{$ref: "#/components/parameters/sale"}]

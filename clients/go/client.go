@@ -12,6 +12,8 @@ import (
 	"log"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 )
@@ -115,8 +117,13 @@ func (c *Client) Void(ctx context.Context, sale, key string) (Result, error) {
 		return Result{}, err
 	}
 	reply := outcome{Code: string(Voided)}
-	path := "/v1/sales/" + sale + "/claims/" + url.PathEscape(key) + "/void"
-	err := c.fetchDocument(ctx, request{method: http.MethodPost, path: path, operation: "void"}, &reply)
+	message := request{method: http.MethodPost, operation: "void",
+		path: "/v1/sales/" + sale + "/claims/" + url.PathEscape(key) + "/void"}
+	if strings.Contains(key, "../") {
+		// A proxy such as nginx decodes the path, and refuses dot segments that leave its root.
+		message.path, message.header = "/v1/sales/"+sale+"/void", map[string]string{"Idempotency-Key": strconv.Quote(key)}
+	}
+	err := c.fetchDocument(ctx, message, &reply)
 	var refusal *APIError
 	if err == nil {
 		return reply.buildResult(0)

@@ -27,6 +27,7 @@ ROUTES = [
     ("POST", "/v1/sales/{}/resume", {"admin"}),
     ("POST", "/v1/sales/{}/close", {"admin"}),
     ("POST", "/v1/sales/{}/claims/a/void", {"client", "admin"}),
+    ("POST", "/v1/sales/{}/void", {"client", "admin"}),
     ("GET", "/v1/sales/{}/seats", {"auditor", "admin"}),
 ]
 

@@ -12,6 +12,7 @@ from api_clients import format_future_time, list_seats, read_sale
 from client_driver import (ABANDONED_CLAIMS_ID, install_go_driver, install_typescript_driver,
                            normalize_fields, start_driver)
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS, wait_until
+from proxies import run_nginx
 
 pytestmark = pytest.mark.usefixtures("build_clients")
 SPECIAL_KEY = ' "a/b?c#d%2F\\<&>;+ '
@@ -125,6 +126,20 @@ def test_void(shared_cluster, client):
     client.run_call("confirm", sale, "paid",
                     expires_at=client.run_call("claim", sale, "paid")["expires_at"])
     assert client.run_call("void", sale, "paid") == {"status": "confirmed"}
+
+
+def test_void_of_a_key_with_dot_segments_passes_nginx(shared_cluster, connect_client, client,
+                                                      tmp_path):
+    address, key = (shared_cluster.host, 5082), "../../../../../x" + SPECIAL_KEY
+    directives = f"""server {{
+        listen {address[0]}:{address[1]};
+        location / {{ proxy_pass {list_urls(shared_cluster)[0]}; }}
+    }}"""
+    sale = shared_cluster.create_sale(1)
+    with run_nginx(directives, address, tmp_path):
+        proxied_client = connect_client(shared_cluster, gateways=["http://{}:{}".format(*address)])
+        assert proxied_client.run_call("void", sale, key) == {"status": "voided"}
+    assert client.run_call("claim", sale, key) == {"status": "voided"}
 
 
 def test_void_without_holds_keeps_a_granted_seat(shared_cluster, connect_client, client):

@@ -116,9 +116,14 @@ def test_redis_py_reconnects(shared_cluster):
     assert [client.execute_command("SALE.CLAIM", sale, key) for key in "ab"] == [1, 2]
 
 
+def install_node_clients() -> None:
+    """Concurrent calls are safe."""
+    script = "test -d node_modules || npm install --no-audit --no-fund"
+    subprocess.run(["flock", ".", "sh", "-c", script], cwd=REDIS_CLIENTS, check=True)
+
+
 def start_node_client(cluster, library, sale):
-    if not (REDIS_CLIENTS / "node_modules").exists():
-        subprocess.run(["npm", "install", "--no-audit", "--no-fund"], cwd=REDIS_CLIENTS, check=True)
+    install_node_clients()
     address = format_address(cluster.get_address("gateway-2", "resp_port"))
     url = f"redis://:{cluster.read_token('client')}@{address}"
     return start_program("node", REDIS_CLIENTS / "claim_seats.mjs", library, url, sale)

@@ -77,6 +77,8 @@ def test_every_documented_response_occurs_and_matches_its_schema(shared_cluster)
         call("claimSeats", "holds", key=key)
         call("confirmClaim", "holds", key=key, body=hold)
     call("voidKey", "holds", token="client")
+    call("voidHeaderKey", "holds", token="client")
+    call("voidHeaderKey", "holds", key="unseen")
     for operation_id in ("releaseClaim", "voidKey", "releaseClaim", "lookUpKey", "readSale",
                          "listSeats", "listWaitlist"):
         call(operation_id, "holds")

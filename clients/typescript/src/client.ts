@@ -126,10 +126,13 @@ export class Client {
    */
   async void(sale: string, key: string, options: CallOptions = {}): Promise<types.VoidResult> {
     validateKey(sale, key);
-    const path = `/v1/sales/${sale}/claims/${encodeURIComponent(key)}/void`;
+    // A proxy such as nginx decodes the path, and refuses dot segments that leave its root.
+    const target = key.includes("../")
+      ? { path: `/v1/sales/${sale}/void`, headers: { "Idempotency-Key": JSON.stringify(key) } }
+      : { path: `/v1/sales/${sale}/claims/${encodeURIComponent(key)}/void` };
     try {
       const { seat, quantity, grantedAt } = await this.#fetchDocument(
-        { method: "POST", path },
+        { method: "POST", ...target },
         sale,
         key,
         options,

@@ -169,9 +169,12 @@ void submit_path_key(const Request& request, Connection& connection) {
   submit_element(kAction, sale, element, request, connection);
 }
 
+template <bool kIsKeyInPath>
 void void_key(const Request& request, Connection& connection) {
   const std::string sale(get_sale_name(request));
-  const std::string key(get_path_key(request));
+  std::string key_buffer;
+  const std::string key(kIsKeyInPath ? get_path_key(request)
+                                     : get_idempotency_key(request, key_buffer));
   check_empty_body(request.body);
   connection.submit_operation(VoidKey{sale, key, request.credential->get_name(),
                                       !request.credential->has_access(Access::kAdmin)},
@@ -255,7 +258,10 @@ void add_sale_routes(http::Server& server, ClientServer& clients, EventHub& even
             control_sale<SaleAction::kClose>);
   add_route(server, Method::kDelete, "/v1/sales/{sale}", Access::kAdmin,
             control_sale<SaleAction::kDelete>);
-  add_route(server, Method::kPost, "/v1/sales/{sale}/claims/{key}/void", Access::kClient, void_key);
+  add_route(server, Method::kPost, "/v1/sales/{sale}/claims/{key}/void", Access::kClient,
+            void_key<true>);
+  // A proxy can refuse or rewrite a path whose key has dot segments.
+  add_route(server, Method::kPost, "/v1/sales/{sale}/void", Access::kClient, void_key<false>);
   add_route(server, Method::kGet, "/v1/sales/{sale}/seats", Access::kAuditor, list_seats,
             Query::kAllowed);
   add_route(server, Method::kGet, "/v1/sales/{sale}/waitlist", Access::kAuditor, list_waitlist,
