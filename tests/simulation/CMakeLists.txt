@@ -19,6 +19,7 @@ set(required_events
     close.offered close.waiting edit.added edit.hold_seconds edit.waitlist_capacity entry.partial void.confirmed
     claim.waitlisted claim.released claim.expired hold.confirmed hold.hold_mismatch entry.offered
     entry.confirmed entry.expired entry.released entry.voided
+    stale.ok stale.unavailable
     outage.pause outage.gateways outage.shard outage.root outage.other_shard outage.flapping
     outage.combiners outage.followers outage.flapping_gateways)
 if(NOT TALLYTREE_SANITIZERS)

@@ -218,21 +218,33 @@ void prepare_deletion(TaskRunner& runner, const TaskPointer& task, const SaleRec
   }
 }
 
+// Finishes a control that the root has accepted. `previous_state` is from after the task's start.
+void finish_control(TaskRunner& runner, const TaskPointer& task, SaleId sale_id, SaleAction action,
+                    SaleState previous_state) {
+  const SaleRecord* record = runner.get_directory().find_by_id(sale_id);
+  if (action == SaleAction::kDelete) {
+    runner.finish_task(*task, {Status::kOk});
+  } else if (action == SaleAction::kOpen && previous_state == SaleState::kScheduled &&
+             record != nullptr && get_seat_state(*record) == SaleState::kOpen) {
+    // The sale has opened during this task, and every count was 0 then, so no shard is needed.
+    runner.finish_task(*task,
+                       {Status::kOk, SaleReading{sale_id, SaleState::kOpen, record->settings}});
+  } else {
+    // kUnknownSale would deny that the action has taken effect.
+    read_sale(runner, task, sale_id, Status::kIndeterminate);
+  }
+}
+
 void run_operation(TaskRunner& runner, const TaskPointer& task, const ControlSale& operation) {
   // The root accepts the deletion of a deleted sale, since that may be a resent request.
   use_current_record(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
-    const auto send_control = [&runner, task, operation, id = record.id,
+    const auto send_control = [&runner, task, operation, id = record.id, state = record.state,
                                version = select_version(operation, record)] {
       send_admin_request(
           runner, task, ControlRequest{id, operation.action, version, operation.actor},
           [&runner, task, operation] { handle_version_conflict(runner, task, operation); },
-          [&runner, task, action = operation.action, id](Status status) {
-            if (action == SaleAction::kDelete) {
-              runner.finish_task(*task, {status});
-            } else {
-              // kUnknownSale would deny that the action has taken effect.
-              read_sale(runner, task, id, Status::kIndeterminate);
-            }
+          [&runner, task, action = operation.action, id, state](Status /*status*/) {
+            finish_control(runner, task, id, action, state);
           });
     };
     // A shard answers retries and voids without the root, so it must be prepared before the root
