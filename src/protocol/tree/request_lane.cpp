@@ -52,7 +52,8 @@ Answer adapt_resent_answer(LaneIndex lane, const Answer& answer) {
     case Status::kOverloaded:
       return {Status::kUnavailable};
     case Status::kVersionConflict:
-      // A claim or release takes effect at most once, so its gateway can make a further attempt.
+    case Status::kMemoryFull:
+      // From a shard, both only lead to a further attempt of a request that takes effect once.
       return get_lane_group(lane) == kRootGroup ? Answer{Status::kIndeterminate} : answer;
     case Status::kInvalidState:
     case Status::kSaleExists:

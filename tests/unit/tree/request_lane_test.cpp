@@ -143,7 +143,7 @@ TEST_F(RequestLaneTest, ReportsARefusalAsIndeterminateIfAnotherCopyCanHaveAnEffe
   for (const auto& [group, status] :
        {std::pair(kRootGroup, Status::kVersionConflict),
         std::pair(kRootGroup, Status::kInvalidState), std::pair(kRootGroup, Status::kSaleExists),
-        std::pair(kRootGroup, Status::kTooManySales),
+        std::pair(kRootGroup, Status::kTooManySales), std::pair(kRootGroup, Status::kMemoryFull),
         std::pair(shard_group, Status::kTooManyVoids)}) {
     EXPECT_EQ(get_reported_status(group, status, false), status);
     EXPECT_EQ(get_reported_status(group, status, true), Status::kIndeterminate);
