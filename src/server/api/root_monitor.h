@@ -22,8 +22,8 @@ class RootMonitor {
   // The token of every probe. A client request would need the last id of a connection and a reply.
   static constexpr RequestToken kProbeToken = std::numeric_limits<RequestToken>::max();
 
-  // Probes while `is_needed` returns true. Calls `handle_outage` after each failed probe, once
-  // probes have failed for kRequestTimeout. `clients` must outlive this object.
+  // Probes while `is_needed` returns true. Calls `handle_outage` once no probe has succeeded for
+  // kRequestTimeout, and after each further failed one. `clients` must outlive this object.
   RootMonitor(ClientServer& clients, std::function<bool()> is_needed,
               std::function<void()> handle_outage);
 
@@ -33,6 +33,7 @@ class RootMonitor {
 
  private:
   void send_probe();
+  void cancel_outage();
 
   ClientServer& clients_;
   std::function<bool()> is_needed_;
@@ -40,6 +41,8 @@ class RootMonitor {
   net::Timer probe_timer_;
   // True while probe_timer_ is set or a probe is in flight.
   bool is_probing_ = false;
+  // Expires kRequestTimeout after unconfirmed_since_. A probe's own timeout varies with the load.
+  net::Timer outage_timer_;
   // The start of the first probe since the last successful one, or kNever.
   TimePoint unconfirmed_since_ = kNever;
 };

@@ -47,16 +47,27 @@ struct ClientRecordingPort : RecordingPort {
   void submit_operation(RequestToken token, Operation operation, TimePoint now) override {
     if (token != RootMonitor::kProbeToken) {
       RecordingPort::submit_operation(token, std::move(operation), now);
+    } else if (handle_probe) {
+      handle_probe();
     }
   }
+
+  std::function<void()> handle_probe;
 };
 
 class ApiTest : public testing::Test {
  protected:
   using Reports = RecordingPort::Reports;
 
-  ApiTest() { start_server({}); }
+  ApiTest() {
+    start_server({});
+    port.handle_probe = [this] { complete_probe(Status::kUnknownSale); };
+  }
 
+  void complete_probe(Status status) {
+    server->loop.post(
+        [this, status] { server->service.complete_operation(RootMonitor::kProbeToken, {status}); });
+  }
   void start_server(const ClientLimits& limits) { server.emplace(port, limits); }
   TestClient connect_http() { return {server->loop, server->http_port}; }
   // Returns an authenticated connection.
