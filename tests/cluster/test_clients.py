@@ -189,7 +189,8 @@ def test_client_tells_the_refusals_of_a_batch_from_its_seats(request, shared_clu
         if library == "redis-py":
             return connect_redis(shared_cluster).execute_command("SALE.MCLAIM", sale, *keys)
         if library not in ("node-redis", "ioredis"):
-            return json.loads(run_redis_client(request, shared_cluster, library, sale, *keys).stdout)
+            result = run_redis_client(request, shared_cluster, library, sale, *keys)
+            return json.loads(result.stdout)
         with start_node_client(shared_cluster, library, sale) as process:
             assert process.stdout.readline() == "ready\n"
             print(*keys, file=process.stdin)

@@ -386,8 +386,8 @@ def test_plaintext_is_refused_off_loopback(plan_cluster):
 
 def test_sale_that_sells_out_and_closes_between_two_polls_raises_an_alarm(cluster, dashboard,
                                                                           browser):
-    sold_out_sale, other_sale = (
-        cluster.create_sale(capacity, hold_seconds=600, waitlist_capacity=50) for capacity in (1, 2))
+    sold_out_sale = cluster.create_sale(1, hold_seconds=600, waitlist_capacity=50)
+    other_sale = cluster.create_sale(2, hold_seconds=600, waitlist_capacity=50)
     sign_in(browser, cluster, dashboard)
     wait_for_text(browser, ".sale", "0 of 2 granted")
     dashboard.send_signal(signal.SIGSTOP)

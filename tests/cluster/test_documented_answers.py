@@ -5,7 +5,7 @@ import signal
 import pytest
 
 from api_clients import (EventStream, connect_socket, count_shard_claims, encode_http_claim,
-                         format_future_time, get_error)
+                         format_future_time, get_error, read_http_response)
 from local_cluster import wait_until
 
 HOLDS = {"hold_seconds": 600, "waitlist_capacity": 0}
@@ -52,6 +52,19 @@ def test_voided_key_of_a_scheduled_sale_is_voided_for_every_action(shared_cluste
         assert get_error(response) == (410, "voided")
 
 
+def test_event_stream_waits_for_a_pipelined_deletion(shared_cluster):
+    sale = shared_cluster.create_sale(1)
+    shared_cluster.claim_seat(sale, "a")
+    events = EventStream(shared_cluster, shared_cluster.get_address(), sale)
+    assert events.read_event() == "sold_out"
+    headers = f"Host: test\r\nAuthorization: Bearer {shared_cluster.read_token('admin')}\r\n\r\n"
+    with connect_socket(shared_cluster) as connection, connection.makefile("rb") as file:
+        connection.sendall(f"DELETE /v1/sales/{sale} HTTP/1.1\r\n{headers}"
+                           f"GET /v1/sales/{sale}/events HTTP/1.1\r\n{headers}".encode())
+        assert read_http_response(file)[0] == 200
+        assert file.readline().split()[1] == b"404"
+
+
 @pytest.mark.parametrize("settings, expected_events", [
     ({}, ["sold_out", "deleted"]), (HOLDS, ["sold_out", "closed", "deleted"])],
     ids=["plain", "holds"])
@@ -68,7 +81,8 @@ def test_close_between_the_last_seat_and_the_alarm(cluster, settings, expected_e
             cluster.send_signal(signal.SIGSTOP, "gateway-1")
         wait_until(lambda: cluster.send_request("GET", f"{path}/claims/a").status == 200,
                    "the seat is granted")
-        assert cluster.send_with_retries("POST", f"{path}/close").body["state"] == expected_events[-2]
+        reading = cluster.send_with_retries("POST", f"{path}/close").body
+        assert reading["state"] == expected_events[-2]
         assert cluster.send_with_retries("DELETE", path).status == 200
     received_events = list(iter(events.read_event, None))
     # A state that lasts only milliseconds can be skipped.

@@ -53,6 +53,12 @@ struct RecordingPort : ClientPort {
     const auto entry = sales.find(name);
     return entry == sales.end() ? nullptr : &entry->second;
   }
+  void visit_sales(const std::function<void(const SaleRecord&)>& visit) const override {
+    ++visit_count;
+    for (const auto& [name, record] : sales) {
+      visit(record);
+    }
+  }
   [[nodiscard]] const GrantTable* find_grants() const override {
     return grants.is_synchronized() ? &grants : nullptr;
   }
@@ -61,6 +67,7 @@ struct RecordingPort : ClientPort {
   std::vector<SubmittedOperation> operations;
   Reports reports;
   std::map<std::string, SaleRecord, std::less<>> sales;
+  mutable int visit_count = 0;
   GrantTable grants;
   bool is_overloaded = false;
 };

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -221,6 +222,8 @@ class ClientPort {
   virtual void report_delivery(const Delivery& delivery, bool is_written) = 0;
   // Returns this gateway's copy of the record, which may be stale, or nullptr.
   [[nodiscard]] virtual const SaleRecord* find_sale(std::string_view name) const = 0;
+  // Calls `visit` with this gateway's copy of each sale that is not deleted.
+  virtual void visit_sales(const std::function<void(const SaleRecord&)>& /*visit*/) const {}
   // Returns this gateway's table, which may be stale, or nullptr if that is not synchronized.
   [[nodiscard]] virtual const GrantTable* find_grants() const { return nullptr; }
   // Returns how much earlier a request must expire because this process waits for a core.

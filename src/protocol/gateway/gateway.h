@@ -41,6 +41,13 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   void submit_operation(RequestToken token, Operation operation, TimePoint start_time) override;
   void report_delivery(const Delivery& delivery, bool is_written) override;
   [[nodiscard]] const SaleRecord* find_sale(std::string_view name) const override;
+  void visit_sales(const std::function<void(const SaleRecord&)>& visit) const override {
+    for (const auto& [version, record] : uplink_.get_directory().get_records()) {
+      if (record->state != SaleState::kDeleted) {
+        visit(*record);
+      }
+    }
+  }
   [[nodiscard]] const GrantTable* find_grants() const override {
     return uplink_.get_grants().is_synchronized() ? &uplink_.get_grants() : nullptr;
   }

@@ -36,10 +36,10 @@ EventHub::Feed EventHub::add_feed(std::string_view prefix, http::Connection& con
           }};
 }
 
-bool EventHub::confirm_feed(const Feed& feed, std::span<const SaleRecord> records) {
+bool EventHub::confirm_feed(const Feed& feed) {
   root_monitor_.start_probing();
   update_feeds();
-  return live_feed_.confirm_subscriber(*feed, records);
+  return live_feed_.confirm_subscriber(*feed, clients_.get_port());
 }
 
 void EventHub::publish_record(const SaleRecord& record) {

@@ -45,7 +45,7 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
                                               Callback callback, Topic topic = Topic::kAlarm);
   // See LiveFeed::add_subscriber and LiveFeed::confirm_subscriber.
   [[nodiscard]] Feed add_feed(std::string_view prefix, http::Connection& connection);
-  [[nodiscard]] bool confirm_feed(const Feed& feed, std::span<const SaleRecord> records);
+  [[nodiscard]] bool confirm_feed(const Feed& feed);
   [[nodiscard]] bool has_feeds() const { return live_feed_.has_subscribers(); }
   void update_feeds() { ordering_task_.schedule(); }
   // Notifies the subscribers after the seats completed so far have been written.

@@ -106,9 +106,10 @@ void serve_event_stream(const http::Request& request, http::Connection& connecti
   const std::string_view sale = get_sale_name(request);
   const StreamOptions options{request.style, request.is_http_1_0, request.stream_headers};
   const SaleRecord* known_record = port.find_sale(sale);
-  // Only the alarm is served from the local copy, which may be stale.
-  if (known_record != nullptr && known_record->state == SaleState::kSoldOut &&
-      !has_holds(known_record->settings)) {
+  // Only the alarm is served from the local copy, which may be stale, and only if no
+  // earlier request can be a deletion.
+  if (known_record != nullptr && !connection.has_pending_operation() &&
+      known_record->state == SaleState::kSoldOut && !has_holds(known_record->settings)) {
     connection.add_reply(begin_stream(*known_record, options, connection, events));
     return;
   }
@@ -140,17 +141,17 @@ void serve_event_stream(const http::Request& request, http::Connection& connecti
 void serve_live_feed(const http::Request& request, http::Connection& connection, EventHub& events) {
   // The feed exists before the operation, so that the subscription to the grants travels with it.
   connection.submit_exclusive_operation(
-      ListSales{},
+      ResolveSale{},
       [feed = events.add_feed(parse_feed_prefix(request), connection),
        options = StreamOptions{request.style, request.is_http_1_0, request.stream_headers},
        &connection, &events](const OperationResult& result) {
-        if (result.status != Status::kOk) {
+        if (!is_directory_confirmed(result)) {
           return http::encode_response(create_error_response(result.status), options.style);
         }
         if (auto response = encode_streamless_response(options)) {
           return *std::move(response);
         }
-        if (!events.confirm_feed(feed, std::get<std::vector<SaleRecord>>(result.value))) {
+        if (!events.confirm_feed(feed)) {
           return encode_subscription_refusal(options);
         }
         finish_if_revoked(connection);

@@ -91,9 +91,9 @@ LiveFeed::Handle LiveFeed::add_subscriber(std::string_view prefix, http::Connect
   return subscribers_.insert(subscribers_.end(), {std::string(prefix), &connection});
 }
 
-bool LiveFeed::confirm_subscriber(Handle subscriber, std::span<const SaleRecord> records) {
+bool LiveFeed::confirm_subscriber(Handle subscriber, const ClientPort& port) {
   if (!std::exchange(has_sales_, true)) {
-    load_sales(records);
+    load_sales(port);
   }
   if (!assign_weight(*subscriber)) {
     return false;
@@ -154,14 +154,14 @@ bool LiveFeed::write_events(const GrantTable* grants) {
   return has_lagging_subscriber;
 }
 
-void LiveFeed::load_sales(std::span<const SaleRecord> records) {
+void LiveFeed::load_sales(const ClientPort& port) {
   SaleMap::sequence_type sales;
-  for (const SaleRecord& record : records) {
+  port.visit_sales([&sales](const SaleRecord& record) {
     Sale& sale = sales.emplace_back(record.name, Sale()).second;
     sale.watcher.list_new_states(record);
     (void)sale.watcher.take_pause_change(record);
     sale.update_record(record);
-  }
+  });
   sales_.adopt_sequence(std::move(sales));
 }
 

@@ -2,7 +2,6 @@
 
 #include <boost/container/flat_map.hpp>
 #include <list>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -31,9 +30,9 @@ class LiveFeed {
 
   // The subscriber gets nothing before confirm_subscriber. `connection` must outlive it.
   [[nodiscard]] Handle add_subscriber(std::string_view prefix, http::Connection& connection);
-  // `records` are the gateway's live sales, just confirmed by the root. Returns false, and leaves
+  // The root must just have confirmed the sales of `port`. Returns false, and leaves
   // the subscriber unconfirmed, if it would exceed kMaxTotalWeight.
-  [[nodiscard]] bool confirm_subscriber(Handle subscriber, std::span<const SaleRecord> records);
+  [[nodiscard]] bool confirm_subscriber(Handle subscriber, const ClientPort& port);
   void remove_subscriber(Handle subscriber);
   [[nodiscard]] bool has_subscribers() const { return !subscribers_.empty(); }
   // Finishes the connection of each confirmed subscriber.
@@ -71,7 +70,7 @@ class LiveFeed {
   using SaleMap = boost::container::flat_map<std::string, Sale, std::less<>>;
   class EventBatch;
 
-  void load_sales(std::span<const SaleRecord> records);
+  void load_sales(const ClientPort& port);
   // Returns true if a sale was added or removed.
   bool apply_changes(EventBatch& events);
   void apply_grants(const GrantTable& grants);

@@ -46,6 +46,7 @@ class ClientConnection : private net::StreamHandler {
   [[nodiscard]] bool has_unwritten_output() const {
     return stream_ && stream_->get_unwritten_size() != 0;
   }
+  [[nodiscard]] bool has_pending_operation() const { return dispatcher_.has_pending_operation(); }
   [[nodiscard]] ConnectionId get_id() const { return id_; }
   // Returns the last token that the client presented successfully, or nullptr.
   [[nodiscard]] const Credential* get_credential() const { return credential_.get(); }

@@ -32,6 +32,7 @@ class RequestDispatcher {
   // many times, and at full cost their refusals would take the CPU time that ends the overload.
   [[nodiscard]] bool try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding);
   void submit_operation(Operation operation, OperationEncoder encoder);
+  [[nodiscard]] bool has_pending_operation() const { return order_.has_pending_operation(); }
   // Submits the deferred requests that may start. Call from `reply_task`.
   void start_ready_requests();
 

@@ -29,6 +29,7 @@ class RequestOrder {
   void finish_request(ReplyId id);
   // Returns a request that need no longer wait. Its reply may have expired.
   [[nodiscard]] std::optional<ReplyId> take_ready_request();
+  [[nodiscard]] bool has_pending_operation() const { return !barrier_ids_.empty(); }
   // Returns true if a pending operation precedes the queued reply `id`.
   [[nodiscard]] bool has_operation_before(ReplyId id) const {
     const ReplyId first_id = replies_.get_first_id();

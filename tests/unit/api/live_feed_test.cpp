@@ -52,18 +52,17 @@ class LiveFeedTest : public ApiTest {
                     kClientToken));
     wait_until([&] {
       return !port.operations.empty() &&
-             std::holds_alternative<ListSales>(port.operations.back().operation);
+             std::holds_alternative<ResolveSale>(port.operations.back().operation);
     });
     return client;
   }
   TestClient open_feed(std::string_view prefix) {
     port.operations.clear();
     TestClient client = request_feed(prefix);
-    std::vector<SaleRecord> records;
     for (const auto& [version, record] : directory.get_records()) {
-      records.push_back(*record);
+      port.sales[record->name] = *record;
     }
-    complete_operation(port.operations.size() - 1, {Status::kOk, records});
+    complete_operation(port.operations.size() - 1, {Status::kUnknownSale});
     return client;
   }
 
@@ -135,6 +134,17 @@ TEST_F(LiveFeedTest, AlarmThatArrivesWithTheDeletionHasItsCounts) {
   store_sale("brief", SaleState::kDeleted);
   EXPECT_THAT(client.receive_until("event: deleted\n"),
               HasSubstr(format_event("sold_out", "brief", 1, "sold_out", 0)));
+}
+
+TEST_F(LiveFeedTest, SubscribersShareOneListOfTheSales) {
+  store_sales(3);
+  set_granted(0);
+  std::vector<TestClient> clients;
+  for (int index = 0; index < 5; ++index) {
+    clients.push_back(open_feed(""));
+    EXPECT_THAT(clients.back().receive_until(kSynchronized), HasSubstr("event: open\n"));
+  }
+  EXPECT_EQ(port.visit_count, 1);
 }
 
 TEST_F(LiveFeedTest, NeedsGrantsOnlyWhileARequestOrStreamExists) {
