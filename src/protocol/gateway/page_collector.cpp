@@ -2,9 +2,18 @@
 
 #include <algorithm>
 #include <deque>
+#include <tuple>
+#include <utility>
 
 namespace tallytree {
 namespace {
+
+// A seat and the position of one of its holders, which order rows like is_earlier_row.
+using RowCursor = std::pair<SeatNumber, SeatCount>;
+
+RowCursor get_row_cursor(const SeatRow& row) {
+  return {row.seat, row.hold ? row.hold->position : kAfterEveryPosition};
+}
 
 class PageCollector : public std::enable_shared_from_this<PageCollector> {
  public:
@@ -86,18 +95,30 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
   }
 
   void request_rows() {
-    if (position_ >= last_seat_ || page_.rows.size() >= limit_) {
+    const std::size_t row_count = page_.rows.size();
+    const bool is_full = row_count >= limit_;
+    const bool needs_holders = holder_position_ != kAfterEveryPosition &&
+                               (!is_full || page_.rows[limit_ - 1].seat == position_);
+    if (!needs_holders && (position_ >= last_seat_ || is_full)) {
       is_unsold_only_ ? finish_unsold_page() : finish_page();
       return;
     }
-    const auto missing_count = static_cast<SeatCount>(limit_ - page_.rows.size());
-    // An added seat has no row before its first offer.
-    step_end_ = is_sparse_ || position_ >= last_grant_
-                    ? last_seat_
-                    : std::min(last_seat_, position_ + missing_count);
     PageRequest request = filter_;
     request.after = position_;
-    request.last = step_end_;
+    request.after_position = holder_position_;
+    if (is_full) {
+      request.last = position_;
+    } else if (is_sparse_ || position_ >= last_grant_) {
+      // An added seat has no row before its first offer.
+      request.last = last_seat_;
+    } else {
+      request.last = std::min(last_seat_, position_ + static_cast<SeatCount>(limit_ - row_count));
+    }
+    // One more row shows that the last seat is complete. The steps within one seat double.
+    step_row_count_ =
+        std::min<std::size_t>(std::max<std::size_t>(limit_ + 1, row_count), kMaxPageRowCount);
+    request.max_row_count = static_cast<std::uint32_t>(step_row_count_);
+    step_end_ = {request.last, kAfterEveryPosition};
     missing_shard_count_ = record_.shard_count;
     for (std::uint8_t shard = 0; shard < record_.shard_count; ++shard) {
       runner_.send_request(
@@ -113,23 +134,24 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
     }
     const auto rows = decode<std::vector<SeatRow>>(bodies_.emplace_back(answer.body));
     if (std::any_of(rows.begin(), rows.end(), [this](const SeatRow& row) {
-          return row.delivery > DeliveryState::kGap || row.seat <= position_ ||
+          return row.delivery > DeliveryState::kGap ||
+                 get_row_cursor(row) <= RowCursor(position_, holder_position_) ||
                  (row.hold && row.hold->status > HoldStatus::kVoided);
         })) {
       throw DecodeError("seat row has an invalid seat, delivery state or status");
     }
-    if (rows.size() >= kMaxPageRowCount) {
-      step_end_ = std::min(step_end_, rows.back().seat);
+    if (rows.size() >= step_row_count_) {
+      step_end_ = std::min(step_end_, get_row_cursor(rows.back()));
     }
     const auto middle = page_.rows.insert(page_.rows.end(), rows.begin(), rows.end());
     std::inplace_merge(page_.rows.begin(), middle, page_.rows.end(), is_earlier_row);
     if (--missing_shard_count_ > 0) {
       return;
     }
-    while (!page_.rows.empty() && page_.rows.back().seat > step_end_) {
+    while (!page_.rows.empty() && get_row_cursor(page_.rows.back()) > step_end_) {
       page_.rows.pop_back();
     }
-    position_ = step_end_;
+    std::tie(position_, holder_position_) = step_end_;
     request_rows();
   }
 
@@ -156,9 +178,12 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
   // Some seats have no row.
   bool is_sparse_;
   bool is_unsold_only_;
-  // page_ has every row up to position_. The current step extends that to step_end_.
+  // page_ has every row up to position_, and that seat's up to holder_position_. The current step
+  // extends that to step_end_.
   SeatNumber position_;
-  SeatNumber step_end_ = 0;
+  SeatCount holder_position_ = kAfterEveryPosition;
+  RowCursor step_end_;
+  std::size_t step_row_count_ = 0;
   SeatNumber last_seat_ = 0;
   // Of the first grants or positions.
   SeatNumber last_grant_ = 0;

@@ -69,19 +69,20 @@ HoldDetails describe_row(const Ledger& ledger, LedgerIndex index) {
 }
 
 void add_offer_rows(const Ledger& ledger, const PageRequest& request, std::vector<SeatRow>& rows) {
-  SeatNumber last_seat = rows.size() >= kMaxPageRowCount ? rows.back().seat : request.last;
+  const std::size_t row_limit = request.get_row_limit();
+  const SeatNumber last_seat = rows.size() >= row_limit ? rows.back().seat : request.last;
+  const LedgerIndex first_index = ledger.find_index_after(
+      kPositionBase + std::min(request.after_position, kMaxWaitlistCapacity));
   std::vector<LedgerIndex> indexes;
   const auto& offers = ledger.holds->get_offers();
-  for (auto offer = offers.lower_bound({request.after + 1, 0});
-       offer != offers.end() && offer->first <= last_seat; ++offer) {
-    const auto [seat, index] = *offer;
+  for (auto offer = offers.lower_bound({request.after, first_index});
+       offer != offers.end() && offer->first <= last_seat && indexes.size() < row_limit; ++offer) {
+    const LedgerIndex index = offer->second;
     if (ledger.get_number(index) - kPositionBase <= request.last_offered_position &&
         has_status(request.statuses, get_hold_status(ledger, index))) {
       indexes.push_back(index);
-      last_seat = indexes.size() >= kMaxPageRowCount ? seat : last_seat;
     }
   }
-  std::erase_if(rows, [last_seat](const SeatRow& row) { return row.seat > last_seat; });
   std::sort(indexes.begin(), indexes.end());
   KeyStore::Cursor cursor(ledger.keys);
   for (const LedgerIndex index : indexes) {
@@ -95,6 +96,7 @@ void add_offer_rows(const Ledger& ledger, const PageRequest& request, std::vecto
                     .voided_at = ledger.voids.find_time(key)});
   }
   std::sort(rows.begin(), rows.end(), is_earlier_row);
+  rows.resize(std::min(rows.size(), row_limit));
 }
 
 }  // namespace tallytree

@@ -17,8 +17,8 @@ namespace tallytree {
 
 // These two require a HoldLedger. The first describes the row of a first grant or of a position.
 [[nodiscard]] HoldDetails describe_row(const Ledger& ledger, LedgerIndex index);
-// `rows` are the first grants that answer `request`. Adds the offers, and removes the last seats if
-// there are too many rows. The rows of a seat stay together.
+// `rows` are the first grants that answer `request`. Adds the offers, and removes the last rows
+// beyond its limit.
 void add_offer_rows(const Ledger& ledger, const PageRequest& request, std::vector<SeatRow>& rows);
 
 }  // namespace tallytree

@@ -86,18 +86,23 @@ Grant Ledger::create_grant(SaleId sale_id, const KeyRecord& record) const {
           .hold_seconds = get_hold_seconds(index)};
 }
 
+LedgerIndex Ledger::find_index_after(SeatNumber number) const {
+  const auto block = std::partition_point(
+      blocks.begin(), blocks.end(),
+      [number](const Block& other) { return other.first_seat + other.range.count - 1 <= number; });
+  if (block == blocks.end()) {
+    return get_served_length();
+  }
+  return block->range.first_index +
+         (number < block->first_seat ? 0 : number + 1 - block->first_seat);
+}
+
 Bytes Ledger::encode_page(const PageRequest& request) const {
   std::vector<SeatRow> rows;
   KeyStore::Cursor cursor(keys);
-  auto block = std::partition_point(blocks.begin(), blocks.end(), [&request](const Block& other) {
-    return other.first_seat + other.range.count - 1 <= request.after;
-  });
-  LedgerIndex index = get_served_length();
-  if (block != blocks.end()) {
-    index = block->range.first_index +
-            (request.after < block->first_seat ? 0 : request.after + 1 - block->first_seat);
-  }
-  for (; rows.size() < kMaxPageRowCount; ++index) {
+  auto block = blocks.begin();
+  for (LedgerIndex index = find_index_after(request.after); rows.size() < request.get_row_limit();
+       ++index) {
     index = request.is_gaps_only ? deliveries.find_unacknowledged(index) : index;
     if (index >= get_served_length()) {
       break;

@@ -65,6 +65,8 @@ struct Ledger {
   [[nodiscard]] Grant create_grant(SaleId sale_id, const KeyRecord& record) const;
   // Returns the encoded SeatRows for `request`.
   [[nodiscard]] Bytes encode_page(const PageRequest& request) const;
+  // Returns the first index with a number above `number`, or the served length.
+  [[nodiscard]] LedgerIndex find_index_after(SeatNumber number) const;
 
   // In the order of use: a leader that logs a claim reads only the first cache line.
   alignas(kCacheLineSize) HashKey hash_key;

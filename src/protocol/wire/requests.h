@@ -2,6 +2,7 @@
 // them without decoding more than the tag.
 #pragma once
 
+#include <algorithm>
 #include <variant>
 
 #include "protocol/wire/codec.h"
@@ -81,18 +82,27 @@ struct HoldRequest {
   [[nodiscard]] bool is_probe() const { return action == HoldAction::kRelease && !is_key_served; }
 };
 
-// Answered with the shard's first SeatRows in (after, last]: all of them if there are fewer than
-// kMaxPageRowCount, and otherwise all up to the last row's seat.
+inline constexpr std::uint32_t kMaxPageRowCount = 16'384;
+inline constexpr SeatCount kAfterEveryPosition = UINT32_MAX;
+
+// Answered with the shard's first `max_row_count` SeatRows in (after, last], in the order of
+// is_earlier_row. They can end among the rows of one seat.
 struct PageRequest {
   SaleId sale_id = 0;
   SeatNumber after = 0;
   SeatNumber last = 0;
   bool is_gaps_only = false;
-  // These two apply to a sale with holds.
+  // These three apply to a sale with holds.
   HoldStatusMask statuses = kEveryHoldStatus;
   SeatCount last_offered_position = 0;
+  // The rows start with the offers of the seat `after` to later positions than this.
+  SeatCount after_position = kAfterEveryPosition;
+  std::uint32_t max_row_count = kMaxPageRowCount;
+
+  [[nodiscard]] std::size_t get_row_limit() const {
+    return std::clamp<std::uint32_t>(max_row_count, 1, kMaxPageRowCount);
+  }
 };
-inline constexpr std::size_t kMaxPageRowCount = 16'384;
 
 // Answered with a chunk of the shard's WinnerFilter: a checksum, then the blocks. Sent on the
 // receipt lane.

@@ -94,5 +94,34 @@ TEST_F(SizeLimitsTest, SendsThePendingReturnsOfManySalesWithinAWindow) {
   expect_bounded_transfers();
 }
 
+TEST_F(SizeLimitsTest, CollectsTheHoldersOfOneSeatInSeveralAnswers) {
+  constexpr SeatCount kHolderCount = 40;
+  cluster.run_operation(CreateSale{"sale",
+                                   {.capacity = kMaxQuantity,
+                                    .max_quantity = kMaxQuantity,
+                                    .waitlist_capacity = kHolderCount * kMaxQuantity}});
+  cluster.run_batch(KeyAction::kClaim, "sale", 0, kHolderCount);
+  cluster.report_deliveries();
+  for (SeatCount index = 1; index < kHolderCount; ++index) {
+    cluster.run_operation(VoidKey{"sale", std::to_string(index - 1)});
+    ASSERT_TRUE(cluster.run_until(
+        [&] { return read_sale("sale").offered_position == index * kMaxQuantity; }));
+  }
+  cluster.max_frame_sizes.clear();
+  for (const SeatCount seat : {1, 2}) {
+    const auto page =
+        std::get<SeatPage>(cluster.run_operation(ListSeats{"sale", seat - 1, 1}).value);
+    ASSERT_EQ(page.rows.size(), kHolderCount);
+    for (SeatCount index = 0; index < kHolderCount; ++index) {
+      EXPECT_EQ(page.rows[index].seat.get_value(), seat);
+      EXPECT_EQ(page.rows[index].hold->position,
+                index == 0 ? 0 : (index - 1) * kMaxQuantity + seat);
+    }
+    EXPECT_EQ(page.next_after, seat);
+    EXPECT_LT((cluster.max_frame_sizes[{Role::kShard, Role::kGateway}]),
+              get_encoded_size(page.rows) * 3 / 4);
+  }
+}
+
 }  // namespace
 }  // namespace tallytree
