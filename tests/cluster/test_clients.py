@@ -2,7 +2,6 @@
 
 import json
 import os
-import shutil
 import subprocess
 import sys
 import threading
@@ -14,7 +13,7 @@ import pytest
 
 from api_clients import EventStream, connect_redis, format_future_time, list_seats, read_sale
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS, wait_until
-from proxies import run_nginx
+from proxies import run_haproxy_example, run_nginx
 
 pytestmark = pytest.mark.usefixtures("build_clients")
 EXAMPLES = REPOSITORY / "examples"
@@ -310,19 +309,10 @@ def test_example_reports_a_refusal_after_a_timeout_as_unknown(language):
 
 def test_haproxy_hides_a_killed_gateway(cluster):
     http_address, resp_address = (cluster.host, 5080), (cluster.host, 5379)
-    environment = {"HTTP_ADDRESS": format_address(http_address),
-                   "RESP_ADDRESS": format_address(resp_address)}
-    for index in range(2):
-        node = cluster.nodes[f"gateway-{index}"]
-        environment |= {f"GATEWAY_{index}_HTTP_ADDRESS": f"{node['host']}:{node['http_port']}",
-                        f"GATEWAY_{index}_RESP_ADDRESS": f"{node['host']}:{node['resp_port']}",
-                        f"GATEWAY_{index}_HTTP_PORT": str(node["http_port"])}
+    gateways = [(cluster.get_address(node_id), cluster.get_address(node_id, "resp_port"))
+                for node_id in ("gateway-0", "gateway-1")]
     redis_cli = ["redis-cli", *list_redis_options(cluster, resp_address)]
-    haproxy = shutil.which("haproxy") or "/usr/sbin/haproxy"
-    with start_program(haproxy, "-db", "-n", 200, "-f", EXAMPLES / "haproxy.cfg", **environment):
-        wait_until(lambda: subprocess.run([*map(str, redis_cli), "PING"],
-                                          capture_output=True).stdout == b"PONG\n",
-                   "HAProxy listens")
+    with run_haproxy_example(gateways, http_address, resp_address):
         sale = run_example_and_kill_gateway(cluster, "python", [http_address])
         assert EventStream(cluster, http_address, sale).read_event() == "sold_out"
         assert run_program(*redis_cli, "SALE.CLAIM", sale, "order-6").stdout == "7\n"
