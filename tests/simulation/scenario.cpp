@@ -200,7 +200,6 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode,
   if (!is_large && filter_random.draw_chance(25)) {
     scenario.size_limits = {
         .entry_size = filter_random.draw_element<std::size_t>({1, 60, 500}),
-        .message_size = filter_random.draw_element<std::size_t>({24, 100}),
         .session_item_count = filter_random.draw_element<std::uint64_t>({1, 4})};
   }
   return scenario;

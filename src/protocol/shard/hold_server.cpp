@@ -43,7 +43,8 @@ Status get_action_status(HoldAction action, const ClaimState& state, WallTime ex
 
 }  // namespace
 
-void HoldServer::append_void(const SaleServer& sale, ByteView key, std::optional<ByteView> actor) {
+void HoldServer::append_void(const SaleServer& sale, const Origin& origin, ByteView key,
+                             std::optional<ByteView> actor) {
   if (!is_valid_key(key)) {
     throw DecodeError("void request has an invalid key");
   }
@@ -51,8 +52,12 @@ void HoldServer::append_void(const SaleServer& sale, ByteView key, std::optional
   const SaleRecord& record = sale.get_record();
   const bool uses_holds = has_holds(record.settings) && record.state != SaleState::kScheduled;
   if (uses_holds) {
+    if (!admit_return(origin, sale.get_ledger().find_record(key))) {
+      return;
+    }
     enable_holds(sale);
   }
+  context_.entries.push_origin(origin);
   const WallTime time = replica_.get_clock().estimate_time(context_.now);
   if (actor && uses_holds) {
     append_command(record.id, VoidClaim{key});
@@ -64,6 +69,14 @@ void HoldServer::append_void(const SaleServer& sale, ByteView key, std::optional
         ClientVoid{record.id, key, time, kMaxUnknownVoidCount / record.shard_count,
                    record.settings.hold_seconds != 0 && record.state != SaleState::kScheduled});
   }
+}
+
+bool HoldServer::admit_return(const Origin& origin, const std::optional<KeyRecord>& record) {
+  if (record && !return_budget_.reserve_seats(record->quantity)) {
+    context_.combiners.send_answer(origin, {Status::kOverloaded});
+    return false;
+  }
+  return true;
 }
 
 bool HoldServer::needs_barrier(const SaleServer& sale, const HoldRequest& request) {
@@ -86,6 +99,10 @@ bool HoldServer::handle_request(const SaleServer& sale, const Origin& origin,
   if (request.is_probe() || record.state == SaleState::kScheduled ||
       (request.action == HoldAction::kConfirm && needs_barrier(sale, request))) {
     return false;
+  }
+  if (request.action == HoldAction::kRelease &&
+      !admit_return(origin, sale.get_ledger().find_record(request.key))) {
+    return true;
   }
   enable_holds(sale);
   pending_changes_.push_back({origin, request.expires_at});
@@ -134,6 +151,9 @@ std::uint64_t HoldServer::handle_requests(const SaleServer& sale, const Origin& 
     if (requests[index].is_probe()) {
       // A key stays served, so this answer needs no quorum.
       context_.combiners.send_answer(origin.advance_by(index), {Status::kVersionConflict});
+      continue;
+    }
+    if (command.action == HoldAction::kRelease && !admit_return(origin.advance_by(index), record)) {
       continue;
     }
     command.records.push_back({record->first_index, record->quantity});

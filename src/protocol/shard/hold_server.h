@@ -6,6 +6,7 @@
 
 #include "protocol/shard/commit_prober.h"
 #include "protocol/shard/offer_announcements.h"
+#include "protocol/shard/return_budget.h"
 #include "protocol/shard/root_session.h"
 #include "protocol/shard/sale_table.h"
 #include "protocol/shard/service_prober.h"
@@ -28,8 +29,10 @@ class HoldServer {
       set_block_hold(sale, block);
     }
   }
-  // Logs a void. An admin's has an `actor`, and a client's is conditional.
-  void append_void(const SaleServer& sale, ByteView key, std::optional<ByteView> actor);
+  // Logs a void, or refuses it with kOverloaded. An admin's has an `actor`, and a client's is
+  // conditional.
+  void append_void(const SaleServer& sale, const Origin& origin, ByteView key,
+                   std::optional<ByteView> actor);
   // Returns true if the answer to `request` may depend on a block that has not arrived.
   [[nodiscard]] static bool needs_barrier(const SaleServer& sale, const HoldRequest& request);
   // Returns false if `request` is not logged and needs answer_probe, after a quorum check. It is
@@ -86,6 +89,8 @@ class HoldServer {
 
   // Logs an EnableHolds unless the last one has the sale's hold_seconds.
   Progress& enable_holds(const SaleServer& sale);
+  // Returns false, after answering kOverloaded, if the seats of `record` cannot return now.
+  [[nodiscard]] bool admit_return(const Origin& origin, const std::optional<KeyRecord>& record);
   void set_block_hold(const SaleServer& sale, const Block& block);
   void append_command(SaleId sale_id, HoldCommand command);
   // Answers the next `count` of pending_changes_, whose keys are `key` unless that is empty.
@@ -111,6 +116,7 @@ class HoldServer {
   std::set<SaleId> changed_sales_;
   // In log order.
   std::deque<PendingChange> pending_changes_;
+  ReturnBudget return_budget_{replica_};
   ServiceClock clock_;
   ServiceProber prober_{replica_, root_, clock_};
   CommitProber commit_prober_{clock_};

@@ -289,11 +289,9 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
     }
     combiners.send_answer(origin, {Status::kOk});
   } else if (const auto* voiding = std::get_if<VoidRequest>(&request)) {
-    holds_.append_void(sale, voiding->key, voiding->actor);
-    context_.entries.push_origin(origin);
+    holds_.append_void(sale, origin, voiding->key, voiding->actor);
   } else if (const auto* client_void = std::get_if<ClientVoidRequest>(&request)) {
-    holds_.append_void(sale, client_void->key, std::nullopt);
-    context_.entries.push_origin(origin);
+    holds_.append_void(sale, origin, client_void->key, std::nullopt);
   } else if (const auto* hold = std::get_if<HoldRequest>(&request)) {
     if (!holds_.handle_request(sale, origin, *hold)) {
       answer_after_read(

@@ -164,6 +164,10 @@ std::size_t UpwardSender::send_frame(ParentIndex index, const DemandTable* child
     parent.outstanding_groups |= parent.active_groups;
     outgoing_messages_.clear();
     lanes_.visit_lanes(parent.active_groups, [&](RequestLane& lane) {
+      // Each lane adds about 1 MiB at most. The remaining lanes make the next frame due.
+      if (frame_.size() >= kMaxFrameSize / 2) {
+        return;
+      }
       const LaneIndex lane_index = lane.get_index();
       const std::size_t count = lane.append_unsent(frame_, index, link.get_window(lane_index), now);
       request_count += is_receipt_lane(lane_index) ? 0 : count;

@@ -16,8 +16,6 @@ inline constexpr std::size_t kMaxFrameSize = kMaxCommandSize + (std::size_t{2} <
 struct SizeLimits {
   // A shard leader starts another log entry at this many bytes.
   std::size_t entry_size = std::size_t{1} << 20U;
-  // The most bytes of RootMessages or ShardMessages in one frame.
-  std::size_t message_size = std::size_t{1} << 20U;
   // A session starts no further run of returns or assignments while this many are in flight in that
   // direction, over all sales.
   std::uint64_t session_item_count = 32'768;

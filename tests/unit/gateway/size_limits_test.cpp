@@ -94,6 +94,29 @@ TEST_F(SizeLimitsTest, SendsThePendingReturnsOfManySalesWithinAWindow) {
   expect_bounded_transfers();
 }
 
+TEST_F(SizeLimitsTest, RefusesReleasesAndVoidsBeyondTheirBudgetOfSeats) {
+  constexpr int kCount = 2 * kMaxBatchSize;
+  for (const std::string sale : {"released", "voided"}) {
+    cluster.run_operation(CreateSale{
+        sale, {.capacity = kMaxCapacity, .max_quantity = kMaxQuantity, .hold_seconds = 3600}});
+    cluster.run_batch(KeyAction::kClaim, sale, 0, kMaxBatchSize);
+    cluster.run_batch(KeyAction::kClaim, sale, kMaxBatchSize, kMaxBatchSize);
+    cluster.report_deliveries();
+    std::vector<Operation> operations;
+    for (int index = 0; index < kCount; ++index) {
+      const std::string key = std::to_string(index);
+      operations.push_back(sale == "voided" ? Operation(VoidKey{sale, key})
+                                            : ChangeHold{sale, key, HoldAction::kRelease});
+    }
+    const std::size_t refused_count = cluster.run_operations(operations);
+    EXPECT_GT(refused_count, 0);
+    EXPECT_LE(refused_count, kMaxBatchSize);
+    EXPECT_EQ(read_sale(sale).holds[HoldStatus::kHeld], refused_count * kMaxQuantity);
+    EXPECT_EQ(cluster.run_operations({operations.begin() + kMaxBatchSize, operations.end()}), 0);
+    EXPECT_EQ(read_sale(sale).holds[HoldStatus::kHeld], 0);
+  }
+}
+
 TEST_F(SizeLimitsTest, CollectsTheHoldersOfOneSeatInSeveralAnswers) {
   constexpr SeatCount kHolderCount = 40;
   cluster.run_operation(CreateSale{"sale",

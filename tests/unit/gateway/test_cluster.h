@@ -93,6 +93,16 @@ class TestCluster : private ClientHandler {
     return last_result_;
   }
 
+  // Submits `operations` together. Returns the number that did not get kOk.
+  std::size_t run_operations(const std::vector<Operation>& operations) {
+    const std::size_t previous_count = failure_count_;
+    for (const Operation& operation : operations) {
+      get_gateway().submit_operation(next_token_++, operation, now_);
+    }
+    wait_for_results();
+    return failure_count_ - previous_count;
+  }
+
   // Sends the keys `first_key` to `first_key + count - 1`, and expects each to succeed.
   void run_batch(KeyAction action, std::string_view sale, int first_key, int count) {
     std::vector<std::string> keys;
