@@ -60,6 +60,9 @@ void ClientConnection::handle_input() {
     if (!can_accept_request()) {
       is_paused_ = true;
       stream_->pause_reading();
+      if (now < context_.overload_end_time) {
+        context_.throttle_end_time = now + kMaxQueueDelay;
+      }
       break;
     }
     const ParseProgress progress = parse_request(input.substr(offset));

@@ -35,6 +35,9 @@ struct ClientContext {
   std::size_t in_flight_count = 0;
   // kRequestTimeout after the last claim that got kOverloaded.
   TimePoint overload_end_time;
+  // kMaxQueueDelay after a connection last stopped reading during an overload. By then the requests
+  // for which it waits have their replies.
+  TimePoint throttle_end_time;
 };
 
 }  // namespace tallytree

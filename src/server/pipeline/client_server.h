@@ -59,6 +59,10 @@ class ClientServer {
   [[nodiscard]] std::size_t get_connection_count() const { return connections_.size(); }
   [[nodiscard]] std::size_t get_in_flight_count() const { return context_.in_flight_count; }
   [[nodiscard]] ClientStatistics get_statistics() const;
+  // See ClientHandler::is_throttling_clients.
+  [[nodiscard]] bool is_throttling_clients() const {
+    return context_.loop.get_now() < context_.throttle_end_time;
+  }
   [[nodiscard]] net::EventLoop& get_loop() const { return context_.loop; }
 
   // On a gateway, set before the first request. `port` must outlive the event loop's last run.
