@@ -108,6 +108,7 @@ class TestCluster : private ClientHandler {
     std::vector<std::string> keys;
     std::vector<BatchElement> elements;
     keys.reserve(count);
+    elements.reserve(count);
     for (int index = 0; index < count; ++index) {
       elements.push_back({keys.emplace_back(std::to_string(first_key + index)), kMaxQuantity});
     }
