@@ -35,6 +35,7 @@ func TestSubscriptionLeavesAStreamWithoutHeartbeatsAlthoughProbesSucceed(t *test
 	defer close(testEnd)
 	f.receiveRequest().replies <- func(writer http.ResponseWriter) {
 		writer.Header().Set("Heartbeat-Interval-Ms", "250")
+		_, _ = writer.Write([]byte(": state open\n\n"))
 		writer.(http.Flusher).Flush()
 		<-testEnd
 	}
