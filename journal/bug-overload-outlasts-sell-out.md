@@ -1,0 +1,28 @@
+# An overload outlasts the sell-out (partly fixed)
+
+**Found by** `test_overload_of_a_shard_ends_at_the_sell_out`, which failed 3 of 16 runs, and an independent model-run test that also contended the gateways' cores.
+
+**Symptom.** With a shard on a twentieth of a core, claims were refused or timed out for over 1 s after the alarm.
+
+**Causes and fixes,** from temporary log lines in the leader, the fetcher and the connections:
+
+| Cause | Fix | Test |
+|-|-|-|
+| At 16,384 pending claims, further ones waited in the socket. Clients timed out, and the winners among them came back to the starved shard | [That limit does not apply during an overload](bug-claims-unread-after-starvation.md) | `OverloadTest.PendingClaimsLeaveNoClaimUnreadOnceOneIsRefused` |
+| The leader refused the first chunk request until its last block was logged. The retry took 130 to 190 ms | The build starts at once, and only its result needs the block | `FilterServerTest.BuildOverlapsTheCommitOfTheLastBlock` |
+| A starved leader starts claims in bursts, and the CPU samples between them were dropped as stalls. It measured 200,000 to 250,000/s and served about 85,000 | Only a mostly idle leader's sample is dropped | `RateControllerTest.StarvedLeaderMeasuresItsMeanRateAndNotThatOfItsBursts` |
+
+| Runs | Failures | The overload ended after, ms |
+|-|-|-|
+| The test's load, with the first two fixes and no limiter | 0 of 6 | 173 to 459 |
+| Twice the seats and contended gateways, with all three and no limiter | 0 of 4 | 546 to 616 |
+| The same with the final code, at a steal time near 50% | 1 of 1 | 2,341 |
+| The test with the final code, at a steal time of 49 to 62% | 12 of 20 | 391 to 4,675 |
+| Alternating at 37 to 56%: before; after | 2 of 3; 0 of 3 | 545 to 3,377; 313 to 607 |
+
+**What remains.** The test is an expected failure, with its load and limits unchanged. In one traced failure the filter was complete 530 ms after the seal, but the leader then started only about 256 claims
+in each turn of 70 ms. The filter's false positives and the winners' retries waited for it, and every later reply on their connections waited for them. The generator was also up to 600 ms late in such runs.
+
+**Wrong guess.** The log's probe idles a starved leader for about 100 ms, but no trace showed it to be the cause, so it is unchanged.
+
+**Cost.** A build that ends before the block's commit is discarded and repeated. A leader that is busy with other work during a stall lowers its rate.

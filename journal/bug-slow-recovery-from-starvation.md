@@ -1,0 +1,27 @@
+# Recovery from starvation is slow (open)
+
+**Found by** CI: `test_cluster_recovers_from_starvation_under_retries` had a latency of 7,870 ms against its limit of 1,000. It also failed 4 of 45 later runs.
+
+**Symptom.** A cluster on one core gets half of its calibrated capacity, and is starved for 3 s. The backlog should be gone 7 s later, and sometimes is not. No answer is wrong.
+
+**Causes.**
+
+1. The calibration overstates the capacity. It floods 4 of the 16 gateways for 3 s. In five runs it gave 1.2, 1.6, 2.7, 1.3 and 1.5 times the goodput of the test's own generator, which then offered a tenth more than that figure
+   without retries. In two profiles, 13 and 20% of the core went into zeroing new pages, which a short calibration probably escapes.
+2. The core's speed changes between the calibration and the load. Ten calibrations within 3 minutes ranged from 92,000 to 757,000/s.
+3. Above about 60% of the true capacity, [the refusals of the retries](bug-claims-unread-after-starvation.md) take the CPU time that would drain the backlog.
+
+**Attempts.**
+
+| Version | Failures |
+|-|-|
+| Cheaper refusals and [the later limit](bug-gateway-stops-reading.md), at a steal time of 24 to 52% | 14 of 20 |
+| The same, with half of the generator's own goodput as the rate | 1 of 5 |
+| Concurrent pairs at 8 to 40%: before; after | 2 of 6; 3 of 6 |
+
+In those pairs the longest latency was 5.6 to 14.0 s before, and 5.4 to 17.1 s after. So the changes do not help these clients, which wait for 10 s, and may cost them time:
+the old limit left their retries unread, which is cheaper than refusing them.
+
+The better calibration only lowers the rate and still fails, so it did not replace the test. A replacement must measure the capacity during the recovery itself.
+
+**Test.** The test is an expected failure, with its load and limits unchanged.
