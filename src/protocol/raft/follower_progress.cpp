@@ -63,6 +63,7 @@ void FollowerProgress::handle_reply(const AppendReply& reply, TimePoint now) {
   is_electable_ = reply.is_electable;
   flags_ = reply.flags;
   host_report_ = reply.host_report;
+  link_report_ = reply.link_report;
   acknowledged_read_ = std::max(acknowledged_read_, reply.read_number);
 
   const bool is_rejected = reply.rejection && reply.rejection->sequence >= rewind_sequence_;

@@ -18,6 +18,7 @@ class FollowerProgress {
 
   [[nodiscard]] FollowerFlags get_flags() const { return flags_; }
   [[nodiscard]] std::optional<HostReport> get_host_report() const { return host_report_; }
+  [[nodiscard]] const LinkReport& get_link_report() const { return link_report_; }
   [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
   [[nodiscard]] ReadNumber get_acknowledged_read() const { return acknowledged_read_; }
   // Returns true from a restart of the follower until its new process replies in this term.
@@ -81,6 +82,7 @@ class FollowerProgress {
   bool is_restarting_ = false;
   FollowerFlags flags_ = 0;
   std::optional<HostReport> host_report_;
+  LinkReport link_report_;
   std::optional<SnapshotSender> sender_;
   std::uint64_t snapshot_size_ = 0;
 };

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/node_id.h"
 #include "base/time.h"
 #include "protocol/raft/log_store.h"
 
@@ -107,6 +108,16 @@ struct HostReport {
   std::uint32_t wakeup_delay_us = 0;
 };
 
+// A follower's links outside its group. Empty on a healthy network.
+struct LinkReport {
+  // The children that it hears and whose leader does not answer them.
+  std::vector<NodeId> seeking_children;
+  // The children that it could not hear while it led, and has not heard since.
+  std::vector<NodeId> lost_children;
+  // It has recently lost a link and regained it.
+  bool is_flapping = false;
+};
+
 using FollowerFlags = std::uint64_t;
 
 // Cumulative: one reply answers every append received in the term.
@@ -122,6 +133,8 @@ struct AppendReply {
   std::optional<SnapshotProgress> snapshot;
   // Opaque to Raft; see Replica::set_host_report.
   std::optional<HostReport> host_report;
+  // Opaque to Raft; see Replica::set_link_report.
+  LinkReport link_report;
 };
 
 // The leader of Frame::term has stepped down.

@@ -427,6 +427,7 @@ void Replica::send_frame(PeerIndex peer, TimePoint now) {
     frame.append_reply->is_electable = recovery_.is_ready() && !is_draining_;
     frame.append_reply->flags = own_flags_;
     frame.append_reply->host_report = host_report_;
+    frame.append_reply->link_report = link_report_;
   }
   frame.clock = clock_.create_stamp(peer, now);
   frame_buffer_.clear();
@@ -464,6 +465,14 @@ FollowerFlags Replica::get_follower_flags(PeerIndex peer, TimePoint now) const {
   }
   const FollowerProgress& follower = std::get<Leader>(role_).get_follower(peer);
   return follower.is_healthy(now) ? follower.get_flags() : 0;
+}
+
+const LinkReport* Replica::find_follower_link_report(PeerIndex peer, TimePoint now) const {
+  if (!get_leader_term()) {
+    return nullptr;
+  }
+  const FollowerProgress& follower = std::get<Leader>(role_).get_follower(peer);
+  return follower.is_healthy(now) ? &follower.get_link_report() : nullptr;
 }
 
 bool Replica::has_follower_replied(PeerIndex peer, TimePoint time) const {

@@ -84,6 +84,9 @@ class Replica {
   [[nodiscard]] std::optional<HostReport> get_follower_host_report(PeerIndex peer) const {
     return std::get<Leader>(role_).get_follower(peer).get_host_report();
   }
+  void set_link_report(LinkReport report) { link_report_ = std::move(report); }
+  // Returns nullptr unless get_leader_term() and the follower is healthy.
+  [[nodiscard]] const LinkReport* find_follower_link_report(PeerIndex peer, TimePoint now) const;
   // Returns true if this replica leads and a reply of the follower has arrived at or after `time`.
   [[nodiscard]] bool has_follower_replied(PeerIndex peer, TimePoint time) const;
 
@@ -149,6 +152,7 @@ class Replica {
   std::optional<PeerIndex> required_successor_;
   FollowerFlags own_flags_ = 0;
   std::optional<HostReport> host_report_;
+  LinkReport link_report_;
   std::uint64_t snapshot_size_estimate_ = 0;
   TimePoint compaction_check_time_;
   LogIndex compacted_index_ = 0;

@@ -13,17 +13,13 @@ namespace {
 // The bits of AppendReply::flags.
 constexpr raft::FollowerFlags kReachesRoot = 1;
 constexpr raft::FollowerFlags kMemoryFull = 2;
-constexpr unsigned kSeekingChildrenShift = 2;
-constexpr unsigned kSeekingShardsShift = kSeekingChildrenShift + kChildMaskWidth;
 
 // A leader leaves a machine whose wakeup delay exceeds this multiple of a follower's.
 constexpr int kContentionFactor = 3;
 constexpr int kCandidacyBackoffFactor = 8;
 
 raft::FollowerFlags encode_flags(const NeighborStatus& status) {
-  return (status.reaches_root ? kReachesRoot : 0) | (status.is_memory_full ? kMemoryFull : 0) |
-         raft::FollowerFlags{status.children.seeking} << kSeekingChildrenShift |
-         raft::FollowerFlags{status.shards.seeking} << kSeekingShardsShift;
+  return (status.reaches_root ? kReachesRoot : 0) | (status.is_memory_full ? kMemoryFull : 0);
 }
 
 Duration get_wakeup_delay(const raft::HostReport& report) {
@@ -49,6 +45,13 @@ void LeaderPolicy::enable_balancing(const HostMonitor& monitor,
 
 TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
   replica_.set_own_flags(encode_flags(status));
+  raft::LinkReport report;
+  for (const Downlink* links : {status.children, status.shards}) {
+    if (links != nullptr) {
+      links->list_seeking_children(report.seeking_children, now);
+    }
+  }
+  replica_.set_link_report(std::move(report));
   observe_replica(now);
   TimePoint deadline = kNever;
   for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
@@ -110,11 +113,13 @@ std::optional<LeaderPolicy::Advantage> LeaderPolicy::find_advantage(const Neighb
   }
   // A stalled child sends no probes, and a stalled leader finds them when it resumes. Only a broken
   // path lets a follower hear a child that the leader does not.
-  if (((flags >> kSeekingChildrenShift) & status.children.silent) != 0) {
-    return Advantage{kHandoverDelay, "a gateway or most combiners reach only a follower"};
-  }
-  if (((flags >> kSeekingShardsShift) & status.shards.silent) != 0) {
-    return Advantage{kHandoverDelay, "a shard reaches only a follower"};
+  if (const raft::LinkReport* report = replica_.find_follower_link_report(peer, now)) {
+    for (const NodeId child : report->seeking_children) {
+      const Downlink* links = is_replica(child) ? status.shards : status.children;
+      if (links != nullptr && links->is_child_silent(child, now)) {
+        return Advantage{kHandoverDelay, "a child reaches only a follower"};
+      }
+    }
   }
   if (find_better_host(now) == peer) {
     return Advantage{kBalancingDelay, peer == preferred_peer_

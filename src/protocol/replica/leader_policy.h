@@ -5,7 +5,7 @@
 
 #include "base/pacer.h"
 #include "protocol/raft/replica.h"
-#include "protocol/tree/child_status.h"
+#include "protocol/tree/downlink.h"
 
 namespace tallytree {
 
@@ -14,9 +14,9 @@ struct NeighborStatus {
   // On a shard replica: the root leader has just answered, or has stopped answering.
   bool reaches_root = false;
   bool has_lost_root = false;
-  // The combiners or gateways, and on the root also the shard replicas.
-  ChildStatus children;
-  ChildStatus shards;
+  // The combiners or gateways, and on the root also the shard replicas. Either may be nullptr.
+  const Downlink* children = nullptr;
+  const Downlink* shards = nullptr;
   // This replica is at its memory budget.
   bool is_memory_full = false;
 };

@@ -80,8 +80,7 @@ NodeStatus ReplicaNode::get_status() const {
 }
 
 TimePoint ReplicaNode::flush_leader_policy(TimePoint now) {
-  NeighborStatus status{.children = combiners_.get_child_status(now),
-                        .is_memory_full = is_memory_full_()};
+  NeighborStatus status{.children = &combiners_, .is_memory_full = is_memory_full_()};
   describe_neighbors(status, now);
   return leader_policy_.flush(status, now);
 }

@@ -86,8 +86,8 @@ TimePoint RootNode::flush_role(TimePoint now) {
        get_combiners().flush(combiner_offer, now)});
 }
 
-void RootNode::describe_neighbors(NeighborStatus& status, TimePoint now) const {
-  status.shards = shards_.get_child_status(now);
+void RootNode::describe_neighbors(NeighborStatus& status, TimePoint /*now*/) const {
+  status.shards = &shards_;
 }
 
 // A child sends its requests again when it learns of the next leader.

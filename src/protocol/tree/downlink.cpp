@@ -163,30 +163,25 @@ bool Downlink::has_unsent_answers() const {
                      [](const Child& child) { return !child.answers.is_empty(); });
 }
 
-ChildStatus Downlink::get_child_status(TimePoint now) const {
-  ChildStatus status;
-  ChildMask unknown_children = now >= dial_deadline_ ? kAllChildren : 0;
-  std::size_t silent_count = 0;
-  std::size_t seeking_count = 0;
+void Downlink::list_seeking_children(std::vector<NodeId>& children, TimePoint now) const {
+  const std::size_t first_index = children.size();
   bool has_only_combiners = true;
   for (const Child& child : children_) {
-    const ChildMask bit = get_child_bit(child.id);
-    unknown_children &= ~bit;
-    if (child.link.receive_time <= now - kRecentFrameAge) {
-      status.silent |= bit;
-      ++silent_count;
-    } else if (child.link.is_seeking_leader) {
-      status.seeking |= bit;
-      ++seeking_count;
+    if (child.link.is_seeking_leader && child.link.receive_time > now - kRecentFrameAge) {
+      children.push_back(child.id);
     }
     has_only_combiners = has_only_combiners && child.id.role == Role::kCombiner;
   }
-  status.silent |= unknown_children;
-  if (has_only_combiners) {
-    status.silent = 2 * silent_count >= children_.size() ? status.silent : 0;
-    status.seeking = 2 * seeking_count > connected_count_ ? status.seeking : 0;
+  if (has_only_combiners && 2 * (children.size() - first_index) <= connected_count_) {
+    children.resize(first_index);
   }
-  return status;
+}
+
+bool Downlink::is_child_silent(NodeId child, TimePoint now) const {
+  const auto entry = child_indexes_.find(child);
+  return entry == child_indexes_.end()
+             ? now >= dial_deadline_
+             : children_[entry->second].link.receive_time <= now - kRecentFrameAge;
 }
 
 GroupMask Downlink::get_child_groups(TimePoint now) const {

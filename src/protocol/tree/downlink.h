@@ -8,7 +8,6 @@
 #include "base/pacer.h"
 #include "protocol/tree/answer_clock.h"
 #include "protocol/tree/answer_queue.h"
-#include "protocol/tree/child_status.h"
 #include "protocol/tree/claim_tracer.h"
 #include "protocol/tree/demand_table.h"
 #include "protocol/tree/gateway_evidence.h"
@@ -79,7 +78,11 @@ class Downlink {
   // Every later frame passes watermark.cut_count on to its child.
   void record_watermark(const Watermark& watermark) { watermark_.merge_watermark(watermark); }
 
-  [[nodiscard]] ChildStatus get_child_status(TimePoint now) const;
+  // Appends the children whose recent frame seeks a leader. Combiners substitute for each other, so
+  // a minority of them is omitted.
+  void list_seeking_children(std::vector<NodeId>& children, TimePoint now) const;
+  // Returns true if `child` has sent no recent frame, or has failed to connect.
+  [[nodiscard]] bool is_child_silent(NodeId child, TimePoint now) const;
   // On the root: returns the groups of the shard leaders that have recently sent a frame.
   [[nodiscard]] GroupMask get_child_groups(TimePoint now) const;
   [[nodiscard]] const GatewayEvidence& get_gateway_evidence() const { return gateway_evidence_; }

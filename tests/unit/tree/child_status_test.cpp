@@ -16,6 +16,11 @@ class ChildStatusTest : public testing::Test, public DownlinkHandler {
     downlink.handle_frame(
         child, encode(UpHeader{.frame_number = 1, .is_seeking_leader = is_seeking_leader}), now);
   }
+  [[nodiscard]] std::vector<NodeId> list_seeking_children() const {
+    std::vector<NodeId> children;
+    downlink.list_seeking_children(children, now);
+    return children;
+  }
 
   TimePoint now{1h};
   CpuEnvironment environment;
@@ -23,27 +28,31 @@ class ChildStatusTest : public testing::Test, public DownlinkHandler {
 };
 
 TEST_F(ChildStatusTest, GatewaySeeksUntilItIsSilent) {
+  const NodeId gateway{Role::kGateway, 0, 1};
   connect_child({Role::kGateway, 0, 0}, false);
-  connect_child({Role::kGateway, 0, 1}, true);
-  EXPECT_EQ(downlink.get_child_status(now).seeking, 0b10);
-  EXPECT_EQ(downlink.get_child_status(now).silent, 0);
-  EXPECT_EQ(downlink.get_child_status(now + kRecentFrameAge).seeking, 0);
-  EXPECT_EQ(downlink.get_child_status(now + kRecentFrameAge).silent, 0b11);
+  connect_child(gateway, true);
+  EXPECT_EQ(list_seeking_children(), std::vector{gateway});
+  EXPECT_FALSE(downlink.is_child_silent(gateway, now));
+  now += kRecentFrameAge;
+  EXPECT_TRUE(list_seeking_children().empty());
+  EXPECT_TRUE(downlink.is_child_silent(gateway, now));
 }
 
 TEST_F(ChildStatusTest, UnknownChildIsSilentOnceItHasHadTimeToConnect) {
-  EXPECT_EQ(downlink.get_child_status(now + kWatermarkTimeout - 1ms).silent, 0);
+  EXPECT_FALSE(downlink.is_child_silent({Role::kGateway, 0, 1}, now + kWatermarkTimeout - 1ms));
   now += kWatermarkTimeout;
   connect_child({Role::kGateway, 0, 0}, false);
-  EXPECT_EQ(downlink.get_child_status(now).silent, kAllChildren - 1);
+  for (std::uint16_t index = 0; index < 200; ++index) {
+    EXPECT_EQ(downlink.is_child_silent({Role::kGateway, 0, index}, now), index != 0) << index;
+  }
 }
 
 TEST_F(ChildStatusTest, OnlyAMajorityOfCombinersSeeks) {
   connect_child({Role::kCombiner, 0, 0}, true);
   connect_child({Role::kCombiner, 0, 1}, false);
-  EXPECT_EQ(downlink.get_child_status(now).seeking, 0);
+  EXPECT_TRUE(list_seeking_children().empty());
   connect_child({Role::kCombiner, 0, 2}, true);
-  EXPECT_EQ(downlink.get_child_status(now).seeking, 0b101);
+  EXPECT_EQ(list_seeking_children().size(), 2);
 }
 
 }  // namespace
