@@ -10,6 +10,7 @@ from local_cluster import REPOSITORY
 @pytest.mark.parametrize("statement, outcome, totals", [
     ("pass", "passed", "1 passed, 0 incomplete, 0 failed"),
     ("pytest.skip('no loop device')", "INCOMPLETE, 1 skipped", "0 passed, 1 incomplete, 0 failed"),
+    ("pytest.xfail('a known issue')", "passed", "1 passed, 0 incomplete, 0 failed"),
     ("assert False", "FAILED", "0 passed, 0 incomplete, 1 failed")])
 def test_stage_with_a_skipped_test_is_not_passed(tmp_path, capsys, statement, outcome, totals):
     script = runpy.run_path(str(REPOSITORY / "tools/run_tests"))
