@@ -50,9 +50,9 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
       // shows no seat with two live holders.
       filter_.last_offered_position = reading.offered_position;
     } else if (answer.status == Status::kDataLoss && !is_unsold_only_) {
-      // The seats that survived are still listed, for reconciliation.
-      last_seat_ = number_base_ == 0 ? get_last_seat(record_.settings, record_.settings.capacity)
-                                     : number_base_ + record_.settings.waitlist_capacity;
+      // The seats that survived are still listed, for reconciliation. The root may have lost edits
+      // that raised the capacities.
+      last_seat_ = kPositionBase + (number_base_ == 0 ? 0 : kMaxWaitlistCapacity);
       filter_.last_offered_position = kMaxWaitlistCapacity;
       is_sparse_ = true;
     } else {
