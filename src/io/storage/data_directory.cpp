@@ -82,14 +82,23 @@ std::string format_identity_file(std::string_view identity) {
   return fmt::format("{}\n{:08x}\n", identity, compute_checksum(identity));
 }
 
-// Returns nullopt if the file is missing or fails its checksum.
+// Returns nullopt if the file is missing, has a medium error or fails its checksum.
 std::optional<std::string> read_identity(const fs::path& path) {
   if (!is_file_present(path)) {
     return std::nullopt;
   }
-  const File file = File::open_for_reading(path);
-  std::string content(std::min<std::uint64_t>(file.get_size(), 16 * kBlockSize), '\0');
-  file.read_at(0, content);
+  std::string content;
+  try {
+    const File file = File::open_for_reading(path);
+    content.resize(std::min<std::uint64_t>(file.get_size(), 16 * kBlockSize));
+    file.read_at(0, content);
+  } catch (const StorageError& error) {
+    if (!is_damage_error(error.get_error_number())) {
+      throw;
+    }
+    spdlog::warn("{}", error.what());
+    return std::nullopt;
+  }
   std::string identity = content.substr(0, content.find('\n'));
   return content == format_identity_file(identity) ? std::optional(identity) : std::nullopt;
 }

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <cerrno>
 #include <condition_variable>
 #include <mutex>
 #include <utility>
@@ -22,20 +21,6 @@ constexpr Duration kReadInterval = 250ms;
 
 [[noreturn]] void report_invalid_record(const std::filesystem::path& path, std::uint64_t offset) {
   throw DamageError(fmt::format("{} has no valid record at offset {}", path.string(), offset));
-}
-
-// An error such as EMFILE is no evidence of damage.
-bool is_damage_error(int error_number) {
-  switch (error_number) {
-    case EIO:
-    case ENODATA:  // The block layer's medium error.
-    case EILSEQ:   // The block layer's integrity error.
-    case EBADMSG:  // A wrong checksum in ext4 or XFS.
-    case EUCLEAN:  // Corrupted metadata in ext4 or XFS.
-      return true;
-    default:
-      return false;
-  }
 }
 
 // Ignores damage to files that became obsolete during the call of `verify`.

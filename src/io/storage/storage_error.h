@@ -27,6 +27,9 @@ class DamageError : public StorageError {
   using StorageError::StorageError;
 };
 
+// Returns whether a read that failed with `error_number` shows damage. EMFILE, for one, does not.
+[[nodiscard]] bool is_damage_error(int error_number);
+
 // Throws DamageError if `error_number` is ENOENT, and StorageError otherwise.
 [[noreturn]] void report_io_failure(const std::filesystem::path& path, std::string_view operation,
                                     int error_number);

@@ -154,6 +154,23 @@ TEST_P(ReadErrorTest, ScrubRepairsAnUnreadableFile) {
   store.reset();
 }
 
+TEST_P(ReadErrorTest, UnreadableIdentityIsReplaced) {
+  store.reset();
+  std::atomic<int> error_number = 0;
+  const SystemCallHook hook([&](SystemCall call, const fs::path& path) {
+    if (call == SystemCall::kWrite && path.filename().string().starts_with("identity")) {
+      error_number = 0;
+    }
+    return call == SystemCall::kRead && path.filename() == "identity" ? error_number.load() : 0;
+  });
+  scrub_interval = 1ms;
+  reopen_store();
+  error_number = GetParam();
+  wait_for_damage();
+  expect_successful_repair();
+  store.reset();
+}
+
 INSTANTIATE_TEST_SUITE_P(MediumAndIntegrityErrors, ReadErrorTest,
                          testing::Values(EIO, ENODATA, EILSEQ, EBADMSG, EUCLEAN));
 
