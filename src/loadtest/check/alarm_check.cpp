@@ -1,6 +1,7 @@
 // Promise 3.
 #include <algorithm>
 
+#include "base/node_id.h"
 #include "loadtest/check/check_context.h"
 
 namespace tallytree {
@@ -26,6 +27,18 @@ void check_early_alarm(CheckContext& context, const SubscriptionRecord& subscrip
   evidence.sold_out_by = std::min(evidence.sold_out_by, subscription.alarm_at);
 }
 
+// Returns the end of the first `allowance` from `start` on in which `gateway` has no fault.
+std::uint64_t find_alarm_deadline(const History& history, GatewayIndex gateway, RunTime start,
+                                  std::uint64_t allowance) {
+  for (const FaultRecord& fault : history.faults) {
+    if (fault.began_at <= start + allowance && fault.ended_at > start &&
+        parse_node_id(fault.node) == NodeId{Role::kGateway, 0, gateway}) {
+      return find_alarm_deadline(history, gateway, fault.ended_at, allowance);
+    }
+  }
+  return start + allowance;
+}
+
 // `poll_delay` covers an alarm that waited in a socket buffer while its generator was not running.
 void check_late_alarm(CheckContext& context, const SubscriptionRecord& subscription,
                       RunTime poll_delay) {
@@ -35,8 +48,9 @@ void check_late_alarm(CheckContext& context, const SubscriptionRecord& subscript
     return;
   }
   const std::uint64_t deadline =
-      std::uint64_t{std::max(evidence.sold_out_by, subscription.subscribed_at)} + kMaxAlarmDelay +
-      context.clock_uncertainty + poll_delay;
+      find_alarm_deadline(context.history, subscription.gateway,
+                          std::max(evidence.sold_out_by, subscription.subscribed_at),
+                          std::uint64_t{kMaxAlarmDelay} + context.clock_uncertainty + poll_delay);
   const RunTime silent_until = std::min(subscription.alarm_at, subscription.ended_at);
   if (silent_until > deadline) {
     add_violation(context.result, Violation::kLateAlarm, [&] {
@@ -58,9 +72,8 @@ void check_alarms(CheckContext& context) {
   for (const GeneratorRecord& generator : context.history.generators) {
     poll_delay = std::max(poll_delay, generator.max_poll_delay);
   }
-  const std::vector<bool> is_failed = find_failed_gateways(context.history);
   visit_records(context.history.subscriptions, [&](const SubscriptionRecord& subscription) {
-    if (!is_failed[subscription.gateway]) {
+    if (std::ranges::count(context.history.declared_failed_gateways, subscription.gateway) == 0) {
       check_late_alarm(context, subscription, poll_delay);
     }
   });

@@ -221,6 +221,17 @@ TEST_F(CheckerTest, ExpectsNoAlarmFromFailedGateway) {
   EXPECT_THAT(find_violations(), IsEmpty());
 }
 
+TEST_F(CheckerTest, ExemptsGatewayFromTheAlarmOnlyDuringItsFault) {
+  get_subscription().alarm_at = 3'000'000;
+  history.faults = {{"pause", "gateway-0", 10, 20}};
+  EXPECT_THAT(find_violations(), ElementsAre("late_alarm"));
+  history.faults = {{"pause", "gateway-0", 2'500'000, 2'900'000}};
+  EXPECT_THAT(find_violations(), ElementsAre("late_alarm"));
+  history.faults = {{"pause", "gateway-0", 2'500'000, 2'900'000},
+                    {"pause", "gateway-0", 10, 900'000}};
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
 TEST_F(CheckerTest, ExpectsNoAlarmAfterSubscriptionEnded) {
   get_subscription().alarm_at = kNoTime;
   get_subscription().ended_at = 1'000'000;
