@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/algorithm/string/replace.hpp>
 #include <csignal>
+#include <iterator>
 #include <memory>
 
 #include "admin/plan/plan_directory.h"
@@ -14,6 +15,9 @@
 
 namespace tallytree {
 namespace {
+
+// What a gateway needs after its drain period: two steps of at most 3 s.
+constexpr Duration kDrainStepsDuration = 6s;
 
 struct UpOptions {
   std::filesystem::path directory = kDefaultClusterDirectory;
@@ -28,6 +32,8 @@ void print_message(std::FILE* stream, fmt::format_string<Arguments...> format,
                    Arguments&&... arguments) {
   const std::string text = fmt::format(format, std::forward<Arguments>(arguments)...);
   static_cast<void>(std::fputs(text.c_str(), stream));
+  static_cast<void>(std::fflush(stream));
+  std::clearerr(stream);
 }
 
 // Returns all nodes if `host` is empty.
@@ -42,7 +48,7 @@ std::vector<NodeId> list_host_nodes(const ClusterConfig& cluster, const std::str
 }
 
 std::string quote_path(const std::filesystem::path& path) {
-  return "'" + boost::algorithm::replace_all_copy(path.string(), "'", "'\\''") + "'";
+  return fmt::format("'{}'", boost::algorithm::replace_all_copy(path.string(), "'", "'\\''"));
 }
 
 // Prints commands that name the token files, so that no token reaches a log.
@@ -67,42 +73,87 @@ void print_example(const ClusterConfig& cluster, NodeId gateway) {
                 "/v1/sales/concert/claims");
 }
 
-// Forwards SIGHUP, starts the nodes that the file now adds, and stops those that it moved away.
-void reload_nodes(Supervisor& supervisor, const UpOptions& options, std::vector<NodeId>& nodes) {
-  std::vector<NodeId> new_nodes = nodes;
-  try {
-    new_nodes = list_host_nodes(load_cluster_config(options.config_path), options.host);
-  } catch (const std::exception& error) {
-    print_message(stderr, "tallytree: {}\n", error.what());
+// Applies a changed configuration file to the nodes of a Supervisor.
+class NodeReloader {
+ public:
+  NodeReloader(Supervisor& supervisor, const UpOptions& options, ClusterConfig cluster)
+      : supervisor_(supervisor),
+        options_(options),
+        cluster_(std::move(cluster)),
+        nodes_(list_host_nodes(cluster_, options.host)) {
+    supervisor_.allow_drain_period(cluster_.drain_period);
   }
-  for (const NodeId id : nodes) {
-    if (std::binary_search(new_nodes.begin(), new_nodes.end(), id)) {
-      supervisor.send_signal(id, SIGHUP);
-    } else {
-      supervisor.stop_node(id, SIGTERM);
+
+  // Stops the nodes that the file has removed or moved away, and schedules the reload.
+  void begin_reload() {
+    const TimePoint now = std::chrono::steady_clock::now();
+    reload_time_ = std::max(reload_time_.value_or(now), now);
+    try {
+      ClusterConfig cluster = load_cluster_config(options_.config_path);
+      // A reloaded node refuses a removed gateway, which another host's `up` is only now stopping.
+      if (std::ranges::any_of(cluster_.nodes, [&](const NodeConfig& node) {
+            return cluster.removed_gateways.contains(node.id) &&
+                   !std::ranges::binary_search(nodes_, node.id);
+          })) {
+        reload_time_ = std::max(*reload_time_, now + cluster_.drain_period + kDrainStepsDuration);
+      }
+      cluster_ = std::move(cluster);
+    } catch (const std::exception& error) {
+      print_message(stderr, "tallytree: {}\n", error.what());
+    }
+    supervisor_.allow_drain_period(cluster_.drain_period);
+    std::vector<NodeId> stopped_nodes;
+    std::ranges::set_difference(nodes_, list_host_nodes(cluster_, options_.host),
+                                std::back_inserter(stopped_nodes));
+    supervisor_.stop_nodes(stopped_nodes, SIGTERM);
+    std::erase_if(nodes_, [&](NodeId id) { return std::ranges::binary_search(stopped_nodes, id); });
+  }
+
+  // Once the scheduled reload is due, forwards SIGHUP and starts the nodes that the file has added.
+  void finish_due_reload() {
+    if (reload_time_.value_or(kNever) > std::chrono::steady_clock::now()) {
+      return;
+    }
+    reload_time_.reset();
+    for (const NodeId id : nodes_) {
+      supervisor_.send_signal(id, SIGHUP);
+    }
+    const std::vector<NodeId> previous_nodes =
+        std::exchange(nodes_, list_host_nodes(cluster_, options_.host));
+    for (const NodeId id : nodes_) {
+      if (!std::ranges::binary_search(previous_nodes, id)) {
+        supervisor_.start_node(id);
+      }
     }
   }
-  for (const NodeId id : new_nodes) {
-    if (!std::binary_search(nodes.begin(), nodes.end(), id)) {
-      supervisor.start_node(id);
-    }
+
+ private:
+  Supervisor& supervisor_;
+  const UpOptions& options_;
+  ClusterConfig cluster_;
+  std::vector<NodeId> nodes_;
+  std::optional<TimePoint> reload_time_;
+};
+
+// Returns the set of `signal_numbers`.
+sigset_t block_signals(std::initializer_list<int> signal_numbers) {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal_number : signal_numbers) {
+    sigaddset(&signals, signal_number);
   }
-  nodes = std::move(new_nodes);
+  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  return signals;
 }
 
 // Returns after SIGINT or SIGTERM.
 void supervise_nodes(Supervisor& supervisor, const UpOptions& options,
                      const ClusterConfig& cluster) {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
-    sigaddset(&signals, signal_number);
-  }
-  pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  const sigset_t signals = block_signals({SIGINT, SIGTERM, SIGHUP});
   // A closed output pipe must not stop the nodes.
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
 
-  std::vector<NodeId> nodes = list_host_nodes(cluster, options.host);
+  const std::vector<NodeId> nodes = list_host_nodes(cluster, options.host);
   print_message(stdout, "{} {} nodes. Logs are in {}. Stop with Ctrl-C.\n",
                 options.host.empty() ? "Ready:" : "Started", nodes.size(),
                 (options.directory / "logs").string());
@@ -116,14 +167,15 @@ void supervise_nodes(Supervisor& supervisor, const UpOptions& options,
         "  tallytree status --config {}\n",
         kConfigFileName);
   }
-  static_cast<void>(std::fflush(stdout));
 
+  NodeReloader reloader(supervisor, options, cluster);
   constexpr timespec kReportInterval{.tv_sec = 0, .tv_nsec = 200'000'000};
   for (int signal_number = 0; signal_number != SIGINT && signal_number != SIGTERM;
        signal_number = sigtimedwait(&signals, nullptr, &kReportInterval)) {
     if (signal_number == SIGHUP) {
-      reload_nodes(supervisor, options, nodes);
+      reloader.begin_reload();
     }
+    reloader.finish_due_reload();
     for (const std::string& report : supervisor.take_exit_reports()) {
       print_message(stderr, "Restarting: {}\n", report);
     }
@@ -195,6 +247,8 @@ void add_up_command(Command& program) {
       command.add_option("--host", options->host, "Run the nodes of --config that have this host")
           .require_option(config));
   command.set_action([options] {
+    // A reload during the start stays pending until supervise_nodes runs.
+    block_signals({SIGHUP});
     if (options->config_path.empty()) {
       run_local_cluster(*options);
     } else {

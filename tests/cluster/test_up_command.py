@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import tomllib
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
@@ -259,3 +260,50 @@ def test_clients_use_verified_tls_off_loopback(start_up, directory, has_own_cert
     else:
         shutil.copy(directory / "secrets/root-0.crt", directory / "secrets/ca.crt")
     assert "certificate verify failed" in run_status()
+
+
+def test_node_is_restarted_after_the_logs_are_removed(up: UpProcess) -> None:
+    shutil.rmtree(up.directory / "logs")
+    os.kill(up.read_pids()["root-1"], signal.SIGKILL)
+    wait_until((up.directory / "logs/root-1.log").exists, "root-1 has a new log")
+    wait_until(lambda: run_tallytree("status", "--config", up.directory / "cluster.toml",
+                                     check=False).returncode == 0, "the cluster is healthy")
+
+
+def test_reload_during_the_start_is_deferred(start_up: Callable[..., UpProcess]) -> None:
+    up = start_up("--gateways", 1, "--hosts", generate_loopback_address(), "--base-port", BASE_PORT)
+    wait_until((up.directory / "supervisor.pid").exists, "up has its pid file")
+    up.process.send_signal(signal.SIGHUP)
+    up.wait_until_started()
+    wait_until(lambda: "reloaded" in (up.directory / "logs/root-0.log").read_text(), "it reloads")
+
+
+def test_reloaded_drain_period_is_not_cut_short(up: UpProcess) -> None:
+    config_path = up.directory / "cluster.toml"
+    config_path.write_text("drain_period_ms = 11000\n" + config_path.read_text())
+    up.process.send_signal(signal.SIGHUP)
+    log_path = up.directory / "logs/gateway-1.log"
+    wait_until(lambda: "reloaded the configuration" in log_path.read_text(), "it reloads")
+    pid = up.read_pids()["gateway-1"]
+    run_tallytree("plan", "--out", up.directory, "--remove", "gateway-1")
+    up.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: not is_running(pid), "gateway-1 has exited")
+    assert "info: stopped" in log_path.read_text()
+
+
+def test_removed_gateway_drains_before_other_hosts_refuse_it(start_up: Callable[..., UpProcess],
+                                                             tmp_path: Path) -> None:
+    host, gateway_host = generate_loopback_address(), generate_loopback_address()
+    config_path = tmp_path / "plan/cluster.toml"
+    run_tallytree("plan", "--gateways", 2, "--hosts", host, "--gateway-hosts", gateway_host,
+                  "--base-port", BASE_PORT, "--out", config_path.parent)
+    processes = [start_up("--config", config_path, "--host", name,
+                          directory=tmp_path / name).wait_until_started()
+                 for name in (host, gateway_host)]
+    run_tallytree("init", "--config", config_path)
+    pid = processes[1].read_pids()["gateway-1"]
+    run_tallytree("plan", "--out", config_path.parent, "--remove", "gateway-1")
+    for up in processes:
+        up.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "reloaded" in (tmp_path / host / "logs/root-0.log").read_text(), "it reloads")
+    assert not is_running(pid)

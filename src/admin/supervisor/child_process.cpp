@@ -40,12 +40,14 @@ void apply_placement(const CorePlacement& placement) {
   for (int signal_number = 1; signal_number < NSIG; ++signal_number) {
     std::signal(signal_number, SIG_DFL);  // NOLINT(cert-err33-c): fails for SIGKILL and SIGSTOP.
   }
-  sigset_t no_signals;
-  sigemptyset(&no_signals);
+  // A reload stays pending until the node has its handler.
+  sigset_t blocked_signals;
+  sigemptyset(&blocked_signals);
+  sigaddset(&blocked_signals, SIGHUP);
   // A separate process group keeps a terminal's Ctrl-C from bypassing the ordered shutdown.
   if (setpgid(0, 0) == 0 && prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid &&
       dup2(log_descriptor, STDOUT_FILENO) >= 0 && dup2(log_descriptor, STDERR_FILENO) >= 0 &&
-      pthread_sigmask(SIG_SETMASK, &no_signals, nullptr) == 0) {
+      pthread_sigmask(SIG_SETMASK, &blocked_signals, nullptr) == 0) {
     closefrom(STDERR_FILENO + 1);
     apply_placement(placement);
     execv(*argv, argv);

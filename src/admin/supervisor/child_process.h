@@ -11,8 +11,8 @@
 namespace tallytree {
 
 // Runs the program arguments[0] in a new process group, with its output appended to `log_path`.
-// The child receives SIGKILL when the calling thread exits. The calling thread must have all
-// signals blocked. Throws std::system_error; a failed exec gives exit code 127.
+// The child starts with SIGHUP blocked, and receives SIGKILL when the calling thread exits. That
+// thread must have all signals blocked. Throws std::system_error; a failed exec exits with 127.
 [[nodiscard]] pid_t spawn_child(std::vector<std::string> arguments,
                                 const std::filesystem::path& log_path,
                                 const CorePlacement& placement);

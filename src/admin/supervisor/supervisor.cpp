@@ -31,13 +31,17 @@ constexpr Duration kMaxRestartDelay = 5s;
 constexpr Duration kStableRunTime = 2s;
 constexpr std::size_t kMaxExitReportCount = 10'000;
 
-// Creates the subdirectories, and returns the locked file that holds this process's id.
-FileHandle lock_directory(const fs::path& directory) {
+void create_subdirectories(const fs::path& directory) {
   for (const char* name : {"data", "logs", "pids"}) {
     fs::create_directories(directory / name);
   }
   // The audit lines of voids name keys.
   fs::permissions(directory / "logs", fs::perms::owner_all);
+}
+
+// Creates the subdirectories, and returns the locked file that holds this process's id.
+FileHandle lock_directory(const fs::path& directory) {
+  create_subdirectories(directory);
   const fs::path path = directory / "supervisor.pid";
   FileHandle file(std::fopen(path.c_str(), "ae"), std::fclose);
   if (!file) {
@@ -99,11 +103,19 @@ class Supervisor::Implementation {
     });
   }
 
-  void stop_node(NodeId id, int signal_number) {
+  void stop_nodes(const std::vector<NodeId>& ids, int signal_number) {
     std::unique_lock lock(mutex_);
-    children_[id].next_start = kNever;
-    children_[id].is_stop_requested = true;
-    stop_children(lock, signal_number, [id](NodeId other) { return other == id; });
+    for (const NodeId id : ids) {
+      children_[id].next_start = kNever;
+      children_[id].is_stop_requested = true;
+    }
+    stop_children(lock, signal_number,
+                  [&ids](NodeId id) { return std::ranges::count(ids, id) > 0; });
+  }
+
+  void allow_drain_period(Duration period) {
+    const std::lock_guard lock(mutex_);
+    max_drain_period_ = std::max(max_drain_period_, period);
   }
 
   void send_signal(NodeId id, int signal_number) {
@@ -151,8 +163,7 @@ class Supervisor::Implementation {
     const auto have_exited = [&] { return signal_children(0, is_selected) == 0; };
     signal_children(signal_number, is_selected);
     signal_children(SIGCONT, is_selected);
-    if (!condition_.wait_for(lock, kStopTimeout + options_.drain_period.value_or(0s),
-                             have_exited)) {
+    if (!condition_.wait_for(lock, kStopTimeout + max_drain_period_, have_exited)) {
       signal_children(SIGKILL, is_selected);
       condition_.wait(lock, have_exited);
     }
@@ -181,6 +192,8 @@ class Supervisor::Implementation {
     child.next_start = kNever;
     child.last_start = now;
     try {
+      // An operator may have removed the logs to free space.
+      create_subdirectories(options_.directory);
       if (options_.prepare_start) {
         options_.prepare_start(id);
       }
@@ -256,6 +269,7 @@ class Supervisor::Implementation {
   std::condition_variable condition_;
   std::map<NodeId, Child> children_;
   std::vector<std::string> exit_reports_;
+  Duration max_drain_period_ = options_.drain_period.value_or(0s);
   bool is_shutting_down_ = false;
   std::thread thread_;
 };
@@ -272,7 +286,15 @@ void Supervisor::send_signal(NodeId id, int signal_number) {
 }
 
 void Supervisor::stop_node(NodeId id, int signal_number) {
-  implementation_->stop_node(id, signal_number);
+  implementation_->stop_nodes({id}, signal_number);
+}
+
+void Supervisor::stop_nodes(const std::vector<NodeId>& ids, int signal_number) {
+  implementation_->stop_nodes(ids, signal_number);
+}
+
+void Supervisor::allow_drain_period(Duration period) {
+  implementation_->allow_drain_period(period);
 }
 
 void Supervisor::start_node(NodeId id) { implementation_->start_nodes({id}); }

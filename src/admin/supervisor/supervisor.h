@@ -47,6 +47,10 @@ class Supervisor {
   void send_signal(NodeId id, int signal_number);
   // Sends `signal_number` and waits for the exit. The node stays stopped until start_node.
   void stop_node(NodeId id, int signal_number);
+  // Like stop_node, for all `ids` concurrently.
+  void stop_nodes(const std::vector<NodeId>& ids, int signal_number);
+  // Makes every later stop wait for at least this drain period before it sends SIGKILL.
+  void allow_drain_period(Duration period);
   // Does nothing if the node is running. `id` need not be in options.nodes.
   void start_node(NodeId id);
   [[nodiscard]] std::optional<pid_t> get_pid(NodeId id) const;
