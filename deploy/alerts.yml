@@ -17,6 +17,16 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is running but not ready."
           description: "A replica needs both peers to recover, and other nodes need a path to the root. A new cluster needs `tallytree init`."
+      - alert: TallytreeLinkDown
+        # TallytreeNodeDown covers a peer that is not running.
+        expr: |
+          tallytree_peer_disconnected == 1
+            and on (peer) label_replace(tallytree_node_info, "peer", "$1", "node", "(.+)")
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has no connection to {{ $labels.peer }}, which is running."
+          description: "The node's log has the cause. Repair the network before you stop any node."
       - alert: TallytreeMessageRateHigh
         # Pacing keeps a node below 18,000; the limit is 20,000.
         expr: sum without (direction) (rate(tallytree_messages_total[1m])) > 19000
@@ -85,6 +95,13 @@ groups:
         annotations:
           summary: "{{ $labels.group }} has only {{ $value }} healthy replicas."
           description: "With two of three or three of five, one more failure stops the group. Restart or move the replica."
+      - alert: TallytreeDiskStalled
+        expr: tallytree_disk_stalled == 1
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} completes no write."
+          description: "Repair or replace the disk. Stop no other replica of {{ $labels.group }} until then."
       - alert: TallytreeStorageRepaired
         expr: increase(tallytree_storage_repairs_total[1h]) > 0
         labels: {severity: warning}
@@ -112,7 +129,7 @@ groups:
           summary: "The clock of {{ $labels.instance }} is {{ $value }} s from its group's."
           description: "Correct that host's clock. A second wrong clock in the root could open a sale early."
       - alert: TallytreeFrequentElections
-        expr: max by (group) (delta(tallytree_raft_term[5m])) > 5
+        expr: sum by (group) (increase(tallytree_raft_elections_won_total[5m])) > 5
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.group }} held more than 5 elections in 5 minutes."
@@ -123,11 +140,12 @@ groups:
       - alert: TallytreeDataLoss
         expr: |
           max(tallytree_failed_sales) > 0
+            or max(tallytree_lost_commits) > 0
             or sum(increase(tallytree_claims_total{outcome="data_loss"}[5m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "A sale has stopped because a Raft group lost committed data."
-          description: "A group lost more than one disk. Export the sale, then delete it."
+          summary: "A Raft group lost committed data, so sales have stopped or cannot be created."
+          description: "A group lost more than one disk. Export the stopped sales; see 'Data loss' in docs/operations.md."
       - alert: TallytreeClaimsFailing
         expr: |
           sum(rate(tallytree_claims_total{outcome=~"overloaded|unavailable"}[1m]))

@@ -74,6 +74,7 @@ tests:
       - {series: 'tallytree_clock_skew_seconds{instance="a",group="root"}', values: -30x40}
       - {series: 'tallytree_clock_skew_seconds{instance="b",group="shard-0"}', values: 0.5x40}
       - {series: 'tallytree_raft_term{instance="b",group="shard-0"}', values: 2+1x40}
+      - {series: 'tallytree_raft_elections_won_total{instance="b",group="shard-0"}', values: 0+1x40}
       - {series: 'tallytree_raft_state{instance="b",group="shard-0",state="leader"}', values: 0x40}
       - {series: 'tallytree_raft_term{instance="c",group="shard-1"}', values: 2 stale}
       - {series: 'tallytree_raft_state{instance="c",group="shard-1",state="leader"}', values: 1 stale}
@@ -88,6 +89,25 @@ tests:
           - {labels: '{alertname="TallytreeFrequentElections",group="shard-0"}', value: 1}
           - {labels: '{alertname="TallytreeGroupWithoutLeader",group="shard-0"}', value: 1}
           - {labels: '{alertname="TallytreeGroupWithoutLeader",group="shard-1"}', value: 1}
+
+  - name: faults of an idle cluster, and one election that skips many terms
+    interval: 15s
+    input_series:
+      - {series: 'tallytree_node_info{instance="a",node="root-0"}', values: 1x40}
+      - {series: 'tallytree_peer_disconnected{instance="b",peer="root-0"}', values: 1x40}
+      - {series: 'tallytree_peer_disconnected{instance="c",peer="root-1"}', values: 1x40}
+      - {series: 'tallytree_disk_stalled{instance="d",group="shard-0"}', values: 1x40}
+      - {series: 'tallytree_lost_commits{instance="a",group="root"}', values: 1x40}
+      - {series: 'tallytree_raft_term{instance="a",group="root"}', values: 2x30 900000x9}
+      - {series: 'tallytree_raft_elections_won_total{instance="a",group="root"}', values: 0x30 1x9}
+      - {series: 'tallytree_raft_state{instance="a",group="root",state="leader"}', values: 1x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TallytreeLinkDown",instance="b"}', value: 1}
+          - {labels: '{alertname="TallytreeDiskStalled",instance="d"}', value: 1}
+          - {labels: '{alertname="TallytreeDataLoss"}', value: 1}
 
   - name: sale alerts
     interval: 15s

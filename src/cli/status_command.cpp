@@ -134,18 +134,24 @@ int check_safe_to_stop(const ClusterClient& client, const StatusOptions& options
     throw ConfigError(fmt::format("--safe-to-stop must be a node id, such as shard-0-1, got '{}'",
                                   options.stop_candidate));
   }
-  // Only nodes of the same role can replace the node, and it rejoins through those that it dials.
-  std::vector<NodeId> nodes = list_nodes(cluster, id->role);
-  for (const NodeId peer : list_dialed_peers(create_tree_config(cluster, *id))) {
-    if (peer.role != id->role) {
-      nodes.push_back(peer);
-    }
-  }
-  const std::vector<NodeReport> reports = poll_nodes(client, nodes);
+  // Only nodes of the same role can replace the node, it rejoins through those that it dials, and
+  // those that dial it need a connection to a replacement.
+  const std::vector<NodeId> dialed_peers = list_dialed_peers(create_tree_config(cluster, *id));
+  const auto is_replacement_or_dialed = [&](NodeId other) {
+    return other.role == id->role || std::ranges::count(dialed_peers, other) > 0;
+  };
+  std::vector<NodeId> nodes = list_nodes(cluster);
+  std::erase_if(nodes, [&](NodeId other) {
+    return !is_replacement_or_dialed(other) &&
+           std::ranges::count(list_dialed_peers(create_tree_config(cluster, other)), *id) == 0;
+  });
+  std::vector<NodeReport> reports = poll_nodes(client, nodes);
   std::vector<std::string> blockers = list_stop_blockers(cluster, reports, *id);
   for (std::string& blocker : list_restart_blockers(cluster, reports, *id)) {
     blockers.push_back(std::move(blocker));
   }
+  std::erase_if(reports,
+                [&](const NodeReport& report) { return !is_replacement_or_dialed(report.id); });
   const std::vector<std::string> warnings = list_warnings(reports);
   if (options.is_json) {
     const boost::json::object document = {

@@ -17,6 +17,41 @@ namespace {
 
 using Reports = std::span<const NodeReport>;
 
+// A missing connection is no problem until both nodes have run for this long.
+constexpr std::uint64_t kConnectGraceSeconds = 3;
+
+const NodeReport* find_report(Reports reports, NodeId id) {
+  const auto report = std::ranges::find(reports, id, &NodeReport::id);
+  return report == reports.end() ? nullptr : &*report;
+}
+
+// Only the node that dials reports a missing connection.
+bool is_link_down(const NodeReport& left, const NodeReport& right) {
+  return std::ranges::count(left.disconnected_peers, right.id) > 0 ||
+         std::ranges::count(right.disconnected_peers, left.id) > 0;
+}
+
+std::string describe_stalled_disk(const NodeReport& report) {
+  return fmt::format("the disk of {} completes no write", format_node_id(report.id));
+}
+
+// Adds one problem for the running peers that `report` has no connection to.
+void check_links(Reports reports, const NodeReport& report, std::vector<std::string>& problems) {
+  const auto should_connect = [](const NodeReport* node) {
+    return node != nullptr && !node->is_fenced && node->uptime_seconds >= kConnectGraceSeconds;
+  };
+  std::vector<std::string> names;
+  for (const NodeId peer : report.disconnected_peers) {
+    if (should_connect(&report) && should_connect(find_report(reports, peer))) {
+      names.push_back(format_node_id(peer));
+    }
+  }
+  if (!names.empty()) {
+    problems.push_back(fmt::format("{} has no connection to {}; its log has the cause",
+                                   format_node_id(report.id), fmt::join(names, ", ")));
+  }
+}
+
 std::string describe_unready(const NodeReport& report) {
   if (report.is_fenced) {
     return fmt::format(
@@ -105,21 +140,57 @@ void check_duplicates(Reports reports, std::vector<std::string>& problems) {
   }
 }
 
-std::vector<std::string> list_replica_blockers(Reports reports, NodeId id, bool is_ready) {
-  std::vector<std::string> blockers;
-  std::uint64_t peer_count = 0;
-  for (const NodeReport& report : reports) {
-    if (is_same_group(report.id, id) && report.id != id) {
-      ++peer_count;
-      if (!report.is_ready) {
-        blockers.push_back(describe_unready(report));
-      }
+// Returns why the replicas of the group of `id` cannot serve without `id` and `excluded_id`.
+std::vector<std::string> list_peer_defects(Reports reports, NodeId id, NodeId excluded_id) {
+  const NodeReport* stopping = find_report(reports, id);
+  const auto remains = [&](const NodeReport& report) {
+    return report.id != id && report.id != excluded_id;
+  };
+  std::vector<std::string> defects;
+  for (const NodeReport& peer : reports) {
+    if (!is_same_group(peer.id, id) || !remains(peer)) {
+      continue;
+    }
+    if (!peer.is_ready) {
+      defects.push_back(describe_unready(peer));
+      continue;
+    }
+    if (peer.is_disk_stalled) {
+      defects.push_back(describe_stalled_disk(peer));
+    }
+    // Any peer may lead next, so it needs its group, and every other link that `id` has.
+    const auto unlinked = std::ranges::find_if(reports, [&](const NodeReport& other) {
+      return other.is_ready && remains(other) && is_link_down(peer, other) &&
+             (is_same_group(other.id, id) || stopping == nullptr ||
+              (stopping->is_ready && !is_link_down(*stopping, other)));
+    });
+    if (unlinked != reports.end()) {
+      defects.push_back(fmt::format("{} has no connection to {}", format_node_id(peer.id),
+                                    format_node_id(unlinked->id)));
     }
   }
-  // The group needs a majority without `id` for its quorum, and `id` needs it to recover.
-  const std::uint64_t spare_count = peer_count > 0 ? peer_count / 2 - 1 : 0;
-  if (blockers.size() <= spare_count) {
-    blockers.clear();
+  return defects;
+}
+
+std::vector<std::string> list_replica_blockers(Reports reports, NodeId id, bool is_ready) {
+  const auto is_peer = [id](const NodeReport& report) {
+    return is_same_group(report.id, id) && report.id != id;
+  };
+  const auto peer_count = static_cast<std::uint64_t>(std::ranges::count_if(reports, is_peer));
+  // The group needs a majority without `id` for its quorum, and `id` needs it to recover. That
+  // leaves one spare in a group of five.
+  std::uint64_t spare_count = peer_count > 0 ? peer_count / 2 - 1 : 0;
+  std::vector<std::string> blockers = list_peer_defects(reports, id, id);
+  if (spare_count > 0 && !blockers.empty()) {
+    const auto spare = std::ranges::find_if(reports, [&](const NodeReport& report) {
+      return is_peer(report) && list_peer_defects(reports, id, report.id).empty();
+    });
+    if (spare != reports.end()) {
+      blockers.clear();
+      // If the leader may count the spare as caught up, a replica that lags may be another one.
+      const NodeReport* leader = find_leader(reports, id);
+      spare_count -= spare->is_ready && leader != nullptr && !is_link_down(*spare, *leader) ? 1 : 0;
+    }
   }
   check_group(reports, id, spare_count + (is_ready ? 0 : 1), blockers);
   return blockers;
@@ -163,10 +234,19 @@ std::vector<std::string> list_problems(Reports reports) {
                     "they are deleted",
                     root->failed_sale_count));
   }
+  if (std::ranges::any_of(reports, &NodeReport::has_lost_commits)) {
+    problems.emplace_back(
+        "the group root has lost commits, so no sale can be created (data_loss); export the sales "
+        "that it lists, and plan a new cluster");
+  }
   for (const NodeReport& report : reports) {
     if (!report.is_ready && !report.is_token_refused) {
       problems.push_back(describe_unready(report));
     }
+    if (report.is_disk_stalled) {
+      problems.push_back(describe_stalled_disk(report));
+    }
+    check_links(reports, report, problems);
     for (std::string& problem : list_configuration_problems(report)) {
       problems.push_back(std::move(problem));
     }
@@ -226,9 +306,16 @@ std::vector<std::string> list_stop_blockers(const ClusterConfig& cluster, Report
     blockers.emplace_back("no other gateway is ready");
   }
   for (const NodeConfig& node : cluster.nodes) {
-    const std::vector<NodeId>& parents = node.parents;
-    if (std::find(parents.begin(), parents.end(), id) != parents.end() &&
-        !has_ready_node(parents)) {
+    std::vector<NodeId> parents = node.parents;
+    if (std::erase(parents, id) == 0) {
+      continue;
+    }
+    if (const NodeReport* child = find_report(reports, node.id)) {
+      for (const NodeId parent : child->disconnected_peers) {
+        std::erase(parents, parent);
+      }
+    }
+    if (!has_ready_node(parents)) {
       blockers.push_back(fmt::format("{} has no other ready parent", format_node_id(node.id)));
     }
   }

@@ -13,7 +13,7 @@ namespace tallytree {
 // Returns one sentence for each unreachable or unready node, each node above the message limit,
 // each replica with a wrong clock or at its memory budget, each group without a leader or with a
 // lagging replica, each id that two processes use, and each configuration problem, and one for all
-// nodes that refuse the token.
+// nodes that refuse the token. Also covers stalled disks, missing connections and data loss.
 [[nodiscard]] std::vector<std::string> list_problems(std::span<const NodeReport> reports);
 // Also returns one sentence for each node whose secrets or removed gateways are not the current
 // ones.

@@ -18,6 +18,18 @@ std::uint64_t convert_counter(const boost::json::value& value) {
   return error ? 0 : counter;
 }
 
+std::vector<NodeId> convert_node_ids(const boost::json::value& value) {
+  std::vector<NodeId> ids;
+  if (const boost::json::array* names = value.if_array()) {
+    for (const boost::json::value& name : *names) {
+      if (const auto id = name.is_string() ? parse_node_id(name.get_string()) : std::nullopt) {
+        ids.push_back(*id);
+      }
+    }
+  }
+  return ids;
+}
+
 NodeReport parse_report(const ClusterConfig& cluster, NodeId id, const HttpResponse& response) {
   if (!is_success(response)) {
     return {
@@ -42,6 +54,10 @@ NodeReport parse_report(const ClusterConfig& cluster, NodeId id, const HttpRespo
           .is_initialized = fields["initialized"] == true_value,
           .is_leader = fields["raft_state"] == "leader",
           .is_fenced = fields["raft_state"] == "fenced",
+          .is_disk_stalled = fields["disk_stalled"] == true_value,
+          .has_lost_commits = fields["lost_commits"] == true_value,
+          .disconnected_peers = convert_node_ids(fields["disconnected_peers"]),
+          .uptime_seconds = convert_counter(fields["uptime_seconds"]),
           .term = convert_counter(fields["term"]),
           .healthy_replica_count = convert_counter(fields["healthy_replicas"]),
           .failed_sale_count = convert_counter(fields["failed_sale_count"]),

@@ -24,6 +24,11 @@ struct NodeReport {
   bool is_initialized = false;
   bool is_leader = false;
   bool is_fenced = false;
+  bool is_disk_stalled = false;
+  bool has_lost_commits = false;
+  // The peers that the node dials and has no connection to.
+  std::vector<NodeId> disconnected_peers;
+  std::uint64_t uptime_seconds = 0;
   std::uint64_t term = 0;
   std::uint64_t healthy_replica_count = 0;
   std::uint64_t failed_sale_count = 0;

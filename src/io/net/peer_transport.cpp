@@ -100,6 +100,17 @@ void PeerTransport::close_connections() {
   fence_timer_.set_timeout(0s);
 }
 
+std::vector<NodeId> PeerTransport::list_disconnected_peers() const {
+  std::vector<NodeId> ids;
+  for (const auto& [peer, dialer] : dialers_) {
+    if (!peers_.contains(peer)) {
+      ids.push_back(peer);
+    }
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
 std::vector<DuplicatePeer> PeerTransport::list_duplicate_peers() const {
   std::vector<DuplicatePeer> duplicates;
   for (const auto& [peer, refusal] : duplicate_refusals_) {

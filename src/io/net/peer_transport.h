@@ -93,6 +93,8 @@ class PeerTransport final : public Environment, private PeerObserver {
   [[nodiscard]] std::size_t get_peer_count() const { return peers_.size(); }
   [[nodiscard]] const TrafficMeter& get_traffic() const { return context_.traffic; }
   [[nodiscard]] const ConnectionCounts& get_connection_counts() const { return counts_; }
+  // Returns the dialed peers that have no authenticated connection, in order.
+  [[nodiscard]] std::vector<NodeId> list_disconnected_peers() const;
   // Returns those that were refused within the last second, and so are still running.
   [[nodiscard]] std::vector<DuplicatePeer> list_duplicate_peers() const;
 

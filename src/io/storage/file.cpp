@@ -29,6 +29,10 @@ File::File(std::filesystem::path path, int flags)
   }
 }
 
+File File::create_unnamed(const std::filesystem::path& directory) {
+  return {directory, O_WRONLY | O_TMPFILE};
+}
+
 File::File(File&& other) noexcept
     : path_(std::move(other.path_)), descriptor_(std::exchange(other.descriptor_, -1)) {}
 

@@ -23,6 +23,8 @@ class File {
   [[nodiscard]] static File open_for_writing(const std::filesystem::path& path);
   // Creates an empty file with mode 0600, replacing any previous content.
   [[nodiscard]] static File create_empty(const std::filesystem::path& path);
+  // Creates a file without a name on the file system of `directory`. Closing it frees its blocks.
+  [[nodiscard]] static File create_unnamed(const std::filesystem::path& directory);
 
   File(File&& other) noexcept;
   File& operator=(File&& other) noexcept;

@@ -32,6 +32,10 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   void begin_drain(TimePoint now) override;
   [[nodiscard]] bool is_drained() const override { return replica_.is_drained(); }
   [[nodiscard]] NodeStatus get_status() const override;
+  // Returns true on a root replica whose log records that its group has lost commits.
+  [[nodiscard]] virtual bool has_lost_commits() const { return false; }
+  // Returns how often this process has become the leader.
+  [[nodiscard]] std::uint64_t get_won_election_count() const { return won_election_count_; }
 
  protected:
   ReplicaNode(const raft::ReplicaConfig& config, Environment& environment, raft::LogStore& store,
@@ -64,6 +68,7 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   Downlink combiners_;
   LeaderPolicy leader_policy_{replica_};
   std::optional<raft::Term> leader_term_;
+  std::uint64_t won_election_count_ = 0;
   std::function<bool()> is_memory_full_ = [] { return false; };
 };
 

@@ -20,6 +20,7 @@ class RootNode final : private boost::base_from_member<RootState>, public Replic
   void handle_disconnect(NodeId peer, TimePoint now) override;
   void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
   [[nodiscard]] NodeStatus get_status() const override;
+  [[nodiscard]] bool has_lost_commits() const override { return state_.has_lost_commits(); }
   [[nodiscard]] std::vector<SaleSummary> list_sale_summaries(std::size_t max_count) const override;
 
  private:

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <array>
 #include <utility>
 
@@ -89,6 +90,11 @@ void add_peer_metrics(const NodeSnapshot& snapshot, Exposition& output) {
                    to_sample(snapshot.peak_message_rate));
   output.add_gauge("tallytree_connected_peers", "Authenticated connections to other nodes.",
                    to_sample(snapshot.peer_count));
+  for (const NodeId peer : snapshot.dialed_peers) {
+    output.add_gauge("tallytree_peer_disconnected", "1 for a dialed peer without a connection.",
+                     to_sample(std::ranges::count(snapshot.disconnected_peers, peer)),
+                     {{"peer", format_node_id(peer)}});
+  }
   output.add_gauge("tallytree_duplicate_peers", "Peer ids that two running processes use.",
                    to_sample(snapshot.duplicate_peers.size()));
   output.add_counter("tallytree_peer_disconnects_total", "Authenticated connections that ended.",
@@ -153,7 +159,13 @@ void add_replica_metrics(const NodeSnapshot& snapshot, const ReplicaStatus& repl
   output.add_counter("tallytree_storage_repairs_total",
                      "Rewrites of the data directory after a removed or corrupted file.",
                      to_sample(snapshot.storage_repair_count), {{"group", group}});
+  add_gauge("tallytree_disk_stalled", "1 while a write to the data disk has lasted for 3 s.",
+            snapshot.is_disk_stalled ? 1 : 0);
+  output.add_counter("tallytree_raft_elections_won_total", "Terms that this process has led.",
+                     to_sample(snapshot.won_election_count), {{"group", group}});
   if (snapshot.id.role == Role::kRoot) {
+    add_gauge("tallytree_lost_commits", "1 once the root has detected the loss of its commits.",
+              snapshot.has_lost_commits ? 1 : 0);
     add_gauge("tallytree_failed_sales", "Sales that stopped with data_loss and are not deleted.",
               snapshot.status.failed_sale_count);
   }

@@ -111,7 +111,7 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
   }
   http_server_.listen({listen_address_, node_config_.http_port}, get_client_tls());
   add_operational_routes();
-  loop.update_now();
+  start_time_ = loop.update_now();
   transport_.start(*node_);
   driver_.emplace(loop, *node_,
                   WakeupPacer([this] { return transport_.read_cpu_usage(); }, options.id.role,
@@ -178,6 +178,8 @@ void NodeServer::create_replica(const ClusterConfig& cluster) {
                            node->request_bootstrap(loop_.get_now());
                            return create_json_response(202, format_status_json(create_snapshot()));
                          });
+  disk_probe_.emplace(options_.data_directory);
+  replica_ = replica.get();
   node_ = std::move(replica);
 }
 
@@ -236,6 +238,7 @@ NodeSnapshot NodeServer::create_snapshot() const {
       .status = node_->get_status(),
       .is_draining = state_ != State::kServing,
       .started_at = started_at_,
+      .uptime = loop_.get_now() - start_time_,
       .usage = metrics::read_process_usage(),
       .batch_durations = driver_->get_batch_durations(),
       .sent = transport_.get_traffic().get_sent(),
@@ -243,6 +246,8 @@ NodeSnapshot NodeServer::create_snapshot() const {
       .peak_message_rate = transport_.get_traffic().get_peak_rate(),
       .peer_count = transport_.get_peer_count(),
       .peer_connections = transport_.get_connection_counts(),
+      .dialed_peers = list_dialed_peers(tree_config_),
+      .disconnected_peers = transport_.list_disconnected_peers(),
       .duplicate_peers = transport_.list_duplicate_peers(),
       .removed_gateway_count = settings_.removed_gateways.size(),
       .clients = clients_.get_statistics(),
@@ -252,6 +257,9 @@ NodeSnapshot NodeServer::create_snapshot() const {
       .traces = node_->get_trace_log(),
       .stored_size = store_ ? store_->get_stored_size() : 0,
       .storage_repair_count = store_ ? store_->get_repair_count() : 0,
+      .is_disk_stalled = disk_probe_ && disk_probe_->is_stalled(loop_.get_now()),
+      .has_lost_commits = replica_ != nullptr && replica_->has_lost_commits(),
+      .won_election_count = replica_ != nullptr ? replica_->get_won_election_count() : 0,
       .memory = memory_monitor_ ? memory_monitor_->get_usage() : MemoryUsage(),
       .peer_certificate_expiry = certificates_.peer_expiry,
       .client_certificate_expiry = certificates_.client_expiry,

@@ -6,6 +6,7 @@
 
 #include "io/net/event_loop.h"
 #include "io/net/peer_transport.h"
+#include "io/storage/disk_probe.h"
 #include "protocol/raft/log_store.h"
 #include "server/api/gateway_service.h"
 #include "server/auth/token_store.h"
@@ -22,6 +23,8 @@
 #include "server/pipeline/client_server.h"
 
 namespace tallytree {
+
+class ReplicaNode;
 
 // One node of any role: its protocol logic, connected to its ports and its data directory. Destroy
 // it between iterations of the loop. Not thread-safe.
@@ -83,8 +86,12 @@ class NodeServer {
   TokenStore tokens_;
   net::PeerTransport transport_;
   WallTime started_at_;
-  // These three only on a replica.
+  // The end of the replay, when the node starts to dial its peers.
+  TimePoint start_time_;
+  // These five only on a replica.
+  const ReplicaNode* replica_ = nullptr;
   std::unique_ptr<raft::LogStore> store_;
+  std::optional<storage::DiskProbe> disk_probe_;
   std::optional<MemoryMonitor> memory_monitor_;
   std::optional<WakeupMonitor> wakeup_monitor_;
   std::unique_ptr<ProtocolNode> node_;

@@ -28,6 +28,7 @@ struct NodeSnapshot {
   NodeStatus status;
   bool is_draining = false;
   WallTime started_at = 0;
+  Duration uptime{};
   metrics::ProcessUsage usage;
   metrics::Histogram batch_durations;
 
@@ -36,6 +37,8 @@ struct NodeSnapshot {
   std::uint64_t peak_message_rate = 0;
   std::uint64_t peer_count = 0;
   net::ConnectionCounts peer_connections;
+  std::vector<NodeId> dialed_peers;
+  std::vector<NodeId> disconnected_peers;
   std::vector<net::DuplicatePeer> duplicate_peers;
   std::uint64_t removed_gateway_count = 0;
 
@@ -49,6 +52,9 @@ struct NodeSnapshot {
   // Only on a replica.
   std::uint64_t stored_size = 0;
   std::uint64_t storage_repair_count = 0;
+  bool is_disk_stalled = false;
+  bool has_lost_commits = false;
+  std::uint64_t won_election_count = 0;
   MemoryUsage memory;
   // Only on a root replica, and only for metrics.
   std::vector<SaleSummary> sales;

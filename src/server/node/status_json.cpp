@@ -33,10 +33,13 @@ std::string format_status_json(const NodeSnapshot& snapshot) {
   const auto get_replica_field = [&status](const auto& value) {
     return status.replica ? boost::json::value(value) : boost::json::value();
   };
-  boost::json::array active_parents;
-  for (const NodeId parent : status.active_parents) {
-    active_parents.emplace_back(format_node_id(parent));
-  }
+  const auto format_ids = [](const std::vector<NodeId>& ids) {
+    boost::json::array names;
+    for (const NodeId id : ids) {
+      names.emplace_back(format_node_id(id));
+    }
+    return names;
+  };
   const std::time_t certificate_expiry =
       std::min(snapshot.peer_certificate_expiry,
                snapshot.client_certificate_expiry.value_or(snapshot.peer_certificate_expiry));
@@ -59,10 +62,13 @@ std::string format_status_json(const NodeSnapshot& snapshot) {
       {"clock_skew_seconds", get_replica_field(static_cast<double>(replica.clock_skew_us) / 1e6)},
       {"stored_bytes", get_replica_field(snapshot.stored_size)},
       {"storage_repairs", get_replica_field(snapshot.storage_repair_count)},
+      {"disk_stalled", get_replica_field(snapshot.is_disk_stalled)},
+      {"lost_commits", get_replica_field(snapshot.has_lost_commits)},
       {"memory_used_bytes", get_replica_field(snapshot.memory.used_size)},
       {"memory_budget_bytes", get_replica_field(snapshot.memory.budget_size)},
-      {"active_parents", active_parents},
+      {"active_parents", format_ids(status.active_parents)},
       {"connected_peers", snapshot.peer_count},
+      {"disconnected_peers", format_ids(snapshot.disconnected_peers)},
       {"duplicate_peers", duplicate_peers},
       {"removed_gateway_count", snapshot.removed_gateway_count},
       {"client_connections", snapshot.client_connection_count},
@@ -84,6 +90,7 @@ std::string format_status_json(const NodeSnapshot& snapshot) {
       {"reload_errors", boost::json::value_from(snapshot.reload_errors)},
       {"restart_required", boost::json::value_from(snapshot.changed_settings)},
       {"pid", getpid()},
+      {"uptime_seconds", snapshot.uptime / 1s},
       {"cpu_seconds", snapshot.usage.cpu_seconds},
       {"resident_bytes", snapshot.usage.resident_bytes},
   };

@@ -57,6 +57,40 @@ TEST_F(ClusterHealthTest, ReadyPeerThatLagsBlocksAStop) {
   EXPECT_THAT(list_blockers(0), ElementsAre("the group root has 2 of 3 replicas caught up"));
 }
 
+TEST_F(ClusterHealthTest, MissingConnectionIsAProblemOnceBothNodesHaveStarted) {
+  reports[2].disconnected_peers = {reports[1].id};
+  reports[2].uptime_seconds = 100;
+  EXPECT_THAT(list_problems(reports), IsEmpty());
+  EXPECT_THAT(list_blockers(0), testing::Contains("root-1 has no connection to root-2"));
+  EXPECT_THAT(list_blockers(1), IsEmpty());
+  reports[1].uptime_seconds = 3;
+  EXPECT_THAT(list_problems(reports),
+              ElementsAre(testing::StartsWith("root-2 has no connection to root-1")));
+}
+
+TEST_F(ClusterHealthTest, ReplicaWithTheOnlyLinkToAShardMayNotStop) {
+  reports.push_back({.id = {Role::kShard, 0, 0},
+                     .is_reachable = true,
+                     .is_ready = true,
+                     .disconnected_peers = {reports[1].id, reports[2].id}});
+  EXPECT_THAT(list_blockers(0), testing::Contains("root-1 has no connection to shard-0-0"));
+  EXPECT_THAT(list_blockers(1), IsEmpty());
+}
+
+TEST_F(ClusterHealthTest, GroupOfFiveHasOneSpare) {
+  for (const std::uint16_t index : {std::uint16_t{3}, std::uint16_t{4}}) {
+    reports.push_back({.id = {Role::kRoot, 0, index}, .is_reachable = true, .is_ready = true});
+  }
+  reports[0].healthy_replica_count = 4;
+  reports[4].disconnected_peers = {reports[0].id, reports[1].id, reports[2].id, reports[3].id};
+  EXPECT_THAT(list_blockers(1), IsEmpty());
+  reports[3].is_disk_stalled = true;
+  EXPECT_THAT(list_blockers(1), testing::Contains("the disk of root-3 completes no write"));
+  // The leader does not count another replica, although it counts the stalled one.
+  reports[4].disconnected_peers.clear();
+  EXPECT_THAT(list_blockers(1), ElementsAre("the group root has 4 of 5 replicas caught up"));
+}
+
 TEST_F(ClusterHealthTest, IgnoresALeaderOfAnOlderTerm) {
   reports[1].is_leader = true;
   reports[1].term = 3;

@@ -41,16 +41,35 @@ function findGroupOutage(name, replicas) {
     : `${name} has lost its quorum (${readyCount} of ${replicas.length} replicas ready)`;
 }
 
+/**
+ * Returns a description if no replica of a shard has a connection to any root replica.
+ * @param {string} name
+ * @param {ClusterNode[]} replicas
+ * @param {ClusterNode[]} roots
+ */
+function findRootPartition(name, replicas, roots) {
+  const isCutOff = replicas.every(
+    (node) => node.ready && roots.every(({ id }) => node.disconnected_peers?.includes(id)),
+  );
+  return isCutOff ? `${name} has no connection to the root` : undefined;
+}
+
 /** @param {Overview} overview */
 function listOutages({ nodes, sales_error: salesError }) {
   if (nodes.every((node) => !node.reachable && !node.token_refused)) {
     return ["No node answers: the cluster is down, or the dashboard's host is cut off from it."];
   }
+  if (nodes.some((node) => node.lost_commits)) {
+    return ["No seats can be sold: root has lost commits."];
+  }
   const groups = groupReplicas(nodes);
+  const roots = groups.get("root") ?? [];
   // A gateway that lists the sales has reached the root, even if the dashboard cannot.
-  const rootOutage = salesError && findGroupOutage("root", groups.get("root") ?? []);
+  const rootOutage = salesError && findGroupOutage("root", roots);
   groups.delete("root");
-  const shardOutages = [...groups].flatMap(([name, group]) => findGroupOutage(name, group) ?? []);
+  const shardOutages = [...groups].flatMap(
+    ([name, group]) => findGroupOutage(name, group) ?? findRootPartition(name, group, roots) ?? [],
+  );
   if (rootOutage || shardOutages.length === groups.size) {
     return [`No seats can be sold: ${rootOutage || shardOutages.join("; ")}.`];
   }

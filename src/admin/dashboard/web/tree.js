@@ -16,6 +16,8 @@ import { groupReplicas, hasRecentRestart } from "./health.js";
  * @property {boolean} [token_refused]
  * @property {string[]} parents
  * @property {string[]} [active_parents]
+ * @property {string[]} [disconnected_peers]
+ * @property {boolean | null} [lost_commits]
  * @property {string | null} [raft_state]
  * @property {number | null} [term]
  * @property {number} [messages_per_second]

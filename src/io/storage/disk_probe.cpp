@@ -1,0 +1,61 @@
+#include "io/storage/disk_probe.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <optional>
+#include <utility>
+
+#include "io/storage/file.h"
+#include "io/storage/storage_error.h"
+
+namespace tallytree::storage {
+namespace {
+
+constexpr Duration kProbeInterval = 1s;
+// Exceeds the 2 s within which every request completes.
+constexpr Duration kStallTimeout = 3s;
+
+}  // namespace
+
+DiskProbe::DiskProbe(const std::filesystem::path& directory)
+    : thread_([this, directory](const std::stop_token& token) {
+        probe_until_stopped(token, directory);
+      }) {}
+
+bool DiskProbe::is_stalled(TimePoint now) const {
+  return write_start_time_.load() <= now - kStallTimeout;
+}
+
+void DiskProbe::probe_until_stopped(const std::stop_token& stop_token,
+                                    const std::filesystem::path& directory) {
+  pthread_setname_np(pthread_self(), "disk-probe");
+  const Bytes block(kBlockSize, '\0');
+  std::optional<File> file;
+  bool has_logged_error = false;
+  std::mutex mutex;
+  std::condition_variable_any condition;
+  std::unique_lock lock(mutex);
+  while (!condition.wait_for(lock, stop_token, kProbeInterval,
+                             [&stop_token] { return stop_token.stop_requested(); })) {
+    write_start_time_ = std::chrono::steady_clock::now();
+    try {
+      if (!file) {
+        file = File::create_unnamed(directory);
+      }
+      // Overwriting the same block needs no commit of the file system's journal.
+      file->write_at(0, block);
+      file->sync_data();
+    } catch (const StorageError& error) {
+      // The log has its own space, and handles its own errors.
+      if (!std::exchange(has_logged_error, true)) {
+        spdlog::warn("cannot probe the disk: {}", error.what());
+      }
+    }
+    write_start_time_ = kNever;
+  }
+}
+
+}  // namespace tallytree::storage

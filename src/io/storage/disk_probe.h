@@ -1,0 +1,29 @@
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <thread>
+
+#include "base/time.h"
+
+namespace tallytree::storage {
+
+// Detects a disk that completes no write, also while the log is idle: its thread syncs one block of
+// an unnamed file each second. Thread-safe.
+class DiskProbe {
+ public:
+  explicit DiskProbe(const std::filesystem::path& directory);
+
+  // Returns true if the current write has lasted for longer than a request may.
+  [[nodiscard]] bool is_stalled(TimePoint now) const;
+
+ private:
+  void probe_until_stopped(const std::stop_token& stop_token,
+                           const std::filesystem::path& directory);
+
+  // kNever between two writes.
+  std::atomic<TimePoint> write_start_time_ = kNever;
+  std::jthread thread_;
+};
+
+}  // namespace tallytree::storage
