@@ -1,12 +1,15 @@
 #include "cli/command.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <system_error>
 #include <type_traits>
 #include <vector>
 
@@ -137,20 +140,46 @@ void Command::set_action(Action action) {
   });
 }
 
-int run_command_line(int argc, const char* const* argv,
-                     const std::function<void(Command&)>& add_commands) {
-  CLI::App app("A distributed exact ticket counter", "tallytree");
+namespace {
+
+// Otherwise the next opened file or socket would become a closed standard stream, and receive its
+// output. A write to a closed standard output still fails.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0 &&
+        open("/dev/null", descriptor == STDERR_FILENO ? O_WRONLY : O_RDONLY) != descriptor) {
+      throw std::system_error(errno, std::generic_category(), "cannot open /dev/null");
+    }
+  }
+}
+
+int parse_and_run(CLI::App& app, int argc, const char* const* argv) {
   try {
-    app.set_version_flag("--version", fmt::format("tallytree {}", get_version()));
-    app.failure_message(describe_usage_error);
-    Command program(app);
-    add_commands(program);
     app.parse(argc, argv);
     return 0;
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitCode;
+  }
+}
+
+}  // namespace
+
+int run_command_line(int argc, const char* const* argv,
+                     const std::function<void(Command&)>& add_commands) {
+  CLI::App app("A distributed exact ticket counter", "tallytree");
+  try {
+    reserve_standard_descriptors();
+    app.set_version_flag("--version", fmt::format("tallytree {}", get_version()));
+    app.failure_message(describe_usage_error);
+    Command program(app);
+    add_commands(program);
+    const int exit_code = parse_and_run(app, argc, argv);
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+      throw std::runtime_error("cannot write to standard output");
+    }
+    return exit_code;
   } catch (const std::exception& error) {
     // fmt::print would throw if the stream has closed.
     static_cast<void>(std::fputs(fmt::format("tallytree: {}\n", error.what()).c_str(), stderr));

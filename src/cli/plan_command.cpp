@@ -59,6 +59,20 @@ void pin_roles_to_existing_hosts(const ClusterConfig& cluster, PlanOptions& opti
   }
 }
 
+// The first combiners carry every claim, so they also go to the gateways' existing hosts.
+void spread_first_combiners(const ClusterConfig& cluster, PlanOptions& options) {
+  PlanOptions existing;
+  pin_roles_to_existing_hosts(cluster, existing);
+  std::vector<std::string> entries = options.hosts;
+  const std::vector<Host> new_hosts = parse_hosts(options.hosts);
+  for (const std::string& entry : existing.pinned_hosts.at(Role::kCombiner)) {
+    if (std::ranges::count(new_hosts, entry.substr(0, entry.find('@')), &Host::name) == 0) {
+      entries.push_back(entry);
+    }
+  }
+  options.pinned_hosts.try_emplace(Role::kCombiner, std::move(entries));
+}
+
 void print_plan(const ClusterConfig& cluster, double peak_rate, const PlanCommandOptions& options) {
   const std::filesystem::path& directory = options.output_directory;
   std::set<std::string_view> hosts;
@@ -120,10 +134,11 @@ void print_changes(const ClusterConfig& cluster, const ClusterConfig& previous) 
       has_moved_node = has_moved_node || !is_new(node.id);
     }
   }
-  // In the order of the restarts: from the top-level combiners down, and the root last.
+  // In the order of the restarts: from the top-level combiners down, the shards, and the root.
   std::vector<std::string> restarted_nodes;
   Levels levels = list_levels(cluster);
   std::reverse(levels.begin(), levels.end());
+  levels.push_back(list_nodes(cluster, Role::kShard));
   levels.push_back(list_nodes(cluster, Role::kRoot));
   for (const std::vector<NodeId>& level : levels) {
     for (const NodeId id : level) {
@@ -206,6 +221,8 @@ void change_plan(const PlanCommandOptions& options) {
     }
     if (plan.hosts.empty()) {
       pin_roles_to_existing_hosts(cluster, plan);
+    } else if (list_nodes(cluster, Role::kCombiner).empty()) {
+      spread_first_combiners(cluster, plan);
     }
     if (options.machines.core_count > 0 && options.shape.gateway_count == 0) {
       plan.gateway_count = std::max(plan.gateway_count, derive_gateway_count(plan));

@@ -6,6 +6,7 @@
 #include "admin/plan/secrets.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
+#include "server/auth/token_file.h"
 #include "server/config/text_file.h"
 
 namespace tallytree {
@@ -29,7 +30,22 @@ std::filesystem::path check_token_exists(const ClusterConfig& cluster, const std
   return path;
 }
 
+std::filesystem::path get_plan_directory(const SecretsOptions& options) {
+  return std::filesystem::absolute(options.config_path).parent_path();
+}
+
+// Returns true if the token is already in the state `should_exist`, but was not on every host.
+bool complete_interrupted_change(const ClusterConfig& cluster, const SecretsOptions& options,
+                                 bool should_exist) {
+  return std::filesystem::exists(get_token_path(cluster, options.token_name)) == should_exist &&
+         write_host_directories(cluster, get_plan_directory(options))
+             .contains(options.token_name + kTokenHashExtension);
+}
+
 std::string add_token(const ClusterConfig& cluster, const SecretsOptions& options) {
+  if (complete_interrupted_change(cluster, options, true)) {
+    return "Completed the interrupted addition of " + options.token_name;
+  }
   const std::filesystem::path path = check_token_exists(cluster, options.token_name, false);
   generate_token(cluster, options.token_name);
   return "Wrote " + path.string();
@@ -44,6 +60,9 @@ std::string rotate_token(const ClusterConfig& cluster, const SecretsOptions& opt
 std::string revoke_token(const ClusterConfig& cluster, const SecretsOptions& options) {
   if (options.token_name == "admin") {
     throw ConfigError("admin.token cannot be removed; use rotate-token to invalidate its value");
+  }
+  if (complete_interrupted_change(cluster, options, false)) {
+    return "Completed the interrupted revocation of " + options.token_name;
   }
   const std::filesystem::path path = check_token_exists(cluster, options.token_name, true);
   remove_file_durably(path);
@@ -83,7 +102,7 @@ void add_action(Command& parent, const std::string& name, const std::string& des
                                     cluster.secrets_directory.string()));
     }
     fmt::print("{}\n", action(cluster, *options));
-    write_host_directories(cluster, std::filesystem::absolute(options->config_path).parent_path());
+    write_host_directories(cluster, get_plan_directory(*options));
     fmt::print("The change takes effect once each host has its files and its nodes get SIGHUP.\n");
     return 0;
   });

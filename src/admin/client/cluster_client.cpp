@@ -37,6 +37,30 @@ std::vector<std::vector<NodeId>> shuffle_gateways_by_host(const ClusterConfig& c
   return host_gateways;
 }
 
+// A node keeps TLS until its restart after plaintext_clients is set, and closes a plaintext
+// connection. The opposite fallback would let the network obtain the token.
+void repeat_reads_with_tls(const HttpClient& client, std::span<const HttpCall> calls,
+                           std::span<HttpResponse> responses, Duration timeout) {
+  std::vector<HttpCall> tls_calls;
+  std::vector<HttpResponse*> failures;
+  for (std::size_t index = 0; index < calls.size(); ++index) {
+    const HttpCall& call = calls[index];
+    HttpResponse& response = responses[index];
+    if (response.status == 0 && response.was_sent && !response.has_timed_out &&
+        call.request.method == "GET" &&
+        (call.endpoint.ca_file.empty() || std::filesystem::exists(call.endpoint.ca_file))) {
+      tls_calls.emplace_back(call).endpoint.uses_tls = true;
+      failures.push_back(&response);
+    }
+  }
+  std::vector<HttpResponse> tls_responses = client.send_requests(tls_calls, timeout);
+  for (std::size_t index = 0; index < failures.size(); ++index) {
+    if (tls_responses[index].status != 0) {
+      *failures[index] = std::move(tls_responses[index]);
+    }
+  }
+}
+
 }  // namespace
 
 ClusterClient::ClusterClient(ClusterConfig cluster, std::string token)
@@ -63,7 +87,11 @@ std::vector<HttpResponse> ClusterClient::send_requests(std::span<const NodeReque
   for (const auto& [id, request] : requests) {
     calls.push_back({get_http_endpoint(cluster_, get_node_config(cluster_, id)), request});
   }
-  return http_client_.send_requests(calls, timeout);
+  std::vector<HttpResponse> responses = http_client_.send_requests(calls, timeout);
+  if (cluster_.plaintext_clients) {
+    repeat_reads_with_tls(http_client_, calls, responses, timeout);
+  }
+  return responses;
 }
 
 AttemptResult ClusterClient::send_attempts(const HttpRequest& request, Duration timeout) const {

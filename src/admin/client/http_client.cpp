@@ -63,7 +63,7 @@ Request create_request(const HttpCall& call, const std::string& token) {
 
 template <typename Stream>
 asio::awaitable<HttpResponse> exchange_messages(Stream& stream, const Request& request,
-                                                bool& was_sent) {
+                                                Duration timeout, bool& was_sent) {
   was_sent = true;
   // NOLINTNEXTLINE(clang-analyzer-core.NullDereference): the analyzer misreads coroutine frames.
   co_await http::async_write(stream, request, use_awaitable);
@@ -71,7 +71,11 @@ asio::awaitable<HttpResponse> exchange_messages(Stream& stream, const Request& r
   buffer.reserve(kReadBufferSize);
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxBodySize);
-  co_await http::async_read(stream, buffer, parser, use_awaitable);
+  co_await http::async_read_header(stream, buffer, parser, use_awaitable);
+  while (!parser.is_done()) {
+    beast::get_lowest_layer(stream).expires_after(timeout);
+    co_await http::async_read_some(stream, buffer, parser, use_awaitable);
+  }
   co_return HttpResponse{parser.get().result_int(), std::move(parser.get().body()),
                          std::chrono::steady_clock::now()};
 }
@@ -104,14 +108,18 @@ struct ClientTls {
 HttpResponse convert_error(const HttpEndpoint& endpoint, const std::exception_ptr& exception,
                            bool was_sent) {
   std::string cause;
+  bool has_timed_out = false;
   try {
     std::rethrow_exception(exception);
   } catch (const boost::system::system_error& error) {
-    cause = error.code() == beast::error::timeout ? "Timed out" : error.code().message();
+    has_timed_out = error.code() == beast::error::timeout;
+    cause = has_timed_out ? "Timed out" : error.code().message();
   } catch (const std::runtime_error& error) {
     cause = error.what();
   }
-  return {.body = fmt::format("{}: {}", format_url(endpoint), cause), .was_sent = was_sent};
+  return {.body = fmt::format("{}: {}", format_url(endpoint), cause),
+          .was_sent = was_sent,
+          .has_timed_out = has_timed_out};
 }
 
 }  // namespace
@@ -132,13 +140,13 @@ struct HttpClient::State {
     stream.expires_after(timeout);
     co_await stream.async_connect(addresses, use_awaitable);
     if (!endpoint.uses_tls) {
-      co_return co_await exchange_messages(stream, request, was_sent);
+      co_return co_await exchange_messages(stream, request, timeout, was_sent);
     }
     stream.socket().set_option(asio::ip::tcp::no_delay(true));
     asio::ssl::stream<beast::tcp_stream&> tls_stream(stream, get_tls_context(endpoint.ca_file));
     expect_server_name(tls_stream.native_handle(), endpoint);
     co_await tls_stream.async_handshake(asio::ssl::stream_base::client, use_awaitable);
-    co_return co_await exchange_messages(tls_stream, request, was_sent);
+    co_return co_await exchange_messages(tls_stream, request, timeout, was_sent);
   }
 
   // Runs calls on this thread, taking their indexes from the shared `next_index`.

@@ -39,6 +39,7 @@ struct HttpResponse {
   TimePoint received_at;
   // False if no byte of the request can have reached the server.
   bool was_sent = true;
+  bool has_timed_out = false;
 };
 
 struct HttpCall {
@@ -54,6 +55,7 @@ class HttpClient {
 
   // Runs `calls` concurrently, each with its own `timeout`, which includes name resolution. Returns
   // the responses in call order.
+  // In a response's body, `timeout` starts again with each received part.
   [[nodiscard]] std::vector<HttpResponse> send_requests(std::span<const HttpCall> calls,
                                                         Duration timeout) const;
 

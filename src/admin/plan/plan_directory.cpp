@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "admin/plan/prometheus_targets.h"
 #include "admin/plan/secrets.h"
@@ -20,11 +21,16 @@ namespace fs = std::filesystem;
 // Contents by file name.
 using Files = std::map<std::string, std::string>;
 
-void write_config(const ClusterConfig& cluster, const fs::path& directory) {
-  write_text_file(directory / kConfigFileName, format_cluster_config(cluster, directory),
-                  FileAccess::kWorldReadable, FileSync::kDurable);
+// Exists while write_new_plan runs, and so marks secrets that no node has used.
+constexpr const char* kIncompletePlanFileName = "plan-incomplete";
+
+// cluster.toml comes last, so that a command that is interrupted earlier can be repeated.
+void write_plan_files(const ClusterConfig& cluster, const fs::path& directory) {
+  write_host_directories(cluster, directory);
   write_text_file(directory / "prometheus-targets.json", format_prometheus_targets(cluster),
                   FileAccess::kWorldReadable, FileSync::kBuffered);
+  write_text_file(directory / kConfigFileName, format_cluster_config(cluster, directory),
+                  FileAccess::kWorldReadable, FileSync::kDurable);
 }
 
 bool is_token_hash(const fs::path& path) { return path.extension() == kTokenHashExtension; }
@@ -35,17 +41,23 @@ bool is_generated_secret(const fs::path& path) {
          parse_node_id(path.stem().string()).has_value();
 }
 
-void write_secrets(const fs::path& directory, const Files& files) {
+// Adds the names of the files that it creates or removes to `changed_names`.
+void write_secrets(const fs::path& directory, const Files& files,
+                   std::set<std::string>& changed_names) {
   fs::create_directories(directory);
   fs::permissions(directory, fs::perms::owner_all);
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     if (is_generated_secret(entry.path()) && !files.contains(entry.path().filename())) {
       remove_file_durably(entry.path());
+      changed_names.insert(entry.path().filename());
     }
   }
   for (const auto& [name, text] : files) {
-    // A power loss must not restore a replaced token or CA.
     const fs::path path = directory / name;
+    if (!fs::exists(path)) {
+      changed_names.insert(name);
+    }
+    // A power loss must not restore a replaced token or CA.
     const bool is_trust_changed = (is_token_hash(path) || name == "ca.crt") && fs::exists(path) &&
                                   read_text_file(path) != text;
     write_text_file(path, text, FileAccess::kOwnerOnly,
@@ -102,16 +114,23 @@ bool is_on_one_loopback_host(const ClusterConfig& cluster) {
 
 void write_new_plan(ClusterConfig& cluster, const fs::path& directory) {
   cluster.secrets_directory = fs::absolute(directory) / "secrets";
-  for (const fs::path& path : {directory / kConfigFileName, directory / "secrets"}) {
+  const fs::path marker_path = directory / kIncompletePlanFileName;
+  std::vector<fs::path> protected_paths = {directory / kConfigFileName};
+  if (!fs::exists(marker_path)) {
+    protected_paths.push_back(directory / "secrets");
+  }
+  for (const fs::path& path : protected_paths) {
     if (fs::exists(path) && !(fs::is_directory(path) && fs::is_empty(path))) {
       throw ConfigError(fmt::format(
           "{} already exists; choose another directory, or change the plan with --extend or --move",
           path.string()));
     }
   }
+  fs::create_directories(directory);
+  write_text_file(marker_path, "", FileAccess::kWorldReadable, FileSync::kBuffered);
   create_secrets(cluster);
-  write_config(cluster, directory);
-  write_host_directories(cluster, directory);
+  write_plan_files(cluster, directory);
+  remove_file_durably(marker_path);
 }
 
 void write_changed_plan(const ClusterConfig& cluster, const ClusterConfig& previous,
@@ -129,8 +148,7 @@ void write_changed_plan(const ClusterConfig& cluster, const ClusterConfig& previ
   issue_node_certificates(cluster, changed_nodes);
   const fs::path path = directory / kConfigFileName;
   fs::copy_file(path, path.string() + ".previous", fs::copy_options::overwrite_existing);
-  write_config(cluster, directory);
-  write_host_directories(cluster, directory);
+  write_plan_files(cluster, directory);
   for (const NodeId id : cluster.removed_gateways) {
     for (const char* extension : {".key", ".crt"}) {
       fs::remove(cluster.secrets_directory / (format_node_id(id) + extension));
@@ -138,10 +156,11 @@ void write_changed_plan(const ClusterConfig& cluster, const ClusterConfig& previ
   }
 }
 
-void write_host_directories(const ClusterConfig& cluster, const fs::path& directory) {
+std::set<std::string> write_host_directories(const ClusterConfig& cluster,
+                                             const fs::path& directory) {
   const fs::path hosts_directory = directory / "hosts";
   if (is_on_one_loopback_host(cluster) && !fs::exists(hosts_directory)) {
-    return;
+    return {};
   }
   std::map<std::string, Files> files_by_host = collect_host_secrets(cluster);
   fs::create_directories(hosts_directory);
@@ -161,11 +180,13 @@ void write_host_directories(const ClusterConfig& cluster, const fs::path& direct
     }
   }
   const std::string config_text = format_cluster_config(host_cluster, directory);
+  std::set<std::string> changed_names;
   for (const auto& [host, files] : files_by_host) {
-    write_secrets(hosts_directory / host / "secrets", files);
+    write_secrets(hosts_directory / host / "secrets", files, changed_names);
     write_text_file(hosts_directory / host / kConfigFileName, config_text,
                     FileAccess::kWorldReadable, FileSync::kBuffered);
   }
+  return changed_names;
 }
 
 }  // namespace tallytree

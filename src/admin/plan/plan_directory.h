@@ -7,6 +7,8 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
+#include <string>
 
 #include "server/config/cluster_config.h"
 
@@ -15,7 +17,7 @@ namespace tallytree {
 inline constexpr const char* kConfigFileName = "cluster.toml";
 
 // Sets cluster.secrets_directory and writes all files. Throws ConfigError if `directory` already
-// has a cluster.toml or secrets.
+// has a cluster.toml, or secrets that are not those of an interrupted call.
 void write_new_plan(ClusterConfig& cluster, const std::filesystem::path& directory);
 
 // Issues certificates for the nodes that are new or on another host than in `previous`, and
@@ -25,6 +27,8 @@ void write_changed_plan(const ClusterConfig& cluster, const ClusterConfig& previ
                         const std::filesystem::path& directory);
 
 // Brings hosts/ up to date, and removes the keys and tokens that no longer belong in it.
-void write_host_directories(const ClusterConfig& cluster, const std::filesystem::path& directory);
+// Returns the names of the secrets that it has added to or removed from any host.
+std::set<std::string> write_host_directories(const ClusterConfig& cluster,
+                                             const std::filesystem::path& directory);
 
 }  // namespace tallytree

@@ -231,8 +231,15 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
                        "removed_gateways", "node"});
   const auto read_path = [&](std::string_view key, const char* default_value) {
     const std::string text = document.get_string(key, default_value);
-    const std::filesystem::path directory = std::filesystem::absolute(path).parent_path();
-    return text.empty() ? std::filesystem::path() : directory / text;
+    std::filesystem::path result = std::filesystem::absolute(path).parent_path();
+    // Paths are compared by component, so "./secrets/" must equal "secrets". Unlike
+    // lexically_normal, this keeps "..", whose meaning depends on symbolic links.
+    for (const std::filesystem::path& component : std::filesystem::path(text)) {
+      if (!component.empty() && component != ".") {
+        result /= component;
+      }
+    }
+    return text.empty() ? std::filesystem::path() : result;
   };
 
   ClusterConfig cluster;

@@ -30,9 +30,7 @@ NodeCertificates load_node_certificates(const ClusterConfig& cluster, const Node
         fmt::format("the certificate {} has the common name {:?}, expected {:?}",
                     config.certificate_file.string(), certified, name));
   }
-  // Peers check the host only of a replica.
-  if (const auto error =
-          net::find_peer_certificate_error(certificates.peer, is_replica(id) ? node.host : "")) {
+  if (const auto error = net::find_peer_certificate_error(certificates.peer, node.host)) {
     throw net::NetworkError(fmt::format("peers that trust {} would refuse the certificate {}: {}",
                                         config.ca_file.string(), config.certificate_file.string(),
                                         *error));
