@@ -170,7 +170,6 @@ inline bool Uplink::has_path(LaneIndex lane) const {
 
 inline std::optional<Status> Uplink::find_refusal(RequestLane& lane, std::size_t added_count) {
   const std::size_t pending_count = lane.get_pending_count() + added_count;
-  const GroupIndex group = get_lane_group(lane.get_index());
   if (!has_path(lane.get_index())) {
     return Status::kUnavailable;
   }
