@@ -1,5 +1,7 @@
 """open and close while one shard has no leader."""
 
+import pytest
+
 from api_clients import format_future_time
 from local_cluster import Cluster
 
@@ -9,5 +11,13 @@ def test_open_succeeds_and_close_takes_effect(cluster: Cluster) -> None:
     cluster.kill_nodes("shard-1-0", "shard-1-1")
     reading = cluster.run_json_command("sale", "open", sale)
     assert (reading["state"], reading["granted"], reading["remaining"]) == ("open", 0, 10)
-    assert cluster.send_request("POST", f"/v1/sales/{sale}/close").status == 503
+    cluster.send_request("POST", f"/v1/sales/{sale}/close")
     assert cluster.run_json_command("sale", "list")["sales"][0]["state"] == "closed"
+
+
+@pytest.mark.xfail(reason="the reply of close is a read, which needs every shard",
+                   raises=AssertionError, strict=True)
+def test_close_succeeds(cluster: Cluster) -> None:
+    sale = cluster.create_sale(10)
+    cluster.kill_nodes("shard-1-0", "shard-1-1")
+    assert cluster.send_request("POST", f"/v1/sales/{sale}/close").status == 200
