@@ -6,10 +6,9 @@
 
 **Cause.** Health followed heartbeats and the sent index. An idle group writes nothing that could reveal the disk.
 
-**Fix.** `DiskProbe` syncs one block of an unnamed file each second. A write that lasts 3 s fails `status`, blocks the stop of a peer and raises
-`TallytreeDiskStalled`. The leader's match index alone was rejected, because it shows nothing in an idle group.
+**Fix.** The leader does not count a follower that has stored none of its appends for 2 s. For an idle group, `DiskProbe` syncs one block of an unnamed
+file each second. A write that lasts 3 s fails `status`, blocks the stop of a peer and raises `TallytreeDiskStalled`.
 
-**Cost.** One thread and one 4 KiB sync per second in each replica. A stall of the log's file alone, on a disk that completes other writes, is not
-detected.
+**Cost.** One thread and one 4 KiB sync per second in each replica. A file system without `O_TMPFILE` gets a warning and no probe.
 
-**Test.** `test_replica_may_not_stop_while_the_disk_of_a_peer_hangs`.
+**Test.** `test_replica_may_not_stop_while_the_disk_of_a_peer_hangs` and `RaftFailover.FollowerThatAnswersButStoresNothingIsNotHealthy`.

@@ -163,7 +163,8 @@ def test_unit_lets_a_node_write_only_its_own_data() -> None:
 def test_second_cluster_cannot_share_a_client_port(plan_cluster: PlanCluster) -> None:
     first = plan_cluster("--client-port", 7300, "--combiners", 0, gateways=1, shards=1)
     second = plan_cluster("--client-port", 7300, "--combiners", 0, gateways=1, shards=1)
-    second.config_path.write_text(second.config_path.read_text().replace("_port = 60", "_port = 61"))
+    text = second.config_path.read_text()
+    second.config_path.write_text(text.replace("_port = 60", "_port = 61"))
     second.run_plan("--move", f"gateway-0={first.host}")
     first.start_cluster()
     second.start_cluster()

@@ -4,7 +4,7 @@ import re
 import signal
 from pathlib import Path
 
-from local_cluster import run_tallytree, wait_until
+from local_cluster import Cluster, run_tallytree, wait_until
 
 
 def get_metrics(cluster, node_id):
@@ -67,3 +67,9 @@ def test_reload_keeps_the_heap_reserve(shared_cluster):
                in shared_cluster.get_log_path("shard-0-0").read_text(), "the replica has reloaded")
     # A shard's reserve is 28 MiB.
     assert get_resident_kibibytes() > initial_size - 4096
+
+
+def test_election_is_counted_by_its_winner(shared_cluster: Cluster) -> None:
+    counts = [int(count) for node_id in shared_cluster.list_nodes("root") for count in re.findall(
+        r"(?m)^tallytree_raft_elections_won_total\S* (\d+)$", get_metrics(shared_cluster, node_id))]
+    assert len(counts) == 3 and sum(counts) >= 1

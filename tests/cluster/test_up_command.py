@@ -305,5 +305,6 @@ def test_removed_gateway_drains_before_other_hosts_refuse_it(start_up: Callable[
     run_tallytree("plan", "--out", config_path.parent, "--remove", "gateway-1")
     for up in processes:
         up.process.send_signal(signal.SIGHUP)
-    wait_until(lambda: "reloaded" in (tmp_path / host / "logs/root-0.log").read_text(), "it reloads")
+    log_path = tmp_path / host / "logs/root-0.log"
+    wait_until(lambda: "reloaded" in log_path.read_text(), "the root reloads")
     assert not is_running(pid)

@@ -16,8 +16,9 @@ FollowerProgress::FollowerProgress(const Context& context)
 bool FollowerProgress::is_healthy(TimePoint now) const {
   const bool is_trailing_by_design =
       !has_backlog_ && now - context_.config.trailing_interval < trailing_time_;
+  const bool is_stalled = !in_flight_appends_.empty() && now - progress_time_ >= kAbsenceTimeout;
   return reply_time_ && now - *reply_time_ < kMaxElectionTimeout && is_electable_ &&
-         match_index_ > 0 &&
+         match_index_ > 0 && !is_stalled &&
          (sent_index_ >= context_.log.get_commit_index() || is_trailing_by_design);
 }
 
@@ -78,6 +79,7 @@ void FollowerProgress::handle_reply(const AppendReply& reply, TimePoint now) {
   while (!in_flight_appends_.empty() && in_flight_appends_.front().last_index <= match_index_) {
     in_flight_size_ -= in_flight_appends_.front().size;
     in_flight_appends_.pop_front();
+    progress_time_ = now;
   }
 
   if (sender_ && match_index_ >= sender_->get_position().index) {
@@ -132,6 +134,7 @@ Append FollowerProgress::take_append(ReadNumber read_number, bool is_loaded, boo
   append.previous = log.get_position(std::max(sent_index_, log.get_base().index));
   catch_up_pacer_.renew_budget(now);
   if (can_send_entries()) {
+    progress_time_ = in_flight_appends_.empty() ? now : progress_time_;
     const std::uint64_t max_size =
         is_spare ? catch_up_pacer_.get_max_frame_size() : context_.config.batch_size;
     catch_up_pacer_.record_send(add_entries(append, max_size));

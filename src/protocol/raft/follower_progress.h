@@ -26,7 +26,8 @@ class FollowerProgress {
   // Returns nullopt while the follower is absent.
   [[nodiscard]] std::optional<TimePoint> get_reply_time() const { return reply_time_; }
   // Returns true if the follower is responsive, electable and has been sent every committed entry,
-  // except those that trailing_interval delays.
+  // except those that trailing_interval delays. One that stores no sent entry for kAbsenceTimeout
+  // is not healthy.
   [[nodiscard]] bool is_healthy(TimePoint now) const;
   // Returns the index after which the follower needs entries, unless it has been absent for too
   // long to expect it back.
@@ -68,6 +69,8 @@ class FollowerProgress {
   SequenceNumber rewind_sequence_ = 0;
   std::deque<InFlightAppend> in_flight_appends_;
   std::uint64_t in_flight_size_ = 0;
+  // When the follower last stored an append, or was sent one while none was in flight.
+  TimePoint progress_time_;
   ReadNumber sent_read_ = 0;
   ReadNumber acknowledged_read_ = 0;
   TimePoint heartbeat_time_ = kImmediately;

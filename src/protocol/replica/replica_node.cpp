@@ -88,6 +88,7 @@ TimePoint ReplicaNode::flush_leader_policy(TimePoint now) {
 void ReplicaNode::observe_leadership(TimePoint now) {
   if (replica_.get_leader_term() != leader_term_) {
     leader_term_ = replica_.get_leader_term();
+    won_election_count_ += leader_term_ ? 1 : 0;
     tracer_.discard_traces();
     change_leadership(leader_term_, now);
   }

@@ -174,6 +174,20 @@ TEST(RaftFailover, LeaderThatCannotReceiveOrSyncIsReplaced) {
   }
 }
 
+TEST(RaftFailover, FollowerThatAnswersButStoresNothingIsNotHealthy) {
+  TestGroup group(1);
+  const ReplicaIndex leader = initialize_group(group);
+  group.set_disk_stalled(get_peers(leader)[0], true);
+  group.propose_command(leader, "x");
+  group.run_for(kAbsenceTimeout / 2);
+  EXPECT_EQ(group.get_status(leader).healthy_replica_count, kDefaultReplicaCount);
+  group.run_for(kAbsenceTimeout);
+  EXPECT_EQ(group.get_status(leader).healthy_replica_count, kDefaultReplicaCount - 1);
+  group.set_disk_stalled(get_peers(leader)[0], false);
+  group.run_for(kMaxElectionTimeout);
+  EXPECT_EQ(group.get_status(leader).healthy_replica_count, kDefaultReplicaCount);
+}
+
 TEST(RaftFailover, TrailingFollowerGetsFewerFramesAndTakesOverTheQuorum) {
   for (const std::size_t paused_follower : {0, 1}) {
     TestGroup group(1, {.trailing_interval = 12ms});
