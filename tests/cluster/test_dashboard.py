@@ -312,6 +312,23 @@ def test_page_reports_restarts_warnings_and_lost_quorum(cluster, dashboard, brow
     assert list_texts(browser, ".name") == [sale]
 
 
+@pytest.mark.parametrize("root_fields, shard_fields, expected", [
+    ({"lost_commits": True}, {}, "root has lost commits"),
+    ({}, {"disconnected_peers": ["root-0"]}, "shard-0 has no connection to the root")])
+def test_page_shows_an_outage_of_ready_nodes(
+        cluster, dashboard, browser, root_fields, shard_fields, expected):
+    leader = {"reachable": True, "ready": True, "raft_state": "leader"}
+    nodes = [leader | {"id": "root-0", "role": "root"} | root_fields,
+             leader | {"id": "shard-0-0", "role": "shard"} | shard_fields]
+    sign_in(browser, cluster, dashboard)
+    assert browser.execute_async_script("""
+        const [nodes, resolve] = arguments;
+        import("./health.js").then(({ renderHealth }) => {
+          renderHealth({ nodes, problems: [], warnings: [] });
+          resolve(document.getElementById("outages").textContent);
+        });""", nodes) == f"No seats can be sold: {expected}."
+
+
 def test_page_shows_a_failed_sale(cluster, dashboard, browser):
     sale = cluster.create_sale(100)
     cluster.claim_seats(sale, [f"key-{index}" for index in range(40)])
