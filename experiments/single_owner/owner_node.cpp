@@ -43,7 +43,7 @@ TimePoint OwnerNode::flush_role(TimePoint now) {
   const Service service{get_group_bit(kRootGroup) | get_group_bit(get_shard_group(0)),
                         leader_->term};
   // The single owner limits nothing, so that a run shows where it saturates.
-  const GroupQuota quota{get_shard_group(0), compute_quota(kMaxRate, 0ns)};
+  const QuotaAssignment quota{get_request_lane(get_shard_group(0)), compute_quota(kMaxRate, 0ns)};
   return std::min(proposal_deadline,
                   get_combiners().flush(
                       {service, &state_.get_directory(), child_message_rate_, {&quota, 1}}, now));
