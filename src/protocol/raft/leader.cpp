@@ -135,6 +135,9 @@ const char* Leader::poll_failure(TimePoint now) {
   SyncComparison::SyncedIndexes synced_indexes;
   for (FollowerProgress& follower : followers_) {
     follower.advance_state(now);
+    if (!follower.get_reply_time()) {
+      sync_comparison_.record_absence(synced_indexes.size());
+    }
     synced_indexes.push_back(follower.get_match_index());
   }
   synced_indexes.push_back(context_.writer.get_durable_index());

@@ -26,6 +26,12 @@ void SyncComparison::record_write(LogIndex last_index, TimePoint now) {
   writes_.push_back({last_index, now});
 }
 
+void SyncComparison::record_absence(PeerIndex peer) {
+  Progress& progress = replicas_.at(peer);
+  // Every follower is absent at the start of a term.
+  progress.was_absent = progress.was_absent || progress.synced_index > 0;
+}
+
 void SyncComparison::record_progress(const SyncedIndexes& indexes, TimePoint now) {
   if (const Write* oldest = find_oldest_write(replicas_.back());
       oldest != nullptr && is_slow_delay(now - oldest->submit_time)) {
@@ -37,6 +43,10 @@ void SyncComparison::record_progress(const SyncedIndexes& indexes, TimePoint now
     if (progress.synced_index < indexes.at(replica)) {
       const Write* oldest = find_oldest_write(progress);
       progress.last_syncs.push_back({now, oldest != nullptr ? now - oldest->submit_time : 0ns});
+      if (progress.was_absent &&
+          (writes_.empty() || writes_.back().last_index <= indexes.at(replica))) {
+        progress = {};
+      }
     }
     progress.synced_index = indexes.at(replica);
   }

@@ -28,6 +28,8 @@ class SyncComparison {
 
   // The leader has submitted the entries up to `last_index`.
   void record_write(LogIndex last_index, TimePoint now);
+  // `peer` is down or cut off. Its delay until it has caught up says nothing about its disk.
+  void record_absence(PeerIndex peer);
   // Called after every batch of events, before record_write.
   void record_progress(const SyncedIndexes& indexes, TimePoint now);
 
@@ -61,6 +63,7 @@ class SyncComparison {
     Seconds delay{};
     // A moving average over the earlier periods.
     Seconds average_delay{};
+    bool was_absent = false;
   };
 
   [[nodiscard]] const Write* find_oldest_write(const Progress& progress) const;

@@ -102,5 +102,19 @@ TEST(SyncComparisonTest, ToleratesAStarvedEventLoop) {
   EXPECT_FALSE(find_detection_time({.leader = make_constant_latency(5ms), .poll_interval = 100ms}));
 }
 
+TEST(SyncComparisonTest, ForgetsTheDelayOfAnAbsentFollowerOnceItHasCaughtUp) {
+  SyncComparison comparison({}, TimePoint());
+  TimePoint now;
+  LogIndex last_index = 1;
+  comparison.record_progress({1, 1, 1}, now);
+  for (; now < TimePoint(3s); now += 2ms) {
+    comparison.record_absence(1);
+    comparison.record_progress({last_index, 1, last_index}, now);
+    comparison.record_write(++last_index, now);
+  }
+  comparison.record_progress({last_index, last_index, last_index}, now);
+  EXPECT_LT(comparison.get_tolerated_delay(1), kMaxElectionTimeout);
+}
+
 }  // namespace
 }  // namespace tallytree::raft
