@@ -117,7 +117,7 @@ Duration Link::draw_latency(Side sender) {
   if (ends_[sender].faults.packet_loss_count > 0 && random.draw_chance(20)) {
     latency += random.draw_skewed_duration(400ms);
   }
-  return latency;
+  return latency + ends_[sender].faults.delay_count * kSlowLinkDelay;
 }
 
 bool Link::is_blocked(Side sender) const { return ends_[sender].faults.black_hole_count > 0; }

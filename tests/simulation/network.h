@@ -34,12 +34,16 @@ class Link {
   // 0 is the dialer and 1 the acceptor.
   using Side = std::size_t;
 
+  static constexpr Duration kSlowLinkDelay = 15ms;
+
   // Faults of the frames that one side sends. Each field counts the faults in force.
   struct Faults {
     int black_hole_count = 0;
     int unwritable_count = 0;
     // Adds retransmission delays.
     int packet_loss_count = 0;
+    // Adds kSlowLinkDelay.
+    int delay_count = 0;
     // Drops, duplicates and reorders single frames, which only Raft tolerates.
     int frame_fault_count = 0;
   };

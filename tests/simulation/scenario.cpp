@@ -72,6 +72,32 @@ std::vector<TreeConfig> draw_nodes(Random& random, GroupSizes sizes, int gateway
   return nodes;
 }
 
+// The host of a node is its index modulo the group size. As in a plan, a gateway's parents are the
+// combiners of its own host and of one other.
+std::vector<TreeConfig> draw_host_nodes(Random& random, GroupSizes sizes) {
+  std::vector<TreeConfig> nodes = draw_nodes(random, sizes, 0);
+  std::erase_if(nodes, [](const TreeConfig& node) { return !is_replica(node.id); });
+  const bool has_combiners = random.draw_chance(50);
+  const auto host_count = static_cast<std::uint16_t>(sizes.root);
+  TreeConfig node = nodes.front();
+  for (std::uint16_t index = 0; has_combiners && index < host_count; ++index) {
+    node.id = {Role::kCombiner, 0, index};
+    nodes.push_back(node);
+  }
+  for (std::uint16_t index = 0; index < 2 * host_count; ++index) {
+    node.id = {Role::kGateway, 0, index};
+    node.parents.clear();
+    for (const int offset : {0, 1 + index / host_count}) {
+      const auto host = static_cast<std::uint16_t>((index + offset) % host_count);
+      if (has_combiners) {
+        node.parents.push_back({Role::kCombiner, 0, host});
+      }
+    }
+    nodes.push_back(node);
+  }
+  return nodes;
+}
+
 std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
   switch (mode) {
     case Mode::kNoFaults:
@@ -89,6 +115,9 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
     case Mode::kNoPath:
     case Mode::kMachines:
     case Mode::kExpiry:
+    case Mode::kHostCuts:
+    case Mode::kCyclicCuts:
+    case Mode::kSlowHost:
       return {};
     case Mode::kSingleFault:
     case Mode::kPeakLoad:
@@ -129,6 +158,10 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode,
   scenario.mode = mode.value_or(draw_mode(random));
   if (scenario.is_open_loop()) {
     draw_open_loop_plan(random, scenario);
+    if (scenario.has_host_faults()) {
+      scenario.nodes = draw_host_nodes(random, sizes);
+      return scenario;
+    }
     if (scenario.mode == Mode::kMachines) {
       scenario.open_loop_plan.gateway_count = static_cast<int>(sizes.shard);
     }

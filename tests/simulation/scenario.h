@@ -58,12 +58,17 @@ enum class Mode : std::uint8_t {
   kMachines,
   // A hold or offer meets a stalled disk, a cut from the root or a flood of requests.
   kExpiry,
+  // Cuts between hosts, each with two gateways, a replica of every group and possibly a combiner.
+  kHostCuts,
+  // The same hosts with the faults of two known issues, so every seed fails.
+  kCyclicCuts,
+  kSlowHost,
 };
 inline constexpr auto kModeNames = std::to_array<std::string_view>(
-    {"mixed",        "single",        "cut",          "none",    "peak",         "overload",
-     "loss",         "excess",        "recovery",     "crossed", "slow_disks",   "slow_leader",
-     "lost_gateway", "low_bandwidth", "latency_step", "zones",   "shared_cores", "balancing",
-     "no_path",      "machines",      "expiry"});
+    {"mixed",        "single",        "cut",          "none",      "peak",         "overload",
+     "loss",         "excess",        "recovery",     "crossed",   "slow_disks",   "slow_leader",
+     "lost_gateway", "low_bandwidth", "latency_step", "zones",     "shared_cores", "balancing",
+     "no_path",      "machines",      "expiry",       "host_cuts", "cyclic_cuts",  "slow_host"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,
@@ -109,6 +114,9 @@ struct Scenario {
 
   [[nodiscard]] bool has_combiners() const { return !nodes.back().parents.empty(); }
   [[nodiscard]] bool is_open_loop() const { return mode >= Mode::kExcessLoad; }
+  [[nodiscard]] bool has_host_faults() const {
+    return mode == Mode::kHostCuts || mode == Mode::kCyclicCuts || mode == Mode::kSlowHost;
+  }
   [[nodiscard]] bool has_single_fault() const {
     return mode == Mode::kSingleFault || mode == Mode::kPartialCut || mode == Mode::kPeakLoad;
   }

@@ -6,6 +6,7 @@
 #include "simulation/expiry_run.h"
 #include "simulation/fault_injector.h"
 #include "simulation/final_audit.h"
+#include "simulation/host_cuts.h"
 #include "simulation/open_loop_run.h"
 #include "simulation/stale_copies.h"
 #include "simulation/workload.h"
@@ -34,6 +35,9 @@ class Simulation {
 
   void run_phases() {
     cluster_.initialize_groups();
+    if (context_.scenario.has_host_faults()) {
+      return run_host_cuts(context_, cluster_);
+    }
     run_monitor();
     if (context_.scenario.mode == Mode::kExpiry) {
       return run_expiry_test(context_, cluster_);

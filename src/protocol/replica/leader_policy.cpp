@@ -10,10 +10,6 @@
 namespace tallytree {
 namespace {
 
-// The bits of AppendReply::flags.
-constexpr raft::FollowerFlags kReachesRoot = 1;
-constexpr raft::FollowerFlags kMemoryFull = 2;
-
 // A leader leaves a machine whose wakeup delay exceeds this multiple of a follower's.
 constexpr int kContentionFactor = 3;
 constexpr int kCandidacyBackoffFactor = 8;
@@ -45,38 +41,42 @@ void LeaderPolicy::enable_balancing(const HostMonitor& monitor,
 
 TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
   replica_.set_own_flags(encode_flags(status));
-  raft::LinkReport report;
-  for (const Downlink* links : {status.children, status.shards}) {
-    if (links != nullptr) {
-      links->list_seeking_children(report.seeking_children, now);
-    }
-  }
-  replica_.set_link_report(std::move(report));
   observe_replica(now);
-  TimePoint deadline = kNever;
-  for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
-    const std::optional<Advantage> advantage = find_advantage(status, peer, now);
-    if (!advantage) {
-      advantages_.erase(peer);
-      continue;
-    }
-    auto& [delay, start_time] = advantages_[peer];
-    start_time = std::exchange(delay, advantage->delay) == advantage->delay ? start_time : now;
-    const TimePoint transfer_time = std::max(start_time + delay, next_transfer_time_);
-    if (now < transfer_time) {
-      deadline = std::min(deadline, transfer_time);
-    } else if (replica_.has_follower_replied(peer, start_time + delay / 2)) {
-      // The report of a stalled follower may precede a failure that it shares with this leader.
-      start_transfer(peer, advantage->description, now);
-      return kNever;
-    }
-  }
-  // A leader is flushed at every heartbeat, so the end of the backoff needs no deadline.
-  if (replica_.is_slow_leader() && now >= next_transfer_time_) {
-    start_transfer(std::nullopt, "most followers sync far faster", now);
+  const CutPolicy::Decision cut = cut_policy_.flush(status, now);
+  // A leader is flushed at every heartbeat, so the end of a backoff needs no deadline.
+  if (cut.successor && now >= next_cut_transfer_time_) {
+    next_cut_transfer_time_ = now + kMinHandoverBackoff;
+    start_transfer(cut.successor, "a follower reaches more of the tree", now);
     return kNever;
   }
-  return deadline;
+  if (replica_.is_slow_leader() && now >= next_transfer_time_) {
+    start_limited_transfer(std::nullopt, "most followers sync far faster", now);
+    return kNever;
+  }
+  return std::min(cut.deadline, balance_leadership(status, now));
+}
+
+TimePoint LeaderPolicy::balance_leadership(const NeighborStatus& status, TimePoint now) {
+  const std::optional<raft::PeerIndex> peer = find_better_host(now);
+  if (std::exchange(better_host_, peer) != peer) {
+    better_host_time_ = now;
+  }
+  if (!peer) {
+    return kNever;
+  }
+  const TimePoint transfer_time =
+      std::max(better_host_time_ + kBalancingDelay, next_transfer_time_);
+  if (now < transfer_time) {
+    return transfer_time;
+  }
+  if (replica_.has_follower_replied(*peer, better_host_time_ + kBalancingDelay / 2) &&
+      cut_policy_.compute_loss(status, *peer, now) == 0) {
+    start_limited_transfer(peer,
+                           peer == preferred_peer_ ? "the preferred replica is available"
+                                                   : "a follower's machine is less contended",
+                           now);
+  }
+  return kNever;
 }
 
 void LeaderPolicy::observe_replica(TimePoint now) {
@@ -100,33 +100,6 @@ void LeaderPolicy::observe_replica(TimePoint now) {
   replica_.set_host_report(now >= std::max(warmup_end_time_, candidacy_time_)
                                ? std::optional(monitor_->get_report())
                                : std::nullopt);
-}
-
-std::optional<LeaderPolicy::Advantage> LeaderPolicy::find_advantage(const NeighborStatus& status,
-                                                                    raft::PeerIndex peer,
-                                                                    TimePoint now) const {
-  // Only a follower that reaches what this leader does not has an advantage, so a failure of the
-  // other level causes no transfer.
-  const raft::FollowerFlags flags = replica_.get_follower_flags(peer, now);
-  if (status.has_lost_root && (flags & kReachesRoot) != 0) {
-    return Advantage{kHandoverDelay, "only a follower reaches the root"};
-  }
-  // A stalled child sends no probes, and a stalled leader finds them when it resumes. Only a broken
-  // path lets a follower hear a child that the leader does not.
-  if (const raft::LinkReport* report = replica_.find_follower_link_report(peer, now)) {
-    for (const NodeId child : report->seeking_children) {
-      const Downlink* links = is_replica(child) ? status.shards : status.children;
-      if (links != nullptr && links->is_child_silent(child, now)) {
-        return Advantage{kHandoverDelay, "a child reaches only a follower"};
-      }
-    }
-  }
-  if (find_better_host(now) == peer) {
-    return Advantage{kBalancingDelay, peer == preferred_peer_
-                                          ? "the preferred replica is available"
-                                          : "a follower's machine is less contended"};
-  }
-  return std::nullopt;
 }
 
 std::optional<raft::PeerIndex> LeaderPolicy::find_better_host(TimePoint now) const {
@@ -162,14 +135,19 @@ std::optional<raft::PeerIndex> LeaderPolicy::find_better_host(TimePoint now) con
              : std::nullopt;
 }
 
-void LeaderPolicy::start_transfer(std::optional<raft::PeerIndex> successor, const char* reason,
-                                  TimePoint now) {
-  spdlog::warn("handing over the leadership: {}", reason);
+void LeaderPolicy::start_limited_transfer(std::optional<raft::PeerIndex> successor,
+                                          const char* reason, TimePoint now) {
   transfer_backoff_ = now < next_transfer_time_ + kMaxHandoverBackoff
                           ? std::min(2 * transfer_backoff_, kMaxHandoverBackoff)
                           : kMinHandoverBackoff;
   next_transfer_time_ = now + transfer_backoff_;
-  advantages_.clear();
+  start_transfer(successor, reason, now);
+}
+
+void LeaderPolicy::start_transfer(std::optional<raft::PeerIndex> successor, const char* reason,
+                                  TimePoint now) {
+  spdlog::warn("handing over the leadership: {}", reason);
+  better_host_.reset();
   replica_.transfer_leadership(now, successor);
 }
 

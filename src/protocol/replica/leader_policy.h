@@ -1,25 +1,12 @@
 #pragma once
 
-#include <boost/container/flat_map.hpp>
 #include <optional>
 
 #include "base/pacer.h"
 #include "protocol/raft/replica.h"
-#include "protocol/tree/downlink.h"
+#include "protocol/replica/cut_policy.h"
 
 namespace tallytree {
-
-// What a follower reports to its leader: mainly its links outside the Raft group.
-struct NeighborStatus {
-  // On a shard replica: the root leader has just answered, or has stopped answering.
-  bool reaches_root = false;
-  bool has_lost_root = false;
-  // The combiners or gateways, and on the root also the shard replicas. Either may be nullptr.
-  const Downlink* children = nullptr;
-  const Downlink* shards = nullptr;
-  // This replica is at its memory budget.
-  bool is_memory_full = false;
-};
 
 // Returns whether a healthy follower of `replica` has reported is_memory_full.
 [[nodiscard]] bool has_full_follower(const raft::Replica& replica, TimePoint now);
@@ -37,7 +24,7 @@ class HostMonitor {
 
 // Decides when a leader that still has its quorum hands over; Raft alone would never replace it.
 // Followers report their links and their machine with each AppendReply, and the leader hands over
-// to one whose advantage has lasted for the delay of its kind. See journal/leader-balancing.md.
+// to one with better links (CutPolicy), disk or machine. See journal/leader-balancing.md.
 class LeaderPolicy {
  public:
   explicit LeaderPolicy(raft::Replica& replica) : replica_(replica) {}
@@ -50,23 +37,22 @@ class LeaderPolicy {
   [[nodiscard]] TimePoint flush(const NeighborStatus& status, TimePoint now);
 
  private:
-  struct Advantage {
-    // How long it must last before the handover.
-    Duration delay{};
-    const char* description = nullptr;
-  };
-
   void observe_replica(TimePoint now);
-  [[nodiscard]] std::optional<Advantage> find_advantage(const NeighborStatus& status,
-                                                        raft::PeerIndex peer, TimePoint now) const;
+  [[nodiscard]] TimePoint balance_leadership(const NeighborStatus& status, TimePoint now);
   // Returns the follower whose machine should lead instead of this one.
   [[nodiscard]] std::optional<raft::PeerIndex> find_better_host(TimePoint now) const;
+  // Starts a transfer that the exponential backoff limits.
+  void start_limited_transfer(std::optional<raft::PeerIndex> successor, const char* reason,
+                              TimePoint now);
   void start_transfer(std::optional<raft::PeerIndex> successor, const char* reason, TimePoint now);
 
   raft::Replica& replica_;
-  // By follower: the delay of its current advantage, and when that began.
-  boost::container::flat_map<raft::PeerIndex, std::pair<Duration, TimePoint>> advantages_;
-  // Bounds the transfers when no replica is best in every respect.
+  CutPolicy cut_policy_{replica_};
+  TimePoint next_cut_transfer_time_ = TimePoint::min();
+  // The result of find_better_host, and since when it has been the same.
+  std::optional<raft::PeerIndex> better_host_;
+  TimePoint better_host_time_;
+  // Bounds the transfers to a better disk or machine when no replica is best in every respect.
   Duration transfer_backoff_{};
   TimePoint next_transfer_time_ = TimePoint::min();
 

@@ -106,7 +106,7 @@ TimePoint ShardNode::flush_role(TimePoint now) {
                           QuotaAssignment{get_confirmation_lane(group), controller_.get_quota()}};
   Downlink::Offer offer{.message_rate = get_shard_child_rate(shard_count_, group_sizes_)};
   if (leader_ && leader_->is_serving()) {
-    offer.service = {get_group_bit(group), leader_->get_term()};
+    offer.service = {get_group_bit(group), leader_->get_term(), root_.get_reachable_groups()};
     offer.quotas = quotas;
     offer.needs_heartbeats = leader_->has_running_timers();
     offer.leader_wait_percent = controller_.get_wait_percent();

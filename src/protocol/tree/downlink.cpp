@@ -164,16 +164,10 @@ bool Downlink::has_unsent_answers() const {
 }
 
 void Downlink::list_seeking_children(std::vector<NodeId>& children, TimePoint now) const {
-  const std::size_t first_index = children.size();
-  bool has_only_combiners = true;
   for (const Child& child : children_) {
     if (child.link.is_seeking_leader && child.link.receive_time > now - kRecentFrameAge) {
       children.push_back(child.id);
     }
-    has_only_combiners = has_only_combiners && child.id.role == Role::kCombiner;
-  }
-  if (has_only_combiners && 2 * (children.size() - first_index) <= connected_count_) {
-    children.resize(first_index);
   }
 }
 
@@ -182,6 +176,20 @@ bool Downlink::is_child_silent(NodeId child, TimePoint now) const {
   return entry == child_indexes_.end()
              ? now >= dial_deadline_
              : children_[entry->second].link.receive_time <= now - kRecentFrameAge;
+}
+
+bool Downlink::is_child_served(NodeId child, TimePoint now) const {
+  const auto entry = child_indexes_.find(child);
+  return entry != child_indexes_.end() && is_served(children_[entry->second], now);
+}
+
+std::int64_t Downlink::count_served_children(TimePoint now) const {
+  return std::ranges::count_if(children_,
+                               [now](const Child& child) { return is_served(child, now); });
+}
+
+bool Downlink::is_served(const Child& child, TimePoint now) {
+  return child.link.is_active && child.link.receive_time > now - 2 * kIdleHeartbeatInterval;
 }
 
 GroupMask Downlink::get_child_groups(TimePoint now) const {

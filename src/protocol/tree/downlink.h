@@ -78,11 +78,13 @@ class Downlink {
   // Every later frame passes watermark.cut_count on to its child.
   void record_watermark(const Watermark& watermark) { watermark_.merge_watermark(watermark); }
 
-  // Appends the children whose recent frame seeks a leader. Combiners substitute for each other, so
-  // a minority of them is omitted.
+  // Appends the children whose recent frame seeks a leader.
   void list_seeking_children(std::vector<NodeId>& children, TimePoint now) const;
   // Returns true if `child` has sent no recent frame, or has failed to connect.
   [[nodiscard]] bool is_child_silent(NodeId child, TimePoint now) const;
+  // Returns true if `child` uses this node as its parent, and still sends heartbeats.
+  [[nodiscard]] bool is_child_served(NodeId child, TimePoint now) const;
+  [[nodiscard]] std::int64_t count_served_children(TimePoint now) const;
   // On the root: returns the groups of the shard leaders that have recently sent a frame.
   [[nodiscard]] GroupMask get_child_groups(TimePoint now) const;
   [[nodiscard]] const GatewayEvidence& get_gateway_evidence() const { return gateway_evidence_; }
@@ -124,6 +126,7 @@ class Downlink {
   };
 
   void record_header(Child& child, const UpHeader& header, TimePoint now);
+  [[nodiscard]] static bool is_served(const Child& child, TimePoint now);
   [[nodiscard]] static bool needs_update(const Child& child, const SaleDirectory* directory);
   [[nodiscard]] static TimePoint get_frame_time(Child& child, const Offer& offer, Duration interval,
                                                 TimePoint now);

@@ -136,9 +136,14 @@ static_assert(kMinOutageDelay < kAbsenceTimeout && kAbsenceTimeout < kRetentionT
 
 // How long the follower must report its advantage.
 inline constexpr Duration kHandoverDelay = raft::kMinElectionTimeout / 2;
-// The bounds of the exponential backoff between two handovers by one replica.
+// The same for kFlapDampingPeriod after a lost link has returned. It outlasts two retransmission
+// timeouts of TCP, and ends before a gateway refuses the claims of the shard.
+inline constexpr Duration kDampedHandoverDelay = kMinOutageDelay - kEchoTimeout;
+// The bounds of the exponential backoff between two handovers by one replica. It stays at the
+// minimum for cuts.
 inline constexpr Duration kMinHandoverBackoff = 1s;
 inline constexpr Duration kMaxHandoverBackoff = 32 * kMinHandoverBackoff;
+inline constexpr Duration kFlapDampingPeriod = 2 * kMaxHandoverBackoff;
 
 // The balancing of working leaders over the machines.
 

@@ -47,12 +47,12 @@ TEST_F(ChildStatusTest, UnknownChildIsSilentOnceItHasHadTimeToConnect) {
   }
 }
 
-TEST_F(ChildStatusTest, OnlyAMajorityOfCombinersSeeks) {
+// The backup parent of its gateways may be on the leader's side of the cut.
+TEST_F(ChildStatusTest, OneCombinerSeeks) {
   connect_child({Role::kCombiner, 0, 0}, true);
   connect_child({Role::kCombiner, 0, 1}, false);
-  EXPECT_TRUE(list_seeking_children().empty());
-  connect_child({Role::kCombiner, 0, 2}, true);
-  EXPECT_EQ(list_seeking_children().size(), 2);
+  connect_child({Role::kCombiner, 0, 2}, false);
+  EXPECT_EQ(list_seeking_children(), (std::vector<NodeId>{{Role::kCombiner, 0, 0}}));
 }
 
 }  // namespace

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
+#include <cstdint>
+#include <optional>
+
+#include "protocol/raft/replica.h"
+#include "protocol/tree/downlink.h"
+
+namespace tallytree {
+
+// The bits of AppendReply::flags.
+inline constexpr raft::FollowerFlags kReachesRoot = 1;
+inline constexpr raft::FollowerFlags kMemoryFull = 2;
+
+// The state of a replica outside its Raft group: mainly its links.
+struct NeighborStatus {
+  // On a shard replica: the root leader has just answered, or has stopped answering.
+  bool reaches_root = false;
+  bool has_lost_root = false;
+  // The combiners or gateways, and on the root also the shard replicas. Either may be nullptr.
+  const Downlink* children = nullptr;
+  const Downlink* shards = nullptr;
+  // This replica is at its memory budget.
+  bool is_memory_full = false;
+};
+
+// Selects the follower that would serve more neighbors than this leader: its children, and on a
+// shard the root. A replica reports the children that it has lost as a leader until it hears them
+// again, so successive handovers end at the best replica. See journal/bug-handover-policy.md.
+class CutPolicy {
+ public:
+  struct Decision {
+    std::optional<raft::PeerIndex> successor;
+    // When the decision can change without a frame.
+    TimePoint deadline = kNever;
+  };
+
+  explicit CutPolicy(raft::Replica& replica) : replica_(replica) {}
+
+  // Also sets the replica's LinkReport.
+  [[nodiscard]] Decision flush(const NeighborStatus& status, TimePoint now);
+  // Returns the weight of the neighbors that this leader serves and that `peer` has lost.
+  [[nodiscard]] std::int64_t compute_loss(const NeighborStatus& status, raft::PeerIndex peer,
+                                          TimePoint now) const;
+
+ private:
+  // By PeerIndex: since when that follower has heard a neighbor that this leader has not, or
+  // kNever.
+  using StartTimes = raft::PeerVector<TimePoint>;
+
+  void update_own_report(const NeighborStatus& status, TimePoint now);
+  void update_cuts(const NeighborStatus& status, TimePoint now);
+  [[nodiscard]] Duration get_handover_delay(TimePoint now) const;
+  // Returns true if `peer` has reported the cut for `delay`.
+  [[nodiscard]] bool is_confirmed(const StartTimes& cut, raft::PeerIndex peer, Duration delay,
+                                  TimePoint now) const;
+  [[nodiscard]] bool reaches_majority(const StartTimes& cut, Duration delay, TimePoint now) const;
+  // Returns the weight of the neighbors that `peer` would serve and that this leader has lost.
+  [[nodiscard]] std::int64_t compute_gain(const NeighborStatus& status, raft::PeerIndex peer,
+                                          Duration delay, TimePoint now) const;
+  [[nodiscard]] std::optional<raft::PeerIndex> select_successor(const NeighborStatus& status,
+                                                                Duration delay,
+                                                                TimePoint now) const;
+
+  raft::Replica& replica_;
+  // By neighbor. Empty unless this replica leads.
+  boost::container::flat_map<NodeId, StartTimes> cuts_;
+  boost::container::flat_set<NodeId> lost_children_;
+  // Whether this replica is cut off from the root, and when it last became so as a leader.
+  bool is_root_cut_ = false;
+  TimePoint root_cut_time_ = TimePoint::min();
+  // When a lost child was last heard again, or the root was cut off repeatedly.
+  TimePoint flap_time_ = TimePoint::min();
+  // By PeerIndex: when that follower's reply was last overdue.
+  raft::PeerVector<TimePoint> overdue_times_ =
+      raft::PeerVector<TimePoint>(replica_.get_peer_count(), TimePoint::min());
+};
+
+}  // namespace tallytree
