@@ -1,7 +1,9 @@
 # Journal
 
 Each entry has a problem, the options with their measurements, and a decision. Entries are not rewritten when the code changes,
-so the last column says what holds in version 0.3.0.
+so the last column says what holds in version 0.4.0.
+
+Each `bug-*.md` records one bug: the check that found it, its symptom and cause, the fix with its cost, and its test. The README's known issues list those that are open.
 
 ## Structure
 
@@ -131,3 +133,4 @@ so the last column says what holds in version 0.3.0.
 | [measurements-before-0.2.0](measurements-before-0.2.0.md) | The figures of 0.1.0 | A record |
 | [benchmarks-0.2.0](benchmarks-0.2.0.md) | The runs of 0.2.0 | A record |
 | [benchmarks-0.3.0](benchmarks-0.3.0.md) | The runs of 0.3.0 | A record |
+| [benchmarks-0.4.0](benchmarks-0.4.0.md) | What the fixes of 0.4.0 cost | A record |

@@ -48,7 +48,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             self.send_response(self.server.status)
             self.send_header("X-Accel-Buffering", "no")
             self.end_headers()
-        if behavior == "silence":
+        if "/silence" in self.path:
             drop_all_packets(self.connection)
         if behavior in ("pause", "silence") or (behavior, self.server.status) == ("events", 200):
             self.server.is_stopped.wait()
@@ -152,6 +152,15 @@ def test_haproxy_ends_the_connection_of_a_silent_host(deployment: Deployment) ->
           socket.create_connection(deployment.resp_address, timeout=15) as connection):
         connection.sendall(b"GET /silence HTTP/1.0\r\n\r\n")
         assert connection.makefile("rb").read().startswith(b"HTTP/1.0 200")
+
+
+@pytest.mark.xfail(reason="nginx ends the event stream of a silent host only after 18 s",
+                   raises=TimeoutError, strict=True)
+def test_nginx_ends_the_event_stream_of_a_silent_host(deployment: Deployment) -> None:
+    with (deployment.run_nginx(),
+          socket.create_connection(deployment.http_address, timeout=5) as connection):
+        connection.sendall(b"GET /v1/sales/silence/events HTTP/1.0\r\n\r\n")
+        assert connection.makefile("rb").read().startswith(b"HTTP/1.1 200")
 
 
 def test_haproxy_ends_resp_connections_of_unready_but_not_draining_gateways(

@@ -58,7 +58,8 @@ def measure_capacity(deployment):
         return (flood.count_replies("granted") - start_count) / (time.monotonic() - start_time)
 
 
-@pytest.mark.xfail(strict=False, reason="see journal/bug-slow-recovery-from-starvation.md")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="see journal/bug-slow-recovery-from-starvation.md")
 def test_cluster_recovers_from_starvation_under_retries(cluster_directory, cores):
     with run_cluster(cluster_directory, Shape(gateway_count=16)) as cluster:
         confine_nodes(cluster, cluster.nodes, cores)
@@ -73,7 +74,8 @@ def test_cluster_recovers_from_starvation_under_retries(cluster_directory, cores
     assert (load.report["check"]["gap_count"], load.report["check"]["unconfirmed_count"]) == (0, 0)
 
 
-@pytest.mark.xfail(strict=False, reason="see journal/bug-overload-outlasts-sell-out.md")
+@pytest.mark.xfail(strict=False, raises=AssertionError,
+                   reason="see journal/bug-overload-outlasts-sell-out.md")
 def test_overload_of_a_shard_ends_at_the_sell_out(cluster_directory, cores):
     """The shard has a twentieth of a core, and clients close their connections after 1 s."""
     def assign_shard_sessions(cluster):
