@@ -141,8 +141,9 @@ struct Service {
   GroupMask groups = 0;
   // The Raft term of a leader, otherwise 0. A leader discards its requests when its term ends.
   raft::Term term = 0;
-  // The shards that the root hears from and that are not in `groups`. A child that reaches none of
-  // them by another parent is cut off, whereas any other shard is down for everyone.
+  // The shards that the root hears from, and the root if a shard's leader reaches it, unless they
+  // are in `groups`. A child that reaches none of them by another parent is cut off, whereas any
+  // other group is down for everyone.
   GroupMask other_groups = 0;
 
   friend bool operator==(const Service&, const Service&) = default;
