@@ -25,4 +25,6 @@ foreach(name ${entries})
 endforeach()
 # A shard leader serves only once it has joined the root.
 target_link_libraries(shard_test PRIVATE tallytree_root)
-target_link_libraries(gateway_test PRIVATE tallytree_root tallytree_shard)
+if(TARGET gateway_test)
+  target_link_libraries(gateway_test PRIVATE tallytree_root tallytree_shard)
+endif()
