@@ -1,0 +1,150 @@
+"""A shard replica's memory stays in proportion to its budget, and a deletion frees it."""
+
+import time
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+
+import test_slow_disk
+from api_clients import connect_socket
+from local_cluster import Cluster, wait_until
+from resource_usage import (BATCH_SIZE, MAX_KEY_SIZE, MAX_QUANTITY, MIB, claim_batch, claim_keys,
+                            connect_resp, delete_sale, generate_batches, read_memory_mib,
+                            read_shard_memory_mib, start_small_cluster, void_keys, wait_for_expiry)
+from test_lost_commits import expect_failure
+from test_memory_budget import find_replica
+
+library_path = test_slow_disk.library_path
+
+BUDGET_MIB = 80
+# The memory limit from which a replica derives BUDGET_MIB.
+LIMIT_MIB = BUDGET_MIB * 5 // 2
+# A larger state leaves no memory for a snapshot of BUDGET_MIB.
+MAX_STATE_MIB = LIMIT_MIB - BUDGET_MIB
+TEMPORARY_KEY_COUNT = 10_000
+
+
+def compute_documented_mib(key_count: int, key_size: int) -> int:
+    """Returns the memory of a shard replica according to docs/operations.md."""
+    return 120 + key_count * (key_size + 25) // MIB
+
+
+def check_peak_memory(cluster: Cluster, seconds: float) -> None:
+    deadline = time.monotonic() + seconds
+    while time.monotonic() < deadline:
+        assert read_shard_memory_mib(cluster) <= LIMIT_MIB
+        time.sleep(0.01)
+
+
+def start_cluster_with_hung_follower(plan_cluster: Callable[..., Cluster], library_path: Path,
+                                     budget_mib: int = 0) -> tuple[Cluster, str]:
+    """Returns the cluster, and the shard's follower whose next fdatasync takes an hour."""
+    cluster = start_small_cluster(plan_cluster, budget_mib, library_path)
+    follower = find_replica(cluster, "shard", "follower")
+    test_slow_disk.set_sync_delay(cluster, follower, 3_600_000)
+    return cluster, follower
+
+
+def extend_log(cluster: Cluster) -> None:
+    """Adds 2.5 MiB to the log and nothing to the state, with a sale that it deletes again."""
+    sale = cluster.create_sale(TEMPORARY_KEY_COUNT)
+    wait_until(lambda: claim_keys(cluster, sale, TEMPORARY_KEY_COUNT, MAX_KEY_SIZE),
+               "no key gets memory_full", timeout=3)
+    delete_sale(cluster, sale)
+
+
+@expect_failure("holds and offers that were admitted outgrow the memory limit as they expire",
+                is_strict=False)
+def test_expired_offers_fit_into_memory(plan_cluster):
+    cluster = start_small_cluster(plan_cluster, BUDGET_MIB)
+    sale = cluster.create_sale(500_000, max_quantity=MAX_QUANTITY, hold_seconds=3,
+                               waitlist_capacity=1_500_000)
+    claim_keys(cluster, sale, 2000, quantity=MAX_QUANTITY)
+    cluster.run_command("sale", "edit", sale, "--hold-seconds", 1)
+    wait_for_expiry(cluster, sale)
+    assert read_shard_memory_mib(cluster) <= MAX_STATE_MIB
+
+
+@expect_failure("voids take memory outside the budget", is_strict=False)
+def test_voids_of_admitted_keys_fit_into_memory(plan_cluster):
+    key_count = 250_000
+    cluster = start_small_cluster(plan_cluster, BUDGET_MIB)
+    sale = cluster.create_sale(key_count)
+    batches = [keys for keys in generate_batches(key_count, 128)
+               if claim_batch(cluster, sale, keys)]
+    void_keys(cluster, sale, batches)
+    assert read_shard_memory_mib(cluster) <= MAX_STATE_MIB
+
+
+@expect_failure("a shard's leader queues the answers to lookups without a limit", is_strict=False)
+def test_burst_of_large_lookups_fits_into_memory(plan_cluster):
+    cluster = start_small_cluster(plan_cluster, BUDGET_MIB)
+    sale = cluster.create_sale(BATCH_SIZE * MAX_QUANTITY, max_quantity=MAX_QUANTITY,
+                               hold_seconds=3600, waitlist_capacity=0)
+    keys = [str(index) for index in range(BATCH_SIZE)]
+    assert claim_batch(cluster, sale, keys, MAX_QUANTITY)
+    with ExitStack() as stack:
+        gateways = cluster.list_nodes("gateway")
+        connections = [stack.enter_context(connect_resp(cluster, node_id=node_id))
+                       for node_id in gateways * 450]
+        # The gateways find all requests at once, however slow this process is.
+        with cluster.pause_nodes(*gateways):
+            for connection in connections:
+                connection.sendall(f"SALE.MLOOKUP {sale} {' '.join(keys)}\r\n".encode())
+        check_peak_memory(cluster, 5)
+
+
+@expect_failure("a shard's leader encodes the pages of concurrent exports without a limit",
+                is_strict=False)
+def test_pages_of_concurrent_exports_fit_into_memory(plan_cluster):
+    row_count = 16_000
+    cluster = start_small_cluster(plan_cluster, BUDGET_MIB)
+    sale = cluster.create_sale(row_count)
+    assert claim_keys(cluster, sale, row_count, MAX_KEY_SIZE)
+    request = (f"GET /v1/sales/{sale}/seats?limit={row_count} HTTP/1.1\r\nHost: test\r\n"
+               f"Authorization: Bearer {cluster.read_token('admin')}\r\n\r\n").encode()
+    with ExitStack() as stack:
+        # Each `sale export` requests up to 8 pages at a time.
+        for connection in [stack.enter_context(connect_socket(cluster)) for _ in range(12 * 8)]:
+            connection.sendall(request)
+        check_peak_memory(cluster, 5)
+
+
+@expect_failure("a follower's hung disk fills the leader's budget, and new keys get memory_full",
+                is_strict=False)
+def test_hung_follower_causes_no_refusal(plan_cluster, library_path):
+    key_count = 200_000
+    budget_mib = compute_documented_mib(key_count + TEMPORARY_KEY_COUNT, MAX_KEY_SIZE)
+    cluster, _ = start_cluster_with_hung_follower(plan_cluster, library_path, budget_mib)
+    assert claim_keys(cluster, cluster.create_sale(key_count), key_count, MAX_KEY_SIZE)
+    for _ in range(40):
+        extend_log(cluster)
+
+
+@expect_failure("a follower with a hung disk keeps every snapshot that it receives in memory",
+                is_strict=False)
+def test_hung_follower_keeps_at_most_one_snapshot(plan_cluster, library_path):
+    key_count = 60_000
+    cluster, follower = start_cluster_with_hung_follower(plan_cluster, library_path)
+    assert claim_keys(cluster, cluster.create_sale(key_count), key_count, MAX_KEY_SIZE)
+    state_mib = (key_count + TEMPORARY_KEY_COUNT) * (MAX_KEY_SIZE + 25) // MIB
+    # The follower may need its state, and one snapshot beside it.
+    max_mib = read_memory_mib(cluster, follower) + 2 * state_mib
+    for _ in range(140):
+        extend_log(cluster)
+        assert read_memory_mib(cluster, follower) <= max_mib
+
+
+@expect_failure("a replica keeps the memory of a deleted sale's voids", is_strict=False)
+def test_deletion_returns_the_memory_of_voids(plan_cluster):
+    key_count = 200_000
+    cluster = start_small_cluster(plan_cluster)
+    deleted_sale, other_sale = (cluster.create_sale(key_count) for _ in range(2))
+    for keys in generate_batches(key_count, MAX_KEY_SIZE):
+        assert claim_batch(cluster, deleted_sale, keys)
+        void_keys(cluster, deleted_sale, [keys])
+        assert claim_batch(cluster, other_sale, keys[:1])
+    delete_sale(cluster, deleted_sale)
+    max_mib = compute_documented_mib(key_count // BATCH_SIZE, MAX_KEY_SIZE)
+    wait_until(lambda: read_shard_memory_mib(cluster) <= max_mib,
+               f"every replica uses at most {max_mib} MiB", timeout=8)
