@@ -41,5 +41,7 @@ The simulation mode `host_cuts` runs every single and double cut between three o
 
 ## Still open
 
+- On real processes, a host with 20% loss still caused 2 and 5 elections a minute in two runs, against a limit of 4. None of 48,004 claims at the other hosts failed or took over 500 ms.
+  Probably three lost transmissions in a row outlast the damped delay. A follower could withhold its report after a gap in the probes; that is untested. See `test_lossy_machine_deposes_no_healthy_leader`.
 - If every replica has lost some child, no leader serves all of them. That needs followers which forward the alarm. The mode `cyclic_cuts` shows it.
 - The policy compares reachability and not latency, so a leader behind a slow link stays. No fix was attempted. The mode `slow_host` shows it.

@@ -25,9 +25,9 @@ def list_machines(cluster, target):
                   key=lambda machine: node not in machine)
 
 
-def cut_links(cluster, left_nodes, right_nodes):
+def cut_links(cluster, left_nodes, right_nodes, percent=100):
     pairs = [(left.host, right.host) for left, right in product(left_nodes, right_nodes)]
-    return cluster.firewall.drop_packets([*pairs, *(pair[::-1] for pair in pairs)])
+    return cluster.firewall.drop_packets([*pairs, *(pair[::-1] for pair in pairs)], percent)
 
 
 def wait_for_service(experiment, machines):
@@ -93,3 +93,22 @@ def test_machine_fault_at_the_sell_out(cluster_directory, seed, run_fault, targe
         experiment.wait_for_progress("steady")
         experiment.verify_history()
         checkout.verify_history()
+
+
+@pytest.mark.xfail(strict=False, reason="see journal/bug-handover-policy.md")
+def test_lossy_machine_deposes_no_healthy_leader(cluster_directory, seed):
+    with run_experiment(cluster_directory, seed, SHAPE) as experiment:
+        experiment.create_sale("steady")
+        machine, *others = list_machines(experiment.cluster, "root_follower")
+
+        def sum_terms():
+            return sum(experiment.deployment.fetch_status(node)["term"] for node in others[0][1:])
+
+        with experiment.record_outage("one machine loses packets"):
+            table = cut_links(experiment.cluster, machine, sum(others, ()), percent=20)
+            time.sleep(10)
+            initial_term_sum = sum_terms()
+            time.sleep(20)
+            election_count = sum_terms() - initial_term_sum
+            experiment.cluster.firewall.delete_table(table)
+        assert election_count == 0
