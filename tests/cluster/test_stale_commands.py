@@ -212,3 +212,15 @@ def test_command_leaves_a_silent_host_after_one_attempt(
     finally:
         for listener in listeners:
             listener.close()
+
+
+def test_repeated_settings_fence_edits_but_no_pause(shared_cluster: Cluster) -> None:
+    path = f"/v1/sales/{shared_cluster.create_sale(10)}"
+    version = shared_cluster.send_with_retries("GET", f"{path}/version").body["version"]
+    for _ in range(2):
+        assert shared_cluster.send_with_retries("PUT", path, {"capacity": 10}).status == 200
+    statuses = [
+        shared_cluster.send_with_retries(*request, headers={"Sale-Version": str(version)}).status
+        for request in (("PATCH", path, {"capacity": 20}), ("POST", f"{path}/pause"),
+                        ("POST", f"{path}/resume"))]
+    assert statuses == [412, 200, 412]

@@ -30,7 +30,7 @@ struct SnapshotHeader {
   RootTick tick;
 };
 
-constexpr std::uint8_t kSnapshotFormat = 3;
+constexpr std::uint8_t kSnapshotFormat = 4;
 
 struct HeaderExtension {
   std::uint64_t cut_count = 0;
@@ -45,13 +45,16 @@ struct TransferSnapshot {
 struct SaleSnapshot {
   SaleRecord record;
   std::optional<Allocation> allocation;
+  // From format 4 on.
+  std::optional<std::uint64_t> state_version;
 };
 
 SaleSnapshot read_sale(Decoder& decoder, std::uint8_t format) {
   return {format == 1   ? format1::migrate_record(decoder.read<format1::SaleRecord>())
           : format == 2 ? format2::migrate_record(decoder.read<format2::SaleRecord>())
                         : decoder.read<SaleRecord>(),
-          decoder.read<std::optional<Allocation>>()};
+          decoder.read<std::optional<Allocation>>(),
+          format < 4 ? std::nullopt : decoder.read<std::optional<std::uint64_t>>()};
 }
 
 // Returns the time of the sale's next change of state that needs no request.
@@ -128,6 +131,9 @@ class RootState::Loader final : public raft::SnapshotLoader {
       if (sale.allocation) {
         data_.allocations[sale.record.id] = std::move(*sale.allocation);
       }
+      if (sale.state_version) {
+        data_.state_versions[sale.record.id] = *sale.state_version;
+      }
       data_.store_record(std::move(sale.record));
     }
   }
@@ -190,6 +196,10 @@ std::vector<SharedBytes> RootState::create_snapshot() const {
     if (const auto entry = data_.allocations.find(record.id); entry != data_.allocations.end()) {
       sale.allocation = entry->second;
     }
+    if (const auto entry = data_.state_versions.find(record.id);
+        entry != data_.state_versions.end()) {
+      sale.state_version = entry->second;
+    }
     append_encoded(piece, sale);
     if (piece.size() >= kSnapshotPieceSize) {
       pieces.push_back(arena.copy_bytes(piece));
@@ -236,16 +246,16 @@ void RootState::apply_command(const CreateCommand& command) {
     report_result({Status::kCreated});
     return;
   }
-  run_admin_command(existing == nullptr ? SaleId(0) : existing->id,
+  run_admin_command(existing == nullptr ? SaleId(0) : existing->id, false,
                     [&] { return create_sale(command, false); });
 }
 
 void RootState::apply_command(const EditCommand& command) {
-  run_admin_command(command.sale_id, [&] { return edit_sale(command, false); });
+  run_admin_command(command.sale_id, false, [&] { return edit_sale(command, false); });
 }
 
 void RootState::apply_command(const ControlCommand& command) {
-  run_admin_command(command.sale_id, [&] { return control_sale(command, false); });
+  run_admin_command(command.sale_id, true, [&] { return control_sale(command, false); });
 }
 
 void RootState::apply_command(const format1::CreateCommand& command) {
@@ -328,17 +338,32 @@ void RootState::apply_command(const FailDirectoryCommand& command) {
   }
 }
 
-void RootState::run_admin_command(SaleId sale_id, const std::function<CommandResult()>& execute) {
+void RootState::run_admin_command(SaleId sale_id, bool is_control,
+                                  const std::function<CommandResult()>& execute) {
   const std::uint64_t previous_version = data_.directory.get_version();
   const CommandResult result = execute();
   if (result.status == Status::kOk && data_.directory.get_version() == previous_version) {
     // No request can change a deleted sale.
     if (const SaleRecord& record = *data_.directory.find_by_id(sale_id);
         record.state != SaleState::kDeleted) {
+      const std::uint64_t state_version =
+          data_.state_versions.try_emplace(sale_id, record.control_version).first->second;
       store_change(record);
+      if (!is_control) {
+        data_.state_versions[sale_id] = state_version;
+      }
     }
   }
   report_result(result);
+}
+
+bool RootState::has_current_version(const SaleRecord& record, const ControlCommand& command) const {
+  const auto entry = data_.state_versions.find(record.id);
+  // A deletion does undo a repetition of the settings.
+  return entry == data_.state_versions.end() || command.action == SaleAction::kDelete
+             ? is_current_version(record, command.expected_version)
+             : command.expected_version >= entry->second &&
+                   command.expected_version <= record.version;
 }
 
 void RootState::report_result(const CommandResult& result) {
@@ -508,7 +533,7 @@ CommandResult RootState::control_sale(const ControlCommand& command, bool is_for
   if (*state == get_seat_state(*record)) {
     return {Status::kOk};
   }
-  if (!is_current_version(*record, command.expected_version)) {
+  if (!has_current_version(*record, command)) {
     return {Status::kVersionConflict};
   }
   change_state(*record, *state, command.time);
@@ -520,7 +545,7 @@ Status RootState::change_pause(SaleRecord record, const ControlCommand& command)
   if (is_pause ? record.paused_at.has_value() : !is_paused(record)) {
     return Status::kOk;
   }
-  if (!is_current_version(record, command.expected_version)) {
+  if (!has_current_version(record, command)) {
     return Status::kVersionConflict;
   }
   record.paused_at = is_pause ? std::optional(command.time) : std::nullopt;
@@ -587,6 +612,7 @@ void RootState::change_state(SaleRecord record, SaleState state, WallTime time) 
 
 void RootState::store_change(SaleRecord record) {
   record.control_version = record.version = get_next_version();
+  data_.state_versions.erase(record.id);
   if (const SaleRecord* previous = data_.directory.find_by_id(record.id)) {
     assert_valid_change(*previous, record);
   }

@@ -86,6 +86,9 @@ class RootState final : public raft::StateMachine {
     SaleDirectory directory;
     boost::unordered_flat_map<SaleId, Allocation> allocations;
     std::map<SaleId, SeatTransfers> transfers;
+    // For each sale whose latest requests have only repeated its settings: its control_version
+    // before them. No change of its state can undo such a request.
+    boost::unordered_flat_map<SaleId, std::uint64_t> state_versions;
     // The opens_at of each scheduled sale, and the closes_at of each other unfinished one.
     std::set<std::pair<WallTime, SaleId>> schedule;
     std::size_t open_sale_count = 0;
@@ -129,7 +132,10 @@ class RootState final : public raft::StateMachine {
 
   // Calls `execute`, and reports its result. If that is kOk, the sale gets a new version even if
   // nothing has changed, so that no copy of an earlier request can take effect afterwards.
-  void run_admin_command(SaleId sale_id, const std::function<CommandResult()>& execute);
+  void run_admin_command(SaleId sale_id, bool is_control,
+                         const std::function<CommandResult()>& execute);
+  [[nodiscard]] bool has_current_version(const SaleRecord& record,
+                                         const ControlCommand& command) const;
   void report_result(const CommandResult& result);
   void serve_reports(std::span<const ShardReport> reports, WallTime time);
   void prefetch_sales(std::span<const ShardReport> reports) const;

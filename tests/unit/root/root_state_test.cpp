@@ -316,6 +316,17 @@ TEST_F(RootStateTest, KeepsEverySettingAcrossASnapshot) {
   EXPECT_EQ(state.get_next_scheduled_time(), 50);
 }
 
+TEST_F(RootStateTest, RepeatedSettingsFenceNoPauseAcrossASnapshot) {
+  create_sale("tour", {10});
+  const std::uint64_t version = get_sale().version;
+  EXPECT_EQ(create_sale("tour", {10}), Status::kOk);
+  load_snapshot(state.create_snapshot());
+  EXPECT_EQ(apply(EditCommand{0, get_sale().id, {.capacity = 20}, version}),
+            Status::kVersionConflict);
+  EXPECT_EQ(control_sale(SaleAction::kPause, version), Status::kOk);
+  EXPECT_EQ(control_sale(SaleAction::kResume, version), Status::kVersionConflict);
+}
+
 TEST_F(RootStateTest, OpensAScheduledSaleEarlyOnlyOnRequest) {
   create_sale("tour", {2, 1, 50});
   for (const std::optional<WallTime> opens_at :
