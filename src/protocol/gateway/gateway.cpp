@@ -248,6 +248,16 @@ void Gateway::submit_operation(RequestToken token, Operation operation, TimePoin
                            request, tasks_.get_time());
     return;
   }
+  // Voids are not batched, so those that wait for one shard would take all of a client's
+  // connections.
+  if (const auto* voiding = std::get_if<VoidKey>(&operation)) {
+    const SaleRecord* sale = find_sale(voiding->sale);
+    if (sale != nullptr && sale->state != SaleState::kDeleted &&
+        (outages_.get_failed_groups() & get_group_bit(select_key_group(*sale, voiding->key))) !=
+            0) {
+      return client_handler_->complete_operation(token, {Status::kUnavailable});
+    }
+  }
   if (auto* creation = std::get_if<CreateSale>(&operation)) {
     creation->hash_key = std::bit_cast<HashKey>(
         std::array{environment_.generate_random(), environment_.generate_random()});
