@@ -7,8 +7,9 @@ have sold 40 again.
 
 **Cause.** The pages of a stopped sale ended at the capacities in the root's record.
 
-**Fix.** They end at the highest possible seat or position.
+**Fix.** They end at the highest possible seat or position. A second independent test found that the waitlist and the filters of holds still got `no_holds` if the root had
+lost the edit that enabled holds, so a stopped sale no longer gets that refusal.
 
 **Cost.** The last page of a stopped sale can be empty.
 
-**Test.** `test_export_has_the_seats_beyond_a_capacity_that_the_root_has_lost`.
+**Test.** `test_export_has_the_seats_beyond_a_capacity_that_the_root_has_lost` and `test_export_has_the_holds_of_a_sale_whose_edit_the_root_has_lost`.

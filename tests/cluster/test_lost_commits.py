@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from api_clients import (connect_socket, count_shard_claims, encode_http_claim, list_seats,
-                         read_http_response, read_sale, read_status)
+from api_clients import (connect_socket, count_shard_claims, encode_http_claim, format_future_time,
+                         list_seats, read_http_response, read_sale, read_status)
 from local_cluster import wait_until
 
 HOLDS = {"hold_seconds": 3600, "waitlist_capacity": 5}
@@ -66,6 +66,21 @@ def test_export_has_the_seats_beyond_a_capacity_that_the_root_has_lost(cluster):
     restore_disks(cluster, "root", list(cluster.nodes))
     wait_for_data_loss(cluster, sale)
     assert {row["key"]: row["seat"] for row in list_seats(cluster, sale, "limit=2")} == seats
+
+
+def test_export_has_the_holds_of_a_sale_whose_edit_the_root_has_lost(cluster):
+    sale = cluster.create_sale(1, opens_at=format_future_time(3600))
+    copy_disks(cluster, "root")
+    assert cluster.send_with_retries("PATCH", f"/v1/sales/{sale}", HOLDS).status == 200
+    cluster.run_command("sale", "open", sale)
+    for key in "holder", "next":
+        cluster.claim_seat(sale, key)
+    read_sale(cluster, sale)
+    restore_disks(cluster, "root", list(cluster.nodes))
+    wait_for_data_loss(cluster, sale)
+    assert [row["key"] for row in list_seats(cluster, sale, "status=held")] == ["holder"]
+    page = cluster.send_with_retries("GET", f"/v1/sales/{sale}/waitlist").body
+    assert [row["key"] for row in page["positions"]] == ["next"]
 
 
 @expect_failure("a sale that the root has lost stays open at the other nodes")

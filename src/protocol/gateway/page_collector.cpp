@@ -59,7 +59,8 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
       runner_.finish_task(*task_, {answer.status});
       return;
     }
-    if (!has_holds(record_.settings) &&
+    // The root may also have lost the edit that enabled holds.
+    if (answer.status == Status::kOk && !has_holds(record_.settings) &&
         (number_base_ != 0 ||
          (filter_.statuses != kEveryHoldStatus && filter_.statuses != kVoidedStatus))) {
       runner_.finish_task(*task_, {Status::kNoHolds});

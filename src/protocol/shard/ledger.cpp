@@ -109,6 +109,9 @@ Bytes Ledger::encode_page(const PageRequest& request) const {
     }
     // Without holds, the only filter is that for voided seats.
     if (!holds && request.statuses != kEveryHoldStatus) {
+      if (!has_status(request.statuses, HoldStatus::kVoided)) {
+        break;
+      }
       if (const LedgerIndex next = voids.find_index(index, get_served_length()); next != index) {
         index = next - 1;
         continue;
