@@ -59,8 +59,8 @@ class ScriptedHandler(BaseHTTPRequestHandler):
 class ScriptedGateway(ThreadingHTTPServer):
     request_queue_size = 128
 
-    def __init__(self, host: str) -> None:
-        super().__init__((host, 0), ScriptedHandler)
+    def __init__(self, host: str, port: int = 0) -> None:
+        super().__init__((host, port), ScriptedHandler)
         self.address: Address = (host, self.server_port)
         self.status = 200
         self.requests: list[tuple[str, bytes]] = []
@@ -145,6 +145,19 @@ def test_nginx_does_not_prefer_a_gateway_without_event_streams(deployment: Deplo
 
         assert 200 in send_requests("/v1/events")
         assert 200 in send_requests("/sale")
+
+
+def test_event_streams_do_not_keep_nginx_from_a_restarted_gateway(deployment: Deployment) -> None:
+    with deployment.run_nginx():
+        deployment.gateways[0].stop_server()
+        assert {deployment.send_request("POST", "/claims").status for _ in range(30)} == {200}
+        deployment.gateways[0] = ScriptedGateway(*deployment.gateways[0].address)
+        time.sleep(2.1)  # nginx measures fail_timeout in whole seconds.
+        streams = [deployment.send_request("GET", "/v1/events") for _ in range(30)]
+        assert {stream.status for stream in streams} == {200}
+        deployment.gateways[1].shutdown()
+        deployment.gateways[1].socket.close()
+        assert deployment.send_request("POST", "/claims").status == 200
 
 
 def test_haproxy_ends_the_connection_of_a_silent_host(deployment: Deployment) -> None:
