@@ -11,8 +11,9 @@ PlanCluster = Callable[..., Cluster]
 
 
 def expect_failure(reason: str, is_strict: bool = True) -> pytest.MarkDecorator:
-    """`is_strict` is False if the result depends on timing, so that a pass is no error."""
-    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=is_strict)
+    """`is_strict` is False if the test depends on timing: it may pass, or lose a connection."""
+    errors = AssertionError if is_strict else (AssertionError, OSError)
+    return pytest.mark.xfail(reason=reason, raises=errors, strict=is_strict)
 
 
 def start_small_cluster(plan_cluster: PlanCluster, *plan_arguments: object, gateways: int = 1,
