@@ -2,6 +2,7 @@
 
 import os
 import time
+from contextlib import contextmanager
 
 import pytest
 
@@ -44,6 +45,15 @@ def cores(seed):
         yield selected_cores
 
 
+@contextmanager
+def expect_failure(reason):
+    """Marks only the enclosed assertions as an intermittent known issue."""
+    try:
+        yield
+    except AssertionError as error:
+        pytest.xfail(f"{reason}: {error}")
+
+
 def confine_nodes(cluster, nodes, cores):
     set_affinity([cluster.processes[node].pid for node in nodes], cores)
 
@@ -58,8 +68,6 @@ def measure_capacity(deployment):
         return (flood.count_replies("granted") - start_count) / (time.monotonic() - start_time)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="see journal/bug-slow-recovery-from-starvation.md")
 def test_cluster_recovers_from_starvation_under_retries(cluster_directory, cores):
     with run_cluster(cluster_directory, Shape(gateway_count=16)) as cluster:
         confine_nodes(cluster, cluster.nodes, cores)
@@ -69,13 +77,12 @@ def test_cluster_recovers_from_starvation_under_retries(cluster_directory, cores
             with run_busy_processes(32, cores):
                 load.sleep_until(4)
     # With a goodput of 90% of the capacity from 4.5 s on, the backlog is gone at 9 s.
-    assert load.get_max_latency_ms(start_seconds=11) <= 1000
+    with expect_failure("see journal/bug-slow-recovery-from-starvation.md"):
+        assert load.get_max_latency_ms(start_seconds=11) <= 1000
     assert load.report["granted"]["failed_count"] == 0
     assert (load.report["check"]["gap_count"], load.report["check"]["unconfirmed_count"]) == (0, 0)
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="see journal/bug-overload-outlasts-sell-out.md")
 def test_overload_of_a_shard_ends_at_the_sell_out(cluster_directory, cores):
     """The shard has a twentieth of a core, and clients close their connections after 1 s."""
     def assign_shard_sessions(cluster):
@@ -90,8 +97,9 @@ def test_overload_of_a_shard_ends_at_the_sell_out(cluster_directory, cores):
     alarm_delay = load.report["alarm_delay"]
     assert alarm_delay["count"] == 4 and alarm_delay["failed_count"] == 0
     assert alarm_delay["max_ms"] <= 2000
-    assert load.report["overload"]["alarm_recovery_ms"] <= 1000
-    assert load.get_max_latency_ms(start_seconds=7) <= 1000
+    with expect_failure("see journal/bug-overload-outlasts-sell-out.md"):
+        assert load.report["overload"]["alarm_recovery_ms"] <= 1000
+        assert load.get_max_latency_ms(start_seconds=7) <= 1000
 
 
 def test_claims_succeed_while_each_combiner_has_lost_another_shard(cluster_directory, seed):
