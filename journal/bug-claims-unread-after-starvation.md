@@ -9,7 +9,7 @@
 1. Claims waited in the socket, where flow control cannot refuse them: behind [the limit on refusals](bug-gateway-stops-reading.md), and behind 16,384 pending requests of their connection.
 2. Without either limit, the gateways took 64% of the core for refusals that arrived too late. Each took locks, two hashes, a route and a queued reply.
 
-**Fix.** For 1.9 s after a refusal, a connection's pending requests no longer stop its reading. While every shard's lane is full, a claim that follows a refusal only increments
+**Fix.** For 1.9 s after a refusal, a connection's pending requests did not stop its reading. That part is [undone](bug-overload-sustains-itself.md), and every figure below includes it. While every shard's lane is full, a claim that follows a refusal only increments
 that reply's repeat count. A sealed sale is excluded, because its filter needs the key.
 
 | The reproduction | Backlog at the end of the starvation and 20 s later, thousands |
@@ -22,6 +22,6 @@ what the whole cluster spends on a grant, so the retries of a backlog of 3 to 4 
 
 **Failed attempts.** Removing the limits alone: goodput fell to 60,000/s of 250,000 offered. Removing the log's probe as well changed nothing. Not built: a `retry_after_ms` above 500, and skipping the parser for a repeated command.
 
-**Cost.** While a gateway refuses claims, a bulk client gets `overloaded` instead of backpressure. Each claim has one more comparison, and each queued reply one more field.
+**Cost.** Each claim has one more comparison, and each queued reply one more field.
 
 **Test.** `OverloadTest` in `tests/unit/api`, and `UplinkTest.RefusesAClaimWithoutItsKeyOnlyWhileEveryShardsLaneIsFull`. What remains is the cause of [the slow recovery](bug-slow-recovery-from-starvation.md), whose test is an expected failure.

@@ -8,7 +8,7 @@
 
 | Cause | Fix | Test |
 |-|-|-|
-| At 16,384 pending claims, further ones waited in the socket. Clients timed out, and the winners among them came back to the starved shard | [That limit does not apply during an overload](bug-claims-unread-after-starvation.md) | `OverloadTest.PendingClaimsLeaveNoClaimUnreadOnceOneIsRefused` |
+| At 16,384 pending claims, further ones waited in the socket. Clients timed out, and the winners among them came back to the starved shard | Lifting that limit during an overload is [undone](bug-overload-sustains-itself.md). The runs below include it | None |
 | The leader refused the first chunk request until its last block was logged. The retry took 130 to 190 ms | The build starts at once, and only its result needs the block | `FilterServerTest.BuildOverlapsTheCommitOfTheLastBlock` |
 | A starved leader starts claims in bursts, and the CPU samples between them were dropped as stalls. It measured 200,000 to 250,000/s and served about 85,000 | Only a mostly idle leader's sample is dropped | `RateControllerTest.StarvedLeaderMeasuresItsMeanRateAndNotThatOfItsBursts` |
 

@@ -114,12 +114,9 @@ bool ClientConnection::has_reply_capacity() const {
   // Complete replies behind a pending one do not count. If they did, one claim at a slow shard
   // would limit the refusals behind it to max_in_flight_count per round trip, and further requests
   // would queue in the socket, where flow control cannot refuse them.
-  // For the same reason, pending requests do not count during an overload. Backpressure spares a
-  // bulk client refusals only while the gateway has none.
   return count < limits.max_in_flight_count ||
          (!replies_.is_head_complete() &&
-          (replies_.get_pending_count() < limits.max_in_flight_count ||
-           context_.loop.get_now() < context_.overload_end_time));
+          replies_.get_pending_count() < limits.max_in_flight_count);
 }
 
 void ClientConnection::charge_refusal() {

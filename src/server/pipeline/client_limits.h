@@ -19,8 +19,7 @@ struct ClientLimits {
   std::size_t max_unauthenticated_memory_size = std::size_t{256} << 20U;
   // A connection without a token ends once its replies have used this much memory in total.
   std::size_t max_unauthenticated_reply_size = std::size_t{64} << 10U;
-  // Elements per connection. Complete replies behind a pending one are exempt, and so are all
-  // replies behind it until ClientContext::overload_end_time.
+  // Elements per connection. Complete replies behind a pending one are exempt.
   std::size_t max_in_flight_count = 16'384;
   // A connection may have as many requests in flight as all connections together leave unused of
   // this, but at least reduced_in_flight_count. Busy connections so converge to equal shares, and

@@ -91,13 +91,15 @@ TEST_F(OverloadTest, ClosingReleasesTheRepeatedRefusals) {
   wait_for_in_flight_count(0);
 }
 
-TEST_F(OverloadTest, PendingClaimsLeaveNoClaimUnreadOnceOneIsRefused) {
+TEST_F(OverloadTest, RefusalDoesNotEndTheBackpressureOnPendingClaims) {
   start_server({.max_in_flight_count = 2});
   TestClient client = start_resp_overload();
   for (int count = 0; count < 10; ++count) {
     client.send_bytes(kClaim);
   }
-  wait_for_claims(12);
+  wait_for_claims(3);
+  run_loop(50ms);
+  EXPECT_LE(port.claims.size(), 4);
 }
 
 }  // namespace
