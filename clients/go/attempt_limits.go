@@ -28,23 +28,29 @@ func (s semaphore) acquirePermit(ctx context.Context) bool {
 
 func (s semaphore) releasePermit() { <-s }
 
-// attemptLimits has one semaphore for each kind of attempt, so that a backlog of voids, or of
-// retries for a failed shard, delays no new claim.
-type attemptLimits struct{ firstBatches, repeatedBatches, voids, reads semaphore }
+// attemptSemaphores limits the attempts of one operation.
+type attemptSemaphores struct{ firstAttempts, retries semaphore }
+
+// attemptLimits has separate semaphores for each operation, because one can stall while the others
+// complete: without a root leader, claims wait and confirmations do not. Retries of batches are
+// separate too, so that those for a failed shard delay no new call.
+type attemptLimits map[string]attemptSemaphores
 
 func newAttemptLimits() attemptLimits {
-	return attemptLimits{make(semaphore, maxFirstBatchAttemptCount), make(semaphore, maxAttemptCount),
-		make(semaphore, maxAttemptCount), make(semaphore, maxAttemptCount)}
+	limits := attemptLimits{}
+	for _, operation := range []string{"claim", "confirm", "release", "lookup"} {
+		limits[operation] = attemptSemaphores{make(semaphore, maxFirstBatchAttemptCount), make(semaphore, maxAttemptCount)}
+	}
+	for _, operation := range []string{"void", "read"} {
+		permits := make(semaphore, maxAttemptCount)
+		limits[operation] = attemptSemaphores{permits, permits}
+	}
+	return limits
 }
 
 func (l attemptLimits) selectSemaphore(operation string, isRetry bool) semaphore {
-	switch {
-	case operation == "void":
-		return l.voids
-	case operation == "read":
-		return l.reads
-	case isRetry:
-		return l.repeatedBatches
+	if isRetry {
+		return l[operation].retries
 	}
-	return l.firstBatches
+	return l[operation].firstAttempts
 }

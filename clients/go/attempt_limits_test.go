@@ -61,7 +61,7 @@ func TestBacklogOfVoidsIsLimitedAndDelaysNoClaim(t *testing.T) {
 
 func TestCallsMergeWhileBatchesWaitForAPermit(t *testing.T) {
 	f := newFixture(t, 1, Config{})
-	releasePermits := occupyPermits(f.client.attemptLimits.firstBatches)
+	releasePermits := occupyPermits(f.client.attemptLimits.selectSemaphore("claim", false))
 	queue := f.client.getQueue(queueID{"sale", "claim"})
 	var calls []<-chan completion
 	for seat := int32(1); seat <= immediateBatchCount; seat++ {
@@ -81,13 +81,34 @@ func TestCallsMergeWhileBatchesWaitForAPermit(t *testing.T) {
 
 func TestWaitForAPermitEnds(t *testing.T) {
 	f := newFixture(t, 1, Config{})
-	occupyPermits(f.client.attemptLimits.voids)
+	occupyPermits(f.client.attemptLimits.selectSemaphore("void", false))
 	ctx, cancel := context.WithTimeout(background, 10*time.Millisecond)
 	defer cancel()
 	_, err := f.client.Void(ctx, "sale", "1")
 	f.expectEqual(err, context.DeadlineExceeded)
 
 	f = newFixture(t, 1, Config{RetryTimeout: 10 * time.Millisecond})
-	occupyPermits(f.client.attemptLimits.firstBatches)
+	occupyPermits(f.client.attemptLimits.selectSemaphore("claim", false))
 	f.expectEqual(f.expectUnknownOutcome(f.startClaim(background, "1"), "1"), errBacklog)
+}
+
+func TestStalledOperationsDelayNoConfirmation(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	for _, operation := range []string{"claim", "release", "lookup", "void", "read"} {
+		for _, isRetry := range []bool{false, true} {
+			if permits := f.client.attemptLimits.selectSemaphore(operation, isRetry); len(permits) == 0 {
+				occupyPermits(permits)
+			}
+		}
+	}
+	done := make(chan error, 1)
+	go func() {
+		_, err := f.client.Confirm(background, "sale", "7", time.Now())
+		done <- err
+	}()
+	f.receiveRequest().sendReply(503, `{"code":"unavailable"}`)
+	f.serveRequests(func(request *mockRequest) {
+		request.sendReply(200, `{"outcomes":[{"code":"confirmed","quantity":1}],"results":[[0,7]]}`)
+	})
+	f.expectEqual(receiveValue(t, done), nil)
 }

@@ -44,12 +44,13 @@ class Semaphore {
 }
 
 /**
- * Has one semaphore for each kind of attempt, so that a backlog of voids, or of retries for a
- * failed shard, delays no new claim.
+ * Has separate semaphores for each operation, because one can stall while the others complete:
+ * without a root leader, claims wait and confirmations do not. Retries of batches are separate too,
+ * so that those for a failed shard delay no new call.
  */
 export class AttemptLimits {
-  readonly #firstBatches = new Semaphore(MAX_FIRST_BATCH_ATTEMPT_COUNT);
-  readonly #repeatedBatches = new Semaphore(MAX_ATTEMPT_COUNT);
+  readonly #firstBatches: Record<string, Semaphore> = {};
+  readonly #repeatedBatches: Record<string, Semaphore> = {};
   readonly #voids = new Semaphore(MAX_ATTEMPT_COUNT);
   readonly #reads = new Semaphore(MAX_ATTEMPT_COUNT);
 
@@ -58,7 +59,9 @@ export class AttemptLimits {
       return this.#voids;
     } else if (operation === "read") {
       return this.#reads;
+    } else if (isRetry) {
+      return (this.#repeatedBatches[operation] ??= new Semaphore(MAX_ATTEMPT_COUNT));
     }
-    return isRetry ? this.#repeatedBatches : this.#firstBatches;
+    return (this.#firstBatches[operation] ??= new Semaphore(MAX_FIRST_BATCH_ATTEMPT_COUNT));
   }
 }

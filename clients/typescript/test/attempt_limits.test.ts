@@ -2,7 +2,11 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { MAX_ATTEMPT_COUNT, MAX_FIRST_BATCH_ATTEMPT_COUNT } from "../src/attempt_limits.js";
+import {
+  AttemptLimits,
+  MAX_ATTEMPT_COUNT,
+  MAX_FIRST_BATCH_ATTEMPT_COUNT,
+} from "../src/attempt_limits.js";
 import { ATTEMPT_TIMEOUT_MS, type Request, type Response, Transport } from "../src/transport.js";
 import { createFixture, type MockRequest } from "./mock_gateway.js";
 
@@ -80,4 +84,22 @@ test("calls merge while batches wait for a permit", async (context) => {
     "4,5",
     "6,7,8,9",
   ]);
+});
+
+test("stalled operations delay no confirmation", async () => {
+  const limits = new AttemptLimits();
+  const controller = new AbortController();
+  for (const isRetry of [false, true]) {
+    for (const operation of ["claim", "release", "lookup", "void", "read"]) {
+      for (let count = 0; count < MAX_FIRST_BATCH_ATTEMPT_COUNT; count++) {
+        void limits.selectSemaphore(operation, isRetry).acquirePermit(controller.signal);
+      }
+    }
+  }
+  const permits = [false, true].map((isRetry) =>
+    limits.selectSemaphore("confirm", isRetry).acquirePermit(controller.signal),
+  );
+  // Only a request that waits for a permit is cancelled.
+  controller.abort();
+  assert.deepEqual(await Promise.all(permits), [true, true]);
 });
