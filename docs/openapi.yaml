@@ -593,7 +593,7 @@ components:
     heartbeatInterval:
       name: Heartbeat-Interval-Ms
       in: header
-      description: The interval of the stream's empty comments. The response repeats the header.
+      description: The interval of the stream's empty comments. The response states the granted one, which can be 15000.
       schema: {type: integer, minimum: 250, maximum: 15000, default: 15000}
     sale: {name: sale, in: path, required: true, schema: {$ref: "#/components/schemas/SaleName"}}
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}

@@ -3,6 +3,7 @@ package tallytree
 import (
 	"net/http"
 	"testing"
+	"time"
 )
 
 func TestSubscriptionInfersAResumptionOnlyFromItsStream(t *testing.T) {
@@ -40,5 +41,18 @@ func TestSubscriptionLeavesAStreamWithoutHeartbeatsAlthoughProbesSucceed(t *test
 		<-testEnd
 	}
 	f.receiveRequest().sendReply(200, "event: deleted\ndata: {}\n\n")
+	f.expectEqual(receiveValue(t, done), nil)
+}
+
+func TestSubscriptionKeepsAStreamWithALongerHeartbeatInterval(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	done := make(chan error, 1)
+	go func() { done <- f.client.Subscribe(background, "sale", func(Event) bool { return true }) }()
+	f.receiveRequest().replies <- func(writer http.ResponseWriter) {
+		writer.Header().Set("Heartbeat-Interval-Ms", "15000")
+		writer.(http.Flusher).Flush()
+		time.Sleep(heartbeatTimeout * 3 / 2)
+		_, _ = writer.Write([]byte("event: deleted\ndata: {}\n\n"))
+	}
 	f.expectEqual(receiveValue(t, done), nil)
 }

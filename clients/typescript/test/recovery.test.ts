@@ -119,6 +119,19 @@ test(
   },
 );
 
+test(
+  "a subscription keeps a stream with a longer heartbeat interval",
+  { timeout: 10_000 },
+  async (context) => {
+    const { client, receiveRequest } = await createFixture(context);
+    const event = client.subscribe("sale").next();
+    const { response } = await receiveRequest();
+    response.writeHead(200, { "Heartbeat-Interval-Ms": 15_000 }).flushHeaders();
+    setTimeout(() => response.end("event: deleted\ndata: {}\n\n"), 1500);
+    assert.equal((await event).value?.type, "deleted");
+  },
+);
+
 test("a lost connection is retried with rejectUnauthorized: false", async (context) => {
   // A pre-shared key leaves the server without a certificate that could be verified.
   const psk = Buffer.alloc(32, 1);

@@ -45,13 +45,15 @@ struct StreamOptions {
 };
 
 // Returns the response to a request that starts no stream: HEAD, or a false precondition.
-std::optional<Bytes> encode_streamless_response(const StreamOptions& options) {
+std::optional<Bytes> encode_streamless_response(const StreamOptions& options,
+                                                const http::Connection& connection) {
   if (options.style.precondition != http::PreconditionResult::kTrue) {
     return http::encode_response({}, options.style);
   }
   if (options.style.is_head) {
-    return http::encode_event_stream_header(!options.is_http_1_0, options.style.persistence,
-                                            options.headers.heartbeat_interval);
+    return http::encode_event_stream_header(
+        !options.is_http_1_0, options.style.persistence,
+        connection.select_heartbeat_interval(options.headers.heartbeat_interval));
   }
   return std::nullopt;
 }
@@ -71,7 +73,7 @@ void finish_if_revoked(http::Connection& connection) {
 // Returns the start of the response.
 Bytes begin_stream(const SaleRecord& record, const StreamOptions& options,
                    http::Connection& connection, EventHub& events) {
-  if (auto response = encode_streamless_response(options)) {
+  if (auto response = encode_streamless_response(options, connection)) {
     return *std::move(response);
   }
   SaleWatcher watcher(record);
@@ -148,7 +150,7 @@ void serve_live_feed(const http::Request& request, http::Connection& connection,
         if (!is_directory_confirmed(result)) {
           return http::encode_response(create_error_response(result.status), options.style);
         }
-        if (auto response = encode_streamless_response(options)) {
+        if (auto response = encode_streamless_response(options, connection)) {
           return *std::move(response);
         }
         if (!events.confirm_feed(feed)) {

@@ -7,8 +7,6 @@
 namespace tallytree::http {
 namespace {
 
-// Keeps proxies from timing out an event stream, and detects a client that has left.
-constexpr Duration kHeartbeatInterval = 15s;
 constexpr ByteView kContinueReply = "HTTP/1.1 100 Continue\r\n\r\n";
 
 }  // namespace
@@ -89,14 +87,25 @@ void Connection::mark_last_reply(Bytes& output, std::size_t begin_index) const {
 }
 
 Bytes Connection::begin_event_stream(bool is_http_1_0, std::shared_ptr<void> subscription,
-                                     std::optional<Duration> heartbeat_interval) {
+                                     std::optional<Duration> requested_interval) {
   subscription_ = std::move(subscription);
   is_chunked_ = !is_http_1_0;
   enable_liveness_check();
   heartbeat_timer_.emplace(get_loop(), [this] { send_heartbeat(); });
-  heartbeat_interval_ = heartbeat_interval.value_or(kHeartbeatInterval);
-  heartbeat_timer_->set_timeout(heartbeat_interval_);
-  return encode_event_stream_header(is_chunked_, Persistence::kClose, heartbeat_interval);
+  const std::optional<Duration> granted_interval = select_heartbeat_interval(requested_interval);
+  heartbeat_interval_ = granted_interval.value_or(kDefaultHeartbeatInterval);
+  heartbeat_reservation_ = server_.heartbeat_budget_.reserve_rate(heartbeat_interval_);
+  // The libraries infer a missed resumption from the first heartbeat, so that one is not delayed.
+  heartbeat_timer_->set_timeout(requested_interval.value_or(kDefaultHeartbeatInterval));
+  return encode_event_stream_header(is_chunked_, Persistence::kClose, granted_interval);
+}
+
+std::optional<Duration> Connection::select_heartbeat_interval(
+    std::optional<Duration> requested_interval) const {
+  if (!requested_interval) {
+    return std::nullopt;
+  }
+  return server_.heartbeat_budget_.select_interval(*requested_interval);
 }
 
 Bytes Connection::encode_events(std::string_view text) const {

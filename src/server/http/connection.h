@@ -22,9 +22,12 @@ class Connection final : public ClientConnection {
 
   // Turns the connection into a stream of server-sent events, and returns the start of the
   // response, which the caller adds as its reply. `subscription` lives as long as the connection.
-  // The response confirms a `heartbeat_interval`, which replaces the default.
+  // With a `requested_interval`, the response states the result of select_heartbeat_interval.
   [[nodiscard]] Bytes begin_event_stream(bool is_http_1_0, std::shared_ptr<void> subscription,
-                                         std::optional<Duration> heartbeat_interval);
+                                         std::optional<Duration> requested_interval);
+  // Returns the interval that a new stream would be granted, if it requests one.
+  [[nodiscard]] std::optional<Duration> select_heartbeat_interval(
+      std::optional<Duration> requested_interval) const;
   // Frames `text`, which consists of complete events or comments, for the stream.
   [[nodiscard]] Bytes encode_events(std::string_view text) const;
 
@@ -49,6 +52,7 @@ class Connection final : public ClientConnection {
   bool is_reply_started_ = false;
   std::optional<net::Timer> heartbeat_timer_;
   Duration heartbeat_interval_{};
+  std::shared_ptr<void> heartbeat_reservation_;
 };
 
 // Returns the header of an event stream's response.

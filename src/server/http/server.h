@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "server/auth/token_store.h"
+#include "server/http/heartbeat_budget.h"
 #include "server/http/message.h"
 #include "server/pipeline/client_server.h"
 
@@ -57,6 +58,7 @@ class Server {
   std::vector<Route> routes_;
   std::vector<std::string> large_body_literals_;
   std::array<std::string, 2> decoded_parameters_;
+  HeartbeatBudget heartbeat_budget_;
 };
 
 }  // namespace tallytree::http
