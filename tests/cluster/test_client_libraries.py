@@ -198,14 +198,20 @@ def test_subscriber_gets_the_alarm_of_a_sale_deleted_during_its_outage(shared_cl
 def test_refusals_affect_only_their_own_calls(shared_cluster, client):
     sale = shared_cluster.create_sale(100, max_quantity=2)
     client.run_call("claim", sale, "a")
-    calls = [(client.start_call(operation, *arguments, quantity=quantity), expected_error)
+    calls = [(client.start_call(operation, *arguments, quantity=quantity),
+              (operation, *arguments), expected_error)
              for _ in range(20) for operation, *arguments, quantity, expected_error in [
                  ("claim", sale, "a", 2, "key_reused"), ("claim", sale, "b", 3, "invalid_request"),
                  ("claim", sale, "é", 1, "invalid_request"), ("claim", sale, "c", 2, None),
                  ("release", sale, "a", 1, "no_holds"), ("claim", "none", "a", 1, "unknown_sale"),
                  ("read", "none", 1, "unknown_sale"), ("subscribe", "none", 1, "unknown_sale")]]
-    for command_id, expected_error in calls:
-        assert client.receive_message(command_id).get("error") == expected_error
+    for command_id, call, expected_error in calls:
+        error = client.receive_message(command_id).get("error")
+        # These two refusals are not final, so a call that has sent a copy cannot return them.
+        if call in (("release", sale, "a"), ("claim", "none", "a")) and error == "unknown_outcome":
+            error = wait_until(lambda: {client.run_call(*call)["error"]} - {"unknown_outcome"},
+                               "a call needs no copy").pop()
+        assert error == expected_error
     assert read_sale(shared_cluster, sale)["granted"] == 3
 
 
