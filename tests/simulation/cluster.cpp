@@ -42,6 +42,7 @@ Cluster::Cluster(Context& context)
           context, [this] { return get_wall_time(groups_.front()); },
           [this] { return get_shard_wall_time(); }),
       groups_(1 + context.scenario.nodes.front().shard_count) {
+  context.sum_terms = [this] { return sum_terms(); };
   for (const TreeConfig& config : context.scenario.nodes) {
     add_host(config);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -52,6 +53,8 @@ struct Context {
   Scheduler scheduler;
   CorePool cores{scenario.shared_core_count};
   Statistics statistics;
+  // Set by the Cluster.
+  std::function<std::uint64_t()> sum_terms;
   // By host and id.
   std::map<std::pair<int, std::uint64_t>, std::weak_ptr<char>> shared_segments;
   // The root replicas whose wall clock has been wrong at some time.

@@ -203,7 +203,8 @@ void GatewayHost::submit_operation(const Operation& operation, OperationCallback
   pending_requests_.emplace_back(
       Request{.start_time = get_active_time(),
               .operation = std::make_unique<StartedOperation>(StartedOperation{
-                  checker_.begin_operation(operation), operation, std::move(callback)})});
+                  checker_.begin_operation(operation), operation, std::move(callback),
+                  find_changed_sale(operation) == nullptr ? 0 : get_context().sum_terms()})});
   if (const auto* lookup = std::get_if<LookUpKey>(&operation)) {
     submit_element(KeyAction::kLookUp, lookup->sale, {lookup->key});
   } else if (const auto* change = std::get_if<ChangeHold>(&operation)) {
@@ -375,7 +376,10 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
   OperationResult renumbered = result;
   if (result.status == Status::kIndeterminate) {
     const std::string* sale = find_changed_sale(request->operation);
-    require(sale != nullptr && (get_context().scenario.mode != Mode::kNoFaults ||
+    // Only a failover resends a request. A single fault needs no new leader for that.
+    require(sale != nullptr && (token <= last_fallible_token_.value_or(token) ||
+                                get_context().scenario.has_single_fault() ||
+                                get_context().sum_terms() != request->start_term_sum ||
                                 checker_.get_sales().at(*sale).delete_requested.is_known()),
             "request #{} at {} got {} without a cause", token, get_id(), result.status);
     renumbered.status = Status::kUnavailable;

@@ -82,6 +82,8 @@ class GatewayHost : public NodeHost, public ClientHandler {
     Step start = 0;
     Operation operation;
     OperationCallback callback;
+    // 0 unless the operation changes a sale.
+    std::uint64_t start_term_sum = 0;
   };
   struct OpenBatch {
     KeyAction action = KeyAction::kClaim;
