@@ -67,12 +67,16 @@ WallTime GroupClock::estimate_time(TimePoint now) const {
 }
 
 WallTime GroupClock::estimate_max_time(TimePoint now) const {
+  return std::max(environment_.get_wall_time(), estimate_max_median_time(now));
+}
+
+WallTime GroupClock::estimate_max_median_time(TimePoint now) const {
   const WallTime own_time = environment_.get_wall_time();
   PeerVector<WallTime> readings;
   for (const Peer& peer : peers_) {
     readings.push_back(peer.offset ? convert_to_microseconds(now) + peer.offset->max_us : own_time);
   }
-  return std::max(own_time, get_median(own_time, readings));
+  return get_median(own_time, readings);
 }
 
 WallTime GroupClock::get_confirmed_time(TimePoint now) const {

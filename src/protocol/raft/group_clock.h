@@ -29,7 +29,9 @@ class GroupClock {
   [[nodiscard]] WallTime estimate_median_time(TimePoint now) const {
     return get_median_time(environment_.get_wall_time(), now);
   }
-  // Returns the latest time that a majority's clocks can have reached, and at least this replica's.
+  // Returns the latest time that a majority's clocks can have reached.
+  [[nodiscard]] WallTime estimate_max_median_time(TimePoint now) const;
+  // Returns the later of estimate_max_median_time and this replica's wall time.
   [[nodiscard]] WallTime estimate_max_time(TimePoint now) const;
   // Returns a time that the clocks of a majority have recently read; 0 if too few peers have
   // recently sent a frame. After a ReadIndex it is as recent as the start of that ReadIndex.

@@ -82,7 +82,8 @@ void RootLeader::handle_shard_messages(std::uint8_t shard, LinkKey link, ByteVie
       continue;
     } else if (defers_reports && (std::holds_alternative<Report>(message) ||
                                   std::holds_alternative<ReturnReport>(message))) {
-      deferred_reports_.push_back({shard, link, message, context_.replica.request_read()});
+      deferred_reports_.push_back(
+          {shard, link, message, context_.replica.request_read(), now + kMaxScheduleWait});
     } else {
       handle_session_message(shard, link, message);
     }
@@ -114,12 +115,12 @@ TimePoint RootLeader::flush(TimePoint now) {
                         {loss_detector_.has_lost_commits() ? Status::kDataLoss : Status::kOk});
   });
   // A sale that is due to close does so before the cut.
-  release_deferred_reports(now);
+  const TimePoint report_deadline = release_deferred_reports(now);
   const TimePoint schedule_deadline = propose_schedule(now);
   propose_cut(now);
   propose_admin_commands(now);
-  return std::min(
-      {settlements_.get_deadline(), schedule_deadline, transfers_.flush(now), propose_tick(now)});
+  return std::min({settlements_.get_deadline(), report_deadline, schedule_deadline,
+                   transfers_.flush(now), propose_tick(now)});
 }
 
 void RootLeader::handle_block(std::uint8_t shard, const SaleBlock& block) {
@@ -243,18 +244,29 @@ bool RootLeader::can_schedule_be_due(TimePoint now) const {
   return due_time && *due_time <= context_.replica.get_clock().estimate_max_time(now);
 }
 
-void RootLeader::release_deferred_reports(TimePoint now) {
+bool RootLeader::is_schedule_undecided(TimePoint now) const {
+  const std::optional<WallTime> due_time = context_.state.get_next_scheduled_time();
+  const raft::GroupClock& clock = context_.replica.get_clock();
+  return due_time && clock.get_confirmed_time(now) < *due_time &&
+         *due_time <= clock.estimate_max_median_time(now);
+}
+
+TimePoint RootLeader::release_deferred_reports(TimePoint now) {
   if (deferred_reports_.empty()) {
-    return;
+    return kNever;
   }
   const bool needs_clocks = can_schedule_be_due(now);
   if (needs_clocks && context_.replica.get_clock().get_confirmed_time(now) == 0) {
-    return;
+    return kNever;
   }
+  const bool is_undecided = is_schedule_undecided(now);
   for (; !deferred_reports_.empty(); deferred_reports_.pop_front()) {
     const DeferredReport& report = deferred_reports_.front();
     if (needs_clocks && report.read_number > context_.replica.get_confirmed_read()) {
-      return;
+      return kNever;
+    }
+    if (is_undecided && now < report.deadline) {
+      return report.deadline;
     }
     next_schedule_proposal_time_ = now;
     // A shard repeats its reports in a new session.
@@ -262,6 +274,7 @@ void RootLeader::release_deferred_reports(TimePoint now) {
       handle_session_message(report.shard, report.link, report.message);
     }
   }
+  return kNever;
 }
 
 void RootLeader::record_report(const ShardReport& report) {

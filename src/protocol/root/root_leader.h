@@ -61,6 +61,8 @@ class RootLeader final : private RootObserver {
     ShardMessage message;
     // Its confirmation brings a majority's clock readings from after the arrival.
     raft::ReadNumber read_number = 0;
+    // Ends the wait for the other clocks, whose replicas may be down.
+    TimePoint deadline;
   };
 
   void handle_block(std::uint8_t shard, const SaleBlock& block) override;
@@ -79,8 +81,12 @@ class RootLeader final : private RootObserver {
   void answer_with_version(const Origin& origin, const CommandResult& result);
   void handle_session_message(std::uint8_t shard, LinkKey link, const ShardMessage& message);
   [[nodiscard]] bool can_schedule_be_due(TimePoint now) const;
-  // propose_schedule must follow before any proposal of their seats.
-  void release_deferred_reports(TimePoint now);
+  // Returns true if a majority's clocks can have reached the next scheduled time, but the readings
+  // received so far do not confirm it.
+  [[nodiscard]] bool is_schedule_undecided(TimePoint now) const;
+  // Returns the time of the next call. propose_schedule must follow before any proposal of their
+  // seats.
+  [[nodiscard]] TimePoint release_deferred_reports(TimePoint now);
   void record_report(const ShardReport& report);
   void complete_join(std::uint8_t shard, LinkKey link, const Join& join);
   void propose_detected_loss();

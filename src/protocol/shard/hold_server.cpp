@@ -449,14 +449,14 @@ TimePoint HoldServer::propose_batch() {
     ++unapplied_count_;
   }
   const auto due_sales = timers_.take_due_sales(kBatchSaleCount);
-  for (const auto& [sale_id, service_time] : due_sales) {
+  for (const auto& [sale_id, service_time, extension] : due_sales) {
     if (find_holds(sale_id) != nullptr) {
       const SaleServer& sale = *sales_.find_used_sale(sale_id);
       const bool can_offer = is_unfinished(sale.get_record());
       enable_holds(sale).may_offer = can_offer;
       const AdvanceTimers advance{
           std::chrono::ceil<std::chrono::microseconds>(service_time).count(),
-          clock_.get_pending_time() / 1us, announcements_.get_position(sale_id),
+          (clock_.get_pending_time() + extension) / 1us, announcements_.get_position(sale_id),
           static_cast<SeatCount>(kBatchIndexCount / due_sales.size()), can_offer};
       append_command(sale_id,
                      AdvanceTimersWithOfferTime{advance, replica_.get_clock().estimate_time(now)});

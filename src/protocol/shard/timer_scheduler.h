@@ -16,6 +16,7 @@ namespace tallytree {
 //
 // Degraded service time is withheld too. Clients can cause it without end, so a sale withholds at
 // most one hold duration of it, and each other second of service time restores a second of that.
+// A timer that starts during a degradation gets the part that is already used as an extension.
 class TimerScheduler {
  public:
   // A sale's timers as of its last applied AdvanceTimers.
@@ -33,6 +34,8 @@ class TimerScheduler {
   struct DueSale {
     SaleId sale_id = 0;
     Duration service_time{};
+    // Of the timers that start with this AdvanceTimers.
+    Duration extension{};
   };
 
   // `clock` must outlive this object.
@@ -62,6 +65,14 @@ class TimerScheduler {
     Duration withheld_time{};
     // The longest hold duration since the sale last had no timer.
     Duration max_withheld_time{};
+    // The longest extension in that period.
+    Duration max_extension{};
+    // Timers that start before this time are extended.
+    Duration degraded_until{};
+    // Of the last AdvanceTimers.
+    Duration advance_time{};
+    bool has_unstarted_timers = false;
+    Duration hold_duration{};
   };
 
   // Postpones `sale` by the degraded time since the last call. Precondition: `sale` is not in

@@ -199,9 +199,8 @@ bool Uplink::needs_heartbeats() const {
   });
 }
 
-bool Uplink::can_serve_all_sales() const {
-  return directory_.is_synchronized() && (reachable_groups_ & get_group_bit(kRootGroup)) != 0 &&
-         cuts_.get_failed_groups() == 0;
+bool Uplink::is_synchronized_with_root() const {
+  return directory_.is_synchronized() && (reachable_groups_ & get_group_bit(kRootGroup)) != 0;
 }
 
 void Uplink::list_quotas(std::vector<QuotaAssignment>& quotas) const {

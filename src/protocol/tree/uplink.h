@@ -94,8 +94,8 @@ class Uplink {
   [[nodiscard]] bool has_responsive_parent(TimePoint now) const;
   // These describe the routes as of the last flush.
   [[nodiscard]] GroupMask get_reachable_groups() const { return reachable_groups_; }
-  // Returns true if the directory is synchronized, the root is reachable and no shard is cut off.
-  [[nodiscard]] bool can_serve_all_sales() const;
+  // Returns true if the directory is synchronized and the root is reachable.
+  [[nodiscard]] bool is_synchronized_with_root() const;
   // See Service::other_groups.
   [[nodiscard]] GroupMask get_other_groups() const { return other_groups_; }
   [[nodiscard]] double get_message_rate() const { return message_rate_; }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 namespace tallytree {
 namespace {
 
@@ -100,6 +102,55 @@ TEST_F(TimerSchedulerTest, WithholdsDegradedTimeAgainAfterNormalService) {
   EXPECT_LT(logged_time, 600s);
   run_leader(10ms);
   EXPECT_EQ(logged_time, 600s);
+}
+
+// Starts a hold of 4 s every `interval`, and returns the lifetime of each.
+std::vector<Duration> measure_hold_lifetimes(TimerSchedulerTest& test, Duration interval,
+                                             Duration degradation_length) {
+  constexpr Duration kHoldDuration = 4s;
+  constexpr std::size_t kHoldCount = 12;
+  // The logged time at which each running hold ends, and its index.
+  std::set<std::pair<Duration, std::size_t>> end_times;
+  std::vector<Duration> lifetimes(kHoldCount);
+  std::size_t started_count = 0;
+  const auto get_age = [&](std::size_t index) {
+    return test.now.time_since_epoch() - static_cast<int>(index) * interval;
+  };
+  while ((started_count < kHoldCount || !end_times.empty()) && test.now < TimePoint(200s)) {
+    const bool has_new_hold = started_count < kHoldCount && get_age(started_count) >= 0s;
+    TimerScheduler::SaleTimers timers{.has_unstarted_timers = has_new_hold,
+                                      .hold_duration = kHoldDuration};
+    if (!end_times.empty()) {
+      timers.remaining_time = end_times.begin()->first - test.logged_time;
+    }
+    test.scheduler.update_sale(kSaleId, timers);
+    test.now += 10ms;
+    test.is_degraded = test.now <= TimePoint(degradation_length);
+    test.advance_clock(true);
+    for (const auto& sale : test.scheduler.take_due_sales(1)) {
+      test.logged_time += sale.service_time;
+      if (has_new_hold) {
+        end_times.emplace(test.logged_time + kHoldDuration + sale.extension, started_count++);
+      }
+      for (; !end_times.empty() && end_times.begin()->first <= test.logged_time;
+           end_times.erase(end_times.begin())) {
+        lifetimes[end_times.begin()->second] = get_age(end_times.begin()->second);
+      }
+    }
+  }
+  return lifetimes;
+}
+
+TEST_F(TimerSchedulerTest, EveryHoldLastsTwiceItsDurationInEndlessDegradation) {
+  const auto lifetimes = measure_hold_lifetimes(*this, 3s, 200s);
+  EXPECT_GE(std::ranges::min(lifetimes), 8s);
+  EXPECT_LE(std::ranges::max(lifetimes), 8s + 100ms);
+}
+
+TEST_F(TimerSchedulerTest, DoesNotExtendAHoldThatStartsAfterTheDegradation) {
+  const Duration lifetime = measure_hold_lifetimes(*this, 3s, 6500ms).at(3);
+  EXPECT_GE(lifetime, 4s);
+  EXPECT_LE(lifetime, 4s + 100ms);
 }
 
 TEST_F(TimerSchedulerTest, WithholdsADegradedPauseOnlyOnce) {
