@@ -6,7 +6,7 @@
 
 **Cause.** Every frame of an active gateway counted as evidence that customers could act.
 
-**Fix.** A gateway reports itself only while its directory is synchronized, it reaches the root, it is cut off from no shard, and it is not
+**Fix.** A gateway reports itself only while its directory is synchronized, it reaches the root, and it is not
 draining. Parents take the maximum over their children and ask the next child for heartbeats if one has no evidence, so one unready gateway
 defers nothing.
 
