@@ -13,7 +13,7 @@
 ## Fix
 
 `CutPolicy` compares what a follower would gain with what it would lose. Children do not send heartbeats to followers, so a replica learns of a lost child only while it leads. It reports
-that child until it hears it again. Each handover thus either improves the leader's reach or reveals a loss, and the sequence ends. Cuts no longer need the exponential backoff.
+that child until it hears it again. Each handover thus either improves the leader's reach or reveals a loss, and the sequence ends unless a slow disk causes handovers too. Cuts no longer need the exponential backoff.
 
 A child counts if it reaches a majority, which is what the alarm's promise requires. A follower without a current report counts as reached, because it may be on the child's side.
 This excludes the gateways of a lossy host, which only their own replica hears steadily.
@@ -44,4 +44,6 @@ The simulation mode `host_cuts` runs every single and double cut between three o
 - On real processes, a host with 20% loss still caused 2 and 5 elections a minute in two runs, against a limit of 4. None of 48,004 claims at the other hosts failed or took over 500 ms.
   Probably three lost transmissions in a row outlast the damped delay. A follower could withhold its report after a gap in the probes; that is untested. See `test_lossy_machine_deposes_no_healthy_leader`.
 - If every replica has lost some child, no leader serves all of them. That needs followers which forward the alarm. The mode `cyclic_cuts` shows it.
+  This policy [made that worse](bug-two-cuts-withhold-alarm.md).
+- A cut-off leader and a follower with a slow disk [exchange the lead](bug-slow-successor.md), which is a regression too.
 - The policy compares reachability and not latency, so a leader behind a slow link stays. No fix was attempted. The mode `slow_host` shows it.
