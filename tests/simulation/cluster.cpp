@@ -31,7 +31,7 @@ bool has_leader(const Cluster::Group& group) {
 raft::Term get_highest_term(const Cluster::Group& group) {
   raft::Term term = 0;
   for (const ReplicaHost* replica : group) {
-    term = std::max(term, replica->get_status().replica->term);
+    term = replica->is_alive() ? std::max(term, replica->get_status().replica->term) : term;
   }
   return term;
 }
