@@ -8,7 +8,8 @@ have sold 40 again.
 **Cause.** The pages of a stopped sale ended at the capacities in the root's record.
 
 **Fix.** They end at the highest possible seat or position. A second independent test found that the waitlist and the filters of holds still got `no_holds` if the root had
-lost the edit that enabled holds, so a stopped sale no longer gets that refusal.
+lost the edit that enabled holds, so the gateway no longer refuses them for a stopped sale. A third test found that `status=confirmed` was then empty for a sale without holds, so the
+shard refuses such a filter if its seats were granted without holds.
 
 **Cost.** The last page of a stopped sale can be empty.
 

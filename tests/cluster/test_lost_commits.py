@@ -66,6 +66,9 @@ def test_export_has_the_seats_beyond_a_capacity_that_the_root_has_lost(cluster):
     restore_disks(cluster, "root", list(cluster.nodes))
     wait_for_data_loss(cluster, sale)
     assert {row["key"]: row["seat"] for row in list_seats(cluster, sale, "limit=2")} == seats
+    # An empty page would invite the resale of these seats.
+    response = cluster.send_with_retries("GET", f"/v1/sales/{sale}/seats?status=confirmed")
+    assert (response.status, response.body.get("code")) == (409, "no_holds")
 
 
 def test_export_has_the_holds_of_a_sale_whose_edit_the_root_has_lost(cluster):

@@ -308,6 +308,12 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
   } else if (const auto* page = std::get_if<PageRequest>(&request)) {
     answer_after_read(
         page->sale_id, origin, [this, origin, range = *page](const SaleServer& current) {
+          // Only the ledger of a stopped sale knows whether its seats were granted with holds.
+          if (const Ledger& ledger = current.get_ledger();
+              !ledger.holds && ledger.logged_block_length > 0 &&
+              range.statuses != kEveryHoldStatus && range.statuses != kVoidedStatus) {
+            return context_.combiners.send_answer(origin, {Status::kNoHolds});
+          }
           // The page shows a receipt from its arrival on, and a failure can lose an uncommitted
           // one.
           context_.receipts.run_after_commit(
