@@ -129,7 +129,14 @@ groups:
           summary: "The clock of {{ $labels.instance }} is {{ $value }} s from its group's."
           description: "Correct that host's clock. A second wrong clock in the root could open a sale early."
       - alert: TallytreeFrequentElections
-        expr: sum by (group) (increase(tallytree_raft_elections_won_total[5m])) > 5
+        # A crash resets the counter of wins, but not the term. Recovery raises the term by a random
+        # step of up to 1,000,000, so only its small steps count as elections.
+        expr: |
+          sum by (group) (increase(tallytree_raft_elections_won_total[5m])) > 5
+            or sum_over_time((
+              max by (group) (max_over_time(tallytree_raft_term[5m]))
+                - max by (group) (max_over_time(tallytree_raft_term[5m] offset 5s)) > 0 < 100
+            )[5m:5s]) > 5
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.group }} held more than 5 elections in 5 minutes."

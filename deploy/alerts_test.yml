@@ -109,6 +109,19 @@ tests:
           - {labels: '{alertname="TallytreeDiskStalled",instance="d"}', value: 1}
           - {labels: '{alertname="TallytreeDataLoss"}', value: 1}
 
+  - name: crashes that reset the counters of wins, a restart of a group of five, and a replaced disk
+    interval: 15s
+    input_series:
+      - {series: 'tallytree_raft_term{instance="a",group="root"}', values: 2x30 6 10x8}
+      - {series: 'tallytree_raft_elections_won_total{instance="a",group="root"}', values: 0x40}
+      - {series: 'tallytree_raft_term{instance="b",group="shard-0"}', values: 2x30 stale 400000 900000 900001x6}
+      - {series: 'tallytree_raft_term{instance="c",group="shard-1"}', values: 50x30 stale 0 50x7}
+    promql_expr_test:
+      - expr: count by (group) (ALERTS{alertname="TallytreeFrequentElections"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{group="root"}', value: 1}
+
   - name: sale alerts
     interval: 15s
     input_series:

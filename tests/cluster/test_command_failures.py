@@ -15,6 +15,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issues import expect_failure
 from local_cluster import BINARY, REPOSITORY, TIMEOUT_SECONDS, Cluster, run_tallytree, wait_until
 
 HOSTS = "10.0.0.1,10.0.0.2,10.0.0.3"
@@ -78,6 +79,19 @@ def test_interrupted_command_can_be_repeated(plan_directory: Path, command: str,
     assert result.returncode == -signal.SIGKILL
     run_tallytree(*command.split(), cwd=directory)
     assert len(list(directory.glob(f"*/hosts/*/secrets/{pattern}"))) == expected_count
+
+
+@expect_failure("plan prints its steps only after it has replaced cluster.toml")
+def test_plan_change_that_is_killed_before_its_output_is_repeatable(plan_directory: Path) -> None:
+    arguments = ["plan", "--out", str(plan_directory), "--extend", "--shards", "2"]
+    output_path = plan_directory.parent / "output"
+    with output_path.open("w") as output:
+        result = subprocess.run(
+            ["strace", "-o", "/dev/null", "-P", output_path, "-e", "inject=write:signal=KILL",
+             BINARY, *arguments], stdout=output, timeout=TIMEOUT_SECONDS)
+    if result.returncode != -signal.SIGKILL:
+        pytest.fail(f"plan was not interrupted: exit code {result.returncode}")
+    assert "Restart one at a time:" in run_tallytree(*arguments).stdout
 
 
 def test_first_combiners_of_an_extension_get_different_hosts(plan_cluster: PlanCluster) -> None:

@@ -426,3 +426,15 @@ def test_page_shows_added_seats_and_the_age_of_figures_without_a_shard(cluster, 
     cluster.kill_nodes("shard-0-0", "shard-0-1")
     wait_until(lambda: re.search(r"sales as of ([89]|\d\d) s ago", list_texts(browser, "#age")[0]),
                "the header has the age of the readings")
+
+
+def test_page_without_a_reading_does_not_show_added_seats_as_granted(cluster, browser):
+    sale = cluster.create_sale(1, hold_seconds=600, waitlist_capacity=50)
+    cluster.claim_seat(sale, "a")
+    wait_until(lambda: "sold_out" in cluster.run_command("sale", "list").stdout, "it is sold out")
+    assert cluster.send_with_retries("PATCH", f"/v1/sales/{sale}", {"capacity": 4}).status == 200
+    cluster.kill_nodes("shard-0-0", "shard-0-1", "shard-0-2")
+    with run_dashboard(cluster) as dashboard:
+        sign_in(browser, cluster, dashboard)
+        wait_for_text(browser, ".sale", "of 4 granted")
+        assert "4 of 4 granted" not in list_texts(browser, ".sale")[0]

@@ -1,8 +1,10 @@
 """`status` and `--safe-to-stop` detect faults of a cluster that has no load."""
 
+import contextlib
 import itertools
 import json
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -46,6 +48,18 @@ def cut_links(cluster: Cluster, nodes: list[Node], peers: list[Node]) -> str:
     return cluster.firewall.drop_packets(routes + [route[::-1] for route in routes])
 
 
+@contextlib.contextmanager
+def inject_sync_fault(cluster: Cluster, node: Node, fault: str) -> Iterator[None]:
+    """Applies `fault`, in the syntax of strace, to each fdatasync of `node`."""
+    with subprocess.Popen(
+            ["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fdatasync", "-e",
+             f"inject=fdatasync:{fault}", "-p", str(cluster.processes[node].pid)]) as tracer:
+        try:
+            yield
+        finally:
+            tracer.kill()
+
+
 def test_partition_between_root_and_shard_is_unhealthy(cluster: Cluster) -> None:
     get_nodes = cluster.deployment.get_nodes
     table = cut_links(cluster, get_nodes("root"), get_nodes("shard"))
@@ -68,20 +82,39 @@ def test_combiner_may_not_stop_while_a_child_is_cut_off_from_its_backup(cluster:
     assert "gateway-0 has no other ready parent" in get_stop_blockers(cluster, first)
 
 
+def test_combiner_may_not_stop_while_its_backup_is_cut_off_from_a_shard(cluster: Cluster) -> None:
+    first, second = cluster.deployment.get_nodes("combiner")
+    cut_links(cluster, [second], cluster.deployment.get_nodes("shard"))
+    wait_for_problem(cluster, f"{second.id} has no connection to shard-0-0")
+    assert "no other parent of gateway-0 reaches" in get_stop_blockers(cluster, first)
+
+
 def test_replica_may_not_stop_while_the_disk_of_a_peer_hangs(cluster: Cluster) -> None:
     stalled = cluster.find_replica("shard", "follower")
     other = next(node for node in cluster.get_group(stalled) if node != stalled)
-    with subprocess.Popen(
-            ["strace", "-f", "-qq", "-o", "/dev/null", "-e", "trace=fdatasync", "-e",
-             "inject=fdatasync:delay_enter=100s", "-p", str(cluster.processes[stalled].pid)]
-    ) as tracer:
-        try:
-            problem = f"the disk of {stalled.id} completes no write"
-            wait_for_problem(cluster, problem)
-            assert problem in get_stop_blockers(cluster, other)
-        finally:
-            tracer.kill()
+    with inject_sync_fault(cluster, stalled, "delay_enter=100s"):
+        problem = f"the disk of {stalled.id} completes no write"
+        wait_for_problem(cluster, problem)
+        assert problem in get_stop_blockers(cluster, other)
     wait_until(lambda: not run_status(cluster, "problems"), "status is healthy")
+
+
+@pytest.mark.xfail(raises=AssertionError, reason="the disk probe accepts a sync of up to 3 s")
+def test_replica_may_not_stop_while_the_syncs_of_a_peer_exceed_2_s(cluster: Cluster) -> None:
+    slow_replica = cluster.find_replica("root", "follower")
+    leader = cluster.find_replica("root", "leader")
+    with inject_sync_fault(cluster, slow_replica, "delay_enter=2500ms"):
+        time.sleep(5)
+        assert slow_replica.id in get_stop_blockers(cluster, leader)
+
+
+def test_follower_whose_disk_hangs_may_stop(cluster: Cluster) -> None:
+    stalled = cluster.find_replica("root", "follower")
+    with inject_sync_fault(cluster, stalled, "delay_enter=100s"):
+        wait_for_problem(cluster, f"the disk of {stalled.id} completes no write")
+        cluster.deployment.create_sale("sale", 10)
+        wait_for_problem(cluster, "the group root has 2 of 3 replicas caught up")
+        wait_until(lambda: not get_stop_blockers(cluster, stalled), "the follower is safe to stop")
 
 
 def test_root_that_has_lost_its_only_sale_is_unhealthy(cluster: Cluster) -> None:

@@ -180,6 +180,7 @@ std::vector<std::string> list_replica_blockers(Reports reports, NodeId id, bool 
   // The group needs a majority without `id` for its quorum, and `id` needs it to recover. That
   // leaves one spare in a group of five.
   std::uint64_t spare_count = peer_count > 0 ? peer_count / 2 - 1 : 0;
+  const NodeReport* leader = find_leader(reports, id);
   std::vector<std::string> blockers = list_peer_defects(reports, id, id);
   if (spare_count > 0 && !blockers.empty()) {
     const auto spare = std::ranges::find_if(reports, [&](const NodeReport& report) {
@@ -188,12 +189,32 @@ std::vector<std::string> list_replica_blockers(Reports reports, NodeId id, bool 
     if (spare != reports.end()) {
       blockers.clear();
       // If the leader may count the spare as caught up, a replica that lags may be another one.
-      const NodeReport* leader = find_leader(reports, id);
       spare_count -= spare->is_ready && leader != nullptr && !is_link_down(*spare, *leader) ? 1 : 0;
     }
   }
-  check_group(reports, id, spare_count + (is_ready ? 0 : 1), blockers);
+  const bool is_counted =
+      is_ready && (leader == nullptr || std::ranges::count(leader->unhealthy_followers, id) == 0);
+  check_group(reports, id, spare_count + (is_counted ? 0 : 1), blockers);
   return blockers;
+}
+
+// Returns true if one chain of ready, connected combiners leads from `combiner` to all `replicas`.
+bool can_reach_replicas(const ClusterConfig& cluster, Reports reports, NodeId combiner,
+                        std::span<const NodeId> replicas) {
+  const NodeReport* report = find_report(reports, combiner);
+  if (report == nullptr || !report->is_ready) {
+    return false;
+  }
+  const auto is_connected = [report](NodeId peer) {
+    return std::ranges::count(report->disconnected_peers, peer) == 0;
+  };
+  const std::vector<NodeId>& parents = get_node_config(cluster, combiner).parents;
+  if (parents.empty()) {
+    return std::ranges::all_of(replicas, is_connected);
+  }
+  return std::ranges::any_of(parents, [&](NodeId parent) {
+    return is_connected(parent) && can_reach_replicas(cluster, reports, parent, replicas);
+  });
 }
 
 boost::json::object describe_node(const NodeConfig& node, const NodeReport& report) {
@@ -305,6 +326,14 @@ std::vector<std::string> list_stop_blockers(const ClusterConfig& cluster, Report
   if (id.role == Role::kGateway && !has_ready_node(list_nodes(cluster, Role::kGateway))) {
     blockers.emplace_back("no other gateway is ready");
   }
+  // Any ready replica may lead next, so a backup needs a path to each one that `id` reaches.
+  std::vector<NodeId> replicas;
+  std::ranges::copy_if(ready_nodes, std::back_inserter(replicas), [&](const NodeId& other) {
+    return is_replica(other) && can_reach_replicas(cluster, reports, id, {&other, 1});
+  });
+  const auto is_backup = [&](NodeId parent) {
+    return can_reach_replicas(cluster, reports, parent, replicas);
+  };
   for (const NodeConfig& node : cluster.nodes) {
     std::vector<NodeId> parents = node.parents;
     if (std::erase(parents, id) == 0) {
@@ -317,6 +346,9 @@ std::vector<std::string> list_stop_blockers(const ClusterConfig& cluster, Report
     }
     if (!has_ready_node(parents)) {
       blockers.push_back(fmt::format("{} has no other ready parent", format_node_id(node.id)));
+    } else if (std::ranges::none_of(parents, is_backup)) {
+      blockers.push_back(fmt::format("no other parent of {} reaches every replica that {} reaches",
+                                     format_node_id(node.id), format_node_id(id)));
     }
   }
   return blockers;

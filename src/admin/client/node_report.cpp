@@ -57,6 +57,7 @@ NodeReport parse_report(const ClusterConfig& cluster, NodeId id, const HttpRespo
           .is_disk_stalled = fields["disk_stalled"] == true_value,
           .has_lost_commits = fields["lost_commits"] == true_value,
           .disconnected_peers = convert_node_ids(fields["disconnected_peers"]),
+          .unhealthy_followers = convert_node_ids(fields["unhealthy_followers"]),
           .uptime_seconds = convert_counter(fields["uptime_seconds"]),
           .term = convert_counter(fields["term"]),
           .healthy_replica_count = convert_counter(fields["healthy_replicas"]),

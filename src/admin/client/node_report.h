@@ -28,6 +28,8 @@ struct NodeReport {
   bool has_lost_commits = false;
   // The peers that the node dials and has no connection to.
   std::vector<NodeId> disconnected_peers;
+  // On a leader: the replicas that healthy_replica_count omits.
+  std::vector<NodeId> unhealthy_followers;
   std::uint64_t uptime_seconds = 0;
   std::uint64_t term = 0;
   std::uint64_t healthy_replica_count = 0;

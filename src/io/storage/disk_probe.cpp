@@ -3,6 +3,8 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <cerrno>
 #include <condition_variable>
 #include <mutex>
 #include <optional>
@@ -40,7 +42,7 @@ void DiskProbe::probe_until_stopped(const std::stop_token& stop_token,
   std::unique_lock lock(mutex);
   while (!condition.wait_for(lock, stop_token, kProbeInterval,
                              [&stop_token] { return stop_token.stop_requested(); })) {
-    write_start_time_ = std::chrono::steady_clock::now();
+    write_start_time_ = std::min(write_start_time_.load(), std::chrono::steady_clock::now());
     try {
       if (!file) {
         file = File::create_unnamed(directory);
@@ -49,9 +51,12 @@ void DiskProbe::probe_until_stopped(const std::stop_token& stop_token,
       file->write_at(0, block);
       file->sync_data();
     } catch (const StorageError& error) {
-      // The log has its own space, and handles its own errors.
       if (!std::exchange(has_logged_error, true)) {
         spdlog::warn("cannot probe the disk: {}", error.what());
+      }
+      // The log needs no unnamed file, and has its own space. Any other error would fail it too.
+      if (file && error.get_error_number() != ENOSPC && error.get_error_number() != EDQUOT) {
+        continue;
       }
     }
     write_start_time_ = kNever;

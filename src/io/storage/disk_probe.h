@@ -14,14 +14,14 @@ class DiskProbe {
  public:
   explicit DiskProbe(const std::filesystem::path& directory);
 
-  // Returns true if the current write has lasted for longer than a request may.
+  // Returns true if a write, with its retries after errors, has lasted longer than a request may.
   [[nodiscard]] bool is_stalled(TimePoint now) const;
 
  private:
   void probe_until_stopped(const std::stop_token& stop_token,
                            const std::filesystem::path& directory);
 
-  // kNever between two writes.
+  // kNever between two writes, unless the first has failed.
   std::atomic<TimePoint> write_start_time_ = kNever;
   std::jthread thread_;
 };

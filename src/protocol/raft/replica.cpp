@@ -510,6 +510,17 @@ void Replica::begin_drain(TimePoint now) {
 
 bool Replica::is_drained() const { return is_draining_ && !transfer_deadline_; }
 
+std::vector<NodeId> Replica::list_unhealthy_followers() const {
+  std::vector<NodeId> ids;
+  const auto* leader = std::get_if<Leader>(&role_);
+  for (PeerIndex peer = 0; leader != nullptr && peer < get_peer_count(); ++peer) {
+    if (!leader->get_follower(peer).is_healthy(advance_time_)) {
+      ids.push_back(get_peer_id(peer));
+    }
+  }
+  return ids;
+}
+
 ReplicaStatus Replica::get_status() const {
   ReplicaStatus status = {.is_initialized = writer_.get_durable_index() > 0,
                           .is_ready = recovery_.is_ready(),
@@ -518,12 +529,10 @@ ReplicaStatus Replica::get_status() const {
                           .clock_skew_us = clock_.get_skew_us(),
                           .replica_count = config_.replica_count};
   status.is_ready = status.is_ready && store_.get_condition() == StoreCondition::kIntact;
-  if (const auto* leader = std::get_if<Leader>(&role_)) {
+  if (std::holds_alternative<Leader>(role_)) {
     status.state = RaftState::kLeader;
-    status.healthy_replica_count = 1;
-    for (PeerIndex peer = 0; peer < get_peer_count(); ++peer) {
-      status.healthy_replica_count += leader->get_follower(peer).is_healthy(advance_time_) ? 1 : 0;
-    }
+    status.healthy_replica_count =
+        config_.replica_count - static_cast<std::uint32_t>(list_unhealthy_followers().size());
   } else if (std::holds_alternative<Follower>(role_)) {
     status.state = election_.is_campaigning() ? RaftState::kCandidate : RaftState::kFollower;
   } else if (std::holds_alternative<Fenced>(role_)) {

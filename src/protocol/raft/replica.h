@@ -90,6 +90,8 @@ class Replica {
   // Returns true if this replica leads and a reply of the follower has arrived at or after `time`.
   [[nodiscard]] bool has_follower_replied(PeerIndex peer, TimePoint time) const;
 
+  // Returns the followers that a leader's healthy_replica_count omits; none on other replicas.
+  [[nodiscard]] std::vector<NodeId> list_unhealthy_followers() const;
   // Returns true if get_leader_term(), and a majority of followers have been syncing far faster.
   [[nodiscard]] bool is_slow_leader() const;
 

@@ -3,6 +3,7 @@
 #include <functional>
 #include <optional>
 #include <utility>
+#include <vector>
 
 #include "protocol/raft/replica.h"
 #include "protocol/replica/leader_policy.h"
@@ -36,6 +37,9 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   [[nodiscard]] virtual bool has_lost_commits() const { return false; }
   // Returns how often this process has become the leader.
   [[nodiscard]] std::uint64_t get_won_election_count() const { return won_election_count_; }
+  [[nodiscard]] std::vector<NodeId> list_unhealthy_followers() const {
+    return replica_.list_unhealthy_followers();
+  }
 
  protected:
   ReplicaNode(const raft::ReplicaConfig& config, Environment& environment, raft::LogStore& store,

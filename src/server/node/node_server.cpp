@@ -260,6 +260,8 @@ NodeSnapshot NodeServer::create_snapshot() const {
       .is_disk_stalled = disk_probe_ && disk_probe_->is_stalled(loop_.get_now()),
       .has_lost_commits = replica_ != nullptr && replica_->has_lost_commits(),
       .won_election_count = replica_ != nullptr ? replica_->get_won_election_count() : 0,
+      .unhealthy_followers =
+          replica_ != nullptr ? replica_->list_unhealthy_followers() : std::vector<NodeId>(),
       .memory = memory_monitor_ ? memory_monitor_->get_usage() : MemoryUsage(),
       .peer_certificate_expiry = certificates_.peer_expiry,
       .client_certificate_expiry = certificates_.client_expiry,

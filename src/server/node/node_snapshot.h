@@ -55,6 +55,7 @@ struct NodeSnapshot {
   bool is_disk_stalled = false;
   bool has_lost_commits = false;
   std::uint64_t won_election_count = 0;
+  std::vector<NodeId> unhealthy_followers;
   MemoryUsage memory;
   // Only on a root replica, and only for metrics.
   std::vector<SaleSummary> sales;

@@ -59,6 +59,7 @@ std::string format_status_json(const NodeSnapshot& snapshot) {
       {"term", get_replica_field(replica.term.get_value())},
       {"commit_index", get_replica_field(replica.commit_index.get_value())},
       {"healthy_replicas", get_replica_field(replica.healthy_replica_count)},
+      {"unhealthy_followers", format_ids(snapshot.unhealthy_followers)},
       {"clock_skew_seconds", get_replica_field(static_cast<double>(replica.clock_skew_us) / 1e6)},
       {"stored_bytes", get_replica_field(snapshot.stored_size)},
       {"storage_repairs", get_replica_field(snapshot.storage_repair_count)},

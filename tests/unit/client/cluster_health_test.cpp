@@ -57,6 +57,36 @@ TEST_F(ClusterHealthTest, ReadyPeerThatLagsBlocksAStop) {
   EXPECT_THAT(list_blockers(0), ElementsAre("the group root has 2 of 3 replicas caught up"));
 }
 
+TEST_F(ClusterHealthTest, OnlyTheFollowerThatTheLeaderOmitsMayStop) {
+  reports[0].healthy_replica_count = 2;
+  reports[0].unhealthy_followers = {reports[2].id};
+  EXPECT_THAT(list_blockers(2), IsEmpty());
+  reports[1].is_disk_stalled = true;
+  EXPECT_THAT(list_blockers(1), ElementsAre("the group root has 2 of 3 replicas caught up"));
+}
+
+TEST_F(ClusterHealthTest, BackupOfACombinerNeedsAPathToItsReplicasOnEveryLevel) {
+  // Two chains of two combiners lead from the gateway to the root.
+  const auto get_combiner_id = [](std::uint16_t index) {
+    return NodeId{Role::kCombiner, 0, index};
+  };
+  ClusterConfig cluster;
+  cluster.nodes = {{.id = get_combiner_id(0)},
+                   {.id = get_combiner_id(1)},
+                   {.id = get_combiner_id(2), .parents = {get_combiner_id(0)}},
+                   {.id = get_combiner_id(3), .parents = {get_combiner_id(1)}},
+                   {.id = {Role::kGateway}, .parents = {get_combiner_id(2), get_combiner_id(3)}}};
+  for (const NodeConfig& node : cluster.nodes) {
+    reports.push_back({.id = node.id, .is_reachable = true, .is_ready = true});
+  }
+  reports[kDefaultReplicaCount + 1].disconnected_peers = {reports[0].id};
+  EXPECT_THAT(list_stop_blockers(cluster, reports, get_combiner_id(2)),
+              ElementsAre(testing::StartsWith("no other parent of gateway-0 reaches")));
+  EXPECT_THAT(list_stop_blockers(cluster, reports, get_combiner_id(3)), IsEmpty());
+  reports[0].is_ready = false;
+  EXPECT_THAT(list_stop_blockers(cluster, reports, get_combiner_id(2)), IsEmpty());
+}
+
 TEST_F(ClusterHealthTest, MissingConnectionIsAProblemOnceBothNodesHaveStarted) {
   reports[2].disconnected_peers = {reports[1].id};
   reports[2].uptime_seconds = 100;

@@ -91,7 +91,8 @@ function createFigures(reading, age) {
 function createCard(sale, reading, elapsedTime) {
   // Seats that are added after the last one are offered, not granted.
   const capacity = reading?.remaining === 0 ? (reading.granted ?? 0) : sale.capacity;
-  const granted = sale.state === "sold_out" ? capacity : reading?.granted;
+  const granted =
+    sale.state === "sold_out" && !continuesAfterSellOut(sale) ? capacity : reading?.granted;
   const fraction = (granted ?? 0) / capacity;
   const additions = reading?.added ? `, ${formatCount(reading.added)} added` : "";
   const bar = createBar(
