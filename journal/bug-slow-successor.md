@@ -1,7 +1,7 @@
 # A slow follower and a cut-off replica exchange the lead (open)
 
 **Found by** an independent model-run test of the [new handover policy](bug-handover-policy.md), on real processes. **It is a regression of that policy:**
-the former one settled on the healthy replica in one term, in 5 of 5 runs.
+the former one settled on the healthy replica in one term in 5 of 5 such runs. It could enter the same cycle, but rarely: the test below failed in 2 of 10 runs with it, and in 6 of 6 with the new one.
 
 **Symptom.** `root-1` led and was cut off from one gateway, each sync of `root-0` took 40 ms, and `root-2` was healthy. In 5 of 6 runs the root went through 7 to 11 terms.
 In three, the slow replica still led after 15 or 30 s. Where it was measured, the median claim took 48 ms instead of 6. No claim failed, and the alarm was on time.
