@@ -8,6 +8,8 @@
 
 **Fix.** Each child needs another parent with one chain of ready, connected combiners to every ready replica that the candidate reaches.
 
+**Failed attempt.** The first fix assumed that an unready candidate reaches nothing, although it still forwards claims. An independent model-run test of the last fixes found that.
+
 **Cost.** A stop is refused until the backup has reconnected to a restarted replica.
 
 **Test.** `test_combiner_may_not_stop_while_its_backup_is_cut_off_from_a_shard` and `ClusterHealthTest.BackupOfACombinerNeedsAPathToItsReplicasOnEveryLevel`.

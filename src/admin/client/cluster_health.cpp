@@ -198,11 +198,12 @@ std::vector<std::string> list_replica_blockers(Reports reports, NodeId id, bool 
   return blockers;
 }
 
-// Returns true if one chain of ready, connected combiners leads from `combiner` to all `replicas`.
+// Returns true if one chain of connected combiners, whose reports all have `required_flag` set,
+// leads from `combiner` to all `replicas`.
 bool can_reach_replicas(const ClusterConfig& cluster, Reports reports, NodeId combiner,
-                        std::span<const NodeId> replicas) {
+                        std::span<const NodeId> replicas, bool NodeReport::*required_flag) {
   const NodeReport* report = find_report(reports, combiner);
-  if (report == nullptr || !report->is_ready) {
+  if (report == nullptr || !(report->*required_flag)) {
     return false;
   }
   const auto is_connected = [report](NodeId peer) {
@@ -213,7 +214,8 @@ bool can_reach_replicas(const ClusterConfig& cluster, Reports reports, NodeId co
     return std::ranges::all_of(replicas, is_connected);
   }
   return std::ranges::any_of(parents, [&](NodeId parent) {
-    return is_connected(parent) && can_reach_replicas(cluster, reports, parent, replicas);
+    return is_connected(parent) &&
+           can_reach_replicas(cluster, reports, parent, replicas, required_flag);
   });
 }
 
@@ -327,12 +329,14 @@ std::vector<std::string> list_stop_blockers(const ClusterConfig& cluster, Report
     blockers.emplace_back("no other gateway is ready");
   }
   // Any ready replica may lead next, so a backup needs a path to each one that `id` reaches.
+  // A combiner that is not ready still forwards requests.
   std::vector<NodeId> replicas;
   std::ranges::copy_if(ready_nodes, std::back_inserter(replicas), [&](const NodeId& other) {
-    return is_replica(other) && can_reach_replicas(cluster, reports, id, {&other, 1});
+    return is_replica(other) &&
+           can_reach_replicas(cluster, reports, id, {&other, 1}, &NodeReport::is_reachable);
   });
   const auto is_backup = [&](NodeId parent) {
-    return can_reach_replicas(cluster, reports, parent, replicas);
+    return can_reach_replicas(cluster, reports, parent, replicas, &NodeReport::is_ready);
   };
   for (const NodeConfig& node : cluster.nodes) {
     std::vector<NodeId> parents = node.parents;

@@ -83,6 +83,11 @@ TEST_F(ClusterHealthTest, BackupOfACombinerNeedsAPathToItsReplicasOnEveryLevel) 
   EXPECT_THAT(list_stop_blockers(cluster, reports, get_combiner_id(2)),
               ElementsAre(testing::StartsWith("no other parent of gateway-0 reaches")));
   EXPECT_THAT(list_stop_blockers(cluster, reports, get_combiner_id(3)), IsEmpty());
+  // A chain that is not ready still forwards requests.
+  reports[kDefaultReplicaCount].is_ready = false;
+  reports[kDefaultReplicaCount + 2].is_ready = false;
+  EXPECT_THAT(list_stop_blockers(cluster, reports, get_combiner_id(2)),
+              ElementsAre(testing::StartsWith("no other parent of gateway-0 reaches")));
   reports[0].is_ready = false;
   EXPECT_THAT(list_stop_blockers(cluster, reports, get_combiner_id(2)), IsEmpty());
 }
