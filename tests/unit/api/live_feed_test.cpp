@@ -12,6 +12,8 @@ using testing::HasSubstr;
 using testing::Not;
 
 constexpr ByteView kSynchronized = "event: synchronized\ndata: {}\n\n";
+// Under a sanitizer, the updates that a slow client leaves unread can outlast stall_timeout.
+constexpr ClientLimits kSlowClientLimits{.stall_timeout = 1h};
 
 class LiveFeedTest : public ApiTest {
  protected:
@@ -162,6 +164,7 @@ TEST_F(LiveFeedTest, NeedsGrantsOnlyWhileARequestOrStreamExists) {
 }
 
 TEST_F(LiveFeedTest, ASlowClientSkipsCountsAndStillGetsTheLastOne) {
+  start_server(kSlowClientLimits);
   store_sales(kMaxLiveSaleCount);
   set_granted(1);
   TestClient client = open_feed("");
@@ -177,6 +180,7 @@ TEST_F(LiveFeedTest, ASlowClientSkipsCountsAndStillGetsTheLastOne) {
 }
 
 TEST_F(LiveFeedTest, ASlowClientSkipsOfferedPositionsAndStillGetsTheLastOne) {
+  start_server(kSlowClientLimits);
   store_sales(kMaxLiveSaleCount);
   set_granted(1);
   TestClient client = open_feed("");
