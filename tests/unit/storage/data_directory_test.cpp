@@ -77,7 +77,8 @@ TEST_F(IdentityTest, KeepsAnOlderFormatUntilTheFirstWrite) {
   for (const char* identity :
        {"tallytree format 1, cluster \"cluster\", node shard-2-1\n886c4238\n",
         "tallytree format 2, cluster \"cluster\", node shard-2-1\ndc398efc\n",
-        "tallytree format 3, cluster \"cluster\", node shard-2-1\neff53540\n"}) {
+        "tallytree format 3, cluster \"cluster\", node shard-2-1\neff53540\n",
+        "tallytree format 4, cluster \"cluster\", node shard-2-1\n74921774\n"}) {
     image["identity"] = identity;
     restore_image(image);
     reopen_store();
@@ -117,7 +118,7 @@ TEST_F(StoreTest, WritesTheDocumentedFormat) {
                  .commit_index = 1});
   const DirectoryImage image = read_image();
   EXPECT_EQ(image.at("identity"),
-            "tallytree format 4, cluster \"cluster\", node shard-2-1\n74921774\n");
+            "tallytree format 5, cluster \"cluster\", node shard-2-1\n475eacc8\n");
   const Bytes& segment = image.at("log-0000000001");
   std::string hex_digits;
   for (const char byte : segment.substr(0, segment.find_last_not_of('\0') + 1)) {
@@ -146,7 +147,7 @@ TEST_F(StoreTest, UpgradesFormat1AndContinuesItsLog) {
   ASSERT_EQ(reopen_store(), model.describe_state());
 
   write_durably(create_append(3, 4, 3));
-  EXPECT_THAT(read_image().at("identity"), HasSubstr("format 4"));
+  EXPECT_THAT(read_image().at("identity"), HasSubstr("format 5"));
   EXPECT_EQ(reopen_store(), model.describe_state());
 }
 
