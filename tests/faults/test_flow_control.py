@@ -76,11 +76,11 @@ def test_cluster_recovers_from_starvation_under_retries(cluster_directory, cores
             load.sleep_until(1)
             with run_busy_processes(32, cores):
                 load.sleep_until(4)
+    assert load.report["granted"]["failed_count"] == 0
+    assert (load.report["check"]["gap_count"], load.report["check"]["unconfirmed_count"]) == (0, 0)
     # With a goodput of 90% of the capacity from 4.5 s on, the backlog is gone at 9 s.
     with expect_failure("see journal/bug-slow-recovery-from-starvation.md"):
         assert load.get_max_latency_ms(start_seconds=11) <= 1000
-    assert load.report["granted"]["failed_count"] == 0
-    assert (load.report["check"]["gap_count"], load.report["check"]["unconfirmed_count"]) == (0, 0)
 
 
 def test_overload_of_a_shard_ends_at_the_sell_out(cluster_directory, cores):

@@ -83,7 +83,7 @@ def test_clients_that_never_read(experiment):
     deployment = experiment.deployment
     with run_flood(deployment, deployment.gateways[:2], "steady", reads_replies=False) as flood:
         sell_out_beside_flood(experiment)
-    assert all(client.sent_count > 0 for client in flood.clients)
+    assert all(counts["sent"] > 0 for counts in flood.fetch_client_counts())
     experiment.verify_history(CheckOptions(is_complete=False))
 
 
