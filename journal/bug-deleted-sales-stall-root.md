@@ -1,11 +1,15 @@
-# Starting gateways stall the root after many deletions (open)
+# Starting gateways stalled the root after many deletions
 
 **Found by** an independent model-run test of the tree.
 
 **Symptom.** After 900,000 deletions, 24 gateways that started together deposed the root's leader.
 
-**Cause.** `Downlink` sends each new child the whole directory, with a tombstone for every deleted name.
+**Cause.** `Downlink` sent each new child up to four parts of 4,096 records in one flush.
 
-**Fix.** No fix was attempted.
+**Fix.** Once a flush has sent 4,096 records, children that lack more than 512 wait for the next flush, and get their echoes and answers without an update. Shards and short updates, such as an alarm, never wait.
 
-**Test.** `test_gateways_that_start_after_many_deletions_delay_no_claim` in `tests/cluster/test_known_stalls.py`, with fewer names and a lower limit.
+**Rejected.** Deferring only the children that lack more than one part let the last parts of all children leave together.
+
+**Cost.** Children that start together synchronize one after another.
+
+**Test.** `test_gateways_that_start_after_many_deletions_delay_no_claim`, `DownlinkLimitsTest.SendsOnePartOfALongDirectoryPerFlush`.

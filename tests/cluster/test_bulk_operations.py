@@ -69,7 +69,6 @@ def limit_gateway_links(cluster: Cluster) -> Iterator[None]:
         yield
 
 
-@expect_failure("on a slow link, claims wait behind the pages of an export", is_strict=False)
 def test_export_delays_no_claim_beyond_500_ms(plan_cluster):
     row_count = 50_000
     cluster = start_small_cluster(plan_cluster)

@@ -92,8 +92,6 @@ def test_snapshot_of_voided_keys_delays_no_claim(plan_cluster: PlanCluster) -> N
         time.sleep(3)
 
 
-@expect_failure("a page of seats with a status filter stalls the shards of a very large sale",
-                is_strict=False)
 def test_filtered_page_of_a_large_sale_delays_no_claim(plan_cluster: PlanCluster) -> None:
     cluster = start_small_cluster(plan_cluster)
     keys = [f"key-{index}" for index in range(200_000)]
@@ -139,8 +137,6 @@ def create_deleted_sales(cluster: Cluster, sale_count: int) -> None:
             send_pipeline(connection, requests, b"HTTP/1.1 ", BATCH_SIZE)
 
 
-@expect_failure("after very many deletions, gateways that start together stall every sale",
-                is_strict=False)
 def test_gateways_that_start_after_many_deletions_delay_no_claim(plan_cluster: PlanCluster) -> None:
     cluster = start_small_cluster(plan_cluster, gateways=21)
     gateways = cluster.list_nodes("gateway")[1:]

@@ -76,7 +76,6 @@ def test_voids_of_admitted_keys_fit_into_memory(plan_cluster):
     assert read_shard_memory_mib(cluster) <= MAX_STATE_MIB
 
 
-@expect_failure("a shard's leader queues the answers to lookups without a limit", is_strict=False)
 def test_burst_of_large_lookups_fits_into_memory(plan_cluster):
     cluster = start_small_cluster(plan_cluster, BUDGET_MIB)
     sale = cluster.create_sale(BATCH_SIZE * MAX_QUANTITY, max_quantity=MAX_QUANTITY,
@@ -94,8 +93,6 @@ def test_burst_of_large_lookups_fits_into_memory(plan_cluster):
         check_peak_memory(cluster, 5)
 
 
-@expect_failure("a shard's leader encodes the pages of concurrent exports without a limit",
-                is_strict=False)
 def test_pages_of_concurrent_exports_fit_into_memory(plan_cluster):
     row_count = 16_000
     cluster = start_small_cluster(plan_cluster, BUDGET_MIB)

@@ -233,7 +233,9 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode,
   if (!is_large && filter_random.draw_chance(25)) {
     scenario.size_limits = {
         .entry_size = filter_random.draw_element<std::size_t>({1, 60, 500}),
-        .session_item_count = filter_random.draw_element<std::uint64_t>({1, 4})};
+        .session_item_count = filter_random.draw_element<std::uint64_t>({1, 4}),
+        .page_step_size = filter_random.draw_element<std::uint32_t>({300, 3000}),
+        .page_scan_count = filter_random.draw_element<std::uint32_t>({3, 50})};
   }
   return scenario;
 }

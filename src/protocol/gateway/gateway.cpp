@@ -17,7 +17,7 @@ Gateway::Gateway(const TreeConfig& config, Environment& environment,
       tracer_(config.id, environment),
       uplink_(config, environment, *this),
       receipts_(uplink_),
-      tasks_(uplink_),
+      tasks_(uplink_, environment.get_size_limits()),
       filters_(
           [this](LaneIndex lane, ByteView request, TimePoint now) {
             uplink_.submit_request(lane, {.link = kReceiptSource, .lane = lane}, request, now);

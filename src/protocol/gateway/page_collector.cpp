@@ -2,18 +2,15 @@
 
 #include <algorithm>
 #include <deque>
-#include <tuple>
 #include <utility>
+#include <vector>
 
 namespace tallytree {
 namespace {
 
-// A seat and the position of one of its holders, which order rows like is_earlier_row.
-using RowCursor = std::pair<SeatNumber, SeatCount>;
-
-RowCursor get_row_cursor(const SeatRow& row) {
-  return {row.seat, row.hold ? row.hold->position : kAfterEveryPosition};
-}
+// A page that is this old ends with the rows that it has, so that it and the pages that wait for it
+// meet their deadlines.
+constexpr Duration kMaxCollectionTime = kRequestTimeout / 4;
 
 class PageCollector : public std::enable_shared_from_this<PageCollector> {
  public:
@@ -29,7 +26,8 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
         number_base_(operation.is_waitlist ? kPositionBase : 0),
         is_sparse_(operation.is_gaps_only || operation.statuses != kEveryHoldStatus),
         is_unsold_only_(operation.is_unsold_only),
-        position_(std::max(number_base_ + operation.after, get_last_seat(record.settings, 0))) {}
+        position_(std::max(number_base_ + operation.after, get_last_seat(record.settings, 0))),
+        shards_(record.shard_count, {{position_}, {position_}}) {}
 
   // The read fixes the last seat, and makes every shard wait for the receipts up to it.
   void start_collection() {
@@ -39,6 +37,12 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
   }
 
  private:
+  struct ShardProgress {
+    // page_ has every row of the shard up to here.
+    RowCursor end;
+    RowCursor last_row;
+  };
+
   void handle_reading(const Answer& answer) {
     if (answer.status == Status::kOk) {
       const auto reading = decode<SaleReading>(answer.body);
@@ -73,11 +77,13 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
       last_seat_ =
           std::min(position_ + limit_, get_last_seat(record_.settings, record_.settings.capacity));
     }
-    request_rows();
+    runner_.run_exclusively(task_, [self = shared_from_this()] { self->request_rows(); });
   }
 
   // page_ has the live holders in a sale with holds, and otherwise the voided seats.
   void finish_unsold_page() {
+    last_seat_ =
+        std::min(last_seat_, holder_position_ == kAfterEveryPosition ? position_ : position_ - 1);
     SeatPage unsold;
     auto row = page_.rows.begin();
     for (SeatNumber seat = first_seat_; seat <= last_seat_; ++seat) {
@@ -96,18 +102,23 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
   }
 
   void request_rows() {
-    const std::size_t row_count = page_.rows.size();
+    const RowCursor cursor{position_, holder_position_};
+    const auto complete_end = std::partition_point(
+        page_.rows.begin(), page_.rows.end(),
+        [cursor](const SeatRow& row) { return get_row_cursor(row) <= cursor; });
+    const auto row_count = static_cast<std::size_t>(complete_end - page_.rows.begin());
     const bool is_full = row_count >= limit_;
+    const bool is_late =
+        !bodies_.empty() && runner_.get_time() - task_->start_time >= kMaxCollectionTime;
     const bool needs_holders = holder_position_ != kAfterEveryPosition &&
                                (!is_full || page_.rows[limit_ - 1].seat == position_);
-    if (!needs_holders && (position_ >= last_seat_ || is_full)) {
+    if (!needs_holders && (position_ >= last_seat_ || is_full || is_late)) {
+      page_.rows.erase(complete_end, page_.rows.end());
       is_unsold_only_ ? finish_unsold_page() : finish_page();
       return;
     }
     PageRequest request = filter_;
-    request.after = position_;
-    request.after_position = holder_position_;
-    if (is_full) {
+    if (is_full || is_late) {
       request.last = position_;
     } else if (is_sparse_ || position_ >= last_grant_) {
       // An added seat has no row before its first offer.
@@ -116,48 +127,58 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
       request.last = std::min(last_seat_, position_ + static_cast<SeatCount>(limit_ - row_count));
     }
     // One more row shows that the last seat is complete. The steps within one seat double.
-    step_row_count_ =
-        std::min<std::size_t>(std::max<std::size_t>(limit_ + 1, row_count), kMaxPageRowCount);
-    request.max_row_count = static_cast<std::uint32_t>(step_row_count_);
-    step_end_ = {request.last, kAfterEveryPosition};
-    missing_shard_count_ = record_.shard_count;
+    request.max_row_count = static_cast<std::uint32_t>(
+        std::min<std::size_t>(std::max<std::size_t>(limit_ + 1, row_count), kMaxPageRowCount));
+    send_requests(request, cursor);
+  }
+
+  // Asks each shard that has no row after `cursor` yet to continue up to request.last.
+  void send_requests(PageRequest request, RowCursor cursor) {
+    const auto needs_rows = [&](const ShardProgress& shard) {
+      return shard.last_row <= cursor && shard.end < RowCursor{request.last};
+    };
+    missing_shard_count_ = static_cast<std::uint32_t>(std::ranges::count_if(shards_, needs_rows));
+    request.max_size = runner_.get_size_limits().page_step_size / missing_shard_count_;
+    request.max_scan_count = runner_.get_size_limits().page_scan_count;
     for (std::uint8_t shard = 0; shard < record_.shard_count; ++shard) {
-      runner_.send_request(
-          task_, get_shard_group(shard), request,
-          [self = shared_from_this()](const Answer& answer) { self->handle_rows(answer); });
+      if (needs_rows(shards_[shard])) {
+        request.after = shards_[shard].end.seat;
+        request.after_position = shards_[shard].end.position;
+        runner_.send_request(task_, get_shard_group(shard), request,
+                             [self = shared_from_this(), shard](const Answer& answer) {
+                               self->handle_rows(self->shards_[shard], answer);
+                             });
+      }
     }
   }
 
-  void handle_rows(const Answer& answer) {
+  void handle_rows(ShardProgress& shard, const Answer& answer) {
     if (answer.status != Status::kOk) {
       runner_.finish_task(*task_, {answer.status});
       return;
     }
-    const auto rows = decode<std::vector<SeatRow>>(bodies_.emplace_back(answer.body));
-    if (std::any_of(rows.begin(), rows.end(), [this](const SeatRow& row) {
-          return row.delivery > DeliveryState::kGap ||
-                 get_row_cursor(row) <= RowCursor(position_, holder_position_) ||
+    const auto part = decode<PagePart>(bodies_.emplace_back(answer.body));
+    const auto& rows = part.rows;
+    if (part.end <= shard.end || std::any_of(rows.begin(), rows.end(), [&](const SeatRow& row) {
+          return row.delivery > DeliveryState::kGap || get_row_cursor(row) <= shard.end ||
                  (row.hold && row.hold->status > HoldStatus::kVoided);
         })) {
-      throw DecodeError("seat row has an invalid seat, delivery state or status");
+      throw DecodeError("page part has an invalid end, seat, delivery state or status");
     }
-    if (rows.size() >= step_row_count_) {
-      step_end_ = std::min(step_end_, get_row_cursor(rows.back()));
-    }
+    shard = {part.end, rows.empty() ? shard.last_row : get_row_cursor(rows.back())};
     const auto middle = page_.rows.insert(page_.rows.end(), rows.begin(), rows.end());
     std::inplace_merge(page_.rows.begin(), middle, page_.rows.end(), is_earlier_row);
     if (--missing_shard_count_ > 0) {
       return;
     }
-    while (!page_.rows.empty() && get_row_cursor(page_.rows.back()) > step_end_) {
-      page_.rows.pop_back();
-    }
-    std::tie(position_, holder_position_) = step_end_;
+    const RowCursor end = std::ranges::min(shards_, {}, &ShardProgress::end).end;
+    position_ = end.seat;
+    holder_position_ = end.position;
     request_rows();
   }
 
   void finish_page() {
-    if (page_.rows.size() > limit_ && limit_ > 0) {
+    if ((page_.rows.size() > limit_ || holder_position_ != kAfterEveryPosition) && limit_ > 0) {
       position_ = page_.rows[limit_ - 1].seat;
       std::erase_if(page_.rows, [this](const SeatRow& row) { return row.seat > position_; });
     }
@@ -179,19 +200,17 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
   // Some seats have no row.
   bool is_sparse_;
   bool is_unsold_only_;
-  // page_ has every row up to position_, and that seat's up to holder_position_. The current step
-  // extends that to step_end_.
+  // page_ has every row up to position_, and that seat's up to holder_position_.
   SeatNumber position_;
   SeatCount holder_position_ = kAfterEveryPosition;
-  RowCursor step_end_;
-  std::size_t step_row_count_ = 0;
+  std::vector<ShardProgress> shards_;
   SeatNumber last_seat_ = 0;
   // Of the first grants or positions.
   SeatNumber last_grant_ = 0;
   // With is_unsold_only_: the page's first seat, and the last one that can have a holder.
   SeatNumber first_seat_ = 0;
   SeatNumber last_held_seat_ = 0;
-  std::size_t missing_shard_count_ = 0;
+  std::uint32_t missing_shard_count_ = 0;
   SeatPage page_;
   // The storage of the rows' keys.
   std::deque<Bytes> bodies_;

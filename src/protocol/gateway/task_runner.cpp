@@ -60,6 +60,10 @@ void TaskRunner::synchronize_directory(const TaskPointer& task, Step step) {
                });
 }
 
+void TaskRunner::run_exclusively(const TaskPointer& task, Step step) {
+  exclusive_steps_.emplace_back(task, std::move(step));
+}
+
 bool TaskRunner::handle_answer(const Origin& origin, const Answer& answer) {
   const auto entry = answer_steps_.find(origin.sequence);
   const auto [task, step] = std::move(entry->second);
@@ -101,10 +105,17 @@ void TaskRunner::flush() {
   while (!directory_steps_.empty() && directory_steps_.begin()->second.first->is_finished) {
     directory_steps_.erase(directory_steps_.begin());
   }
+  while (has_ready_exclusive_step()) {
+    if (exclusive_steps_.front().first->is_finished) {
+      exclusive_steps_.pop_front();
+    } else {
+      std::exchange(exclusive_steps_.front().second, {})();
+    }
+  }
 }
 
 TimePoint TaskRunner::get_deadline() const {
-  if (has_ready_step()) {
+  if (has_ready_step() || has_ready_exclusive_step()) {
     return now_ + 1ns;
   }
   // The deadlines of a burst are microseconds apart, and share one wakeup.

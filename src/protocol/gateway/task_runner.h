@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <functional>
 #include <map>
 #include <memory>
@@ -35,10 +36,12 @@ class TaskRunner {
   // every request of a gateway, and each element then becomes a task of its own.
   static constexpr std::size_t kMaxResumedElementCount = 4096;
 
-  explicit TaskRunner(Uplink& uplink) : uplink_(uplink) {}
+  explicit TaskRunner(Uplink& uplink, const SizeLimits& size_limits = {})
+      : uplink_(uplink), size_limits_(size_limits) {}
 
   void set_client_handler(ClientHandler& handler) { client_handler_ = &handler; }
   [[nodiscard]] const SaleDirectory& get_directory() const { return uplink_.get_directory(); }
+  [[nodiscard]] const SizeLimits& get_size_limits() const { return size_limits_; }
   [[nodiscard]] bool is_idle() const { return unfinished_count_ == 0; }
 
   // Sets the time of the steps that follow, unless that is later already.
@@ -57,6 +60,8 @@ class TaskRunner {
   void wait_for_directory(const TaskPointer& task, const Answer& answer, Step step);
   // Calls `step` once the directory has every change that the root committed before this call.
   void synchronize_directory(const TaskPointer& task, Step step);
+  // Calls `step` once the tasks of all earlier calls of this method have finished.
+  void run_exclusively(const TaskPointer& task, Step step);
 
   // Returns false if the task has already finished.
   bool handle_answer(const Origin& origin, const Answer& answer);
@@ -69,8 +74,14 @@ class TaskRunner {
     return !directory_steps_.empty() &&
            directory_steps_.begin()->first <= get_directory().get_version();
   }
+  // The step of the first task is empty once it has run.
+  [[nodiscard]] bool has_ready_exclusive_step() const {
+    return !exclusive_steps_.empty() &&
+           (exclusive_steps_.front().first->is_finished || exclusive_steps_.front().second);
+  }
 
   Uplink& uplink_;
+  SizeLimits size_limits_;
   ClientHandler* client_handler_ = nullptr;
   TimePoint now_;
   // By deadline. A resubmitted claim expires before the tasks that started after its arrival.
@@ -79,6 +90,7 @@ class TaskRunner {
   SequenceNumber next_request_number_ = 0;
   boost::unordered_flat_map<SequenceNumber, std::pair<TaskPointer, AnswerStep>> answer_steps_;
   std::multimap<std::uint64_t, std::pair<TaskPointer, Step>> directory_steps_;
+  std::deque<std::pair<TaskPointer, Step>> exclusive_steps_;
 };
 
 }  // namespace tallytree

@@ -60,9 +60,9 @@ DeliveryMap::Counts DeliveryMap::count_prefix(LedgerIndex end) const {
 
 void DeliveryMap::append_word(Word word) { replace_word(words_.emplace_back(), word); }
 
-LedgerIndex DeliveryMap::find(LedgerIndex begin, bool skips_gaps) const {
+LedgerIndex DeliveryMap::find(LedgerIndex begin, bool skips_gaps, std::size_t word_count) const {
   LedgerIndex index = begin;
-  while (get_word_index(index) < words_.size()) {
+  for (; word_count > 0 && get_word_index(index) < words_.size(); --word_count) {
     const Word& word = words_[get_word_index(index)];
     const std::uint64_t matches =
         ~(word.acknowledged | (skips_gaps ? word.gaps : 0)) & get_mask_from(index);

@@ -54,17 +54,21 @@ class DeliveryMap {
   // Returns the counts of the indexes below `end`. Takes time in proportion to the indexes above.
   [[nodiscard]] Counts count_prefix(LedgerIndex end) const;
   [[nodiscard]] SeatCount get_gap_count() const { return totals_.gaps; }
-  // Return the first such index from `begin` on.
-  [[nodiscard]] LedgerIndex find_unconfirmed(LedgerIndex begin) const { return find(begin, true); }
-  [[nodiscard]] LedgerIndex find_unacknowledged(LedgerIndex begin) const {
-    return find(begin, false);
+  // Return the first such index from `begin` on. The second examines at most `word_count` words,
+  // and may then return the index that follows them.
+  [[nodiscard]] LedgerIndex find_unconfirmed(LedgerIndex begin) const {
+    return find(begin, true, words_.size());
+  }
+  [[nodiscard]] LedgerIndex find_unacknowledged(LedgerIndex begin,
+                                                std::size_t word_count = SIZE_MAX) const {
+    return find(begin, false, word_count);
   }
 
   [[nodiscard]] const std::deque<Word>& get_words() const { return words_; }
   void append_word(Word word);
 
  private:
-  [[nodiscard]] LedgerIndex find(LedgerIndex begin, bool skips_gaps) const;
+  [[nodiscard]] LedgerIndex find(LedgerIndex begin, bool skips_gaps, std::size_t word_count) const;
   void update_word(std::size_t word_index, std::uint64_t mask, DeliveryState state,
                    bool is_committed);
   void replace_word(Word& word, Word value);

@@ -68,19 +68,25 @@ HoldDetails describe_row(const Ledger& ledger, LedgerIndex index) {
           .expires_at = find_expiry_time(ledger, index)};
 }
 
-void add_offer_rows(const Ledger& ledger, const PageRequest& request, std::vector<SeatRow>& rows) {
+void add_offer_rows(const Ledger& ledger, const PageRequest& request, PagePart& part) {
+  std::vector<SeatRow>& rows = part.rows;
   const std::size_t row_limit = request.get_row_limit();
-  const SeatNumber last_seat = rows.size() >= row_limit ? rows.back().seat : request.last;
   const LedgerIndex first_index = ledger.find_index_after(
       kPositionBase + std::min(request.after_position, kMaxWaitlistCapacity));
   std::vector<LedgerIndex> indexes;
   const auto& offers = ledger.holds->get_offers();
+  std::size_t scan_count = 0;
   for (auto offer = offers.lower_bound({request.after, first_index});
-       offer != offers.end() && offer->first <= last_seat && indexes.size() < row_limit; ++offer) {
+       offer != offers.end() && offer->first <= part.end.seat; ++offer) {
     const LedgerIndex index = offer->second;
-    if (ledger.get_number(index) - kPositionBase <= request.last_offered_position &&
+    const SeatCount position = ledger.get_number(index) - kPositionBase;
+    if (position <= request.last_offered_position &&
         has_status(request.statuses, get_hold_status(ledger, index))) {
       indexes.push_back(index);
+    }
+    if (++scan_count >= request.max_scan_count || indexes.size() >= row_limit) {
+      part.end = {offer->first, position};
+      break;
     }
   }
   std::sort(indexes.begin(), indexes.end());
@@ -96,7 +102,15 @@ void add_offer_rows(const Ledger& ledger, const PageRequest& request, std::vecto
                     .voided_at = ledger.voids.find_time(key)});
   }
   std::sort(rows.begin(), rows.end(), is_earlier_row);
-  rows.resize(std::min(rows.size(), row_limit));
+  std::size_t row_count = 0;
+  for (std::size_t size = 0; row_count < rows.size() && get_row_cursor(rows[row_count]) <= part.end;
+       ++row_count) {
+    size += get_encoded_size(rows[row_count]);
+    if (row_count + 1 < rows.size() && (row_count + 1 >= row_limit || size >= request.max_size)) {
+      part.end = get_row_cursor(rows[row_count]);
+    }
+  }
+  rows.resize(row_count);
 }
 
 }  // namespace tallytree

@@ -2,8 +2,6 @@
 // initial status, and the ledger's HoldLedger need not exist yet.
 #pragma once
 
-#include <vector>
-
 #include "protocol/shard/ledger.h"
 
 namespace tallytree {
@@ -17,8 +15,8 @@ namespace tallytree {
 
 // These two require a HoldLedger. The first describes the row of a first grant or of a position.
 [[nodiscard]] HoldDetails describe_row(const Ledger& ledger, LedgerIndex index);
-// `rows` are the first grants that answer `request`. Adds the offers, and removes the last rows
-// beyond its limit.
-void add_offer_rows(const Ledger& ledger, const PageRequest& request, std::vector<SeatRow>& rows);
+// `part` has the first grants that answer `request`. Adds the offers, and moves the end of `part`
+// back to where it reaches a limit of `request`.
+void add_offer_rows(const Ledger& ledger, const PageRequest& request, PagePart& part);
 
 }  // namespace tallytree

@@ -171,6 +171,11 @@ void HoldServer::answer_lookup(const SaleServer& sale, const Origin& origin, Byt
   if (const auto record = has_holds(sale.get_record().settings)
                               ? find_served_record(sale.get_ledger(), key)
                               : std::nullopt) {
+    // One barrier can release so many lookups that encoding their seats would stall the leader.
+    if (record->quantity * sizeof(SeatNumber) > Downlink::kMaxSmallBodySize &&
+        !context_.combiners.has_answer_capacity(origin.link)) {
+      return context_.combiners.send_answer(origin, {Status::kOverloaded});
+    }
     const Bytes body = encode(describe_claim(sale.get_ledger(), *record));
     context_.combiners.send_answer(origin, {.status = Status::kOk, .body = body});
   } else {

@@ -5,6 +5,32 @@
 #include "protocol/shard/hold_queries.h"
 
 namespace tallytree {
+namespace {
+
+// Returns `index` if it has a row for `request`. Otherwise returns a later index, before which
+// none has.
+LedgerIndex skip_unlisted_indexes(const Ledger& ledger, const PageRequest& request,
+                                  LedgerIndex index) {
+  if (request.is_gaps_only) {
+    if (const LedgerIndex next =
+            ledger.deliveries.find_unacknowledged(index, request.max_scan_count);
+        next != index) {
+      return next;
+    }
+  }
+  if (request.statuses == kEveryHoldStatus) {
+    return index;
+  }
+  if (ledger.holds) {
+    return has_status(request.statuses, get_hold_status(ledger, index)) ? index : index + 1;
+  }
+  // Without holds, the only filter is that for voided seats.
+  return has_status(request.statuses, HoldStatus::kVoided)
+             ? ledger.voids.find_index(index, ledger.get_served_length())
+             : ledger.get_served_length();
+}
+
+}  // namespace
 
 LedgerIndex Ledger::get_served_seat_length() const {
   if (!is_position_number(last_block.first_seat)) {
@@ -98,25 +124,12 @@ LedgerIndex Ledger::find_index_after(SeatNumber number) const {
 }
 
 Bytes Ledger::encode_page(const PageRequest& request) const {
-  std::vector<SeatRow> rows;
+  PagePart part{.end = {request.last}};
   KeyStore::Cursor cursor(keys);
   auto block = blocks.begin();
-  for (LedgerIndex index = find_index_after(request.after); rows.size() < request.get_row_limit();
-       ++index) {
-    index = request.is_gaps_only ? deliveries.find_unacknowledged(index) : index;
-    if (index >= get_served_length()) {
-      break;
-    }
-    // Without holds, the only filter is that for voided seats.
-    if (!holds && request.statuses != kEveryHoldStatus) {
-      if (!has_status(request.statuses, HoldStatus::kVoided)) {
-        break;
-      }
-      if (const LedgerIndex next = voids.find_index(index, get_served_length()); next != index) {
-        index = next - 1;
-        continue;
-      }
-    }
+  std::size_t size = 0;
+  std::size_t scan_count = 0;
+  for (LedgerIndex index = find_index_after(request.after); index < get_served_length();) {
     if (index >= block->range.get_end()) {
       block = std::partition_point(block, blocks.end(), [index](const Block& other) {
         return other.range.get_end() <= index;
@@ -126,18 +139,28 @@ Bytes Ledger::encode_page(const PageRequest& request) const {
     if (seat > request.last) {
       break;
     }
-    if (holds && !has_status(request.statuses, get_hold_status(*this, index))) {
+    if (scan_count > 0 && (part.rows.size() >= request.get_row_limit() ||
+                           size >= request.max_size || scan_count >= request.max_scan_count)) {
+      part.end = {seat - 1};
+      break;
+    }
+    if (const LedgerIndex next = skip_unlisted_indexes(*this, request, index); next != index) {
+      scan_count += request.is_gaps_only ? 1 + (next - index) / DeliveryMap::kWordBits : 1;
+      index = next;
       continue;
     }
     const ByteView key = cursor.seek_index(index).key;
-    rows.push_back({seat, key, block->granted_at, deliveries.get_state(index), is_voided(key),
-                    holds ? std::optional(describe_row(*this, index)) : std::nullopt,
-                    voids.find_time(key)});
+    part.rows.push_back({seat, key, block->granted_at, deliveries.get_state(index), is_voided(key),
+                         holds ? std::optional(describe_row(*this, index)) : std::nullopt,
+                         voids.find_time(key)});
+    size += get_encoded_size(part.rows.back());
+    ++scan_count;
+    ++index;
   }
   if (holds && !request.is_gaps_only) {
-    add_offer_rows(*this, request, rows);
+    add_offer_rows(*this, request, part);
   }
-  return encode(rows);
+  return encode(part);
 }
 
 }  // namespace tallytree

@@ -63,7 +63,7 @@ struct Ledger {
   bool add_block(const Block& block);
   // Returns the seats of `record`, without a delivery id. Precondition: it is in the served prefix.
   [[nodiscard]] Grant create_grant(SaleId sale_id, const KeyRecord& record) const;
-  // Returns the encoded SeatRows for `request`.
+  // Returns the encoded PagePart for `request`.
   [[nodiscard]] Bytes encode_page(const PageRequest& request) const;
   // Returns the first index with a number above `number`, or the served length.
   [[nodiscard]] LedgerIndex find_index_after(SeatNumber number) const;

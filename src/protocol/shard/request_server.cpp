@@ -10,6 +10,10 @@
 namespace tallytree {
 namespace {
 
+// Bounds the memory of the encoded pages, and the time for which one flush scans. Each gateway has
+// one PageRequest at a time.
+constexpr long kMaxPendingPageCount = 32;
+
 // Returns 0, which is no sale's id, for a ReceiptBatch.
 SaleId get_request_sale_id(const Request& request) {
   return std::visit(
@@ -306,21 +310,7 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
                         holds_.answer_lookup(current, origin, key);
                       });
   } else if (const auto* page = std::get_if<PageRequest>(&request)) {
-    answer_after_read(
-        page->sale_id, origin, [this, origin, range = *page](const SaleServer& current) {
-          // Only the ledger of a stopped sale knows whether its seats were granted with holds.
-          if (const Ledger& ledger = current.get_ledger();
-              !ledger.holds && ledger.logged_block_length > 0 &&
-              range.statuses != kEveryHoldStatus && range.statuses != kVoidedStatus) {
-            return context_.combiners.send_answer(origin, {Status::kNoHolds});
-          }
-          // The page shows a receipt from its arrival on, and a failure can lose an uncommitted
-          // one.
-          context_.receipts.run_after_commit(
-              [this, origin, body = current.get_ledger().encode_page(range)] {
-                context_.combiners.send_answer(origin, {.status = Status::kOk, .body = body});
-              });
-        });
+    handle_page_request(origin, *page);
   } else if (const auto* filter = std::get_if<FilterRequest>(&request)) {
     const auto handle_chunk = [this, origin, chunk = *filter](const SaleServer& current) {
       filters_.handle_request(current, origin, chunk);
@@ -331,6 +321,27 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
       answer_after_read(filter->sale_id, origin, handle_chunk);
     }
   }
+}
+
+void RequestServer::handle_page_request(const Origin& origin, const PageRequest& request) {
+  if (page_reference_.use_count() > kMaxPendingPageCount) {
+    return context_.combiners.send_answer(origin, {Status::kOverloaded});
+  }
+  const auto send_page = [this, origin, request,
+                          reference = page_reference_](const SaleServer& current) {
+    // Only the ledger of a stopped sale knows whether its seats were granted with holds.
+    if (const Ledger& ledger = current.get_ledger();
+        !ledger.holds && ledger.logged_block_length > 0 && request.statuses != kEveryHoldStatus &&
+        request.statuses != kVoidedStatus) {
+      return context_.combiners.send_answer(origin, {Status::kNoHolds});
+    }
+    // The page shows a receipt from its arrival on, and a failure can lose an uncommitted one.
+    context_.receipts.run_after_commit(
+        [this, origin, reference, body = current.get_ledger().encode_page(request)] {
+          context_.combiners.send_answer(origin, {.status = Status::kOk, .body = body});
+        });
+  };
+  answer_after_read(request.sale_id, origin, send_page);
 }
 
 void RequestServer::answer_after_read(SaleId sale_id, const Origin& origin,

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <memory>
 #include <span>
+#include <variant>
 
 #include "protocol/shard/filter_server.h"
 #include "protocol/shard/hold_server.h"
@@ -63,6 +65,7 @@ class RequestServer {
                             bool is_directory_confirmed);
   void defer_request(const Origin& origin, ByteView request);
   void handle_sale_request(SaleServer& sale, const Origin& origin, const Request& request);
+  void handle_page_request(const Origin& origin, const PageRequest& request);
   // Calls `answer` after a ReadIndex, or answers kUnknownSale if the sale is deleted by then.
   void answer_after_read(SaleId sale_id, const Origin& origin,
                          std::function<void(const SaleServer&)> answer);
@@ -76,6 +79,8 @@ class RequestServer {
   HoldServer& holds_;
   ReadQueue<std::function<void()>> confirmed_actions_;
   std::uint64_t invalid_request_count_ = 0;
+  // Each unanswered PageRequest has a copy.
+  std::shared_ptr<std::monostate> page_reference_ = std::make_shared<std::monostate>();
 };
 
 }  // namespace tallytree

@@ -45,6 +45,7 @@ void AnswerQueue::take_frame(Bytes& frame) {
     runs_.clear();
   } else {
     frame += full_frames_.front();
+    full_frame_size_ -= full_frames_.front().size();
     full_frames_.pop_front();
   }
 }
@@ -56,6 +57,7 @@ void AnswerQueue::close_run() {
   append_encoded(runs_, *open_run_);
   open_run_.reset();
   if (runs_.size() >= kAnswerFrameSize) {
+    full_frame_size_ += runs_.size();
     full_frames_.push_back(std::exchange(runs_, {}));
   }
 }

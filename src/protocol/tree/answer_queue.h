@@ -18,6 +18,8 @@ class AnswerQueue {
 
   [[nodiscard]] bool is_empty() const { return !open_run_ && runs_.empty() && !has_full_frame(); }
   [[nodiscard]] bool has_full_frame() const { return !full_frames_.empty(); }
+  // In bytes, without the run that can still grow.
+  [[nodiscard]] std::size_t get_size() const { return full_frame_size_ + runs_.size(); }
 
  private:
   void close_run();
@@ -25,6 +27,7 @@ class AnswerQueue {
   // In this order: encoded runs that fill a frame each, other encoded runs, and the run that can
   // still grow.
   std::deque<Bytes> full_frames_;
+  std::size_t full_frame_size_ = 0;
   Bytes runs_;
   std::optional<AnswerRun> open_run_;
 };

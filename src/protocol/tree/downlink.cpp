@@ -49,6 +49,7 @@ void Downlink::handle_connect(NodeId child) {
 void Downlink::handle_disconnect(NodeId child) {
   Child& state = children_[child_indexes_.at(child)];
   --connected_count_;
+  unsent_answer_size_ -= state.answers.get_size();
   active_count_ -= state.link.is_active ? 1 : 0;
   grant_subscriber_count_ -= state.link.grants.is_subscribed() ? 1 : 0;
   demands_.replace_demands(state.demands, {});
@@ -119,6 +120,7 @@ TimePoint Downlink::flush(const Offer& offer, TimePoint now) {
   TimePoint deadline = kNever;
   const bool has_claims = claim_time_ > now - kIdleHeartbeatInterval;
   bool needs_heartbeats = offer.needs_heartbeats;
+  flushed_record_count_ = 0;
   for (Child& child : children_) {
     // During a sale, an idle combiner must detect a cut before its children fail over to it.
     const bool verifies_path = has_claims && child.id.role == Role::kCombiner;
@@ -127,14 +129,22 @@ TimePoint Downlink::flush(const Offer& offer, TimePoint now) {
     needs_heartbeats = needs_heartbeats && !(child.link.is_active &&
                                              child.link.gateway_time > now - kMaxServiceGap / 2);
     const Duration interval = std::max(share.active_interval, child.link.min_interval);
-    TimePoint frame_time = get_frame_time(child, offer, interval, now);
+    const auto update_frame_time = [&] {
+      child.link.is_update_deferred = should_defer_update(child, offer.directory);
+      return get_frame_time(child, offer, interval, now);
+    };
+    TimePoint frame_time = update_frame_time();
     while (frame_time <= now && environment_.is_writable(child.id)) {
       if (child.pacer.can_send(now)) {
         child.pacer.record_send(now, child.link.is_active ? interval : share.backup_interval);
       }
       child.send_time = now;
       send_frame(child, offer, interval, now);
-      frame_time = get_frame_time(child, offer, interval, now);
+      frame_time = update_frame_time();
+    }
+    if (child.link.is_update_deferred && child.link.received_frame_number != 0 &&
+        environment_.is_writable(child.id)) {
+      deadline = std::min(deadline, std::max(now + 1ns, child.pacer.get_send_time()));
     }
     deadline = std::min(deadline, frame_time > now ? frame_time : kNever);
     // A silent child's demand would keep a part of each window from the others.
@@ -149,8 +159,20 @@ void Downlink::send_answer(const Origin& origin, const Answer& answer, std::uint
   if (is_connected(origin.link)) {
     Child& child = children_[origin.link % kMaxChildCount];
     child.answer_clock.record_answers(origin, count, !answer.body.empty());
-    child.answers.add_answers(origin, count, answer);
+    // The request may have taken effect, which kOverloaded would deny.
+    const bool is_dropped = answer.body.size() > kMaxSmallBodySize && is_claim_lane(origin.lane) &&
+                            !has_answer_capacity(origin.link);
+    unsent_answer_size_ -= child.answers.get_size();
+    child.answers.add_answers(origin, count, is_dropped ? Answer{Status::kUnavailable} : answer);
+    unsent_answer_size_ += child.answers.get_size();
   }
+}
+
+bool Downlink::has_answer_capacity(LinkKey link) const {
+  // A child that has stopped reading must not use up the capacity of the others.
+  return is_connected(link) && (unsent_answer_size_ < kMaxUnsentAnswerSize ||
+                                children_[link % kMaxChildCount].answers.get_size() <
+                                    kMaxUnsentAnswerSize / connected_count_);
 }
 
 Bytes& Downlink::get_outgoing_messages(LinkKey link) {
@@ -207,6 +229,13 @@ bool Downlink::needs_update(const Child& child, const SaleDirectory* directory) 
          (!child.link.has_directory || child.link.directory_cursor < directory->get_version());
 }
 
+// A shard's messages wait for its directory, so its updates are never deferred.
+bool Downlink::should_defer_update(const Child& child, const SaleDirectory* directory) const {
+  return flushed_record_count_ >= SaleDirectory::kMaxUpdateRecordCount &&
+         child.id.role != Role::kShard && needs_update(child, directory) &&
+         directory->has_long_backlog(child.link.directory_cursor);
+}
+
 TimePoint Downlink::get_frame_time(Child& child, const Offer& offer, Duration interval,
                                    TimePoint now) {
   // The child's first frame says which directory version it has.
@@ -223,7 +252,7 @@ TimePoint Downlink::get_frame_time(Child& child, const Offer& offer, Duration in
   const bool is_due = (answer_time != kNever && child.answers.has_full_frame()) ||
                       !child.messages.empty() || child.link.announced_service != offer.service ||
                       (child.link.needs_heartbeats && !child.link.sends_heartbeats) ||
-                      needs_update(child, offer.directory);
+                      (needs_update(child, offer.directory) && !child.link.is_update_deferred);
   const TimePoint grant_time = child.link.grants.get_send_time(offer.grants);
   const TimePoint frame_time =
       std::max(is_due ? now : std::min({child.link.echo_time, answer_time, grant_time}),
@@ -251,8 +280,9 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
                     .leader_wait_percent = offer.leader_wait_percent,
                     .quotas = quotas_,
                     .cut_count = watermark_.cut_count};
-  if (needs_update(child, offer.directory)) {
+  if (needs_update(child, offer.directory) && !link.is_update_deferred) {
     header.directory_update = offer.directory->create_update(link.directory_cursor);
+    flushed_record_count_ += header.directory_update->records.size();
     link.has_directory = header.directory_update->version.has_value();
   }
   const bool sends_messages = !needs_update(child, offer.directory);
@@ -264,7 +294,9 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
   if (sends_messages) {
     child.messages.clear();
   }
+  unsent_answer_size_ -= child.answers.get_size();
   child.answers.take_frame(frame_);
+  unsent_answer_size_ += child.answers.get_size();
   if (child.answers.is_empty()) {
     child.answer_clock.record_send();
   }

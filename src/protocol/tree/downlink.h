@@ -47,6 +47,10 @@ class Downlink {
     std::uint8_t leader_wait_percent = 0;
   };
 
+  // For all children together. Windows bound the number of answers, and so the size of small ones.
+  static constexpr std::size_t kMaxUnsentAnswerSize = std::size_t{16} << 20U;
+  static constexpr std::size_t kMaxSmallBodySize = 256;
+
   Downlink(Environment& environment, DownlinkHandler& handler)
       : environment_(environment), handler_(handler) {}
 
@@ -64,8 +68,11 @@ class Downlink {
     return child.key == link && child.is_connected;
   }
   // Answers `count` consecutive requests of one batch from `origin` on, like an AnswerRun. Discards
-  // the answer if the origin's connection has closed.
+  // the answer if the origin's connection has closed. A large answer to a client's request becomes
+  // kUnavailable unless has_answer_capacity.
   void send_answer(const Origin& origin, const Answer& answer, std::uint32_t count = 1);
+  // Returns false while the unsent answers of `link` exceed its share of kMaxUnsentAnswerSize.
+  [[nodiscard]] bool has_answer_capacity(LinkKey link) const;
   // Returns the buffer to append messages to. They follow every earlier change of the directory.
   // Precondition: is_connected(link).
   [[nodiscard]] Bytes& get_outgoing_messages(LinkKey link);
@@ -97,6 +104,8 @@ class Downlink {
     bool is_active = false;
     bool is_seeking_leader = false;
     bool has_directory = false;
+    // The child lacks many changes, and this flush has sent its share of directory records.
+    bool is_update_deferred = false;
     // The current value of DownHeader::needs_heartbeats, and the last one sent.
     bool needs_heartbeats = false;
     bool sends_heartbeats = false;
@@ -128,6 +137,7 @@ class Downlink {
   void record_header(Child& child, const UpHeader& header, TimePoint now);
   [[nodiscard]] static bool is_served(const Child& child, TimePoint now);
   [[nodiscard]] static bool needs_update(const Child& child, const SaleDirectory* directory);
+  [[nodiscard]] bool should_defer_update(const Child& child, const SaleDirectory* directory) const;
   [[nodiscard]] static TimePoint get_frame_time(Child& child, const Offer& offer, Duration interval,
                                                 TimePoint now);
   void send_frame(Child& child, const Offer& offer, Duration interval, TimePoint now);
@@ -139,6 +149,10 @@ class Downlink {
   std::vector<Child> children_;
   boost::container::flat_map<NodeId, std::size_t> child_indexes_;
   std::size_t connected_count_ = 0;
+  // The sum of the sizes of the children's answer queues.
+  std::size_t unsent_answer_size_ = 0;
+  // The directory records that the current flush has sent.
+  std::size_t flushed_record_count_ = 0;
   std::size_t active_count_ = 0;
   std::size_t grant_subscriber_count_ = 0;
   DemandTable demands_;

@@ -5,7 +5,7 @@
 namespace tallytree {
 namespace {
 
-constexpr std::size_t kMaxUpdateRecordCount = 4096;
+constexpr std::size_t kMaxShortBacklog = 512;
 // Small, because the heap does not shrink after a snapshot.
 constexpr std::size_t kVisitBatchSize = 256;
 
@@ -125,6 +125,12 @@ void SaleDirectory::compact_record(const SaleRecord& record) {
     by_name_.erase(std::string_view(record.name));
   }
   by_version_.erase(record.version);
+}
+
+bool SaleDirectory::has_long_backlog(std::uint64_t cursor) const {
+  // Each change has a version of its own.
+  return cursor + kMaxShortBacklog < version_ &&
+         by_version_.size() + tombstones_.count_records(cursor) > kMaxShortBacklog;
 }
 
 DirectoryUpdate SaleDirectory::create_update(std::uint64_t& cursor) const {

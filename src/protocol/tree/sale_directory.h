@@ -30,6 +30,7 @@ class SaleDirectory {
 
   // The sales deleted last keep their records, for the operations that are in flight.
   static constexpr std::size_t kRetainedDeletionCount = 256;
+  static constexpr std::size_t kMaxUpdateRecordCount = 4096;
 
   explicit SaleDirectory(Role role = Role::kRoot) : role_(role) {}
 
@@ -70,6 +71,8 @@ class SaleDirectory {
   void advance_version(std::uint64_t version);
   void compact_deleted_records();
 
+  // Returns true if the changes after `cursor` may be too many to send to every child at once.
+  [[nodiscard]] bool has_long_backlog(std::uint64_t cursor) const;
   // Returns the next changes after `cursor`, and advances `cursor` past them.
   [[nodiscard]] DirectoryUpdate create_update(std::uint64_t& cursor) const;
 

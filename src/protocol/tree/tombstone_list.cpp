@@ -22,21 +22,20 @@ std::string_view TombstoneList::append_record(const SaleRecord& record) {
   const Tombstone tombstone{record.id, record.version, record.has_alarm_fired, record.name};
   if (chunks_.empty() ||
       chunks_.back().tombstones.size() + get_encoded_size(tombstone) > kChunkSize) {
-    chunks_.emplace_back().tombstones.reserve(kChunkSize);
+    chunks_.emplace_back(Chunk{.first_index = record_count_}).tombstones.reserve(kChunkSize);
   }
   Chunk& chunk = chunks_.back();
   append_encoded(chunk.tombstones, tombstone);
   chunk.last_version = record.version;
+  ++record_count_;
   return ByteView(chunk.tombstones).substr(chunk.tombstones.size() - record.name.size());
 }
 
 std::vector<SaleRecord> TombstoneList::list_records(std::uint64_t version,
                                                     std::size_t max_count) const {
   std::vector<SaleRecord> records;
-  auto chunk = std::partition_point(chunks_.begin(), chunks_.end(), [version](const Chunk& other) {
-    return other.last_version <= version;
-  });
-  for (; chunk != chunks_.end() && records.size() < max_count; ++chunk) {
+  for (auto chunk = find_chunk(version); chunk != chunks_.end() && records.size() < max_count;
+       ++chunk) {
     for (Decoder decoder(chunk->tombstones); !decoder.is_empty() && records.size() < max_count;) {
       if (const auto tombstone = decoder.read<Tombstone>(); tombstone.version > version) {
         records.push_back({.id = tombstone.id,
@@ -50,6 +49,18 @@ std::vector<SaleRecord> TombstoneList::list_records(std::uint64_t version,
     }
   }
   return records;
+}
+
+std::size_t TombstoneList::count_records(std::uint64_t version) const {
+  const auto chunk = find_chunk(version);
+  return chunk == chunks_.end() ? 0 : record_count_ - chunk->first_index;
+}
+
+std::vector<TombstoneList::Chunk>::const_iterator TombstoneList::find_chunk(
+    std::uint64_t version) const {
+  return std::partition_point(chunks_.begin(), chunks_.end(), [version](const Chunk& other) {
+    return other.last_version <= version;
+  });
 }
 
 }  // namespace tallytree

@@ -20,14 +20,22 @@ class TombstoneList {
   // has_alarm_fired; the other fields are the smallest valid values.
   [[nodiscard]] std::vector<SaleRecord> list_records(std::uint64_t version,
                                                      std::size_t max_count) const;
+  // Returns at least the number of records after `version`, and at most one chunk's more.
+  [[nodiscard]] std::size_t count_records(std::uint64_t version) const;
 
  private:
   struct Chunk {
     // Never reallocated.
     Bytes tombstones;
     std::uint64_t last_version = 0;
+    // The number of records in the earlier chunks.
+    std::size_t first_index = 0;
   };
 
+  // Returns the first chunk that has a record after `version`.
+  [[nodiscard]] std::vector<Chunk>::const_iterator find_chunk(std::uint64_t version) const;
+
+  std::size_t record_count_ = 0;
   std::vector<Chunk> chunks_;
 };
 

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <variant>
+#include <vector>
 
 #include "protocol/wire/codec.h"
 #include "protocol/wire/holds.h"
+#include "protocol/wire/size_limits.h"
 
 namespace tallytree {
 
@@ -85,8 +87,27 @@ struct HoldRequest {
 inline constexpr std::uint32_t kMaxPageRowCount = 16'384;
 inline constexpr SeatCount kAfterEveryPosition = UINT32_MAX;
 
-// Answered with the shard's first `max_row_count` SeatRows in (after, last], in the order of
-// is_earlier_row. They can end among the rows of one seat.
+// A seat and the position of one of its holders, which order rows like is_earlier_row.
+struct RowCursor {
+  SeatNumber seat = 0;
+  SeatCount position = kAfterEveryPosition;
+
+  friend auto operator<=>(const RowCursor&, const RowCursor&) = default;
+};
+
+[[nodiscard]] inline RowCursor get_row_cursor(const SeatRow& row) {
+  return {row.seat, row.hold ? row.hold->position : kAfterEveryPosition};
+}
+
+// A shard's rows from the start of a PageRequest up to `end`, in the order of is_earlier_row.
+struct PagePart {
+  std::vector<SeatRow> rows;
+  // After the request's start. It can be among the rows of one seat.
+  RowCursor end;
+};
+
+// Asks for the SeatRows in (after, last]. Answered with a PagePart, which ends earlier once it has
+// reached one of the three limits.
 struct PageRequest {
   SaleId sale_id = 0;
   SeatNumber after = 0;
@@ -98,6 +119,9 @@ struct PageRequest {
   // The rows start with the offers of the seat `after` to later positions than this.
   SeatCount after_position = kAfterEveryPosition;
   std::uint32_t max_row_count = kMaxPageRowCount;
+  // In bytes of encoded rows.
+  std::uint32_t max_size = SizeLimits().page_step_size;
+  std::uint32_t max_scan_count = SizeLimits().page_scan_count;
 
   [[nodiscard]] std::size_t get_row_limit() const {
     return std::clamp<std::uint32_t>(max_row_count, 1, kMaxPageRowCount);

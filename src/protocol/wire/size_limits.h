@@ -1,4 +1,4 @@
-// The bounds on log entries and on the messages between a shard and the root.
+// The bounds on log entries, on the messages between a shard and the root, and on pages.
 #pragma once
 
 #include <cstddef>
@@ -19,6 +19,11 @@ struct SizeLimits {
   // A session starts no further run of returns or assignments while this many are in flight in that
   // direction, over all sales.
   std::uint64_t session_item_count = 32'768;
+  // A gateway requests this many bytes of seat rows at a time, from all shards together. They delay
+  // the answers to claims on their links.
+  std::uint32_t page_step_size = 512U << 10U;
+  // For one PageRequest, a shard examines at most this many ledger indexes, and as many offers.
+  std::uint32_t page_scan_count = 131'072;
 };
 
 }  // namespace tallytree

@@ -24,7 +24,7 @@ class ShardStateTest : public testing::Test {
   [[nodiscard]] std::string list_rows(SeatNumber after, SeatNumber last, bool is_gaps_only) const {
     const Bytes page = get_ledger().encode_page({kSaleId, after, last, is_gaps_only});
     std::string text;
-    for (const SeatRow& row : decode<std::vector<SeatRow>>(page)) {
+    for (const SeatRow& row : decode<PagePart>(page).rows) {
       text.append(std::to_string(row.seat.get_value())).append("=").append(row.key).append(" ");
     }
     return text;
@@ -32,6 +32,15 @@ class ShardStateTest : public testing::Test {
 
   ShardState state;
 };
+
+TEST_F(ShardStateTest, PageEndsAtItsScanLimit) {
+  apply(LoggedClaim{kSaleId, kMaxQuantity, "key"});
+  apply(SaleBlock{kSaleId, {{0, kMaxQuantity}, 1}});
+  const Bytes page = get_ledger().encode_page(
+      {.sale_id = kSaleId, .last = SeatNumber(kMaxQuantity), .max_scan_count = 10});
+  EXPECT_EQ(decode<PagePart>(page).rows.size(), 10);
+  EXPECT_EQ(decode<PagePart>(page).end, RowCursor{10});
+}
 
 TEST_F(ShardStateTest, RecomputesTheChecksumOfEachEarlierLength) {
   std::vector<std::uint32_t> checksums;

@@ -1,0 +1,46 @@
+// Pages whose scan or rows exceed what a shard does for one request.
+#include <gtest/gtest.h>
+
+#include "test_cluster.h"
+
+namespace tallytree {
+namespace {
+
+constexpr int kKeyCount = 1000;
+constexpr SeatCount kSeatCount = kKeyCount * kMaxQuantity;
+
+class PageLimitsTest : public testing::Test {
+ protected:
+  PageLimitsTest() {
+    cluster.run_operation(CreateSale{
+        "sale", {.capacity = kSeatCount, .max_quantity = kMaxQuantity, .hold_seconds = 3600}});
+    cluster.run_batch(KeyAction::kClaim, "sale", 0, kKeyCount);
+    cluster.report_deliveries();
+    cluster.max_frame_sizes.clear();
+  }
+
+  TestCluster cluster;
+};
+
+TEST_F(PageLimitsTest, ConcurrentPagesShareOneStepOfBytes) {
+  const std::vector<Operation> pages(16, ListSeats{"sale", 0, 100'000});
+  EXPECT_EQ(cluster.run_operations(pages), 0);
+  EXPECT_LT((cluster.max_frame_sizes[{Role::kShard, Role::kGateway}]),
+            SizeLimits().page_step_size + 1024);
+}
+
+TEST_F(PageLimitsTest, FilteredPageFindsRowsBehindManyScans) {
+  cluster.run_batch(KeyAction::kRelease, "sale", kKeyCount - 1, 1);
+  const auto page = std::get<SeatPage>(
+      cluster
+          .run_operation(ListSeats{.sale = "sale",
+                                   .limit = 2 * kMaxQuantity,
+                                   .statuses = 1U << static_cast<unsigned>(HoldStatus::kReleased)})
+          .value);
+  ASSERT_EQ(page.rows.size(), kMaxQuantity);
+  EXPECT_EQ(page.rows.back().seat.get_value(), kSeatCount);
+  EXPECT_EQ(page.next_after, std::nullopt);
+}
+
+}  // namespace
+}  // namespace tallytree
