@@ -1,4 +1,4 @@
-# Two small deviations from the API reference (open)
+# Two small deviations from the API reference
 
 **Found by** an independent model-run test of the API.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The two errors bypass the common formatting, and `parse_timestamp` allows second 60 in every minute.
 
-**Fix.** No fix was attempted.
+**Fix.** Both errors use `encode_resp_error`. Second 60 is accepted only in the last minute of a month in UTC, where RFC 3339 allows a leap second.
 
-**Test.** `test_refusal_of_*` and `test_second_60_is_refused_outside_a_leap_second` in `tests/cluster/test_known_api_issues.py`.
+**Cost.** None.
+
+**Test.** `test_refusal_of_*` in `tests/cluster/test_client_limits.py`, and `TimestampTest.AcceptsSecond60OnlyAtTheEndOfAMonthInUtc`.

@@ -1,12 +1,15 @@
-# The capacity of input buffers is not counted (open)
+# The capacity of input buffers was not counted
 
 **Found by** an independent model-run test of the APIs under memory limits.
 
 **Symptom.** 405 connections that had each sent 1 MB and one byte of their next command ended a gateway under a limit of 512 MiB.
 
-**Cause,** from reading the code. The limit on buffers counts the unparsed bytes, and not the buffer that holds them.
+**Cause.** The limit on buffers counts the unparsed bytes, and not the buffer that holds them.
 
-**Possible fix,** not tried. Count the capacity, or shrink the buffer.
+**Fix.** `ConnectionMemory` counts the capacity of the input and output buffers. Spare input capacity is freed once a second, and before any connection is evicted.
 
-**Test.** `test_gateway_survives_large_commands_followed_by_incomplete_ones` in `tests/cluster/test_gateway_memory.py` is an expected failure, and passes without its trigger.
-A gateway with a limit of 256 MiB exits.
+**Rejected,** by reasoning. Shrinking after each read would reallocate for nearly every read of a pipelining client.
+
+**Cost.** Clients that do not read reach the limit sooner, because their output buffers count with their capacity.
+
+**Test.** `test_gateway_survives_large_commands_followed_by_incomplete_ones` in `tests/cluster/test_gateway_memory.py`, and `FlowControlTest.FreesSpareInputCapacityBeforeItClosesAConnection`.

@@ -1,4 +1,4 @@
-# A steady slow reader is disconnected (open)
+# A steady slow reader was disconnected
 
 **Found by** an independent model-run test of the API.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Only a successful `send` counts as progress, and the socket becomes writable only once much of its buffer has drained.
 
-**Fix.** No fix was attempted.
+**Fix.** A decrease of the socket's send queue is progress too.
 
-**Test.** `test_steady_slow_reader_gets_a_whole_page` in `tests/cluster/test_known_api_issues.py`.
+**Cost.** One `ioctl` a second for each connection with unwritten output.
+
+**Test.** `test_steady_slow_reader_gets_a_whole_page` in `tests/cluster/test_client_limits.py`.

@@ -358,19 +358,3 @@ func TestInvalidArgumentsAreNotSent(t *testing.T) {
 	expectRefusal(NewClient(Config{Gateways: []string{f.gateways[0].URL}}))
 	f.expectEqual(len(f.requests), 0)
 }
-
-func TestSubscriptionOmitsEventsThatAReconnectionRepeats(t *testing.T) {
-	f := newFixture(t, 1, Config{})
-	const alarm = "event: sold_out\ndata: {}\n\nevent: offered\ndata: {\"through_position\":2}\n\n"
-	streams := []string{": state open\n\n:\n\n" + alarm, ": state sold_out\n\n" + alarm + "event: deleted\ndata: {}\n\n"}
-	f.serveRequests(func(request *mockRequest) {
-		request.sendReply(200, streams[0])
-		streams = streams[1:]
-	})
-	var types []string
-	f.expectEqual(f.client.Subscribe(background, "sale", func(event Event) bool {
-		types = append(types, event.Type)
-		return true
-	}), nil)
-	f.expectEqual(types, []string{"open", "sold_out", "offered", "deleted"})
-}

@@ -6,12 +6,8 @@ import (
 	"time"
 )
 
-func TestSubscriptionInfersAResumptionOnlyFromItsStream(t *testing.T) {
-	f := newFixture(t, 1, Config{})
-	const alarm = ": state sold_out\n\nevent: sold_out\ndata: {\"state\":\"sold_out\"}\n\n"
-	const pause = "event: holds_paused\ndata: {}\n\n"
-	// The second stream fails before it has reported the pause.
-	streams := []string{alarm + pause + ":\n\n", alarm, alarm + pause + ":\n\n", alarm + ":\n\n:\n\nevent: deleted\ndata: {}\n\n"}
+// listEventTypes serves one of streams to each connection of a subscription, until that ends.
+func (f *fixture) listEventTypes(streams []string) []string {
 	f.serveRequests(func(request *mockRequest) {
 		if request.path != "/v1/sales/sale/events" {
 			request.sendReply(200, `{"sale":"sale"}`)
@@ -25,7 +21,23 @@ func TestSubscriptionInfersAResumptionOnlyFromItsStream(t *testing.T) {
 		types = append(types, event.Type)
 		return true
 	}), nil)
-	f.expectEqual(types, []string{"sold_out", "holds_paused", "holds_resumed", "deleted"})
+	return types
+}
+
+func TestSubscriptionOmitsEventsThatAReconnectionRepeats(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	const alarm = "event: sold_out\ndata: {}\n\nevent: offered\ndata: {\"through_position\":2}\n\n"
+	streams := []string{": state open\n\n:\n\n" + alarm, ": state sold_out\n\n" + alarm + "event: deleted\ndata: {}\n\n"}
+	f.expectEqual(f.listEventTypes(streams), []string{"open", "sold_out", "offered", "deleted"})
+}
+
+func TestSubscriptionInfersAResumptionOnlyFromItsStream(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	const alarm = ": state sold_out\n\nevent: sold_out\ndata: {\"state\":\"sold_out\"}\n\n"
+	const pause = "event: holds_paused\ndata: {}\n\n"
+	// The second stream fails before it has reported the pause.
+	streams := []string{alarm + pause + ":\n\n", alarm, alarm + pause + ":\n\n", alarm + ":\n\n:\n\nevent: deleted\ndata: {}\n\n"}
+	f.expectEqual(f.listEventTypes(streams), []string{"sold_out", "holds_paused", "holds_resumed", "deleted"})
 }
 
 func TestSubscriptionLeavesAStreamWithoutHeartbeatsAlthoughProbesSucceed(t *testing.T) {

@@ -11,7 +11,6 @@ import pytest
 from local_cluster import Cluster, wait_until
 from resource_usage import (MIB, connect_resp, execute_commands, generate_batches, read_memory_mib,
                             start_small_cluster)
-from test_lost_commits import expect_failure
 
 GATEWAY = "gateway-0"
 MEMORY_LIMIT_MIB = 256
@@ -55,8 +54,6 @@ def check_gateway_survives(cluster: Cluster, seconds: float) -> None:
         time.sleep(0.05)
 
 
-@expect_failure("a gateway with constant input does not enforce its limit on buffers",
-                is_strict=False)
 def test_busy_gateway_survives_incomplete_large_commands(cluster, open_connections):
     busy_connection, *connections = open_connections(1 + CONNECTION_COUNT)
 
@@ -76,8 +73,6 @@ def test_busy_gateway_survives_incomplete_large_commands(cluster, open_connectio
     check_gateway_survives(cluster, 4)
 
 
-@expect_failure("a connection keeps the buffer of a large command outside the limit on buffers",
-                is_strict=False)
 def test_gateway_survives_large_commands_followed_by_incomplete_ones(cluster, open_connections):
     for connection in open_connections(CONNECTION_COUNT):
         with suppress(ConnectionError):
@@ -86,7 +81,6 @@ def test_gateway_survives_large_commands_followed_by_incomplete_ones(cluster, op
     check_gateway_survives(cluster, 2)
 
 
-@expect_failure("requests that wait behind a read count toward no memory limit", is_strict=False)
 def test_gateway_survives_claims_that_wait_for_a_stalled_root(cluster, open_connections):
     sale = cluster.create_sale(1_000_000)
     claims = "".join(f"SALE.CLAIM {sale} {key}\r\n"
@@ -100,8 +94,6 @@ def test_gateway_survives_claims_that_wait_for_a_stalled_root(cluster, open_conn
     check_gateway_survives(cluster, 2)
 
 
-@expect_failure("a gateway keeps the memory of a few closed connections, however large it is",
-                is_strict=False)
 def test_memory_of_closed_subscribers_is_returned(cluster, open_connections):
     idle_mib = read_memory_mib(cluster, GATEWAY)
     subscribers = open_connections(20)

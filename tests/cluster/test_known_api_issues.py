@@ -1,17 +1,16 @@
 """Known issues: late, truncated or undocumented replies, and plans that cannot work."""
 
-import http.client
 import itertools
 import re
-import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 from api_clients import connect_socket, read_status
 from known_issues import PlanCluster, expect_failure, send_pipeline, start_small_cluster
-from local_cluster import TIMEOUT_SECONDS, Cluster, run_tallytree, wait_until
+from local_cluster import Cluster, run_tallytree, wait_until
+from test_client_limits import connect_resp
 
 KEYS = [f"key-{index}" for index in range(40)]
 # Exceeds the 0.9 s without a leader after which a shard's keys must fail at once.
@@ -19,40 +18,10 @@ OUTAGE_SECONDS = 2
 SECOND_SHARD = ("shard-1-0", "shard-1-1", "shard-1-2")
 
 
-def connect_resp(cluster: Cluster, stack: ExitStack) -> tuple[socket.socket, bytes]:
-    """Returns a connection that `stack` closes, and its reply to AUTH."""
-    connection = stack.enter_context(connect_socket(cluster, "resp_port"))
-    connection.sendall(f"AUTH {cluster.read_token('client')}\r\n".encode())
-    return connection, connection.recv(4096)
-
-
 def measure_latency(cluster: Cluster, path: str, body: object = None, key: str = "") -> float:
     start = time.monotonic()
     cluster.send_request("POST", path, body, headers={"Idempotency-Key": key} if key else None)
     return time.monotonic() - start
-
-
-@expect_failure("a client that reads a large reply at 80 kB/s is disconnected as stalled",
-                is_strict=False)
-def test_steady_slow_reader_gets_a_whole_page(plan_cluster: PlanCluster) -> None:
-    cluster = start_small_cluster(plan_cluster)
-    sale = cluster.create_sale(100_000, max_quantity=1000)
-    for index in range(100):
-        cluster.claim_seat(sale, f"key-{index}", body={"quantity": 1000})
-    with closing(http.client.HTTPConnection(*cluster.get_address(),
-                                            timeout=TIMEOUT_SECONDS)) as connection:
-        connection.request("GET", f"/v1/sales/{sale}/seats?limit=100000",
-                           headers={"Authorization": f"Bearer {cluster.read_token('admin')}"})
-        response = connection.getresponse()
-        assert response.status == 200
-        # Outlasts the timeout of 10 s for output that makes no progress.
-        deadline = time.monotonic() + 12.5
-        with suppress(ConnectionError):
-            while response.read(4000):
-                if time.monotonic() < deadline:
-                    time.sleep(0.05)
-        unread_size = response.length
-    assert unread_size == 0
 
 
 @expect_failure("with a shard down, a later batch behind a read delays an earlier batch's reply",
@@ -133,43 +102,6 @@ def test_pyramid_admits_the_claims_of_a_quiet_gateway(plan_cluster: PlanCluster)
     with ThreadPoolExecutor(len(gateway_indexes)) as executor:
         fractions = list(executor.map(measure_refused_fraction, itertools.count(), gateway_indexes))
     assert fractions[0] < 0.05
-
-
-@expect_failure("RESP's refusal of a connection lacks retry_after_ms")
-def test_refusal_of_a_connection_has_a_retry_delay(plan_cluster: PlanCluster) -> None:
-    descriptor_limit = 256
-    cluster = start_small_cluster(plan_cluster)
-    cluster.command_prefix = ["prlimit", f"--nofile={descriptor_limit}"]
-    cluster.kill_nodes("gateway-0")
-    cluster.start_nodes("gateway-0")
-    cluster.wait_until_ready("gateway-0")
-    with ExitStack() as stack:
-        replies = (connect_resp(cluster, stack)[1] for _ in range(descriptor_limit))
-        refusal = next(reply for reply in replies if reply != b"+OK\r\n")
-    assert re.fullmatch(rb"-OVERLOADED .* retry_after_ms=\d+\r\n", refusal), refusal
-
-
-@expect_failure("RESP's refusal of a subscription lacks retry_after_ms")
-def test_refusal_of_a_subscription_has_a_retry_delay(plan_cluster: PlanCluster) -> None:
-    cluster = start_small_cluster(plan_cluster)
-    channels = [f"soldout:sale-{index}" for index in range(10_000)]
-    with ExitStack() as stack:
-        # A gateway has at most 200,000 subscriptions.
-        for _ in range(21):
-            connection, _ = connect_resp(cluster, stack)
-            connection.sendall(f"*{len(channels) + 1}\r\n".encode() + "".join(
-                f"${len(word)}\r\n{word}\r\n" for word in ["SUBSCRIBE", *channels]).encode())
-            with connection.makefile("rb") as file:
-                last_line = next((line for line in file
-                                  if line == b":10000\r\n" or line.startswith(b"-")), b"")
-    assert re.fullmatch(rb"-OVERLOADED .* retry_after_ms=\d+\r\n", last_line), last_line
-
-
-@expect_failure("opens_at accepts second 60 at times that cannot have a leap second")
-def test_second_60_is_refused_outside_a_leap_second(plan_cluster: PlanCluster) -> None:
-    response = start_small_cluster(plan_cluster).send_with_retries(
-        "PUT", "/v1/sales/show", {"capacity": 1, "opens_at": "2100-03-10T09:00:60Z"})
-    assert response.status == 400
 
 
 @expect_failure("plan accepts groups of five for which it predicts too many messages at the root")

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -43,6 +44,21 @@ void Stream::consume_input(std::size_t size) {
   connection_->consumed_size_ += size;
 }
 
+std::size_t Stream::get_buffer_size() const {
+  // During handle_input, the input may not be stored yet, and empty storage is not released yet.
+  const std::size_t input_size = connection_->input_.size();
+  return (input_size == 0 ? 0 : std::max(input_size, connection_->stored_input_.capacity())) +
+         connection_->output_.get_memory_size();
+}
+
+void Stream::release_input_memory() {
+  Bytes& storage = connection_->stored_input_;
+  if (!storage.empty() && storage.capacity() > 2 * connection_->input_.size()) {
+    Bytes(connection_->input_).swap(storage);
+    connection_->input_ = storage;
+  }
+}
+
 void Stream::pause_reading() {
   connection_->is_paused_ = true;
   connection_->update_watcher();
@@ -74,10 +90,12 @@ std::uint64_t Stream::get_appended_size() const { return connection_->output_.ge
 std::uint64_t Stream::get_written_size() const { return connection_->output_.get_written_size(); }
 
 bool Stream::has_unacknowledged_output() const {
-  int size = 0;
-  return get_written_size() < connection_->output_.get_writable_end() ||
-         (ioctl(connection_->socket_.get_descriptor(), SIOCOUTQ, &size) == 0 && size > 0);
+  return get_written_size() < connection_->output_.get_writable_end() || get_send_queue_size() != 0;
 }
+
+std::size_t Stream::get_send_queue_size() const { return connection_->get_queue_size(SIOCOUTQ); }
+
+bool Stream::has_received_fin() const { return connection_->poll_socket(POLLRDHUP); }
 
 bool Stream::is_reset() const { return connection_->poll_socket(POLLERR); }
 

@@ -61,6 +61,10 @@ class Stream {
   // to the event loop.
   [[nodiscard]] ByteView get_input() const;
   void consume_input(std::size_t size);
+  // Returns the capacity that the unconsumed input and the unwritten output occupy.
+  [[nodiscard]] std::size_t get_buffer_size() const;
+  // Frees the capacity that consumed input has left behind. Invalidates the results of get_input.
+  void release_input_memory();
   // While paused, there is no handle_input and no handle_input_end; a reset is still reported.
   void pause_reading();
   void resume_reading();
@@ -84,11 +88,15 @@ class Stream {
   // Returns whether the peer's kernel has yet to acknowledge an appended byte below the write
   // limit.
   [[nodiscard]] bool has_unacknowledged_output() const;
+  // Returns the bytes that the kernel has accepted and the peer's kernel has not acknowledged.
+  [[nodiscard]] std::size_t get_send_queue_size() const;
+  // Returns whether the peer's FIN has arrived. A close_notify ends the input without one.
+  [[nodiscard]] bool has_received_fin() const;
   // Returns whether a reset has arrived, even if the loop has not yet caused handle_close.
   [[nodiscard]] bool is_reset() const;
-  // Polls the socket directly before each write of the output appended so far, so that a FIN that
-  // has arrived causes handle_peer_shutdown first. The loop's events can be arbitrarily old by
-  // then.
+  // Polls the socket directly before each write of the output appended so far, so that a FIN or a
+  // close_notify that has arrived causes handle_peer_shutdown first. The loop's events can be
+  // arbitrarily old by then.
   void guard_output();
   // Writes nothing beyond the total size `limit`. TLS records that are already encrypted beyond it
   // advance by one byte per write. OutputQueue::kNoWriteLimit ends the limit.

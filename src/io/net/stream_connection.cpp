@@ -11,6 +11,7 @@
 #include <tuple>
 #include <utility>
 
+#include "io/net/close_notify.h"
 #include "io/net/system_call.h"
 
 namespace tallytree::net {
@@ -101,6 +102,34 @@ bool Stream::Connection::poll_socket(std::int16_t event) const {
   return poll(&entry, 1, 0) == 1 && (entry.revents & event) != 0;
 }
 
+std::size_t Stream::Connection::get_queue_size(unsigned request) const {
+  int size = 0;
+  return ioctl(socket_.get_descriptor(), request, &size) == 0 ? size : 0;
+}
+
+void Stream::Connection::detect_peer_shutdown() {
+  if (!poll_socket(tls_ ? POLLRDHUP | POLLIN : POLLRDHUP)) {
+    return;
+  }
+  if (poll_socket(POLLRDHUP)) {
+    loop_.request_batch_hooks();
+    report_peer_shutdown();
+    return;
+  }
+  const std::uint64_t end_size = read_size_ + get_queue_size(SIOCINQ);
+  if (std::exchange(examined_size_, end_size) == end_size ||
+      !may_end_with_close_notify(socket_, end_size - read_size_)) {
+    return;
+  }
+  // Only decryption identifies the record. That reads beyond a pause, so it is the exception.
+  loop_.request_batch_hooks();
+  std::uint64_t previous_size = 0;
+  do {
+    previous_size = read_size_;
+    read_input();
+  } while (state_ != State::kClosed && read_size_ != previous_size && read_size_ < end_size);
+}
+
 void Stream::Connection::report_peer_shutdown() {
   if (state_ != State::kClosed && !std::exchange(is_peer_shutdown_reported_, true)) {
     update_watcher();
@@ -135,9 +164,8 @@ void Stream::Connection::write_output() {
     return;
   }
   const std::uint64_t previous_size = output_.get_written_size();
-  if (previous_size < guarded_size_ && !is_peer_shutdown_reported_ && poll_socket(POLLRDHUP)) {
-    loop_.request_batch_hooks();
-    report_peer_shutdown();
+  if (previous_size < guarded_size_ && !is_peer_shutdown_reported_) {
+    detect_peer_shutdown();
     if (state_ == State::kClosed) {
       return;
     }
@@ -192,8 +220,7 @@ void Stream::Connection::release_resources() {
 }
 
 void Stream::Connection::discard_unsent_output() {
-  int size = 0;
-  if (ioctl(socket_.get_descriptor(), SIOCOUTQNSD, &size) == 0 && size > 0) {
+  if (get_queue_size(SIOCOUTQNSD) != 0) {
     const linger option{.l_onoff = 1, .l_linger = 0};
     setsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
   }

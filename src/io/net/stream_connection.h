@@ -51,8 +51,13 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   }
 
   void update_watcher();
-  // Returns whether the poll(2) event `event` is set now.
+  // Returns whether a poll(2) event in the mask `event` is set now.
   [[nodiscard]] bool poll_socket(std::int16_t event) const;
+  // Returns the result of the ioctl `request`, such as SIOCINQ, or 0 after a failure.
+  [[nodiscard]] std::size_t get_queue_size(unsigned request) const;
+  // Reports a FIN or a close_notify that has arrived, even behind unread input. The caller must
+  // expect State::kClosed.
+  void detect_peer_shutdown();
   void handle_events(std::uint32_t events);
   // Reads once, and again only while the handler waits for the rest of a large message. A backlog
   // on one connection then delays neither the others nor timers, and after a pause each peer still
@@ -98,6 +103,9 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   // When the stream began to wait for its partial TLS record, if it has one.
   TimePoint record_wait_time_;
   std::uint64_t consumed_size_ = 0;
+  // The total bytes read from the socket, and the total that detect_peer_shutdown has examined.
+  std::uint64_t read_size_ = 0;
+  std::uint64_t examined_size_ = 0;
   // The ciphertext that answers the peer's TLS messages, since the output was last empty.
   std::size_t tls_answer_size_ = 0;
   // The appended size at the last Stream::guard_output.

@@ -54,6 +54,7 @@ bool Stream::Connection::read_input() {
     }
     return false;
   }
+  read_size_ += size;
   const ByteView data(buffers.received.data(), size);
   const std::size_t previous_input_size = input_.size();
   has_input_ended_ = size == 0;

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "server/api/errors.h"
 #include "server/pipeline/text.h"
 
 namespace tallytree {
@@ -125,7 +126,13 @@ bool RespConnection::check_command(const Command& command) {
   return false;
 }
 
-Bytes RespConnection::encode_refusal() const { return "-OVERLOADED too many connections\r\n"; }
+Bytes RespConnection::encode_refusal() const { return encode_overload("too many connections"); }
+
+Bytes RespConnection::encode_overload(std::string_view detail) {
+  ApiError error = describe_error(Status::kOverloaded);
+  error.problem.detail = detail;
+  return encode_resp_error(error);
+}
 
 void RespConnection::add_error(std::string_view prefix, std::string_view detail) {
   compose_reply(

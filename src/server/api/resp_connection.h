@@ -37,6 +37,7 @@ class RespConnection final : public ClientConnection {
   [[nodiscard]] Bytes encode_refusal() const override;
   [[nodiscard]] bool is_bound_to_token() const override { return true; }
   [[nodiscard]] bool is_subscribed() const override { return !subscriptions_.empty(); }
+  [[nodiscard]] std::size_t get_channel_count() const override { return subscriptions_.size(); }
 
   [[nodiscard]] static const Command* find_command(std::string_view name);
   void execute_command();
@@ -57,6 +58,7 @@ class RespConnection final : public ClientConnection {
   }
   void add_error(std::string_view prefix, std::string_view detail);
   void add_ok();
+  [[nodiscard]] static Bytes encode_overload(std::string_view detail);
 
   // Sale commands.
   void read_sale();

@@ -269,7 +269,7 @@ Bytes RespConnection::add_channels(const std::vector<std::string>& channels) {
     return fmt::format("-ERR the limit is {} channels per connection\r\n", kMaxChannelCount);
   }
   if (!events_.can_subscribe(new_count)) {
-    return fmt::format("-OVERLOADED {}\r\n", kTooManySubscriptions);
+    return encode_overload(kTooManySubscriptions);
   }
   if (subscriptions_.empty()) {
     enable_liveness_check();

@@ -46,6 +46,13 @@ class FieldReader {
   bool is_valid_ = true;
 };
 
+// A leap second ends a month in UTC (RFC 3339, section 5.7), and counts as the second after it.
+bool is_first_second_of_month(std::chrono::microseconds time) {
+  const auto days = std::chrono::floor<std::chrono::days>(time);
+  return time - days < 1s &&
+         std::chrono::year_month_day(std::chrono::sys_days(days)).day() == std::chrono::day(1);
+}
+
 struct CachedTimestamp {
   WallTime time = -kMicrosecondsPerSecond;
   std::array<char, kTimestampSize> text{};
@@ -89,7 +96,8 @@ std::optional<WallTime> parse_timestamp(std::string_view text) {
   chrono::microseconds time = chrono::sys_days(date).time_since_epoch();
   time += chrono::hours(reader.read_number("Tt ", 2, 23));
   time += chrono::minutes(reader.read_number(":", 2, 59));
-  time += chrono::seconds(reader.read_number(":", 2, 60));
+  const int second = reader.read_number(":", 2, 60);
+  time += chrono::seconds(second);
   if (reader.skip_character(".")) {
     chrono::microseconds unit = 1s;
     do {
@@ -103,7 +111,8 @@ std::optional<WallTime> parse_timestamp(std::string_view text) {
     offset += chrono::minutes(reader.read_number(":", 2, 59));
     time += is_behind_utc ? offset : -offset;
   }
-  if (!reader.is_complete() || time.count() < 0 || time.count() > kMaxWallTime) {
+  if (!reader.is_complete() || (second == 60 && !is_first_second_of_month(time)) ||
+      time.count() < 0 || time.count() > kMaxWallTime) {
     return std::nullopt;
   }
   return time.count();

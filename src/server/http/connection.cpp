@@ -73,7 +73,7 @@ void Connection::handle_input_end() {
 }
 
 // The client has closed either the connection or only its sending direction. A write tells which.
-void Connection::withhold_seats() { probe_client("H"); }
+void Connection::withhold_seats() { probe_client("HT"); }
 
 Bytes Connection::encode_refusal() const {
   return encode_response(create_problem_response({429, "overloaded", "too many connections"}),

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kLivenessTimeout = 60s;
 // A queued reply's memory in addition to its text.
 constexpr std::size_t kReplyOverheadSize = 256;
+// A channel's entries in its connection and in the EventHub, and its callback.
+constexpr std::size_t kChannelSize = 400;
 
 }  // namespace
 
@@ -95,6 +97,8 @@ void ClientConnection::handle_input() {
     stream_->set_handler_memory_size(parser_size_ + unauthenticated_reply_size_);
   }
   update_buffered_size();
+  // One iteration can read many times the limit, so this does not wait for the server's timer.
+  server_.evict_connections();
 }
 
 bool ClientConnection::can_accept_request() const {
@@ -107,8 +111,11 @@ bool ClientConnection::can_accept_request() const {
 bool ClientConnection::has_reply_capacity() const {
   const ClientLimits& limits = context_.limits;
   const std::size_t count = replies_.get_count();
+  const std::size_t size = replies_.get_request_size();
+  const std::size_t total_size = server_.memory_.request_size - memory_.request_size + size;
   if (count >= limits.reduced_in_flight_count &&
-      count + context_.in_flight_count >= limits.max_total_in_flight_count) {
+      (count + context_.in_flight_count >= limits.max_total_in_flight_count ||
+       size + total_size >= limits.max_total_buffered_size / 2)) {
     return false;
   }
   // Complete replies behind a pending one do not count. If they did, one claim at a slow shard
@@ -231,17 +238,23 @@ void ClientConnection::handle_write() {
 }
 
 void ClientConnection::update_buffered_size() {
-  const std::size_t size = stream_ && credential_
-                               ? stream_->get_input().size() + parser_size_ +
-                                     stream_->get_unwritten_size() + replies_.get_text_size()
-                               : 0;
-  server_.replace_buffered_size(std::exchange(buffered_size_, size), size);
+  ConnectionMemory memory;
+  if (stream_ && credential_) {
+    memory = {.buffer_size = stream_->get_buffer_size() + parser_size_ + replies_.get_text_size(),
+              .request_size = replies_.get_request_size(),
+              .subscription_size = get_channel_count() * kChannelSize};
+  }
+  server_.replace_memory(std::exchange(memory_, memory), memory);
 }
 
 void ClientConnection::release_memory() {
   replies_.release_memory();
   dispatcher_.release_memory();
   sender_.release_memory();
+  if (stream_) {
+    stream_->release_input_memory();
+    update_buffered_size();
+  }
 }
 
 void ClientConnection::close_after_replies() {
@@ -277,6 +290,9 @@ void ClientConnection::enable_liveness_check() { stream_->set_liveness_timeout(k
 void ClientConnection::check_timeouts() {
   if (!stream_) {
     return;
+  }
+  if (const TimePoint now = context_.loop.get_now(); activity_.is_output_stalled_since(now)) {
+    activity_.record_send_queue(now, stream_->get_send_queue_size());
   }
   const ClientLimits& limits = context_.limits;
   const TimePoint stall_threshold = context_.loop.get_now() - limits.stall_timeout;
@@ -331,8 +347,8 @@ void ClientConnection::close() {
     server_.refusal_limiter_.record_close(context_.loop.get_now());
   }
   sender_.handle_close(written_size);
-  update_buffered_size();
   server_.schedule_destruction(id_);
+  update_buffered_size();
 }
 
 }  // namespace tallytree

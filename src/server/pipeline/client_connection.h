@@ -9,6 +9,7 @@
 #include "server/auth/token_store.h"
 #include "server/pipeline/client_server.h"
 #include "server/pipeline/connection_activity.h"
+#include "server/pipeline/connection_memory.h"
 #include "server/pipeline/reply_queue.h"
 #include "server/pipeline/reply_sender.h"
 #include "server/pipeline/request_dispatcher.h"
@@ -75,6 +76,8 @@ class ClientConnection : private net::StreamHandler {
   [[nodiscard]] virtual bool is_bound_to_token() const = 0;
   // Returns true if the connection waits for events, and so has no idle timeout.
   [[nodiscard]] virtual bool is_subscribed() const = 0;
+  // Returns the number of channels, if the protocol allows more than one.
+  [[nodiscard]] virtual std::size_t get_channel_count() const { return 0; }
   // Returns true if the client learns of a close in time only from mark_last_reply.
   [[nodiscard]] virtual bool needs_last_reply() const { return false; }
   // Runs while the client has closed its sending direction and a claim's reply is unwritten. Must
@@ -147,8 +150,8 @@ class ClientConnection : private net::StreamHandler {
   std::size_t unauthenticated_reply_size_ = 0;
   // The last result of release_parser_memory.
   std::size_t parser_size_ = 0;
-  // This connection's share of ClientServer::buffered_size_.
-  std::size_t buffered_size_ = 0;
+  // This connection's share of ClientServer::memory_.
+  ConnectionMemory memory_;
   // Set once the TLS handshake, if any, is complete.
   bool is_open_ = false;
   // Whether the request that is being parsed has called submit_batch.

@@ -28,8 +28,8 @@ struct ClientLimits {
   std::size_t reduced_in_flight_count = 16;
   // Bounds one connection's unwritten output, and separately its queued replies.
   std::size_t max_output_size = std::size_t{128} << 10U;
-  // When the unparsed input and unwritten replies of all connections with a token exceed this, the
-  // connections that hold the most are closed.
+  // When the buffers and requests of all connections with a token exceed this, the connections that
+  // hold the most are closed. Requests share half of it as they share max_total_in_flight_count.
   std::size_t max_total_buffered_size = std::size_t{256} << 20U;
   // From the accept, or from the revocation of a token, to the next request with a valid token.
   Duration authentication_timeout = 60s;

@@ -10,8 +10,8 @@
 namespace tallytree {
 namespace {
 
-// Fewer closed connections are not worth a walk of the heap. Only a gateway can have this many.
-constexpr std::size_t kMinReleasedConnectionCount = 2048;
+// Less memory is not worth a walk of the heap. Only a gateway has this much in idle connections.
+constexpr std::size_t kMinReleasedSize = std::size_t{8} << 20U;
 // At least the free space that HeapReserve keeps resident on a gateway.
 constexpr std::size_t kRetainedHeapSize = std::size_t{2} << 20U;
 constexpr Duration kDrainCheckInterval = 100ms;
@@ -59,7 +59,6 @@ void ClientServer::accept_connection(net::Socket socket, const net::TlsContext* 
   } while (connections_.contains(last_connection_id_));
   connections_.emplace(last_connection_id_,
                        factory({*this, last_connection_id_, std::move(socket), tls}));
-  peak_connection_count_ = std::max(peak_connection_count_, connections_.size());
   if (timeout_timer_.get_deadline() == kNever) {
     timeout_timer_.set_timeout(context_.limits.timeout_check_interval);
   }
@@ -159,44 +158,56 @@ void ClientServer::check_connections() {
   }
 }
 
+std::size_t ClientServer::get_memory_size() const {
+  return connections_.size() * net::Stream::kBaseMemorySize + memory_.get_limited_size() +
+         memory_.subscription_size;
+}
+
 // malloc by itself returns only the end of the heap, which one remaining connection can pin.
 void ClientServer::release_heap() {
-  if (connections_.size() <= peak_connection_count_ / 2 &&
-      connections_.size() + kMinReleasedConnectionCount <= peak_connection_count_) {
-    peak_connection_count_ = connections_.size();
+  const std::size_t size = get_memory_size();
+  if (size <= peak_memory_size_ / 2 && size + kMinReleasedSize <= peak_memory_size_) {
+    peak_memory_size_ = 0;
     connections_.rehash(0);
     malloc_trim(kRetainedHeapSize);
   }
 }
 
-void ClientServer::replace_buffered_size(std::size_t old_size, std::size_t new_size) {
-  buffered_size_ += new_size - old_size;
-  if (buffered_size_ > context_.limits.max_total_buffered_size) {
+void ClientServer::replace_memory(const ConnectionMemory& old_memory,
+                                  const ConnectionMemory& new_memory) {
+  memory_.replace_term(old_memory, new_memory);
+  // Setting the timer again would postpone it.
+  if (memory_.get_limited_size() > context_.limits.max_total_buffered_size &&
+      eviction_timer_.get_deadline() == kNever) {
     eviction_timer_.set_timeout(Duration::zero());
   }
 }
 
 void ClientServer::evict_connections() {
-  if (buffered_size_ <= context_.limits.max_total_buffered_size) {
+  if (memory_.get_limited_size() <= context_.limits.max_total_buffered_size) {
     return;
   }
   std::vector<ClientConnection*> candidates;
   for (const auto& entry : connections_) {
+    entry.second->release_memory();
     candidates.push_back(entry.second.get());
   }
   std::sort(candidates.begin(), candidates.end(), [](const auto* left, const auto* right) {
-    return left->buffered_size_ > right->buffered_size_;
+    return left->memory_.get_limited_size() > right->memory_.get_limited_size();
   });
   // Freeing a quarter keeps this sort rare.
   std::size_t closed_count = 0;
-  while (buffered_size_ > context_.limits.max_total_buffered_size / 4 * 3) {
+  while (memory_.get_limited_size() > context_.limits.max_total_buffered_size / 4 * 3) {
     candidates.at(closed_count++)->close();
   }
-  spdlog::warn("closed {} client connections because all buffers together exceeded {} bytes",
-               closed_count, context_.limits.max_total_buffered_size);
+  if (closed_count != 0) {
+    spdlog::warn("closed {} client connections because all buffers together exceeded {} bytes",
+                 closed_count, context_.limits.max_total_buffered_size);
+  }
 }
 
 void ClientServer::schedule_destruction(ConnectionId id) {
+  peak_memory_size_ = std::max(peak_memory_size_, get_memory_size());
   closed_connection_ids_.push_back(id);
   destruction_task_.schedule();
 }

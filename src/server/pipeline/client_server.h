@@ -11,6 +11,7 @@
 #include "io/net/tls_context.h"
 #include "io/net/unauthenticated_pool.h"
 #include "server/pipeline/client_context.h"
+#include "server/pipeline/connection_memory.h"
 #include "server/pipeline/parse_budget.h"
 #include "server/pipeline/refusal_limiter.h"
 
@@ -80,15 +81,19 @@ class ClientServer {
   // For ClientConnection.
   // Counts a connection as authenticated, or returns false if its limit is reached.
   [[nodiscard]] bool admit_connection(bool is_operator);
-  void replace_buffered_size(std::size_t old_size, std::size_t new_size);
+  void replace_memory(const ConnectionMemory& old_memory, const ConnectionMemory& new_memory);
+  // Enforces ClientLimits::max_total_buffered_size. May close the calling connection.
+  void evict_connections();
+  // Precondition: memory_ still includes the connection.
   void schedule_destruction(ConnectionId id);
 
   void accept_connection(net::Socket socket, const net::TlsContext* tls,
                          const ConnectionFactory& factory);
   [[nodiscard]] ClientConnection* find_connection(RequestToken token) const;
   void check_connections();
+  // Returns an estimate for all connections, including their idle state.
+  [[nodiscard]] std::size_t get_memory_size() const;
   void release_heap();
-  void evict_connections();
   void destroy_closed_connections();
 
   ClientContext context_;
@@ -97,10 +102,9 @@ class ClientServer {
   RefusalLimiter refusal_limiter_{[this] { return cpu_usage_.read_usage(); }};
   ParseBudget parse_budget_{context_.loop};
   std::size_t authenticated_count_ = 0;
-  // The total unparsed input and unwritten replies of the authenticated connections.
-  std::size_t buffered_size_ = 0;
-  // Since the last release_heap that had an effect.
-  std::size_t peak_connection_count_ = 0;
+  ConnectionMemory memory_;
+  // The largest get_memory_size at a close, since the last release_heap that had an effect.
+  std::size_t peak_memory_size_ = 0;
   ConnectionId last_connection_id_ = 0;
   std::vector<std::unique_ptr<net::Listener>> listeners_;
   std::vector<std::unique_ptr<net::Listener>> shared_listeners_;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <cstddef>
+#include <utility>
 
 #include "base/time.h"
 
@@ -26,6 +28,14 @@ class ConnectionActivity {
   void record_write(TimePoint now, bool has_unwritten_output) {
     activity_time_ = now;
     output_stall_time_ = has_unwritten_output ? now : kNever;
+    send_queue_size_ = 0;
+  }
+  // A socket becomes writable only once much of its queue has drained, which can take a client that
+  // reads steadily longer than any timeout. Precondition: is_output_stalled_since(now).
+  void record_send_queue(TimePoint now, std::size_t size) {
+    if (size < std::exchange(send_queue_size_, size)) {
+      output_stall_time_ = now;
+    }
   }
 
   [[nodiscard]] bool is_input_stalled_since(TimePoint time) const {
@@ -44,6 +54,8 @@ class ConnectionActivity {
   // Each is kNever unless the connection waits for the client.
   TimePoint input_stall_time_ = kNever;
   TimePoint output_stall_time_ = kNever;
+  // The last sample since the last write, or 0.
+  std::size_t send_queue_size_ = 0;
 };
 
 }  // namespace tallytree

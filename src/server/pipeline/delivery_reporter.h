@@ -17,10 +17,15 @@ class DeliveryReporter {
     entries_.append({delivery, begin_offset, end_offset});
   }
 
+  // While disabled, a written reply gets no report, so its seats stay unconfirmed.
+  void set_acknowledgement(bool is_enabled) { is_acknowledging_ = is_enabled; }
+
   // Reports the replies that the kernel has accepted completely.
   void report_written(std::uint64_t written_size, ClientPort& port) {
     while (!entries_.empty() && entries_.front().end_offset <= written_size) {
-      port.report_delivery(entries_.front().delivery, true);
+      if (is_acknowledging_) {
+        port.report_delivery(entries_.front().delivery, true);
+      }
       entries_.pop_front();
     }
   }
@@ -47,6 +52,7 @@ class DeliveryReporter {
   };
 
   RingQueue<Entry> entries_;
+  bool is_acknowledging_ = true;
 };
 
 }  // namespace tallytree

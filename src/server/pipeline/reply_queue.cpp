@@ -21,6 +21,7 @@ ReplyQueue::Reply& ReplyQueue::add_reply(std::size_t element_count, bool is_pend
   reply.pending_count = is_pending ? reply.element_count : 0;
   pending_count_ += reply.pending_count;
   element_count_ += element_count;
+  charge_request(reply, sizeof(Reply));
   if (element_count > 1) {
     reply.overflow = std::make_unique<Overflow>();
     reply.overflow->key_locks.resize(element_count);
@@ -35,6 +36,12 @@ ReplyId ReplyQueue::add_batch(const KeyBatch& batch, const BatchEncoding& encodi
   reply.encoding = encoding;
   reply.arrival_time = now;
   reply.action = batch.action;
+  // The dispatcher or the port keeps a copy of each key.
+  std::size_t key_size = 0;
+  for (const BatchElement& element : batch.elements) {
+    key_size += element.key.size() + sizeof(LockId);
+  }
+  charge_request(reply, key_size);
   if (encoding.has_sale_name) {
     sale_names_.append_string(batch.sale);
   }
@@ -144,6 +151,7 @@ std::size_t ReplyQueue::remove_head() {
   repeated_bytes_.clear();
   const ElementId count = reply.element_count;
   text_size_ -= reply.overflow ? reply.overflow->text_size : 0;
+  request_size_ -= reply.request_size;
   element_count_ -= count;
   first_element_id_ += count;
   replies_.pop_front();

@@ -83,6 +83,8 @@ class ReplyQueue {
     std::uint16_t pending_count = 0;
     // The further requests that get the same bytes; see repeat_last_refusal.
     std::uint32_t repeat_count = 0;
+    // This reply's part of get_request_size.
+    std::uint32_t request_size = 0;
     KeyAction action = KeyAction::kLookUp;
     bool has_success = false;
 
@@ -171,6 +173,13 @@ class ReplyQueue {
   // Returns the total size of the encoded replies and of long lists of seats. Batches are encoded
   // only when they leave.
   [[nodiscard]] std::size_t get_text_size() const { return text_size_; }
+  // Returns an estimate of the memory of the queued requests and replies, without get_text_size.
+  [[nodiscard]] std::size_t get_request_size() const { return request_size_; }
+  // Adds `size` to get_request_size until `reply` is removed.
+  void charge_request(Reply& reply, std::size_t size) {
+    reply.request_size += static_cast<std::uint32_t>(size);
+    request_size_ += size;
+  }
   [[nodiscard]] bool has_claims() const;
   // Removes every reply. Their ids are not reused.
   void clear();
@@ -186,6 +195,7 @@ class ReplyQueue {
   std::size_t element_count_ = 0;
   std::size_t pending_count_ = 0;
   std::size_t text_size_ = 0;
+  std::size_t request_size_ = 0;
   // The sum over replies_.
   std::size_t repeat_count_ = 0;
   // The encoding of the first reply, if it has left and its repetitions remain.

@@ -82,7 +82,14 @@ void ReplySender::probe_client(net::Stream& stream, ByteView reply_prefix) {
   has_probed_ = true;
   probed_stream_ = &stream;
   probe_offset_ = stream.get_written_size();
-  stream.set_write_limit(probe_offset_ + 1);
+  probe_end_offset_ = probe_offset_;
+  is_fin_awaited_ = !stream.has_received_fin();
+  deliveries_.set_acknowledgement(!is_fin_awaited_);
+  send_probe_byte();
+}
+
+void ReplySender::send_probe_byte() {
+  probed_stream_->set_write_limit(++probe_end_offset_);
   probe_timer_.set_timeout(kProbePollInterval);
 }
 
@@ -90,10 +97,18 @@ void ReplySender::probe_client(net::Stream& stream, ByteView reply_prefix) {
 void ReplySender::check_probe() {
   probe_deadline_ =
       std::min(probe_deadline_, context_.loop.get_now() + kProbeTimeout - kProbePollInterval);
-  if (probed_stream_->has_unacknowledged_output() &&
-      (context_.loop.get_now() < probe_deadline_ || probed_stream_->is_reset())) {
+  if (is_fin_awaited_ && probed_stream_->has_received_fin()) {
+    is_fin_awaited_ = false;
+    send_probe_byte();
+    return;
+  }
+  const bool is_answered = !is_fin_awaited_ && !probed_stream_->has_unacknowledged_output();
+  if (!is_answered && (context_.loop.get_now() < probe_deadline_ || probed_stream_->is_reset())) {
     probe_timer_.set_timeout(kProbePollInterval);
     return;
+  }
+  if (is_answered) {
+    deliveries_.set_acknowledgement(true);
   }
   std::exchange(probed_stream_, nullptr)->set_write_limit(net::OutputQueue::kNoWriteLimit);
   reply_task_.schedule();
@@ -107,7 +122,7 @@ void ReplySender::handle_write(std::uint64_t written_size) {
 
 void ReplySender::handle_close(std::uint64_t written_size) {
   // The probe alone does not make a reply partly written.
-  if (std::exchange(probed_stream_, nullptr) != nullptr && written_size == probe_offset_ + 1) {
+  if (std::exchange(probed_stream_, nullptr) != nullptr && written_size <= probe_end_offset_) {
     written_size = probe_offset_;
   }
   probe_timer_.cancel();

@@ -28,10 +28,15 @@ class ReplySender {
   void end_output_at(ReplyId id);
   // Sends the complete replies before the first that has seats, and discards the rest.
   void send_replies_without_seats(net::Stream& stream);
-  // Holds the unwritten replies if the client has closed both directions. To find out, writes the
-  // next unwritten byte or else `reply_prefix`, with which the next reply must start, and waits for
-  // the client's kernel to acknowledge it or to reset the connection. `stream` must exist until
-  // handle_close. Precondition: !has_probed().
+  // Holds the unwritten replies if the client has closed both directions. To find out, writes one
+  // byte, and waits for the client's kernel to acknowledge it or to reset the connection. Without
+  // unwritten output, the byte comes from `reply_prefix`, the first two bytes of the next reply.
+  //
+  // After a close_notify without a FIN, an acknowledgement proves nothing, because a closed TLS
+  // session keeps its socket open. A second byte then follows the FIN. If no FIN arrives, the
+  // replies are written and their seats stay unconfirmed.
+  //
+  // `stream` must exist until handle_close. Precondition: !has_probed().
   void probe_client(net::Stream& stream, ByteView reply_prefix);
 
   // `written_size` is Stream::get_written_size.
@@ -46,6 +51,7 @@ class ReplySender {
 
  private:
   void discard_replies();
+  void send_probe_byte();
   void check_probe();
 
   ClientContext& context_;
@@ -56,8 +62,10 @@ class ReplySender {
 
   // Null unless a probe is unanswered.
   net::Stream* probed_stream_ = nullptr;
-  // The written size before the probe.
+  // The written size before the probe, and the write limit during it.
   std::uint64_t probe_offset_ = 0;
+  std::uint64_t probe_end_offset_ = 0;
+  bool is_fin_awaited_ = false;
   // Set by the first check, which follows the probe's write however long the process was paused.
   TimePoint probe_deadline_ = kNever;
   bool has_probed_ = false;

@@ -11,6 +11,9 @@ namespace {
 
 // Bounds how often check_deadlines scans the reply queue.
 constexpr Duration kMinExpiryInterval = 10ms;
+// For the entries of a deferred request in deferred_requests_, request_deadlines_ and RequestOrder,
+// with the spare capacity of these containers.
+constexpr std::size_t kDeferralOverheadSize = 256;
 
 }  // namespace
 
@@ -59,6 +62,7 @@ void RequestDispatcher::submit_operation(Operation operation, OperationEncoder e
   const TimePoint now = context_.loop.get_now();
   const ReplyId id = replies_.add_operation(std::move(encoder), now);
   ++context_.in_flight_count;
+  replies_.charge_request(replies_.get_reply(id), sizeof(Operation) + sizeof(ReplyQueue::Text));
   if (order_.admit_operation(id, operation)) {
     context_.port->submit_operation(create_token(replies_.get_reply(id)), std::move(operation),
                                     now);
@@ -68,6 +72,7 @@ void RequestDispatcher::submit_operation(Operation operation, OperationEncoder e
 }
 
 void RequestDispatcher::defer_request(ReplyId id, DeferredRequest request) {
+  replies_.charge_request(replies_.get_reply(id), kDeferralOverheadSize);
   deferred_requests_.emplace(id, std::move(request));
   add_deadline(request_deadlines_, id,
                context_.limits.request_timeout - context_.port->get_reply_margin());

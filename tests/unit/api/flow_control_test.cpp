@@ -205,6 +205,37 @@ TEST_F(FlowControlTest, ClosesTheLargestConnectionWhenAllBuffersExceedTheirLimit
   EXPECT_EQ(small_client.receive_until("\n"), "$90000\r\n");
 }
 
+TEST_F(FlowControlTest, FreesSpareInputCapacityBeforeItClosesAConnection) {
+  start_server({.max_total_buffered_size = 400'000});
+  std::vector<TestClient> clients;
+  for (int index = 0; index < 10; ++index) {
+    clients.push_back(connect_resp());
+    clients.back().send_bytes("*3\r\n$6\r\nCLIENT\r\n$7\r\nSETNAME\r\n$90000\r\n" +
+                              Bytes(90'000, 'x'));
+    run_loop(2ms);
+    clients.back().send_bytes("\r\nPI");
+    ASSERT_EQ(clients.back().receive_until("\n"), "+OK\r\n");
+  }
+  for (TestClient& client : clients) {
+    client.send_bytes("NG\r\n");
+    EXPECT_EQ(client.receive_until("\n"), "+PONG\r\n");
+  }
+}
+
+TEST_F(FlowControlTest, StopsReadingAtTheMemoryLimitForRequests) {
+  constexpr std::size_t kClaimCount = 1000;
+  start_server({.max_total_buffered_size = 200'000});
+  TestClient client = connect_resp();
+  client.send_bytes(repeat_text("SALE.CLAIM show a\r\n", kClaimCount));
+  wait_for_claims(1);
+  run_loop();
+  EXPECT_LT(port.claims.size(), kClaimCount / 2);
+  for (std::size_t index = 0; index < kClaimCount; ++index) {
+    grant_claim(index, 1);
+    ASSERT_EQ(client.receive_until("\n"), ":1\r\n");
+  }
+}
+
 TEST_F(FlowControlTest, ServesOneSeatPageAtATime) {
   TestClient client = connect_http();
   client.send_bytes(repeat_text(encode_request("GET /v1/sales/show/seats", kAdminToken), 2));
@@ -221,7 +252,8 @@ TEST_F(FlowControlTest, RefusesConnectionsAboveTheLimit) {
   {
     TestClient resp_client(server->loop, server->resp_port);
     resp_client.send_bytes("AUTH " + kClientToken + "\r\nSALE.CLAIM show a\r\n");
-    EXPECT_EQ(resp_client.receive_until_closed(), "-OVERLOADED too many connections\r\n");
+    EXPECT_EQ(resp_client.receive_until_closed(),
+              "-OVERLOADED too many connections retry_after_ms=50\r\n");
     TestClient http_client = connect_http();
     http_client.send_bytes(encode_http_claim("a"));
     EXPECT_THAT(http_client.receive_until_closed(), StartsWith("HTTP/1.1 429 "));

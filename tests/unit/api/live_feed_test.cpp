@@ -190,8 +190,10 @@ TEST_F(LiveFeedTest, ASlowClientSkipsOfferedPositionsAndStillGetsTheLastOne) {
     set_granted(position);
     store_sale(sale, SaleState::kOpen, 100, position);
   }
-  EXPECT_EQ(client.receive_until(format_offer(sale, 1, 50)).find(format_offer(sale, 1, 40)),
-            Bytes::npos);
+  const Bytes last_offer = format_offer(sale, 1, 50);
+  const Bytes text = client.receive_until(last_offer);
+  EXPECT_TRUE(text.ends_with(last_offer));
+  EXPECT_EQ(text.find(format_offer(sale, 1, 40)), Bytes::npos);
 }
 
 TEST_F(LiveFeedTest, BoundsTheSalesOfAllFeeds) {

@@ -26,6 +26,15 @@ TEST(TimestampTest, MapsALeapSecondToTheNextSecond) {
             parse_timestamp("2017-01-01T00:00:00Z").value());
 }
 
+TEST(TimestampTest, AcceptsSecond60OnlyAtTheEndOfAMonthInUtc) {
+  EXPECT_EQ(parse_timestamp("2015-06-30T16:59:60.5-07:00"),
+            parse_timestamp("2015-07-01T00:00:00.5Z").value());
+  for (const char* text : {"2030-03-10T09:00:60Z", "2030-03-10T23:59:60Z", "2030-07-01T00:00:60Z",
+                           "2016-12-31T23:59:60+01:00"}) {
+    EXPECT_EQ(parse_timestamp(text), std::nullopt) << text;
+  }
+}
+
 TEST(TimestampTest, RefusesOtherTomlSyntax) {
   for (const char* text : {"2027-01-15T08:00:00Z # comment", "2027-01-15T08:00:00Z\nother = 1",
                            " 2027-01-15T08:00:00Z", "2027-01-15T08:00:00Z ", "2027-01-15T08:00Z",
