@@ -1,11 +1,15 @@
-# Vacated waitlist positions stall the root (open)
+# An offer behind vacated positions stalled the root
 
 **Found by** an independent model-run test of holds.
 
-**Symptom.** Behind 8 million vacated positions, one returned seat stops every sale for 2 to 3.5 s.
+**Symptom.** One returned seat stopped every sale for 2 to 3.5 s behind 8 million vacated positions.
 
-**Cause.** `SeatTransfers::assign_seats` skips them one at a time, all in one command.
+**Cause.** The root popped each of them from a heap while it applied one entry.
 
-**Fix.** No fix was attempted.
+**Fix.** The vacated positions are a bitmap, of which one step passes 64. The assignments are the same, so earlier logs replay unchanged.
 
-**Test.** `test_offer_behind_vacated_positions_delays_no_claim` in `tests/cluster/test_known_stalls.py`.
+**Rejected.** A limit on the work would need a continuation command.
+
+**Cost.** The root's snapshot has format 5. A sale's bitmap takes at most 12.5 MB.
+
+**Test.** `test_offer_behind_vacated_positions_delays_no_claim`; `PositionSetTest` compares the bitmap with an ordered set.

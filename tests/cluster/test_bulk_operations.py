@@ -13,7 +13,6 @@ from api_clients import read_sale
 from local_cluster import Cluster
 from proxies import Address
 from resource_usage import MAX_KEY_SIZE, MAX_QUANTITY, claim_keys, start_small_cluster
-from test_lost_commits import expect_failure
 
 library_path = test_slow_disk.library_path
 
@@ -88,8 +87,6 @@ def test_export_delays_no_claim_beyond_500_ms(plan_cluster):
     assert max(latencies) <= 0.5
 
 
-@expect_failure("reads of a sale fail for seconds after an edit that makes a million offers",
-                is_strict=False)
 def test_sale_is_readable_after_an_edit_adds_many_seats(plan_cluster, library_path):
     position_count = 1000 * MAX_QUANTITY
     cluster = start_small_cluster(plan_cluster, slow_sync_path=library_path)

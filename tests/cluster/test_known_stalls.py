@@ -104,8 +104,6 @@ def test_filtered_page_of_a_large_sale_delays_no_claim(plan_cluster: PlanCluster
     assert page.status == 200
 
 
-@expect_failure("a returned seat stalls every sale after millions of positions left a waitlist",
-                is_strict=False)
 def test_offer_behind_vacated_positions_delays_no_claim(plan_cluster: PlanCluster) -> None:
     cluster = start_small_cluster(plan_cluster)
     keys = [f"key-{index}" for index in range(8000)]

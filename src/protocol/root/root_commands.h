@@ -115,6 +115,16 @@ struct TransferCommand {
 };
 }  // namespace format2
 
+// Until the log has a later version of one of these, the root assigns any number of seats at once.
+namespace format4 {
+struct EditCommand {
+  tallytree::EditCommand edit;
+};
+struct TransferCommand {
+  tallytree::TransferCommand transfer;
+};
+}  // namespace format4
+
 // Updates the offered_position of the sale's record.
 struct PublishOffersCommand {
   SaleId sale_id = 0;
@@ -125,6 +135,7 @@ using RootCommand =
                  ScheduleCommand, AlarmCommand, FailSaleCommand, FailDirectoryCommand, TickCommand,
                  CutCommand, format2::CreateCommand, format2::EditCommand, format2::TransferCommand,
                  PublishOffersCommand, format3::ControlCommand, format3::CreateCommand,
-                 format3::EditCommand, TransferCommand, ControlCommand, CreateCommand, EditCommand>;
+                 format3::EditCommand, format4::TransferCommand, ControlCommand, CreateCommand,
+                 format4::EditCommand, TransferCommand, EditCommand>;
 
 }  // namespace tallytree

@@ -8,6 +8,7 @@
 #include "base/mapped_arena.h"
 #include "base/prefetch.h"
 #include "protocol/root/edit_rules.h"
+#include "protocol/root/format4.h"
 #include "protocol/root/sale_invariants.h"
 #include "protocol/wire/snapshot_value.h"
 
@@ -21,7 +22,8 @@ constexpr std::uint64_t kEstimatedRecordSize = 256;
 constexpr std::uint64_t kLostVersionMargin = std::uint64_t{1} << 53U;
 
 // The first snapshot piece is a SnapshotHeader and then a HeaderExtension, which format 1 lacks.
-// From format 3 on, kSnapshotFormat follows. The next pieces hold a vector of TransferSnapshots.
+// From format 3 on, kSnapshotFormat follows, and from format 5 on Data::limits_assignments.
+// The next pieces hold a vector of TransferSnapshots.
 // Each later piece is a sequence of SaleSnapshots.
 struct SnapshotHeader {
   std::uint64_t directory_version = 0;
@@ -30,7 +32,7 @@ struct SnapshotHeader {
   RootTick tick;
 };
 
-constexpr std::uint8_t kSnapshotFormat = 4;
+constexpr std::uint8_t kSnapshotFormat = 5;
 
 struct HeaderExtension {
   std::uint64_t cut_count = 0;
@@ -40,6 +42,11 @@ struct HeaderExtension {
 struct TransferSnapshot {
   SaleId sale_id = 0;
   SeatTransfers transfers;
+};
+
+struct Format4TransferSnapshot {
+  SaleId sale_id = 0;
+  format4::SeatTransfers transfers;
 };
 
 struct SaleSnapshot {
@@ -108,15 +115,21 @@ class RootState::Loader final : public raft::SnapshotLoader {
       const auto header = decoder.read<SnapshotHeader>();
       const bool is_format1 = decoder.is_empty();
       const auto extension = is_format1 ? HeaderExtension() : decoder.read<HeaderExtension>();
-      format_ = is_format1           ? 1
-                : decoder.is_empty() ? 2
-                                     : decode<std::uint8_t>(decoder.get_remainder());
+      format_ = is_format1 ? 1 : decoder.is_empty() ? 2 : decoder.read<std::uint8_t>();
+      data_.limits_assignments = format_ >= 5 && decoder.read<bool>();
       data_.cut_count = extension.cut_count;
       transfer_pieces_.expect_pieces(extension.transfer_piece_count);
       data_.directory.advance_version(header.directory_version);
       data_.format1_grant_time = header.format1_grant_time;
       data_.has_lost_commits = header.has_lost_commits;
       data_.tick = header.tick;
+      return;
+    }
+    if (transfer_pieces_.is_expecting_piece() && format_ < 5) {
+      using Snapshots = std::vector<Format4TransferSnapshot>;
+      for (auto& sale : transfer_pieces_.add_piece<Snapshots>(piece).value_or(Snapshots())) {
+        data_.transfers[sale.sale_id] = format4::migrate_transfers(std::move(sale.transfers));
+      }
       return;
     }
     if (transfer_pieces_.is_expecting_piece()) {
@@ -187,7 +200,7 @@ std::vector<SharedBytes> RootState::create_snapshot() const {
       pieces.begin(),
       share_bytes(encode(SnapshotHeader{data_.directory.get_version(), data_.format1_grant_time,
                                         data_.has_lost_commits, data_.tick},
-                         extension, kSnapshotFormat)));
+                         extension, kSnapshotFormat, data_.limits_assignments)));
   // On the heap, the pieces would stay resident as free space after the snapshot is written.
   MappedArena arena;
   Bytes piece;
@@ -250,8 +263,8 @@ void RootState::apply_command(const CreateCommand& command) {
                     [&] { return create_sale(command, false); });
 }
 
-void RootState::apply_command(const EditCommand& command) {
-  run_admin_command(command.sale_id, false, [&] { return edit_sale(command, false); });
+void RootState::apply_command(const format4::EditCommand& command) {
+  run_admin_command(command.edit.sale_id, false, [&] { return edit_sale(command.edit, false); });
 }
 
 void RootState::apply_command(const ControlCommand& command) {

@@ -98,6 +98,10 @@ class RootState final : public raft::StateMachine {
     // The time of the blocks of the last format1::CutCommand.
     WallTime format1_grant_time = 0;
     bool has_lost_commits = false;
+    // Each shard has at most kStreamWindow assignments of a sale that it has not logged, which
+    // bounds the work of a command and the wait of a read. Its next report continues the
+    // assignment.
+    bool limits_assignments = false;
   };
   class Loader;
 
@@ -109,7 +113,11 @@ class RootState final : public raft::StateMachine {
   }
   void apply_command(const format2::CreateCommand& command);
   void apply_command(const format1::CreateCommand& command);
-  void apply_command(const EditCommand& command);
+  void apply_command(const EditCommand& command) {
+    data_.limits_assignments = true;
+    apply_command(format4::EditCommand{command});
+  }
+  void apply_command(const format4::EditCommand& command);
   void apply_command(const format3::EditCommand& command) {
     report_result(edit_sale(command.edit, false));
   }
@@ -124,7 +132,13 @@ class RootState final : public raft::StateMachine {
   void apply_command(const FailSaleCommand& command);
   void apply_command(const FailDirectoryCommand& command);
   void apply_command(const TickCommand& /*command*/) { ++data_.tick.count; }
-  void apply_command(const TransferCommand& command) { transfer_seats(command, false); }
+  void apply_command(const TransferCommand& command) {
+    data_.limits_assignments = true;
+    transfer_seats(command, false);
+  }
+  void apply_command(const format4::TransferCommand& command) {
+    transfer_seats(command.transfer, false);
+  }
   void apply_command(const format2::TransferCommand& command) {
     transfer_seats(command.transfer, true);
   }

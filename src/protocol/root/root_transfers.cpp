@@ -52,7 +52,8 @@ void RootState::assign_seats(const SaleRecord& record) {
   if (max_position != 0 && record.can_extend_waitlist && is_unfinished(record.state)) {
     max_position = kMaxWaitlistCapacity;
   }
-  data_.transfers.at(record.id).assign_seats(max_position);
+  data_.transfers.at(record.id).assign_seats(max_position,
+                                             data_.limits_assignments ? kStreamWindow : UINT64_MAX);
   if (entry_observer_ != nullptr) {
     entry_observer_->handle_transfer_change(record.id);
   }
@@ -77,9 +78,7 @@ std::optional<SaleConflict> RootState::find_addition_conflict(const SaleRecord& 
 void RootState::add_seats(const SaleRecord& record, SeatCount count) {
   SeatTransfers& transfers = create_transfers(record);
   const SeatNumber last_seat = get_last_seat(record.settings, record.settings.capacity);
-  for (SeatNumber seat = last_seat - count + 1; seat <= last_seat; ++seat) {
-    transfers.unassigned_seats.push_back(seat);
-  }
+  transfers.queue_seats(last_seat - count + 1, count);
   assign_seats(record);
 }
 

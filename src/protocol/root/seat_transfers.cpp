@@ -1,7 +1,6 @@
 #include "protocol/root/seat_transfers.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "base/invariant.h"
 
@@ -33,55 +32,86 @@ void SeatTransfers::add_report(std::uint8_t shard, const ReturnReport& report) {
   for (const SeatNumber number : report.list_returns_after(streams.returns.length)) {
     streams.returns.append_item(number.get_value());
     if (!is_position_number(number)) {
-      unassigned_seats.push_back(number);
+      queue_seats(number, 1);
     } else if (number - kPositionBase > passed_position) {
-      vacated_positions.push_back(number - kPositionBase);
-      std::push_heap(vacated_positions.begin(), vacated_positions.end(), std::greater());
+      vacated_positions.insert_position(number - kPositionBase);
     }
   }
 }
 
-std::optional<std::pair<std::uint8_t, Assignment>> SeatTransfers::pass_position() {
-  auto& [shard, range] = open_positions.front();
-  const std::pair position(shard, Assignment{range.first_index, ++passed_position});
-  ++range.first_index;
-  if (--range.count == 0) {
-    open_positions.pop_front();
+void SeatTransfers::queue_seats(SeatNumber first_seat, SeatCount count) {
+  if (unassigned_seats.empty() ||
+      unassigned_seats.back().first_seat + unassigned_seats.back().count != first_seat) {
+    unassigned_seats.push_back({first_seat});
   }
-  if (vacated_positions.empty() || vacated_positions.front() > passed_position) {
-    return position;
+  unassigned_seats.back().count += count;
+  unassigned_seat_count += count;
+}
+
+void SeatTransfers::pass_positions(SeatCount count) {
+  TALLYTREE_ASSERT(count <= position_count - passed_position);
+  passed_position += count;
+  while (count > 0) {
+    IndexRange& range = open_positions.front().range;
+    const SeatCount passed_count = std::min(count, range.count);
+    range = {range.first_index + passed_count, range.count - passed_count};
+    count -= passed_count;
+    if (range.count == 0) {
+      open_positions.pop_front();
+    }
   }
-  TALLYTREE_ASSERT(vacated_positions.front() == passed_position);
-  std::pop_heap(vacated_positions.begin(), vacated_positions.end(), std::greater());
-  vacated_positions.pop_back();
-  return std::nullopt;
+}
+
+void SeatTransfers::skip_vacated_positions(SeatCount max_position) {
+  const SeatCount first = passed_position + 1;
+  pass_positions(vacated_positions.remove_run(first, std::min(max_position, position_count) + 1) -
+                 first);
 }
 
 void SeatTransfers::pass_vacated_positions() {
-  while (passed_position > 0 && !open_positions.empty() && !vacated_positions.empty() &&
-         vacated_positions.front() == passed_position + 1) {
-    pass_position();
+  if (passed_position > 0) {
+    skip_vacated_positions(position_count);
   }
 }
 
 SeatCount SeatTransfers::count_unused_positions(SeatCount capacity) const {
-  return capacity -
-         static_cast<SeatCount>(std::min<std::uint64_t>(
-             capacity, passed_position + vacated_positions.size() + unassigned_seats.size()));
+  return capacity - static_cast<SeatCount>(std::min<std::uint64_t>(
+                        capacity, std::uint64_t{passed_position} + vacated_positions.size +
+                                      unassigned_seat_count));
 }
 
-void SeatTransfers::assign_seats(SeatCount max_position) {
-  while (!unassigned_seats.empty() && !open_positions.empty() && passed_position < max_position) {
-    if (auto position = pass_position()) {
-      auto& [shard, assignment] = *position;
-      assignment.seat = unassigned_seats.front();
-      shards[shard].assignments.append_item(assignment.get_item());
-      shards[shard].retained_assignments.push_back(assignment);
+void SeatTransfers::assign_seats(SeatCount max_position, std::uint64_t max_retained_count) {
+  while (!unassigned_seats.empty()) {
+    skip_vacated_positions(max_position);
+    if (open_positions.empty() || passed_position >= max_position) {
+      break;
+    }
+    const auto [shard, range] = open_positions.front();
+    ShardStreams& streams = shards[shard];
+    if (streams.retained_assignments.size() >= max_retained_count) {
+      break;
+    }
+    pass_positions(1);
+    SeatRun& seats = unassigned_seats.front();
+    const Assignment assignment{range.first_index, passed_position, seats.first_seat};
+    streams.assignments.append_item(assignment.get_item());
+    streams.retained_assignments.push_back(assignment);
+    --unassigned_seat_count;
+    ++seats.first_seat;
+    if (--seats.count == 0) {
       unassigned_seats.pop_front();
     }
   }
   const SeatCount max_seat_count = max_position - std::min(max_position, passed_position);
-  unassigned_seats.resize(std::min<std::size_t>(unassigned_seats.size(), max_seat_count));
+  while (unassigned_seat_count > max_seat_count) {
+    SeatRun& seats = unassigned_seats.back();
+    const SeatCount count = std::min(seats.count, unassigned_seat_count - max_seat_count);
+    unassigned_seat_count -= count;
+    seats.count -= count;
+    if (seats.count == 0) {
+      unassigned_seats.pop_back();
+    }
+  }
 }
 
 SeatCount SeatTransfers::get_offered_position() const {
@@ -96,8 +126,8 @@ SeatCount SeatTransfers::get_offered_position() const {
 
 std::uint64_t SeatTransfers::estimate_size() const {
   std::uint64_t size = open_positions.size() * sizeof(PositionRun) +
-                       vacated_positions.size() * sizeof(SeatCount) +
-                       unassigned_seats.size() * sizeof(SeatNumber);
+                       vacated_positions.words.size() * sizeof(std::uint64_t) +
+                       unassigned_seats.size() * sizeof(SeatRun);
   for (const ShardStreams& streams : shards) {
     size += sizeof(streams) + streams.retained_assignments.size() * sizeof(Assignment);
   }

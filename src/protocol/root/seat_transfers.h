@@ -3,6 +3,7 @@
 #include <deque>
 #include <vector>
 
+#include "protocol/root/position_set.h"
 #include "protocol/wire/root_messages.h"
 
 namespace tallytree {
@@ -28,13 +29,20 @@ struct SeatTransfers {
     IndexRange range;
   };
 
+  struct SeatRun {
+    SeatNumber first_seat = 0;
+    SeatCount count = 0;
+  };
+
   // Gives the next positions to `range`. Returns the number of the first.
   SeatNumber add_positions(std::uint8_t shard, IndexRange range);
   // Ignores the returns that it has, and a report that does not continue them.
   void add_report(std::uint8_t shard, const ReturnReport& report);
-  // Gives each unassigned seat to the first position that has none and is not vacated. Discards the
-  // seats that no position up to `max_position` can get.
-  void assign_seats(SeatCount max_position);
+  void queue_seats(SeatNumber first_seat, SeatCount count);
+  // Gives each unassigned seat to the first position that has none and is not vacated, until the
+  // shard of that position has `max_retained_count` assignments that it has not logged. Discards
+  // the seats that no position up to `max_position` can get.
+  void assign_seats(SeatCount max_position, std::uint64_t max_retained_count);
   // Passes the vacated positions that directly follow a passed one, so that an event covers the
   // whole entry of a partial offer.
   void pass_vacated_positions();
@@ -45,9 +53,10 @@ struct SeatTransfers {
   // Returns at least the encoded size, in time proportional to the number of shards.
   [[nodiscard]] std::uint64_t estimate_size() const;
 
-  // Passes the first open position. Returns its shard and its assignment without a seat, or nullopt
-  // if it is vacated.
-  std::optional<std::pair<std::uint8_t, Assignment>> pass_position();
+  // Passes the vacated positions up to `max_position` that precede every other open one.
+  void skip_vacated_positions(SeatCount max_position);
+  // Passes the first `count` open positions.
+  void pass_positions(SeatCount count);
 
   std::vector<ShardStreams> shards;
   SeatCount position_count = 0;
@@ -55,10 +64,11 @@ struct SeatTransfers {
   SeatCount passed_position = 0;
   // The positions after passed_position.
   std::deque<PositionRun> open_positions;
-  // A min-heap of the open positions whose entries have left.
-  std::vector<SeatCount> vacated_positions;
-  // In the order of their return.
-  std::deque<SeatNumber> unassigned_seats;
+  // The open positions whose entries have left.
+  PositionSet vacated_positions;
+  // In the order of their return, and the sum of their counts.
+  std::deque<SeatRun> unassigned_seats;
+  SeatCount unassigned_seat_count = 0;
 };
 
 }  // namespace tallytree

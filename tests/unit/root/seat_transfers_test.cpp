@@ -1,6 +1,9 @@
 #include "protocol/root/seat_transfers.h"
 
 #include <gmock/gmock.h>
+#include <rapidcheck.h>
+
+#include <set>
 
 namespace tallytree {
 namespace {
@@ -20,7 +23,7 @@ class SeatTransfersTest : public testing::Test {
 
   void add_report(std::uint8_t shard, const ReturnReport& report) {
     transfers.add_report(shard, report);
-    transfers.assign_seats(kPositionCount);
+    transfers.assign_seats(kPositionCount, kStreamWindow);
   }
 
   SeatTransfers transfers;
@@ -38,6 +41,39 @@ TEST_F(SeatTransfersTest, SkipsAnyNumberOfVacatedPositionsAtOnce) {
   add_report(1, {.logged_assignment_count = 1, .returns = {8}});
   EXPECT_EQ(transfers.get_offered_position(), kPositionCount);
   EXPECT_TRUE(transfers.unassigned_seats.empty());
+}
+
+TEST_F(SeatTransfersTest, ContinuesAnAssignmentWhenTheShardHasLoggedItsWindow) {
+  transfers.queue_seats(50, 5);
+  transfers.assign_seats(kPositionCount, 2);
+  EXPECT_THAT(transfers.shards[0].retained_assignments,
+              ElementsAre(FieldsAre(10, 1, 50), FieldsAre(11, 2, 51)));
+  EXPECT_EQ(transfers.count_unused_positions(kPositionCount), kPositionCount - 5);
+  transfers.add_report(0, {.logged_assignment_count = 2, .returns = {kPositionBase + 3}});
+  transfers.assign_seats(kPositionCount, 2);
+  EXPECT_THAT(transfers.shards[0].retained_assignments,
+              ElementsAre(FieldsAre(13, 4, 52), FieldsAre(14, 5, 53)));
+}
+
+TEST(PositionSetTest, RemovesTheSameRunsAsAnOrderedSet) {
+  EXPECT_TRUE(rc::check([] {
+    PositionSet positions;
+    std::set<SeatCount> expected;
+    for (SeatCount first = 1, step = 0; step < 50; ++step) {
+      const SeatCount begin = first + *rc::gen::inRange<SeatCount>(0, 100);
+      for (SeatCount count = *rc::gen::inRange<SeatCount>(0, 200); count > 0; --count) {
+        positions.insert_position(begin + count - 1);
+        expected.insert(begin + count - 1);
+      }
+      const SeatCount end = first + *rc::gen::inRange<SeatCount>(0, 300);
+      const SeatCount run_end = positions.remove_run(first, end);
+      for (; first < end && expected.erase(first) > 0; ++first) {
+      }
+      RC_ASSERT(run_end == first);
+      RC_ASSERT(positions.size == expected.size());
+      first += expected.contains(first) ? 0 : 1;
+    }
+  }));
 }
 
 TEST_F(SeatTransfersTest, QueuesEachReturnOnce) {
