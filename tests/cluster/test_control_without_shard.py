@@ -2,8 +2,6 @@
 
 import time
 
-import pytest
-
 from api_clients import format_future_time
 from local_cluster import Cluster, wait_until
 
@@ -17,12 +15,13 @@ def test_open_succeeds_and_close_takes_effect(cluster: Cluster) -> None:
     assert cluster.run_json_command("sale", "list")["sales"][0]["state"] == "closed"
 
 
-@pytest.mark.xfail(reason="the reply of close is a read, which needs every shard",
-                   raises=AssertionError, strict=True)
-def test_close_succeeds(cluster: Cluster) -> None:
+def test_open_and_close_succeed_without_counts(cluster: Cluster) -> None:
     sale = cluster.create_sale(10)
     cluster.kill_nodes("shard-1-0", "shard-1-1")
-    assert cluster.send_request("POST", f"/v1/sales/{sale}/close").status == 200
+    for action, state in ("open", "open"), ("close", "closed"):
+        response = cluster.send_request("POST", f"/v1/sales/{sale}/{action}")
+        assert (response.status, response.body["state"]) == (200, state)
+        assert "count" not in response.body
 
 
 def test_voids_of_a_failed_shard_do_not_wait(cluster: Cluster) -> None:

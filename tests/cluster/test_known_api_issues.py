@@ -24,8 +24,6 @@ def measure_latency(cluster: Cluster, path: str, body: object = None, key: str =
     return time.monotonic() - start
 
 
-@expect_failure("with a shard down, a later batch behind a read delays an earlier batch's reply",
-                is_strict=False)
 def test_batch_reply_does_not_wait_for_later_requests(plan_cluster: PlanCluster) -> None:
     cluster = start_small_cluster(plan_cluster, shards=2)
     sale = cluster.create_sale(1000)
@@ -42,8 +40,6 @@ def test_batch_reply_does_not_wait_for_later_requests(plan_cluster: PlanCluster)
     assert latency < 0.6  # 250 ms after the first success, with a margin.
 
 
-@expect_failure("a gateway that starts while a shard is down makes batches wait for that shard",
-                is_strict=False)
 def test_restarted_gateway_fails_the_keys_of_a_dead_shard_at_once(
         plan_cluster: PlanCluster) -> None:
     cluster = plan_cluster(gateways=1, shards=2)
@@ -60,8 +56,6 @@ def test_restarted_gateway_fails_the_keys_of_a_dead_shard_at_once(
     assert min(latencies) < 0.2
 
 
-@expect_failure("with its shard down, a winner's retry after the sell-out waits for its deadline",
-                is_strict=False)
 def test_retries_of_winners_fail_at_once_while_their_shard_is_down(
         plan_cluster: PlanCluster) -> None:
     cluster = start_small_cluster(plan_cluster)

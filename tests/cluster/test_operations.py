@@ -7,7 +7,6 @@ import time
 import pytest
 
 from claim_load import ClaimLoad
-from known_issues import expect_failure
 from local_cluster import generate_loopback_address, wait_until
 
 
@@ -91,34 +90,44 @@ def test_gateways_stay_ready_while_a_shard_is_added(plan_cluster, combiner_count
         wait_until(lambda: cluster.is_ready("gateway-0"), "the gateway is ready", timeout=10)
 
 
-def create_sale_with_an_unrouted_shard(plan_cluster):
-    """Returns a cluster whose gateways lack a shard of a new sale, and an older sale with holds."""
-    cluster = plan_cluster("--combiners", 0, gateways=2, shards=1)
-    cluster.start_cluster()
-    older_sale = cluster.create_sale(1, hold_seconds=1, waitlist_capacity=0)
+def add_shard_and_restart_the_root(cluster) -> None:
     new_nodes, _ = parse_plan_steps(cluster.run_plan("--extend", "--shards", 2).stdout)
     cluster.send_signal(signal.SIGHUP)
     cluster.start_nodes(*new_nodes)
     cluster.run_command("init")
     cluster.kill_nodes(*cluster.list_nodes("root"))
     cluster.start_nodes(*cluster.list_nodes("root"))
-    cluster.create_sale(1)
-    time.sleep(2)  # A gateway without a path to a shard is unready after 0.9 s.
-    return cluster, older_sale
 
 
 def test_hold_expires_while_the_gateways_are_cut_off_from_another_shard(plan_cluster):
-    cluster, sale = create_sale_with_an_unrouted_shard(plan_cluster)
+    cluster = plan_cluster("--combiners", 0, gateways=2, shards=1)
+    cluster.start_cluster()
+    sale = cluster.create_sale(1, hold_seconds=1, waitlist_capacity=0)
+    config_with_one_shard = cluster.config_path.read_text()
+    add_shard_and_restart_the_root(cluster)
+    gateways = cluster.list_nodes("gateway")
+    cluster.kill_nodes(*gateways)
+    cluster.start_nodes(*gateways)
+    cluster.create_sale(1)
+    cluster.kill_nodes(*gateways)
+    cluster.config_path.write_text(config_with_one_shard)
+    cluster.start_nodes(*gateways)
+    time.sleep(2)  # A gateway without a path to a shard is unready after 0.9 s.
     assert cluster.claim_seat(sale, "holder").status == 200
+    assert not cluster.is_ready("gateway-0")
     path = f"/v1/sales/{sale}/claims/holder"
     wait_until(lambda: cluster.send_with_retries("GET", path).body["status"] == "expired",
                "the hold expires", timeout=20)
 
 
-@expect_failure("a restarted root creates sales on a shard that no gateway reaches", False)
 def test_gateways_stay_ready_after_a_root_crash_while_a_shard_is_added(plan_cluster):
-    cluster, _ = create_sale_with_an_unrouted_shard(plan_cluster)
+    cluster = plan_cluster("--combiners", 0, gateways=2, shards=1)
+    cluster.start_cluster()
+    add_shard_and_restart_the_root(cluster)
+    sale = cluster.create_sale(20)
+    time.sleep(2)  # A gateway without a path to a shard is unready after 0.9 s.
     assert cluster.is_ready("gateway-0")
+    assert {cluster.claim_seat(sale, f"key-{index}").status for index in range(20)} == {200}
 
 
 def test_dead_replicas_move_to_a_new_host(cluster):

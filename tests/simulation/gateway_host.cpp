@@ -128,6 +128,7 @@ void GatewayHost::handle_exit(bool is_drained) {
   port_ = nullptr;
   processes_.back().has_failed = !is_drained;
   records_.clear();
+  expired_tokens_.clear();
   const std::map<RequestToken, Request> writes(std::make_move_iterator(pending_writes_.begin()),
                                                std::make_move_iterator(pending_writes_.end()));
   pending_writes_.clear();
@@ -190,9 +191,32 @@ void GatewayHost::submit_as_batch(const std::function<void()>& submit_requests) 
     post_action(context.random.draw_skewed_duration(20ms),
                 [connection = batch.connection] { connection->is_closed = true; });
   }
+  if (has_client_faults_ && !last_fallible_token_ &&
+      context.random.draw_chance(context.scenario.departure_percent)) {
+    post_action(context.random.draw_skewed_duration(250ms),
+                [this, first_token, last_token = last_token_] {
+                  expire_requests(first_token, last_token);
+                });
+  }
   port_->submit_batch(first_token, {batch.action, batch.sale, batch.elements}, get_local_time());
   open_batch_.reset();
   request_flush();
+}
+
+void GatewayHost::expire_requests(RequestToken first_token, RequestToken last_token) {
+  for (RequestToken token = first_token; token <= last_token; ++token) {
+    if (token < get_first_pending_token() ||
+        !pending_requests_[token - get_first_pending_token()]) {
+      continue;
+    }
+    get_context().statistics.record_event("batch.expired");
+    if (pending_requests_[get_request_index(token)]->operation) {
+      complete_operation(token, {Status::kUnavailable});
+    } else {
+      complete_claim(token, {.status = Status::kUnavailable});
+    }
+    expired_tokens_.insert(token);
+  }
 }
 
 void GatewayHost::submit_operation(const Operation& operation, OperationCallback callback) {
@@ -235,7 +259,9 @@ void GatewayHost::check_deadlines() const {
   }
 }
 
-bool GatewayHost::is_idle() const { return pending_requests_.empty() && pending_writes_.empty(); }
+bool GatewayHost::is_idle() const {
+  return pending_requests_.empty() && pending_writes_.empty() && expired_tokens_.empty();
+}
 
 bool GatewayHost::has_alarm_fired(const std::string& sale) const {
   const auto found = records_.find(sale);
@@ -277,11 +303,23 @@ GatewayHost::Request GatewayHost::take_request(RequestToken token, Status status
 }
 
 bool GatewayHost::is_claim_awaited(RequestToken token) const {
+  if (expired_tokens_.contains(token)) {
+    return false;
+  }
   const auto& connection = pending_requests_[get_request_index(token)]->connection;
   return !connection || !connection->is_closed;
 }
 
 void GatewayHost::complete_claim(RequestToken token, const ClaimResult& result) {
+  if (expired_tokens_.erase(token) > 0) {
+    if (result.status == Status::kGranted) {
+      port_->report_delivery(result.delivery, false);
+    } else if ((result.status == Status::kSoldOut || result.status == Status::kClosed) &&
+               get_status().filtered_claim_count > filtered_claim_count_) {
+      ++filtered_claim_count_;
+    }
+    return;
+  }
   Context& context = get_context();
   context.trace_event("{} #{} gets {}, seat {} x{}", get_id(), token, result.status, result.seat,
                       result.quantity);
@@ -369,6 +407,9 @@ void GatewayHost::finish_write(RequestToken token, const Delivery& delivery) {
 }
 
 void GatewayHost::complete_operation(RequestToken token, const OperationResult& result) {
+  if (expired_tokens_.erase(token) > 0) {
+    return;
+  }
   get_context().trace_event("{} #{} gets {}", get_id(), token, format_result(result));
   const auto request = take_request(token, result.status).operation;
   get_context().statistics.record_event(

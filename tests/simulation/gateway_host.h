@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "simulation/checker.h"
@@ -113,6 +114,8 @@ class GatewayHost : public NodeHost, public ClientHandler {
   [[nodiscard]] std::size_t get_request_index(RequestToken token) const;
   [[nodiscard]] Request take_request(RequestToken token, Status status);
   void submit_element(KeyAction action, std::string_view sale, BatchElement element);
+  // Answers the pending ones of these requests with kUnavailable, like the timeout of a batch.
+  void expire_requests(RequestToken first_token, RequestToken last_token);
   void finish_write(RequestToken token, const Delivery& delivery);
 
   Checker& checker_;
@@ -126,6 +129,8 @@ class GatewayHost : public NodeHost, public ClientHandler {
                           boost::container::deque_options_t<boost::container::block_size<32>>>
       pending_requests_;
   boost::unordered_flat_map<RequestToken, Request> pending_writes_;
+  // Answered by expire_requests, and not yet completed by the gateway.
+  std::set<RequestToken> expired_tokens_;
   // The Statistics counter of each Status of a claim, once it has occurred.
   std::array<std::uint64_t*, UINT8_MAX + 1> status_counters_{};
   std::map<std::string, SaleRecord> records_;

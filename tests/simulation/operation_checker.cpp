@@ -252,6 +252,14 @@ void Checker::check_result(const ControlSale& request, Step start, const Operati
     check_state(sale, start, SaleState::kDeleted);
     return;
   }
+  if (const auto* record = std::get_if<SaleRecord>(&result.value)) {
+    require(request.action == SaleAction::kOpen
+                ? record->state != SaleState::kScheduled
+                : request.action == SaleAction::kClose && !is_unfinished(*record),
+            "a control of {} has no reading, and the state {}", sale.name,
+            format_sale_state(record->state));
+    return check_record(sale, start, *record);
+  }
   const auto& reading = get_value<SaleReading>(result, "sale control");
   check_reading(sale, start, reading);
   require(request.action != SaleAction::kOpen || reading.state != SaleState::kScheduled,

@@ -180,8 +180,9 @@ class ClientHandler {
   virtual void complete_claims(RequestToken token, ElementMask elements, const ClaimResult& result);
   virtual void complete_confirmations(RequestToken token, ElementMask elements,
                                       const ClaimResult& result);
-  // Returns false if the client of a pending claim has left. The claims of its batch are then not
-  // sent, unless they already were, and still complete.
+  // Returns false if the client of a pending element of a batch has left, or has been answered with
+  // kUnavailable. A claim is then not sent, unless it already was, and no element takes a further
+  // step. Each still completes.
   [[nodiscard]] virtual bool is_claim_awaited(RequestToken /*token*/) const { return true; }
   virtual void complete_operation(RequestToken token, const OperationResult& result) = 0;
   // Called for a new sale and for each later version of its record; states can be skipped. The

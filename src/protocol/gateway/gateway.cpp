@@ -344,15 +344,11 @@ void Gateway::filter_queued_claims() {
 }
 
 bool Gateway::should_fail_fast(SaleId sale_id, std::uint8_t shard) const {
-  return filters_.is_refusing_most_claims() &&
-         (outages_.get_failed_groups() & get_group_bit(get_shard_group(shard))) != 0 &&
+  return (outages_.get_failed_groups() & get_group_bit(get_shard_group(shard))) != 0 &&
          filters_.has_whole_filter(sale_id, shard);
 }
 
 void Gateway::fail_pending_claims(GroupMask groups) {
-  if (!filters_.is_refusing_most_claims()) {
-    return;
-  }
   visit_groups(groups & ~get_group_bit(kRootGroup), [this](GroupIndex group) {
     const auto shard = static_cast<std::uint8_t>(group - get_shard_group(0));
     const auto find_failure = [this, shard](const Origin& origin,
@@ -380,6 +376,7 @@ bool Gateway::is_abandoned(const Origin& origin) const {
 }
 
 void Gateway::handle_sale_change(const SaleRecord& record) {
+  outages_.expect_groups((get_group_bit(record.shard_count) - 1) << get_shard_group(0));
   filters_.handle_sale_change(record);
   client_handler_->handle_sale_change(record);
 }

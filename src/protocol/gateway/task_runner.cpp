@@ -7,6 +7,13 @@
 #include "protocol/gateway/request_source.h"
 
 namespace tallytree {
+namespace {
+
+bool is_transient(Status status) {
+  return status == Status::kOverloaded || status == Status::kUnavailable;
+}
+
+}  // namespace
 
 TaskPointer TaskRunner::start_task(RequestToken token, bool is_claim, TimePoint start_time) {
   ++unfinished_count_;
@@ -23,9 +30,11 @@ void TaskRunner::dismiss_task(Task& task) {
 
 void TaskRunner::finish_task(Task& task, const OperationResult& result) {
   dismiss_task(task);
+  const OperationResult& outcome =
+      task.fallback_result && is_transient(result.status) ? *task.fallback_result : result;
   for (RequestToken token = task.token; token != task.token + task.element_count; ++token) {
     if (!task.is_claim) {
-      client_handler_->complete_operation(token, result);
+      client_handler_->complete_operation(token, outcome);
     } else if (const auto* claim = std::get_if<ClaimResult>(&result.value)) {
       client_handler_->complete_claim(token, *claim);
     } else {
@@ -36,6 +45,13 @@ void TaskRunner::finish_task(Task& task, const OperationResult& result) {
 
 void TaskRunner::send_request(const TaskPointer& task, GroupIndex group, const Request& request,
                               AnswerStep step) {
+  // The client may since have got a refusal from another gateway. This request is newer than that
+  // refusal, so the shard's fence would admit it.
+  if ((std::holds_alternative<ClaimRequest>(request) ||
+       std::holds_alternative<HoldRequest>(request)) &&
+      !client_handler_->is_claim_awaited(task->token)) {
+    return finish_task(*task, {Status::kUnavailable});
+  }
   const Origin origin{.link = kTaskSource,
                       .lane = select_request_lane(group, request, get_directory()),
                       .sequence = next_request_number_++};
@@ -71,7 +87,7 @@ bool TaskRunner::handle_answer(const Origin& origin, const Answer& answer) {
   if (task->is_finished) {
     return false;
   }
-  if (answer.status == Status::kOverloaded || answer.status == Status::kUnavailable) {
+  if (is_transient(answer.status)) {
     finish_task(*task, {answer.status});
     return true;
   }

@@ -23,6 +23,8 @@ struct Task {
   bool is_directory_incomplete = false;
   // The elements of a batch share a task until their sale is known, and then have the next tokens.
   std::size_t element_count = 1;
+  // If set, it is the result instead of kUnavailable or kOverloaded.
+  std::unique_ptr<OperationResult> fallback_result;
 };
 using TaskPointer = std::shared_ptr<Task>;
 
@@ -54,6 +56,7 @@ class TaskRunner {
   void dismiss_task(Task& task);
 
   // Calls `step` with the answer, unless that is kOverloaded or kUnavailable and finishes the task.
+  // A claim or HoldRequest that is no longer awaited gets kUnavailable instead of being sent.
   void send_request(const TaskPointer& task, GroupIndex group, const Request& request,
                     AnswerStep step);
   // Calls `step` once the directory has the version in the body of `answer`.

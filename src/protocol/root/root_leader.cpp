@@ -135,7 +135,8 @@ void RootLeader::handle_command_result(const CommandResult& result) {
     spdlog::info("admin action {}: {}", is_accepted ? "accepted" : "refused", command.description);
   }
   if (status == Status::kCreated) {
-    used_shard_count_ = std::max(used_shard_count_, context_.shard_count);
+    used_shard_count_ =
+        std::max(used_shard_count_, std::get<CreateCommand>(command.command).shard_count);
   }
   if (const auto* control = std::get_if<ControlCommand>(&command.command);
       control != nullptr && control->action == SaleAction::kClose && status == Status::kOk) {
@@ -167,7 +168,9 @@ void RootLeader::queue_creation(const Origin& origin, const CreateRequest& reque
           .settings = request.settings,
           .expected_version = request.expected_version,
           .hash_key = request.hash_key,
-          .shard_count = context_.shard_count,
+          // A root that restarts early must not use shards that the tree cannot reach yet.
+          .shard_count =
+              std::min(context_.shard_count, context_.combiners.get_routed_shard_count()),
           .id_offset = static_cast<std::uint32_t>(context_.environment.generate_random())},
       "create", fmt::format("sale={} capacity={}", request.name, request.settings.capacity),
       request.actor, now);

@@ -102,6 +102,7 @@ void Downlink::record_header(Child& child, const UpHeader& header, TimePoint now
   link.grants.record_subscription(header.grant_subscription);
   grant_subscriber_count_ += link.grants.is_subscribed() ? 1 : 0;
   link.is_seeking_leader = header.is_seeking_leader;
+  link.shard_count = std::max<std::uint8_t>(header.shard_count, 1);
   if (header.is_active) {
     link.gateway_time = subtract_age(now, header.gateway_age_ms);
     gateway_evidence_.merge_evidence({link.gateway_time, subtract_age(now, header.throttle_age_ms),
@@ -222,6 +223,14 @@ GroupMask Downlink::get_child_groups(TimePoint now) const {
     }
   }
   return groups;
+}
+
+std::uint8_t Downlink::get_routed_shard_count() const {
+  std::uint8_t count = kMaxShardCount;
+  for (const Child& child : children_) {
+    count = std::min(count, child.link.shard_count);
+  }
+  return count;
 }
 
 bool Downlink::needs_update(const Child& child, const SaleDirectory* directory) {

@@ -94,6 +94,8 @@ class Downlink {
   [[nodiscard]] std::int64_t count_served_children(TimePoint now) const;
   // On the root: returns the groups of the shard leaders that have recently sent a frame.
   [[nodiscard]] GroupMask get_child_groups(TimePoint now) const;
+  // On the root: returns the number of shards that every connected child dials.
+  [[nodiscard]] std::uint8_t get_routed_shard_count() const;
   [[nodiscard]] const GatewayEvidence& get_gateway_evidence() const { return gateway_evidence_; }
 
  private:
@@ -103,6 +105,7 @@ class Downlink {
   struct LinkState {
     bool is_active = false;
     bool is_seeking_leader = false;
+    std::uint8_t shard_count = kMaxShardCount;
     bool has_directory = false;
     // The child lacks many changes, and this flush has sent its share of directory records.
     bool is_update_deferred = false;

@@ -10,6 +10,9 @@ namespace tallytree {
 // Distinguishes an outage of a Raft group from a failover, which ends within kMinOutageDelay.
 class OutageTracker {
  public:
+  // Those of `groups` that have never been reachable count as lost from the next update on.
+  void expect_groups(GroupMask groups) { reachable_groups_ |= groups & ~lost_groups_; }
+
   // Returns the groups whose outage begins with this call. A further lost group postpones it.
   GroupMask update_groups(GroupMask reachable_groups, TimePoint now) {
     const GroupMask new_lost_groups =

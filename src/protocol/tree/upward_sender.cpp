@@ -34,6 +34,7 @@ UpwardSender::UpwardSender(const TreeConfig& config, Environment& environment, R
       lanes_(lanes),
       directory_(directory),
       min_interval_(get_min_interval(config)),
+      shard_count_(config.shard_count),
       is_pyramid_(config.routing == Routing::kPyramid && !config.parents.empty()),
       is_shard_replica_(is_replica(config.id)) {}
 
@@ -148,6 +149,7 @@ std::size_t UpwardSender::send_frame(ParentIndex index, const DemandTable* child
       .batch_interval_us = static_cast<std::uint32_t>(batch_clock_.get_interval() / 1us),
       .is_active = is_active,
       .is_seeking_leader = is_seeking_leader(parent),
+      .shard_count = shard_count_,
       .gateway_age_ms = compute_age_ms(gateway_evidence_.ready_time, now),
       .throttle_age_ms = compute_age_ms(gateway_evidence_.throttle_time, now),
       .gateway_directory_version = gateway_evidence_.directory_version,

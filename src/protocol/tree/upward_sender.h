@@ -54,6 +54,7 @@ class UpwardSender {
   const SaleDirectory& directory_;
   Duration min_interval_;
   Duration min_batch_interval_{};
+  std::uint8_t shard_count_;
   bool is_pyramid_;
   // A shard replica keeps checking the root while idle, so that LeaderPolicy has a current view.
   bool is_shard_replica_;

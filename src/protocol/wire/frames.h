@@ -92,6 +92,8 @@ struct UpHeader {
   bool is_active = false;
   // Towards a replica: no leader of that replica's group answers; see Router::get_sought_groups.
   bool is_seeking_leader = false;
+  // The number of shards in the child's configuration. A child of the root dials only those.
+  std::uint8_t shard_count = kMaxShardCount;
   // The child's GatewayEvidence, with the time since its ready_time and since its throttle_time.
   std::uint16_t gateway_age_ms = kUnknownGatewayAge;
   std::uint16_t throttle_age_ms = kUnknownGatewayAge;

@@ -34,7 +34,9 @@ OperationEncoder create_encoder(const Request& request, BodyFormatter format_bod
 
 OperationEncoder create_reading_encoder(const Request& request, const std::string& sale) {
   return create_encoder(request, [sale](const OperationResult& result) {
-    return format_reading(sale, std::get<SaleReading>(result.value));
+    const auto* record = std::get_if<SaleRecord>(&result.value);
+    return record != nullptr ? format_sale(*record)
+                             : format_reading(sale, std::get<SaleReading>(result.value));
   });
 }
 

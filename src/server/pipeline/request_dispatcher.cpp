@@ -175,17 +175,25 @@ void RequestDispatcher::check_deadlines() {
   ReplyId expired_count = 0;
   TimePoint next_time = kNever;
   for (RingQueue<Deadline>* deadlines : {&request_deadlines_, &batch_deadlines_}) {
-    for (; !deadlines->empty(); deadlines->pop_front()) {
-      const auto [time, id] = deadlines->front();
+    for (std::size_t index = 0; index < deadlines->size(); ++index) {
+      const auto [time, id] = (*deadlines)[index];
       if (!replies_.contains(id)) {
         continue;
       }
-      // A batch of claims never follows a pending operation, and no other batch makes one fail.
-      if (time > now || (deadlines == &batch_deadlines_ && order_.has_operation_before(id))) {
+      if (time > now) {
         next_time = std::min(next_time, time);
         break;
       }
-      expired_count = std::max(expired_count, id - first_id + 1);
+      // A batch of claims never follows a pending operation, and no other batch makes one fail.
+      if (deadlines == &batch_deadlines_ && order_.has_operation_before(id)) {
+        next_time = now;
+      } else {
+        expired_count = std::max(expired_count, id - first_id + 1);
+      }
+    }
+    while (!deadlines->empty() && (!replies_.contains(deadlines->front().id) ||
+                                   deadlines->front().id - first_id < expired_count)) {
+      deadlines->pop_front();
     }
   }
   if (next_time != kNever) {

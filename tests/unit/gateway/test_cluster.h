@@ -119,6 +119,15 @@ class TestCluster : private ClientHandler {
     EXPECT_EQ(failure_count_, previous_count);
   }
 
+  // Sends one key, whose client has got kUnavailable before the shard answers.
+  void run_expired_request(KeyAction action, std::string_view sale, std::string_view key) {
+    const BatchElement element{key, 1};
+    get_gateway().submit_batch(next_token_++, {action, sale, {&element, 1}}, now_);
+    run_for(1ms);
+    expired_token_ = next_token_ - 1;
+    wait_for_results();
+  }
+
   // Reports the seats of every grant since the last call as written.
   void report_deliveries() {
     for (const Delivery& delivery : std::exchange(deliveries_, {})) {
@@ -169,12 +178,16 @@ class TestCluster : private ClientHandler {
     failure_count_ += result.status == Status::kOk ? 0 : 1;
     last_result_ = result;
   }
+  [[nodiscard]] bool is_claim_awaited(RequestToken token) const override {
+    return token != expired_token_;
+  }
   void handle_sale_change(const SaleRecord& /*record*/) override {}
 
   TimePoint now_{1h};
   std::map<NodeId, Host> hosts_;
   bool is_root_cut_ = false;
   RequestToken next_token_ = 0;
+  std::optional<RequestToken> expired_token_;
   RequestToken result_count_ = 0;
   std::size_t failure_count_ = 0;
   OperationResult last_result_;

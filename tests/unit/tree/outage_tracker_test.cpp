@@ -10,6 +10,14 @@ constexpr GroupMask kFirstGroup = 2;
 constexpr GroupMask kSecondGroup = 4;
 constexpr TimePoint kStart = TimePoint() + 1h;
 
+TEST(OutageTrackerTest, ExpectedGroupHasAnOutageIfItIsNeverReachable) {
+  OutageTracker tracker;
+  tracker.expect_groups(kFirstGroup);
+  EXPECT_EQ(tracker.update_groups(0, kStart), 0);
+  tracker.expect_groups(kFirstGroup);
+  EXPECT_EQ(tracker.update_groups(0, kStart + kMinOutageDelay), kFirstGroup);
+}
+
 TEST(OutageTrackerTest, FailoverIsNoOutage) {
   OutageTracker tracker;
   EXPECT_EQ(tracker.update_groups(kAllGroups, kStart), 0);
