@@ -2,7 +2,8 @@
  * What a leader of src/protocol/raft may assume when any number of disks can be old. Raft alone is
  * then unsafe, so a leader serves only once it has verified its log: by a comparison with the other
  * groups, or because its voters all have its predecessor's verification. The model checks that no
- * leader serves with a log that lacks a served commit.
+ * leader serves with a log that lacks a served commit, and that none needs a comparison unless a
+ * replica has restarted.
  *
  * A log is a bit set with one bit for each served commit, in the order of time, and the term of its
  * last entry. Elections, appends and recoveries are atomic, and any replica can be paused for any
@@ -45,6 +46,7 @@
 #define SAME_VERIFICATION 4
 #define SAME_INCARNATIONS 5
 #define WHOLE_LOG 6
+#define INHERITANCE 7 /* Without it, a verified winner draws a new id. */
 #ifndef DROPPED
 #define DROPPED NO_CLAUSE
 #endif
@@ -74,7 +76,7 @@ Disk backup[N];
 bit has_backup;
 byte restart_count, commit_count, election_count, verification_count, update_count, committed;
 byte members; /* A choice within one atomic step; 0 between steps. */
-hidden byte i, is_possible, is_verified, has_lost_commit;
+hidden byte i, is_possible, is_verified, has_lost_commit, has_needless_comparison;
 
 #define SELF (_pid - 1)
 #define self replica[SELF]
@@ -95,7 +97,7 @@ inline copy_disk(to, from) { to.term = from.term; to.log = from.log; to.log_term
 
 inline step_down(index) { replica[index].is_leader = false; replica[index].restarted = 0 }
 
-/* Replica::mark_log_verified. Its random id differs from all others. */
+/* Replica::set_log_verified. Its random id differs from all others. */
 inline verify_log() { verification_count++; self.verification = 1 + verification_count }
 
 inline restart_replica() {
@@ -145,8 +147,9 @@ inline elect_replica() {
     for_members(step_down(i); member.term = self.term);
     exchange_incarnations();
     self.is_leader = true;
-    self.verification = 0;
-    if :: is_verified -> verify_log() :: else fi
+    check_property(is_verified || restart_count > 0, has_needless_comparison);
+    self.verification = (is_verified -> self.verification : 0);
+    if :: is_verified && !has_clause(INHERITANCE) -> verify_log() :: else fi
   :: else
   fi
 }
@@ -157,7 +160,8 @@ inline send_log() {
     step_down(i); member.term = self.term; member.log = self.log; member.log_term = self.log_term;
     member.floor = (get_position(member) >= member.floor -> 0 : member.floor);
     member.verification =
-      ((member.known & ~self.known) == 0 || !has_clause(SAME_INCARNATIONS) -> self.verification : 0));
+      (member.verification == self.verification || (member.known & ~self.known) == 0 ||
+       !has_clause(SAME_INCARNATIONS) -> self.verification : 0));
   exchange_incarnations();
   self.restarted = self.restarted & ~members
 }

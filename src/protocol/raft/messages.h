@@ -18,7 +18,8 @@ using ReadNumber = std::uint64_t;
 // Numbers the appends that a leader sends to one follower in one term, from 1.
 using SequenceNumber = std::uint64_t;
 
-// Random. Names one leader's verification of its log, or is 0; see Replica::set_log_verified.
+// Random. Names one leader's verification of its log, which its successors inherit, or is 0; see
+// Replica::set_log_verified.
 using VerificationId = std::uint64_t;
 
 // Far above any real term, index or incarnation number, and low enough that arithmetic on them

@@ -242,8 +242,8 @@ void Replica::adopt_term(Term term, TimePoint now) {
 
 void Replica::update_role(TimePoint now) {
   if (election_.is_won()) {
-    const VerificationId previous_id = std::exchange(verification_id_, 0);
-    set_log_verified(previous_id != 0 && election_.have_voters_verification(previous_id));
+    // A new id would differ from that of a replica that misses this term and votes in the next.
+    set_log_verified(is_log_verified() && election_.have_voters_verification(verification_id_));
     election_.handle_victory(now);
     transfer_deadline_.reset();
     role_.emplace<Leader>(context_, last_read_, now);

@@ -64,8 +64,8 @@ class Replica {
   // Records whether other nodes have confirmed that this leader's log lacks no commit, which Raft
   // alone cannot know after the loss of two disks. Precondition: get_leader_term().
   void set_log_verified(bool is_verified);
-  // A new leader's log is verified if it and its voters all had the log of one verified leader, and
-  // have not restarted since. Precondition: get_leader_term().
+  // A new leader's log is verified if it and its voters all have a log that descends from one
+  // verification, and have not restarted since. Precondition: get_leader_term().
   [[nodiscard]] bool is_log_verified() const { return verification_id_ != 0; }
 
   [[nodiscard]] std::size_t get_peer_count() const { return raft::get_peer_count(config_); }

@@ -62,7 +62,8 @@ void LossDetector::check_watermark(const Watermark& watermark, TimePoint now) {
     is_confirming_watermark_ = true;
     suspect_watermarks_.add_item(watermark);
   }
-  replica_.set_log_verified(!is_checking() && !has_lost_commits_);
+  // A suspect watermark revokes no verification: a deposed leader sees those of its successor.
+  replica_.set_log_verified((replica_.is_log_verified() || !is_checking()) && !has_lost_commits_);
 }
 
 std::optional<FailDirectoryCommand> LossDetector::take_command() {

@@ -44,6 +44,19 @@ TEST_F(RaftVerification, PassesThroughFailoversAndToRestartedReplicas) {
   }
 }
 
+TEST_F(RaftVerification, PassesWithTheVoteOfAReplicaThatMissedATerm) {
+  for (int count = 0; count < 3; ++count) {
+    const Term term = group.get_status(leader).term;
+    // The previous leader returns without having heard from this one.
+    for (ReplicaIndex index = 0; index < group.get_size(); ++index) {
+      group.set_isolated(index, false);
+    }
+    group.set_isolated(leader, true);
+    EXPECT_TRUE(wait_for_successor(term));
+    group.run_for(200ms);
+  }
+}
+
 TEST_F(RaftVerification, DoesNotPassFromALeaderThatHasRevokedIt) {
   get_leader().set_log_verified(false);
   group.run_for(kHeartbeatInterval);
