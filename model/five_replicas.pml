@@ -127,8 +127,8 @@ inline start_process() {
 }
 
 /*
- * Recovery::choose_term. The model assumes that the random step passes every term so far, and takes
- * the shortest such step.
+ * Recovery::reserve_term. The model takes the shortest step that passes every term so far;
+ * term_reservation.pml checks how a replica finds one.
  */
 inline choose_term() {
   for (i : 0 .. CLONE) {

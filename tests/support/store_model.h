@@ -99,6 +99,7 @@ inline std::string StoreModel::describe_state() const {
   for (const Incarnation& incarnation : hard_state.incarnations) {
     text += fmt::format(" incarnation {}/{}", incarnation.number, incarnation.tie_breaker);
   }
+  text += fmt::format(" reserved term {}", hard_state.reserved_term);
   for (const SharedBytes& piece : snapshot.pieces) {
     text += " piece " + describe_bytes(piece);
   }

@@ -48,7 +48,8 @@ class ReplayVisitor final : public LogVisitor {
     const Term last_term = log_.get_last().term;
     return hard_state_.term >= last_term
                ? hard_state_
-               : HardState{last_term, std::nullopt, hard_state_.incarnations};
+               : HardState{last_term, std::nullopt, hard_state_.incarnations,
+                           hard_state_.reserved_term};
   }
 
  private:

@@ -20,6 +20,8 @@ struct HardState {
   std::optional<std::uint8_t> voted_for;
   // The highest incarnation that this replica has seen of each id.
   GroupIncarnations incarnations{};
+  // The highest term that a recovering replica has announced before it entered that term.
+  Term reserved_term = 0;
 };
 
 struct LogEntry {

@@ -26,6 +26,13 @@ void LogWriter::set_incarnations(const GroupIncarnations& incarnations) {
   next_write_.hard_state = hard_state_;
 }
 
+void LogWriter::raise_reserved_term(Term term) {
+  if (term > hard_state_.reserved_term) {
+    hard_state_.reserved_term = term;
+    next_write_.hard_state = hard_state_;
+  }
+}
+
 void LogWriter::append_entry(LogEntry entry) {
   if (entry.index <= submitted_index_) {
     submitted_index_ = entry.index - 1;

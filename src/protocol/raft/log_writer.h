@@ -25,6 +25,8 @@ class LogWriter {
   [[nodiscard]] Term get_term() const { return hard_state_.term; }
   void set_hard_state(TermAndVote state);
   void set_incarnations(const GroupIncarnations& incarnations);
+  // Ignores a `term` at or below HardState::reserved_term.
+  void raise_reserved_term(Term term);
   // As Log::append_entry.
   void append_entry(LogEntry entry);
   // Replaces the log. The state machine has already loaded `snapshot`.

@@ -19,6 +19,12 @@ void check_position(LogPosition position, Term frame_term) {
               "log position has exactly one of term and index equal to 0");
 }
 
+void check_reserved_term(Term term, const Frame& frame) {
+  check_field(term.get_value() < kMaxCounter, "reserved_term is 2^62 or more");
+  check_field(term == 0 || frame.replica_count == kMaxReplicaCount,
+              "reserved_term is set in a group of three");
+}
+
 void check_append(const Append& append, Term frame_term) {
   check_position(append.previous, frame_term);
   Term previous_term = append.previous.term;
@@ -46,7 +52,11 @@ Frame decode_frame(ByteView bytes) {
   }
   check_field(infer_group_size(frame.incarnations) <= frame.replica_count,
               "frame has an incarnation of a replica beyond its replica_count");
+  if (frame.recovery_query) {
+    check_reserved_term(frame.recovery_query->reserved_term, frame);
+  }
   if (frame.recovery_answer) {
+    check_reserved_term(frame.recovery_answer->reserved_term, frame);
     check_position(frame.recovery_answer->last, frame.term);
   }
   if (frame.vote_request) {

@@ -38,6 +38,8 @@ struct LogPosition {
 
 struct RecoveryQuery {
   std::uint64_t nonce = 0;
+  // The term that the sender will enter, or 0. The receiver stores it before it answers.
+  Term reserved_term = 0;
 };
 
 struct RecoveryAnswer {
@@ -45,6 +47,8 @@ struct RecoveryAnswer {
   LogPosition last;
   // The sender's term is still that of its disk, which may be old.
   bool is_recovering = false;
+  // HardState::reserved_term of the sender.
+  Term reserved_term = 0;
 };
 
 struct VoteRequest {

@@ -11,7 +11,8 @@ namespace {
 // The first entry of every log. No leader has its term, because campaigning needs a non-empty log
 // and raises the term. Replicas that create it independently therefore create the same log.
 constexpr LogPosition kFirstPosition = {.term = 1, .index = 1};
-constexpr std::uint64_t kMaxTermStep = 1'000'000;
+// Exceeds the number of elections that a group can hold: ten a second take 13 years.
+constexpr std::uint64_t kTermStep = std::uint64_t{1} << 32U;
 
 }  // namespace
 
@@ -38,6 +39,7 @@ void Recovery::handle_connect(PeerIndex peer) { peers_[peer].is_query_due = !pee
 void Recovery::handle_query(PeerIndex peer, const RecoveryQuery& query, Incarnation sender) {
   peers_[peer].nonce_to_echo = query.nonce;
   peers_[peer].has_querier_incarnation = sender.is_set();
+  context_.writer.raise_reserved_term(query.reserved_term);
 }
 
 bool Recovery::handle_answer(PeerIndex peer, Term term, const GroupIncarnations& incarnations,
@@ -49,6 +51,7 @@ bool Recovery::handle_answer(PeerIndex peer, Term term, const GroupIncarnations&
   peers_[peer].answer = answer.last;
   peers_[peer].is_recovering = answer.is_recovering;
   highest_answer_term_ = std::max(highest_answer_term_, term);
+  context_.writer.raise_reserved_term(answer.reserved_term);
   PeerVector<LogPosition> answers;
   for (const Peer& other : peers_) {
     if (other.answer) {
@@ -69,6 +72,10 @@ bool Recovery::handle_answer(PeerIndex peer, Term term, const GroupIncarnations&
     query_time_ = kImmediately;
     return false;
   }
+  if (needs_reservation()) {
+    reserve_term();
+    return false;
+  }
   const auto [lowest_answer, highest_answer] = std::ranges::minmax(answers);
   set_floor(lowest_answer, highest_answer);
   return finish_bootstrap(highest_answer);
@@ -83,19 +90,28 @@ bool Recovery::are_answers_current() const {
   });
 }
 
-Term Recovery::choose_term() {
-  const Term term = std::max(highest_answer_term_, context_.writer.get_term());
+Term Recovery::choose_term() const {
+  return std::max({highest_answer_term_, context_.writer.get_term(), own_reservation_});
+}
+
+// In a group of five, two lost disks can leave the silent peer as the only one that knows a term. A
+// second leader of that term would write other entries at the same positions, and log matching
+// would accept both.
+bool Recovery::needs_reservation() const {
   const auto is_silent = [](const Peer& peer) { return !peer.answer; };
   const auto is_recovering = [](const Peer& peer) { return peer.answer && peer.is_recovering; };
   // In term 0 all these logs are empty, so none of their replicas can campaign.
-  if (term == 0 || std::ranges::none_of(peers_, is_silent) ||
-      std::ranges::none_of(peers_, is_recovering)) {
-    return term;
-  }
-  // In a group of five, two lost disks can leave the silent peer as the only one that knows a term.
-  // A second leader of that term would write other entries at the same positions, and log matching
-  // would accept both. The step is random because the forgotten term can follow such a step too.
-  return term + 1 + context_.environment.generate_random() % kMaxTermStep;
+  return !floor_ && own_reservation_ == 0 && choose_term() > 0 &&
+         std::ranges::any_of(peers_, is_silent) && std::ranges::any_of(peers_, is_recovering);
+}
+
+// The forgotten term can follow an earlier step. Four replicas have stored that step before its
+// first use, so one of the answers has reported it. See model/term_reservation.pml.
+void Recovery::reserve_term() {
+  own_reservation_ =
+      std::max(choose_term(), context_.writer.get_hard_state().reserved_term) + kTermStep;
+  context_.writer.raise_reserved_term(own_reservation_);
+  query_time_ = kImmediately;
 }
 
 void Recovery::set_floor(LogPosition lowest_answer, LogPosition highest_answer) {
@@ -160,19 +176,25 @@ bool Recovery::can_answer(PeerIndex peer) const {
           (incarnations_.get_own().is_set() && context_.writer.is_hard_state_durable()));
 }
 
-bool Recovery::has_message(PeerIndex peer) const {
-  return can_answer(peer) || (peers_[peer].is_query_due && nonce_);
+// The querier is the fourth replica that stores its reservation.
+bool Recovery::can_query(PeerIndex peer) const {
+  return peers_[peer].is_query_due && nonce_ &&
+         (own_reservation_ == 0 || floor_ || context_.writer.is_hard_state_durable());
 }
 
+bool Recovery::has_message(PeerIndex peer) const { return can_answer(peer) || can_query(peer); }
+
 void Recovery::fill_frame(PeerIndex peer, Frame& frame) {
-  if (std::exchange(peers_[peer].is_query_due, false) && nonce_) {
-    frame.recovery_query = {*nonce_};
+  if (nonce_ && can_query(peer)) {
+    peers_[peer].is_query_due = false;
+    frame.recovery_query = {*nonce_, own_reservation_};
   }
   if (const auto nonce =
           can_answer(peer) ? std::exchange(peers_[peer].nonce_to_echo, {}) : std::nullopt) {
     // Includes unsynced entries: a leader may yet commit them with an acknowledgement that the
     // peer sent before it lost its disk.
-    frame.recovery_answer = {*nonce, context_.log.get_last(), !has_floor()};
+    frame.recovery_answer = {*nonce, context_.log.get_last(), !has_floor(),
+                             context_.writer.get_hard_state().reserved_term};
   }
 }
 

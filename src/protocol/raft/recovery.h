@@ -50,8 +50,13 @@ class Recovery {
   [[nodiscard]] bool needs_answers() const { return !is_ready_ || is_bootstrap_requested_; }
   [[nodiscard]] bool are_answers_current() const;
   [[nodiscard]] bool can_answer(PeerIndex peer) const;
+  [[nodiscard]] bool can_query(PeerIndex peer) const;
   // Returns the term up to which an earlier process with this id may have voted.
-  [[nodiscard]] Term choose_term();
+  [[nodiscard]] Term choose_term() const;
+  // Returns true if the answers may omit such a term.
+  [[nodiscard]] bool needs_reservation() const;
+  // Chooses a term above all of them, and starts a query that makes the peers store it.
+  void reserve_term();
   void set_floor(LogPosition lowest_answer, LogPosition highest_answer);
   bool finish_bootstrap(LogPosition best_answer);
 
@@ -61,6 +66,7 @@ class Recovery {
   std::optional<std::uint64_t> nonce_;  // Set until enough peers have answered it.
   TimePoint query_time_ = kImmediately;
   Term highest_answer_term_ = 0;
+  Term own_reservation_ = 0;
   std::optional<LogPosition> floor_;
   // Each floor is sufficient by itself. Under load every new floor is ahead of a slow disk, so
   // readiness is measured against the lowest one.

@@ -63,12 +63,15 @@ TEST_F(RaftFive, RecoversWithThreeAnswers) {
 
 // This replica and replica 4 may have elected replica 3 in term 2, and then lost their disks.
 TEST_F(RaftFive, RecoveryFromARecoveringPeerSkipsTheTermsThatOnlyTheSilentPeerMayKnow) {
-  node.answer_query(1, 1, kFirstPosition);
-  node.answer_query(2, 1, kFirstPosition);
-  const std::uint64_t nonce = node.take_message(4, &Frame::recovery_query).value().nonce;
-  node.receive_frame(4,
-                     {.term = 1, .recovery_answer = RecoveryAnswer{nonce, kFirstPosition, true}});
-  node.complete_writes();
+  // The second query reserves the term.
+  for (int query_count = 0; query_count < 2; ++query_count) {
+    node.answer_query(1, 1, kFirstPosition);
+    node.answer_query(2, 1, kFirstPosition);
+    const std::uint64_t nonce = node.take_message(4, &Frame::recovery_query).value().nonce;
+    node.receive_frame(4,
+                       {.term = 1, .recovery_answer = RecoveryAnswer{nonce, kFirstPosition, true}});
+    node.complete_writes();
+  }
   EXPECT_TRUE(node.get_status().is_ready);
   EXPECT_FALSE(node.request_vote(1, 2, kFirstPosition));
   EXPECT_TRUE(node.request_vote(1, node.get_status().term + 1, kFirstPosition));

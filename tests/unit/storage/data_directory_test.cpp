@@ -131,6 +131,19 @@ TEST_F(StoreTest, WritesTheDocumentedFormat) {
             "00000000000000000000000000000000050000000000000009");
 }
 
+TEST_F(StoreTest, KeepsAReservedTermInRecordsAndSnapshots) {
+  reopen_store();
+  raft::LogWrite write = create_append(1, 2, 2);
+  write.hard_state = raft::HardState{.term = 2, .reserved_term = 99};
+  write_durably(write);
+  reopen_store();
+  EXPECT_EQ(model.hard_state.reserved_term, 99);
+
+  write_durably({.installed_snapshot = create_snapshot(5, 2)});
+  reopen_store();
+  EXPECT_EQ(model.hard_state.reserved_term, 99);
+}
+
 TEST_F(StoreTest, UpgradesFormat1AndContinuesItsLog) {
   Bytes segment;
   boost::algorithm::unhex(std::string("8a9009d42f0000000100000000000000"
