@@ -135,7 +135,8 @@ const char* Leader::poll_failure(TimePoint now) {
   SyncComparison::SyncedIndexes synced_indexes;
   for (FollowerProgress& follower : followers_) {
     follower.advance_state(now);
-    if (!follower.get_reply_time()) {
+    // A follower replies within a heartbeat however slow its disk is.
+    if (follower.get_reply_time() < now - kMaxElectionTimeout) {
       sync_comparison_.record_absence(synced_indexes.size());
     }
     synced_indexes.push_back(follower.get_match_index());
@@ -174,7 +175,9 @@ void Leader::probe_follower_disks(TimePoint now) {
     present_count += is_present ? 1 : 0;
     if (is_present && followers_[peer].get_match_index() == context_.log.get_last_index()) {
       ++idle_count;
-      needs_sample = needs_sample || !sync_comparison_.is_sampled_since(peer, stall_start_);
+      // Only writes replace the delay of an earlier stall in a follower's average.
+      needs_sample = needs_sample || !sync_comparison_.is_sampled_since(peer, stall_start_) ||
+                     sync_comparison_.get_tolerated_delay(peer) > kMaxElectionTimeout;
     }
   }
   if (needs_sample && idle_count >= std::min(present_count, get_majority_size(context_.config))) {

@@ -174,6 +174,42 @@ TEST(RaftFailover, LeaderThatCannotReceiveOrSyncIsReplaced) {
   }
 }
 
+// Returns the failover time after a stall of an idle leader's disk. Before, `set_fault` has hit a
+// follower under load for `fault_time`.
+Duration measure_failover_after_follower_fault(
+    const std::function<void(TestGroup&, ReplicaIndex, bool)>& set_fault, Duration fault_time) {
+  TestGroup group(1, {.trailing_interval = 12ms});
+  const ReplicaIndex leader = initialize_group(group);
+  set_fault(group, get_peers(leader)[0], true);
+  for (Duration time{}; time < fault_time; time += 2ms) {
+    group.propose_command(leader, "x");
+    group.run_for(2ms);
+  }
+  set_fault(group, get_peers(leader)[0], false);
+  group.run_for(3s);
+  group.set_disk_stalled(leader, true);
+  group.propose_command(leader, "x");
+  return measure_failover(group, group.get_status(leader).term);
+}
+
+TEST(RaftFailover, EarlierPauseOfAFollowerDoesNotDelayAResignation) {
+  const auto set_paused = [](TestGroup& group, ReplicaIndex index, bool is_paused) {
+    is_paused ? group.pause_replica(index) : group.resume_replica(index);
+  };
+  for (const Duration time : {100ms, 280ms, 500ms, 1500ms}) {
+    EXPECT_LT(measure_failover_after_follower_fault(set_paused, time), kMaxElectionTimeout + 50ms)
+        << time / 1ms;
+  }
+}
+
+TEST(RaftFailover, EarlierStallOfAFollowersDiskDelaysAResignationOnlyUntilItIsProbed) {
+  for (const Duration time : {500ms, 1500ms, 5000ms}) {
+    EXPECT_LT(measure_failover_after_follower_fault(&TestGroup::set_disk_stalled, time),
+              2 * kMaxElectionTimeout)
+        << time / 1ms;
+  }
+}
+
 TEST(RaftFailover, FollowerThatAnswersButStoresNothingIsNotHealthy) {
   TestGroup group(1);
   const ReplicaIndex leader = initialize_group(group);
