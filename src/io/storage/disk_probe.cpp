@@ -12,6 +12,7 @@
 
 #include "io/storage/file.h"
 #include "io/storage/storage_error.h"
+#include "protocol/wire/timing.h"
 
 namespace tallytree::storage {
 namespace {
@@ -19,6 +20,10 @@ namespace {
 constexpr Duration kProbeInterval = 1s;
 // Exceeds the 2 s within which every request completes.
 constexpr Duration kStallTimeout = 3s;
+// A request waits for the sync in progress and then for its own.
+constexpr Duration kMaxSyncTime = kRequestTimeout / 2;
+// One error of its log ends a replica, so a disk that fails only some writes is not usable either.
+constexpr Duration kFailureMemory = 60s;
 
 }  // namespace
 
@@ -28,7 +33,7 @@ DiskProbe::DiskProbe(const std::filesystem::path& directory)
       }) {}
 
 bool DiskProbe::is_stalled(TimePoint now) const {
-  return write_start_time_.load() <= now - kStallTimeout;
+  return write_start_time_.load() <= now - kStallTimeout || now < failure_end_time_.load();
 }
 
 void DiskProbe::probe_until_stopped(const std::stop_token& stop_token,
@@ -40,9 +45,11 @@ void DiskProbe::probe_until_stopped(const std::stop_token& stop_token,
   std::mutex mutex;
   std::condition_variable_any condition;
   std::unique_lock lock(mutex);
-  while (!condition.wait_for(lock, stop_token, kProbeInterval,
+  bool was_slow = false;
+  while (!condition.wait_for(lock, stop_token, was_slow ? Duration() : kProbeInterval,
                              [&stop_token] { return stop_token.stop_requested(); })) {
-    write_start_time_ = std::min(write_start_time_.load(), std::chrono::steady_clock::now());
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    write_start_time_ = std::min(write_start_time_.load(), start_time);
     try {
       if (!file) {
         file = File::create_unnamed(directory);
@@ -56,10 +63,13 @@ void DiskProbe::probe_until_stopped(const std::stop_token& stop_token,
       }
       // The log needs no unnamed file, and has its own space. Any other error would fail it too.
       if (file && error.get_error_number() != ENOSPC && error.get_error_number() != EDQUOT) {
-        continue;
+        failure_end_time_ = std::chrono::steady_clock::now() + kFailureMemory;
       }
     }
-    write_start_time_ = kNever;
+    was_slow = std::chrono::steady_clock::now() - start_time > kMaxSyncTime;
+    if (!was_slow) {
+      write_start_time_ = kNever;
+    }
   }
 }
 

@@ -8,21 +8,23 @@
 
 namespace tallytree::storage {
 
-// Detects a disk that completes no write, also while the log is idle: its thread syncs one block of
-// an unnamed file each second. Thread-safe.
+// Detects a disk that could not serve requests, also while the log is idle: its thread syncs one
+// block of an unnamed file each second. Thread-safe.
 class DiskProbe {
  public:
   explicit DiskProbe(const std::filesystem::path& directory);
 
-  // Returns true if a write, with its retries after errors, has lasted longer than a request may.
+  // Returns true if no write has completed promptly for longer than a request may last, or if one
+  // has recently failed.
   [[nodiscard]] bool is_stalled(TimePoint now) const;
 
  private:
   void probe_until_stopped(const std::stop_token& stop_token,
                            const std::filesystem::path& directory);
 
-  // kNever between two writes, unless the first has failed.
+  // kNever between two writes, unless the first was slow.
   std::atomic<TimePoint> write_start_time_ = kNever;
+  std::atomic<TimePoint> failure_end_time_ = TimePoint::min();
   std::jthread thread_;
 };
 

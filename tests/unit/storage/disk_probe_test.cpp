@@ -3,7 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <cerrno>
+#include <functional>
 #include <future>
+#include <thread>
+#include <vector>
 
 #include "support/system_call_hook.h"
 #include "support/temporary_directory.h"
@@ -11,35 +14,67 @@
 namespace tallytree::storage {
 namespace {
 
-// Returns whether a probe whose first sync fails with `error_number` is stalled 3 s after it.
-bool is_stalled_after_error(int error_number) {
+// Calls `check` with a probe whose syncs have returned the results of `syncs` in turn, and whose
+// next sync is in progress.
+void check_after_syncs(const std::vector<std::function<int()>>& syncs,
+                       const std::function<void(const DiskProbe&)>& check) {
   const TemporaryDirectory directory;
-  int sync_count = 0;
-  TimePoint failure_time;
-  std::promise<void> second_sync;
+  std::size_t sync_count = 0;
+  std::promise<void> last_sync;
   std::promise<void> resumption;
   const SystemCallHook hook([&](SystemCall call, const std::filesystem::path& /*path*/) {
     if (call != SystemCall::kSync) {
       return 0;
     }
-    if (++sync_count == 1) {
-      failure_time = std::chrono::steady_clock::now();
-    } else if (sync_count == 2) {
-      second_sync.set_value();
+    if (++sync_count <= syncs.size()) {
+      return syncs[sync_count - 1]();
+    }
+    if (sync_count == syncs.size() + 1) {
+      last_sync.set_value();
       resumption.get_future().wait();
     }
-    return error_number;
+    return 0;
   });
   const DiskProbe probe(directory.get_path());
-  EXPECT_EQ(second_sync.get_future().wait_for(60s), std::future_status::ready);
-  const bool is_stalled = probe.is_stalled(failure_time + 3s);
+  EXPECT_EQ(last_sync.get_future().wait_for(60s), std::future_status::ready);
+  check(probe);
   resumption.set_value();
+}
+
+// Returns whether a probe whose first sync fails with `error_number` is stalled 3 s after it.
+// `success_count` syncs follow that one.
+bool is_stalled_after_error(int error_number, std::size_t success_count = 0) {
+  TimePoint failure_time;
+  std::vector<std::function<int()>> syncs(1 + success_count, [] { return 0; });
+  syncs.front() = [&failure_time, error_number] {
+    failure_time = std::chrono::steady_clock::now();
+    return error_number;
+  };
+  bool is_stalled = false;
+  check_after_syncs(
+      syncs, [&](const DiskProbe& probe) { is_stalled = probe.is_stalled(failure_time + 3s); });
   return is_stalled;
 }
 
 TEST(DiskProbe, FailedSyncDoesNotCountAsCompleted) { EXPECT_TRUE(is_stalled_after_error(EIO)); }
 
 TEST(DiskProbe, FullDiskIsNotStalled) { EXPECT_FALSE(is_stalled_after_error(ENOSPC)); }
+
+TEST(DiskProbe, SyncThatOutlastsHalfOfARequestDoesNotCountAsCompleted) {
+  TimePoint start_time;
+  const auto sync_slowly = [&start_time] {
+    start_time = std::chrono::steady_clock::now();
+    std::this_thread::sleep_for(1s);
+    return 0;
+  };
+  check_after_syncs({sync_slowly}, [&start_time](const DiskProbe& probe) {
+    EXPECT_TRUE(probe.is_stalled(start_time + 3s));
+  });
+}
+
+TEST(DiskProbe, SuccessfulSyncDoesNotHideARecentError) {
+  EXPECT_TRUE(is_stalled_after_error(EIO, 1));
+}
 
 }  // namespace
 }  // namespace tallytree::storage
