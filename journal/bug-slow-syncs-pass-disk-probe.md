@@ -1,0 +1,13 @@
+# A disk with syncs of 2 to 3 s counted as healthy
+
+**Found by** an independent model-run test of the fixes to the operator's tools.
+
+**Symptom.** In an idle group, `status` and `--safe-to-stop` accepted such a disk. Stopping another replica then failed claims for a few seconds.
+
+**Cause.** `DiskProbe` accepted any write that ended within 3 s. A request has 1.9 s, and waits for the sync in progress and then for its own.
+
+**Fix.** Only a write of at most 950 ms ends the probe's 3 s, and a slower one is repeated at once. A lower timeout for a single write would fail `status` on every isolated slow sync.
+
+**Cost.** None.
+
+**Test.** `DiskProbe.SyncThatOutlastsHalfOfARequestDoesNotCountAsCompleted` and `test_replica_may_not_stop_while_the_syncs_of_a_peer_exceed_2_s`.
