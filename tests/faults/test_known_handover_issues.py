@@ -94,8 +94,6 @@ def test_healthy_replica_succeeds_a_cut_off_leader_despite_a_slow_follower(
             f"{leader.id} leads after {term_count} terms")
 
 
-@pytest.mark.xfail(strict=False, reason="a follower's pause of under 2 s counts as sync delay, "
-                   "which extends the stall that the leader tolerates of its own disk")
 def test_stalled_leader_resigns_in_time_after_a_short_follower_pause(
         cluster_directory: Path, seed: int) -> None:
     with run_cluster(cluster_directory, SHAPE) as cluster:

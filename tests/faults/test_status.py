@@ -99,7 +99,6 @@ def test_replica_may_not_stop_while_the_disk_of_a_peer_hangs(cluster: Cluster) -
     wait_until(lambda: not run_status(cluster, "problems"), "status is healthy")
 
 
-@pytest.mark.xfail(raises=AssertionError, reason="the disk probe accepts a sync of up to 3 s")
 def test_replica_may_not_stop_while_the_syncs_of_a_peer_exceed_2_s(cluster: Cluster) -> None:
     slow_replica = cluster.find_replica("root", "follower")
     leader = cluster.find_replica("root", "leader")
