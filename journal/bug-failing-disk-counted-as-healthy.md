@@ -10,6 +10,4 @@
 
 **Cost.** None.
 
-**Open.** Syncs of 2 to 3 s pass the probe but exceed a request's deadline. No fix was tried.
-
-**Test.** `DiskProbe.FailedSyncDoesNotCountAsCompleted`. `test_replica_may_not_stop_while_the_syncs_of_a_peer_exceed_2_s` is expected to fail.
+**Test.** `DiskProbe.FailedSyncDoesNotCountAsCompleted`. [Slow syncs](bug-slow-syncs-pass-disk-probe.md) and [intermittent errors](bug-intermittent-errors-pass-disk-probe.md) were fixed later.

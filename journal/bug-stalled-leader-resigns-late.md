@@ -6,6 +6,6 @@
 
 **Cause.** A leader tolerates a stall of three times its followers' sync delay. The follower's absence counted as such a delay, and the average decays only while the group writes.
 
-**Fix.** `SyncComparison` discards the measurements of a follower that was absent, once it has caught up. It costs nothing. An absence of under 2 s [still counts](bug-stalled-leader-after-short-pause.md).
+**Fix.** `SyncComparison` discards the measurements of a follower that was absent, once it has caught up. It costs nothing. An absence of under 2 s [still counted](bug-stalled-leader-after-short-pause.md).
 
 **Test.** `SyncComparisonTest.ForgetsTheDelayOfAnAbsentFollowerOnceItHasCaughtUp`.

@@ -34,9 +34,9 @@ root leader it could issue a number again without `data_loss`. The model shows t
 |-|-|
 | A recovering peer's answer counts only if all four answer | Not built. The group could not restart after a power loss beside a dead machine |
 | Each replica owns every fifth term | Not built. A leader that loses its disk can win its own term again |
-| A replica that recovers with a recovering peer's answer, and without all four, adds a random step of up to 1,000,000 to its term (chosen) | One byte in each answer. After a restart of the whole group the term is large |
+| A replica that recovers with a recovering peer's answer, and without all four, adds a random step of up to 1,000,000 to its term (chosen first) | One byte in each answer. After a restart of the whole group the term is large |
 
-The model assumes that the step passes every forgotten term. It hits a given one with a probability of one in a million. The survivor's
+The model assumes that the step passes every forgotten term. A random one hit a given term with a probability of one in a million, so a [reserved step](bug-term-step-collision.md) has replaced it. The survivor's
 log now conflicts with the new leader's, as in a group of three.
 
 ## Split votes

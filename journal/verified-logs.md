@@ -19,6 +19,8 @@ while one shard was down therefore stopped every key.
 `model/two_lost_disks.pml` starts with a verified leader. An old disk is that of the first state, unless it comes from a backup. In a group of five, two replicas
 campaign, and two others restart, always with old disks. The model omits two leaders that write different entries under one term and index.
 
+The state counts are from before [a winner kept its predecessor's id](bug-two-root-failovers-stop-shards.md).
+
 | Bounds; five replicas have two commits | Result | States | In CI |
 |-|-|-|-|
 | Three replicas, 3 commits, 3 restarts | Holds | 513,271 | yes |

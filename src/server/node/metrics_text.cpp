@@ -159,7 +159,7 @@ void add_replica_metrics(const NodeSnapshot& snapshot, const ReplicaStatus& repl
   output.add_counter("tallytree_storage_repairs_total",
                      "Rewrites of the data directory after a removed or corrupted file.",
                      to_sample(snapshot.storage_repair_count), {{"group", group}});
-  add_gauge("tallytree_disk_stalled", "1 while the data disk has completed no write for 3 s.",
+  add_gauge("tallytree_disk_stalled", "1 while the data disk is far too slow or fails writes.",
             snapshot.is_disk_stalled ? 1 : 0);
   output.add_counter("tallytree_raft_elections_won_total", "Terms that this process has led.",
                      to_sample(snapshot.won_election_count), {{"group", group}});
