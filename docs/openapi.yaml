@@ -439,7 +439,7 @@ paths:
       operationId: openSale
       summary: Opens a scheduled sale now. No effect on one that has opened. Needs the admin role.
       responses:
-        "200": {$ref: "#/components/responses/Reading"}
+        "200": {$ref: "#/components/responses/ReadingOrSale"}
         "404": {$ref: "#/components/responses/UnknownSale"}
         "409": {$ref: "#/components/responses/InvalidState"}
         default: {$ref: "#/components/responses/Problem"}
@@ -493,7 +493,7 @@ paths:
       operationId: closeSale
       summary: Ends the sale for good, and returns its final `granted`. Needs the admin role.
       responses:
-        "200": {$ref: "#/components/responses/Reading"}
+        "200": {$ref: "#/components/responses/ReadingOrSale"}
         "404": {$ref: "#/components/responses/UnknownSale"}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -628,6 +628,12 @@ components:
       content:
         application/json:
           schema: {$ref: "#/components/schemas/Reading"}
+    ReadingOrSale:
+      description: The counter, or only the settings and state while a shard has no leader.
+      content:
+        application/json:
+          schema:
+            oneOf: [{$ref: "#/components/schemas/Reading"}, {$ref: "#/components/schemas/Sale"}]
     Claim:
       description: The key's seats. Identical on every retry.
       content:

@@ -8,9 +8,10 @@
 
 **Fix.** A sale that was scheduled at the start of an `open` has opened during the request, with every count at 0. The gateway replies with that reading.
 
-**Not fixed.** The reply of `close` must have `gaps`, `unconfirmed` and the counts of holds, which only the shards know. Reporting a missing shard's seats as unconfirmed would let
-a later read return a smaller `count`, and omitting the fields would break the reply's schema. `close` therefore still gets 503, as does `open` of a sale that has already opened. That is a known issue, with an expected failure.
+If the read after `close` or another `open` fails, the reply is the sale's settings and state. Only the shards know `gaps`, `unconfirmed` and the counts of holds.
 
-**Cost.** None.
+**Rejected.** Reporting a missing shard's seats as unconfirmed would let a later read return a smaller `count`.
+
+**Cost.** That reply takes up to 2 s, and has no counts. It replaces only a 503.
 
 **Test.** `tests/cluster/test_control_without_shard.py`.

@@ -1,11 +1,13 @@
-# Three kinds of request wait for a dead shard (open)
+# Three kinds of request waited for a dead shard
 
-**Found by** independent model-run tests of the API, the tree and client histories.
+**Found by** an independent model-run test of the API, the tree and client histories.
 
-**Symptom.** They take 1.4 to 1.9 s instead of failing early: a batch that precedes a read and another batch, a batch at a gateway that started during the outage, and a winner's retry after the sell-out.
+**Symptom.** They took 1.4 to 1.9 s instead of failing early: a batch that precedes a read and another batch, a batch at a gateway that started during the outage, and a winner's retry after the sell-out.
 
-**Cause.** By reading, in that order: `RequestDispatcher` suspends the batch timeout while any request waits for a read, `OutageTracker` misses an outage that began before it started, and a gateway's early refusal ends without new keys.
+**Cause.** In that order: a batch whose timeout is suspended behind a read blocked the queue of timeouts, `OutageTracker` knew only groups that it had once reached, and the early refusal depended on the share of filtered claims.
 
-**Fix.** No fix was attempted.
+**Fix.** The dispatcher skips suspended timeouts. A gateway expects every shard of a sale that it knows. The early refusal needs only the outage and the filter.
 
-**Test.** The three tests of a stopped shard in `tests/cluster/test_known_api_issues.py`.
+**Cost.** None.
+
+**Test.** The three tests of a stopped shard in `tests/cluster/test_known_api_issues.py`, and `OutageTrackerTest`.

@@ -1,13 +1,15 @@
-# A restarted root creates sales on a shard that no gateway reaches (open)
+# A restarted root created sales on a shard that no gateway reached
 
 **Found by** an independent model-run test of holds, with a root crash while a shard was being added.
 
-**Symptom.** Half of a new sale's claims get 503, and every gateway is unready. Without combiners, `--safe-to-stop` then approves no gateway.
-Restarting the gateways and combiners with the new `cluster.toml` gives them the missing path.
+**Symptom.** Half of a new sale's claims got 503, and every gateway was unready. Without combiners, `--safe-to-stop` then approved no gateway.
 
-**Cause.** A root leader creates sales with its configured `shard_count`. Only the order of the rolling restart keeps that from exceeding the gateways' number.
+**Cause.** A root leader created sales with its configured `shard_count`. Only the order of the rolling restart kept that from exceeding the gateways' number.
 
-**Not fixed.** The root would have to learn which shards its children reach, which changes the wire format. Ignoring unconfigured shards in the
-readiness check would keep a gateway ready that refuses a part of the new sale's claims.
+**Fix.** Each upward frame has its sender's `shard_count`, and a new sale gets the lowest of those of the root and its connected children.
 
-**Test.** `test_gateways_stay_ready_after_a_root_crash_while_a_shard_is_added`, expected to fail.
+**Rejected.** Ignoring unconfigured shards in the readiness check would keep a gateway ready that refuses a part of the new sale's claims. Asking only the gateway that creates the sale misses the others during their rolling restart.
+
+**Cost.** One byte per frame.
+
+**Test.** `test_gateways_stay_ready_after_a_root_crash_while_a_shard_is_added`. `test_hold_expires_while_the_gateways_are_cut_off_from_another_shard` used this bug as its setup; it now restarts the gateways with the earlier configuration, and also asserts that they are unready.

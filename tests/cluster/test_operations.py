@@ -108,6 +108,7 @@ def test_hold_expires_while_the_gateways_are_cut_off_from_another_shard(plan_clu
     gateways = cluster.list_nodes("gateway")
     cluster.kill_nodes(*gateways)
     cluster.start_nodes(*gateways)
+    cluster.wait_until_ready(*gateways)
     cluster.create_sale(1)
     cluster.kill_nodes(*gateways)
     cluster.config_path.write_text(config_with_one_shard)
