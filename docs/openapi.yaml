@@ -523,6 +523,14 @@ paths:
         "200": {$ref: "#/components/responses/Object"}
         "503": {$ref: "#/components/responses/Problem", description: unavailable.}
 
+  /v1/instance:
+    get:
+      operationId: getInstance
+      summary: Identifies a gateway's process in the header Gateway-Instance. Needs any token.
+      responses:
+        "200": {$ref: "#/components/responses/Object"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/status:
     get:
       operationId: getStatus
@@ -593,7 +601,7 @@ components:
     heartbeatInterval:
       name: Heartbeat-Interval-Ms
       in: header
-      description: The interval of the stream's empty comments. The response states the granted one, which can be 15000.
+      description: The interval of the stream's empty comments. The response states the granted one, which can be 15000, or is 429 if `Prefer` is `handling=strict`.
       schema: {type: integer, minimum: 250, maximum: 15000, default: 15000}
     sale: {name: sale, in: path, required: true, schema: {$ref: "#/components/schemas/SaleName"}}
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}

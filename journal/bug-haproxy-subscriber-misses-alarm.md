@@ -11,6 +11,6 @@ kernel's settings, so `examples/nginx.conf` enables them and lowers an event str
 
 **Cost.** One keepalive per second on each idle connection.
 
-**Limit.** Behind nginx with the kernel's defaults, a stream of a silent host lasts up to 18 s.
+**Limit.** nginx needed [another fix](bug-nginx-subscriber-gets-alarm-late.md).
 
 **Test.** `test_haproxy_ends_the_connection_of_a_silent_host`.

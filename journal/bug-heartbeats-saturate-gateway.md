@@ -11,8 +11,8 @@ libraries then keep their timeout of 20 s. Its first heartbeat still comes after
 
 **Rejected.** By reasoning: an equal share for every stream changes the interval of open streams, and exceeds 2 s at 16,000 streams anyway.
 
-**Cost.** Beyond 2,000 library subscriptions per gateway, only probes detect a paused gateway, and they fail to
-[behind a shared port](bug-subscriber-stays-behind-shared-port.md). That remains open. A stream keeps its interval until it ends.
+**Cost.** Beyond 2,000 library subscriptions per gateway, only probes detect a paused gateway, which needs
+[more behind a shared port](bug-slow-heartbeats-hide-paused-gateway.md). A stream keeps its interval until it ends.
 
-**Test.** `test_heartbeat_budget.py`, which also shows the open part. `TestSubscriptionKeepsAStreamWithALongerHeartbeatInterval` and its counterpart in
+**Test.** `test_heartbeat_budget.py`. `TestSubscriptionKeepsAStreamWithALongerHeartbeatInterval` and its counterpart in
 `recovery.test.ts` cover the libraries.

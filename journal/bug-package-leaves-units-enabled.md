@@ -6,7 +6,7 @@
 
 **Cause.** There was no `postrm` and no `RequiresMountsFor`.
 
-**Fix.** Both were added. Two findings of the same review stay open, and are in the README: the nodes of a host share one account and a writable
-parent directory, which the repair of a removed directory needs; and `SO_REUSEPORT` lets two clusters share a `client_port`.
+**Fix.** Both were added. One finding of the same review stays open, and is in the README: the nodes of a host share one account and a writable
+parent directory, which the repair of a removed directory needs.
 
 **Test.** `test_package_removal_disables_its_units`. The mount dependency has no test.

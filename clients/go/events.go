@@ -15,7 +15,7 @@ const (
 	// Several gateways can share a URL, so only heartbeats show that the stream's own one is alive.
 	heartbeatHeader     = "Heartbeat-Interval-Ms"
 	heartbeatIntervalMs = "250"
-	// For a stream whose response confirms that interval.
+	// For a stream whose response confirms that interval, and for a probe of one process.
 	heartbeatTimeout = time.Second
 	// Above the 15 s between the heartbeats of any other stream.
 	streamTimeout = 20 * time.Second
@@ -167,6 +167,11 @@ func (p *gatewayPool) readStream(parent context.Context, target *gateway, messag
 	idleTimeout := streamTimeout
 	if reply.Header.Get(heartbeatHeader) == heartbeatIntervalMs {
 		idleTimeout = heartbeatTimeout
+	} else if instance := reply.Header.Get(instanceHeader); instance != "" {
+		go func() {
+			defer cancel()
+			p.awaitSilence(ctx, target, instance)
+		}()
 	}
 	lines := bufio.NewScanner(reply.Body)
 	// The time that handle takes is no silence of the gateway.

@@ -56,6 +56,30 @@ func TestSubscriptionLeavesAStreamWithoutHeartbeatsAlthoughProbesSucceed(t *test
 	f.expectEqual(receiveValue(t, done), nil)
 }
 
+func TestSubscriptionProbesTheProcessOfAStreamWithoutShortHeartbeats(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	done := make(chan error, 1)
+	go func() { done <- f.client.Subscribe(background, "sale", func(Event) bool { return true }) }()
+	testEnd := make(chan struct{})
+	defer close(testEnd)
+	f.receiveRequest().replies <- func(writer http.ResponseWriter) {
+		writer.Header().Set(instanceHeader, "own")
+		writer.(http.Flusher).Flush()
+		<-testEnd
+	}
+	var addresses []string
+	for _, instance := range []string{"other", "own", "own"} {
+		probe, header := f.receiveRequest(), instance
+		f.expectEqual(probe.path, "/v1/instance")
+		addresses = append(addresses, probe.remoteAddress)
+		probe.replies <- func(writer http.ResponseWriter) { writer.Header().Set(instanceHeader, header) }
+	}
+	f.expectEqual([]bool{addresses[0] == addresses[1], addresses[1] == addresses[2]}, []bool{false, true})
+	f.expectEqual(f.receiveRequest().path, "/v1/instance")
+	f.receiveRequest().sendReply(200, "event: deleted\ndata: {}\n\n")
+	f.expectEqual(receiveValue(t, done), nil)
+}
+
 func TestSubscriptionKeepsAStreamWithALongerHeartbeatInterval(t *testing.T) {
 	f := newFixture(t, 1, Config{})
 	done := make(chan error, 1)

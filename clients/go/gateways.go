@@ -22,6 +22,7 @@ type gatewayPool struct {
 	transport     *http.Transport
 	authorization string
 	gateways      []*gateway
+	instances     instanceMonitors
 
 	mutex     sync.Mutex
 	nextIndex int
@@ -34,6 +35,7 @@ func newGatewayPool(lifetime context.Context, config Config) (*gatewayPool, erro
 	}
 	pool := &gatewayPool{lifetime: lifetime, transport: newTransport(config.TLS),
 		authorization: "Bearer " + token, nextIndex: int(drawRandom(int64(len(config.Gateways))))}
+	pool.instances.monitors = map[instanceKey]*instanceMonitor{}
 	for _, address := range config.Gateways {
 		parsed, err := url.Parse(address)
 		if err != nil || parsed.Host == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {

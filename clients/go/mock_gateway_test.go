@@ -24,13 +24,14 @@ type mockGateway struct {
 }
 
 type mockRequest struct {
-	Keys       []string `json:"keys"`
-	Quantities []int    `json:"quantities"`
-	ExpiresAt  []string `json:"expires_at"`
-	path       string
-	bodySize   int
-	gateway    *mockGateway
-	replies    chan func(http.ResponseWriter)
+	Keys          []string `json:"keys"`
+	Quantities    []int    `json:"quantities"`
+	ExpiresAt     []string `json:"expires_at"`
+	path          string
+	remoteAddress string
+	bodySize      int
+	gateway       *mockGateway
+	replies       chan func(http.ResponseWriter)
 }
 
 func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, message *http.Request) {
@@ -43,7 +44,7 @@ func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, message *http.Reques
 		}
 		return
 	}
-	request := &mockRequest{path: message.RequestURI, bodySize: len(body), gateway: g,
+	request := &mockRequest{path: message.RequestURI, remoteAddress: message.RemoteAddr, bodySize: len(body), gateway: g,
 		replies: make(chan func(http.ResponseWriter), 1)}
 	_ = json.Unmarshal(body, request)
 	g.requests <- request

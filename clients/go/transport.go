@@ -79,7 +79,12 @@ func newTransport(config *tls.Config) *http.Transport {
 
 // openResponse returns once the response's headers have arrived.
 func (p *gatewayPool) openResponse(ctx context.Context, target *gateway, request request) (*http.Response, error) {
-	message, err := http.NewRequestWithContext(ctx, request.method, target.url+request.path,
+	return p.openResponseWith(ctx, p.transport, target.url, request)
+}
+
+func (p *gatewayPool) openResponseWith(ctx context.Context, transport *http.Transport, url string,
+	request request) (*http.Response, error) {
+	message, err := http.NewRequestWithContext(ctx, request.method, url+request.path,
 		bytes.NewReader(request.body))
 	if err != nil {
 		return nil, err
@@ -91,7 +96,7 @@ func (p *gatewayPool) openResponse(ctx context.Context, target *gateway, request
 	if request.body != nil {
 		message.Header.Set("Content-Type", "application/json")
 	}
-	return p.transport.RoundTrip(message)
+	return transport.RoundTrip(message)
 }
 
 func (p *gatewayPool) sendRequest(parent context.Context, target *gateway, request request) response {

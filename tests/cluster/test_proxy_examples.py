@@ -8,7 +8,7 @@ import struct
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, ExitStack
+from contextlib import AbstractContextManager, ExitStack, closing
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
@@ -44,6 +44,10 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         self.server.requests.append((self.command, body))
         if behavior == "crash":
             return
+        if self.server.is_budget_spent and self.headers["Prefer"] == "handling=strict":
+            self.send_error(429)
+            return
+        self.server.heartbeat_intervals.append(self.headers["Heartbeat-Interval-Ms"])
         if behavior != "pause":
             self.send_response(self.server.status)
             self.send_header("X-Accel-Buffering", "no")
@@ -63,6 +67,8 @@ class ScriptedGateway(ThreadingHTTPServer):
         super().__init__((host, port), ScriptedHandler)
         self.address: Address = (host, self.server_port)
         self.status = 200
+        self.is_budget_spent = False
+        self.heartbeat_intervals: list[str | None] = []
         self.requests: list[tuple[str, bytes]] = []
         self.is_stopped = threading.Event()
         threading.Thread(target=self.serve_forever, args=(0.02,)).start()
@@ -167,13 +173,33 @@ def test_haproxy_ends_the_connection_of_a_silent_host(deployment: Deployment) ->
         assert connection.makefile("rb").read().startswith(b"HTTP/1.0 200")
 
 
-@pytest.mark.xfail(reason="nginx ends the event stream of a silent host only after 18 s",
-                   raises=TimeoutError, strict=True)
-def test_nginx_ends_the_event_stream_of_a_silent_host(deployment: Deployment) -> None:
+@pytest.mark.parametrize("is_budget_spent", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="without short heartbeats, nginx ends the stream of a silent host only after 18 s",
+    raises=TimeoutError, strict=True))])
+def test_nginx_ends_the_event_stream_of_a_silent_host(deployment: Deployment,
+                                                      is_budget_spent: bool) -> None:
+    for gateway in deployment.gateways:
+        gateway.is_budget_spent = is_budget_spent
     with (deployment.run_nginx(),
           socket.create_connection(deployment.http_address, timeout=5) as connection):
         connection.sendall(b"GET /v1/sales/silence/events HTTP/1.0\r\n\r\n")
         assert connection.makefile("rb").read().startswith(b"HTTP/1.1 200")
+
+
+@pytest.mark.parametrize("is_budget_spent, requested_interval, expected_interval", [
+    (False, None, "2000"), (False, "250", "250"), (False, "15000", "2000"), (True, None, None)])
+def test_nginx_requests_heartbeats_within_its_read_timeout(
+        deployment: Deployment, is_budget_spent: bool, requested_interval: str | None,
+        expected_interval: str | None) -> None:
+    for gateway in deployment.gateways:
+        gateway.is_budget_spent = is_budget_spent
+    connection = http.client.HTTPConnection(*deployment.http_address, timeout=TIMEOUT_SECONDS)
+    with deployment.run_nginx(), closing(connection):
+        connection.request("GET", "/v1/events", headers=(
+            {"Heartbeat-Interval-Ms": requested_interval} if requested_interval else {}))
+        assert connection.getresponse().status == 200
+    assert [interval for gateway in deployment.gateways
+            for interval in gateway.heartbeat_intervals] == [expected_interval]
 
 
 def test_haproxy_ends_resp_connections_of_unready_but_not_draining_gateways(

@@ -1,8 +1,14 @@
 import type { IncomingMessage, OutgoingHttpHeaders } from "node:http";
 
 import { AbortScope, addAbortListener } from "./cancellation.js";
-import { BACKGROUND_PROBE_INTERVAL_MS, type GatewayPool } from "./gateways.js";
-import { type Gateway, Health, MIN_PROBE_TIMEOUT_MS } from "./health.js";
+import type { GatewayPool } from "./gateways.js";
+import {
+  BACKGROUND_PROBE_INTERVAL_MS,
+  type Gateway,
+  Health,
+  MIN_PROBE_TIMEOUT_MS,
+} from "./health.js";
+import { INSTANCE_HEADER, SILENCE_TIMEOUT_MS, startSilenceTimer } from "./instance_monitor.js";
 import { convertFields, type Fields } from "./results.js";
 import { waitBeforeRetry } from "./retry.js";
 import { parseObject, readResponse, type Request, type Response } from "./transport.js";
@@ -11,9 +17,7 @@ import type { FeedEvent, SaleEvent } from "./types.js";
 /** Several gateways can share a URL, so only heartbeats show that the stream's own one is alive. */
 const HEARTBEAT_HEADER = "heartbeat-interval-ms";
 const HEARTBEAT_INTERVAL_MS = "250";
-/** For a stream whose response confirms that interval. */
-const HEARTBEAT_TIMEOUT_MS = 1000;
-/** Above the 15 s between the heartbeats of any other stream. */
+/** Above the 15 s between the heartbeats of a stream whose response does not confirm that interval. */
 const STREAM_TIMEOUT_MS = 20_000;
 
 /** The internal events for the start of a stream, and for an empty comment. */
@@ -46,19 +50,17 @@ class EventFilter {
 /** Destroys `stream` if it is silent. The time that the consumer takes does not count. */
 async function* readChunks(stream: IncomingMessage): AsyncGenerator<string> {
   const isConfirmed = stream.headers[HEARTBEAT_HEADER] === HEARTBEAT_INTERVAL_MS;
-  const timeoutMs = isConfirmed ? HEARTBEAT_TIMEOUT_MS : STREAM_TIMEOUT_MS;
-  // After a blocked event loop, timers run before the input that has arrived is read.
-  const startTimer = () =>
-    setTimeout(() => (timer = setTimeout(() => stream.destroy(), 1)), timeoutMs);
-  let timer: NodeJS.Timeout = startTimer();
+  const timeoutMs = isConfirmed ? SILENCE_TIMEOUT_MS : STREAM_TIMEOUT_MS;
+  const startTimer = () => startSilenceTimer(timeoutMs, () => stream.destroy());
+  let cancelTimer = startTimer();
   try {
     for await (const chunk of stream.setEncoding("utf8")) {
-      clearTimeout(timer);
+      cancelTimer();
       yield String(chunk);
-      timer = startTimer();
+      cancelTimer = startTimer();
     }
   } finally {
-    clearTimeout(timer);
+    cancelTimer();
   }
 }
 
@@ -121,6 +123,10 @@ async function* readStream(
     );
     if (response.stream) {
       addAbortListener(scope.signal, () => response.stream?.destroy());
+      const instance = response.stream.headers[INSTANCE_HEADER];
+      if (typeof instance === "string") {
+        pool.instances.watchInstance(target.url, instance, scope);
+      }
       yield STREAM_START;
       yield* parseEvents(response.stream);
     }

@@ -2,14 +2,13 @@ import { randomInt } from "node:crypto";
 
 import { AttemptLimits } from "./attempt_limits.js";
 import { AbortScope } from "./cancellation.js";
-import { classifyHealth, Gateway, Health } from "./health.js";
+import { BACKGROUND_PROBE_INTERVAL_MS, classifyHealth, Gateway, Health } from "./health.js";
+import { InstanceMonitors } from "./instance_monitor.js";
 import type { Request, Response, Transport } from "./transport.js";
 import { createArgumentError } from "./validation.js";
 
 /** A gateway with a pending request is probed once it has been silent for this long. */
 const REQUEST_PROBE_INTERVAL_MS = 20;
-/** The interval of probes for a gateway that has an event stream or is not ready. */
-export const BACKGROUND_PROBE_INTERVAL_MS = 500;
 const HEALTH_POLL_INTERVAL_MS = 10;
 /**
  * A gateway queues a claim for up to 500 ms, and holds a partial reply for up to 250 ms. After
@@ -39,6 +38,7 @@ function parseGateway(address: string): Gateway {
 /** Balances requests over the gateways, and fails over between them. */
 export class GatewayPool {
   readonly attemptLimits = new AttemptLimits();
+  readonly instances: InstanceMonitors;
   readonly #gateways: Gateway[];
 
   constructor(
@@ -49,6 +49,7 @@ export class GatewayPool {
     if (!(addresses instanceof Array) || addresses.length === 0) {
       throw createArgumentError("gateways", addresses, "an array of URLs");
     }
+    this.instances = new InstanceMonitors(transport);
     const gateways = addresses.map(parseGateway);
     this.#gateways = [...gateways.splice(randomInt(gateways.length)), ...gateways];
   }

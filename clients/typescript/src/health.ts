@@ -1,6 +1,8 @@
 import { ATTEMPT_TIMEOUT_MS, type Response } from "./transport.js";
 
 export const MIN_PROBE_TIMEOUT_MS = 50;
+/** The interval of probes for a gateway that has an event stream or is not ready. */
+export const BACKGROUND_PROBE_INTERVAL_MS = 500;
 
 /** Orders gateways from the most to the least preferred. */
 export enum Health {

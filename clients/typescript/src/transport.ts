@@ -62,9 +62,15 @@ export class Transport {
   readonly #httpAgent: http.Agent;
   readonly #httpsAgent: https.Agent;
   readonly #headers: http.OutgoingHttpHeaders;
+  /** Returns a transport with the same settings and its own connections. */
+  readonly clone: () => Transport;
 
-  constructor(token: string, tls: ConnectionOptions | undefined) {
-    const lookup = new HostResolver().lookUpHost;
+  constructor(
+    token: string,
+    tls: ConnectionOptions | undefined,
+    lookup = new HostResolver().lookUpHost,
+  ) {
+    this.clone = () => new Transport(token, tls, lookup);
     const options = { keepAlive: true, maxFreeSockets: 1024, timeout: 60_000, lookup };
     this.#httpAgent = new http.Agent(options);
     this.#httpsAgent = new https.Agent({ ...options, ...tls });

@@ -132,6 +132,27 @@ test(
   },
 );
 
+test(
+  "a subscription probes the process of a stream without short heartbeats",
+  { timeout: 10_000 },
+  async (context) => {
+    const { client, receiveRequest } = await createFixture(context);
+    const event = client.subscribe("sale").next();
+    (await receiveRequest()).response.writeHead(200, { "Gateway-Instance": "own" }).flushHeaders();
+    const ports = [];
+    for (const instance of ["other", "own", "own"]) {
+      const { response } = await receiveRequest();
+      assert.equal(response.req.url, "/v1/instance");
+      ports.push(response.req.socket.remotePort);
+      response.writeHead(200, { "Gateway-Instance": instance }).end();
+    }
+    assert.deepEqual([ports[0] === ports[1], ports[1] === ports[2]], [false, true]);
+    assert.equal((await receiveRequest()).response.req.url, "/v1/instance");
+    (await receiveRequest()).sendReply(200, "event: deleted\ndata: {}\n\n");
+    assert.equal((await event).value?.type, "deleted");
+  },
+);
+
 test("a lost connection is retried with rejectUnauthorized: false", async (context) => {
   // A pre-shared key leaves the server without a certificate that could be verified.
   const psk = Buffer.alloc(32, 1);

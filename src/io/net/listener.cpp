@@ -38,6 +38,15 @@ Socket create_listening_socket(const Endpoint& endpoint, PortSharing sharing) {
 
 }  // namespace
 
+bool has_listener(const Endpoint& endpoint) {
+  const SocketAddress address = resolve_endpoint(endpoint).front();
+  const Socket socket = create_tcp_socket(address.get_family());
+  // With this option, the bind conflicts only with a listener, and does not obstruct a new one.
+  set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  return bind(socket.get_descriptor(), address.get_data(), address.get_size()) != 0 &&
+         errno == EADDRINUSE;
+}
+
 Listener::Listener(EventLoop& loop, const Endpoint& endpoint, AcceptCallback callback,
                    PortSharing sharing)
     : loop_(loop),

@@ -13,6 +13,9 @@ enum class PortSharing : std::uint8_t {
   kShared,
 };
 
+// Returns whether any process listens on `endpoint`, which has a numeric address.
+[[nodiscard]] bool has_listener(const Endpoint& endpoint);
+
 // Accepts connections until it is destroyed. Not thread-safe.
 class Listener {
  public:

@@ -10,6 +10,12 @@ GatewayService::GatewayService(ClientServer& clients, http::Server& http_server,
                                const TokenStore& tokens)
     : clients_(clients), tokens_(tokens), events_(std::make_shared<EventHub>(clients)) {
   add_sale_routes(http_server, clients_, *events_);
+  // Unlike a public route, this one keeps a probing connection beyond the authentication timeout.
+  http_server.add_route(http::Method::kGet, "/v1/instance", Access::kAnyToken,
+                        [&http_server](const http::Request& /*request*/) {
+                          return http::Response{.body = "{}\n",
+                                                .extra_headers = http_server.get_instance_header()};
+                        });
 }
 
 GatewayService::~GatewayService() = default;

@@ -44,16 +44,25 @@ struct StreamOptions {
   http::StreamHeaders headers;
 };
 
-// Returns the response to a request that starts no stream: HEAD, or a false precondition.
+// Returns the response to a request that starts no stream: HEAD, a false precondition, or a
+// required heartbeat interval that is not available.
 std::optional<Bytes> encode_streamless_response(const StreamOptions& options,
                                                 const http::Connection& connection) {
   if (options.style.precondition != http::PreconditionResult::kTrue) {
     return http::encode_response({}, options.style);
   }
+  const std::optional<Duration> interval = options.headers.heartbeat_interval;
+  if (options.headers.is_interval_required &&
+      connection.select_heartbeat_interval(interval) != interval) {
+    return http::encode_response(
+        http::create_problem_response(
+            {429, "overloaded",
+             "this gateway has too many streams with short heartbeat intervals"}),
+        options.style);
+  }
   if (options.style.is_head) {
-    return http::encode_event_stream_header(
-        !options.is_http_1_0, options.style.persistence,
-        connection.select_heartbeat_interval(options.headers.heartbeat_interval));
+    return connection.encode_event_stream_header(!options.is_http_1_0, options.style.persistence,
+                                                 interval);
   }
   return std::nullopt;
 }

@@ -11,20 +11,6 @@ constexpr ByteView kContinueReply = "HTTP/1.1 100 Continue\r\n\r\n";
 
 }  // namespace
 
-Bytes encode_event_stream_header(bool is_chunked, Persistence persistence,
-                                 std::optional<Duration> heartbeat_interval) {
-  Bytes header;
-  append_response_start(200, persistence, header);
-  header.append("Content-Type: text/event-stream\r\nCache-Control: no-store\r\n");
-  // Without this header, nginx holds the events until its proxy buffer is full.
-  header.append("X-Accel-Buffering: no\r\n");
-  if (heartbeat_interval) {
-    header.append(fmt::format("Heartbeat-Interval-Ms: {}\r\n", *heartbeat_interval / 1ms));
-  }
-  header.append(is_chunked ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n");
-  return header;
-}
-
 Connection::Connection(AcceptedConnection accepted, Server& server)
     : ClientConnection(std::move(accepted)),
       server_(server),
@@ -86,18 +72,37 @@ void Connection::mark_last_reply(Bytes& output, std::size_t begin_index) const {
   }
 }
 
+Bytes Connection::encode_event_stream_header(bool is_chunked, Persistence persistence,
+                                             std::optional<Duration> requested_interval) const {
+  Bytes header;
+  append_response_start(200, persistence, header);
+  header.append("Content-Type: text/event-stream\r\nCache-Control: no-store\r\n");
+  // Without this header, nginx holds the events until its proxy buffer is full.
+  header.append("X-Accel-Buffering: no\r\n");
+  if (const auto heartbeat_interval = select_heartbeat_interval(requested_interval)) {
+    header.append(fmt::format("Heartbeat-Interval-Ms: {}\r\n", *heartbeat_interval / 1ms));
+    // Any process of the port can answer the client's probes, so it must know which one to probe.
+    if (heartbeat_interval != requested_interval && is_port_shared()) {
+      header.append(server_.get_instance_header());
+    }
+  }
+  header.append(is_chunked ? "Transfer-Encoding: chunked\r\n\r\n" : "\r\n");
+  return header;
+}
+
 Bytes Connection::begin_event_stream(bool is_http_1_0, std::shared_ptr<void> subscription,
                                      std::optional<Duration> requested_interval) {
   subscription_ = std::move(subscription);
   is_chunked_ = !is_http_1_0;
   enable_liveness_check();
   heartbeat_timer_.emplace(get_loop(), [this] { send_heartbeat(); });
-  const std::optional<Duration> granted_interval = select_heartbeat_interval(requested_interval);
-  heartbeat_interval_ = granted_interval.value_or(kDefaultHeartbeatInterval);
+  Bytes header = encode_event_stream_header(is_chunked_, Persistence::kClose, requested_interval);
+  heartbeat_interval_ =
+      select_heartbeat_interval(requested_interval).value_or(kDefaultHeartbeatInterval);
   heartbeat_reservation_ = server_.heartbeat_budget_.reserve_rate(heartbeat_interval_);
   // The libraries infer a missed resumption from the first heartbeat, so that one is not delayed.
   heartbeat_timer_->set_timeout(requested_interval.value_or(kDefaultHeartbeatInterval));
-  return encode_event_stream_header(is_chunked_, Persistence::kClose, granted_interval);
+  return header;
 }
 
 std::optional<Duration> Connection::select_heartbeat_interval(

@@ -28,6 +28,9 @@ class Connection final : public ClientConnection {
   // Returns the interval that a new stream would be granted, if it requests one.
   [[nodiscard]] std::optional<Duration> select_heartbeat_interval(
       std::optional<Duration> requested_interval) const;
+  // Returns the header of the response that a new stream would get.
+  [[nodiscard]] Bytes encode_event_stream_header(bool is_chunked, Persistence persistence,
+                                                 std::optional<Duration> requested_interval) const;
   // Frames `text`, which consists of complete events or comments, for the stream.
   [[nodiscard]] Bytes encode_events(std::string_view text) const;
 
@@ -54,9 +57,5 @@ class Connection final : public ClientConnection {
   Duration heartbeat_interval_{};
   std::shared_ptr<void> heartbeat_reservation_;
 };
-
-// Returns the header of an event stream's response.
-[[nodiscard]] Bytes encode_event_stream_header(bool is_chunked, Persistence persistence,
-                                               std::optional<Duration> heartbeat_interval);
 
 }  // namespace tallytree::http

@@ -29,6 +29,8 @@ struct ResponseStyle {
 // The header fields that only a request for an event stream uses.
 struct StreamHeaders {
   std::optional<Duration> heartbeat_interval;
+  // Prefer: handling=strict. The client takes a refusal rather than a longer interval.
+  bool is_interval_required = false;
   // Last-Event-ID is present.
   bool is_reconnection = false;
 };

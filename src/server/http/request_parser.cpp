@@ -222,6 +222,9 @@ class MessageParser final : public beast::http::basic_parser<true> {
         problem_ = Problem{400, "invalid_request", "Heartbeat-Interval-Ms must be 250 to 15000"};
       }
       kind.reset();
+    } else if (equals_ignoring_case(name, "prefer")) {
+      stream_headers_.is_interval_required = equals_ignoring_case(value, "handling=strict");
+      kind.reset();
     } else if (equals_ignoring_case(name, "last-event-id")) {
       stream_headers_.is_reconnection = true;
     }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <random>
 
 #include "base/invariant.h"
 #include "server/http/connection.h"
@@ -48,6 +49,11 @@ std::string_view get_bearer_token(std::string_view authorization) {
 }
 
 }  // namespace
+
+Server::Server(ClientServer& clients, const TokenStore& tokens)
+    : clients_(clients),
+      tokens_(tokens),
+      instance_header_(fmt::format("Gateway-Instance: {:08x}\r\n", std::random_device()())) {}
 
 void Server::add_route(Method method, std::string_view pattern, Access access, Handler handler) {
   add_async_route(method, pattern, access,

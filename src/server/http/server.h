@@ -23,7 +23,7 @@ class Server {
   using AsyncHandler = std::function<void(const Request&, Connection&)>;
 
   // Both arguments must outlive this object.
-  Server(ClientServer& clients, const TokenStore& tokens) : clients_(clients), tokens_(tokens) {}
+  Server(ClientServer& clients, const TokenStore& tokens);
 
   // `pattern` is a path with up to two placeholder segments, such as "/v1/sales/{sale}". A kGet
   // route also serves HEAD. No path may match two routes of one method. The handler of a method
@@ -37,6 +37,8 @@ class Server {
   // See ClientServer::listen.
   std::uint16_t listen(const net::Endpoint& endpoint, const net::TlsContext* tls,
                        net::PortSharing sharing = net::PortSharing::kExclusive);
+  // Returns the header line that tells this process from the others behind a shared port.
+  [[nodiscard]] const std::string& get_instance_header() const { return instance_header_; }
 
  private:
   friend class Connection;
@@ -59,6 +61,7 @@ class Server {
   std::vector<std::string> large_body_literals_;
   std::array<std::string, 2> decoded_parameters_;
   HeartbeatBudget heartbeat_budget_;
+  std::string instance_header_;
 };
 
 }  // namespace tallytree::http

@@ -129,6 +129,8 @@ void NodeServer::create_gateway() {
   node_ = create_gateway_node(tree_config_, transport_, clients_,
                               alarm_meter_.emplace(service, transport_));
   if (settings_.client_port != 0) {
+    shared_port_lock_.emplace(net::Endpoint{listen_address_, settings_.client_port},
+                              settings_.cluster_id);
     shared_port_timer_.set_timeout(0s);
   }
 }
@@ -146,8 +148,25 @@ void NodeServer::update_shared_ports() {
   } else if (shared_port_ready_time_ && now - *shared_port_ready_time_ >= kSharedPortGracePeriod) {
     shared_port_ready_time_.reset();
     clients_.close_shared_listeners();
+    shared_port_vacant_time_ = now;
+  } else if (!shared_port_ready_time_ && state_ == State::kServing) {
+    release_shared_connections();
   }
   shared_port_timer_.set_timeout(kSharedPortCheckInterval);
+}
+
+void NodeServer::release_shared_connections() {
+  if (shared_port_vacant_time_ == kNever) {
+    return;
+  }
+  // The grace period keeps the connections from collecting at the first gateway that recovers.
+  if (!net::has_listener({listen_address_, settings_.client_port})) {
+    shared_port_vacant_time_ = loop_.get_now();
+  } else if (loop_.get_now() - shared_port_vacant_time_ >= kSharedPortGracePeriod) {
+    shared_port_vacant_time_ = kNever;
+    spdlog::warn("not ready; leaving the connections of client_port to this host's other gateways");
+    clients_.drain_shared_connections();
+  }
 }
 
 void NodeServer::create_replica(const ClusterConfig& cluster) {

@@ -19,6 +19,7 @@
 #include "server/node/node_snapshot.h"
 #include "server/node/restart_settings.h"
 #include "server/node/run_node.h"
+#include "server/node/shared_port_lock.h"
 #include "server/node/wakeup_monitor.h"
 #include "server/pipeline/client_server.h"
 
@@ -60,6 +61,9 @@ class NodeServer {
   void add_operational_routes();
   // Listens on the ports that the host's gateways share while this one can serve.
   void update_shared_ports();
+  // Ends the connections of the shared ports once another gateway has served those for a while
+  // without this one. Redis clients would otherwise retry here for as long as it is cut off.
+  void release_shared_connections();
   void end_drain_period();
   void advance_drain();
   [[nodiscard]] bool is_ready() const;
@@ -104,6 +108,9 @@ class NodeServer {
   std::optional<net::BatchHook> drain_hook_;
   // When this gateway was last ready. Set only while it listens on the shared ports.
   std::optional<TimePoint> shared_port_ready_time_;
+  // When release_shared_connections last found no other gateway, or kNever if it has nothing to do.
+  TimePoint shared_port_vacant_time_ = kNever;
+  std::optional<SharedPortLock> shared_port_lock_;
   net::Timer shared_port_timer_{loop_, [this] { update_shared_ports(); }};
   net::Timer drain_timer_;
   net::Timer drain_period_timer_{loop_, [this] { end_drain_period(); }};

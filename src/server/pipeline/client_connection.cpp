@@ -20,6 +20,7 @@ ClientConnection::ClientConnection(AcceptedConnection accepted)
     : server_(accepted.server),
       context_(server_.context_),
       id_(accepted.id),
+      sharing_(accepted.sharing),
       reply_task_(context_.loop, [this] { process_replies(); }),
       dispatcher_(context_, id_, replies_, reply_task_),
       sender_(context_, replies_, reply_task_),

@@ -49,6 +49,7 @@ class ClientConnection : private net::StreamHandler {
   }
   [[nodiscard]] bool has_pending_operation() const { return dispatcher_.has_pending_operation(); }
   [[nodiscard]] ConnectionId get_id() const { return id_; }
+  [[nodiscard]] bool is_port_shared() const { return sharing_ == net::PortSharing::kShared; }
   // Returns the last token that the client presented successfully, or nullptr.
   [[nodiscard]] const Credential* get_credential() const { return credential_.get(); }
   // Returns false, with no change, if `token` is not in `tokens`. At the connection limit, also
@@ -128,6 +129,7 @@ class ClientConnection : private net::StreamHandler {
   ClientServer& server_;
   ClientContext& context_;
   ConnectionId id_;
+  net::PortSharing sharing_;
   // Empty once the connection is closed.
   std::optional<net::Stream> stream_;
   std::shared_ptr<const Credential> credential_;

@@ -39,8 +39,8 @@ std::uint16_t ClientServer::listen(const net::Endpoint& endpoint, const net::Tls
   auto& listeners = sharing == net::PortSharing::kShared ? shared_listeners_ : listeners_;
   listeners.push_back(std::make_unique<net::Listener>(
       context_.loop, endpoint,
-      [this, tls, factory = std::move(factory)](net::Socket socket) {
-        accept_connection(std::move(socket), tls, factory);
+      [this, tls, sharing, factory = std::move(factory)](net::Socket socket) {
+        accept_connection(std::move(socket), tls, sharing, factory);
       },
       sharing));
   return listeners.back()->get_port();
@@ -48,8 +48,16 @@ std::uint16_t ClientServer::listen(const net::Endpoint& endpoint, const net::Tls
 
 void ClientServer::close_shared_listeners() { close_listeners(shared_listeners_); }
 
+void ClientServer::drain_shared_connections() {
+  for (const auto& entry : connections_) {
+    if (entry.second->is_port_shared()) {
+      entry.second->begin_drain();
+    }
+  }
+}
+
 void ClientServer::accept_connection(net::Socket socket, const net::TlsContext* tls,
-                                     const ConnectionFactory& factory) {
+                                     net::PortSharing sharing, const ConnectionFactory& factory) {
   ++context_.statistics.accepted_connection_count;
   const ClientLimits& limits = context_.limits;
   unauthenticated_pool_.reduce_count(limits.max_connection_count +
@@ -58,7 +66,7 @@ void ClientServer::accept_connection(net::Socket socket, const net::TlsContext* 
     ++last_connection_id_;
   } while (connections_.contains(last_connection_id_));
   connections_.emplace(last_connection_id_,
-                       factory({*this, last_connection_id_, std::move(socket), tls}));
+                       factory({*this, last_connection_id_, std::move(socket), tls, sharing}));
   if (timeout_timer_.get_deadline() == kNever) {
     timeout_timer_.set_timeout(context_.limits.timeout_check_interval);
   }

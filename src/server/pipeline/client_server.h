@@ -26,6 +26,7 @@ struct AcceptedConnection {
   ConnectionId id;
   net::Socket socket;
   const net::TlsContext* tls;
+  net::PortSharing sharing;
 };
 
 // Owns a node's HTTP and RESP listeners and connections, and routes each completion to its
@@ -47,6 +48,8 @@ class ClientServer {
                        net::PortSharing sharing = net::PortSharing::kExclusive);
   // Leaves new connections to the other processes of each shared port.
   void close_shared_listeners();
+  // Ends the connections that the shared ports have accepted, as begin_drain does.
+  void drain_shared_connections();
   // See net::Listener::drop_new_connections. Precedes begin_drain by at least one round trip.
   void drop_new_connections();
   // Closes the listeners, stops reading requests, and closes each connection after its replies. An
@@ -87,7 +90,7 @@ class ClientServer {
   // Precondition: memory_ still includes the connection.
   void schedule_destruction(ConnectionId id);
 
-  void accept_connection(net::Socket socket, const net::TlsContext* tls,
+  void accept_connection(net::Socket socket, const net::TlsContext* tls, net::PortSharing sharing,
                          const ConnectionFactory& factory);
   [[nodiscard]] ClientConnection* find_connection(RequestToken token) const;
   void check_connections();
