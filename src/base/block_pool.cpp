@@ -114,7 +114,7 @@ BlockPoolRebalancer::BlockPoolRebalancer(std::size_t reserve_size)
             for (std::size_t min_count = count; !stop.stop_requested();) {
               // A burst needs the CPU time that replacing all its blocks at once would take.
               min_count = get_pool()->poll_use() ? count / 4 : min_count;
-              if (!get_pool()->adjust_reserve(min_count, count * 3 / 2)) {
+              if (!get_pool()->adjust_reserve(min_count, count * 9 / 8)) {
                 std::this_thread::sleep_for(kRebalanceInterval);
                 min_count = std::min(min_count + kRefillBlockCount, count);
               }

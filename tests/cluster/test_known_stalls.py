@@ -74,8 +74,6 @@ def check_claim_latency(cluster: Cluster, limit_seconds: float = 0.5) -> Iterato
     assert max_latency < limit_seconds
 
 
-@expect_failure("a replica that needs a snapshot of many voided keys stalls its shard",
-                is_strict=False)
 def test_snapshot_of_voided_keys_delays_no_claim(plan_cluster: PlanCluster) -> None:
     cluster = start_small_cluster(plan_cluster)
     keys = [f"{index:036}" for index in range(300_000)]

@@ -65,28 +65,6 @@ def is_creation_refused(cluster: Cluster) -> bool:
     return response.status == 507
 
 
-def count_budget_transitions(cluster: Cluster) -> tuple[int, int]:
-    """Returns how often the shard's replicas have reached their budgets, and fallen below them."""
-    text = "".join(cluster.get_log_path(node_id).read_text() for node_id in SHARD_REPLICAS)
-    return text.count("reached the memory budget"), text.count("back below the memory budget")
-
-
-def read_status_at_budget(cluster: Cluster, sale: str) -> dict | None:
-    """Fills the shard, and returns the output of `status` once a new sale has been refused.
-
-    Returns None unless a replica was at its budget throughout: a trim of its heap or of its log's
-    tail can take it below again.
-    """
-    claim_new_keys(cluster, sale)
-    counts = reached_count, below_count = count_budget_transitions(cluster)
-    if reached_count == below_count:
-        return None
-    wait_until(lambda: is_creation_refused(cluster) or count_budget_transitions(cluster) != counts,
-               "a new sale is refused")
-    status = cluster.run_json_command("status", check=False)
-    return status if count_budget_transitions(cluster) == counts else None
-
-
 @pytest.mark.parametrize("limit_option", ["--data", "--as"])
 def test_shard_at_its_limit_refuses_only_new_keys_and_sales(plan_cluster, limit_option):
     cluster = plan_cluster(gateways=2, shards=1)
@@ -102,9 +80,9 @@ def test_shard_at_its_limit_refuses_only_new_keys_and_sales(plan_cluster, limit_
     follower, leader = (find_replica(cluster, "shard", state) for state in ("follower", "leader"))
     with cluster.pause_nodes(follower):
         assert claim_new_keys(cluster, sale) > seat_count / 10
-        status = wait_until(lambda: read_status_at_budget(cluster, sale),
-                            "a replica stays at its budget")
-        assert any("has reached its memory budget" in problem for problem in status["problems"])
+        wait_until(lambda: is_creation_refused(cluster), "a new sale is refused")
+        problems = cluster.run_json_command("status", check=False)["problems"]
+        assert any("has reached its memory budget" in problem for problem in problems)
         cluster.kill_nodes(leader)
 
     # The next leader has discarded the entries that the paused follower lacks. That one therefore

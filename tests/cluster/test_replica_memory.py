@@ -26,7 +26,7 @@ TEMPORARY_KEY_COUNT = 10_000
 
 def compute_documented_mib(key_count: int, key_size: int) -> int:
     """Returns the memory of a shard replica according to docs/operations.md."""
-    return 120 + key_count * (key_size + 25) // MIB
+    return 60 + key_count * (key_size + 25 + 16) // MIB
 
 
 def check_peak_memory(cluster: Cluster, seconds: float) -> None:
@@ -53,8 +53,6 @@ def extend_log(cluster: Cluster) -> None:
     delete_sale(cluster, sale)
 
 
-@expect_failure("holds and offers that were admitted outgrow the memory limit as they expire",
-                is_strict=False)
 def test_expired_offers_fit_into_memory(plan_cluster):
     cluster = start_small_cluster(plan_cluster, BUDGET_MIB)
     sale = cluster.create_sale(500_000, max_quantity=MAX_QUANTITY, hold_seconds=3,
@@ -65,7 +63,6 @@ def test_expired_offers_fit_into_memory(plan_cluster):
     assert read_shard_memory_mib(cluster) <= MAX_STATE_MIB
 
 
-@expect_failure("voids take memory outside the budget", is_strict=False)
 def test_voids_of_admitted_keys_fit_into_memory(plan_cluster):
     key_count = 250_000
     cluster = start_small_cluster(plan_cluster, BUDGET_MIB)
@@ -132,7 +129,6 @@ def test_hung_follower_keeps_at_most_one_snapshot(plan_cluster, library_path):
         assert read_memory_mib(cluster, follower) <= max_mib
 
 
-@expect_failure("a replica keeps the memory of a deleted sale's voids", is_strict=False)
 def test_deletion_returns_the_memory_of_voids(plan_cluster):
     key_count = 200_000
     cluster = start_small_cluster(plan_cluster)

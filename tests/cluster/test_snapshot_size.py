@@ -23,7 +23,6 @@ def store_and_delete_key(cluster: Cluster, key: str) -> None:
     delete_sale(cluster, sale)
 
 
-@expect_failure("expired holds need more disk than the documented size, which counts only keys")
 def test_expired_holds_fit_into_the_documented_disk_size(plan_cluster):
     key_count = 5000
     cluster = start_small_cluster(plan_cluster)
@@ -48,8 +47,6 @@ def test_keys_are_erased_in_time_beside_expired_holds(plan_cluster):
     assert not list_files_with_text(cluster, "deleted-key")
 
 
-@expect_failure("many long voided keys make every replica rewrite its snapshot without end",
-                is_strict=False)
 def test_long_voided_keys_cause_no_repeated_snapshots(plan_cluster):
     cluster = start_small_cluster(plan_cluster)
     # Saves a third of the memory and of the writes.

@@ -83,12 +83,16 @@ std::uint64_t MemoryLimits::read_lowest_limit() const {
   return limit;
 }
 
-MemoryReading MemoryLimits::read_memory(std::uint64_t reusable_size) const {
+MemoryReading MemoryLimits::read_memory(std::uint64_t reusable_size,
+                                        const PeerReservations& peers) const {
   const auto read_status_size = [this](std::string_view name) {
     return read_field(root_ / "proc/self/status", name).value_or(0) << 10U;
   };
   const auto available_kib = read_field(root_ / "proc/meminfo", "MemAvailable:");
-  std::uint64_t available_size = available_kib ? *available_kib << 10U : get_physical_size();
+  const std::uint64_t used_size = read_status_size("RssAnon:");
+  std::uint64_t available_size =
+      subtract_saturating(available_kib ? *available_kib << 10U : get_physical_size(),
+                          peers.process_count * peers.reserved_size);
   for (const auto& [resource, field] :
        {std::pair(RLIMIT_AS, "VmSize:"), std::pair(RLIMIT_DATA, "VmData:")}) {
     if (const std::uint64_t limit = read_soft_limit(resource); limit != RLIM_INFINITY) {
@@ -98,11 +102,17 @@ MemoryReading MemoryLimits::read_memory(std::uint64_t reusable_size) const {
   }
   for (const Cgroup& cgroup : cgroups_) {
     if (const std::uint64_t limit = cgroup.read_limit(); limit < get_physical_size()) {
+      // The cgroup's usage shows how many of the peers it can contain.
+      const std::uint64_t group_size = cgroup.read_used_size();
+      const std::uint64_t peer_count =
+          std::min(peers.process_count, subtract_saturating(group_size, used_size / 2) /
+                                            std::max<std::uint64_t>(used_size, 1));
       available_size =
-          std::min(available_size, subtract_saturating(limit, cgroup.read_used_size()));
+          std::min(available_size,
+                   subtract_saturating(limit, group_size + peer_count * peers.reserved_size));
     }
   }
-  return {read_status_size("RssAnon:"), available_size};
+  return {used_size, available_size};
 }
 
 std::size_t read_soft_limit(int resource) {

@@ -14,6 +14,13 @@ struct MemoryReading {
   std::uint64_t available_size = 0;
 };
 
+// Memory that other processes of this machine have reserved and not allocated.
+struct PeerReservations {
+  std::uint64_t process_count = 0;
+  // Of each process, which also uses about as much memory as this one.
+  std::uint64_t reserved_size = 0;
+};
+
 // The limits on this process's memory: the physical memory and those of its cgroup and that
 // cgroup's ancestors, all of which it shares with other processes; RLIMIT_AS; and RLIMIT_DATA.
 class MemoryLimits {
@@ -24,7 +31,8 @@ class MemoryLimits {
   [[nodiscard]] std::uint64_t read_lowest_limit() const;
   // The page cache counts as available. So do `reusable_size` bytes of the process's mappings,
   // which are not resident and which it uses before it maps more.
-  [[nodiscard]] MemoryReading read_memory(std::uint64_t reusable_size) const;
+  [[nodiscard]] MemoryReading read_memory(std::uint64_t reusable_size,
+                                          const PeerReservations& peers = {}) const;
 
  private:
   struct Cgroup {

@@ -28,6 +28,8 @@ class StateMachine {
   // so the call is fast enough for the event loop.
   [[nodiscard]] virtual std::vector<SharedBytes> create_snapshot() const = 0;
   [[nodiscard]] virtual std::uint64_t estimate_snapshot_size() const = 0;
+  // Returns the part of the snapshot that determines the delay of an erasure.
+  [[nodiscard]] virtual std::uint64_t estimate_key_size() const { return estimate_snapshot_size(); }
   [[nodiscard]] virtual std::unique_ptr<SnapshotLoader> create_loader() = 0;
   // Increases whenever apply_entry deletes data that must also leave the disk.
   [[nodiscard]] virtual std::uint64_t get_deletion_count() const { return 0; }

@@ -7,6 +7,7 @@
 
 #include "protocol/raft/replica.h"
 #include "protocol/replica/leader_policy.h"
+#include "protocol/replica/state_memory.h"
 #include "protocol/tree/downlink.h"
 
 namespace tallytree {
@@ -20,6 +21,8 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   void enable_balancing(const HostMonitor& monitor, NodeId preferred_leader, TimePoint now);
   // `check` returns whether this replica is at its memory budget. Every flush calls it.
   void set_memory_check(std::function<bool()> check) { is_memory_full_ = std::move(check); }
+  // A shard calls `handler` periodically. It returns the unused part of this replica's budget.
+  void set_memory_handler(MemoryHandler handler) { memory_handler_ = std::move(handler); }
 
   void handle_connect(NodeId peer, TimePoint now) override;
   void handle_disconnect(NodeId peer, TimePoint now) override;
@@ -47,6 +50,7 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
 
   [[nodiscard]] raft::Replica& get_replica() { return replica_; }
   [[nodiscard]] Downlink& get_combiners() { return combiners_; }
+  std::uint64_t report_memory(const StateMemory& memory) { return memory_handler_(memory); }
   // Returns whether this replica, or a follower that it leads, is at its memory budget.
   [[nodiscard]] bool is_group_memory_full(TimePoint now) const {
     return is_memory_full_() || has_full_follower(replica_, now);
@@ -74,6 +78,7 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   std::optional<raft::Term> leader_term_;
   std::uint64_t won_election_count_ = 0;
   std::function<bool()> is_memory_full_ = [] { return false; };
+  MemoryHandler memory_handler_ = [](const StateMemory& /*memory*/) { return UINT64_MAX; };
 };
 
 }  // namespace tallytree

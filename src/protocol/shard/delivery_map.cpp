@@ -37,13 +37,13 @@ void DeliveryMap::set_state(IndexRange range, DeliveryState state) {
 void DeliveryMap::update_word(std::size_t word_index, std::uint64_t mask, DeliveryState state,
                               bool is_committed) {
   while (words_.size() <= word_index) {
-    words_.emplace_back();
+    words_.push_back({});
   }
-  Word& word = words_[word_index];
+  const Word word = words_[word_index];
   const std::uint64_t acknowledged =
       word.acknowledged | (state == DeliveryState::kAcknowledged ? mask : 0);
   const std::uint64_t gaps = state == DeliveryState::kGap ? word.gaps | mask : word.gaps & ~mask;
-  replace_word(word,
+  replace_word(word_index,
                {acknowledged, gaps & ~acknowledged, word.committed | (is_committed ? mask : 0)});
 }
 
@@ -58,12 +58,15 @@ DeliveryMap::Counts DeliveryMap::count_prefix(LedgerIndex end) const {
   return counts;
 }
 
-void DeliveryMap::append_word(Word word) { replace_word(words_.emplace_back(), word); }
+void DeliveryMap::append_word(Word word) {
+  words_.push_back({});
+  replace_word(words_.size() - 1, word);
+}
 
 LedgerIndex DeliveryMap::find(LedgerIndex begin, bool skips_gaps, std::size_t word_count) const {
   LedgerIndex index = begin;
   for (; word_count > 0 && get_word_index(index) < words_.size(); --word_count) {
-    const Word& word = words_[get_word_index(index)];
+    const Word word = words_[get_word_index(index)];
     const std::uint64_t matches =
         ~(word.acknowledged | (skips_gaps ? word.gaps : 0)) & get_mask_from(index);
     index -= get_bit_index(index);
@@ -75,10 +78,13 @@ LedgerIndex DeliveryMap::find(LedgerIndex begin, bool skips_gaps, std::size_t wo
   return index;
 }
 
-void DeliveryMap::replace_word(Word& word, Word value) {
+void DeliveryMap::replace_word(std::size_t word_index, Word value) {
+  const Word word = words_[word_index];
+  uncommitted_count_ += value.acknowledged != value.committed ? 1 : 0;
+  uncommitted_count_ -= word.acknowledged != word.committed ? 1 : 0;
   totals_.acknowledged += std::popcount(value.acknowledged) - std::popcount(word.acknowledged);
   totals_.gaps += std::popcount(value.gaps) - std::popcount(word.gaps);
-  word = value;
+  words_.set_element(word_index, value);
 }
 
 }  // namespace tallytree

@@ -2,9 +2,8 @@
 
 #include <algorithm>
 #include <cstdint>
-#include <deque>
 
-#include "base/prefetch.h"
+#include "protocol/shard/chunked_array.h"
 #include "protocol/wire/requests.h"
 
 namespace tallytree {
@@ -39,11 +38,7 @@ class DeliveryMap {
   }
 
   // Nearly every receipt is for a recent index.
-  void prefetch_last_word() const {
-    if (!words_.empty()) {
-      prefetch_object(words_.back());
-    }
-  }
+  void prefetch_last_word() const { words_.prefetch_back(); }
   [[nodiscard]] DeliveryState get_state(LedgerIndex index) const;
   void set_state(IndexRange range, DeliveryState state);
   void commit_acknowledgements(std::size_t word_index, std::uint64_t mask) {
@@ -64,17 +59,20 @@ class DeliveryMap {
     return find(begin, false, word_count);
   }
 
-  [[nodiscard]] const std::deque<Word>& get_words() const { return words_; }
+  [[nodiscard]] const ChunkedArray<Word>& get_words() const { return words_; }
+  [[nodiscard]] std::size_t get_uncommitted_word_count() const { return uncommitted_count_; }
   void append_word(Word word);
 
  private:
   [[nodiscard]] LedgerIndex find(LedgerIndex begin, bool skips_gaps, std::size_t word_count) const;
   void update_word(std::size_t word_index, std::uint64_t mask, DeliveryState state,
                    bool is_committed);
-  void replace_word(Word& word, Word value);
+  void replace_word(std::size_t word_index, Word value);
 
-  std::deque<Word> words_;
+  ChunkedArray<Word> words_;
   Counts totals_;
+  // The words with an acknowledgement that is not committed.
+  std::size_t uncommitted_count_ = 0;
 };
 
 }  // namespace tallytree

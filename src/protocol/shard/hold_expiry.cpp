@@ -35,7 +35,7 @@ std::optional<Duration> HoldLedger::find_remaining_time(bool can_offer) const {
     end_us = timers_.partial_offer_time_us;
   }
   if (!timers_.running.is_empty()) {
-    end_us = std::min(timers_.running.items.front().key, end_us.value_or(INT64_MAX));
+    end_us = std::min(timers_.running.items[0].key, end_us.value_or(INT64_MAX));
   }
   return end_us ? std::optional<Duration>((*end_us - timers_.service_time_us) * 1us) : std::nullopt;
 }

@@ -8,29 +8,24 @@
 
 namespace tallytree {
 
-HoldLedger::HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog returns)
+HoldLedger::HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog returns,
+                       const std::optional<HoldCounts>& counts)
     : ledger_(ledger),
       data_(std::move(data)),
       timers_(std::move(timers)),
-      returns_(std::move(returns)) {
+      returns_(std::move(returns)),
+      counts_(counts.value_or(HoldCounts())) {
   if (get_length() != ledger.logged_block_length ||
-      data_.positions.size() > get_length().get_value() ||
+      data_.position_count > get_length().get_value() ||
       get_length() > ledger.get_served_length() || data_.assigned_length > get_length()) {
     throw DecodeError("the holds of a ledger do not match its logged blocks");
   }
   if (ledger.hold_durations.empty()) {
     ledger.set_hold_seconds(0, data_.hold_seconds);
   }
-  for (LedgerIndex index = 0; index < get_length(); ++index) {
+  for (LedgerIndex index = 0; !counts && index < get_length(); ++index) {
     counts_[data_.statuses[index.get_value()]] += is_counted(index) ? 1 : 0;
     counts_[HoldStatus::kVoided] += is_voided_after_return(index) ? 1 : 0;
-    if (const Position* position = find_position(index);
-        position != nullptr && position->offered_at != 0) {
-      offers_.emplace(position->seat, index);
-    }
-  }
-  for (RangeQueue* queue : {&data_.new_ranges, &timers_.unannounced, &timers_.running}) {
-    queue->restore_heap();
   }
 }
 
@@ -38,8 +33,8 @@ void HoldLedger::apply_command(Ledger& ledger, ByteView command) {
   const auto timed = decode<TimedHoldCommand>(command);
   if (const auto* enabling = std::get_if<EnableHolds>(&timed.command);
       enabling != nullptr && !ledger.holds) {
-    ledger.holds =
-        std::make_unique<HoldLedger>(ledger, Data{enabling->hold_seconds}, Timers(), ReturnLog());
+    ledger.holds = std::make_unique<HoldLedger>(ledger, Data{enabling->hold_seconds}, Timers(),
+                                                ReturnLog(), HoldCounts());
   }
   TALLYTREE_ASSERT(ledger.holds != nullptr);
   std::visit([&](const auto& alternative) { ledger.holds->apply_change(alternative, timed.time); },
@@ -67,18 +62,6 @@ void HoldLedger::count_voided_key(const KeyRecord& record) {
   }
 }
 
-std::uint64_t HoldLedger::estimate_size() const {
-  return data_.statuses.size() + data_.positions.size() * sizeof(Position) +
-         returns_.get_length() * sizeof(ReturnLog::Return) + data_.new_ranges.estimate_size() +
-         timers_.unannounced.estimate_size() + timers_.running.estimate_size();
-}
-
-const HoldLedger::Position* HoldLedger::find_position(LedgerIndex index) const {
-  return index >= get_seat_length() && index < get_length()
-             ? &data_.positions[index - get_seat_length()]
-             : nullptr;
-}
-
 std::optional<Status> HoldLedger::find_refusal(LedgerIndex index) const {
   return index < get_length() ? find_hold_refusal(data_.statuses[index.get_value()]) : std::nullopt;
 }
@@ -92,7 +75,7 @@ HoldCounts HoldLedger::count_prefix(LedgerIndex length, SeatCount last_position)
   for (LedgerIndex end = std::min(length, data_.assigned_length);
        end > get_seat_length() && ledger_.get_number(end - 1) > kPositionBase + last_position;
        --end) {
-    if (find_position(end - 1)->offered_at != 0) {
+    if (find_offer(end - 1)) {
       --counts[data_.statuses[end.get_value() - 1]];
       counts[HoldStatus::kVoided] -= is_voided_after_return(end - 1) ? 1 : 0;
       ++counts[HoldStatus::kWaiting];
@@ -161,7 +144,8 @@ void HoldLedger::apply_change(const AssignSeats& command, WallTime time) {
   KeyStore::Cursor cursor(ledger_.keys);
   for (const Assignment& assignment : command.assignments) {
     const LedgerIndex index = assignment.index;
-    TALLYTREE_ASSERT(index >= data_.assigned_length && find_position(index) != nullptr);
+    TALLYTREE_ASSERT(index >= std::max(data_.assigned_length, get_seat_length()) &&
+                     index < get_length());
     data_.assignments.append_item(assignment.get_item());
     data_.assigned_length = index + 1;
     if (data_.statuses[index.get_value()] != HoldStatus::kWaiting) {
@@ -169,7 +153,7 @@ void HoldLedger::apply_change(const AssignSeats& command, WallTime time) {
       returns_.append_return({assignment.seat, index, time});
       continue;
     }
-    data_.positions[index - get_seat_length()].seat = assignment.seat;
+    data_.pending_seats.emplace(index, assignment.seat);
     if (const IndexRange entry = get_logged_range(cursor.seek_index(index));
         entry.get_end() == index + 1) {
       offer_entry(entry, time);
@@ -186,15 +170,17 @@ IndexRange HoldLedger::get_logged_range(const KeyRecord& record) const {
 void HoldLedger::add_block(const Block& block) {
   const IndexRange range = block.range;
   const bool is_waitlist = is_position_number(block.first_seat);
-  TALLYTREE_ASSERT(range.first_index == get_length() && (is_waitlist || data_.positions.empty()));
+  TALLYTREE_ASSERT(range.first_index == get_length() && (is_waitlist || data_.position_count == 0));
   const HoldStatus status = get_initial_status(block.first_seat, ledger_.has_expiry);
-  data_.statuses.resize(range.get_end().get_value(), status);
+  while (get_length() < range.get_end()) {
+    data_.statuses.push_back(status);
+  }
   counts_[status] += range.count;
   if (!is_waitlist) {
     add_timer(range, block.granted_at);
     return;
   }
-  data_.positions.resize(data_.positions.size() + range.count);
+  data_.position_count += range.count;
   if (block.first_seat == kPositionBase + 1) {
     // The claim that took the last seat gives up the positions that it straddles.
     const IndexRange claim =
@@ -213,11 +199,9 @@ void HoldLedger::offer_entry(IndexRange range, WallTime time) {
   const LedgerIndex end = data_.assigned_length;
   return_range({end, range.get_end() - end}, HoldStatus::kReleased, time);
   for (LedgerIndex index = range.first_index; index < end; ++index) {
-    Position& position = data_.positions[index - get_seat_length()];
-    TALLYTREE_ASSERT(position.seat != 0 &&
-                     data_.statuses[index.get_value()] == HoldStatus::kWaiting);
-    position.offered_at = std::max<WallTime>(time, 1);
-    offers_.emplace(position.seat, index);
+    const auto pending = data_.pending_seats.extract(index);
+    TALLYTREE_ASSERT(!pending.empty() && data_.statuses[index.get_value()] == HoldStatus::kWaiting);
+    data_.offers.append_offer({pending.mapped(), index, std::max<WallTime>(time, 1)});
     set_status(index, data_.hold_seconds == 0 ? HoldStatus::kConfirmed : HoldStatus::kOffered);
   }
   add_timer(range, std::max<WallTime>(time, 1));
@@ -227,24 +211,29 @@ void HoldLedger::return_range(IndexRange range, HoldStatus status, WallTime time
   for (LedgerIndex index = range.first_index; index < range.get_end(); ++index) {
     if (!is_returned(data_.statuses[index.get_value()])) {
       set_status(index, status);
-      const Position* position = find_position(index);
-      const bool has_assignment = position != nullptr && position->seat != 0;
-      returns_.append_return(
-          {has_assignment ? position->seat : ledger_.get_number(index), index, time});
+      returns_.append_return({take_number(index), index, time});
     }
   }
 }
 
+SeatNumber HoldLedger::take_number(LedgerIndex index) {
+  if (const auto offer = find_offer(index)) {
+    return offer->number;
+  }
+  const auto pending = data_.pending_seats.extract(index);
+  return pending.empty() ? ledger_.get_number(index) : pending.mapped();
+}
+
 void HoldLedger::set_status(LedgerIndex index, HoldStatus status) {
   TALLYTREE_ASSERT(!is_returned(data_.statuses[index.get_value()]));
-  --counts_[std::exchange(data_.statuses[index.get_value()], status)];
+  --counts_[data_.statuses[index.get_value()]];
+  data_.statuses.set_element(index.get_value(), status);
   counts_[status] += is_counted(index) ? 1 : 0;
 }
 
 bool HoldLedger::is_counted(LedgerIndex index) const {
-  const Position* position = find_position(index);
-  return position == nullptr || position->offered_at != 0 ||
-         !is_returned(data_.statuses[index.get_value()]);
+  return index < get_seat_length() || !is_returned(data_.statuses[index.get_value()]) ||
+         find_offer(index);
 }
 
 bool HoldLedger::is_released_or_expired_seat(LedgerIndex index) const {

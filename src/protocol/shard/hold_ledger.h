@@ -1,11 +1,11 @@
 #pragma once
 
-#include <deque>
-#include <set>
+#include <map>
 #include <vector>
 
 #include "protocol/shard/hold_commands.h"
 #include "protocol/shard/key_store.h"
+#include "protocol/shard/offer_log.h"
 #include "protocol/shard/range_queue.h"
 #include "protocol/shard/return_log.h"
 #include "protocol/wire/root_messages.h"
@@ -18,12 +18,6 @@ struct Ledger;
 // positions, and the stream of returns. Changes only when a log entry is applied.
 class HoldLedger {
  public:
-  struct Position {
-    // 0 until it is assigned.
-    SeatNumber seat = 0;
-    // 0 until the entry is offered this seat.
-    WallTime offered_at = 0;
-  };
   struct TimedRange {
     WallTime time = 0;
     IndexRange range;
@@ -32,9 +26,12 @@ class HoldLedger {
   struct Data {
     // Of the next offer.
     std::uint32_t hold_seconds = 0;
-    // By ledger index. The last positions.size() indexes are positions.
-    std::vector<HoldStatus> statuses;
-    std::deque<Position> positions;
+    // By ledger index. The last position_count indexes are positions.
+    ChunkedArray<HoldStatus> statuses;
+    SeatCount position_count = 0;
+    OfferLog offers;
+    // The seats of the positions that are assigned and still waiting.
+    std::map<LedgerIndex, SeatNumber> pending_seats;
     StreamPrefix assignments;
     // One past the ledger index of the last assignment.
     LedgerIndex assigned_length = 0;
@@ -57,8 +54,9 @@ class HoldLedger {
     std::int64_t partial_offer_time_us = 0;
   };
 
-  // `ledger` owns this object.
-  HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog returns);
+  // `ledger` owns this object. Without `counts`, it visits every index to compute them.
+  HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog returns,
+             const std::optional<HoldCounts>& counts);
 
   // Applies the command of a HoldOperation.
   static void apply_command(Ledger& ledger, ByteView command);
@@ -72,14 +70,14 @@ class HoldLedger {
   [[nodiscard]] const Data& get_data() const { return data_; }
   [[nodiscard]] const Timers& get_timers() const { return timers_; }
   [[nodiscard]] const ReturnLog& get_returns() const { return returns_; }
-  [[nodiscard]] std::uint64_t estimate_size() const;
+  [[nodiscard]] const HoldCounts& get_counts() const { return counts_; }
   [[nodiscard]] LedgerIndex get_length() const { return LedgerIndex(data_.statuses.size()); }
   // Returns the number of indexes that are first grants.
-  [[nodiscard]] LedgerIndex get_seat_length() const {
-    return get_length() - data_.positions.size();
+  [[nodiscard]] LedgerIndex get_seat_length() const { return get_length() - data_.position_count; }
+  // Returns the seat and the time of the offer that the position at `index` has had.
+  [[nodiscard]] std::optional<NumberEvent> find_offer(LedgerIndex index) const {
+    return index >= get_seat_length() ? data_.offers.get_events().find_event(index) : std::nullopt;
   }
-  // Returns nullptr for a first grant, and beyond get_length.
-  [[nodiscard]] const Position* find_position(LedgerIndex index) const;
   // Returns the status of an index whose seat or position has returned, and otherwise nullopt.
   [[nodiscard]] std::optional<Status> find_refusal(LedgerIndex index) const;
   [[nodiscard]] bool has_unstarted_timers(SeatCount offered_position, bool can_offer) const;
@@ -87,10 +85,6 @@ class HoldLedger {
   [[nodiscard]] bool has_timer_backlog() const { return has_timer_backlog_; }
   // Returns the service time until the first running timer ends.
   [[nodiscard]] std::optional<Duration> find_remaining_time(bool can_offer) const;
-  // Returns the seat and the ledger index of every offer that was ever made.
-  [[nodiscard]] const std::set<std::pair<SeatNumber, LedgerIndex>>& get_offers() const {
-    return offers_;
-  }
   // Returns the counts of the first `length` indexes, as if no position after `last_position` had a
   // seat. Takes time in proportion to the indexes and assignments that this leaves out.
   [[nodiscard]] HoldCounts count_prefix(LedgerIndex length, SeatCount last_position) const;
@@ -128,6 +122,8 @@ class HoldLedger {
   void expire_range(IndexRange range, WallTime time);
   // Gives `status` to the indexes that have not returned, and returns their seats or positions.
   void return_range(IndexRange range, HoldStatus status, WallTime time);
+  // Returns the seat that `index` has, or else the number of its position.
+  [[nodiscard]] SeatNumber take_number(LedgerIndex index);
   void set_status(LedgerIndex index, HoldStatus status);
   // Returns false for an index that returned before it had a seat.
   [[nodiscard]] bool is_counted(LedgerIndex index) const;
@@ -141,9 +137,7 @@ class HoldLedger {
   ReturnLog returns_;
   // Not in snapshots, because only the timing of a leader's proposals depends on it.
   bool has_timer_backlog_ = false;
-  // The rest is derived from data_.
   HoldCounts counts_;
-  std::set<std::pair<SeatNumber, LedgerIndex>> offers_;
 };
 
 }  // namespace tallytree

@@ -5,10 +5,8 @@
 namespace tallytree {
 namespace {
 
-const HoldLedger::Position* find_offer(const Ledger& ledger, LedgerIndex index) {
-  const HoldLedger::Position* position =
-      ledger.holds ? ledger.holds->find_position(index) : nullptr;
-  return position != nullptr && position->offered_at != 0 ? position : nullptr;
+std::optional<NumberEvent> find_offer(const Ledger& ledger, LedgerIndex index) {
+  return ledger.holds ? ledger.holds->find_offer(index) : std::nullopt;
 }
 
 }  // namespace
@@ -27,10 +25,10 @@ HoldStatus get_hold_status(const Ledger& ledger, LedgerIndex index) {
 }
 
 std::optional<WallTime> find_expiry_time(const Ledger& ledger, LedgerIndex index) {
-  if (const HoldLedger::Position* offer = find_offer(ledger, index)) {
-    return compute_expiry_time(offer->offered_at, ledger.get_hold_seconds(index));
+  if (const auto offer = find_offer(ledger, index)) {
+    return compute_expiry_time(offer->time, ledger.get_hold_seconds(index));
   }
-  const Block& block = ledger.find_block(index);
+  const Block block = ledger.find_block(index);
   return is_position_number(block.first_seat)
              ? std::nullopt
              : compute_expiry_time(block.granted_at, ledger.get_hold_seconds(index));
@@ -49,9 +47,9 @@ ClaimState describe_claim(const Ledger& ledger, const KeyRecord& record) {
   for (SeatCount offset = 0; offset < grant.quantity; ++offset) {
     if (state.position == 0) {
       state.seats.push_back(grant.first_seat + offset);
-    } else if (const HoldLedger::Position* offer = find_offer(ledger, index + offset)) {
-      state.seats.push_back(offer->seat);
-      state.offered_at = offer->offered_at;
+    } else if (const auto offer = find_offer(ledger, index + offset)) {
+      state.seats.push_back(offer->number);
+      state.offered_at = offer->time;
     }
   }
   state.quantity = state.seats.empty() ? state.quantity : static_cast<Quantity>(state.seats.size());
@@ -60,10 +58,10 @@ ClaimState describe_claim(const Ledger& ledger, const KeyRecord& record) {
 
 HoldDetails describe_row(const Ledger& ledger, LedgerIndex index) {
   const SeatNumber number = ledger.get_number(index);
-  const HoldLedger::Position* offer = find_offer(ledger, index);
+  const auto offer = find_offer(ledger, index);
   return {.status = get_hold_status(ledger, index),
           .position = is_position_number(number) ? number - kPositionBase : 0,
-          .offered_seat = offer == nullptr ? 0 : offer->seat,
+          .offered_seat = offer ? offer->number : 0,
           .returned_at = ledger.holds->get_returns().find_time(index),
           .expires_at = find_expiry_time(ledger, index)};
 }
@@ -74,29 +72,28 @@ void add_offer_rows(const Ledger& ledger, const PageRequest& request, PagePart& 
   const LedgerIndex first_index = ledger.find_index_after(
       kPositionBase + std::min(request.after_position, kMaxWaitlistCapacity));
   std::vector<LedgerIndex> indexes;
-  const auto& offers = ledger.holds->get_offers();
   std::size_t scan_count = 0;
-  for (auto offer = offers.lower_bound({request.after, first_index});
-       offer != offers.end() && offer->first <= part.end.seat; ++offer) {
-    const LedgerIndex index = offer->second;
+  for (auto offer = ledger.holds->get_data().offers.seek_holder({request.after, first_index});
+       !offer.is_at_end() && offer.get_element().seat <= part.end.seat; offer.advance()) {
+    const LedgerIndex index = offer.get_element().index;
     const SeatCount position = ledger.get_number(index) - kPositionBase;
     if (position <= request.last_offered_position &&
         has_status(request.statuses, get_hold_status(ledger, index))) {
       indexes.push_back(index);
     }
     if (++scan_count >= request.max_scan_count || indexes.size() >= row_limit) {
-      part.end = {offer->first, position};
+      part.end = {offer.get_element().seat, position};
       break;
     }
   }
   std::sort(indexes.begin(), indexes.end());
   KeyStore::Cursor cursor(ledger.keys);
   for (const LedgerIndex index : indexes) {
-    const HoldLedger::Position& offer = *ledger.holds->find_position(index);
+    const NumberEvent offer = ledger.holds->find_offer(index).value();
     const ByteView key = cursor.seek_index(index).key;
-    rows.push_back({.seat = offer.seat,
+    rows.push_back({.seat = offer.number,
                     .key = key,
-                    .granted_at = offer.offered_at,
+                    .granted_at = offer.time,
                     .is_voided = ledger.is_voided(key),
                     .hold = describe_row(ledger, index),
                     .voided_at = ledger.voids.find_time(key)});

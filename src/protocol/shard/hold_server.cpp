@@ -11,6 +11,9 @@ namespace {
 // The work of one batch, for all sales together. Applying it takes about a millisecond.
 constexpr SeatCount kBatchIndexCount = kStreamWindow;
 constexpr std::size_t kBatchSaleCount = 256;
+// A void of a key without a record stores a new key. It also fences a claim that got kMemoryFull,
+// so a shard at its memory budget accepts it until such keys take this many bytes.
+constexpr std::uint64_t kUnknownVoidAllowance = std::uint64_t{4} << 20U;
 
 std::optional<KeyRecord> find_served_record(const Ledger& ledger, ByteView key) {
   const auto record = ledger.find_record(key);
@@ -47,6 +50,12 @@ void HoldServer::append_void(const SaleServer& sale, const Origin& origin, ByteV
                              std::optional<ByteView> actor) {
   if (!is_valid_key(key)) {
     throw DecodeError("void request has an invalid key");
+  }
+  if (const Ledger& ledger = sale.get_ledger();
+      context_.is_memory_full && context_.unknown_void_size >= kUnknownVoidAllowance &&
+      !ledger.find_record(key) && !ledger.is_voided(key)) {
+    context_.combiners.send_answer(origin, {Status::kMemoryFull});
+    return;
   }
   // A scheduled sale has no keys, and its settings can still change.
   const SaleRecord& record = sale.get_record();

@@ -36,10 +36,9 @@ LedgerIndex Ledger::get_served_seat_length() const {
   if (!is_position_number(last_block.first_seat)) {
     return get_served_length();
   }
-  return std::partition_point(
-             blocks.begin(), blocks.end(),
-             [](const Block& block) { return !is_position_number(block.first_seat); })
-      ->range.first_index;
+  const std::size_t block_index = blocks.find_partition_point(
+      [](const Block& block) { return !is_position_number(block.first_seat); });
+  return blocks[block_index].range.first_index;
 }
 
 bool Ledger::add_block(const Block& block) {
@@ -80,27 +79,25 @@ void Ledger::void_unconfirmed_key(const ClientVoid& operation) {
   void_key(operation.key, operation.time);
 }
 
-const Block& Ledger::find_block(LedgerIndex index) const {
+Block Ledger::find_block(LedgerIndex index) const {
   if (index >= last_block.range.first_index) {
     return last_block;
   }
-  if (found_block == nullptr || index < found_block->range.first_index ||
-      index >= found_block->range.get_end()) {
-    found_block = &*std::partition_point(blocks.begin(), blocks.end(), [index](const Block& other) {
-      return other.range.get_end() <= index;
-    });
+  if (index < found_block.range.first_index || index >= found_block.range.get_end()) {
+    found_block = blocks[blocks.find_partition_point(
+        [index](const Block& other) { return other.range.get_end() <= index; })];
   }
-  return *found_block;
+  return found_block;
 }
 
 SeatNumber Ledger::get_number(LedgerIndex index) const {
-  const Block& block = find_block(index);
+  const Block block = find_block(index);
   return block.first_seat + (index - block.range.first_index);
 }
 
 Grant Ledger::create_grant(SaleId sale_id, const KeyRecord& record) const {
   const LedgerIndex index = record.first_index;
-  const Block& block = find_block(index);
+  const Block block = find_block(index);
   // Only the block that takes a sale's last seat or last position ends inside a record.
   const auto quantity =
       static_cast<Quantity>(std::min<SeatCount>(record.quantity, block.range.get_end() - index));
@@ -113,29 +110,23 @@ Grant Ledger::create_grant(SaleId sale_id, const KeyRecord& record) const {
 }
 
 LedgerIndex Ledger::find_index_after(SeatNumber number) const {
-  const auto block = std::partition_point(
-      blocks.begin(), blocks.end(),
+  const std::size_t block_index = blocks.find_partition_point(
       [number](const Block& other) { return other.first_seat + other.range.count - 1 <= number; });
-  if (block == blocks.end()) {
+  if (block_index == blocks.size()) {
     return get_served_length();
   }
-  return block->range.first_index +
-         (number < block->first_seat ? 0 : number + 1 - block->first_seat);
+  const Block block = blocks[block_index];
+  return block.range.first_index + (number < block.first_seat ? 0 : number + 1 - block.first_seat);
 }
 
 Bytes Ledger::encode_page(const PageRequest& request) const {
   PagePart part{.end = {request.last}};
   KeyStore::Cursor cursor(keys);
-  auto block = blocks.begin();
   std::size_t size = 0;
   std::size_t scan_count = 0;
   for (LedgerIndex index = find_index_after(request.after); index < get_served_length();) {
-    if (index >= block->range.get_end()) {
-      block = std::partition_point(block, blocks.end(), [index](const Block& other) {
-        return other.range.get_end() <= index;
-      });
-    }
-    const SeatNumber seat = block->first_seat + (index - block->range.first_index);
+    const Block block = find_block(index);
+    const SeatNumber seat = block.first_seat + (index - block.range.first_index);
     if (seat > request.last) {
       break;
     }
@@ -150,7 +141,7 @@ Bytes Ledger::encode_page(const PageRequest& request) const {
       continue;
     }
     const ByteView key = cursor.seek_index(index).key;
-    part.rows.push_back({seat, key, block->granted_at, deliveries.get_state(index), is_voided(key),
+    part.rows.push_back({seat, key, block.granted_at, deliveries.get_state(index), is_voided(key),
                          holds ? std::optional(describe_row(*this, index)) : std::nullopt,
                          voids.find_time(key)});
     size += get_encoded_size(part.rows.back());

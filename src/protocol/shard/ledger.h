@@ -1,10 +1,10 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <map>
 #include <memory>
 
+#include "protocol/shard/chunked_array.h"
 #include "protocol/shard/delivery_map.h"
 #include "protocol/shard/hold_ledger.h"
 #include "protocol/shard/key_store.h"
@@ -19,7 +19,8 @@ namespace tallytree {
 // A leader adds blocks and acknowledgements before it has committed them. Both are facts that were
 // established elsewhere, so they hold whatever becomes of its log.
 struct Ledger {
-  explicit Ledger(const HashKey& sale_hash_key) : hash_key(sale_hash_key), keys(sale_hash_key) {}
+  explicit Ledger(const HashKey& sale_hash_key)
+      : hash_key(sale_hash_key), keys(sale_hash_key), voids(hash_key, keys) {}
 
   // Returns the length of the prefix that has blocks.
   [[nodiscard]] LedgerIndex get_served_length() const { return last_block.range.get_end(); }
@@ -27,7 +28,7 @@ struct Ledger {
   [[nodiscard]] LedgerIndex get_served_seat_length() const;
   [[nodiscard]] bool is_voided(ByteView key) const { return voids.contains(key); }
   void prefetch_for_new_claim() const { prefetch_address(this); }
-  void prefetch_for_applied_claim() const { prefetch_members(hash_key, voids.get_keys()); }
+  void prefetch_for_applied_claim() const { prefetch_members(hash_key, voids.is_empty()); }
   void prefetch_for_block() const {
     prefetch_address(this);
     prefetch_members(blocks, logged_block_length);
@@ -36,16 +37,12 @@ struct Ledger {
     prefetch_address(this);
     prefetch_object(deliveries);
   }
-  void prefetch_last_block() const {
-    if (!blocks.empty()) {
-      prefetch_object(blocks.back());
-    }
-  }
+  void prefetch_last_block() const { blocks.prefetch_back(); }
   [[nodiscard]] std::optional<KeyRecord> find_record(ByteView key) const {
     return keys.find_key(hash_claim_key(hash_key, key), key);
   }
   // These two require that `index` is in the served prefix.
-  [[nodiscard]] const Block& find_block(LedgerIndex index) const;
+  [[nodiscard]] Block find_block(LedgerIndex index) const;
   // Returns the seat of `index`, or the number of its position.
   [[nodiscard]] SeatNumber get_number(LedgerIndex index) const;
   [[nodiscard]] std::uint32_t get_hold_seconds(LedgerIndex index) const {
@@ -79,7 +76,7 @@ struct Ledger {
   KeyStore keys;
   VoidList voids;
   // Ascending in both ledger index and seat.
-  std::deque<Block> blocks;
+  ChunkedArray<Block> blocks;
   // The length of the prefix whose blocks are committed in the shard's own log.
   LedgerIndex logged_block_length = 0;
   DeliveryMap deliveries;
@@ -88,8 +85,8 @@ struct Ledger {
   std::map<LedgerIndex, std::uint32_t> hold_durations;
   // Null unless the sale has holds.
   std::unique_ptr<HoldLedger> holds;
-  // The last result of a search in `blocks`, or null. Keys that act together are often neighbors.
-  mutable const Block* found_block = nullptr;
+  // The last result of a search in `blocks`. Keys that act together are often neighbors.
+  mutable Block found_block;
 };
 
 using LedgerMap = boost::unordered_flat_map<SaleId, std::unique_ptr<Ledger>>;

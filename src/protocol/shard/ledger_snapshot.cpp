@@ -1,6 +1,5 @@
 #include "protocol/shard/ledger_snapshot.h"
 
-#include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <utility>
 
@@ -8,9 +7,6 @@
 
 namespace tallytree {
 namespace {
-
-constexpr std::size_t kPieceElementCount = 4096;
-constexpr std::uint64_t kEstimatedVoidedKeySize = 48;
 
 // Starts a ledger. The next `chunk_count` pieces are sequences of KeyRecords, without a tag.
 struct LedgerHeader {
@@ -20,20 +16,45 @@ struct LedgerHeader {
   std::uint32_t chunk_count = 0;
 };
 
-// The vectors extend the blocks, the delivery map and the voided keys of the current ledger.
-// Only disk format 1 has the vector of strings.
+enum class Section : std::uint8_t {
+  kKeys,
+  kBlocks,
+  kDeliveryWords,
+  kVoidedRecords,
+  kUnknownVoidTimes,
+  kUnknownVoidKeys,
+};
+
+// The next `piece_count` pieces are sequences of the section's elements, without a tag.
+struct SectionHeader {
+  Section section = Section::kKeys;
+  std::uint32_t piece_count = 0;
+};
+
+// The vectors extend the current ledger. Only disk format 1 has that of strings, and only formats
+// up to 4 those of blocks, words and VoidedKeys.
 using Piece = std::variant<LedgerHeader, std::vector<Block>, std::vector<DeliveryMap::Word>,
                            std::vector<std::string>, RootTick, PrepareDeletion, format2::HoldHeader,
-                           std::vector<VoidedKey>, HoldHeader, std::vector<SetBlockHold>>;
+                           std::vector<VoidedKey>, format4::HoldHeader, std::vector<SetBlockHold>,
+                           SectionHeader, HoldHeader>;
 
-template <class Container>
-void append_element_pieces(std::vector<SharedBytes>& pieces, const Container& container) {
-  auto position = container.begin();
-  for (std::size_t remaining = container.size(); remaining > 0;) {
-    const std::size_t count = std::min(remaining, kPieceElementCount);
-    const auto begin = std::exchange(position, std::next(position, count));
-    pieces.push_back(share_bytes(encode(Piece(std::vector(begin, position)))));
-    remaining -= count;
+void append_section(std::vector<SharedBytes>& pieces, Section section,
+                    const std::vector<SharedBytes>& content) {
+  if (!content.empty()) {
+    pieces.push_back(share_bytes(
+        encode(Piece(SectionHeader{section, static_cast<std::uint32_t>(content.size())}))));
+    pieces.insert(pieces.end(), content.begin(), content.end());
+  }
+}
+
+void append_durations(std::vector<SharedBytes>& pieces, const Ledger& ledger) {
+  constexpr std::size_t kPieceElementCount = 4096;
+  std::vector<SetBlockHold> durations;
+  for (auto entry = ledger.hold_durations.begin(); entry != ledger.hold_durations.end();) {
+    durations.push_back({entry->first, entry->second});
+    if (++entry == ledger.hold_durations.end() || durations.size() == kPieceElementCount) {
+      pieces.push_back(share_bytes(encode(Piece(std::exchange(durations, {})))));
+    }
   }
 }
 
@@ -43,11 +64,9 @@ class LedgerLoader final : public raft::SnapshotLoader {
       : install_(std::move(install)) {}
 
   void add_piece(ByteView piece) override {
-    if (remaining_chunk_count_ > 0) {
-      --remaining_chunk_count_;
-      for (Decoder decoder(piece); !decoder.is_empty();) {
-        add_records(decoder);
-      }
+    if (missing_pieces_.piece_count > 0) {
+      --missing_pieces_.piece_count;
+      add_section_piece(piece);
       return;
     }
     if (hold_pieces_.is_expecting_piece()) {
@@ -65,8 +84,42 @@ class LedgerLoader final : public raft::SnapshotLoader {
   void finish_loading() override { install_(std::move(ledgers_), root_tick_); }
 
  private:
+  void add_section_piece(ByteView piece) {
+    switch (missing_pieces_.section) {
+      case Section::kKeys:
+        return add_keys(piece, ledger_->keys);
+      case Section::kBlocks:
+        return visit_elements<Block>(piece, [this](const Block& block) { add_block(block); });
+      case Section::kDeliveryWords:
+        return visit_elements<DeliveryMap::Word>(
+            piece, [this](DeliveryMap::Word word) { ledger_->deliveries.append_word(word); });
+      case Section::kVoidedRecords:
+        return visit_elements<VoidList::VoidedRecord>(
+            piece, [this](const auto& record) { ledger_->voids.add_record(record); });
+      case Section::kUnknownVoidTimes:
+        return visit_elements<WallTime>(piece, [this](WallTime time) {
+          ledger_->voids.get_unknown_keys().times.push_back(time);
+        });
+      case Section::kUnknownVoidKeys: {
+        VoidList::UnknownKeys& unknown = ledger_->voids.get_unknown_keys();
+        add_keys(piece, unknown.keys);
+        if (unknown.keys.get_length().get_value() > unknown.times.size()) {
+          throw DecodeError("shard snapshot has more voided keys than void times");
+        }
+        return;
+      }
+    }
+    throw DecodeError("shard snapshot has an unknown section");
+  }
+
+  void add_keys(ByteView piece, KeyStore& keys) const {
+    for (Decoder decoder(piece); !decoder.is_empty();) {
+      add_records(decoder, keys);
+    }
+  }
+
   // Adds one batch, whose cache misses overlap.
-  void add_records(Decoder& decoder) {
+  void add_records(Decoder& decoder, KeyStore& keys) const {
     boost::container::static_vector<std::pair<KeyRecord, std::uint64_t>, kPrefetchCount> batch;
     while (!decoder.is_empty() && batch.size() < kPrefetchCount) {
       const auto record = decoder.read<KeyRecord>();
@@ -74,28 +127,34 @@ class LedgerLoader final : public raft::SnapshotLoader {
     }
     // Only prefetches that are close together overlap their TLB misses.
     for (const auto& [record, key_hash] : batch) {
-      ledger_->keys.prefetch_key(key_hash);
+      keys.prefetch_key(key_hash);
     }
     for (const auto& [record, key_hash] : batch) {
       if (!is_valid_key(record.key) || record.quantity == 0 ||
-          record.first_index != ledger_->keys.get_length()) {
+          record.first_index != keys.get_length()) {
         throw DecodeError("shard snapshot has an invalid key record");
       }
-      ledger_->keys.insert_key(key_hash, record.key, record.quantity);
+      keys.insert_key(key_hash, record.key, record.quantity);
     }
   }
 
   void add_content(const LedgerHeader& header) {
     ledger_ = (ledgers_[header.sale_id] = std::make_unique<Ledger>(header.hash_key)).get();
     ledger_->logged_block_length = header.logged_block_length;
-    remaining_chunk_count_ = header.chunk_count;
+    missing_pieces_ = {Section::kKeys, header.chunk_count};
+  }
+
+  void add_content(const SectionHeader& header) { missing_pieces_ = header; }
+
+  void add_block(const Block& block) {
+    if (!ledger_->add_block(block)) {
+      throw DecodeError("shard snapshot has a block that does not continue its ledger");
+    }
   }
 
   void add_content(const std::vector<Block>& blocks) {
     for (const Block& block : blocks) {
-      if (!ledger_->add_block(block)) {
-        throw DecodeError("shard snapshot has a block that does not continue its ledger");
-      }
+      add_block(block);
     }
   }
 
@@ -130,6 +189,7 @@ class LedgerLoader final : public raft::SnapshotLoader {
 
   void add_content(const HoldHeader& header) { hold_pieces_.expect_pieces(header); }
   void add_content(const format2::HoldHeader& header) { hold_pieces_.expect_pieces(header); }
+  void add_content(const format4::HoldHeader& header) { hold_pieces_.expect_pieces(header); }
 
   void add_content(const RootTick& tick) { root_tick_ = tick; }
 
@@ -137,7 +197,7 @@ class LedgerLoader final : public raft::SnapshotLoader {
   LedgerMap ledgers_;
   RootTick root_tick_;
   Ledger* ledger_ = nullptr;
-  std::uint32_t remaining_chunk_count_ = 0;
+  SectionHeader missing_pieces_;
   HoldLoader hold_pieces_;
 };
 
@@ -151,18 +211,14 @@ std::vector<SharedBytes> create_ledger_snapshot(const LedgerMap& ledgers, RootTi
         encode(Piece(LedgerHeader{sale_id, ledger->hash_key, ledger->logged_block_length,
                                   static_cast<std::uint32_t>(chunks.size())}))));
     pieces.insert(pieces.end(), chunks.begin(), chunks.end());
-    append_element_pieces(pieces, ledger->blocks);
-    append_element_pieces(pieces, ledger->deliveries.get_words());
-    std::vector<VoidedKey> voided_keys;
-    for (const auto& [key, time] : ledger->voids.get_keys()) {
-      voided_keys.push_back({key, time});
+    append_section(pieces, Section::kBlocks, ledger->blocks.share_chunks());
+    append_section(pieces, Section::kDeliveryWords, ledger->deliveries.get_words().share_chunks());
+    append_section(pieces, Section::kVoidedRecords, ledger->voids.get_records().share_leaves());
+    if (const VoidList::UnknownKeys* unknown = ledger->voids.find_unknown_keys()) {
+      append_section(pieces, Section::kUnknownVoidTimes, unknown->times.share_chunks());
+      append_section(pieces, Section::kUnknownVoidKeys, unknown->keys.share_chunks());
     }
-    append_element_pieces(pieces, voided_keys);
-    std::vector<SetBlockHold> durations;
-    for (const auto& [first_index, hold_seconds] : ledger->hold_durations) {
-      durations.push_back({first_index, hold_seconds});
-    }
-    append_element_pieces(pieces, durations);
+    append_durations(pieces, *ledger);
     if (ledger->holds) {
       const HoldSnapshot holds = create_hold_snapshot(*ledger->holds);
       pieces.push_back(share_bytes(encode(Piece(holds.header))));
@@ -176,10 +232,15 @@ std::vector<SharedBytes> create_ledger_snapshot(const LedgerMap& ledgers, RootTi
 }
 
 std::uint64_t estimate_ledger_size(const Ledger& ledger) {
-  return ledger.keys.get_record_size() + ledger.blocks.size() * sizeof(Block) +
-         ledger.deliveries.get_words().size() * sizeof(DeliveryMap::Word) +
-         ledger.voids.get_keys().size() * kEstimatedVoidedKeySize +
-         (ledger.holds ? ledger.holds->estimate_size() : 0);
+  return estimate_key_size(ledger) + ledger.blocks.get_byte_count() +
+         ledger.deliveries.get_words().get_byte_count() +
+         ledger.voids.get_records().size() * kElementSize<VoidList::VoidedRecord> +
+         ledger.hold_durations.size() * kElementSize<SetBlockHold> +
+         (ledger.holds ? estimate_hold_size(*ledger.holds) : 0);
+}
+
+std::uint64_t estimate_key_size(const Ledger& ledger) {
+  return ledger.keys.get_record_size() + ledger.voids.get_unknown_size();
 }
 
 std::unique_ptr<raft::SnapshotLoader> create_ledger_loader(

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <algorithm>
-#include <deque>
 #include <utility>
 
+#include "protocol/shard/chunked_array.h"
 #include "protocol/wire/requests.h"
 
 namespace tallytree {
@@ -17,22 +16,35 @@ struct RangeQueue {
 
   [[nodiscard]] bool is_empty() const { return items.empty(); }
   [[nodiscard]] bool has_key_up_to(std::int64_t key) const {
-    return !items.empty() && items.front().key <= key;
+    return !items.empty() && items[0].key <= key;
   }
-  [[nodiscard]] std::uint64_t estimate_size() const { return items.size() * sizeof(Item); }
+  [[nodiscard]] std::uint64_t estimate_size() const { return items.get_byte_count(); }
 
   void push_range(std::int64_t key, IndexRange range) {
-    items.push_back({key, range});
-    std::push_heap(items.begin(), items.end(), is_later);
+    const Item item{key, range};
+    std::size_t index = items.size();
+    items.push_back(item);
+    for (; index > 0 && is_later(items[(index - 1) / 2], item); index = (index - 1) / 2) {
+      items.set_element(index, items[(index - 1) / 2]);
+    }
+    items.set_element(index, item);
   }
   Item pop_item() {
-    std::pop_heap(items.begin(), items.end(), is_later);
-    const Item item = items.back();
+    const Item first = items[0];
+    const Item last = items.back();
+    const std::size_t count = items.size() - 1;
+    std::size_t index = 0;
+    for (std::size_t child = 1; child < count; child = 2 * index + 1) {
+      child += child + 1 < count && is_later(items[child], items[child + 1]) ? 1 : 0;
+      if (!is_later(last, items[child])) {
+        break;
+      }
+      items.set_element(std::exchange(index, child), items[child]);
+    }
+    items.set_element(index, last);
     items.pop_back();
-    return item;
+    return first;
   }
-  // Must be called after decoding: another standard library may have written the heap.
-  void restore_heap() { std::make_heap(items.begin(), items.end(), is_later); }
 
   // A total order, so that every replica pops the same sequence.
   static bool is_later(const Item& left, const Item& right) {
@@ -40,8 +52,9 @@ struct RangeQueue {
            std::pair(right.key, right.range.first_index);
   }
 
-  // A deque grows without copying its elements.
-  std::deque<Item> items;
+  // A binary heap. The standard algorithms need mutable references, which would copy every shared
+  // chunk that they read.
+  ChunkedArray<Item> items;
 };
 
 }  // namespace tallytree

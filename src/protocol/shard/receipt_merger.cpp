@@ -22,12 +22,15 @@ void ReceiptMerger::add_receipt(const WrittenReceipt& receipt) {
 }
 
 void ReceiptMerger::add_uncommitted_receipts(SaleId sale_id, const DeliveryMap& deliveries) {
-  std::uint32_t word_index = 0;
-  for (const DeliveryMap::Word& word : deliveries.get_words()) {
-    if (const std::uint64_t mask = word.acknowledged & ~word.committed; mask != 0) {
-      masks_[{sale_id, word_index}] |= mask;
+  const ChunkedArray<DeliveryMap::Word>& words = deliveries.get_words();
+  // They are mostly among the last words.
+  auto word_index = static_cast<std::uint32_t>(words.size());
+  for (std::size_t count = deliveries.get_uncommitted_word_count(); count > 0;) {
+    const DeliveryMap::Word word = words[--word_index];
+    if (word.acknowledged != word.committed) {
+      masks_[{sale_id, word_index}] |= word.acknowledged & ~word.committed;
+      --count;
     }
-    ++word_index;
   }
 }
 

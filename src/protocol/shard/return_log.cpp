@@ -1,34 +1,29 @@
 #include "protocol/shard/return_log.h"
 
 #include <algorithm>
-#include <type_traits>
 
 namespace tallytree {
 
 void ReturnLog::append_return(const Return& item) {
-  if (get_length() % kChunkLength == 0) {
-    chunks_.push_back(std::make_shared<std::vector<Return>>());
-    chunks_.back()->reserve(get_length() == 0 ? 1 : kChunkLength);
-  }
-  chunks_.back()->push_back(item);
+  events_.append_event(item);
   prefix_.append_item(item.number.get_value());
   const std::size_t index = item.index.get_value();
-  offset_pages_.resize(std::max(offset_pages_.size(), index / kPageLength + 1));
-  std::vector<std::uint32_t>& page = offset_pages_[index / kPageLength];
+  run_pages_.resize(std::max(run_pages_.size(), index / kPageLength + 1));
+  std::vector<std::uint32_t>& page = run_pages_[index / kPageLength];
+  page_count_ += page.empty() ? 1 : 0;
   page.resize(kPageLength);
   if (page[index % kPageLength] == 0) {
-    // A seat's index returns once and a position's at most twice, so the length fits.
-    page[index % kPageLength] = static_cast<std::uint32_t>(get_length());
+    page[index % kPageLength] = static_cast<std::uint32_t>(events_.get_runs().size());
   }
 }
 
 std::optional<WallTime> ReturnLog::find_time(LedgerIndex index) const {
   const std::size_t page_index = index.get_value() / kPageLength;
-  if (page_index >= offset_pages_.size() || offset_pages_[page_index].empty()) {
+  if (page_index >= run_pages_.size() || run_pages_[page_index].empty()) {
     return std::nullopt;
   }
-  const std::uint32_t end = offset_pages_[page_index][index.get_value() % kPageLength];
-  return end == 0 ? std::nullopt : std::optional(get_return(end - 1).time);
+  const std::uint32_t end = run_pages_[page_index][index.get_value() % kPageLength];
+  return end == 0 ? std::nullopt : std::optional(events_.get_runs()[end - 1].first.time);
 }
 
 bool ReturnLog::has_prefix(const StreamPrefix& prefix) const {
@@ -39,16 +34,9 @@ bool ReturnLog::has_prefix(const StreamPrefix& prefix) const {
   return own == prefix;
 }
 
-std::vector<SharedBytes> ReturnLog::share_chunks() const {
-  static_assert(std::has_unique_object_representations_v<Return>,
-                "a Return in memory must equal its encoding");
-  std::vector<SharedBytes> pieces;
-  for (const auto& chunk : chunks_) {
-    const ByteView view(reinterpret_cast<const char*>(chunk->data()),
-                        chunk->size() * sizeof(Return));
-    pieces.push_back(chunk == chunks_.back() ? share_bytes(Bytes(view)) : SharedBytes{chunk, view});
-  }
-  return pieces;
+std::uint64_t ReturnLog::compute_missing_page_size(LedgerIndex length) const {
+  const std::size_t page_count = (length.get_value() + kPageLength - 1) / kPageLength;
+  return (page_count - page_count_) * kPageLength * sizeof(std::uint32_t);
 }
 
 }  // namespace tallytree

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <memory>
 #include <optional>
 #include <vector>
 
-#include "base/bytes.h"
+#include "protocol/shard/number_runs.h"
 #include "protocol/wire/holds.h"
 
 namespace tallytree {
@@ -13,34 +12,29 @@ namespace tallytree {
 // of millions of holds can expire together.
 class ReturnLog {
  public:
-  struct Return {
-    // A seat, or the number of a vacated position.
-    SeatNumber number = 0;
-    LedgerIndex index = 0;
-    WallTime time = 0;
-  };
+  using Return = NumberEvent;
 
   void append_return(const Return& item);
 
   [[nodiscard]] std::uint64_t get_length() const { return prefix_.length; }
-  [[nodiscard]] const Return& get_return(std::uint64_t offset) const {
-    return (*chunks_[offset / kChunkLength])[offset % kChunkLength];
-  }
+  [[nodiscard]] Return get_return(std::uint64_t offset) const { return events_.get_event(offset); }
+  [[nodiscard]] const NumberRuns& get_events() const { return events_; }
   // Returns the time of the first Return of `index`.
   [[nodiscard]] std::optional<WallTime> find_time(LedgerIndex index) const;
   // Takes time in proportion to the returns after `prefix`.
   [[nodiscard]] bool has_prefix(const StreamPrefix& prefix) const;
-  // Returns the encoded Returns, in order. Only the last piece is a copy.
-  [[nodiscard]] std::vector<SharedBytes> share_chunks() const;
+  // Returns the memory that find_time still needs if every index below `length` returns.
+  [[nodiscard]] std::uint64_t compute_missing_page_size(LedgerIndex length) const;
 
  private:
-  static constexpr std::size_t kChunkLength = 65'536;
   static constexpr std::size_t kPageLength = 1024;
 
-  std::vector<std::shared_ptr<std::vector<Return>>> chunks_;
+  NumberRuns events_;
   StreamPrefix prefix_;
-  // By ledger index, 1 plus the offset of its first Return. A page without a Return is empty.
-  std::vector<std::vector<std::uint32_t>> offset_pages_;
+  // By ledger index, 1 plus the index of the run with its first Return. A page without a Return is
+  // empty.
+  std::vector<std::vector<std::uint32_t>> run_pages_;
+  std::size_t page_count_ = 0;
 };
 
 }  // namespace tallytree

@@ -3,6 +3,8 @@
 #include <limits>
 #include <vector>
 
+#include "protocol/shard/ledger_memory.h"
+
 namespace tallytree {
 namespace {
 
@@ -27,6 +29,13 @@ bool SaleServer::is_drained() const {
          (proposed_seat_count_ == 0 && ledger_.get_served_length() == ledger_.keys.get_length());
 }
 
+std::uint64_t SaleServer::compute_pending_memory_size() const {
+  const LedgerIndex end =
+      is_sealed(record_.state) ? record_.final_lengths[context_.shard] : ledger_.keys.get_length();
+  return (proposed_seat_count_ + (end - std::min(end, ledger_.logged_block_length))) *
+         get_index_memory_size(record_.settings);
+}
+
 void SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t key_hash) const {
   if (!is_valid_key(claim.key) || select_shard(key_hash, record_.shard_count) != context_.shard ||
       claim.quantity == 0 || claim.quantity > record_.settings.max_quantity) {
@@ -37,6 +46,7 @@ void SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t key_has
 bool SaleServer::try_log_claim(const Origin& origin, const ClaimRequest& claim,
                                std::uint64_t key_hash) {
   if (!is_selling() || has_postponed_claims_ || context_.is_memory_full ||
+      context_.memory_headroom - get_memory_size(claim) <= context_.lookup_headroom ||
       context_.waiting_claim_count >= context_.max_waiting_claim_count || must_postpone_claims() ||
       predates_opening(claim)) {
     return false;
@@ -49,10 +59,15 @@ bool SaleServer::predates_opening(const ClaimRequest& claim) const {
   return record_.state == SaleState::kOpen && claim.opening_count < record_.opening_count;
 }
 
+std::int64_t SaleServer::get_memory_size(const ClaimRequest& claim) const {
+  return static_cast<std::int64_t>(claim.quantity * get_index_memory_size(record_.settings));
+}
+
 void SaleServer::log_claim(const Origin& origin, const ClaimRequest& claim,
                            std::uint64_t key_hash) {
   ++context_.waiting_claim_count;
   proposed_seat_count_ += claim.quantity;
+  context_.memory_headroom -= get_memory_size(claim);
   context_.entries.append_claim({claim.sale_id, claim.quantity, claim.key}, key_hash);
   context_.entries.push_origin(origin);
 }
@@ -87,6 +102,9 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
     context_.combiners.send_answer(origin, {Status::kVersionConflict});
   } else if (record_.state == SaleState::kOpen && context_.is_memory_full) {
     answer_unlogged(origin, Status::kMemoryFull);
+  } else if (record_.state == SaleState::kOpen && context_.memory_headroom <= 0) {
+    // The headroom was also charged for retries, so only the next measurement can tell.
+    context_.combiners.send_answer(origin, {Status::kOverloaded});
   } else if (record_.state == SaleState::kOpen) {
     log_claim(origin, claim, key_hash);
   } else if (is_state_confirmed) {

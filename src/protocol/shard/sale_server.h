@@ -39,6 +39,12 @@ struct LeaderContext {
   std::size_t max_waiting_claim_count = SIZE_MAX;
   // A replica of the shard is at its memory budget.
   bool is_memory_full = false;
+  // The memory that the seats of further claims may reserve before the next measurement.
+  std::int64_t memory_headroom = INT64_MAX;
+  // Below this headroom, each key is looked up first, so that retries cannot use up all of it.
+  std::int64_t lookup_headroom = 0;
+  // See LedgerMemory.
+  std::uint64_t unknown_void_size = 0;
   // From the commit of a key to its block. The root handles only lengths, so it has no queue.
   WindowedMinimum root_latency{kMaxQueueDelay};
   // Temporary storage for encoding one request.
@@ -57,6 +63,8 @@ class SaleServer {
   [[nodiscard]] DeliveryTracker& get_deliveries() { return deliveries_; }
   // Returns whether every logged key has its block or never gets one.
   [[nodiscard]] bool is_drained() const;
+  // Returns the most memory that the seats without a logged block take once they have one.
+  [[nodiscard]] std::uint64_t compute_pending_memory_size() const;
   // Returns whether handle_block would log `block`.
   [[nodiscard]] bool is_next_block(const Block& block) const {
     return block.range.first_index == proposed_block_length_;
@@ -141,6 +149,7 @@ class SaleServer {
   };
 
   [[nodiscard]] bool predates_opening(const ClaimRequest& claim) const;
+  [[nodiscard]] std::int64_t get_memory_size(const ClaimRequest& claim) const;
   void log_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash);
   void postpone_claim(const Origin& origin, const ClaimRequest& claim);
 

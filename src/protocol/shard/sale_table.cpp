@@ -8,6 +8,14 @@ void SaleTable::expire_claims() {
   }
 }
 
+std::uint64_t SaleTable::compute_pending_memory_size() const {
+  std::uint64_t size = 0;
+  for (const auto& [sale_id, entry] : entries_) {
+    size += entry.server->compute_pending_memory_size();
+  }
+  return size;
+}
+
 SaleServer* SaleTable::create_server(SaleId sale_id) {
   const SaleRecord* record = directory_.find_by_id(sale_id);
   if (record == nullptr || record->state == SaleState::kDeleted ||

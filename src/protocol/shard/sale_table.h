@@ -61,6 +61,7 @@ class SaleTable {
   // Must be called when the sale is deleted.
   void remove_sale(SaleId sale_id) { entries_.erase(sale_id); }
   void expire_claims();
+  [[nodiscard]] std::uint64_t compute_pending_memory_size() const;
 
   // The next Report of `sale` differs from its last.
   void schedule_report(SaleServer& sale) {

@@ -36,6 +36,14 @@ void ShardLeader::set_memory_full(bool is_full) {
   }
 }
 
+void ShardLeader::record_memory(const LedgerMemory& memory, std::uint64_t headroom) {
+  context_.memory_headroom =
+      static_cast<std::int64_t>(std::min<std::uint64_t>(headroom, INT64_MAX)) -
+      static_cast<std::int64_t>(sales_.compute_pending_memory_size());
+  context_.lookup_headroom = context_.memory_headroom / 2;
+  context_.unknown_void_size = memory.unknown_void_size;
+}
+
 void ShardLeader::handle_sale_change(const SaleRecord& record) {
   if (SaleServer* sale = sales_.find_used_sale(record.id)) {
     sale->handle_state_change();

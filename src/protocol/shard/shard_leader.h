@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/shard/commit_handler.h"
+#include "protocol/shard/ledger_memory.h"
 #include "protocol/shard/request_server.h"
 #include "protocol/shard/settlement_server.h"
 
@@ -42,6 +43,8 @@ class ShardLeader {
   void record_confirmation_overload() { holds_.record_confirmation_overload(); }
   // While set, new keys are refused, and the root refuses new sales.
   void set_memory_full(bool is_full);
+  // `headroom` is what remains of this replica's budget with `memory`.
+  void record_memory(const LedgerMemory& memory, std::uint64_t headroom);
   [[nodiscard]] RequestServer& get_request_server() { return requests_; }
   void handle_sale_change(const SaleRecord& record);
   void handle_root_messages(ByteView messages);

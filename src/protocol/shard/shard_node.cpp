@@ -2,10 +2,16 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "protocol/tree/message_budget.h"
 
 namespace tallytree {
+namespace {
+
+constexpr Duration kMeasurementInterval = 100ms;
+
+}  // namespace
 
 ShardNode::ShardNode(const TreeConfig& config, const raft::ReplicaConfig& replica_config,
                      Environment& environment, raft::LogStore& store, TimePoint now)
@@ -77,6 +83,7 @@ void ShardNode::change_leadership(std::optional<raft::Term> term, TimePoint now)
 
 TimePoint ShardNode::flush_role(TimePoint now) {
   controller_.observe_log(state_.get_applied_claim_count(), now);
+  measure_memory(now);
   TimePoint deadline = kNever;
   if (leader_) {
     leader_->set_time(now);
@@ -117,6 +124,22 @@ TimePoint ShardNode::flush_role(TimePoint now) {
     get_replica().transfer_leadership(now);
   }
   return deadline;
+}
+
+void ShardNode::measure_memory(TimePoint now) {
+  const bool is_serving = leader_ && leader_->is_serving();
+  if (std::exchange(was_serving_, is_serving) == is_serving && now < next_measurement_time_) {
+    return;
+  }
+  next_measurement_time_ = now + kMeasurementInterval;
+  LedgerMemory memory;
+  for (const auto& [sale_id, ledger] : state_.get_ledgers()) {
+    memory.add_ledger(*ledger);
+  }
+  const std::uint64_t headroom = report_memory({memory.stored_size, memory.reserved_size});
+  if (leader_) {
+    leader_->record_memory(memory, headroom);
+  }
 }
 
 void ShardNode::start_deferred_runs(TimePoint now) {

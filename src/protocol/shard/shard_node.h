@@ -28,6 +28,7 @@ class ShardNode final : private boost::base_from_member<ShardState>,
   void change_leadership(std::optional<raft::Term> term, TimePoint now) override;
   [[nodiscard]] TimePoint flush_role(TimePoint now) override;
   void handle_run(const ReceivedRun& run, TimePoint now) override;
+  void measure_memory(TimePoint now);
   void start_deferred_runs(TimePoint now);
   // Returns false if the run is refused.
   bool start_run(const ReceivedRun& run, bool is_deferred, TimePoint now);
@@ -48,6 +49,9 @@ class ShardNode final : private boost::base_from_member<ShardState>,
   RunBacklog backlog_;
   RateController controller_;
   std::uint64_t claims_received_ = 0;
+  TimePoint next_measurement_time_;
+  // At the last measurement.
+  bool was_serving_ = false;
 };
 
 }  // namespace tallytree

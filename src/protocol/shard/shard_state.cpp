@@ -57,6 +57,14 @@ std::uint64_t ShardState::estimate_snapshot_size() const {
   return size;
 }
 
+std::uint64_t ShardState::estimate_key_size() const {
+  std::uint64_t size = 0;
+  for (const auto& [sale_id, ledger] : ledgers_) {
+    size += tallytree::estimate_key_size(*ledger);
+  }
+  return size;
+}
+
 std::unique_ptr<raft::SnapshotLoader> ShardState::create_loader() {
   return create_ledger_loader([this](LedgerMap ledgers, RootTick root_tick) {
     ledgers_ = std::move(ledgers);

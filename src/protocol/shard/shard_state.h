@@ -44,6 +44,7 @@ class ShardState final : public raft::StateMachine {
   void apply_entry(const raft::LogEntry& entry) override;
   [[nodiscard]] std::vector<SharedBytes> create_snapshot() const override;
   [[nodiscard]] std::uint64_t estimate_snapshot_size() const override;
+  [[nodiscard]] std::uint64_t estimate_key_size() const override;
   [[nodiscard]] std::unique_ptr<raft::SnapshotLoader> create_loader() override;
   [[nodiscard]] std::uint64_t get_deletion_count() const override { return deletion_count_; }
   // Counts from the start of this process.

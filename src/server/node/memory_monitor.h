@@ -6,14 +6,15 @@
 
 #include "base/time.h"
 #include "io/net/resource_limits.h"
+#include "protocol/replica/state_memory.h"
+#include "server/node/budget_latch.h"
 
 namespace tallytree {
 
 struct MemoryUsage {
+  // Includes StateMemory::reserved_size. At least the budget while the replica is full.
   std::uint64_t used_size = 0;
   std::uint64_t budget_size = 0;
-
-  [[nodiscard]] bool is_full() const { return used_size >= budget_size; }
 };
 
 // Under RLIMIT_AS or RLIMIT_DATA, makes all threads but the main one share a malloc arena, because
@@ -27,24 +28,36 @@ void limit_malloc_arenas();
 // statistics can block. See journal/memory-budget.md. Thread-safe.
 class MemoryMonitor {
  public:
-  // A `configured_budget` of 0 selects the default, here and below.
-  explicit MemoryMonitor(std::uint64_t configured_budget);
+  // A `configured_budget` of 0 selects the default, here and below. `peer_count` is the number of
+  // other shard replicas on this host. Keys are spread evenly, so each reserves as much as this
+  // one.
+  MemoryMonitor(std::uint64_t configured_budget, std::uint64_t peer_count);
 
   void set_configured_budget(std::uint64_t size) { configured_budget_ = size; }
-  [[nodiscard]] MemoryUsage get_usage() const { return {used_size_, budget_size_}; }
+  [[nodiscard]] MemoryUsage get_usage() const;
+  [[nodiscard]] bool is_full() const { return is_full_; }
+  // Returns the unused part of the budget.
+  std::uint64_t record_state(const StateMemory& memory);
 
  private:
-  [[nodiscard]] MemoryUsage read_usage() const;
+  [[nodiscard]] net::MemoryReading read_memory() const;
   void update_usage();
   void monitor_usage(const std::stop_token& stop_token);
 
   net::MemoryLimits limits_;
   std::atomic<std::uint64_t> configured_budget_;
-  std::atomic<std::uint64_t> used_size_ = 0;
+  std::uint64_t peer_count_;
+  std::atomic<std::uint64_t> stored_size_ = 0;
+  std::atomic<std::uint64_t> reserved_size_ = 0;
+  std::atomic<std::uint64_t> allocated_size_ = 0;
   std::atomic<std::uint64_t> budget_size_ = 0;
-  // Only update_usage accesses these two.
+  std::atomic<bool> is_full_ = false;
+  // Only update_usage accesses the rest.
+  BudgetLatch latch_;
+  // The highest stored_size_ since the last deletion.
+  std::uint64_t peak_stored_size_ = 0;
   TimePoint next_trim_time_;
-  bool was_full_ = false;
+  TimePoint deletion_trim_end_time_;
   std::jthread thread_;
 };
 

@@ -189,9 +189,14 @@ void NodeServer::create_replica(const ClusterConfig& cluster) {
       replica->enable_balancing(wakeup_monitor_.emplace(), leader, loop_.update_now());
     }
   }
-  replica->set_memory_check([&monitor = memory_monitor_.emplace(cluster.memory_budget)] {
-    return monitor.get_usage().is_full();
-  });
+  MemoryMonitor& monitor = memory_monitor_.emplace(
+      cluster.memory_budget, std::ranges::count_if(cluster.nodes, [this](const NodeConfig& node) {
+        return node.id.role == Role::kShard && node.host == node_config_.host &&
+               node.id != options_.id;
+      }));
+  replica->set_memory_check([&monitor] { return monitor.is_full(); });
+  replica->set_memory_handler(
+      [&monitor](const StateMemory& memory) { return monitor.record_state(memory); });
   http_server_.add_route(http::Method::kPost, "/v1/init", Access::kAdmin,
                          [this, node = replica.get()](const http::Request& /*request*/) {
                            node->request_bootstrap(loop_.get_now());

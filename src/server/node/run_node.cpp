@@ -13,8 +13,9 @@
 namespace tallytree {
 namespace {
 
-// Holds the keys of about one second at a shard's planned peak.
-constexpr std::size_t kShardMemoryReserve = std::size_t{48} << 20U;
+// Holds the keys of about 0.4 s at a shard's planned peak. It is part of the documented base
+// memory.
+constexpr std::size_t kShardMemoryReserve = std::size_t{24} << 20U;
 // The reserve counts as used memory, so it is at most the budget divided by this.
 constexpr std::uint64_t kReserveDivisor = 8;
 

@@ -43,6 +43,17 @@ TEST_F(MemoryLimitsTest, SubtractsOtherProcessesOfAncestorButNotPageCache) {
   EXPECT_EQ(create_limits().read_memory(0).available_size, 100'000);
 }
 
+TEST_F(MemoryLimitsTest, SubtractsTheReservationsOfPeersThatShareTheLimit) {
+  constexpr PeerReservations kPeers{.process_count = 2, .reserved_size = 100'000};
+  write_file("proc/self/cgroup", "0::/node\n");
+  EXPECT_EQ(create_limits().read_memory(0, kPeers).available_size, 1000 * 1024 - 200'000);
+  write_file("sys/fs/cgroup/node/memory.max", "500000\n");
+  write_file("sys/fs/cgroup/node/memory.current", "21000\n");
+  EXPECT_EQ(create_limits().read_memory(0, kPeers).available_size, 479'000);
+  write_file("sys/fs/cgroup/node/memory.current", "90000\n");
+  EXPECT_EQ(create_limits().read_memory(0, kPeers).available_size, 210'000);
+}
+
 TEST_F(MemoryLimitsTest, ReadsCgroupVersion1) {
   write_file("proc/self/cgroup", "5:cpu:/other\n4:memory:/node\n0::/\n");
   write_file("sys/fs/cgroup/memory/node/memory.limit_in_bytes", "500000\n");

@@ -1,0 +1,39 @@
+// The memory that voids, expiries and offers can add to a ledger. Nothing refuses those, so it
+// counts against the budget from a key's admission on. See journal/bug-offers-exhaust-memory.md.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/wire/sale.h"
+
+namespace tallytree {
+
+struct Ledger;
+
+// The totals of a shard's ledgers.
+struct LedgerMemory {
+  // That of a snapshot.
+  std::uint64_t stored_size = 0;
+  // An upper bound on their growth without a new key.
+  std::uint64_t reserved_size = 0;
+  // See VoidList::get_unknown_size.
+  std::uint64_t unknown_void_size = 0;
+
+  void add_ledger(const Ledger& ledger);
+};
+
+// The most memory, rounded up, of each void, of each first grant with holds apart from its key's
+// share, and of each waitlist position.
+inline constexpr std::uint64_t kVoidMemorySize = 16;
+inline constexpr std::uint64_t kHeldSeatMemorySize = 7;
+inline constexpr std::uint64_t kPositionMemorySize = 55;
+
+// Returns the most memory that one ledger index of a sale with `settings` takes.
+[[nodiscard]] inline std::uint64_t get_index_memory_size(const SaleSettings& settings) {
+  if (settings.waitlist_capacity > 0) {
+    return kPositionMemorySize;
+  }
+  return has_holds(settings) ? kHeldSeatMemorySize : 1;
+}
+
+}  // namespace tallytree
