@@ -1,5 +1,7 @@
 // Promise 3.
 #include <algorithm>
+#include <map>
+#include <utility>
 
 #include "base/node_id.h"
 #include "loadtest/check/check_context.h"
@@ -40,8 +42,9 @@ std::uint64_t find_alarm_deadline(const History& history, GatewayIndex gateway, 
 }
 
 // `poll_delay` covers an alarm that waited in a socket buffer while its generator was not running.
+// The subscription owes the alarm until `end_time`.
 void check_late_alarm(CheckContext& context, const SubscriptionRecord& subscription,
-                      RunTime poll_delay) {
+                      RunTime end_time, RunTime poll_delay) {
   const HistorySale& sale = context.history.sales[subscription.sale];
   const SaleEvidence& evidence = context.sales[subscription.sale];
   if (evidence.seats.size() < sale.capacity) {
@@ -51,7 +54,7 @@ void check_late_alarm(CheckContext& context, const SubscriptionRecord& subscript
       find_alarm_deadline(context.history, subscription.gateway,
                           std::max(evidence.sold_out_by, subscription.subscribed_at),
                           std::uint64_t{kMaxAlarmDelay} + context.clock_uncertainty + poll_delay);
-  const RunTime silent_until = std::min(subscription.alarm_at, subscription.ended_at);
+  const RunTime silent_until = std::min(subscription.alarm_at, end_time);
   if (silent_until > deadline) {
     add_violation(context.result, Violation::kLateAlarm, [&] {
       return fmt::format("sale {}: sold out by {} us, but gateway-{} had not fired by {} us",
@@ -63,7 +66,14 @@ void check_late_alarm(CheckContext& context, const SubscriptionRecord& subscript
 }  // namespace
 
 void check_alarms(CheckContext& context) {
+  RunTime run_end_time = 0;
+  std::map<std::pair<SaleIndex, GatewayIndex>, RunTime> last_end_times;
   visit_records(context.history.subscriptions, [&](const SubscriptionRecord& subscription) {
+    run_end_time = std::max(run_end_time, subscription.ended_at);
+    // kNoTime once the gateway has fired.
+    RunTime& end_time = last_end_times[{subscription.sale, subscription.gateway}];
+    end_time =
+        subscription.alarm_at != kNoTime ? kNoTime : std::max(end_time, subscription.ended_at);
     if (subscription.alarm_at != kNoTime) {
       check_early_alarm(context, subscription);
     }
@@ -74,7 +84,11 @@ void check_alarms(CheckContext& context) {
   }
   visit_records(context.history.subscriptions, [&](const SubscriptionRecord& subscription) {
     if (std::ranges::count(context.history.declared_failed_gateways, subscription.gateway) == 0) {
-      check_late_alarm(context, subscription, poll_delay);
+      // The generator subscribes again, so a gateway that accepts none has missed the alarm.
+      const bool is_last =
+          subscription.ended_at == last_end_times.at({subscription.sale, subscription.gateway});
+      check_late_alarm(context, subscription, is_last ? run_end_time : subscription.ended_at,
+                       poll_delay);
     }
   });
 }

@@ -216,10 +216,9 @@ TimePoint FilterFetcher::get_due_time(const ShardQueue& queue) const {
 
 void FilterFetcher::submit_next_request(std::uint8_t shard, TimePoint now) {
   ShardQueue& queue = queues_[shard];
-  const auto position = std::ranges::find_if(queue.sale_ids, [&](SaleId id) {
-    return now >= free_send_time_ || sales_.at(id).credit >= 0;
-  });
-  if (position == queue.sale_ids.end()) {
+  const auto position = std::ranges::max_element(
+      queue.sale_ids, {}, [this](SaleId id) { return sales_.at(id).credit; });
+  if (now < free_send_time_ && sales_.at(*position).credit < 0) {
     queue.may_have_credit = false;
     return;
   }
@@ -230,6 +229,8 @@ void FilterFetcher::submit_next_request(std::uint8_t shard, TimePoint now) {
   const auto chunk = sale.stores[shard].reserve_chunk(now);
   queue.poll_time = chunk ? TimePoint::min() : now + kChunkRetryInterval;
   if (!chunk) {
+    // Other gateways are fetching the rest, so the next turn goes to another sale.
+    sale.credit = std::min<std::int64_t>(sale.credit, 0);
     return;
   }
   sale.credit = std::max<std::int64_t>(sale.credit, 0) -

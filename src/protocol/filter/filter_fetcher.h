@@ -88,7 +88,8 @@ class FilterFetcher {
     std::vector<FilterStore> stores;
   };
   struct ShardQueue {
-    // The sales with missing blocks, which take turns.
+    // The sales with missing blocks. The one with the highest credit is next, and equals take
+    // turns.
     std::deque<SaleId> sale_ids;
     bool is_pending = false;
     // False if none of those sales has a credit of 0 or more.

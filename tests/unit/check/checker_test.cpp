@@ -238,6 +238,13 @@ TEST_F(CheckerTest, ExpectsNoAlarmAfterSubscriptionEnded) {
   EXPECT_THAT(find_violations(), IsEmpty());
 }
 
+TEST_F(CheckerTest, DetectsGatewayThatEndsItsSubscriptionAndAcceptsNoOther) {
+  history.subscriptions[0].push_back({.ended_at = 500, .gateway = 1});
+  EXPECT_THAT(find_violations(), ElementsAre("late_alarm"));
+  history.subscriptions[0].push_back({1'000'000, 5'000'000, 1'000'100, 0, 1});
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
 TEST_F(CheckerTest, DetectsStaleRead) {
   add_read(410, 420, 1);
   EXPECT_THAT(find_violations(), ElementsAre("read_too_low"));

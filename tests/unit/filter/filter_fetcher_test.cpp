@@ -87,6 +87,17 @@ TEST_F(FilterFetcherTest, FetchesNothingBeforeTheSealOrForStrayClaims) {
   EXPECT_FALSE(take_requests().empty());
 }
 
+TEST_F(FilterFetcherTest, FetchesTheBusiestSaleFirst) {
+  for (SaleId id = 10; id < 12; ++id) {
+    claim_new_keys(FinishedSale(id, 2, 2), 5);
+  }
+  const FinishedSale busy_sale(3, 200, 2);
+  for (int shard = 0; shard < 2; ++shard) {
+    claim_new_keys(busy_sale);
+    EXPECT_EQ(take_requests(10ms).at(0).sale_id, busy_sale.record.id);
+  }
+}
+
 TEST_F(FilterFetcherTest, ShardWithoutAnswerDelaysNoOther) {
   claim_new_keys(first);
   const auto batch = take_request_per_shard();
