@@ -19,7 +19,7 @@ The most steal in half a second was 0.6 to 4.4 cores.
 
 A fixed rate never catches up with a faster log, which long keys give. A rate that is only relative needs twice the outage even where the log is
 slow, hence a minimum of 26 MB/s. The limit ends 40 ms after the last commit. That one condition covers an idle group, and a group whose other follower has stalled.
-The cost is that a busy group takes longer to regain its third copy. Snapshots keep their own pace of 260 MB/s.
+The cost is that a busy group takes longer to regain its third copy. Both that minimum and the 260 MB/s of snapshots [now need spare CPU time](bug-returning-replica-stalls-claims.md).
 
 ## A wrong guess
 

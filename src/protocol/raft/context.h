@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <functional>
 
+#include "protocol/raft/cpu_meter.h"
 #include "protocol/raft/log_writer.h"
 #include "protocol/raft/replica_config.h"
 #include "protocol/wire/protocol_node.h"
@@ -39,6 +40,7 @@ struct Context {
   StateMachine& state_machine;
   Log& log;
   LogWriter& writer;
+  const CpuMeter& cpu_meter;
 };
 
 [[nodiscard]] inline std::size_t get_peer_count(const ReplicaConfig& config) {

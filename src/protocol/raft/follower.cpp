@@ -109,7 +109,8 @@ AppendReply Follower::take_reply() {
   return {.match_index = reported_index_,
           .read_number = read_number_,
           .rejection = std::exchange(rejection_, std::nullopt),
-          .snapshot = receiver_ ? std::optional(receiver_->get_progress()) : std::nullopt};
+          .snapshot = receiver_ ? std::optional(receiver_->get_progress()) : std::nullopt,
+          .cpu_wait_percent = context_.cpu_meter.get_wait_percent()};
 }
 
 }  // namespace tallytree::raft

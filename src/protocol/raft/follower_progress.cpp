@@ -65,6 +65,7 @@ void FollowerProgress::handle_reply(const AppendReply& reply, TimePoint now) {
   flags_ = reply.flags;
   host_report_ = reply.host_report;
   link_report_ = reply.link_report;
+  catch_up_pacer_.set_follower_wait_percent(reply.cpu_wait_percent);
   acknowledged_read_ = std::max(acknowledged_read_, reply.read_number);
 
   const bool is_rejected = reply.rejection && reply.rejection->sequence >= rewind_sequence_;
@@ -113,7 +114,8 @@ TimePoint FollowerProgress::get_send_time(ReadNumber read_number, bool is_traili
   if (can_send_entries() || read_number > sent_read_) {
     return is_trailing ? std::min(trailing_time_, heartbeat_time_) : kImmediately;
   }
-  return std::min(heartbeat_time_, sender_ ? sender_->get_send_time() : kNever);
+  return std::min(heartbeat_time_,
+                  sender_ ? std::max(sender_->get_send_time(), part_time_) : kNever);
 }
 
 Append FollowerProgress::take_append(ReadNumber read_number, bool is_loaded, bool is_spare,
@@ -125,19 +127,25 @@ Append FollowerProgress::take_append(ReadNumber read_number, bool is_loaded, boo
                    .read_number = read_number,
                    .commit_index = log.get_commit_index(),
                    .is_loaded = is_loaded};
+  catch_up_pacer_.renew_budget(
+      sender_ ? CatchUpPacer::Content::kSnapshot : CatchUpPacer::Content::kEntries, now);
   if (sender_) {
+    const bool has_budget = !is_spare || catch_up_pacer_.get_send_time() <= now;
     append.previous = sender_->get_position();
-    append.snapshot = sender_->take_part(now);
+    append.snapshot = sender_->take_part(has_budget, now);
+    if (is_spare) {
+      catch_up_pacer_.record_part(*append.snapshot);
+    }
+    part_time_ = is_spare ? catch_up_pacer_.get_send_time() : kImmediately;
     return append;
   }
   // A follower behind the base rejects it, and only that rejection starts a snapshot.
   append.previous = log.get_position(std::max(sent_index_, log.get_base().index));
-  catch_up_pacer_.renew_budget(now);
   if (can_send_entries()) {
     progress_time_ = in_flight_appends_.empty() ? now : progress_time_;
     const std::uint64_t max_size =
         is_spare ? catch_up_pacer_.get_max_frame_size() : context_.config.batch_size;
-    catch_up_pacer_.record_send(add_entries(append, max_size));
+    catch_up_pacer_.record_entries(add_entries(append, max_size));
     has_backlog_ = sent_index_ < context_.writer.get_submitted_index();
     const TimePoint backlog_time = is_spare ? catch_up_pacer_.get_send_time() : kImmediately;
     trailing_time_ = has_backlog_ ? backlog_time : now + context_.config.trailing_interval;

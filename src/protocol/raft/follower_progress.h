@@ -32,6 +32,7 @@ class FollowerProgress {
   // Returns the index after which the follower needs entries, unless it has been absent for too
   // long to expect it back.
   [[nodiscard]] std::optional<LogIndex> get_required_index(TimePoint now) const;
+  [[nodiscard]] bool is_throttled() const { return catch_up_pacer_.is_throttled(); }
   // Returns the size of the last snapshot for this follower, or 0.
   [[nodiscard]] std::uint64_t get_snapshot_size() const { return snapshot_size_; }
 
@@ -76,7 +77,8 @@ class FollowerProgress {
   TimePoint heartbeat_time_ = kImmediately;
   // When new entries and reads are due while this follower trails.
   TimePoint trailing_time_ = kImmediately;
-  bool has_backlog_ = false;  // The last frame with entries left some unsent.
+  TimePoint part_time_ = kImmediately;  // When the pacer allows the next snapshot pieces.
+  bool has_backlog_ = false;            // The last frame with entries left some unsent.
   CatchUpPacer catch_up_pacer_{context_};
   std::optional<TimePoint> reply_time_;  // Unset while the follower is absent.
   // Until then, the leader retains entries for an absent follower. Unset before the first advance.

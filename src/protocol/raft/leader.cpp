@@ -248,7 +248,10 @@ bool Leader::is_in_quorum(PeerIndex peer) const {
 Append Leader::take_append(PeerIndex peer, TimePoint now) {
   const bool is_loaded = last_round_time_ - load_start_ >= kLoadOnsetDelay &&
                          now - last_round_time_ < kHeartbeatInterval;
-  const bool is_spare = !is_in_quorum(peer) && now - kHeartbeatInterval < commit_time_;
+  // A shortage of CPU time delays commits too, and an unpaced catch-up would prolong it.
+  const Duration max_commit_age =
+      followers_.at(peer).is_throttled() ? kMaxElectionTimeout : kHeartbeatInterval;
+  const bool is_spare = !is_in_quorum(peer) && now - max_commit_age < commit_time_;
   return followers_.at(peer).take_append(started_read_, is_loaded, is_spare, now);
 }
 

@@ -136,6 +136,8 @@ struct AppendReply {
   FollowerFlags flags = 0;
   std::optional<Rejection> rejection;
   std::optional<SnapshotProgress> snapshot;
+  // The part of its recent time in which the follower waited for a core; see CatchUpPacer.
+  std::uint8_t cpu_wait_percent = 0;
   // Opaque to Raft; see Replica::set_host_report.
   std::optional<HostReport> host_report;
   // Opaque to Raft; see Replica::set_link_report.

@@ -17,7 +17,8 @@ Replica::Replica(const ReplicaConfig& config, Environment& environment, LogStore
     : config_(config),
       store_(store),
       writer_(store, log_, replay_log(store, log_, state_machine, config.retained_log_size)),
-      context_{config_, environment, state_machine, log_, writer_},
+      cpu_meter_(environment),
+      context_{config_, environment, state_machine, log_, writer_, cpu_meter_},
       incarnations_(context_),
       recovery_(context_, incarnations_),
       election_(context_, recovery_, now),
@@ -261,6 +262,7 @@ void Replica::advance_state(TimePoint now) {
     return;
   }
   advance_time_ = now;
+  cpu_meter_.update_sample(now);
   writer_.poll_writes(now);
   recovery_.advance_state(now);
   if (std::holds_alternative<Follower>(role_)) {

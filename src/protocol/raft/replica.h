@@ -137,6 +137,7 @@ class Replica {
   LogStore& store_;
   Log log_;
   LogWriter writer_;
+  CpuMeter cpu_meter_;
   Context context_;
   IncarnationTable incarnations_;
   Recovery recovery_;

@@ -22,9 +22,9 @@ TimePoint SnapshotSender::get_send_time() const {
   return can_send ? send_time_ : kNever;
 }
 
-SnapshotPart SnapshotSender::take_part(TimePoint now) {
+SnapshotPart SnapshotSender::take_part(bool has_budget, TimePoint now) {
   SnapshotPart part = {transfer_id_, snapshot_.pieces.size(), sent_count_, {}};
-  if (now < get_send_time()) {
+  if (!has_budget || now < get_send_time()) {
     return part;
   }
   const std::uint64_t end_offset = offsets_[sent_count_] + config_.batch_size;

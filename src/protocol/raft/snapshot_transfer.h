@@ -21,8 +21,8 @@ class SnapshotSender {
   [[nodiscard]] std::uint64_t get_size() const { return offsets_.back(); }
   // Returns the time at which more pieces may be sent, or kNever.
   [[nodiscard]] TimePoint get_send_time() const;
-  // Returns the next pieces; none before get_send_time().
-  [[nodiscard]] SnapshotPart take_part(TimePoint now);
+  // Returns the next pieces; none before get_send_time() or without `has_budget`.
+  [[nodiscard]] SnapshotPart take_part(bool has_budget, TimePoint now);
   // With `is_rejected`, resends every piece that `progress` does not cover.
   void handle_progress(const std::optional<SnapshotProgress>& progress, bool is_rejected);
 

@@ -23,6 +23,9 @@ struct RecoveringGroup {
 
   void run_load(Duration duration) {
     for (; duration > 0ms; duration -= 1ms) {
+      if (contended_replica) {
+        group.get_node(*contended_replica).environment.cpu_usage.waiting_time += 500us;
+      }
       group.propose_command(leader, command);
       group.run_for(1ms);
     }
@@ -36,6 +39,53 @@ struct RecoveringGroup {
   ReplicaIndex leader = initialize_group(group);
   std::array<ReplicaIndex, 2> followers = get_peers(leader);
   Bytes command;
+  std::size_t sent_size = 0;
+  // It waits for a core half of the time.
+  std::optional<ReplicaIndex> contended_replica;
+};
+
+// A group under load whose leader has been sending a snapshot of 20 MB for 400 ms. The log grows by
+// 500 bytes per ms, and the maximum rate of a snapshot is 10,000.
+struct SnapshotGroup {
+  // `add_cpu_usage` describes each ms of the leader and of that follower.
+  using UsageModel = std::function<void(CpuUsage& leader, CpuUsage& follower)>;
+
+  explicit SnapshotGroup(UsageModel model) : add_cpu_usage(std::move(model)) {
+    group.frame_router = [this, route_frame = group.frame_router](
+                             ReplicaIndex from, ReplicaIndex to, const Bytes& frame) {
+      sent_size += from == leader && to == follower ? frame.size() : 0;
+      route_frame(from, to, frame);
+    };
+    group.replace_disk(follower, {});
+    for (int count = 0; count < 2000; ++count) {
+      group.propose_command(leader, Bytes(10'000, 'x'));
+      group.run_for(1ms);
+    }
+    group.run_for(kRetentionTimeout);
+    std::ignore = measure_rate(100ms);
+    group.start_replica(follower);
+    std::ignore = measure_rate(400ms);
+  }
+
+  // Runs the load, and returns the bytes per ms for the follower.
+  std::size_t measure_rate(Duration duration) {
+    sent_size = 0;
+    for (Duration time{}; time < duration; time += 1ms) {
+      add_cpu_usage(group.get_node(leader).environment.cpu_usage,
+                    group.get_node(follower).environment.cpu_usage);
+      group.propose_command(leader, Bytes(500, 'x'));
+      group.run_for(1ms);
+    }
+    return sent_size / (duration / 1ms);
+  }
+
+  TestGroup group{1,
+                  {.trailing_interval = 12ms,
+                   .retained_log_size = 1'000'000,
+                   .batch_size = kHeartbeatInterval / 1us}};
+  ReplicaIndex leader = initialize_group(group);
+  ReplicaIndex follower = get_peers(leader)[0];
+  UsageModel add_cpu_usage;
   std::size_t sent_size = 0;
 };
 
@@ -54,6 +104,16 @@ TEST(RaftCatchUpPacing, SlowLogLeavesTheMinimumRate) {
   EXPECT_NEAR(test.sent_size, 240'000, 30'000);
 }
 
+TEST(RaftCatchUpPacing, ShortageOfCpuTimeLowersTheMinimumRate) {
+  RecoveringGroup test(500);
+  test.contended_replica = test.followers[0];
+  test.run_load(400ms);
+  test.sent_size = 0;
+  test.run_load(240ms);
+  // 1.5 times the log's rate.
+  EXPECT_NEAR(test.sent_size, 180'000, 15'000);
+}
+
 TEST(RaftCatchUpPacing, EndsWithTheLoad) {
   RecoveringGroup test(2000);
   EXPECT_TRUE(test.group.run_until([&] { return test.has_caught_up(); }, 150ms));
@@ -65,6 +125,29 @@ TEST(RaftCatchUpPacing, EndsWhenTheOtherFollowerStalls) {
   const std::size_t commit_count = test.group.get_commit_count();
   test.run_load(150ms);
   EXPECT_GT(test.group.get_commit_count(), commit_count + 140);
+}
+
+TEST(RaftSnapshotPacing, SpareCpuTimeRaisesTheRateToItsMaximum) {
+  SnapshotGroup test([](CpuUsage& leader, CpuUsage& follower) {
+    leader.running_time += 500us;
+    follower.running_time += 1ms;
+  });
+  std::ignore = test.measure_rate(600ms);
+  EXPECT_GT(test.measure_rate(500ms), 7000);
+}
+
+TEST(RaftSnapshotPacing, ShortageOnEitherMachineLeavesOnlyTheRateThatExceedsTheLog) {
+  const std::array<SnapshotGroup::UsageModel, 3> models = {
+      [](CpuUsage& leader, CpuUsage& /*follower*/) { leader.running_time += 900us; },
+      [](CpuUsage& leader, CpuUsage& /*follower*/) { leader.waiting_time += 300us; },
+      [](CpuUsage& /*leader*/, CpuUsage& follower) { follower.waiting_time += 300us; }};
+  for (const SnapshotGroup::UsageModel& model : models) {
+    SnapshotGroup test(model);
+    EXPECT_NEAR(test.measure_rate(1s), 800, 100);
+    // Without the load, the transfer has no such limit.
+    EXPECT_TRUE(test.group.run_until([&test] { return test.group.is_converged(); }, 4s));
+    EXPECT_EQ(test.group.get_state(test.follower).loaded_snapshot_count, 1);
+  }
 }
 
 }  // namespace
