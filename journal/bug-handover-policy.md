@@ -39,11 +39,9 @@ Shard leaders now say whether they reach the root, in `Service::other_groups`, s
 
 The simulation mode `host_cuts` runs every single and double cut between three or five hosts, with and without combiners, then a cut from the root and a lossy host. `CutPolicyTest` covers each rule.
 
-## Still open
+## Later changes
 
-- On real processes, a host with 20% loss still caused 2 and 5 elections a minute in two runs, against a limit of 4. None of 48,004 claims at the other hosts failed or took over 500 ms.
-  Probably three lost transmissions in a row outlast the damped delay. A follower could withhold its report after a gap in the probes; that is untested. See `test_lossy_machine_deposes_no_healthy_leader`.
-- If every replica has lost some child, no leader serves all of them. That needs followers which forward the alarm. The mode `cyclic_cuts` shows it.
-  This policy [made that worse](bug-two-cuts-withhold-alarm.md).
-- A cut-off leader and a follower with a slow disk [exchange the lead](bug-slow-successor.md), which is a regression too.
-- The policy compares reachability and not latency, so a leader behind a slow link stays. No fix was attempted. The mode `slow_host` shows it.
+- If every replica had lost some child, no leader served all of them. [Tunnels](bug-two-cuts-withhold-alarm.md) now do.
+- A cut-off leader and a follower with a slow disk [exchanged the lead](bug-slow-successor.md).
+- A lossy host still caused 2 to 5 elections a minute, and a leader behind a slow link stayed. [Their fix](bug-slow-network-leader.md) replaced the damped handover by a tunnel,
+  and only a link that returns within 2 s now starts the damping.

@@ -77,9 +77,19 @@ def cut_two_machines(experiment, machine, others):
     experiment.cluster.firewall.delete_table(table)
 
 
+def cut_gateways_cyclically(experiment, machine, others):
+    """Each gateway loses the next machine's replicas, so no leader reaches every gateway."""
+    machines = [machine, *others]
+    tables = [cut_links(experiment.cluster, left[:1], right[1:])
+              for left, right in zip(machines, [*others, machine])]
+    wait_for_service(experiment, machines)
+    for table in tables:
+        experiment.cluster.firewall.delete_table(table)
+
+
 @pytest.mark.parametrize("target", ["root_leader", "shard_leader"])
 @pytest.mark.parametrize("run_fault", [crash_machine_silently, pause_machine, isolate_machine,
-                                       cut_two_machines])
+                                       cut_two_machines, cut_gateways_cyclically])
 def test_machine_fault_at_the_sell_out(cluster_directory, seed, run_fault, target):
     with (run_experiment(cluster_directory, seed, SHAPE) as experiment,
           record_checkout(experiment) as checkout):
@@ -95,7 +105,6 @@ def test_machine_fault_at_the_sell_out(cluster_directory, seed, run_fault, targe
         checkout.verify_history()
 
 
-@pytest.mark.xfail(strict=False, reason="see journal/bug-handover-policy.md")
 def test_lossy_machine_deposes_no_healthy_leader(cluster_directory, seed):
     with run_experiment(cluster_directory, seed, SHAPE) as experiment:
         experiment.create_sale("steady")

@@ -70,15 +70,15 @@ if(NOT TALLYTREE_SANITIZERS)
            COMMAND cluster_simulation --mode machines --count 24 --require trigger.machine_cut
                    trigger.machine_power_loss trigger.gateway_restart trigger.scheduling_stalls)
   add_test(NAME simulation.host_cuts
-           COMMAND cluster_simulation --mode host_cuts --count 12 --require host_cuts.combiners
-                   host_cuts.direct)
+           COMMAND cluster_simulation --mode host_cuts --count 24 --jobs 4 --require
+                   host_cuts.combiners host_cuts.direct host_cuts.3_hosts host_cuts.4_hosts
+                   host_cuts.5_hosts)
+  set_tests_properties(simulation.host_cuts PROPERTIES PROCESSORS 4)
   add_test(NAME simulation.five_host_cuts
            COMMAND cluster_simulation --mode host_cuts --replicas 5 --count 4 --require
                    host_cuts.combiners host_cuts.direct)
-  # See the known issues in README.md.
   foreach(mode cyclic_cuts slow_host)
-    add_test(NAME simulation.${mode} COMMAND cluster_simulation --mode ${mode})
-    set_tests_properties(simulation.${mode} PROPERTIES WILL_FAIL TRUE)
+    add_test(NAME simulation.${mode} COMMAND cluster_simulation --mode ${mode} --count 12)
   endforeach()
   add_test(NAME simulation.balancing
            COMMAND cluster_simulation --mode balancing --count 16 --require trigger.leader_restart

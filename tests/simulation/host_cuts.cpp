@@ -15,6 +15,9 @@ constexpr Duration kStableDuration = 4s;
 constexpr Duration kLossSettleDuration = 20s;
 constexpr Duration kLossStableDuration = 60s;
 constexpr std::uint64_t kMaxLossElectionCount = 4;
+constexpr const char* kOpenSale = "open";
+constexpr SeatCount kOpenSaleCapacity = 100'000;
+constexpr int kClaimsPerGateway = 4;
 
 using HostIndex = std::size_t;
 // Pairs of hosts, each with the lower index first.
@@ -23,7 +26,12 @@ using HostPairs = std::vector<std::pair<HostIndex, HostIndex>>;
 class HostCutTest {
  public:
   HostCutTest(Context& context, Cluster& cluster)
-      : context_(context), cluster_(cluster), host_count_(cluster.get_groups().front().size()) {
+      : context_(context),
+        cluster_(cluster),
+        replica_count_(cluster.get_groups().front().size()),
+        host_count_(cluster.get_gateways().size() / 2) {
+    context.statistics.record_event(fmt::format("host_cuts.{}_hosts", host_count_));
+    create_sale(kOpenSale, kOpenSaleCapacity);
     for (HostIndex right = 0; right < host_count_; ++right) {
       for (HostIndex left = 0; left < right; ++left) {
         pairs_.emplace_back(left, right);
@@ -71,7 +79,7 @@ class HostCutTest {
     cluster_.wait_until_healthy();
   }
 
-  // Each root replica is cut off from the children on the next host, which reach all the others.
+  // Each replica is cut off from the children on the next host, which reach all the others.
   void run_cyclic_cuts() {
     create_sale("sale");
     for (const auto& link : cluster_.get_links()) {
@@ -79,13 +87,16 @@ class HostCutTest {
       const NodeId parent = link->get_node_id(1);
       if (!is_replica(child) && get_host(child) != get_host(parent) &&
           (parent.role == Role::kCombiner ||
-           (parent.role == Role::kRoot && get_host(child) == (parent.index + 1U) % host_count_))) {
+           get_host(child) == (parent.index + 1U) % host_count_)) {
         change_fault(*link, &Link::Faults::black_hole_count, 1);
       }
     }
     context_.scheduler.run_for(kSettleDuration);
     sell_last_seat("sale", cluster_.get_gateways());
     check_alarms("sale", cluster_.get_gateways(), "cyclic cuts");
+    check_claims(cluster_.get_gateways(), "cyclic cuts");
+    const std::uint64_t election_count = count_elections(kLossStableDuration);
+    require(election_count == 0, "cyclic cuts still caused {} elections", election_count);
   }
 
   void run_slow_host() {
@@ -98,6 +109,8 @@ class HostCutTest {
     }
     context_.scheduler.run_for(kLossSettleDuration);
     require(!leader.is_leader(), "{} still leads behind slow links", leader.get_id());
+    const std::uint64_t election_count = count_elections(kLossStableDuration);
+    require(election_count == 0, "a slow host still caused {} elections", election_count);
   }
 
  private:
@@ -128,11 +141,13 @@ class HostCutTest {
     require(election_count == 0, "{} still caused {} elections", name, election_count);
     for (const GatewayHost* gateway : cluster_.get_gateways()) {
       const NodeStatus status = gateway->get_status();
+      // A gateway that reaches only a minority may still have a path through another host.
       require(
-          is_isolated(*gateway, cuts) ? !status.is_ready : status.is_ready && !status.has_outage,
+          gateway->has_alarm_fired(sale) ? status.is_ready && !status.has_outage : !status.is_ready,
           "{} has is_ready {} and has_outage {} during {}", gateway->get_id(), status.is_ready,
           status.has_outage, name);
     }
+    check_claims(gateways, name);
     change_faults(cuts, &Link::Faults::black_hole_count, -1);
     cluster_.wait_until_healthy();
   }
@@ -149,8 +164,25 @@ class HostCutTest {
                                        (context_.get_time() - grant_time) / 1ms);
   }
 
-  void create_sale(const std::string& name) {
-    const SaleSettings settings{.capacity = 1};
+  void check_claims(const std::vector<GatewayHost*>& gateways, std::string_view fault_name) {
+    for (GatewayHost* gateway : gateways) {
+      for (int count = 0; count < kClaimsPerGateway; ++count) {
+        require(claim_seat(*gateway, kOpenSale, fmt::format("key-{}", ++key_count_)),
+                "{} grants no seat during {}", gateway->get_id(), fault_name);
+      }
+    }
+  }
+
+  [[nodiscard]] bool claim_seat(GatewayHost& gateway, const std::string& sale,
+                                const std::string& key) {
+    std::optional<Status> status;
+    gateway.submit_claim({sale, key}, [&status](std::optional<Status> reply) { status = reply; });
+    wait_for_reply(status);
+    return status == Status::kGranted;
+  }
+
+  void create_sale(const std::string& name, SeatCount capacity = 1) {
+    const SaleSettings settings{.capacity = capacity};
     cluster_.get_checker().add_sale(name, settings);
     std::optional<Status> status;
     cluster_.get_gateways().front()->submit_operation(
@@ -162,14 +194,10 @@ class HostCutTest {
 
   void sell_last_seat(const std::string& sale, const std::vector<GatewayHost*>& gateways) {
     const TrueTime deadline = context_.get_time() + kSettleDuration;
-    for (std::optional<Status> status; status != Status::kGranted;) {
+    do {
       require(context_.get_time() < deadline, "the seat of {} was not granted", sale);
       context_.scheduler.run_for(context_.random.draw_duration(1ms, 100ms));
-      status.reset();
-      context_.random.draw_element(gateways)->submit_claim(
-          {sale, "key"}, [&status](std::optional<Status> reply) { status = reply; });
-      wait_for_reply(status);
-    }
+    } while (!claim_seat(*context_.random.draw_element(gateways), sale, "key"));
   }
 
   void wait_for_reply(const std::optional<Status>& status) {
@@ -188,9 +216,11 @@ class HostCutTest {
 
   [[nodiscard]] bool is_isolated(const GatewayHost& gateway, const HostPairs& cuts) const {
     const HostIndex host = get_host(gateway.get_id());
-    const std::size_t cut_count = std::ranges::count_if(
-        cuts, [host](auto cut) { return cut.first == host || cut.second == host; });
-    return 2 * cut_count > host_count_;
+    const std::size_t cut_count = std::ranges::count_if(cuts, [this, host](auto cut) {
+      return (cut.first == host && cut.second < replica_count_) ||
+             (cut.second == host && cut.first < replica_count_);
+    });
+    return 2 * cut_count > replica_count_;
   }
 
   [[nodiscard]] static std::string format_pairs(const HostPairs& pairs) {
@@ -218,9 +248,12 @@ class HostCutTest {
 
   Context& context_;
   Cluster& cluster_;
+  // The first hosts have one replica of each group.
+  const std::size_t replica_count_;
   const std::size_t host_count_;
   HostPairs pairs_;
   int sale_count_ = 0;
+  int key_count_ = 0;
 };
 
 }  // namespace

@@ -40,7 +40,8 @@ std::unique_ptr<ProtocolNode> ReplicaHost::create_node() {
 }
 
 void ReplicaHost::send_frame(NodeId peer, ByteView frame) {
-  if (get_context().scenario.mode == Mode::kMachines && is_same_group(peer, get_id())) {
+  if (get_context().scenario.mode == Mode::kMachines && is_same_group(peer, get_id()) &&
+      !is_side_frame<TunnelFrame>(frame) && !is_side_frame<ProbeFrame>(frame)) {
     const std::optional<raft::Resignation> resignation = raft::decode_frame(frame).resignation;
     if (resignation && resignation->action == raft::Resignation::Action::kStartVote) {
       ++handover_count_;

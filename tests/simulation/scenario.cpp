@@ -72,13 +72,14 @@ std::vector<TreeConfig> draw_nodes(Random& random, GroupSizes sizes, int gateway
   return nodes;
 }
 
-// The host of a node is its index modulo the group size. As in a plan, a gateway's parents are the
-// combiners of its own host and of one other.
+// The host of a node is its index modulo the host count, and each host has two gateways. As in a
+// plan, a gateway's parents are the combiners of its own host and of one other.
 std::vector<TreeConfig> draw_host_nodes(Random& random, GroupSizes sizes) {
   std::vector<TreeConfig> nodes = draw_nodes(random, sizes, 0);
   std::erase_if(nodes, [](const TreeConfig& node) { return !is_replica(node.id); });
   const bool has_combiners = random.draw_chance(50);
-  const auto host_count = static_cast<std::uint16_t>(sizes.root);
+  const auto host_count = static_cast<std::uint16_t>(
+      random.draw_integer(static_cast<int>(sizes.root), kMaxReplicaCount));
   TreeConfig node = nodes.front();
   for (std::uint16_t index = 0; has_combiners && index < host_count; ++index) {
     node.id = {Role::kCombiner, 0, index};

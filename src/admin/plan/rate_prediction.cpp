@@ -86,7 +86,8 @@ std::vector<RatePrediction> predict_message_rates(const ClusterConfig& cluster, 
   std::vector<RatePrediction> predictions = {
       {"root", sizes.root,
        predict_replication_rate(sizes.root, peak_rate) +
-           convert_count(shard_count) * (report_rate + shard_follower_rate) +
+           std::min(convert_count(shard_count) * (report_rate + shard_follower_rate),
+                    get_root_shard_rate(shard_count, sizes)) +
            convert_count(top_count) * root_link_rate},
       {"shard", shard_count * sizes.shard,
        predict_replication_rate(sizes.shard, shard_attempt_rate) + report_rate +

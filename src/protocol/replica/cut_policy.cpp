@@ -33,16 +33,29 @@ CutPolicy::Decision CutPolicy::flush(const NeighborStatus& status, TimePoint now
   if (cuts_.empty()) {
     return {};
   }
-  const Duration delay = get_handover_delay(now);
-  Decision decision{.successor = select_successor(status, delay, now)};
+  Decision decision{.successor = select_successor(status, now)};
   for (const auto& [neighbor, cut] : cuts_) {
     for (const TimePoint start_time : cut) {
-      if (start_time > now - delay && start_time != kNever) {
-        decision.deadline = std::min(decision.deadline, start_time + delay);
+      for (const Duration delay : {kHandoverDelay, kDampedHandoverDelay}) {
+        if (start_time > now - delay && start_time != kNever) {
+          decision.deadline = std::min(decision.deadline, start_time + delay);
+        }
       }
     }
   }
   return decision;
+}
+
+std::vector<std::pair<NodeId, raft::PeerIndex>> CutPolicy::list_detours(TimePoint now) const {
+  std::vector<std::pair<NodeId, raft::PeerIndex>> detours;
+  for (const auto& [neighbor, cut] : cuts_) {
+    for (raft::PeerIndex peer = 0; peer < cut.size(); ++peer) {
+      if (!is_replica(neighbor) && is_confirmed(cut, peer, kHandoverDelay, now)) {
+        detours.emplace_back(neighbor, peer);
+      }
+    }
+  }
+  return detours;
 }
 
 // A stalled child sends no probes, and a stalled leader finds them when it resumes. Only a broken
@@ -77,7 +90,7 @@ void CutPolicy::update_cuts(const NeighborStatus& status, TimePoint now) {
     for (const NodeId child : report->seeking_children) {
       if (is_child_silent(status, child, now) &&
           is_confirmed(record_cut(child), peer, kHandoverDelay, now)) {
-        lost_children_.insert(child);
+        lost_children_.try_emplace(child, now);
       }
     }
   }
@@ -91,25 +104,25 @@ void CutPolicy::update_own_report(const NeighborStatus& status, TimePoint now) {
     }
   }
   for (auto child = lost_children_.begin(); child != lost_children_.end();) {
-    if (is_child_silent(status, *child, now)) {
-      report.lost_children.push_back(*child++);
+    if (is_child_silent(status, child->first, now)) {
+      report.lost_children.push_back(child++->first);
     } else {
+      flap_time_ = child->second > now - raft::kAbsenceTimeout ? now : flap_time_;
       child = lost_children_.erase(child);
-      flap_time_ = now;
     }
   }
   report.is_flapping = flap_time_ > now - kFlapDampingPeriod;
   replica_.set_link_report(std::move(report));
 }
 
-// One retransmission timeout looks like a cut. Packet loss differs in that its links return.
-Duration CutPolicy::get_handover_delay(TimePoint now) const {
+// One retransmission timeout looks like a cut. Packet loss differs in that its links soon return.
+bool CutPolicy::is_group_flapping(TimePoint now) const {
   bool is_flapping = flap_time_ > now - kFlapDampingPeriod;
   for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
     const raft::LinkReport* report = replica_.find_follower_link_report(peer, now);
     is_flapping = is_flapping || (report != nullptr && report->is_flapping);
   }
-  return is_flapping ? kDampedHandoverDelay : kHandoverDelay;
+  return is_flapping;
 }
 
 bool CutPolicy::is_confirmed(const StartTimes& cut, raft::PeerIndex peer, Duration delay,
@@ -131,14 +144,15 @@ bool CutPolicy::reaches_majority(const StartTimes& cut, Duration delay, TimePoin
 }
 
 std::int64_t CutPolicy::compute_gain(const NeighborStatus& status, raft::PeerIndex peer,
-                                     Duration delay, TimePoint now) const {
+                                     bool is_damped, TimePoint now) const {
+  const Duration delay = is_damped ? kDampedHandoverDelay : kHandoverDelay;
   std::int64_t gain = 0;
   std::int64_t minority_count = 0;
   for (const auto& [neighbor, cut] : cuts_) {
     if (!is_confirmed(cut, peer, delay, now)) {
       continue;
     }
-    if (is_replica(neighbor) || reaches_majority(cut, delay, now)) {
+    if (is_replica(neighbor) || (!is_damped && reaches_majority(cut, delay, now))) {
       gain += get_weight(neighbor);
     } else {
       ++minority_count;
@@ -168,18 +182,21 @@ std::int64_t CutPolicy::compute_loss(const NeighborStatus& status, raft::PeerInd
 }
 
 std::optional<raft::PeerIndex> CutPolicy::select_successor(const NeighborStatus& status,
-                                                           Duration delay, TimePoint now) const {
+                                                           TimePoint now) const {
+  const bool is_flapping = is_group_flapping(now);
   std::optional<raft::PeerIndex> successor;
-  std::tuple<std::int64_t, bool, bool> best_rank;
+  std::tuple<std::int64_t, bool, bool, bool> best_rank;
   for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
     const raft::LinkReport* report = replica_.find_follower_link_report(peer, now);
+    const bool is_slow = status.is_peer_slow(peer);
     const std::int64_t advantage =
-        compute_gain(status, peer, delay, now) - compute_loss(status, peer, now);
+        compute_gain(status, peer, is_flapping || is_slow, now) - compute_loss(status, peer, now);
     if (report == nullptr || advantage <= 0) {
       continue;
     }
     const bool is_punctual = overdue_times_[peer] < now - raft::kAbsenceTimeout;
-    if (const std::tuple rank(advantage, is_punctual, !report->is_flapping); rank > best_rank) {
+    if (const std::tuple rank(advantage, !is_slow, is_punctual, !report->is_flapping);
+        rank > best_rank) {
       best_rank = rank;
       successor = peer;
     }

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
-#include <boost/container/flat_set.hpp>
 #include <cstdint>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "protocol/raft/replica.h"
+#include "protocol/replica/peer_prober.h"
 #include "protocol/tree/downlink.h"
 
 namespace tallytree {
@@ -24,6 +26,14 @@ struct NeighborStatus {
   const Downlink* shards = nullptr;
   // This replica is at its memory budget.
   bool is_memory_full = false;
+  // On a shard's leader: the claims exceed its window.
+  bool is_overloaded = false;
+  // May be nullptr.
+  const PeerProber* peers = nullptr;
+
+  [[nodiscard]] bool is_peer_slow(raft::PeerIndex peer) const {
+    return peers != nullptr && peers->is_peer_slow(peer);
+  }
 };
 
 // Selects the follower that would serve more neighbors than this leader: its children, and on a
@@ -41,6 +51,8 @@ class CutPolicy {
 
   // Also sets the replica's LinkReport.
   [[nodiscard]] Decision flush(const NeighborStatus& status, TimePoint now);
+  // Returns each gateway or combiner that this leader has lost, with each follower that hears it.
+  [[nodiscard]] std::vector<std::pair<NodeId, raft::PeerIndex>> list_detours(TimePoint now) const;
   // Returns the weight of the neighbors that this leader serves and that `peer` has lost.
   [[nodiscard]] std::int64_t compute_loss(const NeighborStatus& status, raft::PeerIndex peer,
                                           TimePoint now) const;
@@ -52,26 +64,27 @@ class CutPolicy {
 
   void update_own_report(const NeighborStatus& status, TimePoint now);
   void update_cuts(const NeighborStatus& status, TimePoint now);
-  [[nodiscard]] Duration get_handover_delay(TimePoint now) const;
+  [[nodiscard]] bool is_group_flapping(TimePoint now) const;
   // Returns true if `peer` has reported the cut for `delay`.
   [[nodiscard]] bool is_confirmed(const StartTimes& cut, raft::PeerIndex peer, Duration delay,
                                   TimePoint now) const;
   [[nodiscard]] bool reaches_majority(const StartTimes& cut, Duration delay, TimePoint now) const;
   // Returns the weight of the neighbors that `peer` would serve and that this leader has lost.
+  // If `is_damped`, a tunnel is preferred to a handover.
   [[nodiscard]] std::int64_t compute_gain(const NeighborStatus& status, raft::PeerIndex peer,
-                                          Duration delay, TimePoint now) const;
+                                          bool is_damped, TimePoint now) const;
   [[nodiscard]] std::optional<raft::PeerIndex> select_successor(const NeighborStatus& status,
-                                                                Duration delay,
                                                                 TimePoint now) const;
 
   raft::Replica& replica_;
   // By neighbor. Empty unless this replica leads.
   boost::container::flat_map<NodeId, StartTimes> cuts_;
-  boost::container::flat_set<NodeId> lost_children_;
+  // With the time of each loss.
+  boost::container::flat_map<NodeId, TimePoint> lost_children_;
   // Whether this replica is cut off from the root, and when it last became so as a leader.
   bool is_root_cut_ = false;
   TimePoint root_cut_time_ = TimePoint::min();
-  // When a lost child was last heard again, or the root was cut off repeatedly.
+  // When a child was last heard soon after its loss, or the root was cut off repeatedly.
   TimePoint flap_time_ = TimePoint::min();
   // By PeerIndex: when that follower's reply was last overdue.
   raft::PeerVector<TimePoint> overdue_times_ =

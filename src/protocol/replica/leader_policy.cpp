@@ -49,11 +49,54 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
     start_transfer(cut.successor, "a follower reaches more of the tree", now);
     return kNever;
   }
-  if (replica_.is_slow_leader() && now >= next_transfer_time_) {
-    start_limited_transfer(std::nullopt, "most followers sync far faster", now);
+  if (is_leader_ && now >= next_transfer_time_ && replace_slow_leader(status, now)) {
     return kNever;
   }
   return std::min(cut.deadline, balance_leadership(status, now));
+}
+
+bool LeaderPolicy::replace_slow_leader(const NeighborStatus& status, TimePoint now) {
+  const bool has_slow_disk = replica_.is_slow_leader();
+  const std::optional<raft::PeerIndex> successor =
+      select_fit_successor(status, !has_slow_disk, now);
+  if (!successor) {
+    return false;
+  }
+  slow_backoff_ = now < slow_end_time_ + kMaxCandidacyBackoff
+                      ? std::min(kCandidacyBackoffFactor * slow_backoff_, kMaxCandidacyBackoff)
+                      : kMaxHandoverBackoff;
+  slow_end_time_ = now + slow_backoff_;
+  bool has_unfit_follower = false;
+  for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
+    has_unfit_follower = has_unfit_follower || status.is_peer_slow(peer) ||
+                         cut_policy_.compute_loss(status, peer, now) > 0;
+  }
+  // Among equals, the first follower that has the whole log takes over.
+  start_limited_transfer(
+      has_slow_disk && !has_unfit_follower ? std::nullopt : successor,
+      has_slow_disk ? "most followers sync far faster" : "a follower reaches a majority far faster",
+      now);
+  return true;
+}
+
+std::optional<raft::PeerIndex> LeaderPolicy::select_fit_successor(const NeighborStatus& status,
+                                                                  bool needs_faster_network,
+                                                                  TimePoint now) const {
+  std::optional<raft::PeerIndex> successor;
+  std::pair<bool, std::int64_t> best_cost;
+  for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
+    const bool is_faster = status.peers != nullptr && status.peers->is_peer_faster(peer);
+    if ((needs_faster_network && (!is_faster || status.is_peer_slow(peer))) ||
+        replica_.find_follower_link_report(peer, now) == nullptr) {
+      continue;
+    }
+    const std::pair cost(status.is_peer_slow(peer), cut_policy_.compute_loss(status, peer, now));
+    if (!successor || cost < best_cost) {
+      best_cost = cost;
+      successor = peer;
+    }
+  }
+  return successor;
 }
 
 TimePoint LeaderPolicy::balance_leadership(const NeighborStatus& status, TimePoint now) {
@@ -70,7 +113,7 @@ TimePoint LeaderPolicy::balance_leadership(const NeighborStatus& status, TimePoi
     return transfer_time;
   }
   if (replica_.has_follower_replied(*peer, better_host_time_ + kBalancingDelay / 2) &&
-      cut_policy_.compute_loss(status, *peer, now) == 0) {
+      cut_policy_.compute_loss(status, *peer, now) == 0 && !status.is_peer_slow(*peer)) {
     start_limited_transfer(peer,
                            peer == preferred_peer_ ? "the preferred replica is available"
                                                    : "a follower's machine is less contended",

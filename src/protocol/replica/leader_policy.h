@@ -24,7 +24,7 @@ class HostMonitor {
 
 // Decides when a leader that still has its quorum hands over; Raft alone would never replace it.
 // Followers report their links and their machine with each AppendReply, and the leader hands over
-// to one with better links (CutPolicy), disk or machine. See journal/leader-balancing.md.
+// to one with better links (CutPolicy), disk, network or machine. See journal/leader-balancing.md.
 class LeaderPolicy {
  public:
   explicit LeaderPolicy(raft::Replica& replica) : replica_(replica) {}
@@ -35,8 +35,18 @@ class LeaderPolicy {
                         TimePoint now);
   // May end the replica's leadership. Returns the time of the next required call.
   [[nodiscard]] TimePoint flush(const NeighborStatus& status, TimePoint now);
+  [[nodiscard]] const CutPolicy& get_cut_policy() const { return cut_policy_; }
+  // See SpeedReport.
+  [[nodiscard]] bool was_slow_leader(TimePoint now) const { return now < slow_end_time_; }
 
  private:
+  // Returns true if it has started a transfer.
+  bool replace_slow_leader(const NeighborStatus& status, TimePoint now);
+  // Returns the follower that has lost the least and is not slow itself, if any is healthy.
+  // `needs_faster_network` excludes those that lack one.
+  [[nodiscard]] std::optional<raft::PeerIndex> select_fit_successor(const NeighborStatus& status,
+                                                                    bool needs_faster_network,
+                                                                    TimePoint now) const;
   void observe_replica(TimePoint now);
   [[nodiscard]] TimePoint balance_leadership(const NeighborStatus& status, TimePoint now);
   // Returns the follower whose machine should lead instead of this one.
@@ -55,6 +65,10 @@ class LeaderPolicy {
   // Bounds the transfers to a better disk or machine when no replica is best in every respect.
   Duration transfer_backoff_{};
   TimePoint next_transfer_time_ = TimePoint::min();
+  // A replica that has handed over for its speed counts as slow until then. Only a leader's load
+  // may reveal the cause.
+  TimePoint slow_end_time_ = TimePoint::min();
+  Duration slow_backoff_{};
 
   const HostMonitor* monitor_ = nullptr;
   std::optional<raft::PeerIndex> preferred_peer_;

@@ -9,7 +9,10 @@ ReplicaNode::ReplicaNode(const raft::ReplicaConfig& config, Environment& environ
     : id_(config.id),
       tracer_(config.id, environment),
       replica_(config, environment, store, state_machine, now),
-      combiners_(environment, *this) {}
+      tunnels_(environment),
+      combiners_(tunnels_, *this),
+      relay_(config.id, environment, tunnels_, combiners_),
+      prober_(replica_, environment) {}
 
 void ReplicaNode::request_bootstrap(TimePoint now) {
   replica_.request_bootstrap(now);
@@ -23,6 +26,7 @@ void ReplicaNode::enable_balancing(const HostMonitor& monitor, NodeId preferred_
 
 void ReplicaNode::handle_connect(NodeId peer, TimePoint now) {
   if (is_same_group(peer, id_)) {
+    prober_.handle_connect(peer, now);
     replica_.handle_connect(peer, now);
     observe_leadership(now);
   } else if (!is_replica(peer)) {
@@ -32,6 +36,8 @@ void ReplicaNode::handle_connect(NodeId peer, TimePoint now) {
 
 void ReplicaNode::handle_disconnect(NodeId peer, TimePoint now) {
   if (is_same_group(peer, id_)) {
+    prober_.handle_disconnect(peer);
+    relay_.handle_disconnect(peer);
     replica_.handle_disconnect(peer, now);
     observe_leadership(now);
   } else if (!is_replica(peer)) {
@@ -40,13 +46,18 @@ void ReplicaNode::handle_disconnect(NodeId peer, TimePoint now) {
 }
 
 void ReplicaNode::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
-  if (is_same_group(peer, id_)) {
-    replica_.handle_frame(peer, frame, now);
-    observe_leadership(now);
+  if (is_replica(peer) && !replica_.find_peer(peer)) {
+    throw DecodeError("a replica accepts no frames from this replica of another group");
+  }
+  if (is_side_frame<TunnelFrame>(frame)) {
+    relay_.handle_frame(peer, decode<TunnelFrame>(frame), now);
   } else if (!is_replica(peer)) {
     combiners_.handle_frame(peer, frame, now);
+  } else if (is_side_frame<ProbeFrame>(frame)) {
+    prober_.handle_frame(peer, decode<ProbeFrame>(frame), now);
   } else {
-    throw DecodeError("a replica accepts no frames from this replica of another group");
+    replica_.handle_frame(peer, frame, now);
+    observe_leadership(now);
   }
 }
 
@@ -80,9 +91,22 @@ NodeStatus ReplicaNode::get_status() const {
 }
 
 TimePoint ReplicaNode::flush_leader_policy(TimePoint now) {
-  NeighborStatus status{.children = &combiners_, .is_memory_full = is_memory_full_()};
+  NeighborStatus status{
+      .children = &combiners_, .is_memory_full = is_memory_full_(), .peers = &prober_};
   describe_neighbors(status, now);
-  return leader_policy_.flush(status, now);
+  const TimePoint deadline = leader_policy_.flush(status, now);
+  std::vector<Detour> detours;
+  for (const auto& [child, peer] : leader_policy_.get_cut_policy().list_detours(now)) {
+    detours.push_back({child, prober_.get_peer_id(peer)});
+  }
+  relay_.flush(detours, now);
+  bool is_congested = status.is_overloaded;
+  for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
+    // A follower that replies and is not healthy is catching up.
+    is_congested = is_congested || (replica_.has_follower_replied(peer, now - kRecentFrameAge) &&
+                                    replica_.find_follower_link_report(peer, now) == nullptr);
+  }
+  return std::min(deadline, prober_.flush(leader_policy_.was_slow_leader(now), is_congested, now));
 }
 
 void ReplicaNode::observe_leadership(TimePoint now) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/raft/replica.h"
+#include "protocol/replica/child_relay.h"
 #include "protocol/replica/leader_policy.h"
 #include "protocol/replica/state_memory.h"
 #include "protocol/tree/downlink.h"
@@ -73,7 +74,10 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   NodeId id_;
   ClaimTracer tracer_;
   raft::Replica replica_;
+  TunnelTable tunnels_;
   Downlink combiners_;
+  ChildRelay relay_;
+  PeerProber prober_;
   LeaderPolicy leader_policy_{replica_};
   std::optional<raft::Term> leader_term_;
   std::uint64_t won_election_count_ = 0;

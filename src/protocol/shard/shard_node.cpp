@@ -168,6 +168,11 @@ void ShardNode::start_deferred_runs(TimePoint now) {
 void ShardNode::describe_neighbors(NeighborStatus& status, TimePoint now) const {
   status.reaches_root = root_.has_responsive_parent(now);
   status.has_lost_root = root_.get_reachable_groups() == 0;
+  const DemandTable& demands = status.children->get_demands();
+  const GroupIndex group = get_shard_group(shard_);
+  status.is_overloaded = leader_ && demands.get_total(get_request_lane(group)) +
+                                            demands.get_total(get_confirmation_lane(group)) >
+                                        controller_.get_quota().window;
 }
 
 // A combiner sends its requests again when it learns of the next leader.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "protocol/tree/tunnel_table.h"
 
 namespace tallytree {
 namespace {
@@ -129,7 +130,9 @@ TimePoint Downlink::flush(const Offer& offer, TimePoint now) {
     // For the offer, the heartbeats of one child with a ready gateway suffice.
     needs_heartbeats = needs_heartbeats && !(child.link.is_active &&
                                              child.link.gateway_time > now - kMaxServiceGap / 2);
-    const Duration interval = std::max(share.active_interval, child.link.min_interval);
+    // A relay receives and sends each frame, and has the same message limit as its leader.
+    const Duration interval =
+        std::max(share.active_interval * (is_tunnel_id(child.id) ? 2 : 1), child.link.min_interval);
     const auto update_frame_time = [&] {
       child.link.is_update_deferred = should_defer_update(child, offer.directory);
       return get_frame_time(child, offer, interval, now);
@@ -188,7 +191,8 @@ bool Downlink::has_unsent_answers() const {
 
 void Downlink::list_seeking_children(std::vector<NodeId>& children, TimePoint now) const {
   for (const Child& child : children_) {
-    if (child.link.is_seeking_leader && child.link.receive_time > now - kRecentFrameAge) {
+    if (child.link.is_seeking_leader && child.link.receive_time > now - kRecentFrameAge &&
+        !is_tunnel_id(child.id)) {
       children.push_back(child.id);
     }
   }
@@ -207,8 +211,9 @@ bool Downlink::is_child_served(NodeId child, TimePoint now) const {
 }
 
 std::int64_t Downlink::count_served_children(TimePoint now) const {
-  return std::ranges::count_if(children_,
-                               [now](const Child& child) { return is_served(child, now); });
+  return std::ranges::count_if(children_, [now](const Child& child) {
+    return is_served(child, now) && !is_tunnel_id(child.id);
+  });
 }
 
 bool Downlink::is_served(const Child& child, TimePoint now) {

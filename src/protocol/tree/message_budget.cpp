@@ -43,8 +43,10 @@ double get_shard_child_rate(std::size_t shard_count, GroupSizes sizes) {
 
 double get_root_shard_rate(std::size_t shard_count, GroupSizes sizes) {
   const double backup_rate = (sizes.shard - 1) * get_link_rate(kBackupInterval);
-  return static_cast<double>(shard_count) *
-         (get_link_rate(get_report_interval(shard_count)) + backup_rate);
+  // divide_among_children slows the followers' links down to their fraction of the result.
+  return std::min(static_cast<double>(shard_count) *
+                      (get_link_rate(get_report_interval(shard_count)) + backup_rate),
+                  kRootReportRate / (1 - kMaxBackupFraction));
 }
 
 double get_root_child_rate(std::size_t shard_count, GroupSizes sizes) {

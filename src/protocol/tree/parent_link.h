@@ -30,11 +30,6 @@ class ParentLink {
   [[nodiscard]] LaneQuota get_quota(LaneIndex lane) const {
     return lane < quotas_.size() ? quotas_[lane] : kInitialQuota;
   }
-  // Returns the most unanswered requests of `lane`. Only claims are limited, so that nothing else
-  // queues behind them.
-  [[nodiscard]] std::size_t get_window(LaneIndex lane) const {
-    return is_claim_lane(lane) ? get_quota(lane).window : SIZE_MAX;
-  }
 
   // Returns when an echo is twice as late as a healthy parent's; kNever if the parent owes none.
   [[nodiscard]] TimePoint get_overdue_time() const;

@@ -39,7 +39,7 @@ class AnswerHandler {
 using LocalAnswerFinder = std::function<std::optional<Status>(const Origin&, ByteView request)>;
 
 // Numbers the parents of a node.
-using ParentIndex = std::uint8_t;
+using ParentIndex = std::uint16_t;
 
 // The unanswered requests of one lane. This is where combining happens: requests from any number of
 // origins get consecutive sequence numbers and leave together, and an AnswerRun is split by origin.
@@ -89,8 +89,8 @@ class RequestLane {
   void answer_queued_requests(const LocalAnswerFinder& find_answer);
 
  private:
-  static constexpr ParentIndex kUnsent = 0xFF;
-  static constexpr ParentIndex kAnswered = 0xFE;
+  static constexpr ParentIndex kUnsent = 0xFFFF;
+  static constexpr ParentIndex kAnswered = 0xFFFE;
 
   // One request of submit_request, one run of submit_run, or one set of submit_set.
   struct Slot {

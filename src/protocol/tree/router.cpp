@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/tree/tunnel_table.h"
+
 namespace tallytree {
 
 Router::Router(Routing routing, std::span<const NodeId> parents, Duration min_timeout)
@@ -21,10 +23,28 @@ std::optional<ParentIndex> Router::find_parent(NodeId peer) const {
                                   : std::optional<ParentIndex>(parent - parents_.begin());
 }
 
+std::uint32_t Router::count_active_parents(GroupIndex group) const {
+  return static_cast<std::uint32_t>(std::ranges::count_if(parents_, [group](const Parent& parent) {
+    return (parent.active_groups & get_group_bit(group)) != 0;
+  }));
+}
+
+LaneQuota Router::sum_quotas(LaneIndex lane) const {
+  LaneQuota sum;
+  for (const Parent& parent : parents_) {
+    if ((parent.active_groups & get_group_bit(get_lane_group(lane))) != 0) {
+      const LaneQuota quota = parent.link.get_quota(lane);
+      sum = {sum.window + quota.window, sum.max_pending_count + quota.max_pending_count,
+             std::max(sum.window_ms, quota.window_ms)};
+    }
+  }
+  return sum;
+}
+
 TimePoint Router::select_parents(bool is_busy, TimePoint now) {
-  const GroupMask previous_offered_groups = offered_groups_;
+  const GroupMask previous_direct_groups = direct_groups_;
   update_offers(now);
-  TimePoint deadline = update_sought_groups(previous_offered_groups, now);
+  TimePoint deadline = update_sought_groups(previous_direct_groups, now);
   GroupMask kept_groups = 0;
   for (Parent& parent : parents_) {
     parent.active_groups = update_kept_groups(parent, now);
@@ -61,12 +81,16 @@ TimePoint Router::select_parents(bool is_busy, TimePoint now) {
 
 void Router::update_offers(TimePoint now) {
   offered_groups_ = 0;
+  direct_groups_ = 0;
+  std::size_t first_replica = 0;
   for (std::size_t index = 0; index < parents_.size(); ++index) {
     Parent& parent = parents_[index];
+    if (!is_same_group(parent.link.get_id(), parents_[first_replica].link.get_id())) {
+      first_replica = index;
+    }
     const Service& service = parent.link.get_service();
     GroupMask groups = parent.link.is_usable(now) ? service.groups : 0;
     if (groups != 0 && is_replica(parent.link.get_id())) {
-      const std::size_t first_replica = index - parent.link.get_id().index;
       for (const Parent& other : get_parents().subspan(first_replica)) {
         if (!is_same_group(other.link.get_id(), parent.link.get_id())) {
           break;
@@ -80,18 +104,19 @@ void Router::update_offers(TimePoint now) {
     }
     parent.offered_groups = groups;
     offered_groups_ |= groups;
+    direct_groups_ |= is_tunnel_id(parent.link.get_id()) ? 0 : groups;
   }
 }
 
-TimePoint Router::update_sought_groups(GroupMask previous_offered_groups, TimePoint now) {
+TimePoint Router::update_sought_groups(GroupMask previous_direct_groups, TimePoint now) {
   if (parents_.empty() || !is_replica(parents_.front().link.get_id())) {
     return kNever;
   }
-  if ((previous_offered_groups & ~offered_groups_) != 0 || reconnect_deadline_ == kNever) {
+  if ((previous_direct_groups & ~direct_groups_) != 0 || reconnect_deadline_ == kNever) {
     reconnect_deadline_ = now + kEchoTimeout;
   }
   const bool may_reconnect = now < reconnect_deadline_;
-  sought_groups_ = ~offered_groups_ & (may_reconnect ? sought_groups_ : ~GroupMask{0});
+  sought_groups_ = ~direct_groups_ & (may_reconnect ? sought_groups_ : ~GroupMask{0});
   TimePoint deadline = may_reconnect ? reconnect_deadline_ : kNever;
   for (const Parent& parent : parents_) {
     const TimePoint time = parent.offered_groups != 0 ? parent.link.get_overdue_time() : kNever;

@@ -30,7 +30,7 @@ class Router {
     TimePoint group_loss_time = kNever;
   };
 
-  // `parents` is in order of preference, with the replicas of a group adjacent.
+  // `parents` is in order of preference, with the replicas of a group and then its tunnel adjacent.
   // `min_timeout` is that of each ParentLink.
   Router(Routing routing, std::span<const NodeId> parents, Duration min_timeout);
 
@@ -41,8 +41,14 @@ class Router {
   [[nodiscard]] GroupMask get_offered_groups() const { return offered_groups_; }
   // Returns the groups whose replicas this node probes, so that a leader which it cannot reach
   // hands over (LeaderPolicy). That starts when the leader's echo is overdue. A node without a
-  // connection to a leader may merely be reconnecting, and waits for kEchoTimeout.
+  // connection to a leader may merely be reconnecting, and waits for kEchoTimeout. A tunnel
+  // does not end the probes.
   [[nodiscard]] GroupMask get_sought_groups() const { return sought_groups_; }
+
+  // In a pyramid, several parents share the requests of one group. Returns their number.
+  [[nodiscard]] std::uint32_t count_active_parents(GroupIndex group) const;
+  // Returns the sum of their quotas in the claim lane `lane`.
+  [[nodiscard]] LaneQuota sum_quotas(LaneIndex lane) const;
 
   // Updates every Parent. A node that `is_busy` returns to a preferred parent only once that is
   // stable. Returns when the result can next change without a frame being sent or received.
@@ -51,13 +57,15 @@ class Router {
  private:
   void update_offers(TimePoint now);
   // Returns when the next group becomes sought, unless a frame arrives.
-  [[nodiscard]] TimePoint update_sought_groups(GroupMask previous_offered_groups, TimePoint now);
+  [[nodiscard]] TimePoint update_sought_groups(GroupMask previous_direct_groups, TimePoint now);
   // Returns the active groups that `parent` may keep.
   [[nodiscard]] GroupMask update_kept_groups(Parent& parent, TimePoint now) const;
 
   Routing routing_;
   std::vector<Parent> parents_;
   GroupMask offered_groups_ = 0;
+  // Those that a parent offers without a tunnel.
+  GroupMask direct_groups_ = 0;
   GroupMask sought_groups_ = 0;
   // When the groups that no parent offers become sought; kNever before the first selection.
   TimePoint reconnect_deadline_ = kNever;

@@ -10,9 +10,18 @@ namespace {
 constexpr std::size_t kMaxPendingCount = 4 * std::size_t{kMaxWindow};
 
 std::vector<NodeId> list_parents(const TreeConfig& config) {
-  std::vector<NodeId> peers = list_dialed_peers(config);
-  std::erase_if(peers, [&config](NodeId peer) { return is_same_group(peer, config.id); });
-  return peers;
+  std::vector<NodeId> parents;
+  for (const NodeId peer : list_dialed_peers(config)) {
+    if (!is_same_group(peer, config.id)) {
+      parents.push_back(peer);
+    }
+    // A shard has no tunnel to the root, because either group can move its leader.
+    if (!is_replica(config.id) && is_replica(peer) &&
+        peer.index + 1U == config.group_sizes.get_size(peer.role)) {
+      parents.push_back(get_tunnel_id(peer));
+    }
+  }
+  return parents;
 }
 
 // Calls visit(lane) for each claim lane of `groups`, in ascending order.
@@ -37,11 +46,23 @@ Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler
       router_(config.routing, list_parents(config),
               config.parents.empty() ? kEchoTimeout : config.tuning.get_combiner_timeout()),
       lanes_(handler, is_gateway_ ? kMinRemainingTime : Duration()),
-      sender_(config, environment, router_, lanes_, directory_) {
+      tunnels_(environment),
+      sender_(config, tunnels_, router_, lanes_, directory_) {
   quotas_.fill(kInitialQuota);
 }
 
+void Uplink::handle_disconnect(NodeId parent) {
+  reset_connection(parent, false);
+  const auto entry = tunnels_.get_tunnels().find(get_tunnel_id(parent));
+  if (entry != tunnels_.get_tunnels().end() && entry->second.relay == parent) {
+    close_tunnel(entry->first);
+  }
+}
+
 void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
+  if (is_side_frame<TunnelFrame>(frame)) {
+    return handle_tunnel_frame(parent, decode<TunnelFrame>(frame), now);
+  }
   const ParentIndex index = router_.find_parent(parent).value();
   Router::Parent& state = router_.get_parents()[index];
   full_shard_count_ = 0;
@@ -225,13 +246,40 @@ NodeStatus Uplink::get_status() const {
   NodeStatus status{.sale_count = directory_.get_live_count()};
   for (const Router::Parent& parent : router_.get_parents()) {
     if (parent.active_groups != 0 && sender_.is_enabled()) {
-      status.active_parents.push_back(parent.link.get_id());
+      status.active_parents.push_back(tunnels_.get_remote_id(parent.link.get_id()));
     }
   }
   status.is_ready = directory_.is_synchronized() && !status.active_parents.empty() &&
                     cuts_.get_failed_groups() == 0;
   status.pending_claims = lanes_.sum_lanes().pending_claim_count;
   return status;
+}
+
+void Uplink::handle_tunnel_frame(NodeId relay, const TunnelFrame& frame, TimePoint now) {
+  const NodeId tunnel_id = get_tunnel_id(relay);
+  if (!is_parent(tunnel_id) || relay == tunnel_id || !is_same_group(frame.remote, relay) ||
+      frame.kind > TunnelFrame::Kind::kDownData) {
+    throw DecodeError("tunnel frame has a kind or remote that its sender may not use");
+  }
+  if (frame.kind == TunnelFrame::Kind::kOpen) {
+    tunnels_.get_tunnels()[tunnel_id] = {frame.remote, relay, frame.session};
+    reset_connection(tunnel_id, true);
+    return;
+  }
+  TunnelTable::Tunnel* tunnel = tunnels_.find_tunnel(relay, frame);
+  if (tunnel == nullptr) {
+    return;
+  }
+  if (frame.kind == TunnelFrame::Kind::kClose || frame.sequence != tunnel->received_count++) {
+    close_tunnel(tunnel_id);
+  } else {
+    handle_frame(tunnel_id, frame.payload, now);
+  }
+}
+
+void Uplink::close_tunnel(NodeId tunnel_id) {
+  tunnels_.get_tunnels().erase(tunnel_id);
+  reset_connection(tunnel_id, false);
 }
 
 void Uplink::reset_connection(NodeId parent, bool is_connected) {
@@ -300,7 +348,8 @@ TimePoint Uplink::update_routes(bool is_busy, TimePoint now) {
     const Router::Parent& parent = parents[index];
     abandon_parent(static_cast<ParentIndex>(index), parent.failed_groups);
     const GroupMask groups = parent.active_groups & parent.offered_groups;
-    visit_claim_lanes(groups, [&](LaneIndex lane) { quotas_[lane] = parent.link.get_quota(lane); });
+    visit_claim_lanes(
+        groups, [&](LaneIndex lane) { quotas_[lane] = sender_.get_quota(parent.link, lane); });
     reachable_groups_ |= groups;
     other_groups_ |= parent.offered_groups != 0 ? parent.link.get_service().other_groups : 0;
     message_rate_ +=

@@ -5,6 +5,7 @@
 
 #include "protocol/tree/grant_table.h"
 #include "protocol/tree/outage_tracker.h"
+#include "protocol/tree/tunnel_table.h"
 #include "protocol/tree/upward_sender.h"
 
 namespace tallytree {
@@ -26,7 +27,7 @@ class Uplink {
 
   [[nodiscard]] bool is_parent(NodeId peer) const { return router_.find_parent(peer).has_value(); }
   void handle_connect(NodeId parent) { reset_connection(parent, true); }
-  void handle_disconnect(NodeId parent) { reset_connection(parent, false); }
+  void handle_disconnect(NodeId parent);
   void handle_frame(NodeId parent, ByteView frame, TimePoint now);
   // A combiner passes its children's demands.
   [[nodiscard]] TimePoint flush(TimePoint now, const DemandTable* child_demands = nullptr);
@@ -108,6 +109,8 @@ class Uplink {
   }
 
  private:
+  void handle_tunnel_frame(NodeId relay, const TunnelFrame& frame, TimePoint now);
+  void close_tunnel(NodeId tunnel_id);
   void reset_connection(NodeId parent, bool is_connected);
   // Sends the requests of `groups` that the parent holds again.
   void abandon_parent(ParentIndex index, GroupMask groups);
@@ -134,6 +137,7 @@ class Uplink {
   GroupMask routed_groups_;
   Router router_;
   LaneTable lanes_;
+  TunnelTable tunnels_;
   UpwardSender sender_;
   // By lane: the quota from its latest active parent, which stays in force during an outage.
   std::array<LaneQuota, kLaneCount> quotas_;

@@ -108,7 +108,7 @@ TimePoint UpwardSender::get_frame_time(const Router::Parent& parent, GroupMask p
 TimePoint UpwardSender::get_data_time(const Router::Parent& parent) {
   TimePoint time = outgoing_messages_.empty() ? kNever : TimePoint();
   lanes_.visit_lanes(parent.active_groups, [&](const RequestLane& lane) {
-    TimePoint lane_time = lane.get_ready_time(parent.link.get_window(lane.get_index()));
+    TimePoint lane_time = lane.get_ready_time(get_window(parent.link, lane.get_index()));
     // Receipts wait for a frame that carries requests.
     if (lane_time != kNever && is_receipt_lane(lane.get_index())) {
       lane_time += get_interval(parent.link);
@@ -125,10 +125,13 @@ void UpwardSender::encode_demands(GroupMask groups, const DemandTable* child_dem
     if (!is_claim_lane(lane.get_index())) {
       return;
     }
-    const std::uint64_t count = std::max<std::uint64_t>(
+    const std::uint64_t total = std::max<std::uint64_t>(
         lane.get_pending_count() + lane.get_admission().count_recent_refusals(now),
         child_demands == nullptr ? 0 : child_demands->get_total(lane.get_index()));
-    if (count > 0) {
+    // The parents' demands add up at the shard.
+    const std::uint64_t parent_count =
+        is_pyramid_ ? router_.count_active_parents(get_lane_group(lane.get_index())) : 1;
+    if (const std::uint64_t count = (total + parent_count - 1) / parent_count; count > 0) {
       append_encoded(demands_,
                      LaneDemand{lane.get_index(), static_cast<std::uint32_t>(
                                                       std::min<std::uint64_t>(count, UINT32_MAX))});
@@ -171,7 +174,8 @@ std::size_t UpwardSender::send_frame(ParentIndex index, const DemandTable* child
         return;
       }
       const LaneIndex lane_index = lane.get_index();
-      const std::size_t count = lane.append_unsent(frame_, index, link.get_window(lane_index), now);
+      const std::size_t count =
+          lane.append_unsent(frame_, index, get_window(link, lane_index), now);
       request_count += is_receipt_lane(lane_index) ? 0 : count;
     });
   }

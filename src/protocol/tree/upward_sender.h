@@ -22,6 +22,10 @@ class UpwardSender {
                                 TimePoint now);
 
   [[nodiscard]] Duration get_interval(const ParentLink& link) const;
+  // Returns the quota of the claim lane `lane`, for which `link` is active.
+  [[nodiscard]] LaneQuota get_quota(const ParentLink& link, LaneIndex lane) const {
+    return is_pyramid_ ? router_.sum_quotas(lane) : link.get_quota(lane);
+  }
   [[nodiscard]] bool is_batching_requests() const { return is_batching_requests_; }
   void set_min_batch_interval(Duration interval) { min_batch_interval_ = interval; }
   void record_answers(TimePoint now) { batch_clock_.record_answers(now); }
@@ -40,6 +44,11 @@ class UpwardSender {
   [[nodiscard]] Bytes& get_outgoing_messages() { return outgoing_messages_; }
 
  private:
+  // Returns the most unanswered requests of `lane`. Only claims are limited, so that nothing else
+  // queues behind them.
+  [[nodiscard]] std::size_t get_window(const ParentLink& link, LaneIndex lane) const {
+    return is_claim_lane(lane) ? get_quota(link, lane).window : SIZE_MAX;
+  }
   [[nodiscard]] bool is_seeking_leader(const Router::Parent& parent) const;
   [[nodiscard]] TimePoint get_frame_time(const Router::Parent& parent, GroupMask pending_groups,
                                          TimePoint batch_time);

@@ -10,6 +10,7 @@
 #include "admin/plan/placement.h"
 #include "admin/plan/rate_prediction.h"
 #include "admin/plan/shape.h"
+#include "protocol/tree/message_budget.h"
 #include "protocol/wire/protocol_node.h"
 
 namespace tallytree {
@@ -217,6 +218,13 @@ TEST(PlannerTest, ReplicaWithAPortConflictTakesNoPortOfAGateway) {
 
   move_nodes(cluster, std::array{NodeMove{root, "d"}}, 9000);
   EXPECT_EQ(get_node_config(cluster, root).http_port, 9000);
+}
+
+TEST(RatePredictionTest, EveryShardCountLeavesTheRootABudgetForItsChildren) {
+  constexpr GroupSizes kSizes{kMaxReplicaCount, kMaxReplicaCount};
+  for (std::size_t shard_count = 1; shard_count <= kMaxShardCount; ++shard_count) {
+    EXPECT_GT(get_root_child_rate(shard_count, kSizes), kMessageBudget / 10) << shard_count;
+  }
 }
 
 TEST(RatePredictionTest, StaysBelowTheLimitAndGrowsWithLoad) {

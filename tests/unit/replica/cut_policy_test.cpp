@@ -69,15 +69,27 @@ TEST_F(CutPolicyTest, FollowsAGatewayThatReachesAMinorityOnlyIfItServesNoOther) 
   EXPECT_EQ(run_for(2s), 1);
 }
 
-TEST_F(CutPolicyTest, RepeatedCutsHaveTheSameLongerDelay) {
-  EXPECT_TRUE(run_for(2 * kHandoverDelay));
+TEST_F(CutPolicyTest, RepeatedCutsHaveTheSameDelay) {
   for (int count = 0; count < 8; ++count) {
+    EXPECT_TRUE(run_for(kRecentFrameAge + 2 * kHandoverDelay));
+    reports[0].lost_children = reports[1].lost_children = {kServedGateway};
+    EXPECT_FALSE(run_for(raft::kAbsenceTimeout + kRecentFrameAge));
+    reports[0].lost_children = reports[1].lost_children = {};
     heard_gateways.push_back(kCutGateway);
     EXPECT_FALSE(run_for(kHandoverDelay));
     heard_gateways.pop_back();
-    EXPECT_FALSE(run_for(kDampedHandoverDelay));
-    EXPECT_TRUE(run_for(2 * kRecentFrameAge));
   }
+}
+
+TEST_F(CutPolicyTest, PrefersATunnelAfterAShortLoss) {
+  EXPECT_TRUE(run_for(2 * kHandoverDelay));
+  heard_gateways.push_back(kCutGateway);
+  EXPECT_FALSE(run_for(kHandoverDelay));
+  heard_gateways.pop_back();
+  EXPECT_FALSE(run_for(kRecentFrameAge + 2 * kHandoverDelay));
+  EXPECT_EQ(policy.list_detours(node.now).size(), reports.size());
+  EXPECT_FALSE(run_for(kFlapDampingPeriod / 2));
+  EXPECT_TRUE(run_for(kFlapDampingPeriod));
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <map>
+
 #include "cpu_environment.h"
 
 namespace tallytree {
@@ -17,13 +19,16 @@ constexpr std::uint32_t kClaimCount = 100;
 // An Uplink below two combiners, which echo each frame at once and answer no request.
 class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHandler {
  public:
-  explicit UplinkTest(Role role = Role::kGateway)
-      : uplink({.id = {role, 0, 2}, .parents = {kPreferred, kSubstitute}}, *this, *this) {
+  explicit UplinkTest(Role role = Role::kGateway, Routing routing = Routing::kTree)
+      : uplink({.id = {role, 0, 2}, .parents = {kPreferred, kSubstitute}, .routing = routing},
+               *this, *this) {
     uplink.handle_connect(kPreferred);
     uplink.handle_connect(kSubstitute);
   }
 
   void send_frame(NodeId peer, ByteView frame) override {
+    const ByteView encoded_demands = Decoder(frame).read<UpHeader>().demands;
+    demands[peer] = encoded_demands.empty() ? 0 : decode<LaneDemand>(encoded_demands).count;
     if (peer != silent_parent) {
       unechoed_frames.emplace_back(peer, Decoder(frame).read<UpHeader>().frame_number);
     }
@@ -86,6 +91,8 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
   std::optional<NodeId> silent_parent;
   std::vector<std::pair<NodeId, std::uint64_t>> unechoed_frames;
   std::vector<Status> statuses;
+  // The last one that each parent has received.
+  std::map<NodeId, std::uint32_t> demands;
 };
 
 TEST_F(UplinkTest, RefusesAClaimWithoutItsKeyOnlyWhileEveryShardsLaneIsFull) {
@@ -126,6 +133,22 @@ TEST_F(UplinkTest, RefusesAtThePendingLimitWithoutAFlush) {
 }
 
 TEST_F(UplinkTest, TrimsItsQueueAfterAStepInTheQuota) { check_trimming(); }
+
+class PyramidUplinkTest : public UplinkTest {
+ public:
+  PyramidUplinkTest() : UplinkTest(Role::kGateway, Routing::kPyramid) { run_for(100ms); }
+};
+
+TEST_F(PyramidUplinkTest, DividesItsDemandAmongItsParents) {
+  submit_claims(kClaimCount);
+  run_for(200ms);
+  EXPECT_EQ(demands[kPreferred] + demands[kSubstitute], kClaimCount);
+}
+
+TEST_F(PyramidUplinkTest, AdmitsTheSumOfItsParentsQuotas) {
+  submit_claims(std::size_t{2} * quota.max_pending_count + 1);
+  EXPECT_THAT(statuses, ElementsAre(Status::kOverloaded));
+}
 
 class CombinerUplinkTest : public UplinkTest {
  public:

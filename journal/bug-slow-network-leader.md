@@ -1,0 +1,18 @@
+# A leader stayed behind a slow link, and a lossy host caused elections
+
+**Found by** independent model-run tests of real processes with delayed and dropped packets.
+
+**Symptom.** A leader with a round trip of 140 ms to the other hosts kept its role, and their claims took 430 ms. A host with 20% packet loss
+still caused 2 to 5 elections a minute under the [handover policy](bug-handover-policy.md).
+
+**Cause.** The policy compared only reachability. It could not wait out three lost transmissions in a row either, because a handover was the only way to deliver the alarm.
+
+**Fix.** Replicas probe each other (`PeerProber`), since a leader alone cannot tell its own slow link from a group that is far apart. The upper quartile of the round trips shows delay and loss alike.
+A slow leader hands over, and a slow follower is avoided, as with a [slow disk](bug-slow-successor.md). Where lost links soon return, a [tunnel](bug-two-cuts-withhold-alarm.md) replaces the handover.
+
+**Failed attempt.** At first every probe counted. A leader whose log saturated its links then looked slow, and 7 of 12 seeds of `low_bandwidth` and 2 of 12 of `zones` changed leaders during an overload.
+Probes now do not count during an overload or a follower's catch-up, so a slow leader stays for as long as its shard is overloaded.
+
+**Cost.** 16 small frames a second between two replicas.
+
+**Tests.** The simulation mode `slow_host`, `test_lossy_machine_deposes_no_healthy_leader`, `PeerProberTest` and `CutPolicyTest.PrefersATunnelAfterAShortLoss`.

@@ -1,0 +1,136 @@
+#include "protocol/replica/peer_prober.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "protocol/wire/timing.h"
+
+namespace tallytree {
+namespace {
+
+constexpr Duration kProbeInterval = kIdleHeartbeatInterval / 2;
+// While a reply is awaited, a timer with this interval measures the event loop's own delays.
+constexpr Duration kLatenessCheckInterval = raft::kHeartbeatInterval / 4;
+// A round trip is far slower than another if it exceeds this multiple of it, and this minimum.
+constexpr std::uint64_t kSlowFactor = 3;
+constexpr Duration kMinSlowRoundTrip = 2 * raft::kHeartbeatInterval;
+
+bool is_far_slower(const SpeedReport& report, const SpeedReport& other) {
+  return report.round_trip && other.round_trip &&
+         report.round_trip->network_us * 1us > kMinSlowRoundTrip &&
+         report.round_trip->network_us > kSlowFactor * other.round_trip->max_us;
+}
+
+std::uint32_t select_microseconds(std::vector<Duration>& delays, std::size_t rank) {
+  std::ranges::sort(delays);
+  return static_cast<std::uint32_t>(std::min(delays.at(rank), raft::kAbsenceTimeout) / 1us);
+}
+
+}  // namespace
+
+void PeerProber::handle_connect(NodeId peer, TimePoint now) {
+  if (const auto index = replica_.find_peer(peer)) {
+    peers_.at(*index).id = peer;
+    peers_.at(*index).probe_time = now + kProbeInterval;
+  }
+}
+
+void PeerProber::handle_disconnect(NodeId peer) {
+  if (const auto index = replica_.find_peer(peer)) {
+    peers_.at(*index).probe_time = kNever;
+    peers_.at(*index).is_awaited = false;
+  }
+}
+
+void PeerProber::handle_frame(NodeId peer, const ProbeFrame& frame, TimePoint now) {
+  Peer& state = peers_.at(replica_.find_peer(peer).value());
+  state.report = frame.report;
+  if (!frame.is_reply) {
+    environment_.send_frame(
+        peer,
+        encode(ProbeFrame{.is_reply = true, .sequence = frame.sequence, .report = own_report_}));
+    return;
+  }
+  if (frame.sequence != state.sequence || !std::exchange(state.is_awaited, false)) {
+    return;
+  }
+  record_lateness(now);
+  const Duration delay = now - state.probe_time;
+  // A queue outlasts its cause.
+  const bool was_congested = congestion_time_ > state.probe_time - kMaxQueueDelay;
+  state.samples.push_back(
+      {was_congested ? Duration() : std::max(delay - state.lateness, Duration()), delay});
+  state.reply_time = now;
+  state.probe_time = std::max(now, state.probe_time + kProbeInterval);
+  own_report_.round_trip = compute_round_trip(now);
+}
+
+TimePoint PeerProber::flush(bool was_slow_leader, bool is_congested, TimePoint now) {
+  congestion_time_ = is_congested ? now : congestion_time_;
+  own_report_.was_slow_leader = was_slow_leader;
+  record_lateness(now);
+  deadline_ = kNever;
+  for (Peer& peer : peers_) {
+    if (peer.is_awaited && now >= peer.probe_time + raft::kAbsenceTimeout) {
+      peer.is_awaited = false;
+      peer.probe_time = now;
+    }
+    if (!peer.is_awaited && now >= peer.probe_time) {
+      peer.is_awaited = true;
+      peer.lateness = now - peer.probe_time;
+      environment_.send_frame(
+          peer.id, encode(ProbeFrame{.sequence = ++peer.sequence, .report = own_report_}));
+    }
+    if (!peer.is_awaited) {
+      deadline_ = std::min(deadline_, peer.probe_time);
+    } else if (now < peer.probe_time + kMinOutageDelay) {
+      deadline_ = std::min(deadline_, now + kLatenessCheckInterval);
+    }
+  }
+  return deadline_;
+}
+
+bool PeerProber::is_peer_faster(raft::PeerIndex peer) const {
+  return is_far_slower(own_report_, peers_.at(peer).report);
+}
+
+bool PeerProber::is_peer_slow(raft::PeerIndex peer) const {
+  const SpeedReport& report = peers_.at(peer).report;
+  return report.was_slow_leader || is_far_slower(report, own_report_);
+}
+
+void PeerProber::record_lateness(TimePoint now) {
+  if (now > deadline_) {
+    for (Peer& peer : peers_) {
+      peer.lateness += now - deadline_;
+    }
+    deadline_ = now;
+  }
+}
+
+std::optional<QuorumRoundTrip> PeerProber::compute_round_trip(TimePoint now) const {
+  std::vector<Duration> quartiles;
+  std::vector<Duration> maximums;
+  for (const Peer& peer : peers_) {
+    if (!peer.samples.full() || peer.reply_time < now - raft::kAbsenceTimeout) {
+      continue;
+    }
+    std::vector<Duration> delays;
+    Duration maximum{};
+    for (const Sample& sample : peer.samples) {
+      delays.push_back(sample.network_delay);
+      maximum = std::max(maximum, sample.total_delay);
+    }
+    std::ranges::sort(delays);
+    quartiles.push_back(delays.at(kSampleCount * 3 / 4));
+    maximums.push_back(maximum);
+  }
+  // With this replica, half of its peers are a majority.
+  const std::size_t rank = peers_.size() / 2 - 1;
+  if (quartiles.size() <= rank) {
+    return std::nullopt;
+  }
+  return QuorumRoundTrip{select_microseconds(quartiles, rank), select_microseconds(maximums, rank)};
+}
+
+}  // namespace tallytree
