@@ -55,9 +55,9 @@ struct EventLoop::Poller {
     epoll_wait(urgent_epoll.get_descriptor(), events.data(), kMaxEventCount, -1);
   }
 
-  void collect_events(bool is_blocking) {
+  void collect_events(const Socket& source, bool is_blocking) {
     const int result =
-        epoll_wait(epoll.get_descriptor(), events.data(), kMaxEventCount, is_blocking ? -1 : 0);
+        epoll_wait(source.get_descriptor(), events.data(), kMaxEventCount, is_blocking ? -1 : 0);
     next_index = 0;
     event_count = result < 0 && errno == EINTR ? 0 : check_result(result, "epoll_wait");
   }
@@ -176,16 +176,19 @@ void EventLoop::run_iteration(TimePoint deadline) {
   if (is_blocking && is_deferring) {
     poller_->wait_for_urgent_event();
   }
-  poller_->collect_events(is_blocking && !is_deferring);
+  poller_->collect_events(poller_->epoll, is_blocking && !is_deferring);
   has_unread_input_ = poller_->event_count == kMaxEventCount;
   update_now();
-  if (is_deferring) {
+  const bool is_late = now_ - previous_now > kPauseThreshold;
+  // On a starved thread, each read can wait for another turn of the scheduler.
+  if (is_deferring || (is_deferring_ && is_late)) {
     handle_urgent_events();
   }
   dispatch_events(poller_->event_count);
   // A timeout may conclude that a peer is silent, so input that arrived before `now_` goes first.
-  if (now_ - previous_now > kPauseThreshold && get_timer_deadline() <= now_) {
-    poller_->collect_events(false);
+  // A deferring loop's peers are urgent, and its deadlines do not wait for more of the other input.
+  if (is_late && get_timer_deadline() <= now_) {
+    poller_->collect_events(is_deferring_ ? poller_->urgent_epoll : poller_->epoll, false);
     dispatch_events(poller_->event_count);
   }
   run_timers();

@@ -49,6 +49,44 @@ TEST(EventLoopTest, DeferringLoopWritesAfterUrgentEventsAndHangupsButBeforeOther
   EXPECT_THAT(calls, ElementsAre(is_urgent, is_urgent, "write", "client"));
 }
 
+TEST(EventLoopTest, LateLoopServesUrgentEventsAndTimersBeforeMoreUnreadInput) {
+  EventLoop loop;
+  std::vector<std::string> calls;
+  const Socket client_event(eventfd(1, EFD_CLOEXEC));
+  const Socket parent_event(eventfd(1, EFD_CLOEXEC));
+  DeferredTask write_task(
+      loop, [&] { calls.emplace_back("write"); }, Phase::kWrite);
+  Watcher client(loop, [&](std::uint32_t /*events*/) { calls.emplace_back("client"); });
+  Watcher parent(
+      loop,
+      [&](std::uint32_t /*events*/) {
+        calls.emplace_back("parent");
+        write_task.schedule();
+      },
+      Urgency::kUrgent);
+  client.watch(client_event.get_descriptor(), EPOLLIN);
+  parent.watch(parent_event.get_descriptor(), EPOLLIN);
+  Timer starvation(loop, [&] {
+    std::this_thread::sleep_for(30ms);
+    loop.skip_deferral();
+  });
+  Timer deadline(loop, [&] {
+    calls.emplace_back("deadline");
+    loop.stop();
+  });
+  loop.set_deferring(true);
+  const BatchHook hook(loop, [&] {
+    if (starvation.get_deadline() == kNever) {
+      deadline.set_timeout(0s);
+    }
+  });
+  starvation.set_timeout(0s);
+  loop.run();
+  ASSERT_GE(calls.size(), 6);
+  EXPECT_THAT(std::vector(calls.end() - 6, calls.end()),
+              ElementsAre("parent", "write", "client", "parent", "deadline", "write"));
+}
+
 TEST(EventLoopTest, WakeupIntervalDelaysInputButNotUnreadInput) {
   EventLoop loop;
   const Socket event(eventfd(1, EFD_CLOEXEC));
