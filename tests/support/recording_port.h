@@ -40,7 +40,9 @@ struct RecordingPort : ClientPort {
       }
     }
   }
-  [[nodiscard]] bool try_refuse_claim(std::string_view /*sale*/, Quantity /*quantity*/) override {
+  [[nodiscard]] bool try_refuse_claim(std::string_view /*sale*/, Quantity /*quantity*/,
+                                      std::size_t claim_count) override {
+    refused_counts.push_back(claim_count);
     return is_overloaded;
   }
   void submit_operation(RequestToken token, Operation operation, TimePoint /*now*/) override {
@@ -70,6 +72,8 @@ struct RecordingPort : ClientPort {
   mutable int visit_count = 0;
   GrantTable grants;
   bool is_overloaded = false;
+  // The claim_count of each call of try_refuse_claim.
+  std::vector<std::size_t> refused_counts;
 };
 
 }  // namespace tallytree

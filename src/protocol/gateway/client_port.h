@@ -213,8 +213,9 @@ class ClientPort {
     submit_batch(token, {KeyAction::kClaim, sale, {&element, 1}}, start_time);
   }
   // Returns true if a claim for `quantity` seats of `sale` would get kOverloaded whatever its key.
-  // It then counts as received and refused, and the caller answers it instead of submitting it.
-  [[nodiscard]] virtual bool try_refuse_claim(std::string_view /*sale*/, Quantity /*quantity*/) {
+  // Then `claim_count` such claims count as received and refused, and the caller answers them.
+  [[nodiscard]] virtual bool try_refuse_claim(std::string_view /*sale*/, Quantity /*quantity*/,
+                                              std::size_t /*claim_count*/) {
     return false;
   }
   virtual void submit_operation(RequestToken token, Operation operation, TimePoint start_time) = 0;

@@ -104,14 +104,18 @@ void Gateway::submit_batch(RequestToken first_token, const KeyBatch& batch, Time
   }
 }
 
-bool Gateway::try_refuse_claim(std::string_view sale, Quantity quantity) {
+bool Gateway::try_refuse_claim(std::string_view sale, Quantity quantity, std::size_t claim_count) {
   const SaleRecord* record = find_sale(sale);
   // The filter of a sealed sale answers most keys without a shard.
-  if (record == nullptr || is_sealed(record->state) || find_claim_refusal(*record, quantity) ||
-      !uplink_.try_refuse_claim(record->shard_count)) {
+  if (record == nullptr || is_sealed(record->state) || find_claim_refusal(*record, quantity)) {
     return false;
   }
-  ++claims_received_;
+  for (std::size_t index = 0; index < claim_count; ++index) {
+    if (!uplink_.try_refuse_claim(record->shard_count)) {
+      return false;
+    }
+  }
+  claims_received_ += claim_count;
   return true;
 }
 

@@ -37,7 +37,8 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   [[nodiscard]] const TraceLog* get_trace_log() const override { return &tracer_.get_log(); }
 
   void submit_batch(RequestToken first_token, const KeyBatch& batch, TimePoint start_time) override;
-  [[nodiscard]] bool try_refuse_claim(std::string_view sale, Quantity quantity) override;
+  [[nodiscard]] bool try_refuse_claim(std::string_view sale, Quantity quantity,
+                                      std::size_t claim_count) override;
   void submit_operation(RequestToken token, Operation operation, TimePoint start_time) override;
   void report_delivery(const Delivery& delivery, bool is_written) override;
   [[nodiscard]] const SaleRecord* find_sale(std::string_view name) const override;

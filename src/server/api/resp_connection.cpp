@@ -88,10 +88,12 @@ ClientConnection::ParseProgress RespConnection::parse_request(ByteView input) {
     }
     return {};
   }
+  input_ = input;
+  consumed_size_ = parser_.get_command_size();
   if (get_argument_count() != 0) {
     execute_command();
   }
-  return {parser_.get_command_size(), true};
+  return {consumed_size_, true};
 }
 
 void RespConnection::execute_command() {

@@ -73,6 +73,8 @@ class RespConnection final : public ClientConnection {
   void submit_keys() {
     submit_key_command(kAction, kHasValue, kIsList);
   }
+  // Consumes and refuses the next commands that equal the current one, `claim`, but for the key.
+  void refuse_similar_claims(const KeyBatch& claim, const BatchEncoding& encoding);
   void submit_key_command(KeyAction action, bool has_value, bool is_list);
   void void_key();
   void subscribe_channels();
@@ -110,6 +112,9 @@ class RespConnection final : public ClientConnection {
   const ClientPort& port_;
   EventHub& events_;
   resp::CommandParser parser_;
+  // Valid during execute_command: the input from the command on, and the part that is answered.
+  ByteView input_;
+  std::size_t consumed_size_ = 0;
   resp::Version version_ = resp::Version::kResp2;
   // From MULTI to its EXEC or DISCARD, the number of commands since MULTI.
   std::optional<std::size_t> queued_count_;

@@ -5,9 +5,12 @@
 #include "server/api/errors.h"
 #include "server/api/key_replies.h"
 #include "server/api/resp_connection.h"
+#include "server/resp/command_template.h"
 
 namespace tallytree {
 namespace {
+
+constexpr std::uint32_t kMaxSimilarClaimCount = 63;
 
 // Stores the argument that follows a key. Returns an error message, or an empty string.
 std::string_view parse_value(KeyAction action, std::string_view text, BatchElement& element) {
@@ -49,8 +52,28 @@ void RespConnection::submit_key_command(KeyAction action, bool has_value, bool i
   const RespShape shape = action != KeyAction::kClaim ? RespShape::kDocument
                           : has_value                 ? RespShape::kSeatRange
                                                       : RespShape::kSeat;
-  submit_batch({action, get_argument(1), {elements.data(), elements.size()}},
-               create_resp_encoding(shape, version_, is_list));
+  const KeyBatch batch{action, get_argument(1), {elements.data(), elements.size()}};
+  const BatchEncoding encoding = create_resp_encoding(shape, version_, is_list);
+  if (!submit_batch(batch, encoding)) {
+    refuse_similar_claims(batch, encoding);
+  }
+}
+
+void RespConnection::refuse_similar_claims(const KeyBatch& claim, const BatchEncoding& encoding) {
+  const resp::CommandTemplate command(input_.substr(0, consumed_size_), parser_, 2);
+  std::size_t size = consumed_size_;
+  std::uint32_t count = 0;
+  // Like a batch, they exceed the connection's limits by a bounded count.
+  for (; count < kMaxSimilarClaimCount; ++count) {
+    const auto match = command.match_command(input_.substr(size));
+    if (!match || !is_valid_key(match->argument)) {
+      break;
+    }
+    size += match->command_size;
+  }
+  if (count != 0 && try_repeat_refusal(claim, encoding, count)) {
+    consumed_size_ = size;
+  }
 }
 
 void RespConnection::void_key() {

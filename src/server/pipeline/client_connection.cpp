@@ -127,13 +127,13 @@ bool ClientConnection::has_reply_capacity() const {
           replies_.get_pending_count() < limits.max_in_flight_count);
 }
 
-void ClientConnection::charge_refusal() {
+void ClientConnection::charge_refusals(std::int64_t count) {
   if (is_paused_by_refusals_) {
     return;
   }
   const TimePoint now = context_.loop.get_now();
   refusal_delay_end_ =
-      std::max(refusal_delay_end_, now) + server_.refusal_limiter_.get_refusal_delay(now);
+      std::max(refusal_delay_end_, now) + count * server_.refusal_limiter_.get_refusal_delay(now);
   if (refusal_delay_end_ >= now + kMaxRefusalDelay) {
     server_.refusal_limiter_.record_pause();
     is_paused_by_refusals_ = true;

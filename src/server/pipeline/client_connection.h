@@ -25,14 +25,24 @@ class ClientConnection : private net::StreamHandler {
 
   // Has no effect after finish.
   void add_reply(Bytes reply);
-  // RequestOrder states when these two defer a request.
-  void submit_batch(const KeyBatch& batch, const BatchEncoding& encoding) {
-    is_batch_parsed_ = true;
-    if (dispatcher_.try_repeat_refusal(batch, encoding)) {
-      charge_refusal();
-    } else {
-      dispatcher_.submit_batch(batch, encoding);
+  // See RequestDispatcher::try_repeat_refusal.
+  [[nodiscard]] bool try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding,
+                                        std::uint32_t count) {
+    const bool is_refused = dispatcher_.try_repeat_refusal(batch, encoding, count);
+    if (is_refused) {
+      charge_refusals(count);
     }
+    return is_refused;
+  }
+  // RequestOrder states when these two defer a request. This one returns false if
+  // try_repeat_refusal has answered `batch` instead.
+  bool submit_batch(const KeyBatch& batch, const BatchEncoding& encoding) {
+    is_batch_parsed_ = true;
+    if (try_repeat_refusal(batch, encoding, 1)) {
+      return false;
+    }
+    dispatcher_.submit_batch(batch, encoding);
+    return true;
   }
   void submit_operation(Operation operation, OperationEncoder encoder);
   // Parses no further request until `operation` completes. For a reply that can be large.
@@ -116,7 +126,7 @@ class ClientConnection : private net::StreamHandler {
 
   // For ClientServer.
   // See RefusalLimiter.
-  void charge_refusal();
+  void charge_refusals(std::int64_t count);
   void check_timeouts();
   void check_revocation();
   void release_memory();

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 
 #include "server/pipeline/client_connection.h"
 
@@ -103,7 +104,7 @@ void ClientServer::complete_claims(RequestToken token, ElementMask elements,
   if (connection != nullptr && connection->dispatcher_.complete_elements(token, elements, result)) {
     if (result.status == Status::kOverloaded) {
       context_.overload_end_time = context_.loop.get_now() + kRequestTimeout;
-      visit_bits(elements, [connection](unsigned /*index*/) { connection->charge_refusal(); });
+      connection->charge_refusals(std::popcount(elements));
     }
     return;
   }

@@ -159,6 +159,20 @@ std::size_t ReplyQueue::remove_head() {
   return count;
 }
 
+std::size_t ReplyQueue::take_repetitions(Bytes& output, std::size_t max_size) {
+  if (repeated_bytes_.empty()) {
+    return 0;
+  }
+  std::uint32_t& remaining_count = replies_.front().repeat_count;
+  std::uint32_t count = 0;
+  for (; count < remaining_count && output.size() < max_size; ++count) {
+    output.append(repeated_bytes_);
+  }
+  remaining_count -= count;
+  repeat_count_ -= count;
+  return count;
+}
+
 bool ReplyQueue::has_claims() const {
   for (std::size_t index = 0; index < replies_.size(); ++index) {
     if (replies_[index].is_claim()) {

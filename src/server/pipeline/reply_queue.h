@@ -117,12 +117,15 @@ class ReplyQueue {
   void add_text(Bytes bytes);
   // Returns true if the last reply refuses a single claim with kOverloaded in `encoding`.
   [[nodiscard]] bool ends_with_refusal(const BatchEncoding& encoding) const;
-  // Answers one more request with the last reply's bytes. That needs no memory and no id, and
-  // counts as one element. Precondition: ends_with_refusal.
-  void repeat_last_refusal() {
-    ++replies_.back().repeat_count;
-    ++repeat_count_;
+  // Answers `count` more requests with the last reply's bytes. That needs no memory and no id, and
+  // each counts as one element. Precondition: ends_with_refusal.
+  void repeat_last_refusal(std::uint32_t count) {
+    replies_.back().repeat_count += count;
+    repeat_count_ += count;
   }
+  // If the first reply has left and its repetitions remain, moves all but the last of them to
+  // `output`, while that is shorter than `max_size`. Returns their number.
+  std::size_t take_repetitions(Bytes& output, std::size_t max_size);
 
   [[nodiscard]] bool contains(ReplyId id) const { return id - first_id_ < replies_.size(); }
   // Precondition: `id` is in the queue.

@@ -47,6 +47,7 @@ void ReplySender::send_replies(net::Stream& stream, const ReplyEditor& edit_last
       deliveries_.add_delivery(delivery, base_offset + begin_index, base_offset + output.size());
     });
     context_.in_flight_count -= replies_.remove_head();
+    context_.in_flight_count -= replies_.take_repetitions(output, end_limit - base_offset);
   }
 }
 

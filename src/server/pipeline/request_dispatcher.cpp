@@ -46,15 +46,16 @@ void RequestDispatcher::submit_batch(const KeyBatch& batch, const BatchEncoding&
   defer_request(id, std::move(copy));
 }
 
-bool RequestDispatcher::try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding) {
+bool RequestDispatcher::try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding,
+                                           std::uint32_t count) {
   if (batch.action != KeyAction::kClaim || !replies_.ends_with_refusal(encoding) ||
-      !context_.port->try_refuse_claim(batch.sale, batch.elements.front().quantity)) {
+      !context_.port->try_refuse_claim(batch.sale, batch.elements.front().quantity, count)) {
     return false;
   }
-  replies_.repeat_last_refusal();
-  ++context_.in_flight_count;
-  ++context_.statistics.claim_counts[static_cast<std::size_t>(Status::kOverloaded)];
-  context_.statistics.claim_latency.record_duration(Duration::zero(), 1);
+  replies_.repeat_last_refusal(count);
+  context_.in_flight_count += count;
+  context_.statistics.claim_counts[static_cast<std::size_t>(Status::kOverloaded)] += count;
+  context_.statistics.claim_latency.record_duration(Duration::zero(), count);
   return true;
 }
 

@@ -30,7 +30,9 @@ class RequestDispatcher {
   // Returns true if `batch` is a single claim and now has the same kOverloaded as the previous
   // request, without a lock, a route or a queued reply of its own. Retries can outnumber the grants
   // many times, and at full cost their refusals would take the CPU time that ends the overload.
-  [[nodiscard]] bool try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding);
+  // The call stands for `count` such requests, which differ in their keys at most.
+  [[nodiscard]] bool try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding,
+                                        std::uint32_t count);
   void submit_operation(Operation operation, OperationEncoder encoder);
   [[nodiscard]] bool has_pending_operation() const { return order_.has_pending_operation(); }
   // Submits the deferred requests that may start. Call from `reply_task`.

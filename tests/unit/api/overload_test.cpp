@@ -1,4 +1,6 @@
 // How connections read and answer claims while the gateway is overloaded.
+#include <fmt/format.h>
+
 #include "api_fixture.h"
 
 namespace tallytree {
@@ -51,6 +53,53 @@ TEST_F(OverloadTest, RepeatedRefusalsAreNotSubmittedAndKeepTheirOrder) {
   EXPECT_EQ(
       server->clients.get_statistics().claim_counts[static_cast<std::size_t>(Status::kOverloaded)],
       1 + kRepeatCount);
+}
+
+Bytes encode_array_claim(std::string_view sale, std::string_view key) {
+  return fmt::format("*3\r\n$10\r\nSALE.CLAIM\r\n${}\r\n{}\r\n${}\r\n{}\r\n", sale.size(), sale,
+                     key.size(), key);
+}
+
+TEST_F(OverloadTest, ClaimsThatDifferOnlyInAValidKeyAreRefusedTogether) {
+  TestClient client = start_resp_overload();
+  port.is_overloaded = true;
+  port.refused_counts.clear();
+  Bytes requests;
+  for (std::size_t key_size = 1; key_size <= 70; ++key_size) {
+    requests += encode_array_claim("show", Bytes(key_size, 'k'));
+  }
+  requests += encode_array_claim("shop", "a") + encode_array_claim("shop", "..");
+  const Bytes last_claim = encode_array_claim("shop", "last");
+  client.send_bytes(requests + last_claim.substr(0, last_claim.size() - 1));
+  wait_for_in_flight_count(2 + 72);
+  EXPECT_THAT(port.refused_counts, testing::ElementsAre(1, 63, 1, 5, 1));
+  client.send_bytes("\n");
+  grant_claim(2, 12);
+  grant_claim(0, 11);
+  EXPECT_EQ(client.receive_until("\n"), ":11\r\n");
+  for (int count = 0; count < 1 + 71; ++count) {
+    ASSERT_THAT(client.receive_until("\n"), StartsWith("-OVERLOADED"));
+  }
+  EXPECT_THAT(client.receive_until("\n"), StartsWith("-ERR"));
+  EXPECT_EQ(client.receive_until("\n"), ":12\r\n");
+}
+
+TEST_F(OverloadTest, IncompleteOrMalformedClaimIsNotRefusedWithItsPredecessor) {
+  const Bytes claim = encode_array_claim("show", "key");
+  for (std::size_t index = 1; index < claim.size(); ++index) {
+    Bytes malformed = claim;
+    malformed[index] = '\x01';
+    for (const Bytes& successor : {claim.substr(0, index), malformed}) {
+      port.claims.clear();
+      TestClient client = start_resp_overload();
+      port.is_overloaded = true;
+      port.refused_counts.clear();
+      client.send_bytes(claim + successor);
+      wait_until([&] { return !port.refused_counts.empty(); });
+      port.is_overloaded = false;
+      EXPECT_THAT(port.refused_counts, testing::ElementsAre(1)) << successor;
+    }
+  }
 }
 
 TEST_F(OverloadTest, OnlyASingleClaimRepeatsARefusal) {
