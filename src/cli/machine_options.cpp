@@ -79,9 +79,14 @@ std::string format_capacity(const MachineOptions& options, const ClusterConfig& 
         round_down(std::min(thread_rate, estimate_host_rate(cluster, options.core_count))));
   }
   if (options.memory_gib > 0) {
-    text += fmt::format("With {} GiB each, it stores about {:.0f} keys of 36 bytes.\n",
-                        options.memory_gib,
-                        round_down(estimate_key_count(cluster, options.memory_gib * kGibibyte)));
+    const auto count_keys = [&](const SaleSettings& settings) {
+      return round_down(estimate_key_count(cluster, options.memory_gib * kGibibyte, settings));
+    };
+    text += fmt::format(
+        "With {} GiB each, it stores about {:.0f} keys of 36 bytes.\n"
+        "That is {:.0f} with a hold of one seat each, or {:.0f} with a waitlist position each.\n",
+        options.memory_gib, count_keys({}), count_keys({.hold_seconds = 1}),
+        count_keys({.waitlist_capacity = 1}));
   }
   return text;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "admin/plan/shape.h"
+#include "protocol/shard/ledger_memory.h"
 
 namespace tallytree {
 namespace {
@@ -27,9 +28,9 @@ constexpr double kMaxHostUtilization = 0.5;
 constexpr double kMaxThreadUtilization = 0.8;
 constexpr double kAttemptsPerGateway = 1'500'000;
 
-// A key of 36 bytes in one shard replica, and the share of a host's memory that its replicas'
-// budgets allow together.
-constexpr double kKeySize = 36 + 25;
+// A key of 36 bytes and its void in one shard replica, and the share of a host's memory that its
+// replicas' budgets allow together.
+constexpr double kKeySize = 36 + 25 + kVoidMemorySize;
 constexpr double kKeyMemoryFraction = 0.4;
 
 // What a node uses under load, whatever the rate.
@@ -163,12 +164,16 @@ double estimate_base_memory_size(const ClusterConfig& cluster) {
   return memory_size;
 }
 
-double estimate_key_count(const ClusterConfig& cluster, double memory_size) {
+double estimate_key_count(const ClusterConfig& cluster, double memory_size,
+                          const SaleSettings& settings) {
+  const double key_size =
+      kKeySize + static_cast<double>(get_index_memory_size(settings) +
+                                     (has_holds(settings) ? kHeldKeyMemorySize : 0));
   double key_count = kInfinity;
   for (const auto& [name, host] : estimate_usage(cluster).hosts) {
     if (host.shard_replica_count > 0) {
       const double free_size = std::max(0.0, memory_size - host.base.memory_size);
-      key_count = std::min(key_count, kKeyMemoryFraction * free_size / kKeySize *
+      key_count = std::min(key_count, kKeyMemoryFraction * free_size / key_size *
                                           count_shards(cluster) / host.shard_replica_count);
     }
   }

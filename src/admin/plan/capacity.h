@@ -5,6 +5,7 @@
 #include <cstdint>
 
 #include "admin/plan/plan_options.h"
+#include "protocol/wire/sale.h"
 #include "server/config/cluster_config.h"
 
 namespace tallytree {
@@ -22,8 +23,10 @@ namespace tallytree {
 
 // Returns the bytes that the host needs before it stores a key.
 [[nodiscard]] double estimate_base_memory_size(const ClusterConfig& cluster);
-// Returns the keys of 36 bytes that the cluster stores on hosts with `memory_size` bytes.
-[[nodiscard]] double estimate_key_count(const ClusterConfig& cluster, double memory_size);
+// Returns the keys of 36 bytes that the cluster stores on hosts with `memory_size` bytes, if each
+// has one seat or position of a sale with `settings`.
+[[nodiscard]] double estimate_key_count(const ClusterConfig& cluster, double memory_size,
+                                        const SaleSettings& settings = {});
 
 // Returns the gateways for options.peak_rate: equally many on each host, and enough without one.
 [[nodiscard]] std::uint32_t derive_gateway_count(const PlanOptions& options);

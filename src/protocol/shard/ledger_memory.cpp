@@ -13,6 +13,7 @@ constexpr std::uint64_t kHolderSize = kElementSize<OfferLog::Holder> + 1;
 static_assert(kVoidMemorySize == kElementSize<VoidList::VoidedRecord> + 2);
 // An offer and its return, or a vacated position and the return of a seat that was in transit.
 constexpr std::uint64_t kAssignmentSize = 2 * kRunSize + kHolderSize;
+static_assert(kHeldKeyMemorySize == kElementSize<RangeQueue::Item> + kRunSize);
 // The 6 bytes are the status, the entry for ReturnLog::find_time and the delivery state.
 static_assert(kPositionMemorySize == kAssignmentSize + 6 && kHeldSeatMemorySize == 1 + 6);
 

@@ -22,9 +22,10 @@ struct LedgerMemory {
   void add_ledger(const Ledger& ledger);
 };
 
-// The most memory, rounded up, of each void, of each first grant with holds apart from its key's
-// share, and of each waitlist position.
+// The most memory, rounded up, of each void, of each key's timer and run of returns, of each first
+// grant with holds, and of each waitlist position.
 inline constexpr std::uint64_t kVoidMemorySize = 16;
+inline constexpr std::uint64_t kHeldKeyMemorySize = 36;
 inline constexpr std::uint64_t kHeldSeatMemorySize = 7;
 inline constexpr std::uint64_t kPositionMemorySize = 55;
 

@@ -7,6 +7,9 @@ namespace tallytree {
 void ReturnLog::append_return(const Return& item) {
   events_.append_event(item);
   prefix_.append_item(item.number.get_value());
+  if (prefix_.length % kCheckpointInterval == 0) {
+    checkpoints_.push_back(prefix_);
+  }
   const std::size_t index = item.index.get_value();
   run_pages_.resize(std::max(run_pages_.size(), index / kPageLength + 1));
   std::vector<std::uint32_t>& page = run_pages_[index / kPageLength];
@@ -27,7 +30,8 @@ std::optional<WallTime> ReturnLog::find_time(LedgerIndex index) const {
 }
 
 bool ReturnLog::has_prefix(const StreamPrefix& prefix) const {
-  StreamPrefix own = prefix_;
+  const std::uint64_t checkpoint = prefix.length / kCheckpointInterval;
+  StreamPrefix own = checkpoint < checkpoints_.size() ? checkpoints_[checkpoint] : prefix_;
   while (own.length > prefix.length) {
     own.remove_last_item(get_return(own.length - 1).number.get_value());
   }

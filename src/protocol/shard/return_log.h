@@ -21,16 +21,18 @@ class ReturnLog {
   [[nodiscard]] const NumberRuns& get_events() const { return events_; }
   // Returns the time of the first Return of `index`.
   [[nodiscard]] std::optional<WallTime> find_time(LedgerIndex index) const;
-  // Takes time in proportion to the returns after `prefix`.
   [[nodiscard]] bool has_prefix(const StreamPrefix& prefix) const;
   // Returns the memory that find_time still needs if every index below `length` returns.
   [[nodiscard]] std::uint64_t compute_missing_page_size(LedgerIndex length) const;
 
  private:
   static constexpr std::size_t kPageLength = 1024;
+  static constexpr std::uint64_t kCheckpointInterval = 16'384;
 
   NumberRuns events_;
   StreamPrefix prefix_;
+  // The prefixes whose lengths are multiples of kCheckpointInterval, from that interval on.
+  std::vector<StreamPrefix> checkpoints_;
   // By ledger index, 1 plus the index of the run with its first Return. A page without a Return is
   // empty.
   std::vector<std::vector<std::uint32_t>> run_pages_;

@@ -152,7 +152,8 @@ void add_replica_metrics(const NodeSnapshot& snapshot, const ReplicaStatus& repl
                    to_sample(replica.clock_skew_us) / 1e6, {{"group", group}});
   add_gauge("tallytree_stored_bytes", "Size of the snapshot and the log after it.",
             snapshot.stored_size);
-  add_gauge("tallytree_memory_used_bytes", "Resident memory that no file backs.",
+  add_gauge("tallytree_memory_used_bytes",
+            "Anonymous memory in use, or reserved for voids, expiries and offers.",
             snapshot.memory.used_size);
   add_gauge("tallytree_memory_budget_bytes", "Used memory at which new keys and sales are refused.",
             snapshot.memory.budget_size);

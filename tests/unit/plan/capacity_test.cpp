@@ -42,6 +42,17 @@ TEST(CapacityTest, LeavesRoomForTheLossOfOneHost) {
   EXPECT_DOUBLE_EQ(estimate_thread_rate(create_plan(options)), shared_host_rate / 2);
 }
 
+TEST(CapacityTest, CountsVoidsHoldsAndPositionsAsDocumented) {
+  const ClusterConfig cluster = create_plan(create_options(3, 1e6));
+  const auto compute_key_size = [&cluster](const SaleSettings& settings) {
+    constexpr double kMemorySize = 1e15;
+    return 0.4 * kMemorySize / estimate_key_count(cluster, kMemorySize, settings);
+  };
+  EXPECT_NEAR(compute_key_size({}), 78, 0.1);
+  EXPECT_NEAR(compute_key_size({.hold_seconds = 1}), 120, 0.1);
+  EXPECT_NEAR(compute_key_size({.waitlist_capacity = 1}), 168, 0.1);
+}
+
 TEST(CapacityTest, EachOfThreeHostsStoresEveryKey) {
   constexpr double kMemorySize = 32e9;
   PlanOptions options = create_options(3, 3e6);

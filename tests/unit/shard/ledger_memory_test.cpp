@@ -73,7 +73,7 @@ class LedgerMemoryTest : public testing::TestWithParam<Quantity> {
 
 TEST_P(LedgerMemoryTest, GrowsByNoMoreThanItsReservation) {
   LedgerMemory previous = measure_memory();
-  EXPECT_LE(previous.reserved_size, kKeyCount * (kVoidMemorySize + 36) +
+  EXPECT_LE(previous.reserved_size, kKeyCount * (kVoidMemorySize + kHeldKeyMemorySize) +
                                         seat_count * (kHeldSeatMemorySize + kPositionMemorySize));
   for (const auto step : {&LedgerMemoryTest::expire_holds, &LedgerMemoryTest::offer_seats,
                           &LedgerMemoryTest::expire_holds, &LedgerMemoryTest::void_keys}) {
@@ -146,6 +146,21 @@ TEST_P(LedgerMemoryTest, OnlyKeysDelayAnErasure) {
   EXPECT_EQ(state.estimate_key_size(), key_size);
   void_unknown_keys();
   EXPECT_GT(state.estimate_key_size(), key_size + kKeyCount * 250);
+}
+
+TEST(ReturnLogTest, RecognizesEachOfItsPrefixes) {
+  ReturnLog log;
+  std::vector<StreamPrefix> prefixes(1);
+  for (SeatCount index = 0; index < 40'000; ++index) {
+    log.append_return({SeatNumber(index + 1), LedgerIndex(index), 1});
+    prefixes.push_back(prefixes.back());
+    prefixes.back().append_item(index + 1);
+  }
+  for (const std::size_t length : {0, 1, 16'383, 16'384, 16'385, 32'768, 39'999, 40'000}) {
+    EXPECT_TRUE(log.has_prefix(prefixes[length]));
+    EXPECT_FALSE(log.has_prefix({length, prefixes[length].checksum + 1}));
+  }
+  EXPECT_FALSE(log.has_prefix({40'001, prefixes.back().checksum}));
 }
 
 INSTANTIATE_TEST_SUITE_P(Quantities, LedgerMemoryTest, testing::Values(1, 5));
