@@ -69,8 +69,6 @@ def test_retries_of_winners_fail_at_once_while_their_shard_is_down(
         assert measure_latency(cluster, f"/v1/sales/{sale}/claims", key=key) < 1
 
 
-@expect_failure("with pyramid routing, a quiet gateway refuses claims without an overload",
-                is_strict=False)
 def test_pyramid_admits_the_claims_of_a_quiet_gateway(plan_cluster: PlanCluster) -> None:
     cluster = plan_cluster("--routing", "pyramid", "--combiners", "3,3", "--parents", 3,
                            gateways=6, shards=1)
@@ -98,7 +96,6 @@ def test_pyramid_admits_the_claims_of_a_quiet_gateway(plan_cluster: PlanCluster)
     assert fractions[0] < 0.05
 
 
-@expect_failure("plan accepts groups of five for which it predicts too many messages at the root")
 def test_plan_refuses_a_shape_above_the_message_limit(tmp_path: Path) -> None:
     result = run_tallytree("plan", "--out", tmp_path / "plan", "--gateways", 2, "--shards", 50,
                            "--root-replicas", 5, "--shard-replicas", 5, "--hosts", "127.0.0.1",

@@ -11,7 +11,7 @@ from contextlib import contextmanager
 from threading import Event
 
 from api_clients import connect_socket, read_sale, read_status
-from known_issues import PlanCluster, expect_failure, send_pipeline, start_small_cluster
+from known_issues import PlanCluster, send_pipeline, start_small_cluster
 from local_cluster import Cluster, wait_until
 
 BATCH_SIZE = 1000
@@ -161,8 +161,6 @@ def restart_nodes(cluster: Cluster, *node_ids: str) -> None:
     cluster.start_nodes(*node_ids)
 
 
-@expect_failure("plan accepts 52 shards of five replicas, which a gateway cannot tell apart",
-                is_strict=False)
 def test_plan_refuses_52_shards_of_five_or_gateways_use_the_last(plan_cluster: PlanCluster) -> None:
     cluster = start_small_cluster(plan_cluster, "--shard-replicas", 5)
     if not extend_plan(cluster, 52):
@@ -181,8 +179,6 @@ def test_plan_refuses_52_shards_of_five_or_gateways_use_the_last(plan_cluster: P
         time.sleep(0.2)
 
 
-@expect_failure("plan accepts 22 shards with groups of five, whose root then delays idle reads",
-                is_strict=False)
 def test_plan_refuses_22_shards_of_five_or_idle_reads_are_fast(plan_cluster: PlanCluster) -> None:
     cluster = start_small_cluster(plan_cluster, "--root-replicas", 5, "--shard-replicas", 5,
                                   gateways=20)

@@ -13,7 +13,7 @@ constexpr Duration kProbeInterval = kIdleHeartbeatInterval / 2;
 constexpr Duration kLatenessCheckInterval = raft::kHeartbeatInterval / 4;
 // A round trip is far slower than another if it exceeds this multiple of it, and this minimum.
 constexpr std::uint64_t kSlowFactor = 3;
-constexpr Duration kMinSlowRoundTrip = 2 * raft::kHeartbeatInterval;
+constexpr Duration kMinSlowRoundTrip = raft::kHeartbeatInterval;
 
 bool is_far_slower(const SpeedReport& report, const SpeedReport& other) {
   return report.round_trip && other.round_trip &&

@@ -1,4 +1,4 @@
-"""Known issues of the README that combine a slow disk with another fault. Each is expected to fail.
+"""Faults that combine a slow disk with a cut or a pause.
 
 See "Cuts" and the leader's resignation in docs/replication.md.
 """
@@ -10,8 +10,6 @@ import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-
-import pytest
 
 from blackbox.deployment import Node
 from harness.cluster import Cluster, Shape, run_cluster, wait_until
@@ -71,8 +69,6 @@ def transfer_leadership(cluster: Cluster, successor: Node, generator: random.Ran
     wait_until(restart_other_leader, f"{successor.id} leads", 6)
 
 
-@pytest.mark.xfail(strict=False, reason="a cut-off leader and a follower with a slow disk exchange "
-                   "the lead, and the healthy replica is passed over")
 def test_healthy_replica_succeeds_a_cut_off_leader_despite_a_slow_follower(
         cluster_directory: Path, seed: int) -> None:
     with run_cluster(cluster_directory, SHAPE) as cluster:
