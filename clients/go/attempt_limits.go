@@ -41,7 +41,7 @@ func newAttemptLimits() attemptLimits {
 	for _, operation := range []string{"claim", "confirm", "release", "lookup"} {
 		limits[operation] = attemptSemaphores{make(semaphore, maxFirstBatchAttemptCount), make(semaphore, maxAttemptCount)}
 	}
-	for _, operation := range []string{"void", "read"} {
+	for _, operation := range []string{"void", "read", "subscribe"} {
 		permits := make(semaphore, maxAttemptCount)
 		limits[operation] = attemptSemaphores{permits, permits}
 	}

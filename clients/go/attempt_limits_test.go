@@ -2,6 +2,7 @@ package tallytree
 
 import (
 	"context"
+	"net/http"
 	"strconv"
 	"testing"
 	"time"
@@ -110,5 +111,35 @@ func TestStalledOperationsDelayNoConfirmation(t *testing.T) {
 	f.serveRequests(func(request *mockRequest) {
 		request.sendReply(200, `{"outcomes":[{"code":"confirmed","quantity":1}],"results":[[0,7]]}`)
 	})
+	f.expectEqual(receiveValue(t, done), nil)
+}
+
+func TestFurtherSubscriptionWaitsUntilAnAttemptIsOverdue(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	startTime := time.Now()
+	for index := 0; index <= maxAttemptCount; index++ {
+		go func() { _ = f.client.Subscribe(background, "sale", func(Event) bool { return true }) }()
+	}
+	for index := 0; index <= maxAttemptCount; index++ {
+		f.receiveRequest()
+	}
+	f.expectEqual(time.Since(startTime) >= hedgeDelay, true)
+}
+
+func TestStreamWithHeartbeatsOutlastsUnansweredProbes(t *testing.T) {
+	f := newFixture(t, 2, Config{})
+	done := make(chan error, 1)
+	go func() { done <- f.client.Subscribe(background, "sale", func(Event) bool { return true }) }()
+	request := f.receiveRequest()
+	request.gateway.probeStatus.Store(0)
+	request.replies <- func(writer http.ResponseWriter) {
+		writer.Header().Set(heartbeatHeader, heartbeatIntervalMs)
+		for count := 0; count < 30; count++ {
+			_, _ = writer.Write([]byte(":\n\n"))
+			writer.(http.Flusher).Flush()
+			time.Sleep(50 * time.Millisecond)
+		}
+		_, _ = writer.Write([]byte("event: deleted\ndata: {}\n\n"))
+	}
 	f.expectEqual(receiveValue(t, done), nil)
 }

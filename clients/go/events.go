@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 )
 
@@ -114,10 +115,19 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 	var target *gateway
 	var delays backoff
 	message := request{method: http.MethodGet, path: path, header: map[string]string{heartbeatHeader: heartbeatIntervalMs}}
-	for {
+	permits := c.attemptLimits.selectSemaphore("subscribe", false)
+	for permits.acquirePermit(ctx) {
+		// A paused gateway behind a shared port passes probes, and must not keep the permits for long.
+		permitTimer := time.AfterFunc(hedgeDelay, permits.releasePermit)
+		releasePermit := func() {
+			if permitTimer.Stop() {
+				permits.releasePermit()
+			}
+		}
 		target, _ = c.gateways.selectGateway(target)
 		err := c.gateways.readStream(ctx, target, message, func(event Event) bool {
 			if event.Type == streamStartType {
+				releasePermit()
 				// With this header, a reconnection gets the last events of a sale that has been deleted.
 				message.header["Last-Event-ID"] = "0"
 			} else {
@@ -125,6 +135,7 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 			}
 			return handle(event)
 		})
+		releasePermit()
 		failure, isTransient := err.(*transientError)
 		if !isTransient {
 			return err
@@ -133,20 +144,23 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 		}
 		c.gateways.checkReadiness(target)
 		if !sleepFor(ctx, delays.drawDelay(failure)) {
-			return c.checkContext(parent)
+			break
 		}
 	}
+	return c.checkContext(parent)
 }
 
 // readStream returns nil once handle returns false.
 func (p *gatewayPool) readStream(parent context.Context, target *gateway, message request, handle func(Event) bool) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	// A silent gateway closes no connection, so only probes detect it.
+	// A silent gateway closes no connection, so without heartbeats only probes detect it. With them,
+	// an unanswered probe says nothing new, and may only show that this process is busy.
+	var hasHeartbeats atomic.Bool
 	go func() {
 		defer cancel()
 		for sleepFor(ctx, minProbeTimeout) {
-			if health := p.checkHealth(target, backgroundProbeInterval); health != ready {
+			if health := p.checkHealth(target, backgroundProbeInterval); health == unready || health != ready && !hasHeartbeats.Load() {
 				if _, otherHealth := p.selectGateway(target); otherHealth < health || health == unreachable {
 					return
 				}
@@ -167,6 +181,7 @@ func (p *gatewayPool) readStream(parent context.Context, target *gateway, messag
 	idleTimeout := streamTimeout
 	if reply.Header.Get(heartbeatHeader) == heartbeatIntervalMs {
 		idleTimeout = heartbeatTimeout
+		hasHeartbeats.Store(true)
 	} else if instance := reply.Header.Get(instanceHeader); instance != "" {
 		go func() {
 			defer cancel()

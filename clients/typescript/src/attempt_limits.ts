@@ -53,6 +53,8 @@ export class AttemptLimits {
   readonly #repeatedBatches: Record<string, Semaphore> = {};
   readonly #voids = new Semaphore(MAX_ATTEMPT_COUNT);
   readonly #reads = new Semaphore(MAX_ATTEMPT_COUNT);
+  /** For the requests that open an event stream. */
+  readonly subscriptions = new Semaphore(MAX_ATTEMPT_COUNT);
 
   selectSemaphore(operation: string, isRetry: boolean): Semaphore {
     if (operation === "void") {

@@ -1,7 +1,7 @@
 import type { IncomingMessage, OutgoingHttpHeaders } from "node:http";
 
 import { AbortScope, addAbortListener } from "./cancellation.js";
-import type { GatewayPool } from "./gateways.js";
+import { type GatewayPool, HEDGE_DELAY_MS } from "./gateways.js";
 import {
   BACKGROUND_PROBE_INTERVAL_MS,
   type Gateway,
@@ -47,10 +47,13 @@ class EventFilter {
   }
 }
 
+function hasShortHeartbeats(stream: IncomingMessage): boolean {
+  return stream.headers[HEARTBEAT_HEADER] === HEARTBEAT_INTERVAL_MS;
+}
+
 /** Destroys `stream` if it is silent. The time that the consumer takes does not count. */
 async function* readChunks(stream: IncomingMessage): AsyncGenerator<string> {
-  const isConfirmed = stream.headers[HEARTBEAT_HEADER] === HEARTBEAT_INTERVAL_MS;
-  const timeoutMs = isConfirmed ? SILENCE_TIMEOUT_MS : STREAM_TIMEOUT_MS;
+  const timeoutMs = hasShortHeartbeats(stream) ? SILENCE_TIMEOUT_MS : STREAM_TIMEOUT_MS;
   const startTimer = () => startSilenceTimer(timeoutMs, () => stream.destroy());
   let cancelTimer = startTimer();
   try {
@@ -95,6 +98,25 @@ async function acceptStream(stream: IncomingMessage): Promise<Response> {
   return { statusCode: 200, stream };
 }
 
+/** Releases the caller's permit at the response, or once that is overdue. */
+async function openStream(pool: GatewayPool, url: string, request: Request, signal: AbortSignal) {
+  let hasPermit = true;
+  const releasePermit = () => {
+    if (hasPermit) {
+      hasPermit = false;
+      pool.attemptLimits.subscriptions.releasePermit();
+    }
+  };
+  // A paused gateway behind a shared port passes probes, and must not keep the permits for long.
+  const timer = setTimeout(releasePermit, HEDGE_DELAY_MS);
+  try {
+    return await pool.transport.sendRequest(url, request, signal, acceptStream);
+  } finally {
+    clearTimeout(timer);
+    releasePermit();
+  }
+}
+
 /** Yields the events of one connection, and returns the response that opened it. */
 async function* readStream(
   pool: GatewayPool,
@@ -103,11 +125,13 @@ async function* readStream(
   signal: AbortSignal,
 ) {
   const scope = new AbortScope(signal);
-  // A silent gateway closes no connection, so only probes detect it.
+  // A silent gateway closes no connection, so without heartbeats only probes detect it. With them,
+  // an unanswered probe says nothing new, and may only show that this process is busy.
+  let hasHeartbeats = false;
   const monitor = setInterval(() => {
     const health = pool.checkHealth(target, BACKGROUND_PROBE_INTERVAL_MS);
     if (
-      health !== Health.Ready &&
+      (hasHeartbeats ? health === Health.Unready : health !== Health.Ready) &&
       (pool.getBestHealth() < health || health === Health.Unreachable)
     ) {
       scope.abort();
@@ -115,13 +139,9 @@ async function* readStream(
   }, MIN_PROBE_TIMEOUT_MS);
   addAbortListener(scope.signal, () => clearInterval(monitor));
   try {
-    const response = await pool.transport.sendRequest(
-      target.url,
-      request,
-      scope.signal,
-      acceptStream,
-    );
+    const response = await openStream(pool, target.url, request, scope.signal);
     if (response.stream) {
+      hasHeartbeats = hasShortHeartbeats(response.stream);
       addAbortListener(scope.signal, () => response.stream?.destroy());
       const instance = response.stream.headers[INSTANCE_HEADER];
       if (typeof instance === "string") {
@@ -144,7 +164,9 @@ async function* followStream(pool: GatewayPool, path: string, signal?: AbortSign
     const request = { method: "GET", path, headers } as const;
     let target: Gateway | undefined;
     for (let retryIndex = 0; ; retryIndex++) {
-      scope.signal.throwIfAborted();
+      if (!(await pool.attemptLimits.subscriptions.acquirePermit(scope.signal))) {
+        scope.signal.throwIfAborted();
+      }
       target = pool.selectGateway(target);
       const { stream, refusal, failure } = yield* readStream(pool, target, request, scope.signal);
       if (refusal) {

@@ -1,7 +1,7 @@
 import * as http from "node:http";
 import * as https from "node:https";
 import { text } from "node:stream/consumers";
-import type { ConnectionOptions, TLSSocket } from "node:tls";
+import { type ConnectionOptions, createSecureContext, type TLSSocket } from "node:tls";
 
 import { addAbortListener } from "./cancellation.js";
 import { ApiError, createTransientFailure, type Failure, UNEXPECTED_RESPONSE } from "./errors.js";
@@ -70,10 +70,12 @@ export class Transport {
     tls: ConnectionOptions | undefined,
     lookup = new HostResolver().lookUpHost,
   ) {
-    this.clone = () => new Transport(token, tls, lookup);
+    // Node.js would otherwise parse the certificates again for each connection.
+    const tlsOptions = { ...tls, secureContext: tls?.secureContext ?? createSecureContext(tls) };
+    this.clone = () => new Transport(token, tlsOptions, lookup);
     const options = { keepAlive: true, maxFreeSockets: 1024, timeout: 60_000, lookup };
     this.#httpAgent = new http.Agent(options);
-    this.#httpsAgent = new https.Agent({ ...options, ...tls });
+    this.#httpsAgent = new https.Agent({ ...options, ...tlsOptions });
     this.#headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
   }
 

@@ -7,6 +7,7 @@ import {
   MAX_ATTEMPT_COUNT,
   MAX_FIRST_BATCH_ATTEMPT_COUNT,
 } from "../src/attempt_limits.js";
+import { HEDGE_DELAY_MS } from "../src/gateways.js";
 import { ATTEMPT_TIMEOUT_MS, type Request, type Response, Transport } from "../src/transport.js";
 import { createFixture, type MockRequest } from "./mock_gateway.js";
 
@@ -103,3 +104,37 @@ test("stalled operations delay no confirmation", async () => {
   controller.abort();
   assert.deepEqual(await Promise.all(permits), [true, true]);
 });
+
+test("a further subscription waits until an attempt is overdue", async (context) => {
+  const { client, receiveRequest } = await createFixture(context);
+  const startTime = performance.now();
+  for (let index = 0; index <= MAX_ATTEMPT_COUNT; index++) {
+    client
+      .subscribe("sale")
+      .next()
+      .catch(() => undefined);
+  }
+  for (let index = 0; index <= MAX_ATTEMPT_COUNT; index++) {
+    await receiveRequest();
+  }
+  // A timer counts from the start of its iteration of the event loop.
+  assert(performance.now() - startTime >= HEDGE_DELAY_MS / 2);
+});
+
+test(
+  "a stream with heartbeats outlasts unanswered probes",
+  { timeout: 20_000 },
+  async (context) => {
+    const { client, receiveRequest } = await createFixture(context, 2);
+    const event = client.subscribe("sale").next();
+    const { gateway, response } = await receiveRequest();
+    gateway.probeStatus = 0;
+    response.writeHead(200, { "Heartbeat-Interval-Ms": 250 });
+    for (let count = 0; count < 30; count++) {
+      response.write(":\n\n");
+      await sleep(50);
+    }
+    response.end("event: deleted\ndata: {}\n\n");
+    assert.equal((await event).value?.type, "deleted");
+  },
+);

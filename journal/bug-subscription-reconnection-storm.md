@@ -1,0 +1,15 @@
+# A client with many TLS subscriptions never recovered from an outage
+
+**Found by** an independent model-run test of the client libraries.
+
+**Symptom.** A TypeScript client with 1,000 subscriptions was cut off for 2 s. It got no alarm and completed no claim in the next 50 s, and opened 28,000 connections.
+
+**Cause.** Subscriptions took no part in the [limits on attempts](bug-library-connection-storm.md). Their handshakes together outlasted the attempt timeout, and started again.
+Probes waited behind them, and each overdue probe ended all of that gateway's streams, also those with heartbeats.
+
+**Fix.** Both libraries open at most 64 streams at a time. An attempt stops counting after 750 ms, so that a paused gateway behind a shared port delays the others little.
+A stream with short heartbeats ignores unanswered probes. TypeScript creates its TLS context once. The same outage then took 1,059 connections, and every alarm was on time.
+
+**Cost.** Subscriptions open at 64 per round trip, and at 85 a second while no gateway answers. A stream with heartbeats leaves a silent gateway after 1 s instead of about 0.6 s.
+
+**Test.** `TestFurtherSubscriptionWaitsUntilAnAttemptIsOverdue`, `TestStreamWithHeartbeatsOutlastsUnansweredProbes`, and their counterparts in `attempt_limits.test.ts`.
