@@ -1,12 +1,14 @@
-# A deleted sale's voids keep their memory (open)
+# A deleted sale's voids kept their memory
 
 **Found by** an independent model-run test of storage and memory limits.
 
-**Symptom.** 20 s after the deletion of a sale with 1 million voids, the memory warning remained.
+**Symptom.** 20 s after the deletion of a sale with 1 million voids, a replica still used 286 of 293 MiB, and the memory warning remained.
 
-**Cause,** from reading the code. Voids are small heap allocations, and a replica trims its heap only at its budget.
+**Cause.** Voids were small heap allocations, and a replica trimmed its heap only at its budget.
 
-**Possible fix,** not tried. Trim after a deletion, or store voids in shared chunks.
+**Fix.** Most of a ledger is now in blocks of the pool, which returns them to the system. For the rest, `MemoryMonitor` trims the heap for 10 s after the state has shrunk by 4 MiB.
+The same replica returns to its idle 57 MiB.
 
-**Test.** `test_deletion_returns_the_memory_of_voids` in `tests/cluster/test_replica_memory.py` is an expected failure, and passes without its trigger.
-The replicas keep over 170 MiB.
+**Cost.** A trim also discards the heap's resident reserve, so the next burst takes page faults.
+
+**Test.** `test_deletion_returns_the_memory_of_voids` in `tests/cluster/test_replica_memory.py`.

@@ -1,12 +1,17 @@
-# Voids exhaust a shard's memory (open)
+# Voids exhausted a shard's memory
 
 **Found by** an independent model-run test of storage and memory limits.
 
 **Symptom.** Under a limit of 640 MiB, voiding 1.5 million stored keys ended two replicas.
 
-**Cause,** from reading the code. A void takes about 210 bytes with a key of 36 bytes, and is never refused.
+**Cause.** A void took about 210 bytes with a key of 36 bytes, in two trees and a hash set, and was never refused.
 
-**Possible fix,** not tried. Reserve a key's void at admission, or store voids in shared chunks.
+**Fix.** The void of a stored key is 14 bytes: its first ledger index, its quantity and the time. Each key [reserves](bug-offers-exhaust-memory.md) 16 bytes for it, so a whole event can be
+cancelled at the budget. With 500,000 holds and 500,000 positions, `memory_used_bytes` was 177 MiB before every key was voided in random order, and 168 MiB afterwards.
 
-**Test.** `test_voids_of_admitted_keys_fit_into_memory` in `tests/cluster/test_replica_memory.py` is an expected failure, and passes without its trigger.
-A replica with a budget of 80 MiB grows from 70 to 145 MiB.
+The void of a key that never claimed stores a new key, and no reservation can cover those. It is also how a client fences a claim that got `memory_full`. At the budget, a shard
+therefore accepts such voids until they take 4 MiB, and then answers `memory_full`.
+
+**Cost.** A budget admits 22% fewer keys of 36 bytes. In a sale with voids, a claim searches the key index twice.
+
+**Tests.** `test_voids_of_admitted_keys_fit_into_memory` in `tests/cluster/test_replica_memory.py`, and `test_voids_of_unknown_keys_end_at_the_budget` in `test_ledger_memory.py`.

@@ -34,8 +34,8 @@ The first version refused even an empty sale under a limit of 384 MiB. An idle r
 `M_TOP_PAD` in each of eight thread arenas. With two arenas under an rlimit it maps 202 MiB, and the first refusal above moved from 3.8 to 4.9 million keys.
 
 A replica at its budget first counted as full and then trimmed its heap. Under a limit of 512 MiB, the next sample was up to 39 MiB lower, so
-keys were refused for 100 ms and `status` then showed no problem. The monitor now trims before it publishes a sample. A replica can still
-fall below its budget later, so the test reads `status` only while the logs show one at its budget.
+keys were refused for 100 ms and `status` then showed no problem. The monitor now trims before it publishes a sample. Later fixes added a [latch](bug-memory-full-toggles.md),
+and a [reservation](bug-offers-exhaust-memory.md) for voids, expiries and offers.
 
 The cgroup limits are tested only from files in a temporary directory. Several replicas of one host that receive snapshots at once can still
 exceed its memory.

@@ -85,7 +85,7 @@ logged receipt. Only longer batches make those rarer, and a saturated leader get
 ## The reserve ran out in the middle of the on-sale
 
 In most runs of `on-sale-peak`, latency rose after about 0.4 s. We had blamed the gateways' CPU time. A profile in steps of 60 ms showed that all twelve replicas had then used half
-of their 24 MiB, and that their pools' threads zeroed huge pages on up to 3 of the shards' 8 cores. The reserve is now 48 MiB, at most an eighth of the memory budget, and is
+of their 24 MiB, and that their pools' threads zeroed huge pages on up to 3 of the shards' 8 cores. The reserve became 48 MiB ([since undone](bug-base-memory-exceeds-documented.md)), at most an eighth of the memory budget, and is
 refilled during a burst only below a quarter. That covers about 600,000 keys per shard; a longer burst pays as before. Alternating runs, with at most 0.1% steal time:
 
 | Reserve | The shards' peak cores | Granted p99, ms | Highest p99 of 30 ms before 0.35 s; after |

@@ -139,6 +139,16 @@ TEST_P(LedgerMemoryTest, RestoresASnapshotThatLaterCommandsDoNotChange) {
   EXPECT_TRUE(describe_ledger() == expected_at_end);
 }
 
+TEST_P(LedgerMemoryTest, SnapshotFitsTheDocumentedDiskSize) {
+  // A key of up to 5 bytes, its void and its holds; then the seats and the positions.
+  const std::uint64_t limit = kKeyCount * (5 + 32 + 14 + 36) + seat_count * (2 + 42);
+  for (const auto step : {&LedgerMemoryTest::expire_holds, &LedgerMemoryTest::offer_seats,
+                          &LedgerMemoryTest::expire_holds, &LedgerMemoryTest::void_keys}) {
+    (this->*step)();
+    EXPECT_LE(state.estimate_snapshot_size(), limit);
+  }
+}
+
 TEST_P(LedgerMemoryTest, OnlyKeysDelayAnErasure) {
   const std::uint64_t key_size = get_ledger().keys.get_record_size();
   expire_holds();
