@@ -10,6 +10,7 @@
 
 - `LedgerMemory` derives from the stored state an upper bound on its growth without a new key. Each replica adds that *reservation* to its measured memory. It needs no log entry, so it also holds after a restart or an upgrade.
 - One batch can reserve 55 MB, far more than a sample every 100 ms can follow. The leader therefore charges each claim against the rest of its budget before it logs it. When that is used up, new keys get `overloaded` until the next measurement.
+- Followers report the rest of their budgets. The leader uses a quarter of the lowest in each interval, because the reports are late.
 - A reservation is not resident, so the machine's free memory does not show those of the host's other replicas. Each replica assumes that they equal its own.
 - Offers and returns are stored as runs of up to 32 (`NumberRuns`), and the index of offers by seat is a `SortedArray` instead of a `std::set`.
 
@@ -28,7 +29,7 @@ headroom each time, and its new keys got `overloaded` for ever. Below half of th
 **Cost.** The reservation assumes that no two offered seats are consecutive: 55 bytes for a position, where large claims end with about 15. A budget therefore admits about a third of the
 positions that it did. Finding an offer is a binary search instead of an array access.
 
-**Remains.** The leader knows only its own headroom. A follower with a much smaller budget stops new keys once it has applied and reported them, about 0.3 s later, and claims of 1,000 positions can reserve more than its limit in that time.
+**Remains.** A replica that is down or lagging reports no headroom. If its limit is lower than its peers', it may be unable to catch up.
 
 **Tests.** `test_waitlist_is_refused_before_its_offers_exceed_the_budget` in `tests/cluster/test_ledger_memory.py`, `test_expired_offers_fit_into_memory` in `test_replica_memory.py`,
 and `LedgerMemoryTest.GrowsByNoMoreThanItsReservation`.

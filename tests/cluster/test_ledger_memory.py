@@ -1,13 +1,18 @@
 """A shard stores only what still fits into its budget after every expiry, offer and void."""
 
+import time
+
+import pytest
+
 from api_clients import get_error, read_sale
 from local_cluster import Cluster, wait_until
 from resource_usage import (BATCH_SIZE, MAX_KEY_SIZE, MAX_QUANTITY, MIB, claim_batch, claim_keys,
                             delete_sale, generate_batches, read_shard_memory_mib,
                             start_small_cluster, void_keys)
-from test_memory_budget import MEMORY_FULL, SHARD_REPLICAS, is_creation_refused, set_budget
+from test_memory_budget import (MEMORY_FULL, SHARD_REPLICAS, find_replica, is_creation_refused,
+                                set_budget)
 
-BUDGET_MIB = 100
+BUDGET_MIB = 120
 # Of docs/operations.md.
 BASE_MIB = 60
 POSITION_SIZE = 55
@@ -23,11 +28,16 @@ def test_idle_replica_has_the_documented_base_memory(plan_cluster):
     assert read_shard_memory_mib(cluster) <= BASE_MIB * 1.1
 
 
-def test_waitlist_is_refused_before_its_offers_exceed_the_budget(plan_cluster):
-    cluster = start_small_cluster(plan_cluster, BUDGET_MIB)
+@pytest.mark.parametrize("state", ["leader", "follower"])
+def test_waitlist_is_refused_before_its_offers_exceed_the_budget(plan_cluster, state):
+    cluster = plan_cluster("--combiners", 0, gateways=2, shards=1)
+    cluster.start_cluster()
+    set_budget(cluster, BUDGET_MIB, find_replica(cluster, "shard", state))
     sale = cluster.create_sale(MAX_QUANTITY, max_quantity=MAX_QUANTITY, hold_seconds=3600,
                                waitlist_capacity=100_000_000)
     assert claim_batch(cluster, sale, ["holder"], MAX_QUANTITY)
+    # Both nodes have measured and reported their memory by then.
+    time.sleep(0.5)
     assert not claim_keys(cluster, sale, 5 * BATCH_SIZE, quantity=MAX_QUANTITY)
     position_count = read_sale(cluster, sale)["waiting"]
     assert 0 < position_count * POSITION_SIZE < BUDGET_MIB * MIB

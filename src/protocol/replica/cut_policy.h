@@ -15,6 +15,9 @@ namespace tallytree {
 // The bits of AppendReply::flags.
 inline constexpr raft::FollowerFlags kReachesRoot = 1;
 inline constexpr raft::FollowerFlags kMemoryFull = 2;
+// The bits from this one on are NeighborStatus::memory_headroom in KiB, rounded up, or 0 without a
+// budget.
+inline constexpr unsigned kHeadroomShift = 8;
 
 // The state of a replica outside its Raft group: mainly its links.
 struct NeighborStatus {
@@ -26,6 +29,8 @@ struct NeighborStatus {
   const Downlink* shards = nullptr;
   // This replica is at its memory budget.
   bool is_memory_full = false;
+  // The unused part of a shard replica's budget.
+  std::uint64_t memory_headroom = UINT64_MAX;
   // On a shard's leader: the claims exceed its window.
   bool is_overloaded = false;
   // May be nullptr.

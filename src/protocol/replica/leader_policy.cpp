@@ -15,7 +15,10 @@ constexpr int kContentionFactor = 3;
 constexpr int kCandidacyBackoffFactor = 8;
 
 raft::FollowerFlags encode_flags(const NeighborStatus& status) {
-  return (status.reaches_root ? kReachesRoot : 0) | (status.is_memory_full ? kMemoryFull : 0);
+  const std::uint64_t headroom_field =
+      status.memory_headroom == UINT64_MAX ? 0 : (status.memory_headroom >> 10U) + 1;
+  return (status.reaches_root ? kReachesRoot : 0) | (status.is_memory_full ? kMemoryFull : 0) |
+         (headroom_field << kHeadroomShift);
 }
 
 Duration get_wakeup_delay(const raft::HostReport& report) {
@@ -30,6 +33,17 @@ bool has_full_follower(const raft::Replica& replica, TimePoint now) {
     flags |= replica.get_follower_flags(peer, now);
   }
   return (flags & kMemoryFull) != 0;
+}
+
+std::uint64_t get_follower_headroom(const raft::Replica& replica, TimePoint now) {
+  std::uint64_t headroom = UINT64_MAX;
+  for (raft::PeerIndex peer = 0; peer < replica.get_peer_count(); ++peer) {
+    if (const std::uint64_t field = replica.get_follower_flags(peer, now) >> kHeadroomShift;
+        field != 0) {
+      headroom = std::min(headroom, field << 10U);
+    }
+  }
+  return headroom;
 }
 
 void LeaderPolicy::enable_balancing(const HostMonitor& monitor,

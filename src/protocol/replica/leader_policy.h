@@ -10,6 +10,8 @@ namespace tallytree {
 
 // Returns whether a healthy follower of `replica` has reported is_memory_full.
 [[nodiscard]] bool has_full_follower(const raft::Replica& replica, TimePoint now);
+// Returns the lowest memory_headroom that a healthy follower has reported, or UINT64_MAX.
+[[nodiscard]] std::uint64_t get_follower_headroom(const raft::Replica& replica, TimePoint now);
 
 // Describes the machine of this process.
 class HostMonitor {

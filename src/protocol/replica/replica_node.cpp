@@ -91,8 +91,10 @@ NodeStatus ReplicaNode::get_status() const {
 }
 
 TimePoint ReplicaNode::flush_leader_policy(TimePoint now) {
-  NeighborStatus status{
-      .children = &combiners_, .is_memory_full = is_memory_full_(), .peers = &prober_};
+  NeighborStatus status{.children = &combiners_,
+                        .is_memory_full = is_memory_full_(),
+                        .memory_headroom = memory_headroom_,
+                        .peers = &prober_};
   describe_neighbors(status, now);
   const TimePoint deadline = leader_policy_.flush(status, now);
   std::vector<Detour> detours;

@@ -51,7 +51,11 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
 
   [[nodiscard]] raft::Replica& get_replica() { return replica_; }
   [[nodiscard]] Downlink& get_combiners() { return combiners_; }
-  std::uint64_t report_memory(const StateMemory& memory) { return memory_handler_(memory); }
+  // Returns the unused part of this replica's budget, which its leader then learns.
+  std::uint64_t report_memory(const StateMemory& memory) {
+    memory_headroom_ = memory_handler_(memory);
+    return memory_headroom_;
+  }
   // Returns whether this replica, or a follower that it leads, is at its memory budget.
   [[nodiscard]] bool is_group_memory_full(TimePoint now) const {
     return is_memory_full_() || has_full_follower(replica_, now);
@@ -82,6 +86,7 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   std::optional<raft::Term> leader_term_;
   std::uint64_t won_election_count_ = 0;
   std::function<bool()> is_memory_full_ = [] { return false; };
+  std::uint64_t memory_headroom_ = UINT64_MAX;
   MemoryHandler memory_handler_ = [](const StateMemory& /*memory*/) { return UINT64_MAX; };
 };
 

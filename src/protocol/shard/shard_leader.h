@@ -43,7 +43,7 @@ class ShardLeader {
   void record_confirmation_overload() { holds_.record_confirmation_overload(); }
   // While set, new keys are refused, and the root refuses new sales.
   void set_memory_full(bool is_full);
-  // `headroom` is what remains of this replica's budget with `memory`.
+  // `headroom` is the memory that claims may reserve beyond `memory` until the next call.
   void record_memory(const LedgerMemory& memory, std::uint64_t headroom);
   [[nodiscard]] RequestServer& get_request_server() { return requests_; }
   void handle_sale_change(const SaleRecord& record);

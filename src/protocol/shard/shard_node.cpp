@@ -10,6 +10,9 @@ namespace tallytree {
 namespace {
 
 constexpr Duration kMeasurementInterval = 100ms;
+// A follower's headroom omits the claims of up to this many intervals: they have to be applied,
+// measured and reported first.
+constexpr std::uint64_t kFollowerDelayIntervalCount = 4;
 
 }  // namespace
 
@@ -138,7 +141,8 @@ void ShardNode::measure_memory(TimePoint now) {
   }
   const std::uint64_t headroom = report_memory({memory.stored_size, memory.reserved_size});
   if (leader_) {
-    leader_->record_memory(memory, headroom);
+    leader_->record_memory(memory, std::min(headroom, get_follower_headroom(get_replica(), now) /
+                                                          kFollowerDelayIntervalCount));
   }
 }
 
