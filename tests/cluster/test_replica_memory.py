@@ -11,7 +11,6 @@ from local_cluster import Cluster, wait_until
 from resource_usage import (BATCH_SIZE, MAX_KEY_SIZE, MAX_QUANTITY, MIB, claim_batch, claim_keys,
                             connect_resp, delete_sale, generate_batches, read_memory_mib,
                             read_shard_memory_mib, start_small_cluster, void_keys, wait_for_expiry)
-from test_lost_commits import expect_failure
 from test_memory_budget import find_replica
 
 library_path = test_slow_disk.library_path
@@ -104,8 +103,6 @@ def test_pages_of_concurrent_exports_fit_into_memory(plan_cluster):
         check_peak_memory(cluster, 5)
 
 
-@expect_failure("a follower's hung disk fills the leader's budget, and new keys get memory_full",
-                is_strict=False)
 def test_hung_follower_causes_no_refusal(plan_cluster, library_path):
     key_count = 200_000
     budget_mib = compute_documented_mib(key_count + TEMPORARY_KEY_COUNT, MAX_KEY_SIZE)
@@ -115,8 +112,6 @@ def test_hung_follower_causes_no_refusal(plan_cluster, library_path):
         extend_log(cluster)
 
 
-@expect_failure("a follower with a hung disk keeps every snapshot that it receives in memory",
-                is_strict=False)
 def test_hung_follower_keeps_at_most_one_snapshot(plan_cluster, library_path):
     key_count = 60_000
     cluster, follower = start_cluster_with_hung_follower(plan_cluster, library_path)

@@ -28,6 +28,9 @@ void Follower::handle_append(PeerIndex peer, const Append& append, TimePoint now
 
   if (match_position(append.previous)) {
     append_entries(append);
+  } else if (!poll_snapshot_admission(now)) {
+    // Without a rejection the leader starts no snapshot, and repeats no piece.
+    rejection_.reset();
   } else if (append.snapshot) {
     receive_snapshot(append, *append.snapshot);
   } else {
@@ -41,6 +44,24 @@ bool Follower::match_position(LogPosition position) const {
     throw DecodeError("append conflicts with a committed entry");
   }
   return is_match;
+}
+
+bool Follower::poll_snapshot_admission(TimePoint now) {
+  const MemoryAccount* memory = context_.config.memory_account;
+  if (receiver_ && memory != nullptr && memory->is_nearly_exhausted()) {
+    // The delay is random, so that the replicas of one host then load their snapshots in turn.
+    const Duration delay(context_.environment.generate_random() %
+                         static_cast<std::uint64_t>(max_snapshot_backoff_.count()));
+    snapshot_retry_time_ = now + delay;
+    max_snapshot_backoff_ = std::min(2 * max_snapshot_backoff_, kMaxSnapshotBackoff);
+    receiver_.reset();
+    spdlog::warn("{}: discarded a partial snapshot for lack of memory; retrying in {} ms",
+                 format_node_id(context_.config.id), delay / 1ms);
+  }
+  // A snapshot stays in memory until the disk has stored it.
+  const bool has_unstored_snapshot =
+      context_.writer.get_durable_index() < context_.log.get_base().index;
+  return !has_unstored_snapshot && now >= snapshot_retry_time_;
 }
 
 void Follower::reject_append(const Append& append) {

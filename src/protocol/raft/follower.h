@@ -24,9 +24,15 @@ class Follower {
   [[nodiscard]] AppendReply take_reply();
 
  private:
+  // The upper bounds of the first and of any delay after a snapshot did not fit into memory.
+  static constexpr Duration kInitialSnapshotBackoff = 4s;
+  static constexpr Duration kMaxSnapshotBackoff = 64s;
+
   [[nodiscard]] LogIndex get_match_index() const;
   // Returns false if the log lacks the leader's entry `position`.
   [[nodiscard]] bool match_position(LogPosition position) const;
+  // Returns true if there is memory for a snapshot. Discards a partial one that exhausts it.
+  [[nodiscard]] bool poll_snapshot_admission(TimePoint now);
   void reject_append(const Append& append);
   void receive_snapshot(const Append& append, const SnapshotPart& part);
   void append_entries(const Append& append);
@@ -40,6 +46,8 @@ class Follower {
   std::optional<Rejection> rejection_;
   TimePoint reply_time_ = kNever;
   std::unique_ptr<SnapshotReceiver> receiver_;
+  TimePoint snapshot_retry_time_ = kImmediately;
+  Duration max_snapshot_backoff_ = kInitialSnapshotBackoff;
 };
 
 }  // namespace tallytree::raft

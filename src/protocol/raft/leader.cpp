@@ -128,7 +128,11 @@ void Leader::discard_entries(std::uint64_t snapshot_size_estimate, TimePoint now
   }
   const std::uint64_t tail_size = context_.config.retained_log_size;
   log.discard_entries(required_index, tail_size);
-  log.discard_entries(log.get_last_index(), kTailFactor * tail_size + catch_up_size);
+  std::uint64_t max_size = kTailFactor * tail_size + catch_up_size;
+  if (const MemoryAccount* memory = context_.config.memory_account) {
+    max_size = std::min(max_size, tail_size + memory->get_max_backlog_size());
+  }
+  log.discard_entries(log.get_last_index(), max_size);
 }
 
 const char* Leader::poll_failure(TimePoint now) {

@@ -25,6 +25,8 @@ class Log {
   [[nodiscard]] LogIndex get_applied_index() const { return applied_index_; }
   // Returns how often append_entry has replaced entries.
   [[nodiscard]] std::uint64_t get_truncation_count() const { return truncation_count_; }
+  // Returns the bytes of the entries that only a lagging follower still needs.
+  [[nodiscard]] std::uint64_t get_backlog_size() const { return arena_size_; }
   // Precondition: base.index <= index <= last.index.
   [[nodiscard]] LogPosition get_position(LogIndex index) const;
   // Precondition: base.index < index <= last.index.

@@ -329,6 +329,9 @@ void Replica::compact_log(TimePoint now) {
   } else {
     log_.discard_entries(applied_index, config_.retained_log_size);
   }
+  if (config_.memory_account != nullptr) {
+    config_.memory_account->set_backlog_size(log_.get_backlog_size());
+  }
 
   if (now < compaction_check_time_) {
     return;

@@ -4,6 +4,7 @@
 
 #include "base/node_id.h"
 #include "base/time.h"
+#include "protocol/raft/memory_account.h"
 #include "protocol/wire/timing.h"
 
 namespace tallytree::raft {
@@ -26,6 +27,8 @@ struct ReplicaConfig {
   std::uint64_t batch_size = std::uint64_t{1} << 20U;
   // The leader stops sending to a follower that has this many unacknowledged bytes.
   std::uint64_t window_size = std::uint64_t{8} << 20U;
+  // Must outlive the replica. Without one, memory is unlimited.
+  MemoryAccount* memory_account = nullptr;
 };
 
 }  // namespace tallytree::raft

@@ -13,6 +13,8 @@ namespace {
 
 // A shard at its planned peak adds 3 MB of keys in this time.
 constexpr Duration kSampleInterval = 100ms;
+// Applies while another copy of the state would not fit. A snapshot adds 3 MB in this time.
+constexpr Duration kScarceSampleInterval = 10ms;
 // malloc_trim blocks the main thread's allocations while it runs.
 constexpr Duration kTrimInterval = 2s;
 // When the state has shrunk by this size, the heap is trimmed for this long, because a snapshot
@@ -60,7 +62,13 @@ std::uint64_t MemoryMonitor::record_state(const StateMemory& memory) {
 }
 
 net::MemoryReading MemoryMonitor::read_memory() const {
-  return limits_.read_memory(get_released_pool_size(), {peer_count_, reserved_size_});
+  const std::uint64_t previous_backlog_size = backlog_size_;
+  const net::MemoryReading reading =
+      limits_.read_memory(get_released_pool_size(), {peer_count_, reserved_size_});
+  // The backlog can grow or shrink during the reading.
+  const std::uint64_t backlog_size =
+      std::min(reading.used_size, std::max(previous_backlog_size, backlog_size_.load()));
+  return {reading.used_size - backlog_size, reading.available_size + backlog_size};
 }
 
 void MemoryMonitor::update_usage() {
@@ -90,11 +98,14 @@ void MemoryMonitor::update_usage() {
   }
   allocated_size_ = reading.used_size;
   budget_size_ = budget_size;
+  is_nearly_exhausted_ = reading.available_size < (reading.used_size + reading.available_size) / 10;
+  sample_interval_ =
+      reading.available_size < reading.used_size ? kScarceSampleInterval : kSampleInterval;
 }
 
 void MemoryMonitor::monitor_usage(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
-    std::this_thread::sleep_for(kSampleInterval);
+    std::this_thread::sleep_for(sample_interval_);
     update_usage();
   }
 }

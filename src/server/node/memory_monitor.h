@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "io/net/resource_limits.h"
+#include "protocol/raft/memory_account.h"
 #include "protocol/replica/state_memory.h"
 #include "server/node/budget_latch.h"
 
@@ -26,7 +27,7 @@ void limit_malloc_arenas();
 
 // Compares a replica's memory with its budget, on a thread of its own, because reading a cgroup's
 // statistics can block. See journal/memory-budget.md. Thread-safe.
-class MemoryMonitor {
+class MemoryMonitor final : public raft::MemoryAccount {
  public:
   // A `configured_budget` of 0 selects the default, here and below. `peer_count` is the number of
   // other shard replicas on this host. Keys are spread evenly, so each reserves as much as this
@@ -39,7 +40,13 @@ class MemoryMonitor {
   // Returns the unused part of the budget.
   std::uint64_t record_state(const StateMemory& memory);
 
+  // The backlog does not count as used. It takes the memory that a follower needs for a snapshot.
+  [[nodiscard]] std::uint64_t get_max_backlog_size() const override { return budget_size_; }
+  void set_backlog_size(std::uint64_t size) override { backlog_size_ = size; }
+  [[nodiscard]] bool is_nearly_exhausted() const override { return is_nearly_exhausted_; }
+
  private:
+  // Counts the backlog as available instead of used.
   [[nodiscard]] net::MemoryReading read_memory() const;
   void update_usage();
   void monitor_usage(const std::stop_token& stop_token);
@@ -52,7 +59,10 @@ class MemoryMonitor {
   std::atomic<std::uint64_t> allocated_size_ = 0;
   std::atomic<std::uint64_t> budget_size_ = 0;
   std::atomic<bool> is_full_ = false;
-  // Only update_usage accesses the rest.
+  std::atomic<std::uint64_t> backlog_size_ = 0;
+  std::atomic<bool> is_nearly_exhausted_ = false;
+  // After the constructor, only thread_ accesses the rest.
+  Duration sample_interval_{};
   BudgetLatch latch_;
   // The highest stored_size_ since the last deletion.
   std::uint64_t peak_stored_size_ = 0;

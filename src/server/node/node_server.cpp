@@ -178,22 +178,23 @@ void NodeServer::create_replica(const ClusterConfig& cluster) {
                                   tokens_);
   store_ = std::make_unique<storage::FileLogStore>(options_.data_directory, settings_.cluster_id,
                                                    options_.id, [this] { loop_.post({}); });
+  MemoryMonitor& monitor = memory_monitor_.emplace(
+      cluster.memory_budget, std::ranges::count_if(cluster.nodes, [this](const NodeConfig& node) {
+        return node.id.role == Role::kShard && node.host == node_config_.host &&
+               node.id != options_.id;
+      }));
   const raft::ReplicaConfig config{
       .id = options_.id,
       .replica_count = tree_config_.group_sizes.get_size(options_.id.role),
       .frame_interval = cluster.tuning.commit_interval,
-      .trailing_interval = kTrailingInterval};
+      .trailing_interval = kTrailingInterval,
+      .memory_account = &monitor};
   auto replica = create_replica_node(tree_config_, config, transport_, *store_, loop_.update_now());
   for (const NodeId leader : select_preferred_leaders(cluster)) {
     if (is_same_group(leader, options_.id)) {
       replica->enable_balancing(wakeup_monitor_.emplace(), leader, loop_.update_now());
     }
   }
-  MemoryMonitor& monitor = memory_monitor_.emplace(
-      cluster.memory_budget, std::ranges::count_if(cluster.nodes, [this](const NodeConfig& node) {
-        return node.id.role == Role::kShard && node.host == node_config_.host &&
-               node.id != options_.id;
-      }));
   replica->set_memory_check([&monitor] { return monitor.is_full(); });
   replica->set_memory_handler(
       [&monitor](const StateMemory& memory) { return monitor.record_state(memory); });
