@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <stdexcept>
 #include <utility>
 
 #include "base/invariant.h"
@@ -51,7 +52,12 @@ class MemoryLogStore final : public LogStore {
     return get_submitted_write();
   }
 
-  [[nodiscard]] WriteNumber get_durable_write() const override { return durable_write_; }
+  [[nodiscard]] WriteNumber get_durable_write() const override {
+    if (has_failed_) {
+      throw std::runtime_error("the store has failed");
+    }
+    return durable_write_;
+  }
   [[nodiscard]] StoreCondition get_condition() const override { return condition_; }
   [[nodiscard]] std::uint64_t get_repair_count() const override { return repair_count_; }
 
@@ -108,6 +114,9 @@ class MemoryLogStore final : public LogStore {
       condition_ = StoreCondition::kDamaged;
     }
   }
+
+  // As after an I/O error in a compaction.
+  void report_failure() { has_failed_ = true; }
 
   [[nodiscard]] const Disk& get_disk() const { return disk_; }
 
@@ -174,6 +183,7 @@ class MemoryLogStore final : public LogStore {
   std::optional<Snapshot> compaction_;
   StoreCondition condition_ = StoreCondition::kIntact;
   std::uint64_t repair_count_ = 0;
+  bool has_failed_ = false;
 };
 
 }  // namespace tallytree::raft

@@ -91,7 +91,9 @@ void LogWriter::submit_repair(Snapshot snapshot, TimePoint now) {
 }
 
 bool LogWriter::has_completed_writes() const {
-  return !pending_writes_.empty() && pending_writes_.front().number <= store_.get_durable_write();
+  // The call also reports a failure of the store's background work, which needs no pending write.
+  const WriteNumber durable_write = store_.get_durable_write();
+  return !pending_writes_.empty() && pending_writes_.front().number <= durable_write;
 }
 
 bool LogWriter::poll_writes(TimePoint now) {

@@ -52,5 +52,13 @@ TEST(RaftStoreRepair, KeepsEveryCommitUnderRandomFaults) {
   EXPECT_GT(repair_count, 500);
 }
 
+TEST(RaftStoreFailure, EndsAnIdleReplica) {
+  TestGroup group(1);
+  const ReplicaIndex follower = get_peers(initialize_group(group))[0];
+  group.run_for(1s);
+  group.get_node(follower).store.report_failure();
+  EXPECT_THROW(group.run_for(2 * kHeartbeatInterval), std::runtime_error);
+}
+
 }  // namespace
 }  // namespace tallytree::raft
