@@ -172,7 +172,7 @@ std::vector<std::string> list_peer_defects(Reports reports, NodeId id, NodeId ex
   return defects;
 }
 
-std::vector<std::string> list_replica_blockers(Reports reports, NodeId id, bool is_ready) {
+std::vector<std::string> list_replica_blockers(Reports reports, NodeId id) {
   const auto is_peer = [id](const NodeReport& report) {
     return is_same_group(report.id, id) && report.id != id;
   };
@@ -181,6 +181,10 @@ std::vector<std::string> list_replica_blockers(Reports reports, NodeId id, bool 
   // leaves one spare in a group of five.
   std::uint64_t spare_count = peer_count > 0 ? peer_count / 2 - 1 : 0;
   const NodeReport* leader = find_leader(reports, id);
+  // A replica that does not answer this client may still answer the leader.
+  const auto is_counted = [leader](NodeId replica) {
+    return leader != nullptr && std::ranges::count(leader->unhealthy_followers, replica) == 0;
+  };
   std::vector<std::string> blockers = list_peer_defects(reports, id, id);
   if (spare_count > 0 && !blockers.empty()) {
     const auto spare = std::ranges::find_if(reports, [&](const NodeReport& report) {
@@ -188,13 +192,11 @@ std::vector<std::string> list_replica_blockers(Reports reports, NodeId id, bool 
     });
     if (spare != reports.end()) {
       blockers.clear();
-      // If the leader may count the spare as caught up, a replica that lags may be another one.
-      spare_count -= spare->is_ready && leader != nullptr && !is_link_down(*spare, *leader) ? 1 : 0;
+      // If the leader counts the spare as caught up, a replica that lags is another one.
+      spare_count -= is_counted(spare->id) ? 1 : 0;
     }
   }
-  const bool is_counted =
-      is_ready && (leader == nullptr || std::ranges::count(leader->unhealthy_followers, id) == 0);
-  check_group(reports, id, spare_count + (is_counted ? 0 : 1), blockers);
+  check_group(reports, id, spare_count + (is_counted(id) ? 0 : 1), blockers);
   return blockers;
 }
 
@@ -316,9 +318,9 @@ std::vector<std::string> list_stop_blockers(const ClusterConfig& cluster, Report
       ready_nodes.insert(report.id);
     }
   }
-  const bool is_ready = ready_nodes.erase(id) > 0;
+  ready_nodes.erase(id);
   if (is_replica(id)) {
-    return list_replica_blockers(reports, id, is_ready);
+    return list_replica_blockers(reports, id);
   }
   const auto has_ready_node = [&ready_nodes](const std::vector<NodeId>& ids) {
     return std::any_of(ids.begin(), ids.end(),

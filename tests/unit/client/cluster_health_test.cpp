@@ -48,6 +48,7 @@ TEST_F(ClusterHealthTest, ARefusedTokenIsOneProblemAndStillBlocksAStop) {
 TEST_F(ClusterHealthTest, OnlyTheRecoveringReplicaMayStop) {
   reports[2].is_ready = false;
   reports[0].healthy_replica_count = 2;
+  reports[0].unhealthy_followers = {reports[2].id};
   EXPECT_THAT(list_blockers(1), testing::Contains("root-2 is not ready"));
   EXPECT_THAT(list_blockers(2), IsEmpty());
 }
@@ -62,6 +63,13 @@ TEST_F(ClusterHealthTest, OnlyTheFollowerThatTheLeaderOmitsMayStop) {
   reports[0].unhealthy_followers = {reports[2].id};
   EXPECT_THAT(list_blockers(2), IsEmpty());
   reports[1].is_disk_stalled = true;
+  EXPECT_THAT(list_blockers(1), ElementsAre("the group root has 2 of 3 replicas caught up"));
+}
+
+TEST_F(ClusterHealthTest, UnreachableFollowerThatTheLeaderCountsMayNotStopBesideALaggingOne) {
+  reports[0].healthy_replica_count = 2;
+  reports[0].unhealthy_followers = {reports[2].id};
+  reports[1] = {.id = reports[1].id};
   EXPECT_THAT(list_blockers(1), ElementsAre("the group root has 2 of 3 replicas caught up"));
 }
 
@@ -117,6 +125,7 @@ TEST_F(ClusterHealthTest, GroupOfFiveHasOneSpare) {
     reports.push_back({.id = {Role::kRoot, 0, index}, .is_reachable = true, .is_ready = true});
   }
   reports[0].healthy_replica_count = 4;
+  reports[0].unhealthy_followers = {reports[4].id};
   reports[4].disconnected_peers = {reports[0].id, reports[1].id, reports[2].id, reports[3].id};
   EXPECT_THAT(list_blockers(1), IsEmpty());
   reports[3].is_disk_stalled = true;
