@@ -1,9 +1,13 @@
 """A shard replica's memory stays in proportion to its budget, and a deletion frees it."""
 
+import re
+import shutil
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
+
+import pytest
 
 import test_slow_disk
 from api_clients import connect_socket
@@ -136,3 +140,34 @@ def test_deletion_returns_the_memory_of_voids(plan_cluster):
     max_mib = compute_documented_mib(key_count // BATCH_SIZE, MAX_KEY_SIZE)
     wait_until(lambda: read_shard_memory_mib(cluster) <= max_mib,
                f"every replica uses at most {max_mib} MiB", timeout=8)
+
+
+def set_available_memory(meminfo_path: Path, size_mib: int) -> None:
+    """Overwrites the file in place, because a node may be reading it."""
+    meminfo_path.touch()
+    with meminfo_path.open("r+") as file:
+        file.write(f"MemAvailable: {size_mib << 10:12} kB\n")
+
+
+@pytest.mark.usefixtures("require_namespaces")
+def test_follower_postpones_a_snapshot_while_its_host_lacks_memory(
+        plan_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    key_count = 100_000
+    cluster = start_small_cluster(plan_cluster)
+    assert claim_keys(cluster, cluster.create_sale(key_count), key_count, MAX_KEY_SIZE)
+    follower = find_replica(cluster, "shard", "follower")
+    cluster.kill_nodes(follower)
+    shutil.rmtree(cluster.get_data_directory(follower))
+    meminfo_path = tmp_path / "meminfo"
+    set_available_memory(meminfo_path, 1)
+    cluster.command_prefix = [
+        "unshare", "--map-root-user", "--mount", "sh", "-ec",
+        'mount --bind "$0" /proc/meminfo; exec setpriv --pdeathsig KILL "$@"', meminfo_path]
+    cluster.start_nodes(follower)
+    log_path = cluster.get_log_path(follower)
+    wait_until(lambda: re.search("(discarded a partial|installed a) snapshot",
+                                 log_path.read_text()), f"{follower} gets a snapshot")
+    assert "installed a snapshot" not in log_path.read_text()
+
+    set_available_memory(meminfo_path, 4096)
+    cluster.wait_until_healthy()
