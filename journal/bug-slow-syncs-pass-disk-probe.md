@@ -2,7 +2,7 @@
 
 **Found by** an independent model-run test of the fixes to the operator's tools.
 
-**Symptom.** In an idle group, `status` and `--safe-to-stop` accepted such a disk. Stopping another replica then failed claims for a few seconds.
+**Symptom.** In an idle group, `status` and `--safe-to-stop` accepted such a disk. Stopping another replica then failed claims for a few seconds. A later test showed the same under load with syncs of 1.5 s.
 
 **Cause.** `DiskProbe` accepted any write that ended within 3 s. A request has 1.9 s, and waits for the sync in progress and then for its own.
 

@@ -37,5 +37,5 @@ A replica at its budget first counted as full and then trimmed its heap. Under a
 keys were refused for 100 ms and `status` then showed no problem. The monitor now trims before it publishes a sample. Later fixes added a [latch](bug-memory-full-toggles.md),
 and a [reservation](bug-offers-exhaust-memory.md) for voids, expiries and offers.
 
-The cgroup limits are tested only from files in a temporary directory. Several replicas of one host that receive snapshots at once can still
-exceed its memory.
+The cgroup limits are tested only from files in a temporary directory. Several replicas of one host that receive snapshots at once
+[take turns](bug-concurrent-snapshots-exceed-host-memory.md).
