@@ -157,3 +157,4 @@ def test_rollback_of_a_transfer_stops_the_sale(experiment, role):
     live_keys = [row["key"] for row in rows if row["status"] != "released"]
     # The rows are those that the shards' disks hold.
     assert live_keys == (["first"] if role == "root" else ["holder"]), rows
+    assert not any(row["status"] in ("held", "offered", "confirmed") for row in rows), rows

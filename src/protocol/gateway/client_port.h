@@ -156,6 +156,8 @@ using Operation = std::variant<CreateSale, ControlSale, ResolveSale, ReadSale, L
 struct SeatPage {
   std::vector<SeatRow> rows;
   std::optional<SeatCount> next_after;
+  // The sale has stopped with kDataLoss, so a row may lack the return or void of its seat.
+  bool has_data_loss = false;
 };
 
 // With kSaleExists and kInvalidState, `value` is a SaleConflict.

@@ -59,6 +59,7 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
       last_seat_ = kPositionBase + (number_base_ == 0 ? 0 : kMaxWaitlistCapacity);
       filter_.last_offered_position = kMaxWaitlistCapacity;
       is_sparse_ = true;
+      page_.has_data_loss = true;
     } else {
       runner_.finish_task(*task_, {answer.status});
       return;

@@ -18,8 +18,6 @@ namespace {
 constexpr std::size_t kSnapshotPieceSize = std::size_t{60} << 10U;
 constexpr std::size_t kReportBatchSize = 32;
 constexpr std::uint64_t kEstimatedRecordSize = 256;
-// Exceeds every version that any node can have seen beyond the one that was reported.
-constexpr std::uint64_t kLostVersionMargin = std::uint64_t{1} << 53U;
 
 // The first snapshot piece is a SnapshotHeader and then a HeaderExtension, which format 1 lacks.
 // From format 3 on, kSnapshotFormat follows, and from format 5 on Data::limits_assignments.
@@ -339,7 +337,7 @@ void RootState::apply_command(const FailDirectoryCommand& command) {
   if (std::exchange(data_.has_lost_commits, true)) {
     return;
   }
-  data_.directory.advance_version(command.seen_version + kLostVersionMargin);
+  data_.directory.advance_version(command.seen_version + SaleDirectory::kLostVersionMargin);
   std::vector<SaleRecord> records;
   for (const auto& [version, record] : data_.directory.get_records()) {
     if (is_unfinished(*record)) {
@@ -504,8 +502,9 @@ CommandResult RootState::create_sale(const CreateCommand& command, bool is_forma
 
 CommandResult RootState::edit_sale(const EditCommand& command, bool is_format2) {
   const SaleRecord* record = data_.directory.find_by_id(command.sale_id);
+  // A gateway has seen this id committed, and a deleted sale keeps its record.
   if (record == nullptr || record->state == SaleState::kDeleted) {
-    return {Status::kUnknownSale};
+    return {record == nullptr ? Status::kDataLoss : Status::kUnknownSale};
   }
   const SaleSettings settings = merge_edit(record->settings, command.edit);
   if (is_format2 && is_refused_by_format2(*record, settings)) {
@@ -530,7 +529,7 @@ CommandResult RootState::control_sale(const ControlCommand& command, bool is_for
   const SaleRecord* record = data_.directory.find_by_id(command.sale_id);
   if (record == nullptr ||
       (record->state == SaleState::kDeleted && command.action != SaleAction::kDelete)) {
-    return {Status::kUnknownSale};
+    return {record == nullptr ? Status::kDataLoss : Status::kUnknownSale};
   }
   const bool is_pause_change =
       command.action == SaleAction::kPause || command.action == SaleAction::kResume;

@@ -99,6 +99,20 @@ void SaleDirectory::advance_version(std::uint64_t version) {
   }
 }
 
+void SaleDirectory::fail_forgotten_sales(const RecordVisitor& handle_change) {
+  if (version_ < kLostVersionMargin) {
+    return;
+  }
+  for (const auto& [version, stored] : by_version_) {
+    if (version < kLostVersionMargin && is_unfinished(*stored)) {
+      SaleRecord& record = *by_id_.at(stored->id);
+      record.state = SaleState::kFailed;
+      record.final_lengths.clear();
+      handle_change(record);
+    }
+  }
+}
+
 void SaleDirectory::compact_deleted_records() {
   for (; retained_deletions_.size() > kRetainedDeletionCount; retained_deletions_.pop_front()) {
     // Only a root that has lost commits can undo a deletion or repeat a version.

@@ -30,6 +30,9 @@ class SaleDirectory {
 
   // The sales deleted last keep their records, for the operations that are in flight.
   static constexpr std::size_t kRetainedDeletionCount = 256;
+  // A root that has lost commits adds this to its version. It exceeds every version that any node
+  // can have seen beyond the one that was reported.
+  static constexpr std::uint64_t kLostVersionMargin = std::uint64_t{1} << 53U;
   static constexpr std::size_t kMaxUpdateRecordCount = 4096;
 
   explicit SaleDirectory(Role role = Role::kRoot) : role_(role) {}
@@ -69,6 +72,9 @@ class SaleDirectory {
   void extract_deletions(DirectoryUpdate& update, const RecordVisitor& handle_change);
   // Precondition: every change up to `version` is stored.
   void advance_version(std::uint64_t version);
+  // A root that has lost commits fails the unfinished sales that it knows, so it has forgotten
+  // every other unfinished one. Sets those to kFailed, and calls `handle_change` for each.
+  void fail_forgotten_sales(const RecordVisitor& handle_change);
   void compact_deleted_records();
 
   // Returns true if the changes after `cursor` may be too many to send to every child at once.

@@ -310,6 +310,8 @@ void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
   }
   if (update.version) {
     directory_.advance_version(*update.version);
+    directory_.fail_forgotten_sales(
+        [&changed_records](const SaleRecord& record) { changed_records.push_back(&record); });
   }
   for (const SaleRecord* record : changed_records) {
     handler_.handle_sale_change(*record);

@@ -33,9 +33,11 @@ void write_count_fields(const CountFields& fields, DocumentBuffer& buffer) {
 }
 
 // Writes null for `number` 0.
-void write_hold_fields(const HoldDetails& hold, std::string_view number_name, SeatCount number,
-                       DocumentBuffer& buffer) {
-  buffer << R"(,"status":")" << format_hold_status(hold.status) << R"(",")" << number_name << "\":";
+void write_hold_fields(const HoldDetails& hold, bool has_data_loss, std::string_view number_name,
+                       SeatCount number, DocumentBuffer& buffer) {
+  buffer << R"(,"status":")"
+         << (has_data_loss && has_status(kLiveStatuses, hold.status) ? "unverified_" : "")
+         << format_hold_status(hold.status) << R"(",")" << number_name << "\":";
   number == 0 ? buffer << "null" : buffer << number;
   write_time_field("returned_at", hold.returned_at, buffer);
 }
@@ -61,7 +63,7 @@ void append_sale(const SaleRecord& record, Bytes& output) {
   output.append(buffer.get_text());
 }
 
-void append_seat_row(const SeatRow& row, Bytes& output) {
+void append_seat_row(const SeatRow& row, bool has_data_loss, Bytes& output) {
   constexpr std::array<std::string_view, 3> kDeliveryNames = {R"("acknowledged")",
                                                               R"("unconfirmed")", R"("gap")"};
   const bool is_offer = row.hold && row.hold->position != 0;
@@ -74,7 +76,7 @@ void append_seat_row(const SeatRow& row, Bytes& output) {
             << (is_offer ? "null" : kDeliveryNames.at(static_cast<std::size_t>(row.delivery)))
             << (row.is_voided ? R"(,"voided":true)" : R"(,"voided":false)");
   if (row.hold) {
-    write_hold_fields(*row.hold, "position", row.hold->position, after_key);
+    write_hold_fields(*row.hold, has_data_loss, "position", row.hold->position, after_key);
     write_time_field("expires_at", row.hold->expires_at, after_key);
   }
   if (row.is_voided) {
@@ -83,17 +85,17 @@ void append_seat_row(const SeatRow& row, Bytes& output) {
   output.append(after_key.get_text()).append("},");
 }
 
-void append_unsold_row(const SeatRow& row, Bytes& output) {
+void append_unsold_row(const SeatRow& row, bool /*has_data_loss*/, Bytes& output) {
   output += fmt::format(R"({{"seat":{}}},)", row.seat.get_value());
 }
 
-void append_waitlist_row(const SeatRow& row, Bytes& output) {
+void append_waitlist_row(const SeatRow& row, bool has_data_loss, Bytes& output) {
   const HoldDetails hold = row.hold.value_or(HoldDetails{HoldStatus::kWaiting});
   output += fmt::format(R"({{"position":{},"key":)", row.seat - kPositionBase);
   http::append_json_string(row.key, output);
   DocumentBuffer after_key;
   write_time_field("granted_at", row.granted_at, after_key);
-  write_hold_fields(hold, "seat", hold.offered_seat.get_value(), after_key);
+  write_hold_fields(hold, has_data_loss, "seat", hold.offered_seat.get_value(), after_key);
   output.append(after_key.get_text()).append("},");
 }
 
@@ -105,7 +107,7 @@ void close_array(Bytes& output) {
 }
 
 Bytes format_page(const SeatPage& page, std::string_view name,
-                  void (*append_row)(const SeatRow&, Bytes&)) {
+                  void (*append_row)(const SeatRow&, bool, Bytes&)) {
   constexpr std::size_t kRowSizeWithoutKey = 112;
   std::size_t size = kRowSizeWithoutKey;
   for (const SeatRow& row : page.rows) {
@@ -114,7 +116,7 @@ Bytes format_page(const SeatPage& page, std::string_view name,
   Bytes output = fmt::format(R"({{"{}":[)", name);
   output.reserve(size);
   for (const SeatRow& row : page.rows) {
-    append_row(row, output);
+    append_row(row, page.has_data_loss, output);
   }
   close_array(output);
   output += fmt::format(",\"next_after\":{}}}\n",
