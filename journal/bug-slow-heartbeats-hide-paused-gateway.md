@@ -13,6 +13,6 @@ and then probe it there every 500 ms, once for all of their streams. After 1 s w
 A public route would lose its connection to the authentication timeout every minute.
 
 **Cost.** One connection and two requests a second for each client and gateway process with such streams. Behind an HTTP proxy, most of those requests open a connection.
-A new subscription that reaches the paused gateway still waits for the attempt timeout of 3 s, and a client with a single URL can reach it repeatedly.
+A client with a single URL can [reach the paused gateway again](bug-reconnection-waits-for-paused-gateway.md).
 
 **Test.** `test_subscriptions_beyond_the_heartbeat_budget_leave_a_paused_gateway`, `TestSubscriptionProbesTheProcessOfAStreamWithoutShortHeartbeats`, and its counterpart in `recovery.test.ts`.

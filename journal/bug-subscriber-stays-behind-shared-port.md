@@ -11,7 +11,7 @@ confirms the interval. The consumer's time does not count.
 
 **Rejected.** That interval for every stream would cost a gateway up to 800,000 writes a second.
 
-**Cost.** Four writes a second for each library subscription, [within a budget](bug-heartbeats-saturate-gateway.md). A new subscription that reaches a paused gateway behind a shared port still waits for
-the attempt timeout of 3 s.
+**Cost.** Four writes a second for each library subscription, [within a budget](bug-heartbeats-saturate-gateway.md). A new subscription that reaches a paused gateway behind a shared port [waits for
+a copy](bug-reconnection-waits-for-paused-gateway.md).
 
 **Test.** `TestSubscriptionLeavesAStreamWithoutHeartbeatsAlthoughProbesSucceed`, its counterpart in `recovery.test.ts`, and `test_stream_recovery.py`.

@@ -7,9 +7,11 @@
 **Cause.** Subscriptions took no part in the [limits on attempts](bug-library-connection-storm.md). Their handshakes together outlasted the attempt timeout, and started again.
 Probes waited behind them, and each overdue probe ended all of that gateway's streams, also those with heartbeats.
 
-**Fix.** Both libraries open at most 64 streams at a time. An attempt stops counting after 750 ms, so that a paused gateway behind a shared port delays the others little.
+**Fix.** Both libraries open at most 64 streams at a time.
 A stream with short heartbeats ignores unanswered probes. TypeScript creates its TLS context once. The same outage then took 1,059 connections, and every alarm was on time.
 
-**Cost.** Subscriptions open at 64 per round trip, and at 85 a second while no gateway answers. A stream with heartbeats leaves a silent gateway after 1 s instead of about 0.6 s.
+**Cost.** Subscriptions open at 64 per round trip. A stream with heartbeats leaves a silent gateway after 1 s instead of about 0.6 s.
 
-**Test.** `TestFurtherSubscriptionWaitsUntilAnAttemptIsOverdue`, `TestStreamWithHeartbeatsOutlastsUnansweredProbes`, and their counterparts in `attempt_limits.test.ts`.
+**Limit.** The heartbeats of 3,000 streams take most of a core in TypeScript. On a busy machine, such a client had up to 4 of 20 alarms late 15 s after the outage, without any storm of connections.
+
+**Test.** `TestSubscriptionsThatOpenTogetherAreLimited`, `TestStreamWithHeartbeatsOutlastsUnansweredProbes`, and their counterparts in `attempt_limits.test.ts`.

@@ -114,7 +114,7 @@ func TestStalledOperationsDelayNoConfirmation(t *testing.T) {
 	f.expectEqual(receiveValue(t, done), nil)
 }
 
-func TestFurtherSubscriptionWaitsUntilAnAttemptIsOverdue(t *testing.T) {
+func TestSubscriptionsThatOpenTogetherAreLimited(t *testing.T) {
 	f := newFixture(t, 1, Config{})
 	startTime := time.Now()
 	for index := 0; index <= maxAttemptCount; index++ {
@@ -123,6 +123,7 @@ func TestFurtherSubscriptionWaitsUntilAnAttemptIsOverdue(t *testing.T) {
 	for index := 0; index <= maxAttemptCount; index++ {
 		f.receiveRequest()
 	}
+	// The last request is a copy.
 	f.expectEqual(time.Since(startTime) >= hedgeDelay, true)
 }
 

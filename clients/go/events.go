@@ -117,25 +117,23 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 	message := request{method: http.MethodGet, path: path, header: map[string]string{heartbeatHeader: heartbeatIntervalMs}}
 	permits := c.attemptLimits.selectSemaphore("subscribe", false)
 	for permits.acquirePermit(ctx) {
-		// A paused gateway behind a shared port passes probes, and must not keep the permits for long.
-		permitTimer := time.AfterFunc(hedgeDelay, permits.releasePermit)
-		releasePermit := func() {
-			if permitTimer.Stop() {
-				permits.releasePermit()
-			}
-		}
+		hasStarted := false
 		target, _ = c.gateways.selectGateway(target)
 		err := c.gateways.readStream(ctx, target, message, func(event Event) bool {
 			if event.Type == streamStartType {
-				releasePermit()
+				hasStarted = true
+				permits.releasePermit()
 				// With this header, a reconnection gets the last events of a sale that has been deleted.
-				message.header["Last-Event-ID"] = "0"
+				// An abandoned copy may still read the previous map.
+				message.header = map[string]string{heartbeatHeader: heartbeatIntervalMs, "Last-Event-ID": "0"}
 			} else {
 				delays = backoff{}
 			}
 			return handle(event)
 		})
-		releasePermit()
+		if !hasStarted {
+			permits.releasePermit()
+		}
 		failure, isTransient := err.(*transientError)
 		if !isTransient {
 			return err
@@ -148,6 +146,40 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 		}
 	}
 	return c.checkContext(parent)
+}
+
+// openStream sends a copy of message after each hedgeDelay, and returns the first response. Behind
+// a proxy or a shared port, a paused gateway passes probes and can get any copy.
+func (p *gatewayPool) openStream(ctx context.Context, target *gateway, message request) (*http.Response, error) {
+	type result struct {
+		index int
+		reply *http.Response
+		err   error
+	}
+	results := make(chan result, attemptTimeout/hedgeDelay)
+	var cancels []context.CancelFunc
+	ticker := time.NewTicker(hedgeDelay)
+	defer ticker.Stop()
+	for {
+		if index := len(cancels); index < cap(results) {
+			copyContext, cancel := context.WithCancel(ctx)
+			cancels = append(cancels, cancel)
+			go func() {
+				reply, err := p.openResponse(copyContext, target, message)
+				results <- result{index, reply, err}
+			}()
+		}
+		select {
+		case <-ticker.C:
+		case first := <-results:
+			for index, cancel := range cancels {
+				if index != first.index {
+					cancel()
+				}
+			}
+			return first.reply, first.err
+		}
+	}
 }
 
 // readStream returns nil once handle returns false.
@@ -169,7 +201,7 @@ func (p *gatewayPool) readStream(parent context.Context, target *gateway, messag
 	}()
 	idleTimer := time.AfterFunc(attemptTimeout, cancel)
 	defer idleTimer.Stop()
-	reply, err := p.openResponse(ctx, target, message)
+	reply, err := p.openStream(ctx, target, message)
 	if err != nil {
 		return &transientError{cause: err}
 	}

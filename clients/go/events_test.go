@@ -80,6 +80,17 @@ func TestSubscriptionProbesTheProcessOfAStreamWithoutShortHeartbeats(t *testing.
 	f.expectEqual(receiveValue(t, done), nil)
 }
 
+func TestSubscriptionSendsCopiesOfAnUnansweredRequest(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	done := make(chan error, 1)
+	go func() { done <- f.client.Subscribe(background, "sale", func(Event) bool { return true }) }()
+	first := f.receiveRequest()
+	f.receiveRequest()
+	// The first request is still in flight, which it would not be before a retry.
+	first.sendReply(200, "event: deleted\ndata: {}\n\n")
+	f.expectEqual(receiveValue(t, done), nil)
+}
+
 func TestSubscriptionKeepsAStreamWithALongerHeartbeatInterval(t *testing.T) {
 	f := newFixture(t, 1, Config{})
 	done := make(chan error, 1)

@@ -11,7 +11,7 @@ import pytest
 import redis
 
 from client_driver import Driver
-from known_issues import PlanCluster
+from known_issues import PlanCluster, expect_failure
 from local_cluster import TIMEOUT_SECONDS, Cluster, wait_until
 from proxies import is_listening
 from test_client_libraries import connect_client, driver_command  # noqa: F401
@@ -58,27 +58,42 @@ def spend_heartbeat_budget(cluster: Cluster) -> Iterator[None]:
         yield
 
 
+def measure_alarm_delay(cluster: Cluster, clients: list[Driver]) -> float:
+    """Returns the seconds until all subscriptions have an alarm that fires in gateway-0's pause."""
+    sale = cluster.create_sale(1)
+    subscriptions = [(client, client.start_call("subscribe", sale))
+                     for client in clients for _ in range(16)]
+    for client, events in subscriptions:
+        assert client.receive_message(events)["type"] == "open"
+    time.sleep(1)
+    with cluster.pause_nodes("gateway-0"):
+        start_time = time.monotonic()
+        cluster.claim_seat(sale, "winner", node_id="gateway-1")
+        for client, events in subscriptions:
+            assert client.receive_message(events)["type"] == "sold_out"
+        return time.monotonic() - start_time
+
+
 def test_subscriptions_beyond_the_heartbeat_budget_leave_a_paused_gateway(
         cluster: Cluster, connect_client: Callable[..., Driver]) -> None:  # noqa: F811
     start_second_gateway(cluster)
-    sale = cluster.create_sale(1)
     urls = ["http://{}:{}".format(*address)
             for address in ((cluster.host, CLIENT_PORT), cluster.get_address("gateway-1"))]
     with spend_heartbeat_budget(cluster):
         # A client's probes of the shared port can reach either gateway.
         clients = [connect_client(cluster, gateways=urls) for _ in range(4)]
-        subscriptions = [(client, client.start_call("subscribe", sale))
-                         for client in clients for _ in range(16)]
-        for client, events in subscriptions:
-            assert client.receive_message(events)["type"] == "open"
-        time.sleep(1)
-        with cluster.pause_nodes("gateway-0"):
-            start_time = time.monotonic()
-            cluster.claim_seat(sale, "winner", node_id="gateway-1")
-            for client, events in subscriptions:
-                assert client.receive_message(events)["type"] == "sold_out"
-            # Half of the timeout for a stream without short heartbeats.
-            assert time.monotonic() - start_time < 10
+        # Half of the timeout for a stream without short heartbeats.
+        assert measure_alarm_delay(cluster, clients) < 10
+
+
+@expect_failure("each copy of a reconnection to one URL can reach the paused gateway again",
+                is_strict=False)
+def test_subscriptions_of_a_single_url_leave_a_paused_gateway_within_2_s(
+        cluster: Cluster, connect_client: Callable[..., Driver]) -> None:  # noqa: F811
+    start_second_gateway(cluster)
+    urls = [f"http://{cluster.host}:{CLIENT_PORT}"]
+    clients = [connect_client(cluster, gateways=urls) for _ in range(2)]
+    assert measure_alarm_delay(cluster, clients) < 2
 
 
 def test_redis_client_leaves_a_gateway_that_is_cut_off(cluster: Cluster) -> None:

@@ -98,23 +98,30 @@ async function acceptStream(stream: IncomingMessage): Promise<Response> {
   return { statusCode: 200, stream };
 }
 
-/** Releases the caller's permit at the response, or once that is overdue. */
-async function openStream(pool: GatewayPool, url: string, request: Request, signal: AbortSignal) {
-  let hasPermit = true;
-  const releasePermit = () => {
-    if (hasPermit) {
-      hasPermit = false;
+/**
+ * Sends a copy of `request` after each HEDGE_DELAY_MS, and returns the first response. Behind a
+ * proxy or a shared port, a paused gateway passes probes and can get any copy. Releases the
+ * caller's permit.
+ */
+function openStream(pool: GatewayPool, url: string, request: Request, signal: AbortSignal) {
+  const scope = new AbortScope(signal);
+  let isDecided = false;
+  return new Promise<Response>((resolve) => {
+    const sendCopy = async () => {
+      const response = await pool.transport.sendRequest(url, request, scope.signal, acceptStream);
+      if (isDecided) {
+        response.stream?.destroy();
+        return;
+      }
+      isDecided = true;
+      clearInterval(timer);
+      scope.abort();
       pool.attemptLimits.subscriptions.releasePermit();
-    }
-  };
-  // A paused gateway behind a shared port passes probes, and must not keep the permits for long.
-  const timer = setTimeout(releasePermit, HEDGE_DELAY_MS);
-  try {
-    return await pool.transport.sendRequest(url, request, signal, acceptStream);
-  } finally {
-    clearTimeout(timer);
-    releasePermit();
-  }
+      resolve(response);
+    };
+    const timer = setInterval(() => void sendCopy(), HEDGE_DELAY_MS);
+    void sendCopy();
+  });
 }
 
 /** Yields the events of one connection, and returns the response that opened it. */

@@ -105,7 +105,7 @@ test("stalled operations delay no confirmation", async () => {
   assert.deepEqual(await Promise.all(permits), [true, true]);
 });
 
-test("a further subscription waits until an attempt is overdue", async (context) => {
+test("subscriptions that open together are limited", async (context) => {
   const { client, receiveRequest } = await createFixture(context);
   const startTime = performance.now();
   for (let index = 0; index <= MAX_ATTEMPT_COUNT; index++) {
@@ -117,7 +117,7 @@ test("a further subscription waits until an attempt is overdue", async (context)
   for (let index = 0; index <= MAX_ATTEMPT_COUNT; index++) {
     await receiveRequest();
   }
-  // A timer counts from the start of its iteration of the event loop.
+  // The last request is a copy. A timer counts from the start of its iteration of the event loop.
   assert(performance.now() - startTime >= HEDGE_DELAY_MS / 2);
 });
 

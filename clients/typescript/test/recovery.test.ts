@@ -153,6 +153,20 @@ test(
   },
 );
 
+test(
+  "a subscription sends copies of an unanswered request",
+  { timeout: 10_000 },
+  async (context) => {
+    const { client, receiveRequest } = await createFixture(context);
+    const event = client.subscribe("sale").next();
+    const first = await receiveRequest();
+    await receiveRequest();
+    // The first request is still in flight, which it would not be before a retry.
+    first.sendReply(200, "event: deleted\ndata: {}\n\n");
+    assert.equal((await event).value?.type, "deleted");
+  },
+);
+
 test("a lost connection is retried with rejectUnauthorized: false", async (context) => {
   // A pre-shared key leaves the server without a certificate that could be verified.
   const psk = Buffer.alloc(32, 1);
