@@ -10,8 +10,10 @@ still caused 2 to 5 elections a minute under the [handover policy](bug-handover-
 **Fix.** Replicas probe each other (`PeerProber`), since a leader alone cannot tell its own slow link from a group that is far apart. The upper quartile of the round trips shows delay and loss alike.
 A slow leader hands over, and a slow follower is avoided, as with a [slow disk](bug-slow-successor.md). Where lost links soon return, a [tunnel](bug-two-cuts-withhold-alarm.md) replaces the handover.
 
-**Failed attempt.** At first every probe counted. A leader whose log saturated its links then looked slow, and 7 of 12 seeds of `low_bandwidth` and 2 of 12 of `zones` changed leaders during an overload.
+**Failed attempts.** At first every probe counted. A leader whose log saturated its links then looked slow, and 7 of 12 seeds of `low_bandwidth` and 2 of 12 of `zones` changed leaders during an overload.
 Probes now do not count during an overload or a follower's catch-up, so a slow leader stays for as long as its shard is overloaded.
+With damping only after a returned link, each group still had one handover at its first long loss, which failed the lossy host's test in 4 of 20 runs. A replica's slow probes now start
+the damping too, and 30 of 30 runs passed. A lossy host without a replica can still cause that one handover in each group.
 
 **Cost.** 16 small frames a second between two replicas.
 

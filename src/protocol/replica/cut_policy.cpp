@@ -111,6 +111,12 @@ void CutPolicy::update_own_report(const NeighborStatus& status, TimePoint now) {
       child = lost_children_.erase(child);
     }
   }
+  // Packet loss on a replica's host shows in the probes long before a child is lost.
+  for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
+    if (status.peers != nullptr && status.peers->has_slower_network(peer)) {
+      flap_time_ = now;
+    }
+  }
   report.is_flapping = flap_time_ > now - kFlapDampingPeriod;
   replica_.set_link_report(std::move(report));
 }

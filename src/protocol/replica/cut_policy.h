@@ -89,7 +89,8 @@ class CutPolicy {
   // Whether this replica is cut off from the root, and when it last became so as a leader.
   bool is_root_cut_ = false;
   TimePoint root_cut_time_ = TimePoint::min();
-  // When a child was last heard soon after its loss, or the root was cut off repeatedly.
+  // When a child was last heard soon after its loss, the root was cut off repeatedly, or a peer's
+  // network was slow.
   TimePoint flap_time_ = TimePoint::min();
   // By PeerIndex: when that follower's reply was last overdue.
   raft::PeerVector<TimePoint> overdue_times_ =

@@ -15,10 +15,11 @@ constexpr Duration kLatenessCheckInterval = raft::kHeartbeatInterval / 4;
 constexpr std::uint64_t kSlowFactor = 3;
 constexpr Duration kMinSlowRoundTrip = raft::kHeartbeatInterval;
 
-bool is_far_slower(const SpeedReport& report, const SpeedReport& other) {
+bool is_far_slower(const SpeedReport& report, const SpeedReport& other,
+                   std::uint32_t QuorumRoundTrip::*other_delay) {
   return report.round_trip && other.round_trip &&
          report.round_trip->network_us * 1us > kMinSlowRoundTrip &&
-         report.round_trip->network_us > kSlowFactor * other.round_trip->max_us;
+         report.round_trip->network_us > kSlowFactor * ((*other.round_trip).*other_delay);
 }
 
 std::uint32_t select_microseconds(std::vector<Duration>& delays, std::size_t rank) {
@@ -91,12 +92,15 @@ TimePoint PeerProber::flush(bool was_slow_leader, bool is_congested, TimePoint n
 }
 
 bool PeerProber::is_peer_faster(raft::PeerIndex peer) const {
-  return is_far_slower(own_report_, peers_.at(peer).report);
+  return is_far_slower(own_report_, peers_.at(peer).report, &QuorumRoundTrip::max_us);
+}
+
+bool PeerProber::has_slower_network(raft::PeerIndex peer) const {
+  return is_far_slower(peers_.at(peer).report, own_report_, &QuorumRoundTrip::network_us);
 }
 
 bool PeerProber::is_peer_slow(raft::PeerIndex peer) const {
-  const SpeedReport& report = peers_.at(peer).report;
-  return report.was_slow_leader || is_far_slower(report, own_report_);
+  return peers_.at(peer).report.was_slow_leader || has_slower_network(peer);
 }
 
 void PeerProber::record_lateness(TimePoint now) {
@@ -112,7 +116,7 @@ std::optional<QuorumRoundTrip> PeerProber::compute_round_trip(TimePoint now) con
   std::vector<Duration> quartiles;
   std::vector<Duration> maximums;
   for (const Peer& peer : peers_) {
-    if (!peer.samples.full() || peer.reply_time < now - raft::kAbsenceTimeout) {
+    if (peer.samples.size() < kSampleCount / 2 || peer.reply_time < now - raft::kAbsenceTimeout) {
       continue;
     }
     std::vector<Duration> delays;
@@ -122,7 +126,7 @@ std::optional<QuorumRoundTrip> PeerProber::compute_round_trip(TimePoint now) con
       maximum = std::max(maximum, sample.total_delay);
     }
     std::ranges::sort(delays);
-    quartiles.push_back(delays.at(kSampleCount * 3 / 4));
+    quartiles.push_back(delays.at(delays.size() - kSampleCount / 4));
     maximums.push_back(maximum);
   }
   // With this replica, half of its peers are a majority.

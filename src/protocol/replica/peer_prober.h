@@ -32,7 +32,9 @@ class PeerProber {
   [[nodiscard]] NodeId get_peer_id(raft::PeerIndex peer) const { return peers_.at(peer).id; }
   // Returns true if `peer` reaches a majority far sooner than this replica does.
   [[nodiscard]] bool is_peer_faster(raft::PeerIndex peer) const;
-  // Returns true for the opposite, and if `peer` reports was_slow_leader.
+  // Returns true for the opposite. That only prevents handovers, so it needs less evidence.
+  [[nodiscard]] bool has_slower_network(raft::PeerIndex peer) const;
+  // Also returns true if `peer` reports was_slow_leader.
   [[nodiscard]] bool is_peer_slow(raft::PeerIndex peer) const;
 
  private:

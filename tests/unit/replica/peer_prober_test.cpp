@@ -49,6 +49,7 @@ TEST_F(PeerProberTest, FindsAFasterPeer) {
 
 TEST_F(PeerProberTest, FindsASlowPeer) {
   run_probes(1ms, 140ms);
+  EXPECT_TRUE(prober.has_slower_network(0));
   EXPECT_TRUE(prober.is_peer_slow(0));
   EXPECT_FALSE(prober.is_peer_faster(0));
 }
