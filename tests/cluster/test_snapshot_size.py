@@ -6,7 +6,6 @@ from local_cluster import Cluster
 from resource_usage import (MAX_KEY_SIZE, MAX_QUANTITY, UUID_SIZE, claim_keys, delete_sale,
                             generate_batches, start_small_cluster, void_keys, wait_for_expiry)
 from test_key_erasure import list_files_with_text, wait_for_erasure
-from test_lost_commits import expect_failure
 
 
 def create_expired_holds(cluster: Cluster, key_count: int, quantity: int) -> None:
@@ -36,11 +35,9 @@ def test_expired_holds_fit_into_the_documented_disk_size(plan_cluster):
     assert 3 * snapshot_size <= 3 * (UUID_SIZE + 32) * key_count
 
 
-@expect_failure("the expired holds of another sale delay the erasure of a deleted sale's keys",
-                is_strict=False)
 def test_keys_are_erased_in_time_beside_expired_holds(plan_cluster):
     cluster = start_small_cluster(plan_cluster)
-    create_expired_holds(cluster, key_count=1200, quantity=MAX_QUANTITY)
+    create_expired_holds(cluster, key_count=5000, quantity=MAX_QUANTITY)
     store_and_delete_key(cluster, "deleted-key")
     # The documented 10 s, and 2 s for writing the remaining keys of less than 0.1 MiB.
     time.sleep(12)

@@ -5,13 +5,14 @@
 
 namespace tallytree::raft {
 
-void ErasureSchedule::observe_deletions(std::uint64_t snapshot_size, TimePoint now) {
+void ErasureSchedule::observe_deletions(TimePoint now) {
   const std::uint64_t count = state_machine_.get_deletion_count() + log_.get_truncation_count();
   if (std::exchange(deletion_count_, count) == count) {
     return;
   }
   const TimePoint deadline =
-      now + kMinErasureDelay + std::chrono::seconds(snapshot_size / kSnapshotSizePerSecond);
+      now + kMinErasureDelay +
+      std::chrono::seconds(state_machine_.estimate_key_size() / kSnapshotSizePerSecond);
   // The compaction for this deletion also covers the earlier ones.
   while (!erasures_.empty() && erasures_.back().deadline >= deadline) {
     erasures_.pop_back();

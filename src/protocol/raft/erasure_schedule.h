@@ -11,11 +11,11 @@ namespace tallytree::raft {
 
 // Decides when a compaction must remove data from the store that the replica no longer has: what
 // the state machine deleted, and entries that a later leader replaced. The delay grows with the
-// size of the snapshot, which bounds the average write rate of these compactions, however often
+// size of the stored keys, which bounds the average write rate of these compactions, however often
 // data is deleted. See journal/erasing-deleted-keys.md.
 class ErasureSchedule {
  public:
-  // Each kSnapshotSizePerSecond bytes of the snapshot add one second to the delay.
+  // Each kSnapshotSizePerSecond bytes of keys add one second to the delay.
   static constexpr std::uint64_t kSnapshotSizePerSecond = std::uint64_t{1} << 20U;
 
   // Both references must outlive this object.
@@ -23,7 +23,7 @@ class ErasureSchedule {
       : log_(log), state_machine_(state_machine) {}
 
   // Schedules an erasure if data was deleted or replaced since the last call.
-  void observe_deletions(std::uint64_t snapshot_size, TimePoint now);
+  void observe_deletions(TimePoint now);
   [[nodiscard]] bool is_compaction_due(TimePoint now) const;
   // Must be called for every compaction at the applied index, whatever its cause.
   void record_compaction();

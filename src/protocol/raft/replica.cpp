@@ -338,7 +338,7 @@ void Replica::compact_log(TimePoint now) {
   }
   compaction_check_time_ = now + kHeartbeatInterval;
   snapshot_size_estimate_ = context_.state_machine.estimate_snapshot_size();
-  erasures_.observe_deletions(snapshot_size_estimate_, now);
+  erasures_.observe_deletions(now);
   const bool is_store_oversized =
       applied_index > compacted_index_ &&
       store_.get_stored_size() > 2 * snapshot_size_estimate_ + config_.compaction_slack_size;

@@ -17,6 +17,9 @@ class DeletingStateMachine final : public StateMachine {
   [[nodiscard]] std::uint64_t estimate_snapshot_size() const override { return 0; }
   [[nodiscard]] std::unique_ptr<SnapshotLoader> create_loader() override { return nullptr; }
   [[nodiscard]] std::uint64_t get_deletion_count() const override { return deletion_count_; }
+  [[nodiscard]] std::uint64_t estimate_key_size() const override { return key_size; }
+
+  std::uint64_t key_size = 0;
 
  private:
   std::uint64_t deletion_count_ = 0;
@@ -30,10 +33,11 @@ class ErasureScheduleTest : public testing::Test {
     log.raise_commit_index(last_index);
     log.apply_entries(state_machine, last_index, std::numeric_limits<std::uint64_t>::max());
   }
-  void apply_deletion(std::uint64_t snapshot_size, Duration time) {
+  void apply_deletion(std::uint64_t key_size, Duration time) {
     append_deletion();
     apply_entries(log.get_last_index());
-    schedule.observe_deletions(snapshot_size, TimePoint(time));
+    state_machine.key_size = key_size;
+    schedule.observe_deletions(TimePoint(time));
   }
   [[nodiscard]] bool is_due(Duration time) const {
     return schedule.is_compaction_due(TimePoint(time));
@@ -45,7 +49,7 @@ class ErasureScheduleTest : public testing::Test {
 };
 
 TEST_F(ErasureScheduleTest, DelayGrowsWithTheSnapshot) {
-  schedule.observe_deletions(0, {});
+  schedule.observe_deletions({});
   EXPECT_FALSE(is_due(1h));
   apply_deletion(100 * kMebibyte, 0s);
   EXPECT_FALSE(is_due(104s));
@@ -66,7 +70,8 @@ TEST_F(ErasureScheduleTest, ContinuousDeletionsWriteAtMostOneMebibytePerSecond) 
     // The last entry is never applied, as under load.
     append_deletion();
     apply_entries(log.get_last_index() - 1);
-    schedule.observe_deletions(100 * kMebibyte, TimePoint(time));
+    state_machine.key_size = 100 * kMebibyte;
+    schedule.observe_deletions(TimePoint(time));
     if (is_due(time)) {
       schedule.record_compaction();
       ++compaction_count;
@@ -79,7 +84,7 @@ TEST_F(ErasureScheduleTest, WaitsForEntriesThatMayShareAWriteWithTheDeletion) {
   append_deletion();
   append_empty_entry(2);
   apply_entries(1);
-  schedule.observe_deletions(0, {});
+  schedule.observe_deletions({});
   schedule.record_compaction();
   EXPECT_FALSE(is_due(5s));
   apply_entries(2);
@@ -90,7 +95,7 @@ TEST_F(ErasureScheduleTest, ReplacedEntriesAreErased) {
   append_deletion();
   append_empty_entry(1);
   apply_entries(1);
-  schedule.observe_deletions(0, {});
+  schedule.observe_deletions({});
   EXPECT_TRUE(is_due(5s));
 }
 
