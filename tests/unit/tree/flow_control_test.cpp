@@ -77,6 +77,28 @@ TEST(LaneAdmissionTest, RefusesAtTheLimitAndCountsThatAsDemandForAWhile) {
   EXPECT_EQ(admission.count_recent_refusals(now + 1s), 0);
 }
 
+TEST(LaneAdmissionTest, LargeExcessDoesNotFillABriefRiseOfTheQuota) {
+  constexpr LaneQuota kLowQuota{kQuota.window, 6000, kQuota.window_ms};
+  LaneAdmission admission;
+  TimePoint now(1h);
+  const auto run_period = [&](LaneQuota quota) {
+    (void)admission.count_recent_refusals(now += kTargetDelay);
+    for (std::size_t count = 0; count < std::size_t{2} * kQuota.window; ++count) {
+      ASSERT_FALSE(admission.admit_request(10'000, quota, kMaxGatewayClaimCount));
+    }
+  };
+  ASSERT_FALSE(admission.admit_request(6000, kLowQuota, kMaxGatewayClaimCount));
+  EXPECT_TRUE(admission.admit_request(6000, kQuota, kMaxGatewayClaimCount));
+  run_period(kLowQuota);
+  run_period(kQuota);
+  EXPECT_TRUE(admission.admit_request(5999, kQuota, kMaxGatewayClaimCount));
+  EXPECT_FALSE(admission.admit_request(6000, kQuota, kMaxGatewayClaimCount));
+  // A larger window applies at once.
+  EXPECT_TRUE(admission.admit_request(6999, {7000, 20'000, 150}, kMaxGatewayClaimCount));
+  run_period(kQuota);
+  EXPECT_TRUE(admission.admit_request(9999, kQuota, kMaxGatewayClaimCount));
+}
+
 TEST(LaneAdmissionTest, AdmitsOnlyTheWindowWhileRefusalsWouldFillTheReplyQueues) {
   constexpr std::size_t kMaxReplyCount = 20'000;
   LaneAdmission admission;
