@@ -86,7 +86,6 @@ def test_export_has_the_holds_of_a_sale_whose_edit_the_root_has_lost(cluster):
     assert [row["key"] for row in page["positions"]] == ["next"]
 
 
-@expect_failure("a sale that the root has lost stays open at the other nodes")
 def test_sale_that_the_root_has_lost_gets_data_loss(cluster):
     copy_disks(cluster, "root")
     sale = cluster.create_sale(10)
@@ -96,10 +95,12 @@ def test_sale_that_the_root_has_lost_gets_data_loss(cluster):
     wait_until(lambda: cluster.send_request("POST", f"/v1/sales/{sale}/claims",
                                             headers={"Idempotency-Key": "late"}).status == 500,
                "a claim gets data_loss", timeout=5)
+    assert [entry["state"] for entry in cluster.run_json_command("sale", "list")["sales"]] == [
+        "failed"]
+    assert cluster.send_request("POST", f"/v1/sales/{sale}/close").body["code"] == "data_loss"
+    assert [row["key"] for row in list_seats(cluster, sale)] == ["early"]
 
 
-@expect_failure("a reply precedes the logging of its block, so a restored root can repeat the seat",
-                is_strict=False)
 def test_seat_is_shown_only_once_its_shard_has_logged_it(cluster):
     sale = cluster.create_sale(10)
     read_sale(cluster, sale)
@@ -128,7 +129,6 @@ def test_shard_that_loses_a_confirmation_or_void_stops_the_sale(cluster, action,
     assert (reply.get("code") or reply.get("status")) in (outcome, "data_loss")
 
 
-@expect_failure("the export of a stopped sale shows a former holder as the current one")
 def test_export_after_a_loss_shows_no_former_holder_as_current(cluster):
     sale = cluster.create_sale(1, **HOLDS)
     for key in "holder", "next":
@@ -139,7 +139,8 @@ def test_export_after_a_loss_shows_no_former_holder_as_current(cluster):
     wait_until(lambda: look_up_key(cluster, sale, "next")["status"] == "offered", "the offer")
     restore_disks(cluster, "shard", list(cluster.nodes))
     wait_for_data_loss(cluster, sale)
-    assert [row["key"] for row in list_seats(cluster, sale) if row["status"] == "held"] == []
+    assert [(row["key"], row["status"]) for row in list_seats(cluster, sale)] == [
+        ("holder", "unverified_held")]
 
 
 @expect_failure("count includes the seats of a gateway that failed before its replies")

@@ -11,12 +11,8 @@ namespace {
 
 // A peer learns of a machine failure only from a timeout or from the restarted machine.
 constexpr Duration kMaxSilentCloseDelay = 3s;
-// Covers the way of a block from the root into a quorum of the shard, without faults.
-constexpr Duration kBlockLoggingDelay = 150ms;
-// Covers the root's tick interval, a tick's way to the shards and one claim, without faults.
-constexpr Duration kDetectableBackupAge = 400ms;
-// Covers the restart of the root and the commit that records a loss, without faults.
-constexpr Duration kWatermarkDelay = 1500ms;
+// Exceeds the root's tick interval.
+constexpr Duration kOldBackupAge = 400ms;
 constexpr Duration kBackupInterval = 50ms;
 
 }  // namespace
@@ -337,6 +333,8 @@ void FaultInjector::schedule_data_loss() {
   if (is_root && random_.draw_chance(66)) {
     first_fault_time_ = TrueTime::max();
     keeps_watermarks_ = random_.draw_chance(50);
+    min_backup_age_ = random_.draw_element<Duration>({0ms, kOldBackupAge});
+    context_.may_lose_seal = true;
     return poll_root_rollback(0);
   }
   const auto& groups = cluster_.get_groups();
@@ -347,24 +345,17 @@ void FaultInjector::schedule_data_loss() {
     return;
   }
   context_.scheduler.schedule_after(delay, [this, &group] { inject_data_loss(group); });
-  // A restored disk can have the root's latest tick. Only the memory of other nodes then reveals
-  // the loss, until its blocks are logged, so no other fault may occur; see docs/guarantees.md.
-  if (is_root) {
-    context_.may_lose_seal = true;
-    first_fault_time_ = context_.get_time() + delay + kBlockLoggingDelay;
-  }
+  context_.may_lose_seal = is_root;
 }
 
-// Restores the root right after the first grant that ends a period without any, because no shard
-// has logged a block then. Only a tick can reveal that loss, or a watermark if the disks are
-// recent.
+// Restores the root right after the first grant that ends a period without any, because the
+// block of that grant may then be the only evidence of the loss.
 void FaultInjector::poll_root_rollback(std::uint64_t previous_grant_count) {
   const TrueTime now = context_.get_time();
   const auto entry = context_.statistics.counts.find("claim.granted");
   const std::uint64_t grant_count = entry == context_.statistics.counts.end() ? 0 : entry->second;
   if (grant_count != previous_grant_count) {
-    const auto end =
-        root_backups_.upper_bound(keeps_watermarks_ ? now : now - kDetectableBackupAge);
+    const auto end = root_backups_.upper_bound(now - min_backup_age_);
     if (end != root_backups_.begin()) {
       return inject_root_rollback(std::prev(end)->second);
     }
@@ -383,7 +374,7 @@ void FaultInjector::poll_root_rollback(std::uint64_t previous_grant_count) {
 
 void FaultInjector::inject_root_rollback(const std::vector<raft::MemoryLogStore::Disk>& backups) {
   context_.has_lost_data = true;
-  first_fault_time_ = context_.get_time() + (keeps_watermarks_ ? kWatermarkDelay : 0ns);
+  first_fault_time_ = context_.get_time();
   context_.damaged_replica = {Role::kRoot};
   context_.statistics.record_event(keeps_watermarks_ ? "fault.recent_rollback"
                                                      : "fault.root_rollback");

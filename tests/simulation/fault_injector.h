@@ -58,6 +58,7 @@ class FaultInjector {
   TrueTime first_fault_time_{};
   // Whether the combiners and gateways survive a rollback of the root.
   bool keeps_watermarks_ = false;
+  Duration min_backup_age_{};
   // The root's disks at times since the last grant.
   std::map<TrueTime, std::vector<raft::MemoryLogStore::Disk>> root_backups_;
   std::uint64_t undo_count_ = 0;

@@ -220,8 +220,10 @@ class OpenLoopTest {
     const TrueTime start_time = context_.get_time();
     context_.scheduler.run_for(plan_.trigger_duration);
     const Latencies latencies = measure_latencies(start_time, TrueTime::max());
-    check_target(latencies.failure_count == 0 && latencies.granted_p99 > latency &&
-                     latencies.granted_p99 <= kMaxGrantedP99,
+    // A claim waits for the commits of its key and of its block, and each for up to two syncs.
+    const Duration max_granted_p99 = std::max<Duration>(kMaxGrantedP99, 4 * latency + 50ms);
+    check_target(latencies.failure_count == 0 && latencies.granted_p99 > 2 * latency &&
+                     latencies.granted_p99 <= max_granted_p99,
                  "with syncs of {} ms, {} attempts failed and granted p99 was {} ms", latency / 1ms,
                  latencies.failure_count, latencies.granted_p99 / 1ms);
   }

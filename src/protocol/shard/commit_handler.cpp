@@ -86,10 +86,12 @@ void CommitHandler::handle_applied_operation(const ShardOperation& operation) {
     sale->get_deliveries().handle_applied_gap(gap->range);
   } else if (const auto* revocation = std::get_if<RevokeGap>(&operation)) {
     sale->handle_applied_revocation(revocation->range);
-  } else if (std::holds_alternative<SaleBlock>(operation) &&
-             sale->get_record().state != SaleState::kOpen) {
+  } else if (const auto* block = std::get_if<SaleBlock>(&operation)) {
+    sale->handle_logged_block(block->block);
     // In an open sale, the next report of new keys lets the root forget this block.
-    sales_.schedule_report(*sale);
+    if (sale->get_record().state != SaleState::kOpen) {
+      sales_.schedule_report(*sale);
+    }
   }
 }
 

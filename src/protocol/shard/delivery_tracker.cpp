@@ -26,7 +26,7 @@ DeliveryTracker::DeliveryTracker(SaleId sale_id, Ledger& ledger, EntryBuilder& e
 
 void DeliveryTracker::record_served_length(TimePoint now) {
   expire_originals(now);
-  timeouts_.emplace_back(now + kDeliveryTimeout, ledger_.get_served_length());
+  timeouts_.emplace_back(now + kDeliveryTimeout, ledger_.logged_block_length);
 }
 
 std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range, TimePoint now) {

@@ -33,7 +33,7 @@ class DeliveryTracker {
       prefetch_object(timeouts_.back());
     }
   }
-  // Starts the delivery timeout of the seats that the ledger has newly served.
+  // Starts the delivery timeout of the seats whose blocks the ledger has newly logged.
   void record_served_length(TimePoint now);
   // Returns the id of another delivery of `range`, or nullopt if that must wait until
   // handle_applied_revocation.

@@ -76,8 +76,6 @@ class EntryBuilder {
     close_full_entry();
     append_alternative<ShardOperation>(entry_, operation);
   }
-  // A client now waits for the operations appended so far.
-  void mark_urgent() { is_urgent_ = !entry_.empty(); }
   // The next flush proposes the entry. Precondition: it has an operation.
   void mark_due() { deadline_ = TimePoint::min(); }
   [[nodiscard]] bool is_due(TimePoint now) const { return is_urgent_ || now >= deadline_; }

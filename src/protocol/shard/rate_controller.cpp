@@ -18,8 +18,16 @@ void RateController::update_quota(const Inputs& inputs, TimePoint now) {
     update_averages(*sample, inputs.waiting_count);
   }
   log_.record_commits(inputs.applied_index, inputs.demand > quota_.window, now);
-  quota_ = compute_quota(std::min(get_cpu_rate(), log_.get_rate_limit()),
-                         log_.get_window_latency() + inputs.root_latency);
+  const double rate = std::min(get_cpu_rate(), log_.get_rate_limit());
+  const Duration latency = log_.get_window_latency() + inputs.root_latency;
+  quota_ = compute_quota(rate, latency);
+  // A committed key waits for its block in no queue, so kMaxQueueDelay must not cut that time off.
+  const Duration block_time = std::clamp<Duration>(kTargetDelay + latency - kMaxQueueDelay, 0ns,
+                                                   std::min(inputs.root_latency, kMaxQueueDelay));
+  const auto block_count =
+      static_cast<std::uint32_t>(quota_.window * Seconds(block_time) / (quota_.window_ms * 1ms));
+  quota_.window += block_count;
+  quota_.max_pending_count += block_count;
   if (log_.get_rate_limit() < get_cpu_rate()) {
     // One sync of a saturated log can hold a whole window, and a claim waits for it after the
     // queue.

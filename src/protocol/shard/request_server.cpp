@@ -307,7 +307,7 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
   } else if (const auto* lookup = std::get_if<LookupRequest>(&request)) {
     answer_after_read(lookup->sale_id, origin,
                       [this, origin, key = Bytes(lookup->key)](const SaleServer& current) {
-                        holds_.answer_lookup(current, origin, key);
+                        answer_lookup(current.get_id(), origin, key);
                       });
   } else if (const auto* page = std::get_if<PageRequest>(&request)) {
     handle_page_request(origin, *page);
@@ -320,6 +320,19 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
     } else {
       answer_after_read(filter->sale_id, origin, handle_chunk);
     }
+  }
+}
+
+void RequestServer::answer_lookup(SaleId sale_id, const Origin& origin, const Bytes& key) {
+  SaleServer* sale = sales_.find_sale(sale_id);
+  if (sale == nullptr || sale->get_record().state == SaleState::kFailed) {
+    context_.combiners.send_answer(origin,
+                                   {sale == nullptr ? Status::kUnknownSale : Status::kDataLoss});
+  } else if (sale->has_unlogged_block(key)) {
+    sale->defer_until_logged(key,
+                             [this, sale_id, origin, key] { answer_lookup(sale_id, origin, key); });
+  } else {
+    holds_.answer_lookup(*sale, origin, key);
   }
 }
 

@@ -65,6 +65,8 @@ class RequestServer {
                             bool is_directory_confirmed);
   void defer_request(const Origin& origin, ByteView request);
   void handle_sale_request(SaleServer& sale, const Origin& origin, const Request& request);
+  // Precondition: a ReadIndex that started after the lookup arrived is confirmed.
+  void answer_lookup(SaleId sale_id, const Origin& origin, const Bytes& key);
   void handle_page_request(const Origin& origin, const PageRequest& request);
   // Calls `answer` after a ReadIndex, or answers kUnknownSale if the sale is deleted by then.
   void answer_after_read(SaleId sale_id, const Origin& origin,

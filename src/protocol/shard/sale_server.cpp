@@ -153,7 +153,7 @@ void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record)
     return;
   }
   const std::uint64_t revocation_count = deliveries_.get_proposed_revocation_count();
-  if (record.first_index < ledger_.get_served_length()) {
+  if (record.first_index < ledger_.logged_block_length) {
     Grant grant = ledger_.create_grant(id_, record);
     if (const auto delivery_id =
             deliveries_.begin_redelivery({grant.first_index, grant.quantity}, context_.now)) {
@@ -176,7 +176,7 @@ void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record)
 
 void SaleServer::answer_void(const Origin& origin, ByteView key) {
   const auto known = ledger_.keys.find_key(hash_claim_key(record_.hash_key, key), key);
-  if (known && known->first_index >= ledger_.get_served_length() &&
+  if (known && known->first_index >= ledger_.logged_block_length &&
       !find_final_refusal(known->first_index)) {
     ++context_.waiting_claim_count;
     duplicates_.emplace(known->first_index, Waiter{origin, *known, context_.now, true});
@@ -245,13 +245,30 @@ bool SaleServer::handle_block(const Block& block) {
   }
   if (is_next_block(block)) {
     proposed_block_length_ = block.range.get_end();
-    context_.entries.append_deferrable(SaleBlock{id_, block});
+    context_.entries.append_urgent(SaleBlock{id_, block});
   }
+  return true;
+}
+
+void SaleServer::handle_logged_block(const Block& block) {
   deliveries_.record_served_length(context_.now);
   // Duplicates go first, so that a dead original does not make a gap of a seat that is awaited.
   retry_duplicates(block.range.first_index, block.range.get_end());
   answer_originals();
-  return true;
+}
+
+bool SaleServer::has_unlogged_block(ByteView key) const {
+  const auto record = ledger_.logged_block_length < ledger_.get_served_length()
+                          ? ledger_.find_record(key)
+                          : std::nullopt;
+  return record && record->first_index >= ledger_.logged_block_length &&
+         record->first_index < ledger_.get_served_length();
+}
+
+void SaleServer::defer_until_logged(ByteView key, std::function<void()> resume) {
+  ++context_.waiting_claim_count;
+  duplicates_.emplace(ledger_.find_record(key).value().first_index,
+                      Waiter{.start_time = context_.now, .resume = std::move(resume)});
 }
 
 void SaleServer::handle_state_change() {
@@ -301,7 +318,7 @@ Answer SaleServer::look_up_key(ByteView key) const {
 
 std::optional<Grant> SaleServer::find_grant(ByteView key) const {
   const auto known = ledger_.keys.find_key(hash_claim_key(record_.hash_key, key), key);
-  if (!known || known->first_index >= ledger_.get_served_length()) {
+  if (!known || known->first_index >= ledger_.logged_block_length) {
     return std::nullopt;
   }
   return ledger_.create_grant(id_, *known);
@@ -350,7 +367,7 @@ void SaleServer::answer_unlogged(const Origin& origin, Status status, const KeyR
 }
 
 void SaleServer::answer_originals() {
-  const LedgerIndex served_length = ledger_.get_served_length();
+  const LedgerIndex served_length = ledger_.logged_block_length;
   while (!originals_.empty() && originals_.front().first_index < served_length) {
     OriginalRun& run = originals_.front();
     context_.root_latency.record_sample(context_.now - run.start_time, context_.now);
@@ -419,7 +436,9 @@ void SaleServer::retry_duplicates(LedgerIndex first_index, LedgerIndex end_index
   duplicates_.erase(begin, end);
   context_.waiting_claim_count -= waiters.size();
   for (const auto& [index, waiter] : waiters) {
-    if (waiter.client_void_time) {
+    if (waiter.resume) {
+      waiter.resume();
+    } else if (waiter.client_void_time) {
       repeat_client_void(waiter.origin, waiter.record, *waiter.client_void_time);
     } else if (waiter.is_void) {
       answer_void(waiter.origin, waiter.record.key);

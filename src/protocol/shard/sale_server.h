@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/devector.hpp>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -45,7 +46,8 @@ struct LeaderContext {
   std::int64_t lookup_headroom = 0;
   // See LedgerMemory.
   std::uint64_t unknown_void_size = 0;
-  // From the commit of a key to its block. The root handles only lengths, so it has no queue.
+  // From the commit of a key to that of its block. The root handles only lengths, so it has no
+  // queue.
   WindowedMinimum root_latency{kMaxQueueDelay};
   // Temporary storage for encoding one request.
   Bytes request_buffer;
@@ -91,7 +93,7 @@ class SaleServer {
   void handle_added_keys(const OriginRun& origins, LedgerIndex first_index, Quantity quantity);
   void handle_applied_duplicate(const Origin& origin, const LoggedClaim& claim,
                                 const std::optional<KeyRecord>& record);
-  // Answers a claim whose key is in the ledger, now or once it has a block.
+  // Answers a claim whose key is in the ledger, now or once its block is logged.
   void answer_known_key(const Origin& origin, const KeyRecord& record);
   // Answers an applied void with the key's seats, once a logged key has its block or never gets
   // one.
@@ -109,6 +111,13 @@ class SaleServer {
   void prefetch_for_block() const;
   // Returns false if `block` does not continue the ledger.
   [[nodiscard]] bool handle_block(const Block& block);
+  // No answer shows a block before this call. A root that loses the block is then detected,
+  // whatever else fails.
+  void handle_logged_block(const Block& block);
+  [[nodiscard]] bool has_unlogged_block(ByteView key) const;
+  // Calls `resume` once the block of `key` is logged or the sale's state changes, unless
+  // kRequestTimeout passes first. Precondition: has_unlogged_block(key).
+  void defer_until_logged(ByteView key, std::function<void()> resume);
   // Answers the waiting claims that the sale's new state decides.
   void handle_state_change();
   // Returns the next postponed claims if handle_claim would no longer postpone the first of them.
@@ -128,6 +137,8 @@ class SaleServer {
     bool is_void = false;
     // Set for a client's void that has not taken effect.
     std::optional<WallTime> client_void_time;
+    // Set by defer_until_logged.
+    std::function<void()> resume;
   };
   // Claims that added consecutive keys.
   struct OriginalRun {
@@ -161,7 +172,7 @@ class SaleServer {
   // one.
   [[nodiscard]] std::optional<Status> find_final_refusal(LedgerIndex index) const;
   void answer_unlogged(const Origin& origin, Status status, const KeyRecord& record = {});
-  // Answers the originals that have a block.
+  // Answers the originals that have a logged block.
   void answer_originals();
   // Precondition: one block has all the seats of `run`, or `run` is a single claim.
   void answer_original_run(const OriginalRun& run, bool is_voided);

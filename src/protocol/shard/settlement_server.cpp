@@ -35,9 +35,6 @@ void SettlementServer::handle_request(const SettleRequest& request) {
   if (sale == nullptr) {
     return;
   }
-  if (sale->get_ledger().logged_block_length < request.prefix.length) {
-    context_.entries.mark_urgent();
-  }
   std::unique_ptr<Watch>& watch = watches_[request.prefix.sale_id];
   if (!watch) {
     watch = std::make_unique<Watch>();

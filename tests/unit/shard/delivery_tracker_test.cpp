@@ -13,6 +13,7 @@ class DeliveryTrackerTest : public testing::Test {
   DeliveryTrackerTest() {
     ledger.keys.insert_key(0, "key", 1);
     ledger.add_block({kSeat, 1});
+    ledger.logged_block_length = kSeat.get_end();
     tracker.record_served_length(now);
   }
 

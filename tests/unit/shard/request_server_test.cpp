@@ -132,7 +132,7 @@ TEST_F(RequestServerTest, PostponedDuplicatesDoNotDelayTheLastSeat) {
 
 TEST_F(RequestServerTest, NextTermLogsTheReceiptsThatAnEarlierOneHasNotCommitted) {
   apply_entry(encode(ShardOperation(LoggedClaim{kSaleId, 1, "a"})), 0);
-  context.entries.mark_urgent();
+  context.entries.mark_due();
   apply_entry(propose_entry({}));
   send_receipt(0, {0, 1});
   context.receipts = {};
@@ -150,7 +150,7 @@ TEST_F(RequestServerTest, LogsReceiptsAsMasksAndAnswersThemOnceApplied) {
   for (int index = 0; index < 70; ++index) {
     apply_entry(encode(ShardOperation(LoggedClaim{kSaleId, 1, std::to_string(index)})), 0);
   }
-  context.entries.mark_urgent();
+  context.entries.mark_due();
   apply_entry(propose_entry({}));
   send_receipt(0, {62, 4});
   send_receipt(1, {0, 1});
