@@ -723,6 +723,11 @@ components:
       maximum: 100000000
       description: The number of positions after the last seat. After the opening, it can only increase, and not from 0.
     HoldStatus: {enum: [held, confirmed, waiting, offered, released, expired, voided]}
+    RowStatus:
+      description: The unverified values occur only in a sale that has stopped with data_loss.
+      oneOf:
+        - {$ref: "#/components/schemas/HoldStatus"}
+        - {enum: [unverified_held, unverified_offered, unverified_confirmed]}
     OptionalNumber: {type: [integer, "null"], minimum: 1}
     State: {enum: [scheduled, open, paused, sold_out, closed, failed]}
     Time: {type: string, format: date-time, pattern: '^[0-9-]{10}T[0-9:]{8}\.[0-9]{6}Z$'}
@@ -812,7 +817,7 @@ components:
         position: {type: integer, minimum: 1}
         key: {$ref: "#/components/schemas/Key"}
         granted_at: {$ref: "#/components/schemas/Time"}
-        status: {$ref: "#/components/schemas/HoldStatus"}
+        status: {$ref: "#/components/schemas/RowStatus"}
         seat: {$ref: "#/components/schemas/OptionalNumber"}
         returned_at: {$ref: "#/components/schemas/OptionalTime"}
     Seat:
@@ -832,7 +837,7 @@ components:
         voided_at:
           $ref: "#/components/schemas/OptionalTime"
           description: Present if voided is true. Null for a void that 0.1.0 stored.
-        status: {$ref: "#/components/schemas/HoldStatus"}
+        status: {$ref: "#/components/schemas/RowStatus"}
         position: {$ref: "#/components/schemas/OptionalNumber"}
         returned_at: {$ref: "#/components/schemas/OptionalTime"}
         expires_at: {$ref: "#/components/schemas/OptionalTime"}

@@ -6,10 +6,10 @@
 
 **Cause.** The leader encoded every requested page at once, up to 5 MB each, and an export requests 8 at a time.
 
-**Fix.** A gateway collects one page at a time, in steps of 512 KiB. A page that is 500 ms old ends with the rows that it has, so a waiting page needs one step to be answered. A shard serves 32 steps at a time, and refuses others before it encodes them.
+**Fix.** A gateway collects pages in steps, which together have 512 KiB. A page that is 500 ms old ends with the rows that it has, so a waiting page needs one step to be answered. A shard serves 16 MiB of steps at a time, and refuses others before it encodes them.
 
-**Rejected.** A limit on the answer queue alone misses the bodies that wait for a commit.
+**Rejected.** A limit on the answer queue alone misses the bodies that wait for a commit. One page at a time, whatever its size, cut pages of 20 rows from 12,500 to under 550 a second; an independent test found that.
 
-**Cost.** The pages of one gateway no longer overlap, and a page can be shorter than its `limit`. Wire format 5.
+**Cost.** Large pages of one gateway no longer overlap, and a page can be shorter than its `limit`. Wire format 5.
 
-**Test.** `test_pages_of_concurrent_exports_fit_into_memory`, `PageLimitsTest.ConcurrentPagesShareOneStepOfBytes`.
+**Test.** `test_pages_of_concurrent_exports_fit_into_memory`, `PageLimitsTest.ConcurrentPagesShareOneStepOfBytes`, `PageLimitsTest.SmallPagesOverlap`.
