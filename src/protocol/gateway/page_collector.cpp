@@ -12,6 +12,9 @@ namespace {
 // meet their deadlines.
 constexpr Duration kMaxCollectionTime = kRequestTimeout / 4;
 
+// A page of longer rows takes more steps.
+constexpr std::uint32_t kTypicalRowSize = 96;
+
 class PageCollector : public std::enable_shared_from_this<PageCollector> {
  public:
   PageCollector(TaskRunner& runner, TaskPointer task, const SaleRecord& record,
@@ -78,7 +81,11 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
       last_seat_ =
           std::min(position_ + limit_, get_last_seat(record_.settings, record_.settings.capacity));
     }
-    runner_.run_exclusively(task_, [self = shared_from_this()] { self->request_rows(); });
+    // A scan is limited in proportion to the size, and a filter may need a long one.
+    const std::uint32_t size =
+        std::max<std::uint32_t>((limit_ + record_.shard_count) * kTypicalRowSize,
+                                is_sparse_ ? runner_.get_size_limits().page_step_size / 8 : 0);
+    runner_.reserve_page_size(task_, size, [self = shared_from_this()] { self->request_rows(); });
   }
 
   // page_ has the live holders in a sale with holds, and otherwise the voided seats.
@@ -139,8 +146,10 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
       return shard.last_row <= cursor && shard.end < RowCursor{request.last};
     };
     missing_shard_count_ = static_cast<std::uint32_t>(std::ranges::count_if(shards_, needs_rows));
-    request.max_size = runner_.get_size_limits().page_step_size / missing_shard_count_;
-    request.max_scan_count = runner_.get_size_limits().page_scan_count;
+    const SizeLimits& limits = runner_.get_size_limits();
+    request.max_size = task_->page_size / missing_shard_count_;
+    request.max_scan_count = static_cast<std::uint32_t>(std::uint64_t{limits.page_scan_count} *
+                                                        task_->page_size / limits.page_step_size);
     for (std::uint8_t shard = 0; shard < record_.shard_count; ++shard) {
       if (needs_rows(shards_[shard])) {
         request.after = shards_[shard].end.seat;

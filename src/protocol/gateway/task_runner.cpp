@@ -26,6 +26,7 @@ TaskPointer TaskRunner::start_task(RequestToken token, bool is_claim, TimePoint 
 void TaskRunner::dismiss_task(Task& task) {
   task.is_finished = true;
   --unfinished_count_;
+  page_size_ -= task.page_size;
 }
 
 void TaskRunner::finish_task(Task& task, const OperationResult& result) {
@@ -76,8 +77,8 @@ void TaskRunner::synchronize_directory(const TaskPointer& task, Step step) {
                });
 }
 
-void TaskRunner::run_exclusively(const TaskPointer& task, Step step) {
-  exclusive_steps_.emplace_back(task, std::move(step));
+void TaskRunner::reserve_page_size(const TaskPointer& task, std::uint32_t size, Step step) {
+  waiting_pages_.push_back({task, std::min(size, size_limits_.page_step_size), std::move(step)});
 }
 
 bool TaskRunner::handle_answer(const Origin& origin, const Answer& answer) {
@@ -121,17 +122,19 @@ void TaskRunner::flush() {
   while (!directory_steps_.empty() && directory_steps_.begin()->second.first->is_finished) {
     directory_steps_.erase(directory_steps_.begin());
   }
-  while (has_ready_exclusive_step()) {
-    if (exclusive_steps_.front().first->is_finished) {
-      exclusive_steps_.pop_front();
-    } else {
-      std::exchange(exclusive_steps_.front().second, {})();
+  while (has_ready_page()) {
+    const WaitingPage page = std::move(waiting_pages_.front());
+    waiting_pages_.pop_front();
+    if (!page.task->is_finished) {
+      page.task->page_size = page.size;
+      page_size_ += page.size;
+      page.step();
     }
   }
 }
 
 TimePoint TaskRunner::get_deadline() const {
-  if (has_ready_step() || has_ready_exclusive_step()) {
+  if (has_ready_step() || has_ready_page()) {
     return now_ + 1ns;
   }
   // The deadlines of a burst are microseconds apart, and share one wakeup.

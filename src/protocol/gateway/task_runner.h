@@ -23,6 +23,8 @@ struct Task {
   bool is_directory_incomplete = false;
   // The elements of a batch share a task until their sale is known, and then have the next tokens.
   std::size_t element_count = 1;
+  // What reserve_page_size has given to this task.
+  std::uint32_t page_size = 0;
   // If set, it is the result instead of kUnavailable or kOverloaded.
   std::unique_ptr<OperationResult> fallback_result;
 };
@@ -63,8 +65,9 @@ class TaskRunner {
   void wait_for_directory(const TaskPointer& task, const Answer& answer, Step step);
   // Calls `step` once the directory has every change that the root committed before this call.
   void synchronize_directory(const TaskPointer& task, Step step);
-  // Calls `step` once the tasks of all earlier calls of this method have finished.
-  void run_exclusively(const TaskPointer& task, Step step);
+  // Calls `step`, in the order of these calls, once `size` bytes of SizeLimits::page_step_size are
+  // free. `task` keeps them until it finishes.
+  void reserve_page_size(const TaskPointer& task, std::uint32_t size, Step step);
 
   // Returns false if the task has already finished.
   bool handle_answer(const Origin& origin, const Answer& answer);
@@ -77,11 +80,17 @@ class TaskRunner {
     return !directory_steps_.empty() &&
            directory_steps_.begin()->first <= get_directory().get_version();
   }
-  // The step of the first task is empty once it has run.
-  [[nodiscard]] bool has_ready_exclusive_step() const {
-    return !exclusive_steps_.empty() &&
-           (exclusive_steps_.front().first->is_finished || exclusive_steps_.front().second);
+  [[nodiscard]] bool has_ready_page() const {
+    return !waiting_pages_.empty() &&
+           (waiting_pages_.front().task->is_finished ||
+            page_size_ + waiting_pages_.front().size <= size_limits_.page_step_size);
   }
+
+  struct WaitingPage {
+    TaskPointer task;
+    std::uint32_t size = 0;
+    Step step;
+  };
 
   Uplink& uplink_;
   SizeLimits size_limits_;
@@ -93,7 +102,9 @@ class TaskRunner {
   SequenceNumber next_request_number_ = 0;
   boost::unordered_flat_map<SequenceNumber, std::pair<TaskPointer, AnswerStep>> answer_steps_;
   std::multimap<std::uint64_t, std::pair<TaskPointer, Step>> directory_steps_;
-  std::deque<std::pair<TaskPointer, Step>> exclusive_steps_;
+  std::deque<WaitingPage> waiting_pages_;
+  // The sum of Task::page_size over the unfinished tasks.
+  std::uint32_t page_size_ = 0;
 };
 
 }  // namespace tallytree

@@ -10,9 +10,8 @@
 namespace tallytree {
 namespace {
 
-// Bounds the memory of the encoded pages, and the time for which one flush scans. Each gateway has
-// one PageRequest at a time.
-constexpr long kMaxPendingPageCount = 32;
+// Bounds the memory of the encoded pages, and the time for which one flush scans.
+constexpr std::size_t kMaxPendingPageSize = std::size_t{16} << 20U;
 
 // Returns 0, which is no sale's id, for a ReceiptBatch.
 SaleId get_request_sale_id(const Request& request) {
@@ -337,11 +336,14 @@ void RequestServer::answer_lookup(SaleId sale_id, const Origin& origin, const By
 }
 
 void RequestServer::handle_page_request(const Origin& origin, const PageRequest& request) {
-  if (page_reference_.use_count() > kMaxPendingPageCount) {
+  if (*pending_page_size_ >= kMaxPendingPageSize) {
     return context_.combiners.send_answer(origin, {Status::kOverloaded});
   }
-  const auto send_page = [this, origin, request,
-                          reference = page_reference_](const SaleServer& current) {
+  *pending_page_size_ += request.max_size;
+  const std::shared_ptr<void> reservation(
+      nullptr,
+      [total = pending_page_size_, size = request.max_size](void* /*pointer*/) { *total -= size; });
+  const auto send_page = [this, origin, request, reservation](const SaleServer& current) {
     // Only the ledger of a stopped sale knows whether its seats were granted with holds.
     if (const Ledger& ledger = current.get_ledger();
         !ledger.holds && ledger.logged_block_length > 0 && request.statuses != kEveryHoldStatus &&
@@ -350,7 +352,7 @@ void RequestServer::handle_page_request(const Origin& origin, const PageRequest&
     }
     // The page shows a receipt from its arrival on, and a failure can lose an uncommitted one.
     context_.receipts.run_after_commit(
-        [this, origin, reference, body = current.get_ledger().encode_page(request)] {
+        [this, origin, reservation, body = current.get_ledger().encode_page(request)] {
           context_.combiners.send_answer(origin, {.status = Status::kOk, .body = body});
         });
   };

@@ -3,7 +3,6 @@
 #include <functional>
 #include <memory>
 #include <span>
-#include <variant>
 
 #include "protocol/shard/filter_server.h"
 #include "protocol/shard/hold_server.h"
@@ -81,8 +80,8 @@ class RequestServer {
   HoldServer& holds_;
   ReadQueue<std::function<void()>> confirmed_actions_;
   std::uint64_t invalid_request_count_ = 0;
-  // Each unanswered PageRequest has a copy.
-  std::shared_ptr<std::monostate> page_reference_ = std::make_shared<std::monostate>();
+  // The sum of max_size over the unanswered PageRequests, which may outlive this object.
+  std::shared_ptr<std::size_t> pending_page_size_ = std::make_shared<std::size_t>();
 };
 
 }  // namespace tallytree

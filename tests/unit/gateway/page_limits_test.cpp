@@ -29,6 +29,10 @@ TEST_F(PageLimitsTest, ConcurrentPagesShareOneStepOfBytes) {
             SizeLimits().page_step_size + 1024);
 }
 
+TEST_F(PageLimitsTest, SmallPagesOverlap) {
+  EXPECT_EQ(cluster.run_operations(std::vector<Operation>(5000, ListSeats{"sale", 0, 20})), 0);
+}
+
 TEST_F(PageLimitsTest, FilteredPageFindsRowsBehindManyScans) {
   cluster.run_batch(KeyAction::kRelease, "sale", kKeyCount - 1, 1);
   const auto page = std::get<SeatPage>(
