@@ -70,7 +70,8 @@ func logAbandonedClaim(sale, key string, result Result) {
 		key, sale, result.Status, result.Seat, result.Position)
 }
 
-// Close ends all calls and subscriptions with ErrClosed, and closes the connections.
+// Close ends all calls and subscriptions with ErrClosed, and closes the connections. For a call that
+// was sent, ErrClosed is the cause of an *UnknownOutcomeError.
 func (c *Client) Close() {
 	c.cancel()
 	c.gateways.transport.CloseIdleConnections()

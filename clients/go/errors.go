@@ -11,7 +11,7 @@ var ErrClosed = errors.New("tallytree: the client is closed")
 // unexpectedResponse is the code of a reply that is no problem document, such as a proxy's.
 const unexpectedResponse = "unexpected_response"
 
-// APIError is a refusal that a retry cannot fix.
+// APIError is a refusal that an immediate retry cannot fix.
 type APIError struct {
 	// Code is a problem code of the HTTP API, such as unknown_sale or key_reused. An argument that
 	// the client refuses to send has invalid_request.

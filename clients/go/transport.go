@@ -68,7 +68,7 @@ func isCertificateError(err error) bool {
 
 func newTransport(config *tls.Config) *http.Transport {
 	return &http.Transport{
-		DialContext:         (&hostDialer{dialer: net.Dialer{Timeout: attemptTimeout}}).dialHost,
+		DialContext:         waitForDescriptors((&hostDialer{dialer: net.Dialer{Timeout: attemptTimeout}}).dialHost),
 		TLSClientConfig:     config.Clone(),
 		TLSHandshakeTimeout: attemptTimeout,
 		MaxIdleConnsPerHost: 1024,

@@ -82,7 +82,10 @@ export class Client {
     );
   }
 
-  /** Ends all calls and subscriptions with a ClosedError, and closes the connections. */
+  /**
+   * Ends all calls and subscriptions with a ClosedError, and closes the connections. For a call that
+   * was sent, that error is the cause of an UnknownOutcomeError.
+   */
   close(): void {
     this.#lifetime.abort(new ClosedError());
     this.#pool.transport.close();

@@ -4,6 +4,7 @@ import { text } from "node:stream/consumers";
 import { type ConnectionOptions, createSecureContext, type TLSSocket } from "node:tls";
 
 import { addAbortListener } from "./cancellation.js";
+import { ConnectionWaiters, isDescriptorError } from "./connection_waiters.js";
 import { ApiError, createTransientFailure, type Failure, UNEXPECTED_RESPONSE } from "./errors.js";
 import { HostResolver } from "./host_resolver.js";
 
@@ -62,6 +63,7 @@ export class Transport {
   readonly #httpAgent: http.Agent;
   readonly #httpsAgent: https.Agent;
   readonly #headers: http.OutgoingHttpHeaders;
+  readonly #waiters = new ConnectionWaiters();
   /** Returns a transport with the same settings and its own connections. */
   readonly clone: () => Transport;
 
@@ -81,13 +83,35 @@ export class Transport {
 
   /**
    * Returns the result of `read`, or a transient failure. Closes the connection if `signal` is
-   * aborted or the attempt times out before that.
+   * aborted or the attempt times out before that. Without a free file descriptor, it waits for an
+   * idle connection.
    */
-  sendRequest(
+  async sendRequest(
     url: string,
     request: Request,
     signal: AbortSignal,
     read = readResponse,
+  ): Promise<Response> {
+    const deadline = performance.now() + ATTEMPT_TIMEOUT_MS;
+    for (let timeoutMs = ATTEMPT_TIMEOUT_MS; ;) {
+      const response = await this.#sendOnConnection(url, request, signal, read, timeoutMs);
+      if (!response.failure || !isDescriptorError(response.failure.cause)) {
+        return response;
+      }
+      await this.#waiters.waitForConnection(url);
+      timeoutMs = Math.floor(deadline - performance.now());
+      if (signal.aborted || timeoutMs <= 0) {
+        return response;
+      }
+    }
+  }
+
+  #sendOnConnection(
+    url: string,
+    request: Request,
+    signal: AbortSignal,
+    read: typeof readResponse,
+    timeoutMs: number,
   ): Promise<Response> {
     const isSecure = url.startsWith("https:");
     const outgoing = (isSecure ? https : http).request(url + request.path, {
@@ -96,7 +120,7 @@ export class Transport {
       agent: isSecure ? this.#httpsAgent : this.#httpAgent,
     });
     const abort = (message: string) => outgoing.destroy(new Error(`${url}: ${message}`));
-    const timer = setTimeout(abort, ATTEMPT_TIMEOUT_MS, `no reply in ${ATTEMPT_TIMEOUT_MS} ms`);
+    const timer = setTimeout(abort, timeoutMs, `no reply in ${ATTEMPT_TIMEOUT_MS} ms`);
     const removeListener = addAbortListener(signal, () => abort("the request was aborted"));
     return new Promise<Response>((resolve) => {
       const fail = (cause: unknown) => {
@@ -108,6 +132,7 @@ export class Transport {
       };
       outgoing.on("error", fail);
       outgoing.on("response", (message) => {
+        outgoing.on("close", () => this.#waiters.wakeFirstWaiter(url));
         read(message).then(resolve, fail);
       });
       outgoing.end(request.body);
