@@ -14,3 +14,4 @@ No design with both commits meets the 750 ms that `latency_step` allowed at that
 It still allows no failed claim. That failed in 12 of 60 seeds, because `kMaxQueueDelay` cut the wait for the block off the window; the window now includes it, and 0 of 100 fail.
 
 **Test.** `test_seat_is_shown_only_once_its_shard_has_logged_it`, and the mutation `reply_precedes_logged_block`.
+Without ticks or witnesses the simulator no longer issues a number twice, so `RestoredRootTest` now detects the mutations that remove them.

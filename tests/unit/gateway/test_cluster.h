@@ -34,11 +34,20 @@ class TestCluster : private ClientHandler {
   }
 
   // Starts a new process of every node, with all connections.
-  void restart_nodes() {
+  void restart_nodes(bool keeps_gateway = false) {
     for (auto& [id, host] : hosts_) {
+      host.sent_frames.clear();
+      if (keeps_gateway && id == kGateway) {
+        for (const NodeId peer : list_dialed_peers({.id = id})) {
+          host.node->handle_disconnect(peer, now_);
+        }
+        continue;
+      }
       host.node.reset();
       host.store.crash();
-      host.sent_frames.clear();
+      if (host.backup) {
+        host.store.restore_disk(*std::exchange(host.backup, std::nullopt));
+      }
       if (id.role == Role::kRoot) {
         host.node = create_replica<RootNode>(id, host);
       } else if (id.role == Role::kShard) {
@@ -53,6 +62,15 @@ class TestCluster : private ClientHandler {
       for (const NodeId peer : list_dialed_peers({.id = id})) {
         host.node->handle_connect(peer, now_);
         hosts_.at(peer).node->handle_connect(id, now_);
+      }
+    }
+  }
+
+  // The next restart_nodes restores the disks of `role` to their present contents.
+  void back_up_disks(Role role) {
+    for (auto& [id, host] : hosts_) {
+      if (id.role == role) {
+        host.backup = host.store.get_disk();
       }
     }
   }
@@ -152,6 +170,7 @@ class TestCluster : private ClientHandler {
     WallTime wall_time = 0;
     std::vector<std::pair<NodeId, Bytes>> sent_frames;
     raft::MemoryLogStore store;
+    std::optional<raft::MemoryLogStore::Disk> backup;
     std::unique_ptr<ProtocolNode> node;
   };
 
