@@ -59,6 +59,11 @@ bool SaleServer::predates_opening(const ClaimRequest& claim) const {
   return record_.state == SaleState::kOpen && claim.opening_count < record_.opening_count;
 }
 
+bool SaleServer::awaits_memory_measurement() const {
+  return record_.state == SaleState::kOpen && !context_.is_memory_full &&
+         context_.memory_headroom <= 0;
+}
+
 std::int64_t SaleServer::get_memory_size(const ClaimRequest& claim) const {
   return static_cast<std::int64_t>(claim.quantity * get_index_memory_size(record_.settings));
 }
@@ -94,7 +99,8 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
     answer_unlogged(origin, find_final_refusal(known->first_index).value_or(status), *known);
   } else if (const auto refusal = find_final_refusal(kEndOfLedger)) {
     answer_unlogged(origin, *refusal);
-  } else if (context_.waiting_claim_count >= context_.max_waiting_claim_count) {
+  } else if (context_.waiting_claim_count >= context_.max_waiting_claim_count ||
+             awaits_memory_measurement()) {
     context_.combiners.send_answer(origin, {Status::kOverloaded});
   } else if (must_postpone_claims()) {
     postpone_claim(origin, claim);
@@ -102,9 +108,6 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
     context_.combiners.send_answer(origin, {Status::kVersionConflict});
   } else if (record_.state == SaleState::kOpen && context_.is_memory_full) {
     answer_unlogged(origin, Status::kMemoryFull);
-  } else if (record_.state == SaleState::kOpen && context_.memory_headroom <= 0) {
-    // The headroom was also charged for retries, so only the next measurement can tell.
-    context_.combiners.send_answer(origin, {Status::kOverloaded});
   } else if (record_.state == SaleState::kOpen) {
     log_claim(origin, claim, key_hash);
   } else if (is_state_confirmed) {

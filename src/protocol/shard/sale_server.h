@@ -160,6 +160,8 @@ class SaleServer {
   };
 
   [[nodiscard]] bool predates_opening(const ClaimRequest& claim) const;
+  // The headroom is also charged for retries, so its end does not show that the budget is reached.
+  [[nodiscard]] bool awaits_memory_measurement() const;
   [[nodiscard]] std::int64_t get_memory_size(const ClaimRequest& claim) const;
   void log_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash);
   void postpone_claim(const Origin& origin, const ClaimRequest& claim);
