@@ -107,6 +107,30 @@ def test_batch_does_not_wait_for_a_shard_with_an_outage(cluster):
         wait_until(is_reply_before_batch_timeout, "a batch replies before its timeout")
 
 
+@pytest.mark.parametrize("action", ["claim", "lookup"])
+def test_only_a_single_request_waits_for_a_shard_with_an_outage(cluster, action):
+    sale = cluster.create_sale(1000)
+    keys = [f"key-{index}" for index in range(40)]
+    retry_batch(cluster, sale, "claim", keys)
+
+    def is_refused_without_delay(key):
+        start_time = time.monotonic()
+        [outcome] = send_batch(cluster, sale, action, [key])
+        return outcome["code"] == "unavailable" and time.monotonic() - start_time < 0.5
+
+    connection = connect_socket(cluster, "resp_port")
+    with connection, connection.makefile("rb") as replies:
+        connection.sendall(f"AUTH {cluster.read_token('client')}\n".encode())
+        assert replies.readline() == b"+OK\r\n"
+        with cluster.pause_nodes("shard-1-0", "shard-1-1", "shard-1-2"):
+            key = wait_until(lambda: next(filter(is_refused_without_delay, keys), None),
+                             "a batch of one key does not wait")
+            start_time = time.monotonic()
+            connection.sendall(f"SALE.{action.upper()} {sale} {key}\n".encode())
+            assert replies.readline().startswith(b"-TRYAGAIN")
+            assert time.monotonic() - start_time > 0.5
+
+
 def test_seats_of_a_client_that_leaves_are_gaps_until_its_retry(cluster):
     sale = cluster.create_sale(10)
     cluster.claim_seat(sale, "first")

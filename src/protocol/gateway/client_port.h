@@ -82,6 +82,9 @@ struct KeyBatch {
   KeyAction action = KeyAction::kClaim;
   std::string_view sale;
   std::span<const BatchElement> elements;
+  // Whether the client used a batch request, and not the form for a single key. Only a single
+  // request waits for a shard with an outage.
+  bool is_list = elements.size() > 1;
 };
 
 // `actor` is the name of the admin token, for the audit log. With an `expected_version`, a request

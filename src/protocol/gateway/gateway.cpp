@@ -96,8 +96,10 @@ void Gateway::submit_batch(RequestToken first_token, const KeyBatch& batch, Time
   const std::size_t claim_count = batch.action == KeyAction::kClaim ? batch.elements.size() : 0;
   claims_received_ += claim_count;
   const BatchElement& first = batch.elements.front();
-  if (claim_count != 1 || !buffered_claims_.try_add_claim(
-                              {first_token, batch.sale, first.key, first.quantity, start_time})) {
+  // A buffered claim is routed as a single request.
+  if (claim_count != 1 || (batch.is_list && outages_.get_failed_groups() != 0) ||
+      !buffered_claims_.try_add_claim(
+          {first_token, batch.sale, first.key, first.quantity, start_time})) {
     route_batch(first_token, batch, start_time);
   } else if (buffered_claims_.is_full()) {
     route_buffered_claims();
@@ -139,8 +141,9 @@ void Gateway::route_batch(RequestToken token, const KeyBatch& batch, TimePoint s
     return;
   }
   // A shard with an outage would delay the other shards' results for the batch's whole timeout.
+  // Batches of one key would take all of a client's connections.
   const GroupMask skipped_groups =
-      batch.elements.size() > 1 && record->shard_count > 1 ? outages_.get_failed_groups() : 0;
+      batch.is_list && record->shard_count > 1 ? outages_.get_failed_groups() : 0;
   for (std::size_t offset = 0; offset < batch.elements.size(); offset += kMaxRequestRunCount) {
     const std::size_t count = std::min(kMaxRequestRunCount, batch.elements.size() - offset);
     route_elements(token + offset, *record,

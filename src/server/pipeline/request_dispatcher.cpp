@@ -36,7 +36,8 @@ void RequestDispatcher::submit_batch(const KeyBatch& batch, const BatchEncoding&
   const ReplyId id = replies_.add_batch(batch, encoding, now);
   context_.in_flight_count += batch.elements.size();
   if (order_.admit_batch(id, batch)) {
-    context_.port->submit_batch(create_token(replies_.get_reply(id)), batch, now);
+    context_.port->submit_batch(create_token(replies_.get_reply(id)),
+                                {batch.action, batch.sale, batch.elements, encoding.is_list}, now);
     return;
   }
   Bytes copy = encode(batch.sale, batch.elements.front());
@@ -98,9 +99,10 @@ void RequestDispatcher::start_ready_requests() {
     while (!decoder.is_empty()) {
       elements.push_back(decoder.read<BatchElement>());
     }
-    context_.port->submit_batch(create_token(*reply),
-                                {reply->action, sale, {elements.data(), elements.size()}},
-                                reply->arrival_time);
+    context_.port->submit_batch(
+        create_token(*reply),
+        {reply->action, sale, {elements.data(), elements.size()}, reply->encoding.is_list},
+        reply->arrival_time);
   }
 }
 

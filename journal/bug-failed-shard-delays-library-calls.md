@@ -1,0 +1,19 @@
+# A failed shard delayed a library's calls for the other shards
+
+**Found by** an independent model-run test of the client libraries.
+
+**Symptom.** One client sent 300 claims a second to 100 sales while one of two shards was stopped. The healthy shard's keys took 1.6 s at the median,
+and 7 s at 1,000 claims a second to 1,000 sales, for as long as the outage lasted.
+
+**Cause.** With many sales, most batches have one key. The gateway took such a batch for a single request, which waits 1.4 s for a leader. Each held one of the
+128 permits that the libraries have had for first attempts since 0.4.0, so about 90 of them a second exhausted the permits.
+
+**Fix.** The form of the request decides, not its key count. A batch of any size gets `unavailable` at once for a shard that has had no leader for 0.9 s, as
+`docs/api.md` says. A single request still waits. The two medians are now 4 and 10 ms.
+
+**Cost.** After an outage of more than 0.9 s, a library's call resumes at its next retry, up to 1 s later.
+
+**Limit.** The batches that are sent in the first 0.9 s still wait, because that is what carries them through a failover. At 1,000 claims a second to 1,000 sales,
+they delayed healthy keys by up to 0.8 s, once. Returning the permit of a waiting attempt would remove the bound on connections, so we did not.
+
+**Test.** `test_only_a_single_request_waits_for_a_shard_with_an_outage`.
