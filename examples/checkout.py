@@ -26,6 +26,9 @@ ATTEMPT_TIMEOUT_SECONDS = 3.0
 REQUEST_TIMEOUT_SECONDS = 30.0
 # Above the 15 s between the comments of an idle event stream.
 STREAM_TIMEOUT_SECONDS = 20.0
+# Every other code of a lookup, confirmation or release is a refusal that no retry can fix.
+BATCH_CODE_STATUSES = {"ok": 200, "released": 410, "expired": 410, "voided": 410,
+                       "overloaded": 429, "unavailable": 503}
 
 
 class ClaimRefused(Exception):
@@ -51,6 +54,18 @@ def send_request(url: str, token: str, key: str, body: object) -> tuple[int, byt
             return response.status, response.read()
     except urllib.error.HTTPError as error:
         return error.code, error.read()
+
+
+def unwrap_batch_reply(body: bytes) -> tuple[int, bytes]:
+    """Returns the status and body of a single request, given the reply to its batch of one key."""
+    reply = json.loads(body)
+    outcome_index, *numbers = reply["results"][0]
+    outcome = reply["outcomes"][outcome_index]
+    status = BATCH_CODE_STATUSES.get(outcome["code"], 400)
+    if status == 200:
+        del outcome["code"]
+        outcome |= {"seat": None, outcome["number"]: numbers[0]}
+    return status, json.dumps(outcome).encode()
 
 
 def parse_retry_after(body: bytes) -> float:
@@ -98,19 +113,30 @@ class Order:
 
     def claim_seats(self, quantity: int = 1) -> Any:
         """The reply has "seat", or "position" if the order is on the waitlist."""
-        return self._call_api("", {"quantity": quantity})
+        return self._call_api("/claims", {"quantity": quantity})
 
     def look_up_claim(self) -> Any:
+        if self._needs_batch():
+            return self._call_api("/batch/lookup", {"keys": [self.key]})
         return self._call_api(self._get_key_path(), None)
 
     def confirm_seats(self, expires_at: str) -> Any:
+        if self._needs_batch():
+            return self._call_api("/batch/confirm",
+                                  {"keys": [self.key], "expires_at": [expires_at]})
         return self._call_api(f"{self._get_key_path()}/confirm", {"expires_at": expires_at})
 
     def release_seats(self) -> Any:
+        if self._needs_batch():
+            return self._call_api("/batch/release", {"keys": [self.key]})
         return self._call_api(f"{self._get_key_path()}/release", {})
 
+    def _needs_batch(self) -> bool:
+        """A proxy such as nginx decodes the path, and refuses dot segments that leave its root."""
+        return "../" in self.key
+
     def _get_key_path(self) -> str:
-        return "/" + urllib.parse.quote(self.key, safe="")
+        return "/claims/" + urllib.parse.quote(self.key, safe="")
 
     def _call_api(self, path: str, request_body: object) -> Any:
         deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
@@ -119,7 +145,7 @@ class Order:
         has_unknown_attempt = False
         while True:
             sale_url = f"{self.gateway_urls[gateway_index]}/v1/sales/{self.sale}"
-            url = f"{sale_url}/claims{path}"
+            url = sale_url + path
             retry_after = 0.0
             try:
                 status, body = send_request(url, self.token, self.key, request_body)
@@ -127,6 +153,8 @@ class Order:
                 failure = str(error)
                 has_unknown_attempt = True
             else:
+                if status == 200 and path.startswith("/batch/"):
+                    status, body = unwrap_batch_reply(body)
                 if status in (200, 202, 410):
                     return json.loads(body)
                 failure = f"status {status}: {body.decode(errors='replace')}"
@@ -135,8 +163,9 @@ class Order:
                     deadline = time.monotonic() + REQUEST_TIMEOUT_SECONDS
                 elif status in (429, 502, 503, 504):  # 502 and 504 come from a proxy.
                     has_unknown_attempt = True
-                elif has_unknown_attempt and not is_final_refusal(body):
+                elif status == 507 or (has_unknown_attempt and not is_final_refusal(body)):
                     # That attempt can still take effect, for example once the sale is created.
+                    # So can the cluster's own copy of a claim that got memory_full.
                     raise OutcomeUnknown(failure)
                 else:
                     raise ClaimRefused(failure)
