@@ -184,8 +184,8 @@ func TestRefusalAfterAnUnknownAttemptStaysUnknown(t *testing.T) {
 	for _, reply := range []struct {
 		status     int
 		body, code string
-	}{{401, `{"code":"unauthorized"}`, "unauthorized"}, {507, `{"code":"memory_full"}`, "memory_full"},
-		{200, `{"results":[[0]],"outcomes":[{"code":"memory_full"}]}`, "memory_full"}} {
+	}{{401, `{"code":"unauthorized"}`, "unauthorized"}, {500, `{"code":"data_loss"}`, "data_loss"},
+		{200, `{"results":[[0]],"outcomes":[{"code":"data_loss"}]}`, "data_loss"}} {
 		f := newFixture(t, 1, Config{})
 		done := f.startClaim(background, "1")
 		f.receiveRequest().sendReply(reply.status, reply.body)

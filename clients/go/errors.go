@@ -48,6 +48,9 @@ func (r response) isConclusive(code string, isFinal bool) bool {
 	case "ok", "granted", "waitlisted", "sold_out", "closed", "confirmed", "released", "expired", "voided",
 		"key_reused", "invalid_request":
 		return true
+	case "memory_full":
+		// The cluster itself can have another copy of the request.
+		return false
 	case "unknown_sale", "no_seat", "no_holds", "hold_mismatch", "data_loss":
 		// A confirmation names its hold, so it cannot take effect on a later one.
 		if operation := r.request.operation; operation == "confirm" || operation == "lookup" || operation == "read" {

@@ -2,6 +2,7 @@ package tallytree
 
 import (
 	"context"
+	"net/http"
 	"testing"
 )
 
@@ -38,6 +39,34 @@ func TestRefusalThatAPendingAttemptCanOutliveIsUnknown(t *testing.T) {
 		f := newFixture(t, 1, Config{})
 		done := f.callAfterUnknownAttempt(test.invoke, test.status, test.body)
 		f.expectEqual(f.expectUnknownOutcome(done, "1"), &APIError{Code: test.code})
+	}
+}
+
+func TestMemoryFullIsAnUnknownOutcomeWithoutARetry(t *testing.T) {
+	const problem = `{"code":"memory_full"}`
+	for status, body := range map[int]string{507: problem, 200: formatBatchReply(problem)} {
+		f := newFixture(t, 1, Config{})
+		done := f.startClaim(background, "1")
+		f.receiveRequest().sendReply(status, body)
+		f.expectEqual(f.expectUnknownOutcome(done, "1"), &APIError{Code: "memory_full"})
+	}
+}
+
+func TestVoidWhoseIdleConnectionFailsCountsAsAnAttempt(t *testing.T) {
+	for _, key := range []string{"1", "../1"} {
+		f := newFixture(t, 1, Config{})
+		done := f.startClaim(background, "7")
+		f.receiveRequest().grantSeats()
+		f.expectSeat(done, 7)
+
+		voidDone := make(chan completion, 1)
+		go func(key string) {
+			result, err := f.client.Void(background, "sale", key)
+			voidDone <- completion{result, err}
+		}(key)
+		f.receiveRequest().replies <- func(http.ResponseWriter) { panic(http.ErrAbortHandler) }
+		f.receiveRequest().sendReply(404, `{"code":"unknown_sale"}`)
+		f.expectEqual(f.expectUnknownOutcome(voidDone, key), &APIError{Code: "unknown_sale"})
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -91,7 +92,9 @@ func (p *gatewayPool) openResponseWith(ctx context.Context, transport *http.Tran
 	}
 	message.Header.Set("Authorization", p.authorization)
 	for name, value := range request.header {
-		message.Header.Set(name, value)
+		// net/http repeats a request with Idempotency-Key if its connection fails, and hides that
+		// attempt from hasOtherAttempts. It recognizes only the name's canonical form.
+		message.Header[strings.ToLower(name)] = []string{value}
 	}
 	if request.body != nil {
 		message.Header.Set("Content-Type", "application/json")

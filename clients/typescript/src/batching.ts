@@ -128,7 +128,7 @@ class Batch implements Exchange {
   ) {
     const { sale, operation } = this.queue;
     const { key } = call.arguments;
-    if (hasOtherAttempts && !outcome.isFinal && !isConclusive(outcome.code, operation)) {
+    if (!outcome.isFinal && !isConclusive(outcome.code, operation, hasOtherAttempts)) {
       call.reject(new UnknownOutcomeError(sale, key, outcome.error ?? new ApiError(outcome.code)));
     } else if (outcome.error) {
       call.reject(outcome.error);

@@ -63,9 +63,12 @@ export function createTransientFailure(cause: unknown, retryAfterMs = 0): Failur
 /**
  * Returns whether a reply's code also holds for the other attempts of its call. One that is still
  * pending can reach the sale after its creation, its opening or an edit, and the key after its next
- * claim.
+ * claim. After memory_full, the cluster itself can have another copy of the request.
  */
-export function isConclusive(code: string, operation: string): boolean {
+export function isConclusive(code: string, operation: string, hasOtherAttempts: boolean): boolean {
+  if (!hasOtherAttempts) {
+    return code !== "memory_full";
+  }
   // A confirmation names its hold, so it cannot take effect on a later one.
   const hasNoLaterEffect = ["confirm", "lookup", "read"].includes(operation);
   return FINAL_CODES.has(code) || (hasNoLaterEffect && STATE_CODES.has(code));

@@ -67,8 +67,7 @@ export async function retryExchange(
       const { body = "", refusal } = attempt.response;
       const hasOtherAttempts = retryIndex > 0 || attempt.hasOtherCopies;
       if (refusal) {
-        const isOutcomeUnknown =
-          hasOtherAttempts && !isConclusive(refusal.code, exchange.operation);
+        const isOutcomeUnknown = !isConclusive(refusal.code, exchange.operation, hasOtherAttempts);
         return { cause: refusal, isOutcomeUnknown };
       }
       failure =

@@ -86,10 +86,22 @@ for (const [status, body] of [
   });
 }
 
+for (const [status, body] of [
+  [507, { code: "memory_full" }],
+  [200, { results: [[0]], outcomes: [{ code: "memory_full" }] }],
+] as const) {
+  test(`${status} memory_full is an unknown outcome without a retry`, async (context) => {
+    const { client, receiveRequest } = await createFixture(context);
+    const call = client.claim("sale", "1");
+    (await receiveRequest()).sendReply(status, body);
+    await expectUnknownOutcome(call, "1", new ApiError("memory_full"));
+  });
+}
+
 for (const [status, body, code] of [
   [401, { code: "unauthorized" }, "unauthorized"],
-  [507, { code: "memory_full" }, "memory_full"],
-  [200, { results: [[0]], outcomes: [{ code: "memory_full" }] }, "memory_full"],
+  [500, { code: "data_loss" }, "data_loss"],
+  [200, { results: [[0]], outcomes: [{ code: "data_loss" }] }, "data_loss"],
 ] as const) {
   test(`${status} ${code} after an unknown attempt stays unknown`, async (context) => {
     const { client, receiveRequest } = await createFixture(context);
