@@ -9,6 +9,9 @@
 **Fix.** A follower discards a partial snapshot once less than a tenth of its used plus available memory is left. It retries after a random delay of up to 4 s, which doubles up to 64 s,
 so the replicas take turns. The monitor samples every 10 ms while another copy of the state would not fit. A lock for each host was rejected: containers share none, and a paused holder would block the others.
 
+In one run each, three followers with 600 MiB together returned to an emulated host of 900 MiB, whose `/proc/meminfo` followed their resident memory. Before the fix they exceeded it by 77 MiB.
+With it, 95 MiB stayed free; they discarded four transfers and had their snapshots after 8.2 s instead of 2.5 s.
+
 **Cost.** Discarded transfers. A replica that can never fit the snapshot stays behind and logs a warning at each attempt.
 
 **Test.** `test_follower_postpones_a_snapshot_while_its_host_lacks_memory` replaces `/proc/meminfo`; no test uses a real cgroup. `RaftSnapshotAdmission.FollowerDiscardsASnapshotThatExhaustsTheMemoryAndRetries`.

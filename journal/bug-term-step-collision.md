@@ -20,6 +20,7 @@ Two of those four disks survive any two losses, so a later recovery hears of the
 | Four restarts of any replicas | Holds | 15,370,165 | no |
 | The same; four replicas restart and two campaign | Holds | 5,585,044 | yes |
 | Without the step, or without the reservation | Two leaders | | yes |
+| Six restarts | No violation before the search reached 5 GB | 71,684,539 | no |
 | Six restarts, and a replica does not store the reservations in its answers | Two leaders | 6,799,206 | no |
 
 **Cost.** Such a recovery takes two more syncs and one more round trip. Queries, answers and, after the first step, the records of a group of five have 8 more bytes. Terms grow by 2^32 for each step.
