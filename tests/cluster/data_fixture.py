@@ -294,10 +294,28 @@ def write_archive(cluster, version, archive_path):
                                     for node_id in list_replicas(cluster)}
     cluster.kill_nodes()
     assert list_snapshot_times(cluster) == snapshot_times, "a snapshot includes the log-* sales"
+    pack_archive(cluster, expected, archive_path)
+
+
+def pack_archive(cluster, expected, archive_path):
     (cluster.directory / EXPECTED_FILE_NAME).write_text(json.dumps(expected, indent=1))
     with tarfile.open(archive_path, "w:xz", preset=9) as archive:
         for name in EXPECTED_FILE_NAME, "data":
             archive.add(cluster.directory / name, name)
+
+
+def write_paused_holds_archive(cluster, archive_path):
+    """Stores only the sale "gala", which is paused and has one hold for the key "order"."""
+    preload_offset_library(cluster, build_offset_library(cluster.directory),
+                           *list_replicas(cluster))
+    set_clock_offset(cluster, CLOCK_OFFSET_SECONDS, *list_replicas(cluster))
+    cluster.start_cluster()
+    send_admin_request(cluster, "PUT", "/gala", {"capacity": 10, "hold_seconds": 3600})
+    cluster.claim_seat("gala", "order")
+    send_admin_request(cluster, "POST", "/gala/pause")
+    wait_for_receipts(cluster)
+    cluster.kill_nodes()
+    pack_archive(cluster, {"cluster_id": read_cluster_id(cluster), "sales": {}}, archive_path)
 
 
 def load_fixture(cluster, archive_path):

@@ -97,6 +97,18 @@ def test_holds_and_incarnations_of_a_release_continue(plan_cluster, name):
         assert cluster.claim_seat(sale, "new").body["position"] == 6
 
 
+def test_pause_of_0_2_0_outlasts_the_close(plan_cluster):
+    cluster = plan_cluster()
+    start_fixture(cluster, "0.2.0-paused-holds")
+    assert read_sale(cluster, "gala")["paused_at"] is not None
+    send_admin_request(cluster, "POST", "/gala/close")
+    sale = read_sale(cluster, "gala")
+    assert sale["state"] == "closed" and sale["paused_at"] is not None
+    send_admin_request(cluster, "POST", "/gala/resume")
+    assert read_sale(cluster, "gala")["paused_at"] is None
+    assert confirm_key(cluster, "gala", "order")["status"] == "confirmed"
+
+
 @pytest.mark.parametrize("name", ["0.3.0", "0.4.0"])
 def test_edited_holds_and_added_seats_of_a_release_continue(plan_cluster, name):
     cluster = plan_cluster()

@@ -50,6 +50,10 @@ RootLeader::RootLeader(const Context& context, raft::Term term)
       // The previous leader's settlement has used up an unknown part of the alarm's time.
       propose_command(AlarmCommand{record->id});
     }
+    if (record->state == SaleState::kPaused && has_holds(record->settings) && !record->paused_at) {
+      format2_paused_sales_.push_back(record->id);
+      ++repeated_pause_count_;
+    }
   }
 }
 
@@ -96,7 +100,9 @@ TimePoint RootLeader::flush(TimePoint now) {
   propose_detected_loss();
   publish_tick();
   settlements_.refuse_obsolete_reads();
-  start_reads(now);
+  if (repeated_pause_count_ == 0) {
+    start_reads(now);
+  }
   answer_closes();
   for (const SaleId sale_id : std::exchange(sealed_sales_, {})) {
     settlements_.start_alarm(sale_id, now);
@@ -114,6 +120,7 @@ TimePoint RootLeader::flush(TimePoint now) {
     answer_with_version(origin,
                         {loss_detector_.has_lost_commits() ? Status::kDataLoss : Status::kOk});
   });
+  repeat_format2_pauses(now);
   // A sale that is due to close does so before the cut.
   const TimePoint report_deadline = release_deferred_reports(now);
   const TimePoint schedule_deadline = propose_schedule(now);
@@ -128,6 +135,10 @@ void RootLeader::handle_block(std::uint8_t shard, const SaleBlock& block) {
 }
 
 void RootLeader::handle_command_result(const CommandResult& result) {
+  if (repeated_pause_count_ > 0) {
+    --repeated_pause_count_;
+    return;
+  }
   const Status status = result.status;
   const AdminCommand& command = proposed_commands_.front();
   if (status != Status::kVersionConflict) {
@@ -373,6 +384,14 @@ void RootLeader::propose_admin_commands(TimePoint now) {
     std::visit(set_time, queued_commands_.front().command);
     propose_command(queued_commands_.front().command);
     proposed_commands_.push_back(std::move(queued_commands_.front()));
+  }
+}
+
+void RootLeader::repeat_format2_pauses(TimePoint now) {
+  for (const SaleId sale_id : std::exchange(format2_paused_sales_, {})) {
+    propose_command(ControlCommand{context_.replica.get_clock().estimate_time(now), sale_id,
+                                   SaleAction::kPause,
+                                   context_.state.get_directory().find_by_id(sale_id)->version});
   }
 }
 

@@ -94,6 +94,10 @@ class RootLeader final : private RootObserver {
   void propose_cut(TimePoint now);
   [[nodiscard]] bool exceeds_memory_budget(const RootCommand& command) const;
   void propose_admin_commands(TimePoint now);
+  // Pauses each sale with holds again whose pause, of disk format 2, has set no paused_at and would
+  // therefore end with the last seat or the close. Must precede this term's cuts, schedule and
+  // admin commands.
+  void repeat_format2_pauses(TimePoint now);
   [[nodiscard]] TimePoint propose_schedule(TimePoint now);
   [[nodiscard]] TimePoint propose_tick(TimePoint now);
   void publish_tick();
@@ -120,6 +124,11 @@ class RootLeader final : private RootObserver {
   ReadQueue<std::function<void()>> confirmed_actions_;
   std::deque<AdminCommand> queued_commands_;
   std::deque<AdminCommand> proposed_commands_;
+  // The unapplied commands of repeat_format2_pauses, which precede proposed_commands_ in the log.
+  // Reads wait for them, so that they report paused_at.
+  std::size_t repeated_pause_count_ = 0;
+  // The sales for which that function has yet to propose its command.
+  std::vector<SaleId> format2_paused_sales_;
   // The applied closes of sales whose alarm is pending. Until then, such a sale reads as open and
   // cannot be deleted.
   std::vector<std::pair<SaleId, Origin>> unanswered_closes_;
