@@ -42,9 +42,7 @@ PeerTransport::PeerTransport(EventLoop& loop, const TransportConfig& config, Tls
       endpoints_(config.endpoints),
       removed_peers_(config.removed_peers) {
   if (config.listen_port) {
-    listener_ =
-        std::make_unique<Listener>(loop, Endpoint{config.listen_host, *config.listen_port},
-                                   [this](Socket socket) { accept_connection(std::move(socket)); });
+    listener_ = create_listener(*config.listen_port);
   }
   for (const NodeId peer : config.dialed_peers) {
     dialers_[peer] = std::make_unique<Dialer>(loop, [this, peer] { dial_peer(peer); });
@@ -65,6 +63,20 @@ void PeerTransport::update_endpoints(const PeerEndpoints& endpoints) {
     endpoints_[peer] = endpoint;
   }
   close_outdated_connections();
+}
+
+std::unique_ptr<Listener> PeerTransport::create_listener(std::uint16_t port) {
+  return std::make_unique<Listener>(
+      context_.loop, Endpoint{listen_host_, port},
+      [this](Socket socket) { accept_connection(std::move(socket)); });
+}
+
+void PeerTransport::set_additional_port(std::uint16_t port) {
+  if (port == get_port()) {
+    additional_listener_.reset();
+  } else if (!additional_listener_ || additional_listener_->get_port() != port) {
+    additional_listener_ = create_listener(port);
+  }
 }
 
 void PeerTransport::set_removed_peers(std::set<NodeId> peers) {

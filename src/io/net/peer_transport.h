@@ -72,6 +72,9 @@ class PeerTransport final : public Environment, private PeerObserver {
   void start(ProtocolNode& node);
   // Adds or replaces entries of config.endpoints, and closes the connections of moved nodes.
   void update_endpoints(const PeerEndpoints& endpoints);
+  // Accepts peers on `port` beside config.listen_port, and no longer on the port of an earlier
+  // call. Throws NetworkError. Precondition: config.listen_port was set.
+  void set_additional_port(std::uint16_t port);
   // Replaces config.removed_peers, and closes their connections.
   void set_removed_peers(std::set<NodeId> peers);
   // Also closes the connections whose certificates the CAs of `tls` do not accept.
@@ -120,6 +123,7 @@ class PeerTransport final : public Environment, private PeerObserver {
   void add_handshake(std::unique_ptr<PeerConnection> connection);
   void log_dial_failure(NodeId peer, const std::string& address, const std::string& cause,
                         bool is_protocol_error);
+  [[nodiscard]] std::unique_ptr<Listener> create_listener(std::uint16_t port);
   void schedule_redial(Dialer& dialer);
   void close_outdated_connections();
   [[nodiscard]] bool is_inbound_allowed(NodeId peer) const;
@@ -131,6 +135,7 @@ class PeerTransport final : public Environment, private PeerObserver {
   std::set<NodeId> removed_peers_;
   ProtocolNode* node_ = nullptr;
   std::unique_ptr<Listener> listener_;
+  std::unique_ptr<Listener> additional_listener_;
   NodeMap<std::unique_ptr<Dialer>> dialers_;
   // Each connection is in exactly one of these two maps.
   std::map<const PeerConnection*, std::unique_ptr<PeerConnection>> handshakes_;

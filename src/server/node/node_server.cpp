@@ -405,6 +405,24 @@ void NodeServer::reload_cluster_config() {
     spdlog::warn("these changed settings take effect only after a restart: {}",
                  fmt::join(changed_settings_, ", "));
   }
+  // The ports of another listen address, as after a move, can belong to other nodes on this one.
+  if (node.listen == node_config_.listen && state_ == State::kServing) {
+    open_changed_ports(node);
+  }
+}
+
+void NodeServer::open_changed_ports(const NodeConfig& node) {
+  if (additional_http_port_ && *additional_http_port_ != node.http_port) {
+    clients_.close_listener(*additional_http_port_);
+    additional_http_port_.reset();
+  }
+  if (!additional_http_port_ && node.http_port != node_config_.http_port) {
+    additional_http_port_ =
+        http_server_.listen({listen_address_, node.http_port}, get_client_tls());
+  }
+  if (node_config_.peer_port != 0) {
+    transport_.set_additional_port(node.peer_port);
+  }
 }
 
 void NodeServer::reload_certificates() {

@@ -69,6 +69,9 @@ class NodeServer {
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] const net::TlsContext* get_client_tls() const;
   void reload_cluster_config();
+  // Listens on the http_port and peer_port of `node` beside those of this process's start, because
+  // peers and commands use the reloaded ports before this node restarts.
+  void open_changed_ports(const NodeConfig& node);
   void reload_certificates();
 
   net::EventLoop& loop_;
@@ -85,6 +88,8 @@ class NodeServer {
   // The names of those that the configuration file had changed at the last reload.
   std::vector<std::string> changed_settings_;
   std::vector<std::string> reload_errors_;
+  // The changed http_port on which open_changed_ports listens.
+  std::optional<std::uint16_t> additional_http_port_;
 
   NodeCertificates certificates_;
   TokenStore tokens_;

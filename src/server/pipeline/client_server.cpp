@@ -47,6 +47,10 @@ std::uint16_t ClientServer::listen(const net::Endpoint& endpoint, const net::Tls
   return listeners.back()->get_port();
 }
 
+void ClientServer::close_listener(std::uint16_t port) {
+  std::erase_if(listeners_, [port](const auto& listener) { return listener->get_port() == port; });
+}
+
 void ClientServer::close_shared_listeners() { close_listeners(shared_listeners_); }
 
 void ClientServer::drain_shared_connections() {

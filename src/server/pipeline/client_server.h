@@ -46,6 +46,8 @@ class ClientServer {
   std::uint16_t listen(const net::Endpoint& endpoint, const net::TlsContext* tls,
                        ConnectionFactory factory,
                        net::PortSharing sharing = net::PortSharing::kExclusive);
+  // Closes the exclusive listener of `port`, and keeps the connections that it has accepted.
+  void close_listener(std::uint16_t port);
   // Leaves new connections to the other processes of each shared port.
   void close_shared_listeners();
   // Ends the connections that the shared ports have accepted, as begin_drain does.
