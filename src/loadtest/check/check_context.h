@@ -29,6 +29,7 @@ struct SaleEvidence {
   // The first reply that proves that every seat is granted. The last grant was not later.
   RunTime sold_out_by = kNoTime;
   RunTime first_sold_out_reply_at = kNoTime;
+  RunTime first_closed_reply_at = kNoTime;
   RunTime first_alarm_at = kNoTime;
 };
 

@@ -17,6 +17,7 @@ struct KeySummary {
   Quantity granted_quantity = 0;
   bool is_refused = false;
   bool is_in_ledger = false;
+  bool has_voided_reply = false;
 };
 
 class ClaimChecker {
@@ -29,10 +30,13 @@ class ClaimChecker {
     for (std::size_t sale = 0; sale < context_.ledgers.size(); ++sale) {
       check_ledger(static_cast<SaleIndex>(sale));
       check_order(static_cast<SaleIndex>(sale));
+      check_close(static_cast<SaleIndex>(sale));
     }
     for (std::size_t source = 0; source < keys_.size(); ++source) {
       for (std::uint32_t index = 0; index < keys_[source].size(); ++index) {
-        check_received_seats({index, static_cast<std::uint16_t>(source)}, keys_[source][index]);
+        const KeyId key_id{index, static_cast<std::uint16_t>(source)};
+        check_received_seats(key_id, keys_[source][index]);
+        check_seatless_void(key_id, keys_[source][index]);
       }
     }
   }
@@ -93,6 +97,15 @@ class ClaimChecker {
       sale.sold_out_by = std::min(sale.sold_out_by, claim.completed_at);
     } else if (claim.outcome == Outcome::kClosed) {
       key.is_refused = true;
+      SaleEvidence& sale = context_.sales[claim.sale];
+      sale.first_closed_reply_at = std::min(sale.first_closed_reply_at, claim.completed_at);
+    } else if (!context_.ledgers[claim.sale].holds) {
+      // check_holds verifies both outcomes in the other sales.
+      key.has_voided_reply |= claim.outcome == Outcome::kVoided;
+      if (claim.outcome == Outcome::kReturned) {
+        report_key(Violation::kWrongStatus, claim.sale, get_key_id(claim),
+                   [] { return "received released or expired in a sale without holds"; });
+      }
     }
   }
 
@@ -215,6 +228,9 @@ class ClaimChecker {
     if (key.is_refused) {
       report_rows(Violation::kRefusedKeyHasSeat, "but received a final refusal");
     }
+    if (key.has_voided_reply && !rows[begin].is_voided) {
+      report_rows(Violation::kWrongStatus, "which is not voided, but received voided");
+    }
 
     SeatTimes times = key.times;
     if (key_id.source == kHotKeySource && !context_.result.is_history_complete) {
@@ -259,6 +275,28 @@ class ClaimChecker {
             "sold_out arrived at {} us; {} seats are granted, one to a key first sent at {} us",
             evidence.first_sold_out_reply_at, rows.size(), evidence.last_winner_sent_at);
       });
+    }
+  }
+
+  void check_close(SaleIndex sale) {
+    const SaleEvidence& evidence = context_.sales[sale];
+    const bool is_closed = context_.ledgers[sale].is_closed;
+    if (evidence.first_closed_reply_at != kNoTime &&
+        (!is_closed ||
+         is_before(context_, evidence.first_closed_reply_at, evidence.last_winner_sent_at))) {
+      report_sale(Violation::kWrongStatus, sale, [&] {
+        return fmt::format(
+            "closed arrived at {} us; the sale is {}closed, and a winner was first sent at {} us",
+            evidence.first_closed_reply_at, is_closed ? "" : "not ", evidence.last_winner_sent_at);
+      });
+    }
+  }
+
+  // The generator sends no void, and an operator learns a key only from an export.
+  void check_seatless_void(KeyId key_id, const KeySummary& key) {
+    if (key.has_voided_reply && !key.is_in_ledger && context_.result.is_history_complete) {
+      report_key(Violation::kWrongStatus, key.sale, key_id,
+                 [] { return "received voided and is not in the ledger"; });
     }
   }
 

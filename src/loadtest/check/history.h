@@ -123,8 +123,16 @@ struct HoldRecord {
   HoldStatus status = HoldStatus::kHeld;
   std::uint8_t retry_count : 7 = 0;
   bool is_retried : 1 = false;
+  // The sum of hash_seat over the reply's `seats`, with first_seat's offset; 0 if it had none.
+  std::uint64_t seat_checksum = 0;
 };
-static_assert(sizeof(HoldRecord) == 32);
+static_assert(sizeof(HoldRecord) == 40);
+
+[[nodiscard]] inline std::uint64_t hash_seat(std::uint64_t seat) {
+  constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
+  const std::uint64_t product = seat * kOddMultiplier;
+  return (product ^ (product >> 32U)) * kOddMultiplier;
+}
 
 // One subscription to one sale's alarm, from its confirmation to the end of its connection.
 struct SubscriptionRecord {

@@ -24,7 +24,9 @@ BOOST_DESCRIBE_STRUCT(History, (),
 namespace {
 
 static_assert(std::endian::native == std::endian::little);
-constexpr std::string_view kSignature = "tallytree history 1\n";
+constexpr std::string_view kSignature = "tallytree history 2\n";
+constexpr std::string_view kVersion1Signature = "tallytree history 1\n";
+constexpr std::size_t kVersion1HoldRecordSize = 32;
 
 template <typename Value>
 void write_array(std::ostream& file, const Value* values, std::size_t count) {
@@ -32,10 +34,8 @@ void write_array(std::ostream& file, const Value* values, std::size_t count) {
              static_cast<std::streamsize>(count * sizeof(Value)));
 }
 
-template <typename Value>
-void read_array(std::istream& file, Value* values, std::size_t count) {
-  if (!file.read(static_cast<char*>(static_cast<void*>(values)),
-                 static_cast<std::streamsize>(count * sizeof(Value)))) {
+void read_bytes(std::istream& file, void* output, std::size_t size) {
+  if (!file.read(static_cast<char*>(output), static_cast<std::streamsize>(size))) {
     throw std::runtime_error("the file is truncated");
   }
 }
@@ -53,16 +53,22 @@ void write_section(std::ostream& file, const Segments<Record>& segments) {
 }
 
 template <typename Record>
-Segments<Record> read_section(std::istream& file, std::uintmax_t file_size,
-                              std::size_t sale_count) {
+Segments<Record> read_section(std::istream& file, std::uintmax_t file_size, std::size_t sale_count,
+                              std::size_t record_size = sizeof(Record)) {
   std::uint64_t record_count = 0;
-  read_array(file, &record_count, 1);
-  if (record_count > file_size / sizeof(Record)) {
+  read_bytes(file, &record_count, sizeof(record_count));
+  if (record_count > file_size / record_size) {
     throw std::runtime_error("the file is truncated");
   }
   Segments<Record> segments(1);
   segments[0].resize(record_count);
-  read_array(file, segments[0].data(), record_count);
+  if (record_size == sizeof(Record)) {
+    read_bytes(file, segments[0].data(), record_count * record_size);
+  } else {
+    for (Record& record : segments[0]) {
+      read_bytes(file, &record, record_size);
+    }
+  }
   for (const Record& record : segments[0]) {
     if (record.sale >= sale_count) {
       throw std::runtime_error(
@@ -85,8 +91,8 @@ Segments<Record> read_section(std::istream& file, std::uintmax_t file_size,
 History parse_history(std::istream& file, std::uintmax_t file_size) {
   std::string signature(kSignature.size(), '\0');
   file.read(signature.data(), static_cast<std::streamsize>(signature.size()));
-  if (signature != kSignature) {
-    throw std::runtime_error("not a history file of format version 1");
+  if (signature != kSignature && signature != kVersion1Signature) {
+    throw std::runtime_error("not a history file of format version 1 or 2");
   }
   std::string header;
   std::getline(file, header);
@@ -102,7 +108,9 @@ History parse_history(std::istream& file, std::uintmax_t file_size) {
   history.reads = read_section<ReadRecord>(file, file_size, history.sales.size());
   history.subscriptions = read_section<SubscriptionRecord>(file, file_size, history.sales.size());
   if (file.peek() != std::istream::traits_type::eof()) {
-    history.holds = read_section<HoldRecord>(file, file_size, history.sales.size());
+    history.holds = read_section<HoldRecord>(
+        file, file_size, history.sales.size(),
+        signature == kSignature ? sizeof(HoldRecord) : kVersion1HoldRecordSize);
   }
   return history;
 }

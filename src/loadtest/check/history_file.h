@@ -1,6 +1,7 @@
-// A history file has the line "tallytree history 1", one line of JSON that describes the run, and
+// A history file has the line "tallytree history 2", one line of JSON that describes the run, and
 // sections of ClaimRecords, ReadRecords, SubscriptionRecords and, in a run with holds, HoldRecords.
-// A section is a 64-bit count followed by that many little-endian records.
+// A section is a 64-bit count followed by that many little-endian records. In version 1, which is
+// still read, a HoldRecord ends before seat_checksum.
 #pragma once
 
 #include <filesystem>

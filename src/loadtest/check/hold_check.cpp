@@ -22,6 +22,11 @@ struct KeyEvidence {
   // Confirmed, released or expired, as a reply has shown.
   std::optional<HoldStatus> final_status;
   bool has_holder_row = false;
+  // From the key's holder rows, or else from its waitlist rows.
+  std::optional<HoldStatus> exported_status;
+  bool is_voided = false;
+  // As HoldRecord::seat_checksum, over its holder rows.
+  std::uint64_t seat_checksum = 0;
 };
 
 std::uint64_t pack_key(KeyId key) { return (std::uint64_t{key.source} << 32U) | key.index; }
@@ -101,7 +106,8 @@ class HoldChecker {
       key.has_sent_confirmation |= record.action == HoldRecord::Action::kConfirm;
       key.has_sent_release |= record.action == HoldRecord::Action::kRelease;
       if (record.outcome == Outcome::kGranted &&
-          (record.status == kConfirmed || is_returned(record.status))) {
+          (record.status == kConfirmed || record.status == kReleased ||
+           record.status == kExpired)) {
         key.final_status = record.status;
       }
     });
@@ -123,6 +129,7 @@ class HoldChecker {
         report_key(Violation::kKeyAppliedTwice, row.key, "has two waitlist entries");
       }
       key.position = row.position;
+      key.exported_status = row.status;
       if (key.first_sent_at == kNoTime) {
         if (context_.result.is_history_complete) {
           report_key(Violation::kUnclaimedSeat, row.key, "has a position and was never sent");
@@ -172,6 +179,7 @@ class HoldChecker {
       }
       if (!row.is_foreign) {
         check_status(row);
+        keys_.at(pack_key(row.key)).seat_checksum += hash_seat(row.seat + holds.seat_offset);
       }
     }
     context_.result.returned_count += holds.holders.size() - live_count;
@@ -205,6 +213,8 @@ class HoldChecker {
   void check_status(const HolderRow& row) {
     KeyEvidence& key = keys_[pack_key(row.key)];
     key.has_holder_row = true;
+    key.exported_status = row.status;
+    key.is_voided = row.is_voided || row.status == kVoided;
     const bool is_complete = context_.result.is_history_complete;
     const std::optional<WallTime> expires_at = row.expires_at;
     if (key.final_status && key.final_status != row.status && row.status != kVoided) {
@@ -260,10 +270,13 @@ class HoldChecker {
 
   void check_claim(const ClaimRecord& claim) {
     const std::optional<ExportedHolds>& holds = context_.ledgers[claim.sale].holds;
+    sale_ = claim.sale;
+    if (holds && (claim.outcome == Outcome::kVoided || claim.outcome == Outcome::kReturned)) {
+      check_return(get_key_id(claim), claim.outcome == Outcome::kVoided);
+    }
     if (!holds || (claim.outcome != Outcome::kWaitlisted && claim.outcome != Outcome::kSoldOut)) {
       return;
     }
-    sale_ = claim.sale;
     const auto key = keys_.find(pack_key(get_key_id(claim)));
     const SeatCount position = key == keys_.end() ? 0 : key->second.position;
     if (claim.outcome == Outcome::kWaitlisted) {
@@ -280,17 +293,41 @@ class HoldChecker {
     }
   }
 
+  // A reply has shown the key as voided, or else as released or expired.
+  void check_return(KeyId key_id, bool is_void) {
+    const auto entry = keys_.find(pack_key(key_id));
+    const KeyEvidence key = entry == keys_.end() ? KeyEvidence() : entry->second;
+    // An operator learns a key only from an export, and another client can void one without a row.
+    const bool is_justified = !key.exported_status ? is_void && !context_.result.is_history_complete
+                              : is_void && key.has_holder_row ? key.is_voided
+                                                              : is_returned(*key.exported_status);
+    if (!is_justified) {
+      report_key(Violation::kWrongStatus, key_id,
+                 fmt::format("was told {} and is {}", is_void ? "voided" : "released or expired",
+                             key.exported_status ? format_hold_status(*key.exported_status)
+                                                 : "not in the ledger"));
+    }
+  }
+
   void check_record(const HoldRecord& record) {
     if (record.action == HoldRecord::Action::kOfferEvent || record.outcome != Outcome::kGranted) {
       return;
     }
     sale_ = record.sale;
     const KeyId key = {record.key_index, record.key_source};
+    const KeyEvidence& evidence = keys_.at(pack_key(key));
     // The generator looks up an entry only after the event that covers it.
     if (record.status == kWaiting) {
       report_key(Violation::kEntryPassedOver, key, "is waiting after the event of its offer");
-    } else if (!is_returned(record.status) && !keys_.at(pack_key(key)).has_holder_row) {
+    } else if (is_returned(record.status)) {
+      // check_status has compared the other statuses with the holder rows.
+      if (record.status == kVoided || !evidence.has_holder_row) {
+        check_return(key, record.status == kVoided);
+      }
+    } else if (!evidence.has_holder_row) {
       report_key(Violation::kLostSeat, key, "was told of seats that the ledger lacks");
+    } else if (record.seat_checksum != 0 && record.seat_checksum != evidence.seat_checksum) {
+      report_key(Violation::kLostSeat, key, "was told of other seats than the ledger has for it");
     }
   }
 

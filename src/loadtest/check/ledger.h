@@ -14,6 +14,7 @@ struct LedgerRow {
   DeliveryState delivery = DeliveryState::kAcknowledged;
   // Whether the key's text does not belong to the run.
   bool is_foreign = false;
+  bool is_voided = false;
 };
 
 // A first grant, an offer or a waitlist position. 0 stands for null.
@@ -27,6 +28,8 @@ struct HolderRow {
   WallTime returned_at = 0;
   // Not set for a waitlist position.
   std::optional<WallTime> expires_at;
+  // Also set by a void after the return. Not set for a waitlist position.
+  bool is_voided = false;
 };
 
 struct ExportedHolds {
@@ -44,6 +47,8 @@ struct ExportedHolds {
   std::vector<HolderRow> holders;
   // Exported after `holders`.
   std::vector<HolderRow> waitlist;
+  // first_seat - 1, which the rows' seats do not include.
+  SeatCount seat_offset = 0;
 };
 
 // A sale's seat list, exported after the run, and the read that was current throughout the export.
@@ -53,6 +58,7 @@ struct ExportedLedger {
   SeatCount granted = 0;
   SeatCount gaps = 0;
   std::optional<ExportedHolds> holds;
+  bool is_closed = false;
 };
 
 }  // namespace tallytree

@@ -60,11 +60,12 @@ void add_seat_row(std::string_view line, const KeyParser& key_parser, SeatCount 
                   ExportedLedger& ledger) {
   const auto expires_at = ledger.holds ? parse_timestamp(take_last_field(line)) : std::nullopt;
   HolderRow holder = ledger.holds ? take_hold_fields(line) : HolderRow();
-  take_last_field(line);
+  const bool is_voided = take_last_field(line) == "true";
   const std::string_view delivery = take_last_field(line);
   const std::string_view granted_at = take_last_field(line);
   LedgerRow row = parse_number_and_key(line, key_parser);
   row.seat -= offset;
+  row.is_voided = is_voided;
   if (delivery != "acknowledged") {
     row.delivery = delivery == "gap" ? DeliveryState::kGap : DeliveryState::kUnconfirmed;
   }
@@ -74,7 +75,7 @@ void add_seat_row(std::string_view line, const KeyParser& key_parser, SeatCount 
   if (ledger.holds) {
     ledger.holds->holders.push_back({row.seat, holder.position, row.key, row.is_foreign,
                                      holder.status, parse_timestamp(granted_at).value_or(0),
-                                     holder.returned_at, expires_at});
+                                     holder.returned_at, expires_at, is_voided});
   }
 }
 
@@ -121,12 +122,12 @@ class Reading {
   [[nodiscard]] SeatCount get_count(std::string_view name, SeatCount default_count) const {
     return fields_.contains(name) ? get_count(name) : default_count;
   }
+  [[nodiscard]] bool is_closed() const { return fields_.at("state") == "closed"; }
   [[nodiscard]] bool has_holds() const { return fields_.contains("hold_seconds"); }
   // Returns the time within which the first waiting entry, whatever its quantity, is offered.
   // Returns nullopt if it need not be, or only after too long a time to wait for.
   [[nodiscard]] std::optional<Duration> find_offer_timeout() const {
-    if (fields_.at("state") == "closed" || get_count("waiting") == 0 ||
-        get_count("returned") == 0) {
+    if (is_closed() || get_count("waiting") == 0 || get_count("returned") == 0) {
       return std::nullopt;
     }
     if (get_count("returned") >= get_count("max_quantity")) {
@@ -196,7 +197,9 @@ ExportedLedger fetch_ledger(const ClusterClient& client, const std::string& sale
           }));
     }
     const Reading last(client, sale);
+    ledger.is_closed = last.is_closed();
     if (ledger.holds) {
+      ledger.holds->seat_offset = offset;
       ledger.holds->capacity = last.get_count("capacity");
     }
     if (ledger.holds && first == last) {

@@ -41,6 +41,7 @@ void copy_fields(const ClaimRecord& fields, SeatCount number, ClaimRecord& claim
 void copy_fields(const HoldRecord& fields, SeatCount /*number*/, HoldRecord& record) {
   record.outcome = fields.outcome;
   record.status = fields.status;
+  record.seat_checksum = fields.seat_checksum;
   record.expires_at = fields.expires_at != 0 ? fields.expires_at : record.expires_at;
 }
 

@@ -328,6 +328,24 @@ ByteView get_json_string(ByteView object, ByteView quoted_name) {
   return value.starts_with('"') ? value.substr(1, value.find('"', 1) - 1) : ByteView();
 }
 
+// Returns HoldRecord::seat_checksum for the `seats` of `object`.
+std::uint64_t hash_json_seats(ByteView object) {
+  constexpr ByteView kPrefix = "\"seats\":[";
+  const std::size_t index = object.find(kPrefix);
+  std::uint64_t checksum = 0;
+  ByteView text = index == ByteView::npos ? ByteView() : object.substr(index + kPrefix.size());
+  for (text = text.substr(0, text.find(']')); !text.empty();) {
+    const ByteView field = text.substr(0, text.find(','));
+    std::uint64_t seat = 0;
+    if (std::from_chars(field.data(), field.data() + field.size(), seat).ec != std::errc{}) {
+      throw_malformed_reply(object);
+    }
+    checksum += hash_seat(seat);
+    text.remove_prefix(std::min(text.size(), field.size() + 1));
+  }
+  return checksum;
+}
+
 }  // namespace
 
 void throw_malformed_reply(ByteView input) {
@@ -385,6 +403,7 @@ ByteView read_outcome(ByteView object, HoldRecord& record) {
   } else if (is_expirable(record.status)) {
     record.expires_at = parse_timestamp(get_json_string(object, "\"expires_at\":")).value_or(0);
   }
+  record.seat_checksum = hash_json_seats(object);
   return {};
 }
 
@@ -435,10 +454,12 @@ bool parse_resp_element(ByteView& input, HoldRecord& record) {
   }
   HoldRecord result = record;
   result.outcome = Outcome::kRejected;
+  result.seat_checksum = 0;
   if (is_error(token) && !read_hold_status(token.text.substr(0, token.text.find(' ')), result)) {
     result.outcome = classify_error(token.text, &ErrorCode::resp_prefix);
   }
   ByteView name;
+  std::int64_t unread_seat_count = 0;
   for (std::int64_t count = token.type == '*' ? token.number : 0; count > 0;
        --count, name = token.text) {
     if (!parse_resp_token(remainder, token)) {
@@ -446,6 +467,10 @@ bool parse_resp_element(ByteView& input, HoldRecord& record) {
     }
     if (token.type == '*') {
       count += token.number;
+      unread_seat_count = name == "seats" ? token.number : 0;
+    } else if (unread_seat_count > 0) {
+      --unread_seat_count;
+      result.seat_checksum += hash_seat(static_cast<std::uint64_t>(token.number));
     } else if (name == "status") {
       read_hold_status(token.text, result);
     } else if (name == "expires_at") {

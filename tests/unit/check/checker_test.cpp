@@ -291,5 +291,28 @@ TEST_F(CheckerTest, DetectsSoldOutStateWithSeatsRemaining) {
   EXPECT_THAT(find_violations(), ElementsAre("early_alarm"));
 }
 
+TEST_F(CheckerTest, AcceptsVoidedReplyOnlyToVoidedKey) {
+  add_claim(0, 900, 1000, Outcome::kVoided);
+  EXPECT_THAT(find_violations(), ElementsAre("wrong_status"));
+  ledger.rows[0].is_voided = true;
+  EXPECT_THAT(find_violations(), IsEmpty());
+  add_claim(4, 900, 1000, Outcome::kVoided);
+  EXPECT_THAT(find_violations(), ElementsAre("wrong_status"));
+}
+
+TEST_F(CheckerTest, AcceptsClosedReplyOnlyAfterClose) {
+  add_claim(4, 900, 1000, Outcome::kClosed);
+  EXPECT_THAT(find_violations(), ElementsAre("wrong_status"));
+  ledger.is_closed = true;
+  EXPECT_THAT(find_violations(), IsEmpty());
+  add_claim(5, 210, 290, Outcome::kClosed);
+  EXPECT_THAT(find_violations(), ElementsAre("wrong_status"));
+}
+
+TEST_F(CheckerTest, DetectsExpiredReplyWithoutHolds) {
+  add_claim(0, 900, 1000, Outcome::kReturned);
+  EXPECT_THAT(find_violations(), ElementsAre("wrong_status"));
+}
+
 }  // namespace
 }  // namespace tallytree

@@ -2,6 +2,8 @@
 #include <gtest/gtest.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "loadtest/check/history_file.h"
 #include "loadtest/check/key_text.h"
 
@@ -41,6 +43,18 @@ TEST_F(HistoryFileTest, PreservesHeaderAndRecords) {
   EXPECT_EQ(history.claims.at(0).at(1).seat, 2);
   EXPECT_EQ(history.reads.at(0).at(0).count, 3);
   EXPECT_EQ(history.subscriptions.at(0).at(0).gateway, 4);
+}
+
+TEST_F(HistoryFileTest, ReadsHoldRecordOfVersion1) {
+  History history = create_history(0);
+  history.holds = {{{.key_index = 5, .seat_checksum = 6}}};
+  write_history(path, history);
+  EXPECT_EQ(read_history(path).holds.at(0).at(0).seat_checksum, 6);
+  std::fstream(path) << "tallytree history 1";
+  std::filesystem::resize_file(path, std::filesystem::file_size(path) - sizeof(std::uint64_t));
+  const HoldRecord record = read_history(path).holds.at(0).at(0);
+  EXPECT_EQ(record.key_index, 5);
+  EXPECT_EQ(record.seat_checksum, 0);
 }
 
 TEST_F(HistoryFileTest, RejectsEveryTruncation) {

@@ -142,5 +142,35 @@ TEST_F(HoldCheckTest, DetectsTheFormerHoldSecondsAfterAFirstGrantWithTheEditedOn
   EXPECT_THAT(find_violations(), ElementsAre("wrong_status"));
 }
 
+TEST_F(HoldCheckTest, DetectsAnOfferReplyWithOtherSeats) {
+  holds.seat_offset = 1000;
+  history.holds[0][1].seat_checksum = hash_seat(1001);
+  EXPECT_THAT(find_violations(), IsEmpty());
+  history.holds[0][1].seat_checksum = hash_seat(1002);
+  EXPECT_THAT(find_violations(), ElementsAre("lost_seat"));
+}
+
+TEST_F(HoldCheckTest, DetectsAReturnedReplyToAKeyThatHasNotReturned) {
+  history.claims[0].push_back(create_claim(0, Outcome::kReturned, 0));
+  EXPECT_THAT(find_violations(), IsEmpty());
+  for (const std::uint32_t key_index : {1, 2, 3}) {
+    history.claims[0].back() = create_claim(key_index, Outcome::kReturned, 0);
+    EXPECT_THAT(find_violations(), ElementsAre("wrong_status")) << key_index;
+  }
+}
+
+TEST_F(HoldCheckTest, DetectsAnExpiredReplyToAWaitingEntry) {
+  history.holds[0].push_back(create_record(2, kLookUp, kExpired));
+  EXPECT_THAT(find_violations(), ElementsAre("wrong_status"));
+}
+
+TEST_F(HoldCheckTest, AcceptsAVoidedReplyOnlyIfTheKeyIsVoided) {
+  history.claims[0].push_back(create_claim(0, Outcome::kVoided, 0));
+  history.holds[0].push_back(create_record(0, kLookUp, kVoided));
+  EXPECT_THAT(find_violations(), ElementsAre("wrong_status", "wrong_status"));
+  holds.holders[0].is_voided = true;
+  EXPECT_THAT(find_violations(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace tallytree

@@ -64,5 +64,21 @@ TEST(BatchReplyParserTest, ThrowsForAWrongElementCountOrOutcomeIndex) {
   }
 }
 
+TEST(BatchReplyParserTest, RecordsTheSeatsOfAnOffer) {
+  for (const auto& records :
+       {parse_in_parts<HoldRecord>(kResp,
+                                   "*3\r\n*6\r\n$5\r\nseats\r\n*2\r\n:311\r\n:12\r\n"
+                                   "$8\r\nposition\r\n:7\r\n$6\r\nstatus\r\n$9\r\nconfirmed\r\n"
+                                   "$9\r\nEXPIRED x\r\n$9\r\nEXPIRED x\r\n"),
+        parse_in_parts<HoldRecord>(
+            kHttp, create_response(200, R"({"results":[[0,7],[1],[1]],"outcomes":[{"code":"ok",)"
+                                        R"("seats":[311,12],"status":"confirmed"},)"
+                                        R"({"code":"expired"}]})"))}) {
+    EXPECT_EQ(records[0].status, HoldStatus::kConfirmed);
+    EXPECT_EQ(records[0].seat_checksum, hash_seat(12) + hash_seat(311));
+    EXPECT_EQ(records[1].seat_checksum, 0);
+  }
+}
+
 }  // namespace
 }  // namespace tallytree
