@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "admin/plan/capacity.h"
-
 namespace tallytree {
 namespace {
 
@@ -21,11 +19,16 @@ double round_down(double value) {
 
 double round_up_to_tenths(double value) { return std::ceil(10 * value) / 10; }
 
-std::string describe_thread_limit(const ClusterConfig& cluster, double peak_rate) {
+std::string describe_thread_limit(const ClusterConfig& cluster, double peak_rate, BusySales sales) {
   return fmt::format(
       "the nodes of this plan serve about {:.0f} attempts/s on any hosts, not {:.0f}, because each "
       "has one thread; raise --gateways, --combiners or --shards",
-      round_down(estimate_thread_rate(cluster)), peak_rate);
+      round_down(estimate_thread_rate(cluster, sales)), peak_rate);
+}
+
+double estimate_served_rate(const ClusterConfig& cluster, double core_count, BusySales sales) {
+  return round_down(std::min(estimate_thread_rate(cluster, sales),
+                             estimate_host_rate(cluster, core_count, sales)));
 }
 
 }  // namespace
@@ -39,19 +42,23 @@ void add_machine_options(Command& command, MachineOptions& options) {
       .add_option("--memory-gib", options.memory_gib,
                   "Each host's memory. Refuses nodes that do not fit, and prints the keys that do")
       .set_range(0.1, kMaxMachineSize);
+  command.add_flag("--many-sales", options.has_many_sales,
+                   "Estimate for a load that is spread over about 1,000 sales, not a few");
 }
 
 void check_machines(const MachineOptions& options, const ClusterConfig& cluster, double peak_rate) {
+  const BusySales sales = get_busy_sales(options);
   if (options.core_count > 0) {
-    if (const double rate = estimate_host_rate(cluster, options.core_count); rate < peak_rate) {
+    if (const double rate = estimate_host_rate(cluster, options.core_count, sales);
+        rate < peak_rate) {
       throw ConfigError(fmt::format(
           "hosts with {} cores cannot serve {:.0f} attempts/s: with room for the loss of one, they "
           "serve about {:.0f} with these {} nodes. Add hosts, or use hosts with {} cores",
           options.core_count, peak_rate, round_down(rate), cluster.nodes.size(),
-          std::ceil(estimate_core_count(cluster, peak_rate))));
+          std::ceil(estimate_core_count(cluster, peak_rate, sales))));
     }
-    if (estimate_thread_rate(cluster) < peak_rate) {
-      throw ConfigError(describe_thread_limit(cluster, peak_rate));
+    if (estimate_thread_rate(cluster, sales) < peak_rate) {
+      throw ConfigError(describe_thread_limit(cluster, peak_rate, sales));
     }
   }
   if (const double base_gib = estimate_base_memory_size(cluster) / kGibibyte;
@@ -64,19 +71,25 @@ void check_machines(const MachineOptions& options, const ClusterConfig& cluster,
 
 std::string format_capacity(const MachineOptions& options, const ClusterConfig& cluster,
                             double peak_rate) {
-  const double thread_rate = estimate_thread_rate(cluster);
+  const BusySales sales = get_busy_sales(options);
+  const double thread_rate = estimate_thread_rate(cluster, sales);
   std::string text = fmt::format(
       "With batched requests and room for the loss of one host, the busiest needs about {} cores,\n"
       "and {} GiB before it stores a key.\n",
-      round_up_to_tenths(estimate_core_count(cluster, peak_rate)),
+      round_up_to_tenths(estimate_core_count(cluster, peak_rate, sales)),
       round_up_to_tenths(estimate_base_memory_size(cluster) / kGibibyte));
   if (thread_rate < peak_rate) {
-    text += fmt::format("warning: {}\n", describe_thread_limit(cluster, peak_rate));
+    text += fmt::format("warning: {}\n", describe_thread_limit(cluster, peak_rate, sales));
   }
   if (options.core_count > 0) {
-    text += fmt::format(
-        "With {} cores each, this plan serves about {:.0f} attempts/s.\n", options.core_count,
-        round_down(std::min(thread_rate, estimate_host_rate(cluster, options.core_count))));
+    text +=
+        fmt::format("With {} cores each, this plan serves about {:.0f} attempts/s.\n",
+                    options.core_count, estimate_served_rate(cluster, options.core_count, sales));
+    if (sales == BusySales::kFew) {
+      text +=
+          fmt::format("Spread over 1,000 sales, only about {:.0f}; --many-sales plans for that.\n",
+                      estimate_served_rate(cluster, options.core_count, BusySales::kMany));
+    }
   }
   if (options.memory_gib > 0) {
     const auto count_keys = [&](const SaleSettings& settings) {

@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "admin/plan/capacity.h"
 #include "cli/command.h"
 #include "server/config/cluster_config.h"
 
@@ -11,7 +12,12 @@ namespace tallytree {
 struct MachineOptions {
   double core_count = 0;
   double memory_gib = 0;
+  bool has_many_sales = false;
 };
+
+[[nodiscard]] inline BusySales get_busy_sales(const MachineOptions& options) {
+  return options.has_many_sales ? BusySales::kMany : BusySales::kFew;
+}
 
 void add_machine_options(Command& command, MachineOptions& options);
 // Throws ConfigError if such hosts cannot run `cluster` at `peak_rate` attempts per second.

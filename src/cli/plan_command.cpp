@@ -1,8 +1,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdio>
 #include <memory>
 #include <set>
+#include <system_error>
 
 #include "admin/plan/capacity.h"
 #include "admin/plan/placement.h"
@@ -105,7 +107,7 @@ void print_plan(const ClusterConfig& cluster, double peak_rate, const PlanComman
 
 void print_changed_ports(const ClusterConfig& cluster, const ClusterConfig& previous) {
   for (const NodeConfig& previous_node : previous.nodes) {
-    if (cluster.removed_gateways.contains(previous_node.id)) {
+    if (std::ranges::count(cluster.nodes, previous_node.id, &NodeConfig::id) == 0) {
       continue;
     }
     const NodeConfig& node = get_node_config(cluster, previous_node.id);
@@ -178,6 +180,18 @@ void print_changes(const ClusterConfig& cluster, const ClusterConfig& previous) 
   }
 }
 
+void report_change(const ClusterConfig& cluster, const ClusterConfig& previous, double peak_rate,
+                   const PlanCommandOptions& options) {
+  print_plan(cluster, peak_rate, options);
+  print_changed_ports(cluster, previous);
+  print_changes(cluster, previous);
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(),
+                            "cannot write the steps to standard output; repeat the command");
+  }
+  finish_plan_change(cluster, options.output_directory);
+}
+
 void apply_client_port(const PlanCommandOptions& options, ClusterConfig& cluster) {
   if (options.client_port == UINT16_MAX) {
     throw ConfigError("--client-port must be at most 65534, because RESP uses the next port");
@@ -208,6 +222,12 @@ void change_plan(const PlanCommandOptions& options) {
         "--move and --remove accept only --base-port; add --extend to change the shape too");
   }
   const ClusterConfig previous = load_cluster_config(options.output_directory / kConfigFileName);
+  if (const auto earlier = find_unreported_change(options.output_directory)) {
+    fmt::print("An interrupted command has changed the plan. This is its output:\n");
+    report_change(previous, *earlier, 0, options);
+    fmt::print("\nThis command now applies to the changed plan.\n");
+    std::ignore = std::fflush(stdout);
+  }
   ClusterConfig cluster = previous;
   PlanOptions plan = create_plan_options(options, get_existing_options(previous));
   std::vector<NodeMove> moves(options.moves.size());
@@ -225,16 +245,15 @@ void change_plan(const PlanCommandOptions& options) {
       spread_first_combiners(cluster, plan);
     }
     if (options.machines.core_count > 0 && options.shape.gateway_count == 0) {
-      plan.gateway_count = std::max(plan.gateway_count, derive_gateway_count(plan));
+      plan.gateway_count = std::max(plan.gateway_count,
+                                    derive_gateway_count(plan, get_busy_sales(options.machines)));
     }
     extend_plan(cluster, plan);
   }
   check_machines(options.machines, cluster, plan.peak_rate);
   apply_client_port(options, cluster);
   write_changed_plan(cluster, previous, options.output_directory);
-  print_plan(cluster, plan.peak_rate, options);
-  print_changed_ports(cluster, previous);
-  print_changes(cluster, previous);
+  report_change(cluster, previous, plan.peak_rate, options);
 }
 
 int run_plan(const PlanCommandOptions& options) {
@@ -250,7 +269,7 @@ int run_plan(const PlanCommandOptions& options) {
     if (options.machines.core_count == 0) {
       throw ConfigError("--gateways is required for a new plan without --cores");
     }
-    plan.gateway_count = derive_gateway_count(plan);
+    plan.gateway_count = derive_gateway_count(plan, get_busy_sales(options.machines));
   }
   ClusterConfig cluster = create_plan(plan);
   check_machines(options.machines, cluster, plan.peak_rate);

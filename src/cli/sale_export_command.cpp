@@ -9,6 +9,7 @@
 #include "admin/client/ledger_export.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
+#include "cli/signal_cleanup.h"
 #include "protocol/wire/sale.h"
 #include "server/config/text_file.h"
 
@@ -75,6 +76,7 @@ int run_export(const ExportCommandOptions& options) {
   if (!options.output_path.empty()) {
     // Keys can be used to look up seats, so other users must not read them.
     file.emplace(options.output_path, FileAccess::kOwnerOnly);
+    remove_file_on_signal(file->get_temporary_path());
   }
   const bool is_waitlist = options.kind == ExportKind::kWaitlist;
   ExportProgress progress(is_waitlist ? "positions" : "seats");

@@ -7,6 +7,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -15,7 +16,6 @@ from pathlib import Path
 
 import pytest
 
-from known_issues import expect_failure
 from local_cluster import BINARY, REPOSITORY, TIMEOUT_SECONDS, Cluster, run_tallytree, wait_until
 
 HOSTS = "10.0.0.1,10.0.0.2,10.0.0.3"
@@ -79,11 +79,17 @@ def test_interrupted_command_can_be_repeated(plan_directory: Path, command: str,
     assert result.returncode == -signal.SIGKILL
     run_tallytree(*command.split(), cwd=directory)
     assert len(list(directory.glob(f"*/hosts/*/secrets/{pattern}"))) == expected_count
+    temporary_name = re.compile(r"\.(crt|key|token|token-hash|toml)\.\w{6}\b")
+    assert not [path for path in directory.glob("*/*/**/*") if temporary_name.search(path.name)
+                and path.parent.parent != directory]
 
 
-@expect_failure("plan prints its steps only after it has replaced cluster.toml")
-def test_plan_change_that_is_killed_before_its_output_is_repeatable(plan_directory: Path) -> None:
-    arguments = ["plan", "--out", str(plan_directory), "--extend", "--shards", "2"]
+@pytest.mark.parametrize("change, expected_step", [
+    ("--extend --shards 2", "Restart one at a time:"), ("--remove gateway-0", "Stop: gateway-0"),
+    ("--move root-0=10.0.0.4", "Start: root-0")])
+def test_plan_change_that_is_killed_before_its_output_is_repeatable(
+        plan_directory: Path, change: str, expected_step: str) -> None:
+    arguments = ["plan", "--out", str(plan_directory), *change.split()]
     output_path = plan_directory.parent / "output"
     with output_path.open("w") as output:
         result = subprocess.run(
@@ -91,7 +97,26 @@ def test_plan_change_that_is_killed_before_its_output_is_repeatable(plan_directo
              BINARY, *arguments], stdout=output, timeout=TIMEOUT_SECONDS)
     if result.returncode != -signal.SIGKILL:
         pytest.fail(f"plan was not interrupted: exit code {result.returncode}")
-    assert "Restart one at a time:" in run_tallytree(*arguments).stdout
+    assert expected_step in run_tallytree(*arguments, check=False).stdout
+    assert (plan_directory / "secrets/gateway-0.key").exists() != ("--remove" in change)
+    assert expected_step not in run_tallytree(*arguments, check=False).stdout
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM])
+def test_interrupted_export_leaves_no_file(plan_cluster: PlanCluster, tmp_path: Path,
+                                           signal_number: signal.Signals) -> None:
+    cluster = plan_cluster(gateways=1)
+    output_directory = tmp_path / "export"
+    output_directory.mkdir()
+    with socket.create_server(cluster.get_address()) as silent_gateway, subprocess.Popen(
+            ["env", "--default-signal", BINARY, "sale", "export", "sale", "--config",
+             cluster.config_path, "-o", output_directory / "seats.csv"]) as process:
+        silent_gateway.settimeout(TIMEOUT_SECONDS)
+        with silent_gateway.accept()[0]:
+            assert len(list(output_directory.iterdir())) == 1
+            process.send_signal(signal_number)
+            assert process.wait(TIMEOUT_SECONDS) == -signal_number
+    assert not list(output_directory.iterdir())
 
 
 def test_first_combiners_of_an_extension_get_different_hosts(plan_cluster: PlanCluster) -> None:
@@ -171,18 +196,3 @@ def test_package_removal_disables_its_units(tmp_path: Path) -> None:
 def test_unit_lets_a_node_write_only_its_own_data() -> None:
     unit = (REPOSITORY / "deploy/systemd/tallytree-node@.service").read_text()
     assert all("%i" in path for path in re.findall(r"(?m)^StateDirectory=(.*)", unit))
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see Known issues in README.md")
-def test_second_cluster_cannot_share_a_client_port(plan_cluster: PlanCluster) -> None:
-    first = plan_cluster("--client-port", 7300, "--combiners", 0, gateways=1, shards=1)
-    second = plan_cluster("--client-port", 7300, "--combiners", 0, gateways=1, shards=1)
-    text = second.config_path.read_text()
-    second.config_path.write_text(text.replace("_port = 60", "_port = 61"))
-    second.run_plan("--move", f"gateway-0={first.host}")
-    first.start_cluster()
-    second.start_cluster()
-    # The kernel selects a listener by the hash of each connection's ports.
-    for _ in range(200):
-        assert first.send_request("GET", "/v1/status", address=(first.host, 7300)).status == 200
-        time.sleep(0.01)

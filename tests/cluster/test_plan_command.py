@@ -182,6 +182,7 @@ def test_old_ca_stays_trusted_while_a_certificate_needs_it(directory):
     ("--cores 8", "--cores requires --peak-rate"),
     ("--cores 2 --peak-rate 3e6 --hosts a,b,c", "hosts with 2 cores cannot serve 3000000"),
     ("--cores 8 --peak-rate 3e6 --hosts a,b,c --gateways 800", "with these 861 nodes"),
+    ("--cores 8 --peak-rate 3e6 --hosts a,b,c --many-sales", "8 cores cannot serve 3000000"),
     ("--cores 64 --peak-rate 3e6 --hosts a,b,c --shards 1", "each has one thread"),
     ("--memory-gib 4 --hosts a,b,c --gateways 800", "GiB before they store a key"),
     ("--gateways 2 --combiners 1", "--combiners must be from 2 to 1000, got 1"),
@@ -195,3 +196,10 @@ def test_invalid_option_writes_nothing(tmp_path, arguments, cause):
     assert result.returncode in (1, 2)
     assert cause in result.stderr
     assert not list(tmp_path.iterdir())
+
+
+def test_plan_states_and_meets_the_cost_of_many_sales(tmp_path):
+    arguments = ["plan", "--cores", 16, "--peak-rate", "3e6", "--hosts", "a,b,c", "--out"]
+    output = run_tallytree(*arguments, tmp_path / "few").stdout
+    assert "Gateways: 3," in output and "over 1,000 sales, only about 800000;" in output
+    assert "Gateways: 12," in run_tallytree(*arguments, tmp_path / "many", "--many-sales").stdout

@@ -19,6 +19,7 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 
 // The CPU seconds per attempt, in the node's process.
 constexpr double kGatewayCost = 0.5 * kMicrosecond;
+constexpr double kManySalesGatewayCost = 2 * kMicrosecond;
 constexpr double kCombinerCost = 0.3 * kMicrosecond;
 constexpr double kLeaderCost = 0.7 * kMicrosecond;
 constexpr double kFollowerCost = 0.5 * kMicrosecond;
@@ -56,10 +57,14 @@ struct NodePool {
   bool is_raft_group = false;
 };
 
-std::vector<NodePool> list_pools(const ClusterConfig& cluster) {
+double get_gateway_cost(BusySales sales) {
+  return sales == BusySales::kMany ? kManySalesGatewayCost : kGatewayCost;
+}
+
+std::vector<NodePool> list_pools(const ClusterConfig& cluster, BusySales sales) {
   std::vector<NodePool> pools;
   for (const std::vector<NodeId>& level : list_levels(cluster)) {
-    NodePool pool{.active_cost = pools.empty() ? kGatewayCost : kCombinerCost};
+    NodePool pool{.active_cost = pools.empty() ? get_gateway_cost(sales) : kCombinerCost};
     for (const NodeId id : level) {
       pool.hosts.push_back(get_node_config(cluster, id).host);
     }
@@ -114,7 +119,7 @@ void add_host_loss(const std::vector<NodePool>& pools, std::string_view lost_hos
   }
 }
 
-ClusterUsage estimate_usage(const ClusterConfig& cluster) {
+ClusterUsage estimate_usage(const ClusterConfig& cluster, BusySales sales = BusySales::kFew) {
   ClusterUsage usage;
   for (const NodeConfig& node : cluster.nodes) {
     HostUsage& host = usage.hosts[node.host];
@@ -122,7 +127,7 @@ ClusterUsage estimate_usage(const ClusterConfig& cluster) {
     host.base.memory_size += get_base_usage(node.id.role).memory_size;
     host.shard_replica_count += node.id.role == Role::kShard ? 1 : 0;
   }
-  const std::vector<NodePool> pools = list_pools(cluster);
+  const std::vector<NodePool> pools = list_pools(cluster, sales);
   add_host_loss(pools, {}, usage);
   for (const auto& [name, host] : usage.hosts) {
     add_host_loss(pools, name, usage);
@@ -132,17 +137,17 @@ ClusterUsage estimate_usage(const ClusterConfig& cluster) {
 
 }  // namespace
 
-double estimate_core_count(const ClusterConfig& cluster, double rate) {
+double estimate_core_count(const ClusterConfig& cluster, double rate, BusySales sales) {
   double core_count = 0;
-  for (const auto& [name, host] : estimate_usage(cluster).hosts) {
+  for (const auto& [name, host] : estimate_usage(cluster, sales).hosts) {
     core_count = std::max(core_count, host.base.core_count + host.cost * rate);
   }
   return core_count / kMaxHostUtilization;
 }
 
-double estimate_host_rate(const ClusterConfig& cluster, double core_count) {
+double estimate_host_rate(const ClusterConfig& cluster, double core_count, BusySales sales) {
   double rate = kInfinity;
-  for (const auto& [name, host] : estimate_usage(cluster).hosts) {
+  for (const auto& [name, host] : estimate_usage(cluster, sales).hosts) {
     const double free_count = kMaxHostUtilization * core_count - host.base.core_count;
     if (free_count <= 0) {
       return 0;
@@ -152,8 +157,8 @@ double estimate_host_rate(const ClusterConfig& cluster, double core_count) {
   return rate;
 }
 
-double estimate_thread_rate(const ClusterConfig& cluster) {
-  return kMaxThreadUtilization / estimate_usage(cluster).thread_cost;
+double estimate_thread_rate(const ClusterConfig& cluster, BusySales sales) {
+  return kMaxThreadUtilization / estimate_usage(cluster, sales).thread_cost;
 }
 
 double estimate_base_memory_size(const ClusterConfig& cluster) {
@@ -180,10 +185,11 @@ double estimate_key_count(const ClusterConfig& cluster, double memory_size,
   return key_count;
 }
 
-std::uint32_t derive_gateway_count(const PlanOptions& options) {
+std::uint32_t derive_gateway_count(const PlanOptions& options, BusySales sales) {
+  const double gateway_rate = kAttemptsPerGateway * (kGatewayCost / get_gateway_cost(sales));
   const auto host_count = static_cast<double>(get_role_hosts(options, Role::kGateway).size());
   const double count_per_host =
-      std::ceil(options.peak_rate / kAttemptsPerGateway / std::max(host_count - 1, 1.0));
+      std::ceil(options.peak_rate / gateway_rate / std::max(host_count - 1, 1.0));
   return static_cast<std::uint32_t>(
       std::clamp<double>(count_per_host * host_count, 2, kMaxGatewayCount));
 }

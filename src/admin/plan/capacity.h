@@ -10,16 +10,22 @@
 
 namespace tallytree {
 
+// The sales that share the load. With kMany, about 1,000, a gateway's batches are small.
+enum class BusySales : std::uint8_t { kFew, kMany };
+
 // Each of these concerns the busiest host, after the loss of any one host that the cluster
 // survives.
 
 // Returns the cores that the host needs for `rate` attempts per second.
-[[nodiscard]] double estimate_core_count(const ClusterConfig& cluster, double rate);
+[[nodiscard]] double estimate_core_count(const ClusterConfig& cluster, double rate,
+                                         BusySales sales = BusySales::kFew);
 // Returns the attempts per second that hosts with `core_count` cores serve.
-[[nodiscard]] double estimate_host_rate(const ClusterConfig& cluster, double core_count);
+[[nodiscard]] double estimate_host_rate(const ClusterConfig& cluster, double core_count,
+                                        BusySales sales = BusySales::kFew);
 // Returns the attempts per second at which the thread of a gateway, combiner or shard leader is
 // saturated, whatever the number of cores.
-[[nodiscard]] double estimate_thread_rate(const ClusterConfig& cluster);
+[[nodiscard]] double estimate_thread_rate(const ClusterConfig& cluster,
+                                          BusySales sales = BusySales::kFew);
 
 // Returns the bytes that the host needs before it stores a key.
 [[nodiscard]] double estimate_base_memory_size(const ClusterConfig& cluster);
@@ -29,6 +35,7 @@ namespace tallytree {
                                         const SaleSettings& settings = {});
 
 // Returns the gateways for options.peak_rate: equally many on each host, and enough without one.
-[[nodiscard]] std::uint32_t derive_gateway_count(const PlanOptions& options);
+[[nodiscard]] std::uint32_t derive_gateway_count(const PlanOptions& options,
+                                                 BusySales sales = BusySales::kFew);
 
 }  // namespace tallytree

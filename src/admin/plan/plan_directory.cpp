@@ -23,6 +23,8 @@ using Files = std::map<std::string, std::string>;
 
 // Exists while write_new_plan runs, and so marks secrets that no node has used.
 constexpr const char* kIncompletePlanFileName = "plan-incomplete";
+// A copy of cluster.toml from before a change whose steps have not been printed.
+constexpr const char* kUnreportedChangeFileName = "change-incomplete";
 
 // cluster.toml comes last, so that a command that is interrupted earlier can be repeated.
 void write_plan_files(const ClusterConfig& cluster, const fs::path& directory) {
@@ -46,6 +48,7 @@ void write_secrets(const fs::path& directory, const Files& files,
                    std::set<std::string>& changed_names) {
   fs::create_directories(directory);
   fs::permissions(directory, fs::perms::owner_all);
+  remove_temporary_files(directory);
   for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
     if (is_generated_secret(entry.path()) && !files.contains(entry.path().filename())) {
       remove_file_durably(entry.path());
@@ -148,16 +151,31 @@ void write_changed_plan(const ClusterConfig& cluster, const ClusterConfig& previ
   issue_node_certificates(cluster, changed_nodes);
   const fs::path path = directory / kConfigFileName;
   fs::copy_file(path, path.string() + ".previous", fs::copy_options::overwrite_existing);
+  write_text_file(directory / kUnreportedChangeFileName, read_text_file(path),
+                  FileAccess::kWorldReadable, FileSync::kDurable);
   write_plan_files(cluster, directory);
+}
+
+std::optional<ClusterConfig> find_unreported_change(const fs::path& directory) {
+  const fs::path path = directory / kUnreportedChangeFileName;
+  if (!fs::exists(path) || read_text_file(path) == read_text_file(directory / kConfigFileName)) {
+    return std::nullopt;
+  }
+  return load_cluster_config(path);
+}
+
+void finish_plan_change(const ClusterConfig& cluster, const fs::path& directory) {
   for (const NodeId id : cluster.removed_gateways) {
     for (const char* extension : {".key", ".crt"}) {
       fs::remove(cluster.secrets_directory / (format_node_id(id) + extension));
     }
   }
+  remove_file_durably(directory / kUnreportedChangeFileName);
 }
 
 std::set<std::string> write_host_directories(const ClusterConfig& cluster,
                                              const fs::path& directory) {
+  remove_temporary_files(cluster.secrets_directory);
   const fs::path hosts_directory = directory / "hosts";
   if (is_on_one_loopback_host(cluster) && !fs::exists(hosts_directory)) {
     return {};
@@ -183,6 +201,7 @@ std::set<std::string> write_host_directories(const ClusterConfig& cluster,
   std::set<std::string> changed_names;
   for (const auto& [host, files] : files_by_host) {
     write_secrets(hosts_directory / host / "secrets", files, changed_names);
+    remove_temporary_files(hosts_directory / host);
     write_text_file(hosts_directory / host / kConfigFileName, config_text,
                     FileAccess::kWorldReadable, FileSync::kBuffered);
   }

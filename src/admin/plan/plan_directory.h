@@ -7,6 +7,7 @@
 #pragma once
 
 #include <filesystem>
+#include <optional>
 #include <set>
 #include <string>
 
@@ -21,10 +22,18 @@ inline constexpr const char* kConfigFileName = "cluster.toml";
 void write_new_plan(ClusterConfig& cluster, const std::filesystem::path& directory);
 
 // Issues certificates for the nodes that are new or on another host than in `previous`, and
-// replaces cluster.toml, and deletes the keys of removed gateways. The replaced file is kept as
-// cluster.toml.previous.
+// replaces cluster.toml. The replaced file is kept as cluster.toml.previous, and for
+// find_unreported_change until finish_plan_change.
 void write_changed_plan(const ClusterConfig& cluster, const ClusterConfig& previous,
                         const std::filesystem::path& directory);
+
+// Returns the configuration from before a change that was interrupted after it had replaced
+// cluster.toml and before finish_plan_change.
+[[nodiscard]] std::optional<ClusterConfig> find_unreported_change(
+    const std::filesystem::path& directory);
+
+// Deletes the keys of removed gateways. Call it once the steps of the last change are printed.
+void finish_plan_change(const ClusterConfig& cluster, const std::filesystem::path& directory);
 
 // Brings hosts/ up to date, and removes the keys and tokens that no longer belong in it.
 // Returns the names of the secrets that it has added to or removed from any host.

@@ -14,6 +14,7 @@ namespace tallytree {
 namespace {
 
 constexpr std::size_t kMaxFileSize = std::size_t{16} << 20U;
+constexpr std::string_view kTemporaryExtension = ".tallytree-tmp";
 
 [[noreturn]] void throw_read_error(const std::filesystem::path& path) {
   throw ConfigError(
@@ -55,13 +56,13 @@ std::string read_text_file(const std::filesystem::path& path) {
 AtomicFile::AtomicFile(const std::filesystem::path& path, FileAccess access)
     : path_(std::filesystem::weakly_canonical(std::filesystem::absolute(path))),
       access_(access),
-      temporary_path_(path_.string() + ".XXXXXX") {
+      temporary_path_(fmt::format("{}.XXXXXX{}", path_.string(), kTemporaryExtension)) {
   if (std::filesystem::exists(path) && !std::filesystem::is_regular_file(path)) {
     throw std::system_error(std::make_error_code(std::errc::invalid_argument),
                             path.string() + " is not a regular file");
   }
-  // mkostemp creates the file with mode 0600, so a secret is never readable by others.
-  const int descriptor = mkostemp(temporary_path_.data(), O_CLOEXEC);
+  // mkostemps creates the file with mode 0600, so a secret is never readable by others.
+  const int descriptor = mkostemps(temporary_path_.data(), kTemporaryExtension.size(), O_CLOEXEC);
   check_write(descriptor >= 0, path_);
   file_.reset(fdopen(descriptor, "w"));
   check_write(file_ != nullptr, path_);
@@ -94,6 +95,14 @@ void write_text_file(const std::filesystem::path& path, std::string_view text, F
   AtomicFile file(path, access);
   file.append_text(text);
   file.commit_file(sync);
+}
+
+void remove_temporary_files(const std::filesystem::path& directory) {
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    if (entry.path().extension() == kTemporaryExtension) {
+      remove_file_durably(entry.path());
+    }
+  }
 }
 
 void remove_file_durably(const std::filesystem::path& path) {

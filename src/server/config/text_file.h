@@ -29,6 +29,8 @@ class AtomicFile {
 
   void append_text(std::string_view text);
   void commit_file(FileSync sync);
+  // Empty once committed.
+  [[nodiscard]] const std::string& get_temporary_path() const { return temporary_path_; }
 
  private:
   std::filesystem::path path_;
@@ -40,6 +42,10 @@ class AtomicFile {
 // Writes `text` through an AtomicFile.
 void write_text_file(const std::filesystem::path& path, std::string_view text, FileAccess access,
                      FileSync sync);
+
+// Removes the temporary files that the AtomicFiles of killed processes have left in `directory`.
+// Throws std::system_error.
+void remove_temporary_files(const std::filesystem::path& directory);
 
 // Removes `path` and syncs its directory. Throws std::system_error.
 void remove_file_durably(const std::filesystem::path& path);
