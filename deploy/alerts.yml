@@ -16,7 +16,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is running but not ready."
-          description: "A replica needs both peers to recover, and other nodes need a path to the root. A new cluster needs `tallytree init`."
+          description: "A replica needs both peers, or three of four, to recover, and other nodes need a path to the root. A new cluster needs `tallytree init`."
       - alert: TallytreeLinkDown
         # TallytreeNodeDown covers a peer that is not running.
         expr: |
