@@ -8,7 +8,7 @@
 
 **Fix.** A gateway collects pages in steps, which together have 512 KiB. A page that is 500 ms old ends with the rows that it has, so a waiting page needs one step to be answered. A shard serves 16 MiB of steps at a time, and refuses others before it encodes them.
 
-**Rejected.** A limit on the answer queue alone misses the bodies that wait for a commit. One page at a time, whatever its size, cut pages of 20 rows from 12,500 to under 550 a second; an independent test found that.
+**Rejected.** A limit on the answer queue alone misses the bodies that wait for a commit. One page at a time, whatever its size, cut pages of 20 rows from 12,500 to under 550 a second; an independent test found that. Steps of a fixed size in proportion to `limit` then failed a seat with 1,000 holders, so a page's steps double.
 
 **Cost.** Large pages of one gateway no longer overlap, and a page can be shorter than its `limit`. Wire format 5.
 

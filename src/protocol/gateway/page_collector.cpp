@@ -137,7 +137,13 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
     // One more row shows that the last seat is complete. The steps within one seat double.
     request.max_row_count = static_cast<std::uint32_t>(
         std::min<std::size_t>(std::max<std::size_t>(limit_ + 1, row_count), kMaxPageRowCount));
-    send_requests(request, cursor);
+    if (bodies_.empty()) {
+      return send_requests(request, cursor);
+    }
+    // One seat can have any number of rows.
+    runner_.reserve_page_size(
+        task_, 2 * task_->page_size,
+        [self = shared_from_this(), request, cursor] { self->send_requests(request, cursor); });
   }
 
   // Asks each shard that has no row after `cursor` yet to continue up to request.last.
@@ -148,8 +154,8 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
     missing_shard_count_ = static_cast<std::uint32_t>(std::ranges::count_if(shards_, needs_rows));
     const SizeLimits& limits = runner_.get_size_limits();
     request.max_size = task_->page_size / missing_shard_count_;
-    request.max_scan_count = static_cast<std::uint32_t>(std::uint64_t{limits.page_scan_count} *
-                                                        task_->page_size / limits.page_step_size);
+    request.max_scan_count = static_cast<std::uint32_t>(std::max<std::uint64_t>(
+        std::uint64_t{limits.page_scan_count} * task_->page_size / limits.page_step_size, 1));
     for (std::uint8_t shard = 0; shard < record_.shard_count; ++shard) {
       if (needs_rows(shards_[shard])) {
         request.after = shards_[shard].end.seat;

@@ -78,7 +78,9 @@ void TaskRunner::synchronize_directory(const TaskPointer& task, Step step) {
 }
 
 void TaskRunner::reserve_page_size(const TaskPointer& task, std::uint32_t size, Step step) {
-  waiting_pages_.push_back({task, std::min(size, size_limits_.page_step_size), std::move(step)});
+  waiting_pages_.insert(task->page_size > 0 ? waiting_pages_.begin() : waiting_pages_.end(),
+                        {task, std::min(size, size_limits_.page_step_size), std::move(step)});
+  page_size_ -= std::exchange(task->page_size, 0);
 }
 
 bool TaskRunner::handle_answer(const Origin& origin, const Answer& answer) {

@@ -66,7 +66,7 @@ class TaskRunner {
   // Calls `step` once the directory has every change that the root committed before this call.
   void synchronize_directory(const TaskPointer& task, Step step);
   // Calls `step`, in the order of these calls, once `size` bytes of SizeLimits::page_step_size are
-  // free. `task` keeps them until it finishes.
+  // free. `task` keeps them until it finishes, or exchanges them in another call, which goes first.
   void reserve_page_size(const TaskPointer& task, std::uint32_t size, Step step);
 
   // Returns false if the task has already finished.

@@ -121,6 +121,7 @@ struct PageRequest {
   std::uint32_t max_row_count = kMaxPageRowCount;
   // In bytes of encoded rows.
   std::uint32_t max_size = SizeLimits().page_step_size;
+  // At least 1.
   std::uint32_t max_scan_count = SizeLimits().page_scan_count;
 
   [[nodiscard]] std::size_t get_row_limit() const {

@@ -33,6 +33,23 @@ TEST_F(PageLimitsTest, SmallPagesOverlap) {
   EXPECT_EQ(cluster.run_operations(std::vector<Operation>(5000, ListSeats{"sale", 0, 20})), 0);
 }
 
+TEST_F(PageLimitsTest, PageOfOneSeatHasThousandsOfHolders) {
+  constexpr int kHolderCount = 8000;
+  cluster.run_operation(
+      CreateSale{"seat", {.capacity = 1, .hold_seconds = 3600, .waitlist_capacity = kHolderCount}});
+  cluster.run_batch(KeyAction::kClaim, "seat", 0, kHolderCount, 1);
+  for (int index = 0; index + 1 < kHolderCount; ++index) {
+    cluster.run_batch(KeyAction::kRelease, "seat", index, 1);
+    ASSERT_TRUE(cluster.run_until([&] {
+      const auto result = cluster.run_operation(LookUpKey{"seat", std::to_string(index + 1)});
+      return std::get<ClaimState>(result.value).status == HoldStatus::kOffered;
+    }));
+  }
+  const OperationResult result = cluster.run_operation(ListSeats{"seat", 0, 1});
+  ASSERT_EQ(result.status, Status::kOk);
+  EXPECT_EQ(std::get<SeatPage>(result.value).rows.size(), kHolderCount);
+}
+
 TEST_F(PageLimitsTest, FilteredPageFindsRowsBehindManyScans) {
   cluster.run_batch(KeyAction::kRelease, "sale", kKeyCount - 1, 1);
   const auto page = std::get<SeatPage>(

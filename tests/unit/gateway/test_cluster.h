@@ -122,13 +122,14 @@ class TestCluster : private ClientHandler {
   }
 
   // Sends the keys `first_key` to `first_key + count - 1`, and expects each to succeed.
-  void run_batch(KeyAction action, std::string_view sale, int first_key, int count) {
+  void run_batch(KeyAction action, std::string_view sale, int first_key, int count,
+                 Quantity quantity = kMaxQuantity) {
     std::vector<std::string> keys;
     std::vector<BatchElement> elements;
     keys.reserve(count);
     elements.reserve(count);
     for (int index = 0; index < count; ++index) {
-      elements.push_back({keys.emplace_back(std::to_string(first_key + index)), kMaxQuantity});
+      elements.push_back({keys.emplace_back(std::to_string(first_key + index)), quantity});
     }
     get_gateway().submit_batch(std::exchange(next_token_, next_token_ + count),
                                {action, sale, elements}, now_);
