@@ -1,6 +1,7 @@
 #include "simulation/host_cuts.h"
 
 #include <algorithm>
+#include <array>
 #include <optional>
 #include <string>
 #include <utility>
@@ -75,6 +76,34 @@ class HostCutTest {
     change_black_holes(1);
     context_.scheduler.run_for(3s);
     require(!gateway.get_status().is_ready, "{} is ready without the root", gateway.get_id());
+    change_black_holes(-1);
+    cluster_.wait_until_healthy();
+  }
+
+  // Neither the root's leader nor a shard's hears its one follower that reaches the other leader.
+  void run_separated_leaders() {
+    const auto list_leader_first = [](Cluster::Group group) {
+      std::ranges::stable_partition(group, &ReplicaHost::is_leader);
+      return group;
+    };
+    const Cluster::Group root = list_leader_first(cluster_.get_groups().front());
+    const Cluster::Group shard = list_leader_first(cluster_.get_groups().back());
+    const auto change_black_holes = [&](int delta) {
+      for (const auto& [left, right] :
+           {std::pair(root[0], root[2]), std::pair(root[0], shard[0]), std::pair(root[0], shard[2]),
+            std::pair(shard[0], root[1]), std::pair(shard[0], shard[1])}) {
+        const std::array ends{left->get_id(), right->get_id()};
+        for (const auto& link : cluster_.get_links()) {
+          if (std::ranges::is_permutation(ends,
+                                          std::array{link->get_node_id(0), link->get_node_id(1)})) {
+            change_fault(*link, &Link::Faults::black_hole_count, delta);
+          }
+        }
+      }
+    };
+    change_black_holes(1);
+    context_.scheduler.run_for(kSettleDuration);
+    check_claims(cluster_.get_gateways(), "the separation of the leaders");
     change_black_holes(-1);
     cluster_.wait_until_healthy();
   }
@@ -263,6 +292,7 @@ void run_host_cuts(Context& context, Cluster& cluster) {
                                                                    : "host_cuts.direct");
   HostCutTest test(context, cluster);
   if (context.scenario.mode == Mode::kCyclicCuts) {
+    test.run_separated_leaders();
     return test.run_cyclic_cuts();
   }
   if (context.scenario.mode == Mode::kSlowHost) {

@@ -63,10 +63,31 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
     start_transfer(cut.successor, "a follower reaches more of the tree", now);
     return kNever;
   }
+  if (const auto peer = poll_root_search(status, now); peer && now >= next_transfer_time_) {
+    start_limited_transfer(peer, "the root is lost, and a follower reaches more replicas", now);
+    return kNever;
+  }
   if (is_leader_ && now >= next_transfer_time_ && replace_slow_leader(status, now)) {
     return kNever;
   }
   return std::min(cut.deadline, balance_leadership(status, now));
+}
+
+std::optional<raft::PeerIndex> LeaderPolicy::poll_root_search(const NeighborStatus& status,
+                                                              TimePoint now) {
+  if (status.has_lost_root && status.peers != nullptr && status.children != nullptr &&
+      status.children->get_gateway_evidence().ready_time > now - raft::kAbsenceTimeout) {
+    for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
+      if (status.peers->reaches_more_replicas(peer) &&
+          replica_.find_follower_link_report(peer, now) != nullptr) {
+        root_search_time_ = std::min(root_search_time_, now);
+        return root_search_time_ <= now - raft::kAbsenceTimeout ? std::optional(peer)
+                                                                : std::nullopt;
+      }
+    }
+  }
+  root_search_time_ = kNever;
+  return std::nullopt;
 }
 
 bool LeaderPolicy::replace_slow_leader(const NeighborStatus& status, TimePoint now) {

@@ -42,6 +42,10 @@ class LeaderPolicy {
   [[nodiscard]] bool was_slow_leader(TimePoint now) const { return now < slow_end_time_; }
 
  private:
+  // Returns a follower that reaches more replicas, once this shard leader has long been without a
+  // root that its gateways reach. A replica that this one cannot hear may have a path to the root.
+  [[nodiscard]] std::optional<raft::PeerIndex> poll_root_search(const NeighborStatus& status,
+                                                                TimePoint now);
   // Returns true if it has started a transfer.
   bool replace_slow_leader(const NeighborStatus& status, TimePoint now);
   // Returns the follower that has lost the least and is not slow itself, if any is healthy.
@@ -71,6 +75,8 @@ class LeaderPolicy {
   // may reveal the cause.
   TimePoint slow_end_time_ = TimePoint::min();
   Duration slow_backoff_{};
+  // Since when poll_root_search has had a candidate.
+  TimePoint root_search_time_ = kNever;
 
   const HostMonitor* monitor_ = nullptr;
   std::optional<raft::PeerIndex> preferred_peer_;

@@ -69,6 +69,8 @@ void PeerProber::handle_frame(NodeId peer, const ProbeFrame& frame, TimePoint no
 TimePoint PeerProber::flush(bool was_slow_leader, bool is_congested, TimePoint now) {
   congestion_time_ = is_congested ? now : congestion_time_;
   own_report_.was_slow_leader = was_slow_leader;
+  own_report_.reached_peer_count = static_cast<std::uint8_t>(std::ranges::count_if(
+      peers_, [now](const Peer& peer) { return peer.reply_time > now - kMinOutageDelay; }));
   record_lateness(now);
   deadline_ = kNever;
   for (Peer& peer : peers_) {

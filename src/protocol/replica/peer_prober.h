@@ -30,6 +30,9 @@ class PeerProber {
 
   // Precondition: `peer` has connected.
   [[nodiscard]] NodeId get_peer_id(raft::PeerIndex peer) const { return peers_.at(peer).id; }
+  [[nodiscard]] bool reaches_more_replicas(raft::PeerIndex peer) const {
+    return peers_.at(peer).report.reached_peer_count > own_report_.reached_peer_count;
+  }
   // Returns true if `peer` reaches a majority far sooner than this replica does.
   [[nodiscard]] bool is_peer_faster(raft::PeerIndex peer) const;
   // Returns true for the opposite. That only prevents handovers, so it needs less evidence.

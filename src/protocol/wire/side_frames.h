@@ -50,6 +50,8 @@ struct SpeedReport {
   std::optional<QuorumRoundTrip> round_trip;
   // It has recently handed over because its disk or network was slow.
   bool was_slow_leader = false;
+  // The replicas that have recently answered its probes.
+  std::uint8_t reached_peer_count = 0;
 };
 
 // Between any two replicas of a group.
