@@ -22,6 +22,20 @@ what the whole cluster spends on a grant, so the retries of a backlog of 3 to 4 
 
 **Failed attempts.** Removing the limits alone: goodput fell to 60,000/s of 250,000 offered. Removing the log's probe as well changed nothing. Not built: a `retry_after_ms` above 500, and skipping the parser for a repeated command.
 
-**Cost.** Each claim has one more comparison, and each queued reply one more field.
+**A second attempt.** On one core with a capacity of about 400,000/s, 1.4 million attempts a second arrived after the starvation. The gateways took 55 to 60% of the core, against 33% without refusals.
+Counters showed that a quarter of the refusals took the full path. Half of those had been admitted under a quota that fell again: a gateway's pending limit varied by half between frames.
 
-**Test.** `OverloadTest` in `tests/unit/api`, and `UplinkTest.RefusesAClaimWithoutItsKeyOnlyWhileEveryShardsLaneIsFull`. What remains is the cause of [the slow recovery](bug-slow-recovery-from-starvation.md), whose test is an expected failure.
+| Change, at 260,000/s; each row is one concurrent comparison | Goodput without; with, thousands/s | Timeouts, millions |
+|-|-|-|
+| Up to 64 RESP claims that differ only in the key are refused in one step, and their replies are copied in one loop | 123; 142 | 2.5; 1.3 |
+| While a lane's recent refusals exceed its window, it admits only the lowest pending limit of the last 150 to 300 ms | 153; 211 | 1.5; 0.2 |
+| The same on a slower host, with a `retry_after_ms` of up to 1,000 in both | 108; 154 | 3.2; 0 |
+| Instead, it admits 1.25 windows (not taken: no better, and a shorter queue) | 153; 207 | 1.5; 0.2 |
+
+The longer `retry_after_ms` was not measured by itself, and is not taken. With the first two changes, the reproduction's goodput was 62 and 72% of the capacity, without a failed claim or a gap. Before,
+it was 38 and 73%, with 472,000 failed claims and 56,000 gaps in the first run. It needs 67%, so the bug stays open. Single HTTP claims, and claims that alternate between sales, gain only from the second change.
+
+**Cost.** Under such an excess, a larger pending limit applies up to 300 ms later; a larger window applies at once. Each admission has two more comparisons.
+Since the first attempt, each claim has one more comparison, and each queued reply one more field.
+
+**Test.** `test_cluster_recovers_from_starvation_after_timeouts`, an expected failure. `OverloadTest` in `tests/unit/api`, `LaneAdmissionTest.LargeExcessDoesNotFillABriefRiseOfTheQuota` and `UplinkTest.RefusesAClaimWithoutItsKeyOnlyWhileEveryShardsLaneIsFull`. What remains is the cause of [the slow recovery](bug-slow-recovery-from-starvation.md), whose test is an expected failure.

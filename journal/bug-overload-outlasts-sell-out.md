@@ -23,6 +23,10 @@
 **What remains.** The test is an expected failure, with its load and limits unchanged. In one traced failure the filter was complete 530 ms after the seal, but the leader then started only about 256 claims
 in each turn of 70 ms. The filter's false positives and the winners' retries waited for it, and every later reply on their connections waited for them. The generator was also up to 600 ms late in such runs.
 
+With [cheaper refusals and a steadier admission](bug-claims-unread-after-starvation.md), 20 of 20 runs passed on a host with little steal time, and the overload ended after 185 to 485 ms. That proves no fix:
+0.4.0 passed 5 of 5 there. With 45 busy processes instead of 19, as a substitute for steal time, it ended after 331 to 760 ms in ten runs, against 477 to 2,330 ms in four of 0.4.0. Two of the ten still had a latency
+above 1 s in their last second. Not built: answering `sold_out` without a ReadIndex once the filter is built, which would save the false positives two turns of the scheduler.
+
 **Wrong guess.** The log's probe idles a starved leader for about 100 ms, but no trace showed it to be the cause, so it is unchanged.
 
 **Cost.** A build that ends before the block's commit is discarded and repeated. A leader that is busy with other work during a stall lowers its rate.

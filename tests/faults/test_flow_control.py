@@ -1,6 +1,7 @@
 """An overload must end: after CPU starvation, at the sell-out, and where another route exists."""
 
 import os
+import signal
 import time
 from contextlib import contextmanager
 
@@ -9,21 +10,30 @@ import pytest
 from blackbox.history import Operation
 from harness.cluster import Shape, run_cluster, wait_until
 from harness.experiment import run_experiment
-from harness.flood import run_flood
 from harness.load import run_load
 from harness.starvation import reserve_core, run_busy_processes, set_affinity
 
+CALIBRATION_SCENARIO = """
+[sales]
+capacity = 100_000_000
+[retry]
+max_attempts = 1
+timeout_ms = 10_000
+[[phase]]
+seconds = 4
+rate = {rate}
+"""
 STARVATION_SCENARIO = """
 [sales]
 capacity = 100_000_000
 [retry]
 max_attempts = 32
 backoff_ms = 50
-timeout_ms = 10_000
+timeout_ms = {timeout_ms}
 deadline_ms = 30_000
-ignore_retry_after = true
+ignore_retry_after = {ignore_retry_after}
 [[phase]]
-seconds = 14
+seconds = {seconds}
 rate = {rate}
 """
 SELL_OUT_SCENARIO = """
@@ -58,29 +68,72 @@ def confine_nodes(cluster, nodes, cores):
     set_affinity([cluster.processes[node].pid for node in nodes], cores)
 
 
-def measure_capacity(deployment):
-    """Returns the grants per second of closed-loop clients, whose backlog is bounded."""
-    deployment.create_sale("calibration", 100_000_000)
-    with run_flood(deployment, deployment.gateways[:4], "calibration") as flood:
-        time.sleep(1)
-        start_time, start_count = time.monotonic(), flood.count_replies("granted")
-        time.sleep(2)
-        return (flood.count_replies("granted") - start_count) / (time.monotonic() - start_time)
+def measure_capacity(cluster):
+    """Returns the best goodput of the test's own generator, at rising rates without retries."""
+    rate, capacity = 300_000, 0
+    while True:
+        with run_load(cluster, CALIBRATION_SCENARIO.format(rate=rate)) as load:
+            pass
+        goodput = load.report["overload"]["load_goodput"]
+        capacity = max(capacity, goodput)
+        if goodput < 0.95 * rate:
+            print(f"capacity: {capacity:.0f} claims/s")
+            return capacity
+        rate = rate * 3 // 2
+
+
+def starve_core(_cluster, cores):
+    return run_busy_processes(32, cores)
+
+
+@contextmanager
+def pause_root(cluster, _cores):
+    for node in cluster.deployment.get_nodes("root"):
+        cluster.signal_node(node, signal.SIGSTOP)
+    yield
+    for node in cluster.deployment.get_nodes("root"):
+        cluster.signal_node(node, signal.SIGCONT)
+
+
+def run_retry_storm(cluster_directory, cores, inject_fault, load_fraction, end_seconds, **scenario):
+    """Runs the cluster on one core, with a fault from 1 s to `end_seconds`."""
+    with run_cluster(cluster_directory, Shape(gateway_count=16)) as cluster:
+        confine_nodes(cluster, cluster.nodes, cores)
+        rate = round(load_fraction * measure_capacity(cluster))
+        with run_load(cluster, STARVATION_SCENARIO.format(rate=rate, **scenario)) as load:
+            load.sleep_until(1)
+            with inject_fault(cluster, cores):
+                load.sleep_until(end_seconds)
+    print("backlog by second:", *(load.get_backlog(index) for index in range(scenario["seconds"])))
+    return load
 
 
 def test_cluster_recovers_from_starvation_under_retries(cluster_directory, cores):
-    with run_cluster(cluster_directory, Shape(gateway_count=16)) as cluster:
-        confine_nodes(cluster, cluster.nodes, cores)
-        rate = round(measure_capacity(cluster.deployment) / 2)
-        with run_load(cluster, STARVATION_SCENARIO.format(rate=rate)) as load:
-            load.sleep_until(1)
-            with run_busy_processes(32, cores):
-                load.sleep_until(4)
+    load = run_retry_storm(cluster_directory, cores, starve_core, load_fraction=0.5, end_seconds=4,
+                           seconds=14, timeout_ms=10_000, ignore_retry_after="true")
     assert load.report["granted"]["failed_count"] == 0
     assert (load.report["check"]["gap_count"], load.report["check"]["unconfirmed_count"]) == (0, 0)
     # With a goodput of 90% of the capacity from 4.5 s on, the backlog is gone at 9 s.
     with expect_failure("see journal/bug-slow-recovery-from-starvation.md"):
         assert load.get_max_latency_ms(start_seconds=11) <= 1000
+        assert load.report["errors"].get("overloaded", 0) > 0, "the starvation caused no retry"
+
+
+def test_cluster_recovers_from_starvation_after_timeouts(cluster_directory, cores):
+    load = run_retry_storm(cluster_directory, cores, starve_core, load_fraction=0.6, end_seconds=7,
+                           seconds=27, timeout_ms=1000, ignore_retry_after="false")
+    # With a goodput of 80% of the capacity, the backlog is gone at 22 s.
+    with expect_failure("see journal/bug-claims-unread-after-starvation.md"):
+        assert load.get_backlog(27) <= load.get_backlog(7) / 2
+        assert load.report["granted"]["failed_count"] == 0
+
+
+def test_cluster_recovers_from_root_outage_under_retries(cluster_directory, cores):
+    load = run_retry_storm(cluster_directory, cores, pause_root, load_fraction=0.6, end_seconds=3,
+                           seconds=10, timeout_ms=2500, ignore_retry_after="false")
+    # In order of arrival, no claim would wait for much longer than the outage of 2 s.
+    with expect_failure("see journal/bug-retries-outlast-root-outage.md"):
+        assert load.get_max_latency_ms(start_seconds=0) <= 4000
 
 
 def test_overload_of_a_shard_ends_at_the_sell_out(cluster_directory, cores):

@@ -1,13 +1,11 @@
 """Every node shares one core with busy processes, while clients overload the cluster and retry."""
 
-import math
 import os
 import time
 from contextlib import contextmanager
 
 import pytest
 
-from blackbox.checks import CheckOptions
 from blackbox.measurements import get_alarm_delays
 from harness.cluster import BINARY
 from harness.experiment import MIXED_TRAFFIC, READ_TRAFFIC, UNLIMITED_CAPACITY, run_experiment
@@ -61,9 +59,9 @@ def sum_terms(cluster):
                for role, shard in GROUPS)
 
 
-def verify_sales(experiment, options=CheckOptions()):
+def verify_sales(experiment):
     experiment.wait_for_progress("steady")
-    history = experiment.verify_history(options)
+    history = experiment.verify_history()
     print(f"longest alarm delay: {max(get_alarm_delays(history)):.2f} s")
     export = run_command(BINARY, "sale", "export", "flood", "--config",
                          experiment.deployment.config_path)
@@ -97,7 +95,6 @@ def test_starved_cluster_still_replaces_a_paused_node(experiment, target):
 
 
 def test_severely_starved_cluster_stays_exact_and_recovers(experiment):
-    """The time bounds need CPU time: the alarm's starts at the recovery, and replies have none."""
-    with experiment.record_outage("CPU starvation"):
-        sell_out_while_starved(experiment, SEVERE_BUSY_PROCESS_COUNT)
-    verify_sales(experiment, CheckOptions(reply_bound=math.inf))
+    """Each node has about 2.5% of the core, which the time bounds must not notice."""
+    sell_out_while_starved(experiment, SEVERE_BUSY_PROCESS_COUNT)
+    verify_sales(experiment)

@@ -29,6 +29,11 @@ class LoadRun:
         """`seconds` counts from the start of the load."""
         time.sleep(max(0.0, self.start_time + seconds - time.time()))
 
+    def get_backlog(self, seconds: float) -> int:
+        """Returns the number of claims that were scheduled and had no final outcome then."""
+        return next((int(row["backlog"]) for row in reversed(self.timeline)
+                     if row["time_ms"] < 1000 * seconds), 0)
+
     def get_max_latency_ms(self, start_seconds: float) -> float:
         """Covers the claims scheduled from `start_seconds` on. A failed one counts as infinity."""
         latencies = [row["latency"]["max_ms"] for row in self.timeline
