@@ -122,8 +122,9 @@ void OwnerState::apply_operation(const ClaimRequest& claim) {
     if (ledger.blocks.empty() || ledger.blocks.back().granted_at != entry_time_) {
       ledger.blocks.push_back({{grant.first_index, 0}, grant.first_seat, entry_time_});
     }
-    ledger.blocks.back().range.count += grant.quantity;
     ledger.last_block = ledger.blocks.back();
+    ledger.last_block.range.count += grant.quantity;
+    ledger.blocks.set_element(ledger.blocks.size() - 1, ledger.last_block);
   }
   if (is_own_entry_) {
     report_answer(answer_known_key(ledger, claim, key));
