@@ -99,7 +99,7 @@ if(NOT TALLYTREE_SANITIZERS)
            COMMAND cluster_simulation --mode slow_leader --seed 1502)
   add_test(NAME simulation.five_loss
            COMMAND cluster_simulation --mode loss --replicas 5 --count 500 --jobs 4)
-  foreach(mode recovery slow_disks slow_leader machines)
+  foreach(mode recovery slow_disks slow_leader machines cyclic_cuts)
     add_test(NAME simulation.five_${mode}
              COMMAND cluster_simulation --mode ${mode} --replicas 5 --count 4)
   endforeach()

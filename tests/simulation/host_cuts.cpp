@@ -1,7 +1,6 @@
 #include "simulation/host_cuts.h"
 
 #include <algorithm>
-#include <array>
 #include <optional>
 #include <string>
 #include <utility>
@@ -23,6 +22,7 @@ constexpr int kClaimsPerGateway = 4;
 using HostIndex = std::size_t;
 // Pairs of hosts, each with the lower index first.
 using HostPairs = std::vector<std::pair<HostIndex, HostIndex>>;
+using NodePairs = std::vector<std::pair<NodeId, NodeId>>;
 
 class HostCutTest {
  public:
@@ -82,30 +82,28 @@ class HostCutTest {
 
   // Neither the root's leader nor a shard's hears its one follower that reaches the other leader.
   void run_separated_leaders() {
-    const auto list_leader_first = [](Cluster::Group group) {
-      std::ranges::stable_partition(group, &ReplicaHost::is_leader);
-      return group;
-    };
-    const Cluster::Group root = list_leader_first(cluster_.get_groups().front());
-    const Cluster::Group shard = list_leader_first(cluster_.get_groups().back());
-    const auto change_black_holes = [&](int delta) {
-      for (const auto& [left, right] :
-           {std::pair(root[0], root[2]), std::pair(root[0], shard[0]), std::pair(root[0], shard[2]),
-            std::pair(shard[0], root[1]), std::pair(shard[0], shard[1])}) {
-        const std::array ends{left->get_id(), right->get_id()};
-        for (const auto& link : cluster_.get_links()) {
-          if (std::ranges::is_permutation(ends,
-                                          std::array{link->get_node_id(0), link->get_node_id(1)})) {
-            change_fault(*link, &Link::Faults::black_hole_count, delta);
-          }
-        }
+    const std::vector<NodeId> root = list_leader_first(cluster_.get_groups().front());
+    const std::vector<NodeId> shard = list_leader_first(cluster_.get_groups().back());
+    run_node_cuts({{root[0], root[2]},
+                   {root[0], shard[0]},
+                   {root[0], shard[2]},
+                   {shard[0], root[1]},
+                   {shard[0], shard[1]}},
+                  "the separation of the leaders");
+  }
+
+  // In a group of five, the only follower that reaches the root and a lost child has no quorum.
+  void run_follower_without_quorum() {
+    const std::vector<NodeId> shard = list_leader_first(cluster_.get_groups().back());
+    NodePairs cuts{
+        {shard[0], {context_.scenario.has_combiners() ? Role::kCombiner : Role::kGateway}}};
+    for (const std::size_t index : {1, 2, 3}) {
+      cuts.emplace_back(shard[index], shard.back());
+      for (const ReplicaHost* root : cluster_.get_groups().front()) {
+        cuts.emplace_back(shard[index], root->get_id());
       }
-    };
-    change_black_holes(1);
-    context_.scheduler.run_for(kSettleDuration);
-    check_claims(cluster_.get_gateways(), "the separation of the leaders");
-    change_black_holes(-1);
-    cluster_.wait_until_healthy();
+    }
+    run_node_cuts(cuts, "the cut of a follower from its quorum");
   }
 
   // Each replica is cut off from the children on the next host, which reach all the others.
@@ -143,6 +141,34 @@ class HostCutTest {
   }
 
  private:
+  [[nodiscard]] static std::vector<NodeId> list_leader_first(const Cluster::Group& group) {
+    std::vector<NodeId> ids;
+    for (const ReplicaHost* replica : group) {
+      ids.insert(replica->is_leader() ? ids.begin() : ids.end(), replica->get_id());
+    }
+    return ids;
+  }
+
+  void run_node_cuts(const NodePairs& cuts, std::string_view name) {
+    const auto change_black_holes = [&](int delta) {
+      for (const auto& link : cluster_.get_links()) {
+        for (const auto& [left, right] : cuts) {
+          if (std::minmax({left, right}) ==
+              std::minmax({link->get_node_id(0), link->get_node_id(1)})) {
+            change_fault(*link, &Link::Faults::black_hole_count, delta);
+          }
+        }
+      }
+    };
+    change_black_holes(1);
+    context_.scheduler.run_for(kSettleDuration);
+    check_claims(cluster_.get_gateways(), name);
+    const std::uint64_t election_count = count_elections(kStableDuration);
+    require(election_count == 0, "{} still caused {} elections", name, election_count);
+    change_black_holes(-1);
+    cluster_.wait_until_healthy();
+  }
+
   [[nodiscard]] HostPairs list_pairs(HostIndex host) const {
     HostPairs pairs = pairs_;
     std::erase_if(pairs, [host](auto pair) { return pair.first != host && pair.second != host; });
@@ -292,7 +318,11 @@ void run_host_cuts(Context& context, Cluster& cluster) {
                                                                    : "host_cuts.direct");
   HostCutTest test(context, cluster);
   if (context.scenario.mode == Mode::kCyclicCuts) {
-    test.run_separated_leaders();
+    if (cluster.get_groups().back().size() == kMaxReplicaCount) {
+      test.run_follower_without_quorum();
+    } else {
+      test.run_separated_leaders();
+    }
     return test.run_cyclic_cuts();
   }
   if (context.scenario.mode == Mode::kSlowHost) {

@@ -197,7 +197,7 @@ std::optional<raft::PeerIndex> CutPolicy::select_successor(const NeighborStatus&
     const bool is_slow = status.is_peer_slow(peer);
     const std::int64_t advantage =
         compute_gain(status, peer, is_flapping || is_slow, now) - compute_loss(status, peer, now);
-    if (report == nullptr || advantage <= 0) {
+    if (report == nullptr || advantage <= 0 || status.lacks_quorum(peer)) {
       continue;
     }
     const bool is_punctual = overdue_times_[peer] < now - raft::kAbsenceTimeout;

@@ -36,6 +36,9 @@ struct NeighborStatus {
   // May be nullptr.
   const PeerProber* peers = nullptr;
 
+  [[nodiscard]] bool lacks_quorum(raft::PeerIndex peer) const {
+    return peers != nullptr && peers->lacks_quorum(peer);
+  }
   [[nodiscard]] bool is_peer_slow(raft::PeerIndex peer) const {
     return peers != nullptr && peers->is_peer_slow(peer);
   }

@@ -104,6 +104,7 @@ bool LeaderPolicy::replace_slow_leader(const NeighborStatus& status, TimePoint n
   bool has_unfit_follower = false;
   for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
     has_unfit_follower = has_unfit_follower || status.is_peer_slow(peer) ||
+                         status.lacks_quorum(peer) ||
                          cut_policy_.compute_loss(status, peer, now) > 0;
   }
   // Among equals, the first follower that has the whole log takes over.
@@ -122,7 +123,7 @@ std::optional<raft::PeerIndex> LeaderPolicy::select_fit_successor(const Neighbor
   for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
     const bool is_faster = status.peers != nullptr && status.peers->is_peer_faster(peer);
     if ((needs_faster_network && (!is_faster || status.is_peer_slow(peer))) ||
-        replica_.find_follower_link_report(peer, now) == nullptr) {
+        status.lacks_quorum(peer) || replica_.find_follower_link_report(peer, now) == nullptr) {
       continue;
     }
     const std::pair cost(status.is_peer_slow(peer), cut_policy_.compute_loss(status, peer, now));
@@ -148,7 +149,8 @@ TimePoint LeaderPolicy::balance_leadership(const NeighborStatus& status, TimePoi
     return transfer_time;
   }
   if (replica_.has_follower_replied(*peer, better_host_time_ + kBalancingDelay / 2) &&
-      cut_policy_.compute_loss(status, *peer, now) == 0 && !status.is_peer_slow(*peer)) {
+      cut_policy_.compute_loss(status, *peer, now) == 0 && !status.is_peer_slow(*peer) &&
+      !status.lacks_quorum(*peer)) {
     start_limited_transfer(peer,
                            peer == preferred_peer_ ? "the preferred replica is available"
                                                    : "a follower's machine is less contended",

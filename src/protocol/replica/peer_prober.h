@@ -33,6 +33,11 @@ class PeerProber {
   [[nodiscard]] bool reaches_more_replicas(raft::PeerIndex peer) const {
     return peers_.at(peer).report.reached_peer_count > own_report_.reached_peer_count;
   }
+  // Returns true if `peer` could not win an election. A count of 0 precedes its first probes.
+  [[nodiscard]] bool lacks_quorum(raft::PeerIndex peer) const {
+    const std::size_t count = peers_.at(peer).report.reached_peer_count;
+    return count > 0 && 2 * count < peers_.size();
+  }
   // Returns true if `peer` reaches a majority far sooner than this replica does.
   [[nodiscard]] bool is_peer_faster(raft::PeerIndex peer) const;
   // Returns true for the opposite. That only prevents handovers, so it needs less evidence.
