@@ -13,7 +13,8 @@ and 7 s at 1,000 claims a second to 1,000 sales, for as long as the outage laste
 
 **Cost.** After an outage of more than 0.9 s, a library's call resumes at its next retry, up to 1 s later.
 
-**Limit.** The batches that are sent in the first 0.9 s still wait, because that is what carries them through a failover. At 1,000 claims a second to 1,000 sales,
-they delayed healthy keys by up to 0.8 s, once. Returning the permit of a waiting attempt would remove the bound on connections, so we did not.
+**Still open.** The batches that are sent in the first 0.9 s still wait, because that is what carries them through a failover. At 1,000 claims a second to 100 sales,
+they delayed healthy keys by up to 1.3 s, once (`test_start_of_a_shard_outage_delays_no_other_key`, expected to fail). Returning the permit of a waiting attempt
+would remove the bound on connections, and was not tried.
 
 **Test.** `test_only_a_single_request_waits_for_a_shard_with_an_outage`.

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -333,6 +334,22 @@ def test_every_call_succeeds_under_a_fault(cluster, connect_client, fault):
     wait_until(lambda: select_fields(client.run_call("read", sale), "count", "confirmed", "gaps")
                == [capacity, capacity, None], "every seat counts as delivered")
     assert all(client.get_queue(events).empty() for events in subscriptions)
+
+
+@pytest.mark.xfail(reason="batches that wait for a failover hold every permit", strict=False)
+def test_start_of_a_shard_outage_delays_no_other_key(cluster, connect_client):
+    client = connect_client(cluster)
+    sales = [cluster.create_sale(100) for _ in range(100)]
+    with cluster.pause_nodes("shard-1-0", "shard-1-1", "shard-1-2"):
+        for index in range(4):
+            for sale in sales:
+                client.start_call("claim", sale, f"key-{index}")
+            time.sleep(0.05)
+        start_time = time.monotonic()
+        calls = [client.start_call("claim", sale, "late") for sale in sales[:30]]
+        wait_until(lambda: any(not client.get_queue(call).empty() for call in calls),
+                   "a key of the healthy shard has a seat")
+        assert time.monotonic() - start_time < 0.5
 
 
 def test_claim_outlasts_an_outage_of_every_gateway(shared_cluster, client):
