@@ -6,8 +6,9 @@
 
 **Cause.** `DiskProbe` accepted any write that ended within 3 s. A request has 1.9 s, and waits for the sync in progress and then for its own.
 
-**Fix.** Only a write of at most 950 ms ends the probe's 3 s, and a slower one is repeated at once. A lower timeout for a single write would fail `status` on every isolated slow sync.
+**Fix.** Only a write of at most 380 ms ends the probe's 3 s, and a slower one is repeated at once. A lower timeout for a single write would fail `status` on every isolated slow sync.
+The first limit was 950 ms, for two syncs. An independent test found that with the [third commit](bug-root-rollback-repeats-numbers.md), syncs of 500 ms passed it and failed half of the claims.
 
 **Cost.** None.
 
-**Test.** `DiskProbe.SyncThatOutlastsHalfOfARequestDoesNotCountAsCompleted` and `test_replica_may_not_stop_while_the_syncs_of_a_peer_exceed_2_s`.
+**Test.** `DiskProbe.SyncThatOutlastsAQuarterOfARequestDoesNotCountAsCompleted` and `test_replica_may_not_stop_while_the_syncs_of_a_peer_exceed_2_s`.

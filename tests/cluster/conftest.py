@@ -9,6 +9,11 @@ import pytest
 from local_cluster import REPOSITORY, Cluster
 
 
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line(
+        "markers", "exclusive: needs so much CPU time, memory or disk that no other stage may run")
+
+
 @contextmanager
 def manage_cluster(directory, *plan_arguments, **shape):
     """Fails if a node exited by itself. Removes the data directories and keeps the logs."""

@@ -8,11 +8,15 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 
+import pytest
+
 import test_slow_disk
 from api_clients import read_sale
 from local_cluster import Cluster
 from proxies import Address
 from resource_usage import MAX_KEY_SIZE, MAX_QUANTITY, claim_keys, start_small_cluster
+
+pytestmark = pytest.mark.exclusive
 
 library_path = test_slow_disk.library_path
 

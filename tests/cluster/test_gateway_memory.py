@@ -12,6 +12,8 @@ from local_cluster import Cluster, wait_until
 from resource_usage import (MIB, connect_resp, execute_commands, generate_batches, read_memory_mib,
                             start_small_cluster)
 
+pytestmark = pytest.mark.exclusive
+
 GATEWAY = "gateway-0"
 MEMORY_LIMIT_MIB = 256
 # Together, one such command on each connection exceeds MEMORY_LIMIT_MIB.

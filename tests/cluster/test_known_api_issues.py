@@ -7,10 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
+
 from api_clients import connect_socket, read_status
 from known_issues import PlanCluster, expect_failure, send_pipeline, start_small_cluster
 from local_cluster import Cluster, run_tallytree, wait_until
 from test_client_limits import connect_resp
+
+pytestmark = pytest.mark.exclusive
 
 KEYS = [f"key-{index}" for index in range(40)]
 # Exceeds the 0.9 s without a leader after which a shard's keys must fail at once.

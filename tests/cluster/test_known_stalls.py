@@ -1,4 +1,4 @@
-"""Known issues: a large state or a large shape delays the requests of other sales."""
+"""No large state or large shape delays the requests of other sales."""
 
 import itertools
 import random
@@ -10,9 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from threading import Event
 
+import pytest
+
 from api_clients import connect_socket, read_sale, read_status
 from known_issues import PlanCluster, send_pipeline, start_small_cluster
 from local_cluster import Cluster, wait_until
+
+pytestmark = pytest.mark.exclusive
 
 BATCH_SIZE = 1000
 

@@ -12,6 +12,8 @@ from resource_usage import (BATCH_SIZE, MAX_KEY_SIZE, MAX_QUANTITY, MIB, claim_b
 from test_memory_budget import (MEMORY_FULL, SHARD_REPLICAS, find_replica, is_creation_refused,
                                 set_budget)
 
+pytestmark = pytest.mark.exclusive
+
 BUDGET_MIB = 120
 # Of docs/operations.md.
 BASE_MIB = 60

@@ -17,6 +17,8 @@ from resource_usage import (BATCH_SIZE, MAX_KEY_SIZE, MAX_QUANTITY, MIB, claim_b
                             read_shard_memory_mib, start_small_cluster, void_keys, wait_for_expiry)
 from test_memory_budget import find_replica
 
+pytestmark = pytest.mark.exclusive
+
 library_path = test_slow_disk.library_path
 
 BUDGET_MIB = 80

@@ -2,10 +2,14 @@
 
 import time
 
+import pytest
+
 from local_cluster import Cluster
 from resource_usage import (MAX_KEY_SIZE, MAX_QUANTITY, UUID_SIZE, claim_keys, delete_sale,
                             generate_batches, start_small_cluster, void_keys, wait_for_expiry)
 from test_key_erasure import list_files_with_text, wait_for_erasure
+
+pytestmark = pytest.mark.exclusive
 
 
 def create_expired_holds(cluster: Cluster, key_count: int, quantity: int) -> None:

@@ -20,8 +20,9 @@ namespace {
 constexpr Duration kProbeInterval = 1s;
 // Exceeds the 2 s within which every request completes.
 constexpr Duration kStallTimeout = 3s;
-// A request waits for the sync in progress and then for its own.
-constexpr Duration kMaxSyncTime = kRequestTimeout / 2;
+// A claim waits for two commits of its shard, each for the sync in progress and then for its own.
+// The last fifth is left for the root and the network.
+constexpr Duration kMaxSyncTime = kRequestTimeout / 5;
 // One error of its log ends a replica, so a disk that fails only some writes is not usable either.
 constexpr Duration kFailureMemory = 60s;
 

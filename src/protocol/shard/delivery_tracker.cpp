@@ -10,6 +10,12 @@ namespace {
 // A delivery id is the term followed by a counter of this many bits.
 constexpr unsigned kDeliveryCounterBits = 40;
 
+// The id has no room for the high bits of `term`, which alone change when a group of five recovers.
+// Each such recovery therefore counts as 4,096 terms.
+std::uint64_t compute_first_delivery_id(raft::Term term) {
+  return ((term.get_value() + (term.get_value() >> 32U) * 4096) << kDeliveryCounterBits) + 1;
+}
+
 }  // namespace
 
 DeliveryTracker::DeliveryTracker(SaleId sale_id, Ledger& ledger, EntryBuilder& entries,
@@ -17,7 +23,7 @@ DeliveryTracker::DeliveryTracker(SaleId sale_id, Ledger& ledger, EntryBuilder& e
     : sale_id_(sale_id),
       ledger_(ledger),
       entries_(entries),
-      original_delivery_id_((term.get_value() << kDeliveryCounterBits) + 1),
+      original_delivery_id_(compute_first_delivery_id(term)),
       last_delivery_id_(original_delivery_id_),
       term_start_length_(ledger.keys.get_length()) {
   // Gateways resend the receipts that the previous leader did not commit.

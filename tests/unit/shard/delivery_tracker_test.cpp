@@ -34,6 +34,11 @@ class DeliveryTrackerTest : public testing::Test {
   DeliveryTracker tracker{1, ledger, entries, 1, now};
 };
 
+TEST_F(DeliveryTrackerTest, RecoveredTermHasOtherDeliveryIds) {
+  const DeliveryTracker recovered{1, ledger, entries, raft::Term((1ULL << 32U) + 1), now};
+  EXPECT_NE(recovered.get_original_delivery_id(), tracker.get_original_delivery_id());
+}
+
 TEST_F(DeliveryTrackerTest, WaitsForTheReceipt) {
   EXPECT_EQ(settle(tracker), "waiting");
   tracker.record_written(kSeat);

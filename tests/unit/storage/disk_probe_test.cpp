@@ -60,11 +60,11 @@ TEST(DiskProbe, FailedSyncDoesNotCountAsCompleted) { EXPECT_TRUE(is_stalled_afte
 
 TEST(DiskProbe, FullDiskIsNotStalled) { EXPECT_FALSE(is_stalled_after_error(ENOSPC)); }
 
-TEST(DiskProbe, SyncThatOutlastsHalfOfARequestDoesNotCountAsCompleted) {
+TEST(DiskProbe, SyncThatOutlastsAQuarterOfARequestDoesNotCountAsCompleted) {
   TimePoint start_time;
   const auto sync_slowly = [&start_time] {
     start_time = std::chrono::steady_clock::now();
-    std::this_thread::sleep_for(1s);
+    std::this_thread::sleep_for(500ms);
     return 0;
   };
   check_after_syncs({sync_slowly}, [&start_time](const DiskProbe& probe) {
