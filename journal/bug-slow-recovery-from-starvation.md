@@ -27,6 +27,8 @@ The fraction, the starvation, the clients and the limits are unchanged, but the 
 
 With that and [cheaper refusals](bug-claims-unread-after-starvation.md), 20 of 21 runs passed, three at a time on a busy host with little steal time. The backlog was gone after 5 to 10 s. The other run had a latency
 of 5,754 ms, and its cause was not recorded. A build whose refusals each run 20,000 more loop iterations still recovered, so the test is a weak guard for their cost.
+With `RefusalLimiter` disabled too, the backlog outlasted the load or the limit in 2 of 6 runs. Such a build also calibrates at under half of the usual capacity, and so gets less load.
+Starting the calibration at 133,000/s did not help (1 of 3), and is not taken.
 
 **What remains.** The goodput during the recovery can be as low as 70% of the capacity, and the core's speed can still change after the calibration.
 
