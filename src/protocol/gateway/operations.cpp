@@ -233,7 +233,8 @@ void finish_control(TaskRunner& runner, const TaskPointer& task, SaleId sale_id,
     // Only a pause and a resume depend on the shards. The others just lack their counts.
     if ((action == SaleAction::kOpen || action == SaleAction::kClose) && record != nullptr &&
         record->state < SaleState::kDeleted) {
-      task->fallback_result = std::make_unique<OperationResult>(Status::kOk, *record);
+      task->fallback_result =
+          std::make_unique<OperationResult>(OperationResult{Status::kOk, *record});
     }
     // kUnknownSale would deny that the action has taken effect.
     read_sale(runner, task, sale_id, Status::kIndeterminate);
