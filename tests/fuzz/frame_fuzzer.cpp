@@ -78,7 +78,7 @@ std::vector<Bytes> create_seeds() {
       cluster.change_connections({Role::kShard, 0, 2}, kind);
     }
     cluster.apply_event(gateway, EventKind::kClientRequest, request_index);
-    cluster.run_rounds(16);
+    cluster.run_rounds(22);
     if (request_index % 4 == 3) {
       cluster.add_seeds(seeds);
     }
