@@ -14,3 +14,7 @@ In one run each, no claim failed; the slowest took 3.1 s in TypeScript, and 4.2 
 **Cost.** None while descriptors are free. Without them, the library still takes every descriptor that its process closes.
 
 **Test.** `clients/go/descriptors_test.go` and `clients/typescript/test/descriptors.test.ts`.
+
+**With DNS names.** A later independent test found that Go still failed 1,017 of 60,000 claims under a limit of 32, because the error of a lookup hides `EMFILE`.
+After a lookup failure other than "no such host", it now dials the name's previous address (`TestLookupWithoutADescriptorDoesNotFailAConnectionToAKnownHost`).
+TypeScript failed no claim in that test, but its slowest took 12.3 s instead of 7.3 s. That is not traced.

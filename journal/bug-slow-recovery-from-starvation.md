@@ -22,7 +22,7 @@
 In those pairs the longest latency was 5.6 to 14.0 s before, and 5.4 to 17.1 s after. So the changes do not help these clients, which wait for 10 s, and may cost them time:
 the old limit left their retries unread, which is cheaper than refusing them.
 
-**The calibration is replaced.** The test's own generator now offers 300,000/s for 4 s without retries, and half as much again until the goodput is below 95% of that. The best goodput is the capacity.
+**A second calibration.** The test's own generator now offers 300,000/s for 4 s without retries, and half as much again until the goodput is below 95% of that. The best goodput is the capacity.
 The fraction, the starvation, the clients and the limits are unchanged, but the load is now half of the capacity, and not 60 to 135%. The checks for failed claims and gaps precede the expected failure, and so always count.
 
 With that and [cheaper refusals](bug-claims-unread-after-starvation.md), 20 of 21 runs passed, three at a time on a busy host with little steal time. The backlog was gone after 5 to 10 s. The other run had a latency
@@ -30,6 +30,9 @@ of 5,754 ms, and its cause was not recorded. A build whose refusals each run 20,
 With `RefusalLimiter` disabled too, the backlog outlasted the load or the limit in 2 of 6 runs. Such a build also calibrates at under half of the usual capacity, and so gets less load.
 Starting the calibration at 133,000/s did not help (1 of 3), and is not taken.
 
+An independent check found this version weaker than the original, because its load is lower and a slow build lowers it further. So it replaces nothing: both run.
+
 **What remains.** The goodput during the recovery can be as low as 70% of the capacity, and the core's speed can still change after the calibration.
 
-**Test.** `test_cluster_recovers_from_starvation_under_retries`, whose latency bound is an expected failure.
+**Test.** `test_cluster_recovers_from_starvation_under_retries` has the original calibration and limits, and is an expected failure.
+`test_cluster_recovers_from_starvation_at_half_of_its_goodput` has the second, and only its latency bound is one.

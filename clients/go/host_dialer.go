@@ -2,6 +2,7 @@ package tallytree
 
 import (
 	"context"
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,12 @@ func (d *hostDialer) dialHost(ctx context.Context, network, address string) (net
 				}()
 			}
 		case result := <-results:
+			// A lookup also fails at once without a file descriptor, and its error hides that cause.
+			var lookupError *net.DNSError
+			if previous, isKnown := d.previousAddresses.Load(address); isKnown &&
+				errors.As(result.err, &lookupError) && !lookupError.IsNotFound && timer.Stop() {
+				return d.dialer.DialContext(ctx, network, previous.(string))
+			}
 			if pendingCount--; pendingCount == 0 {
 				return result.connection, result.err
 			} else if result.err == nil {

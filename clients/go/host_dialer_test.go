@@ -4,18 +4,29 @@ import (
 	"context"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 )
 
 func TestSilentNameServerDoesNotFailAConnectionToAKnownHost(t *testing.T) {
+	checkConnectionToKnownHost(t, func(ctx context.Context) error {
+		<-ctx.Done()
+		return ctx.Err()
+	})
+}
+
+func TestLookupWithoutADescriptorDoesNotFailAConnectionToAKnownHost(t *testing.T) {
+	checkConnectionToKnownHost(t, func(context.Context) error { return syscall.EMFILE })
+}
+
+func checkConnectionToKnownHost(t *testing.T, dialNameServer func(context.Context) error) {
 	f := newFixture(t, 1, Config{})
 	address := f.gateways[0].Listener.Addr().String()
 	ctx, cancel := context.WithCancel(background)
 	defer cancel()
 	dialer := &hostDialer{dialer: net.Dialer{Timeout: testTimeout, Resolver: &net.Resolver{PreferGo: true,
 		Dial: func(context.Context, string, string) (net.Conn, error) {
-			<-ctx.Done()
-			return nil, ctx.Err()
+			return nil, dialNameServer(ctx)
 		}}}}
 	expectConnection := func(target string) {
 		connection, err := dialer.dialHost(ctx, "tcp", target)

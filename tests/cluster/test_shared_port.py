@@ -82,8 +82,8 @@ def test_subscriptions_beyond_the_heartbeat_budget_leave_a_paused_gateway(
     with spend_heartbeat_budget(cluster):
         # A client's probes of the shared port can reach either gateway.
         clients = [connect_client(cluster, gateways=urls) for _ in range(4)]
-        # Half of the timeout for a stream without short heartbeats.
-        assert measure_alarm_delay(cluster, clients) < 10
+        # The library notices the pause after 1 s, and the alarm then has its 2 s.
+        assert measure_alarm_delay(cluster, clients) < 3
 
 
 @expect_failure("each copy of a reconnection to one URL can reach the paused gateway again",

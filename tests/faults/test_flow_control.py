@@ -10,6 +10,7 @@ import pytest
 from blackbox.history import Operation
 from harness.cluster import Shape, run_cluster, wait_until
 from harness.experiment import run_experiment
+from harness.flood import run_flood
 from harness.load import run_load
 from harness.starvation import reserve_core, run_busy_processes, set_affinity
 
@@ -82,6 +83,17 @@ def measure_capacity(cluster):
         rate = rate * 3 // 2
 
 
+def measure_flood_capacity(cluster):
+    """Returns the grants per second of closed-loop clients, whose backlog is bounded."""
+    deployment = cluster.deployment
+    deployment.create_sale("calibration", 100_000_000)
+    with run_flood(deployment, deployment.gateways[:4], "calibration") as flood:
+        time.sleep(1)
+        start_time, start_count = time.monotonic(), flood.count_replies("granted")
+        time.sleep(2)
+        return (flood.count_replies("granted") - start_count) / (time.monotonic() - start_time)
+
+
 def starve_core(_cluster, cores):
     return run_busy_processes(32, cores)
 
@@ -95,11 +107,12 @@ def pause_root(cluster, _cores):
         cluster.signal_node(node, signal.SIGCONT)
 
 
-def run_retry_storm(cluster_directory, cores, inject_fault, load_fraction, end_seconds, **scenario):
+def run_retry_storm(cluster_directory, cores, inject_fault, load_fraction, end_seconds,
+                    calibrate=measure_capacity, **scenario):
     """Runs the cluster on one core, with a fault from 1 s to `end_seconds`."""
     with run_cluster(cluster_directory, Shape(gateway_count=16)) as cluster:
         confine_nodes(cluster, cluster.nodes, cores)
-        rate = round(load_fraction * measure_capacity(cluster))
+        rate = round(load_fraction * calibrate(cluster))
         with run_load(cluster, STARVATION_SCENARIO.format(rate=rate, **scenario)) as load:
             load.sleep_until(1)
             with inject_fault(cluster, cores):
@@ -109,6 +122,17 @@ def run_retry_storm(cluster_directory, cores, inject_fault, load_fraction, end_s
 
 
 def test_cluster_recovers_from_starvation_under_retries(cluster_directory, cores):
+    load = run_retry_storm(cluster_directory, cores, starve_core, load_fraction=0.5, end_seconds=4,
+                           calibrate=measure_flood_capacity, seconds=14, timeout_ms=10_000,
+                           ignore_retry_after="true")
+    check = load.report["check"]
+    with expect_failure("see journal/bug-slow-recovery-from-starvation.md"):
+        assert load.report["granted"]["failed_count"] == 0
+        assert (check["gap_count"], check["unconfirmed_count"]) == (0, 0)
+        assert load.get_max_latency_ms(start_seconds=11) <= 1000
+
+
+def test_cluster_recovers_from_starvation_at_half_of_its_goodput(cluster_directory, cores):
     load = run_retry_storm(cluster_directory, cores, starve_core, load_fraction=0.5, end_seconds=4,
                            seconds=14, timeout_ms=10_000, ignore_retry_after="true")
     assert load.report["granted"]["failed_count"] == 0
