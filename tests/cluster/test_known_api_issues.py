@@ -1,4 +1,4 @@
-"""Known issues: late, truncated or undocumented replies, and plans that cannot work."""
+"""Replies are early during an outage, and `plan` refuses what cannot work."""
 
 import itertools
 import re
@@ -58,6 +58,15 @@ def test_restarted_gateway_fails_the_keys_of_a_dead_shard_at_once(
     latencies = [measure_latency(cluster, f"/v1/sales/{sale}/batch/lookup", {"keys": KEYS})
                  for _ in range(3)]
     assert min(latencies) < 0.2
+
+
+def test_batch_of_a_sale_with_one_shard_fails_at_once_during_its_outage(
+        plan_cluster: PlanCluster) -> None:
+    cluster = start_small_cluster(plan_cluster)
+    sale = cluster.create_sale(1000)
+    cluster.kill_nodes(*cluster.list_nodes("shard"))
+    time.sleep(OUTAGE_SECONDS)
+    assert measure_latency(cluster, f"/v1/sales/{sale}/batch/claim", {"keys": KEYS}) < 1
 
 
 def test_retries_of_winners_fail_at_once_while_their_shard_is_down(

@@ -142,8 +142,7 @@ void Gateway::route_batch(RequestToken token, const KeyBatch& batch, TimePoint s
   }
   // A shard with an outage would delay the other shards' results for the batch's whole timeout.
   // Batches of one key would take all of a client's connections.
-  const GroupMask skipped_groups =
-      batch.is_list && record->shard_count > 1 ? outages_.get_failed_groups() : 0;
+  const GroupMask skipped_groups = batch.is_list ? outages_.get_failed_groups() : 0;
   for (std::size_t offset = 0; offset < batch.elements.size(); offset += kMaxRequestRunCount) {
     const std::size_t count = std::min(kMaxRequestRunCount, batch.elements.size() - offset);
     route_elements(token + offset, *record,
