@@ -6,6 +6,6 @@
 
 **Cause.** The capacity model assumes a few busy sales.
 
-**Fix.** No fix was attempted.
+**Fix.** `plan` [prints that rate and has an option](bug-plan-ignores-many-sales.md), but its default still accepts such hosts.
 
 **Test.** `test_plan_refuses_hosts_that_many_sales_overload` in `tests/cluster/test_known_api_issues.py`.

@@ -89,8 +89,11 @@ static_assert(sizeof(ClaimRecord) == 32);
   return {claim.key_index, claim.key_source};
 }
 
-// The fields from `count` to `is_sold_out` are set if outcome is kGranted.
+// The fields from `count` to `state` are set if outcome is kGranted.
 struct ReadRecord {
+  // Histories before 0.5.0 have kOther instead of kClosed.
+  enum class State : std::uint8_t { kOther, kSoldOut, kClosed };
+
   RunTime scheduled_at = 0;
   RunTime sent_at = 0;
   RunTime completed_at = 0;
@@ -98,7 +101,7 @@ struct ReadRecord {
   SeatCount granted = 0;
   SeatCount gaps = 0;
   SeatCount unconfirmed = 0;
-  std::uint8_t is_sold_out = 0;
+  State state = State::kOther;
   Outcome outcome = Outcome::kTimedOut;
   SaleIndex sale = 0;
 };

@@ -66,6 +66,7 @@ class SaleReadChecker {
   SaleReadChecker(CheckContext& context, SaleIndex sale)
       : context_(context),
         sale_(context.history.sales[sale]),
+        ledger_(context.ledgers[sale]),
         evidence_(context.sales[sale]),
         received_times_(
             select_times(evidence_.seats, [](const SeatTimes& seat) { return seat.received_at; })),
@@ -120,10 +121,14 @@ class SaleReadChecker {
         return fmt::format("a higher count arrived at {} us", first_reads_above_[read.count]);
       });
     }
-    if (read.is_sold_out != 0 && read.granted != sale_.capacity) {
+    if (read.state == ReadRecord::State::kSoldOut && read.granted != sale_.capacity) {
       report_read(Violation::kEarlyAlarm, read, [] { return "its state is sold_out"; });
     }
-    if (read.is_sold_out == 0 && is_before(context_, evidence_.first_alarm_at, read.sent_at)) {
+    // The close ends the state sold_out only in a sale with holds.
+    const bool shows_alarm =
+        read.state == ReadRecord::State::kSoldOut ||
+        (read.state == ReadRecord::State::kClosed && ledger_.holds && ledger_.is_closed);
+    if (!shows_alarm && is_before(context_, evidence_.first_alarm_at, read.sent_at)) {
       report_read(Violation::kReadInconsistent, read, [&] {
         return fmt::format("its state is not sold_out after the alarm at {} us",
                            evidence_.first_alarm_at);
@@ -161,6 +166,7 @@ class SaleReadChecker {
 
   CheckContext& context_;
   const HistorySale& sale_;
+  const ExportedLedger& ledger_;
   const SaleEvidence& evidence_;
   SortedTimes received_times_;
   SortedTimes deliverable_times_;

@@ -14,6 +14,13 @@
 namespace tallytree {
 namespace {
 
+// `text` starts with the name of the state.
+ReadRecord::State parse_read_state(std::string_view text) {
+  return text.starts_with("sold_out") ? ReadRecord::State::kSoldOut
+         : text.starts_with("closed") ? ReadRecord::State::kClosed
+                                      : ReadRecord::State::kOther;
+}
+
 // Limits a RESP token and an HTTP header.
 constexpr std::size_t kMaxPartSize = std::size_t{1} << 16U;
 // The reply to a batch may have a different outcome for each of its elements.
@@ -194,7 +201,7 @@ ReadRecord convert_resp_read(const RespReply& reply) {
   read.granted = get_integer<SeatCount>(get_resp_field(reply, "granted"));
   read.gaps = get_integer<SeatCount>(get_resp_field(reply, "gaps"));
   read.unconfirmed = get_integer<SeatCount>(get_resp_field(reply, "unconfirmed"));
-  read.is_sold_out = get_resp_field(reply, "state").text == "sold_out" ? 1 : 0;
+  read.state = parse_read_state(get_resp_field(reply, "state").text);
   read.outcome = Outcome::kGranted;
   return read;
 }
@@ -263,7 +270,8 @@ void read_json_fields(ByteView body, ReadRecord& read) {
   read.granted = parse_integer<SeatCount>(get_json_field(body, "\"granted\":"));
   read.gaps = parse_integer<SeatCount>(get_json_field(body, "\"gaps\":"));
   read.unconfirmed = parse_integer<SeatCount>(get_json_field(body, "\"unconfirmed\":"));
-  read.is_sold_out = get_json_field(body, "\"state\":").starts_with("\"sold_out\"") ? 1 : 0;
+  const std::string_view state = get_json_field(body, "\"state\":");
+  read.state = parse_read_state(state.substr(state.starts_with('"') ? 1 : 0));
 }
 
 template <typename Record>

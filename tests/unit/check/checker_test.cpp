@@ -79,7 +79,7 @@ TEST_F(CheckerTest, AcceptsValidHistory) {
   add_claim(0, 900, 1000, Outcome::kGranted, 1);
   add_read(10, 20, 0);
   add_read(210, 290, 1);
-  add_read(900, 1000, 3).is_sold_out = 1;
+  add_read(900, 1000, 3).state = ReadRecord::State::kSoldOut;
   EXPECT_THAT(find_violations(), IsEmpty());
 }
 
@@ -286,8 +286,16 @@ TEST_F(CheckerTest, DetectsOpenStateAfterAlarm) {
   EXPECT_THAT(find_violations(), ElementsAre("read_inconsistent"));
 }
 
+TEST_F(CheckerTest, AcceptsClosedStateAfterAlarmOnlyWithHolds) {
+  add_read(900, 1000, 3).state = ReadRecord::State::kClosed;
+  ledger.is_closed = true;
+  EXPECT_THAT(find_violations(), ElementsAre("read_inconsistent"));
+  ledger.holds.emplace();
+  EXPECT_THAT(find_violations(), testing::Not(Contains("read_inconsistent")));
+}
+
 TEST_F(CheckerTest, DetectsSoldOutStateWithSeatsRemaining) {
-  add_read(210, 290, 1).is_sold_out = 1;
+  add_read(210, 290, 1).state = ReadRecord::State::kSoldOut;
   EXPECT_THAT(find_violations(), ElementsAre("early_alarm"));
 }
 

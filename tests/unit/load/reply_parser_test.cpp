@@ -80,8 +80,8 @@ TEST(ReplyParserTest, ParsesReadsOfBothProtocols) {
       200, R"({"state":"sold_out","discount":5,"count":8,"granted":10,"gaps":2,"unconfirmed":1})");
   for (const auto& read : {parse_complete_reply<ReadRecord>(ClientProtocol::kResp, resp),
                            parse_complete_reply<ReadRecord>(ClientProtocol::kHttp, http)}) {
-    EXPECT_EQ(std::tie(read.count, read.granted, read.gaps, read.unconfirmed, read.is_sold_out),
-              std::make_tuple(8, 10, 2, 1, 1));
+    EXPECT_EQ(std::tie(read.count, read.granted, read.gaps, read.unconfirmed, read.state),
+              std::make_tuple(8, 10, 2, 1, ReadRecord::State::kSoldOut));
   }
 }
 
