@@ -134,3 +134,4 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [benchmarks-0.2.0](benchmarks-0.2.0.md) | The runs of 0.2.0 | A record |
 | [benchmarks-0.3.0](benchmarks-0.3.0.md) | The runs of 0.3.0 | A record |
 | [benchmarks-0.4.0](benchmarks-0.4.0.md) | What the fixes of 0.4.0 cost | A record |
+| [benchmarks-0.5.0](benchmarks-0.5.0.md) | What the fixes of 0.5.0 cost | A record |
