@@ -92,6 +92,20 @@ class HostCutTest {
                   "the separation of the leaders");
   }
 
+  // Each of the two leaders is cut off from the other's whole group.
+  void run_isolated_leaders() {
+    const std::vector<NodeId> root = list_leader_first(cluster_.get_groups().front());
+    const std::vector<NodeId> shard = list_leader_first(cluster_.get_groups().back());
+    NodePairs cuts;
+    for (const NodeId replica : shard) {
+      cuts.emplace_back(root[0], replica);
+    }
+    for (std::size_t index = 1; index < root.size(); ++index) {
+      cuts.emplace_back(shard[0], root[index]);
+    }
+    run_node_cuts(cuts, "the isolation of the leaders");
+  }
+
   // In a group of five, the only follower that reaches the root and a lost child has no quorum.
   void run_follower_without_quorum() {
     const std::vector<NodeId> shard = list_leader_first(cluster_.get_groups().back());
@@ -322,6 +336,7 @@ void run_host_cuts(Context& context, Cluster& cluster) {
       test.run_follower_without_quorum();
     } else {
       test.run_separated_leaders();
+      test.run_isolated_leaders();
     }
     return test.run_cyclic_cuts();
   }

@@ -64,7 +64,7 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
     return kNever;
   }
   if (const auto peer = poll_root_search(status, now); peer && now >= next_transfer_time_) {
-    start_limited_transfer(peer, "the root is lost, and a follower reaches more replicas", now);
+    start_limited_transfer(peer, "the gateways reach the root, and this replica does not", now);
     return kNever;
   }
   if (is_leader_ && now >= next_transfer_time_ && replace_slow_leader(status, now)) {
@@ -75,19 +75,25 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
 
 std::optional<raft::PeerIndex> LeaderPolicy::poll_root_search(const NeighborStatus& status,
                                                               TimePoint now) {
-  if (status.has_lost_root && status.peers != nullptr && status.children != nullptr &&
-      status.children->get_gateway_evidence().ready_time > now - raft::kAbsenceTimeout) {
-    for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
-      if (status.peers->reaches_more_replicas(peer) &&
-          replica_.find_follower_link_report(peer, now) != nullptr) {
-        root_search_time_ = std::min(root_search_time_, now);
-        return root_search_time_ <= now - raft::kAbsenceTimeout ? std::optional(peer)
-                                                                : std::nullopt;
-      }
-    }
+  if (!status.has_lost_root || status.peers == nullptr || status.children == nullptr ||
+      status.children->get_gateway_evidence().ready_time <= now - raft::kAbsenceTimeout) {
+    root_search_time_ = kNever;
+    return std::nullopt;
   }
-  root_search_time_ = kNever;
-  return std::nullopt;
+  root_search_time_ = std::min(root_search_time_, now);
+  const Duration search_duration = now - root_search_time_;
+  std::optional<raft::PeerIndex> successor;
+  for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
+    if (replica_.find_follower_link_report(peer, now) == nullptr || status.lacks_quorum(peer)) {
+      continue;
+    }
+    if (search_duration >= raft::kAbsenceTimeout && status.peers->reaches_more_replicas(peer)) {
+      return peer;
+    }
+    // The root moves only for a shard's leader that one of its followers hears.
+    successor = search_duration >= 2 * raft::kAbsenceTimeout ? peer : successor;
+  }
+  return successor;
 }
 
 bool LeaderPolicy::replace_slow_leader(const NeighborStatus& status, TimePoint now) {

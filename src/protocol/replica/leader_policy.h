@@ -44,6 +44,7 @@ class LeaderPolicy {
  private:
   // Returns a follower that reaches more replicas, once this shard leader has long been without a
   // root that its gateways reach. A replica that this one cannot hear may have a path to the root.
+  // After twice that time, returns any follower with a quorum.
   [[nodiscard]] std::optional<raft::PeerIndex> poll_root_search(const NeighborStatus& status,
                                                                 TimePoint now);
   // Returns true if it has started a transfer.
@@ -75,7 +76,7 @@ class LeaderPolicy {
   // may reveal the cause.
   TimePoint slow_end_time_ = TimePoint::min();
   Duration slow_backoff_{};
-  // Since when poll_root_search has had a candidate.
+  // Since when the gateways have reached a root that this replica has lost.
   TimePoint root_search_time_ = kNever;
 
   const HostMonitor* monitor_ = nullptr;
