@@ -140,3 +140,8 @@ The third run of 06f8cc3 had the most steal time in both, and flatters the fixes
 | Seconds | 1.41, 1.54, 1.21 | 2.28, 2.36, 2.24 |
 
 Not measured again: the other scenarios, faults, separate machines and the client libraries.
+
+## A profile of `compact-holds`
+
+One `perf record` of each version, at half the rate on a shared machine, showed about the same samples in the shard's busiest functions (`apply_claims` 1,226 and 1,206, `insert_key` 860 and 784,
+`confirm_record` 551 and 601). So the new storage of holds has no obvious hot spot. The cause of the overloads remains untraced.
