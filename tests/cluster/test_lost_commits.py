@@ -129,6 +129,20 @@ def test_shard_that_loses_a_confirmation_or_void_stops_the_sale(cluster, action,
     assert (reply.get("code") or reply.get("status")) in (outcome, "data_loss")
 
 
+@expect_failure("only the shard's disks have a confirmation that it accepted without the root")
+def test_shard_that_loses_a_confirmation_of_a_root_outage_stops_the_sale(cluster):
+    sale = cluster.create_sale(10, **HOLDS)
+    claim = cluster.claim_seat(sale, "a").body
+    read_sale(cluster, sale)
+    copy_disks(cluster, "shard")
+    assert look_up_key(cluster, sale, "a")["status"] == "held"
+    cluster.send_signal(signal.SIGSTOP, *cluster.list_nodes("root"))
+    send_key_request(cluster, sale, "a", "confirm", {"expires_at": claim["expires_at"]})
+    restore_disks(cluster, "shard", list(cluster.nodes))
+    reply = look_up_key(cluster, sale, "a")
+    assert (reply.get("code") or reply.get("status")) in ("confirmed", "data_loss")
+
+
 def test_export_after_a_loss_shows_no_former_holder_as_current(cluster):
     sale = cluster.create_sale(1, **HOLDS)
     for key in "holder", "next":
