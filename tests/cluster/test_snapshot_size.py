@@ -43,7 +43,7 @@ def test_keys_are_erased_in_time_beside_expired_holds(plan_cluster):
     cluster = start_small_cluster(plan_cluster)
     create_expired_holds(cluster, key_count=5000, quantity=MAX_QUANTITY)
     store_and_delete_key(cluster, "deleted-key")
-    # The documented 10 s, and 2 s for writing the remaining keys of less than 0.1 MiB.
+    # The documented 10 s, and 2 s for writing the remaining keys.
     time.sleep(12)
     assert not list_files_with_text(cluster, "deleted-key")
 

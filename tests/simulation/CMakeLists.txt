@@ -80,6 +80,9 @@ if(NOT TALLYTREE_SANITIZERS)
   foreach(mode cyclic_cuts slow_host)
     add_test(NAME simulation.${mode} COMMAND cluster_simulation --mode ${mode} --count 12)
   endforeach()
+  # See the known issues in README.md.
+  add_test(NAME simulation.hidden_path COMMAND cluster_simulation --mode hidden_path)
+  set_tests_properties(simulation.hidden_path PROPERTIES WILL_FAIL TRUE)
   add_test(NAME simulation.balancing
            COMMAND cluster_simulation --mode balancing --count 16 --require trigger.leader_restart
                    trigger.contended_leader)

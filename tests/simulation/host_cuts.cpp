@@ -106,6 +106,17 @@ class HostCutTest {
     run_node_cuts(cuts, "the isolation of the leaders");
   }
 
+  // Only one follower of the root reaches a shard, and its leader does not hear it.
+  void run_hidden_path() {
+    const std::vector<NodeId> root = list_leader_first(cluster_.get_groups().front());
+    NodePairs cuts{{root[0], root[2]}};
+    for (const ReplicaHost* replica : cluster_.get_groups().back()) {
+      cuts.emplace_back(root[0], replica->get_id());
+      cuts.emplace_back(root[1], replica->get_id());
+    }
+    run_node_cuts(cuts, "a path that the root's leader cannot see");
+  }
+
   // In a group of five, the only follower that reaches the root and a lost child has no quorum.
   void run_follower_without_quorum() {
     const std::vector<NodeId> shard = list_leader_first(cluster_.get_groups().back());
@@ -339,6 +350,9 @@ void run_host_cuts(Context& context, Cluster& cluster) {
       test.run_isolated_leaders();
     }
     return test.run_cyclic_cuts();
+  }
+  if (context.scenario.mode == Mode::kHiddenPath) {
+    return test.run_hidden_path();
   }
   if (context.scenario.mode == Mode::kSlowHost) {
     return test.run_slow_host();

@@ -119,6 +119,7 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
     case Mode::kHostCuts:
     case Mode::kCyclicCuts:
     case Mode::kSlowHost:
+    case Mode::kHiddenPath:
       return {};
     case Mode::kSingleFault:
     case Mode::kPeakLoad:

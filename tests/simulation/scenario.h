@@ -60,15 +60,18 @@ enum class Mode : std::uint8_t {
   kExpiry,
   // Cuts between hosts, each with two gateways, a replica of every group and possibly a combiner.
   kHostCuts,
-  // The same hosts with the faults of two known issues, so every seed fails.
+  // The same hosts with cuts that leave no replica reaching every child, or with slow links.
   kCyclicCuts,
   kSlowHost,
+  // A known issue: only a replica that no search tries has a path between the root and a shard.
+  kHiddenPath,
 };
 inline constexpr auto kModeNames = std::to_array<std::string_view>(
-    {"mixed",        "single",        "cut",          "none",      "peak",         "overload",
-     "loss",         "excess",        "recovery",     "crossed",   "slow_disks",   "slow_leader",
-     "lost_gateway", "low_bandwidth", "latency_step", "zones",     "shared_cores", "balancing",
-     "no_path",      "machines",      "expiry",       "host_cuts", "cyclic_cuts",  "slow_host"});
+    {"mixed",      "single",       "cut",          "none",          "peak",
+     "overload",   "loss",         "excess",       "recovery",      "crossed",
+     "slow_disks", "slow_leader",  "lost_gateway", "low_bandwidth", "latency_step",
+     "zones",      "shared_cores", "balancing",    "no_path",       "machines",
+     "expiry",     "host_cuts",    "cyclic_cuts",  "slow_host",     "hidden_path"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,
@@ -115,7 +118,8 @@ struct Scenario {
   [[nodiscard]] bool has_combiners() const { return !nodes.back().parents.empty(); }
   [[nodiscard]] bool is_open_loop() const { return mode >= Mode::kExcessLoad; }
   [[nodiscard]] bool has_host_faults() const {
-    return mode == Mode::kHostCuts || mode == Mode::kCyclicCuts || mode == Mode::kSlowHost;
+    return mode == Mode::kHostCuts || mode == Mode::kCyclicCuts || mode == Mode::kSlowHost ||
+           mode == Mode::kHiddenPath;
   }
   [[nodiscard]] bool has_single_fault() const {
     return mode == Mode::kSingleFault || mode == Mode::kPartialCut || mode == Mode::kPeakLoad;

@@ -88,8 +88,8 @@ TEST_F(CutPolicyTest, PrefersATunnelAfterAShortLoss) {
   heard_gateways.pop_back();
   EXPECT_FALSE(run_for(kRecentFrameAge + 2 * kHandoverDelay));
   EXPECT_EQ(policy.list_detours(node.now).size(), reports.size());
-  EXPECT_FALSE(run_for(kFlapDampingPeriod / 2));
-  EXPECT_TRUE(run_for(kFlapDampingPeriod));
+  EXPECT_FALSE(run_for(kFlapDampingPeriod - 2s));
+  EXPECT_TRUE(run_for(2s));
 }
 
 }  // namespace
