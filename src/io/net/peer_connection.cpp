@@ -29,6 +29,9 @@ constexpr Duration kHandshakeTimeout = 10s;
 // acknowledges, so a pause counts only while the peer's receive buffer is full.
 // Above 2 s, an idle connection gets two keepalive probes, so one lost packet does not end it.
 constexpr Duration kLivenessTimeout = 2500ms;
+// No output exhausts its retransmissions sooner than this after it was sent.
+constexpr Duration kMinExhaustionDelay = kLivenessTimeout / 2;
+constexpr Duration kRetransmissionCheckInterval = 100ms;
 
 }  // namespace
 
@@ -56,6 +59,7 @@ void PeerConnection::initialize() {
   stream_.set_liveness_timeout(kLivenessTimeout);
   stream_.set_write_notification(false);
   timer_.set_timeout(kHandshakeTimeout);
+  retransmission_timer_.set_timeout(kMinExhaustionDelay);
 }
 
 void PeerConnection::send_frame(ByteView frame) {
@@ -75,6 +79,9 @@ void PeerConnection::send_frame(ByteView frame) {
   context_.traffic.record_sent(sizeof(FrameSize) + frame.size(), context_.loop.get_now());
   if (!is_writable()) {
     stream_.set_write_notification(true);
+  }
+  if (retransmission_timer_.get_deadline() == kNever) {
+    retransmission_timer_.set_timeout(kMinExhaustionDelay);
   }
 }
 
@@ -218,6 +225,21 @@ void PeerConnection::handle_close(const std::string& error) {
 void PeerConnection::handle_timeout() {
   handle_close(has_overflowed_ ? fmt::format("unwritten output exceeds {} bytes", kMaxBacklogSize)
                                : fmt::format("no handshake within {} s", kHandshakeTimeout / 1s));
+}
+
+void PeerConnection::check_retransmissions() {
+  switch (stream_.get_retransmission_state()) {
+    case RetransmissionState::kNone:
+      if (!is_authenticated_ || stream_.has_unacknowledged_output()) {
+        retransmission_timer_.set_timeout(kMinExhaustionDelay);
+      }
+      return;
+    case RetransmissionState::kRetransmitting:
+      return retransmission_timer_.set_timeout(kRetransmissionCheckInterval);
+    case RetransmissionState::kExhausted:
+      stream_.enable_reset_on_close();
+      return handle_close(describe_error(ETIMEDOUT));
+  }
 }
 
 }  // namespace tallytree::net

@@ -115,10 +115,14 @@ class PeerConnection final : private StreamHandler {
   // An acceptor first tells the peer why. May destroy this object.
   void refuse_peer(const std::string& cause);
   void handle_timeout();
+  // Resets the connection once TCP will not retransmit again. The kernel would end it a second
+  // later and without a reset, so a healed link would stay unused for up to 2.2 s.
+  void check_retransmissions();
 
   PeerContext& context_;
   Stream stream_;
   Timer timer_;
+  Timer retransmission_timer_{context_.loop, [this] { check_retransmissions(); }};
   std::string address_;
   std::optional<NodeId> peer_;
   ProcessId peer_process_;

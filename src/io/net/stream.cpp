@@ -147,6 +147,12 @@ void Stream::set_liveness_timeout(Duration timeout) {
   connection_->apply_liveness_timeout();
 }
 
+RetransmissionState Stream::get_retransmission_state() const {
+  return read_retransmission_state(connection_->socket_, connection_->liveness_timeout_);
+}
+
+void Stream::enable_reset_on_close() { connection_->enable_reset_on_close(); }
+
 void Stream::set_write_notification(bool is_enabled) {
   connection_->has_write_notification_ = is_enabled;
 }

@@ -8,6 +8,7 @@
 #include "io/net/connector.h"
 #include "io/net/event_loop.h"
 #include "io/net/output_queue.h"
+#include "io/net/retransmission_state.h"
 #include "io/net/socket.h"
 #include "io/net/tls_context.h"
 #include "io/net/unauthenticated_pool.h"
@@ -124,6 +125,10 @@ class Stream {
   [[nodiscard]] std::string get_remote_address() const;
   // Fails the connection when the peer's kernel acknowledges nothing for `timeout`, even if idle.
   void set_liveness_timeout(Duration timeout);
+  // Precondition: set_liveness_timeout was called.
+  [[nodiscard]] RetransmissionState get_retransmission_state() const;
+  // Makes the close discard the kernel's output and send a reset.
+  void enable_reset_on_close();
   // handle_write is enabled initially. Disabling it saves one pass of BatchHooks per write.
   void set_write_notification(bool is_enabled);
 

@@ -221,9 +221,13 @@ void Stream::Connection::release_resources() {
 
 void Stream::Connection::discard_unsent_output() {
   if (get_queue_size(SIOCOUTQNSD) != 0) {
-    const linger option{.l_onoff = 1, .l_linger = 0};
-    setsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
+    enable_reset_on_close();
   }
+}
+
+void Stream::Connection::enable_reset_on_close() {
+  const linger option{.l_onoff = 1, .l_linger = 0};
+  setsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_LINGER, &option, sizeof(option));
 }
 
 }  // namespace tallytree::net

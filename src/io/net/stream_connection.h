@@ -86,6 +86,7 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   void release_resources();
   // After a close, the kernel would keep the output of a peer that does not read for minutes.
   void discard_unsent_output();
+  void enable_reset_on_close();
 
   EventLoop& loop_;
   StreamHandler* handler_;
