@@ -9,6 +9,8 @@
 **Fix.** A gateway takes read locks on `/proc/self/ns/net`, at offsets from the hashes of the address with each port and of `cluster_id`. It refuses to start if another
 cluster has a lock for the same port, on the same address or the wildcard.
 
+The first version compared the addresses as text, and so missed `::ffff:10.0.0.1` beside `10.0.0.1`. The lock now uses the IPv4 form.
+
 **Rejected,** by reasoning. A lock file needs a writable directory that both clusters know, which containers on the host's network lack. An abstract Unix socket has one owner, but several
 gateways must hold the reservation. Asking the port finds no gateway that is unready.
 

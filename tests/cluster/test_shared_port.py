@@ -129,8 +129,10 @@ def test_gateway_of_another_cluster_cannot_use_the_port(cluster: Cluster,
             .replace('id = "gateway-0"', f'id = "gateway-0"\nlisten = "{listen_address}"'))
         other.start_nodes("gateway-0")
 
-    for client_port in (CLIENT_PORT - 1, CLIENT_PORT, CLIENT_PORT + 1):
-        start_other_gateway(cluster.host, client_port)
+    for address, client_port in (
+            (cluster.host, CLIENT_PORT - 1), (cluster.host, CLIENT_PORT),
+            (cluster.host, CLIENT_PORT + 1), (f"::ffff:{cluster.host}", CLIENT_PORT)):
+        start_other_gateway(address, client_port)
         wait_until(other.list_exited_nodes, "the gateway exits", timeout=10)
         assert other.processes.pop("gateway-0").returncode != 0
         assert "a gateway of another cluster uses" in (

@@ -20,6 +20,13 @@ std::int64_t hash_to_index(std::string_view text) {
   return static_cast<std::int64_t>(std::hash<std::string_view>()(text) % kIndexCount);
 }
 
+// An IPv4-mapped address shares its ports with the IPv4 address. `host` is in canonical form.
+std::string_view unmap_address(std::string_view host) {
+  constexpr std::string_view kPrefix = "::ffff:";
+  const bool is_mapped = host.starts_with(kPrefix) && host.find('.') != std::string_view::npos;
+  return is_mapped ? host.substr(kPrefix.size()) : host;
+}
+
 // The size 0 would mean the rest of the file.
 bool is_range_locked(const net::Socket& file, std::int64_t offset, std::int64_t size) {
   struct flock range = {.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = offset, .l_len = size};
@@ -32,12 +39,13 @@ bool is_range_locked(const net::Socket& file, std::int64_t offset, std::int64_t 
 SharedPortLock::SharedPortLock(const net::Endpoint& endpoint, std::string_view cluster_id)
     : file_(open("/proc/self/ns/net", O_RDONLY | O_CLOEXEC)),
       cluster_index_(hash_to_index(cluster_id)) {
-  const bool is_wildcard = endpoint.host == "0.0.0.0" || endpoint.host == "::";
+  const std::string_view host = unmap_address(endpoint.host);
+  const bool is_wildcard = host == "0.0.0.0" || host == "::";
   for (const std::uint16_t port : get_shared_ports(endpoint.port)) {
     const auto format_scope = [port](std::string_view address) {
       return fmt::format("{} {}", address, port);
     };
-    const std::string own_scope = format_scope(is_wildcard ? "wildcard" : endpoint.host);
+    const std::string own_scope = format_scope(is_wildcard ? "wildcard" : host);
     // Of two gateways that start together, at least one sees the other's lock.
     lock_scope(own_scope);
     lock_scope(format_scope("any"));
