@@ -8,6 +8,5 @@
 
 **Fix.** Such a gateway reports itself. Its evidence travels in its frames, so it does not reach the shard from which it is cut off.
 
-**Cost.** If every gateway is cut off from some running shard, a load balancer or `client_port` drops them all, and the holds of the other shards expire meanwhile.
-
-**Test.** `test_hold_expires_while_the_gateways_are_cut_off_from_another_shard`.
+**Reversed.** If every gateway is cut off from some running shard, a load balancer or `client_port` drops them all, and
+[the holds of the other shards expired meanwhile](bug-holds-expire-while-gateways-are-dropped.md), which is worse.

@@ -99,7 +99,7 @@ def add_shard_and_restart_the_root(cluster) -> None:
     cluster.start_nodes(*cluster.list_nodes("root"))
 
 
-def test_hold_expires_while_the_gateways_are_cut_off_from_another_shard(plan_cluster):
+def test_hold_loses_no_time_while_every_gateway_is_cut_off_from_another_shard(plan_cluster):
     cluster = plan_cluster("--combiners", 0, gateways=2, shards=1)
     cluster.start_cluster()
     sale = cluster.create_sale(1, hold_seconds=1, waitlist_capacity=0)
@@ -110,15 +110,26 @@ def test_hold_expires_while_the_gateways_are_cut_off_from_another_shard(plan_clu
     cluster.start_nodes(*gateways)
     cluster.wait_until_ready(*gateways)
     cluster.create_sale(1)
+    config_with_two_shards = cluster.config_path.read_text()
     cluster.kill_nodes(*gateways)
     cluster.config_path.write_text(config_with_one_shard)
     cluster.start_nodes(*gateways)
     time.sleep(2)  # A gateway without a path to a shard is unready after 0.9 s.
     assert cluster.claim_seat(sale, "holder").status == 200
+    assert not any(map(cluster.is_ready, gateways))
+
+    def get_hold_status() -> str:
+        return cluster.send_with_retries("GET", f"/v1/sales/{sale}/claims/holder").body["status"]
+
+    time.sleep(3)
+    assert get_hold_status() == "held"
+
+    # One ready gateway suffices, although the other stays unready.
+    cluster.kill_nodes("gateway-1")
+    cluster.config_path.write_text(config_with_two_shards)
+    cluster.start_nodes("gateway-1")
+    wait_until(lambda: get_hold_status() == "expired", "the hold expires", timeout=20)
     assert not cluster.is_ready("gateway-0")
-    path = f"/v1/sales/{sale}/claims/holder"
-    wait_until(lambda: cluster.send_with_retries("GET", path).body["status"] == "expired",
-               "the hold expires", timeout=20)
 
 
 def test_gateways_stay_ready_after_a_root_crash_while_a_shard_is_added(plan_cluster):

@@ -69,7 +69,7 @@ TimePoint Gateway::flush(TimePoint now) {
 }
 
 void Gateway::update_evidence(TimePoint now) {
-  const bool is_ready = !is_draining_ && uplink_.is_synchronized_with_root();
+  const bool is_ready = !is_draining_ && uplink_.is_ready_with_root();
   throttle_time_ = client_handler_->is_throttling_clients() ? now : throttle_time_;
   uplink_.set_gateway_evidence({is_ready ? kNever : TimePoint::min(), throttle_time_,
                                 is_ready ? uplink_.get_directory().get_version() : 0});

@@ -9,7 +9,7 @@ namespace tallytree {
 
 // What a node knows about the active gateways at or below it. It travels upwards in every frame,
 // and a shard leader times holds and offers by it. Each field is the maximum over the gateways.
-// A gateway that is cut off from one shard counts as ready for the shards that its frames reach.
+// A gateway that is cut off from one shard counts for none, because load balancers drop it.
 struct GatewayEvidence {
   // When a gateway last was ready and reached the root. kNever on such a gateway itself.
   TimePoint ready_time = TimePoint::min();

@@ -220,8 +220,9 @@ bool Uplink::needs_heartbeats() const {
   });
 }
 
-bool Uplink::is_synchronized_with_root() const {
-  return directory_.is_synchronized() && (reachable_groups_ & get_group_bit(kRootGroup)) != 0;
+bool Uplink::is_ready_with_root() const {
+  return directory_.is_synchronized() && cuts_.get_failed_groups() == 0 &&
+         (reachable_groups_ & get_group_bit(kRootGroup)) != 0;
 }
 
 void Uplink::list_quotas(std::vector<QuotaAssignment>& quotas) const {

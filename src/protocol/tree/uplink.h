@@ -95,8 +95,8 @@ class Uplink {
   [[nodiscard]] bool has_responsive_parent(TimePoint now) const;
   // These describe the routes as of the last flush.
   [[nodiscard]] GroupMask get_reachable_groups() const { return reachable_groups_; }
-  // Returns true if the directory is synchronized and the root is reachable.
-  [[nodiscard]] bool is_synchronized_with_root() const;
+  // Returns true if get_status reports readiness and the root is reachable.
+  [[nodiscard]] bool is_ready_with_root() const;
   // See Service::other_groups.
   [[nodiscard]] GroupMask get_other_groups() const { return other_groups_; }
   [[nodiscard]] double get_message_rate() const { return message_rate_; }
