@@ -225,6 +225,8 @@ void FilterFetcher::submit_next_request(std::uint8_t shard, TimePoint now) {
   const SaleId sale_id = *position;
   queue.sale_ids.erase(position);
   queue.sale_ids.push_back(sale_id);
+  // A flush updates only the first sale, which a sale with the most credit never becomes.
+  update_filter(sale_id, shard);
   Sale& sale = sales_.at(sale_id);
   const auto chunk = sale.stores[shard].reserve_chunk(now);
   queue.poll_time = chunk ? TimePoint::min() : now + kChunkRetryInterval;

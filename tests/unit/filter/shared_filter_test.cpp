@@ -122,6 +122,20 @@ TEST_F(SharedFilterTest, GatewayTakesOverTheChunkOfOneThatHasStopped) {
   EXPECT_GT(claim_new_keys(fetchers[0], sale), 995);
 }
 
+TEST_F(SharedFilterTest, BusySaleBehindAnIdleOneUsesTheChunksOfAnotherGateway) {
+  claim_new_keys(fetchers[2], sale);
+  ASSERT_EQ(run_gateways(2), sale.get_filter(0).get_loaded_block_count());
+  claim_new_keys(fetchers[0], FinishedSale(2, 1000, 1));
+  // `sale` has more credit at each flush, and so stays last in the queue.
+  for (const TimePoint end_time = now + 100ms; now < end_time; now += 20ms) {
+    claim_new_keys(fetchers[0], sale);
+    claim_new_keys(fetchers[0], sale);
+    fetchers[0].flush(now);
+  }
+  EXPECT_TRUE(fetchers[0].has_whole_filter(sale.record.id, 0));
+  EXPECT_GT(claim_new_keys(fetchers[0], sale), 995);
+}
+
 TEST_F(SharedFilterTest, SalesThatDifferOnlyInTheirSealShareNoMemory) {
   claim_new_keys(fetchers[0], sale);
   ++sale.record.sealed_at;
