@@ -29,6 +29,7 @@ from blackbox.history import FaultInterval, History, get_time
 from harness.cluster import BINARY, Cluster, Shape, run_cluster, wait_until
 from harness.libraries import build_drivers
 from harness.namespace import enter_network_namespace, find_missing_requirement
+from harness.peak_targets import list_missed_targets
 from harness.scenarios import FAULT_SECONDS
 from harness.starvation import confine_processes, run_busy_processes
 
@@ -160,7 +161,7 @@ def overload_shards(deployment: Deployment) -> Iterator[None]:
 
 
 def run_round(deployment: Deployment, directory: Path, rate: int, plan: Round) -> list[str]:
-    """Returns a description of each failure to run the round as planned."""
+    """Returns a description of each missed target, and each failure to run the round as planned."""
     directory.mkdir()
     config, name = deployment.config_path, directory.name
     scenario = directory / "scenario.toml"
@@ -200,7 +201,10 @@ def run_round(deployment: Deployment, directory: Path, rate: int, plan: Round) -
         failures.append(f"{name}: load exited with {load.returncode}")
     if plan.has_overload and not list_log_values([directory / "load.log"], _OVERLOADED_PATTERN):
         failures.append(f"{name}: the overload caused no refusal")
-    for line in (directory / "load.log").read_text().splitlines():
+    report = (directory / "load.log").read_text()
+    failures += [f"{name}: {miss}"
+                 for miss in list_missed_targets(report, OVERLOAD_SECONDS * plan.has_overload)]
+    for line in report.splitlines():
         if line.startswith(("rate ", "attempts ", "stall ", "alarm delay ")):
             print(f"{name}: {line}", flush=True)
     if load.returncode == _INVALID_SCHEDULE_EXIT_CODE:

@@ -5,10 +5,8 @@ from contextlib import suppress
 
 import pytest
 
-from blackbox.checks import check_history
 from harness.cluster import Cluster
 from harness.experiment import Experiment
-from test_checker import make_history, make_operation
 from test_starvation import (BUSY_PROCESS_COUNT, experiment,  # noqa: F401
                              sell_out_while_starved, verify_sales)
 
@@ -34,11 +32,3 @@ def test_severely_starved_cluster_keeps_its_time_bounds(
     sell_out_while_starved(experiment, BUSY_PROCESS_COUNT)
     set_niceness(experiment.cluster, 0)
     verify_sales(experiment)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the checker accepts a reply 0.9 s after the request's deadline of 2 s")
-def test_checker_reports_a_reply_after_the_deadline() -> None:
-    history = make_history()
-    history.operations.append(make_operation("read", 5, "unavailable", duration=2.9))
-    assert [violation.rule for violation in check_history(history)] == ["missed_deadline"]

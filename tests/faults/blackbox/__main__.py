@@ -87,7 +87,7 @@ def check_files(arguments: argparse.Namespace) -> int:
         exact.ledgers[sale] = deployment.fetch_ledger(sale)
     options = CheckOptions(
         is_complete=not arguments.shared_sale, has_all_faults=not arguments.unlisted_faults,
-        clock_error=arguments.clock_error_ms / 1000,
+        has_gateway_delays=False, clock_error=arguments.clock_error_ms / 1000,
         delivery_delay=arguments.delivery_delay_ms / 1000)
     violations = check_history(merge_histories([exact], options.clock_error), options)
     if options.clock_error:

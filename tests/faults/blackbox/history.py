@@ -60,6 +60,7 @@ class Operation:
     batch_size: int = 0  # The number of keys in the request, or 0 if it is not a batch.
     expires_at: str = ""  # The argument of a confirmation.
     is_client_void: bool = False  # Uses the client token instead of the admin token.
+    gateway_delay: float = 0.0  # The seconds for which the gateway was busy or unable to run.
 
     def is_pipelined_before(self, other: "Operation") -> bool:
         return (self.connection_id != "" and self.connection_id == other.connection_id

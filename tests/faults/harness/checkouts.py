@@ -64,6 +64,7 @@ class Checkout:
         ledger = fetch_hold_ledger(self._experiment.deployment, self.sale)
         self.workload.close_connections()
         (self._experiment.cluster.directory / f"{self.sale}.json").write_text(json.dumps(ledger))
+        self._experiment.delay_monitor.assign_delays(self.history.operations)
         if violations := check_hold_history(self.history, ledger, options):
             raise ViolationError(format_violations(violations))
         return ledger

@@ -12,6 +12,7 @@ from blackbox.history import FaultInterval, History, Operation, get_time
 from blackbox.workload import Traffic, Workload
 
 from .cluster import PROGRESS_TIMEOUT_SECONDS, Cluster, Shape, run_cluster, wait_until
+from .delay_monitor import DelayMonitor
 from .faults import Fault
 
 MIXED_TRAFFIC = Traffic(claim_rate=400, replay_rate=60, read_rate=60, lookup_rate=30, void_rate=5,
@@ -35,6 +36,7 @@ class Experiment:
         self.generator = random.Random(seed)
         self.workload = Workload(self.deployment, seed)
         self.history = self.workload.history
+        self.delay_monitor = DelayMonitor(cluster)
         self.capacities: dict[str, int] = {}
 
     def create_sale(self, sale: str, capacity: int = UNLIMITED_CAPACITY,
@@ -115,6 +117,7 @@ class Experiment:
         self.workload.close_connections()
         self.cluster.assert_nodes_running()
         self.cluster.record_message_peaks()
+        self.delay_monitor.assign_delays(self.history.operations)
         violations = check_history(self.history, options)
         if violations:
             raise ViolationError(format_violations(violations))
@@ -131,6 +134,7 @@ def record_experiment(cluster: Cluster, seed: int) -> Iterator[Experiment]:
         yield experiment
     finally:
         experiment.workload.close_connections()
+        experiment.delay_monitor.stop_thread()
         experiment.history.write_file(cluster.directory / "history.jsonl")
 
 

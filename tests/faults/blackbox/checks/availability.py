@@ -3,11 +3,10 @@
 import math
 
 from ..history import LIBRARY_PROTOCOLS, UNREAD_OUTCOMES, Operation
-from .sale_history import Findings, SaleHistory
+from .sale_history import CheckOptions, Findings, SaleHistory
 
 
 def check_availability(sale: SaleHistory) -> Findings:
-    reply_bound = sale.options.reply_bound
     broken_connections = _list_broken_connections(sale)
     for operation in sale.operations:
         if operation.outcome == "malformed":
@@ -24,13 +23,19 @@ def check_availability(sale: SaleHistory) -> Findings:
             continue  # The call includes retries, so it has no deadline.
         if operation.outcome in UNREAD_OUTCOMES and operation.connection_id in broken_connections:
             continue
+        reply_bound = _get_reply_bound(sale.options, operation)
         latency = operation.earliest_end - max(operation.start, operation.latest_start)
         is_late = operation.kind not in ("subscribe", "export") and latency > reply_bound
         is_dropped = (operation.outcome in UNREAD_OUTCOMES and operation.outcome != "abandoned"
                       and not _is_subscription_ended_by_partition(sale, operation))
         if ((is_late or is_dropped) and sale.options.has_all_faults and reply_bound < math.inf
                 and not sale.has_gateway_failed(operation.gateway, operation.start, operation.end)):
-            yield "missed_deadline", f"a live gateway gave no reply in {reply_bound} s: {operation}"
+            yield "missed_deadline", f"no reply in {reply_bound:.3f} s: {operation}"
+
+
+def _get_reply_bound(options: CheckOptions, operation: Operation) -> float:
+    delay = operation.gateway_delay if options.has_gateway_delays else math.inf
+    return options.reply_bound + min(delay, options.max_gateway_delay)
 
 
 def _list_broken_connections(sale: SaleHistory) -> set[str]:
@@ -45,10 +50,11 @@ def _list_broken_connections(sale: SaleHistory) -> set[str]:
 
 def _is_subscription_ended_by_partition(sale: SaleHistory, operation: Operation) -> bool:
     """A gateway closes its subscriptions within reply_bound of losing the path to the root."""
+    bound = sale.options.reply_bound + sale.options.max_gateway_delay
     return (operation.kind, operation.outcome) == ("subscribe", "lost") and any(
         operation.gateway in (*fault.unreachable_gateways, *fault.isolated_gateways)
         and fault.start <= operation.end
-        and operation.earliest_end <= fault.end + sale.options.reply_bound
+        and operation.earliest_end <= fault.end + bound
         for fault in sale.faults)
 
 

@@ -30,7 +30,9 @@ class CheckOptions:
     clock_error: float = 0.0  # Largest error of any recorder's or server's clock, in seconds.
     delivery_delay: float = 0.01  # Longest time from a gateway's write to the client's socket.
     alarm_bound: float = 2.0
-    reply_bound: float = 3.0  # The 2 s request deadline plus 1 s for queueing before the gateway.
+    reply_bound: float = 2.0  # From when the gateway reads the request.
+    max_gateway_delay: float = 1.0  # The most that a busy or descheduled gateway may add to that.
+    has_gateway_delays: bool = True  # Otherwise every operation may have had max_gateway_delay.
 
 
 class Timeline:
