@@ -8,9 +8,8 @@
 
 **Fix.** A shard's leader that has lacked the root for 4 s, while its gateways reach it, hands over to any follower with a quorum. The root's followers hear that one, so the root then hands over too.
 
-**Cost.** A shard that is cut off from the whole root changes its leader once without a gain.
+**Cost.** A shard that is cut off from the whole root changes its leader every 5 to 32 s without a gain.
 
-**What remains.** An independent test found two sets of seven cuts that still stop every sale. The search ends after one handover if the successor is cut off too; the cause is not traced.
-And the root has no search, so it stays if only a follower that it cannot hear reaches the shard. The mode `hidden_path` shows the second, and is expected to fail.
+That fix left [two sets of seven cuts](bug-hidden-path-to-the-root.md) unserved.
 
 **Test.** The simulator's mode `cyclic_cuts`.

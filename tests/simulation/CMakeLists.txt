@@ -80,9 +80,10 @@ if(NOT TALLYTREE_SANITIZERS)
   foreach(mode cyclic_cuts slow_host)
     add_test(NAME simulation.${mode} COMMAND cluster_simulation --mode ${mode} --count 12)
   endforeach()
-  # See the known issues in README.md.
-  add_test(NAME simulation.hidden_path COMMAND cluster_simulation --mode hidden_path)
-  set_tests_properties(simulation.hidden_path PROPERTIES WILL_FAIL TRUE)
+  foreach(replica_count 3 5)
+    add_test(NAME simulation.hidden_path_${replica_count}
+             COMMAND cluster_simulation --mode hidden_path --replicas ${replica_count} --count 12)
+  endforeach()
   add_test(NAME simulation.balancing
            COMMAND cluster_simulation --mode balancing --count 16 --require trigger.leader_restart
                    trigger.contended_leader)

@@ -109,12 +109,28 @@ class HostCutTest {
   // Only one follower of the root reaches a shard, and its leader does not hear it.
   void run_hidden_path() {
     const std::vector<NodeId> root = list_leader_first(cluster_.get_groups().front());
-    NodePairs cuts{{root[0], root[2]}};
+    NodePairs cuts{{root[0], root.back()}};
     for (const ReplicaHost* replica : cluster_.get_groups().back()) {
-      cuts.emplace_back(root[0], replica->get_id());
-      cuts.emplace_back(root[1], replica->get_id());
+      for (std::size_t index = 0; index + 1 < root.size(); ++index) {
+        cuts.emplace_back(root[index], replica->get_id());
+      }
     }
     run_node_cuts(cuts, "a path that the root's leader cannot see");
+  }
+
+  // Only one follower of a shard reaches the root, and only the root's followers.
+  void run_single_path() {
+    const std::vector<NodeId> root = list_leader_first(cluster_.get_groups().front());
+    const std::vector<NodeId> shard = list_leader_first(cluster_.get_groups().back());
+    const std::size_t connected_index = 1 + context_.random.draw_index(shard.size() - 1);
+    NodePairs cuts{{root[0], shard[connected_index]}};
+    for (std::size_t index = 0; index < shard.size(); ++index) {
+      for (const NodeId replica : index == connected_index ? std::vector<NodeId>() : root) {
+        cuts.emplace_back(shard[index], replica);
+      }
+    }
+    run_node_cuts(cuts, "a single path between a shard and the root",
+                  kSettleDuration * static_cast<int>(shard.size() - 1));
   }
 
   // In a group of five, the only follower that reaches the root and a lost child has no quorum.
@@ -174,7 +190,8 @@ class HostCutTest {
     return ids;
   }
 
-  void run_node_cuts(const NodePairs& cuts, std::string_view name) {
+  void run_node_cuts(const NodePairs& cuts, std::string_view name,
+                     Duration settle_duration = kSettleDuration) {
     const auto change_black_holes = [&](int delta) {
       for (const auto& link : cluster_.get_links()) {
         for (const auto& [left, right] : cuts) {
@@ -186,7 +203,7 @@ class HostCutTest {
       }
     };
     change_black_holes(1);
-    context_.scheduler.run_for(kSettleDuration);
+    context_.scheduler.run_for(settle_duration);
     check_claims(cluster_.get_gateways(), name);
     const std::uint64_t election_count = count_elections(kStableDuration);
     require(election_count == 0, "{} still caused {} elections", name, election_count);
@@ -352,6 +369,7 @@ void run_host_cuts(Context& context, Cluster& cluster) {
     return test.run_cyclic_cuts();
   }
   if (context.scenario.mode == Mode::kHiddenPath) {
+    test.run_single_path();
     return test.run_hidden_path();
   }
   if (context.scenario.mode == Mode::kSlowHost) {

@@ -63,7 +63,7 @@ enum class Mode : std::uint8_t {
   // The same hosts with cuts that leave no replica reaching every child, or with slow links.
   kCyclicCuts,
   kSlowHost,
-  // A known issue: only a replica that no search tries has a path between the root and a shard.
+  // The only path between the root and a shard is one that neither leader can see.
   kHiddenPath,
 };
 inline constexpr auto kModeNames = std::to_array<std::string_view>(

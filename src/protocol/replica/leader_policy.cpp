@@ -67,6 +67,10 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
     start_limited_transfer(peer, "the gateways reach the root, and this replica does not", now);
     return kNever;
   }
+  if (const auto peer = poll_shard_search(status, now); peer && now >= next_transfer_time_) {
+    start_limited_transfer(peer, "a follower hears a replica that reaches a lost shard", now);
+    return kNever;
+  }
   if (is_leader_ && now >= next_transfer_time_ && replace_slow_leader(status, now)) {
     return kNever;
   }
@@ -75,13 +79,18 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
 
 std::optional<raft::PeerIndex> LeaderPolicy::poll_root_search(const NeighborStatus& status,
                                                               TimePoint now) {
-  if (!status.has_lost_root || status.peers == nullptr || status.children == nullptr ||
-      status.children->get_gateway_evidence().ready_time <= now - raft::kAbsenceTimeout) {
+  if (!is_leader_ || !status.has_lost_root || status.peers == nullptr ||
+      status.children == nullptr ||
+      status.children->get_root_contact_time() <= now - raft::kAbsenceTimeout) {
     root_search_time_ = kNever;
     return std::nullopt;
   }
   root_search_time_ = std::min(root_search_time_, now);
   const Duration search_duration = now - root_search_time_;
+  // A PeerIndex skips this replica's own index.
+  const auto follows_this_replica = [&status](raft::PeerIndex peer) {
+    return status.peers->get_peer_id(peer).index > peer;
+  };
   std::optional<raft::PeerIndex> successor;
   for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
     if (replica_.find_follower_link_report(peer, now) == nullptr || status.lacks_quorum(peer)) {
@@ -91,9 +100,28 @@ std::optional<raft::PeerIndex> LeaderPolicy::poll_root_search(const NeighborStat
       return peer;
     }
     // The root moves only for a shard's leader that one of its followers hears.
-    successor = search_duration >= 2 * raft::kAbsenceTimeout ? peer : successor;
+    if (search_duration >= 2 * raft::kAbsenceTimeout &&
+        (!successor || (follows_this_replica(peer) && !follows_this_replica(*successor)))) {
+      successor = peer;
+    }
   }
   return successor;
+}
+
+std::optional<raft::PeerIndex> LeaderPolicy::poll_shard_search(const NeighborStatus& status,
+                                                               TimePoint now) {
+  std::optional<raft::PeerIndex> successor;
+  if (status.shards != nullptr && status.peers != nullptr) {
+    for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
+      if (const GroupMask shards = status.peers->get_hidden_shards(peer);
+          shards != 0 && (shards & ~status.shards->get_child_groups(now)) != 0 &&
+          replica_.find_follower_link_report(peer, now) != nullptr && !status.lacks_quorum(peer)) {
+        successor = peer;
+      }
+    }
+  }
+  shard_search_time_ = successor ? std::min(shard_search_time_, now) : kNever;
+  return shard_search_time_ <= now - raft::kAbsenceTimeout ? successor : std::nullopt;
 }
 
 bool LeaderPolicy::replace_slow_leader(const NeighborStatus& status, TimePoint now) {

@@ -44,9 +44,13 @@ class LeaderPolicy {
  private:
   // Returns a follower that reaches more replicas, once this shard leader has long been without a
   // root that its gateways reach. A replica that this one cannot hear may have a path to the root.
-  // After twice that time, returns any follower with a quorum.
+  // After twice that time, returns the next follower with a quorum, so that each gets a turn.
   [[nodiscard]] std::optional<raft::PeerIndex> poll_root_search(const NeighborStatus& status,
                                                                 TimePoint now);
+  // Returns a follower that hears a replica at which a shard has long sought this root leader, if
+  // this leader hears neither. That follower's CutPolicy then selects the replica.
+  [[nodiscard]] std::optional<raft::PeerIndex> poll_shard_search(const NeighborStatus& status,
+                                                                 TimePoint now);
   // Returns true if it has started a transfer.
   bool replace_slow_leader(const NeighborStatus& status, TimePoint now);
   // Returns the follower that has lost the least and is not slow itself, if any is healthy.
@@ -78,6 +82,8 @@ class LeaderPolicy {
   Duration slow_backoff_{};
   // Since when the gateways have reached a root that this replica has lost.
   TimePoint root_search_time_ = kNever;
+  // Since when only a replica that this leader does not hear has heard a shard.
+  TimePoint shard_search_time_ = kNever;
 
   const HostMonitor* monitor_ = nullptr;
   std::optional<raft::PeerIndex> preferred_peer_;

@@ -69,8 +69,15 @@ void PeerProber::handle_frame(NodeId peer, const ProbeFrame& frame, TimePoint no
 TimePoint PeerProber::flush(bool was_slow_leader, bool is_congested, TimePoint now) {
   congestion_time_ = is_congested ? now : congestion_time_;
   own_report_.was_slow_leader = was_slow_leader;
-  own_report_.reached_peer_count = static_cast<std::uint8_t>(std::ranges::count_if(
-      peers_, [now](const Peer& peer) { return peer.reply_time > now - kMinOutageDelay; }));
+  own_report_.reached_peer_count = 0;
+  own_report_.peer_seeking_shards = 0;
+  for (raft::PeerIndex peer = 0; peer < peers_.size(); ++peer) {
+    if (peers_[peer].reply_time > now - kMinOutageDelay) {
+      ++own_report_.reached_peer_count;
+      own_report_.peer_seeking_shards |=
+          lacks_quorum(peer) ? 0 : peers_[peer].report.seeking_shards;
+    }
+  }
   record_lateness(now);
   deadline_ = kNever;
   for (Peer& peer : peers_) {

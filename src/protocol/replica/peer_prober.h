@@ -24,6 +24,7 @@ class PeerProber {
   void handle_disconnect(NodeId peer);
   // Precondition: `peer` is another replica of the group.
   void handle_frame(NodeId peer, const ProbeFrame& frame, TimePoint now);
+  void set_seeking_shards(GroupMask shards) { own_report_.seeking_shards = shards; }
   // `is_congested` says that this replica's own traffic may fill its links, as any leader's would.
   // Returns the time of the next required call.
   [[nodiscard]] TimePoint flush(bool was_slow_leader, bool is_congested, TimePoint now);
@@ -32,6 +33,12 @@ class PeerProber {
   [[nodiscard]] NodeId get_peer_id(raft::PeerIndex peer) const { return peers_.at(peer).id; }
   [[nodiscard]] bool reaches_more_replicas(raft::PeerIndex peer) const {
     return peers_.at(peer).report.reached_peer_count > own_report_.reached_peer_count;
+  }
+  // Returns the shards that seek the root's leader only at replicas that `peer` hears and that this
+  // replica does not.
+  [[nodiscard]] GroupMask get_hidden_shards(raft::PeerIndex peer) const {
+    return peers_.at(peer).report.peer_seeking_shards &
+           ~(own_report_.seeking_shards | own_report_.peer_seeking_shards);
   }
   // Returns true if `peer` could not win an election. A count of 0 precedes its first probes.
   [[nodiscard]] bool lacks_quorum(raft::PeerIndex peer) const {

@@ -109,6 +109,7 @@ void Downlink::record_header(Child& child, const UpHeader& header, TimePoint now
     gateway_evidence_.merge_evidence({link.gateway_time, subtract_age(now, header.throttle_age_ms),
                                       header.gateway_directory_version});
   }
+  root_contact_time_ = std::max(root_contact_time_, subtract_age(now, header.gateway_age_ms));
   link.receive_time = now;
   watermark_.merge_watermark(header.watermark);
   watermark_.merge_watermark({.directory_version = header.directory_version});
@@ -191,11 +192,23 @@ bool Downlink::has_unsent_answers() const {
 
 void Downlink::list_seeking_children(std::vector<NodeId>& children, TimePoint now) const {
   for (const Child& child : children_) {
-    if (child.link.is_seeking_leader && child.link.receive_time > now - kRecentFrameAge &&
-        !is_tunnel_id(child.id)) {
+    if (is_seeking(child, now)) {
       children.push_back(child.id);
     }
   }
+}
+
+bool Downlink::is_seeking(const Child& child, TimePoint now) {
+  return child.link.is_seeking_leader && child.link.receive_time > now - kRecentFrameAge &&
+         !is_tunnel_id(child.id);
+}
+
+GroupMask Downlink::get_seeking_groups(TimePoint now) const {
+  GroupMask groups = 0;
+  for (const Child& child : children_) {
+    groups |= is_seeking(child, now) ? get_group_bit(get_replica_group(child.id)) : 0;
+  }
+  return groups;
 }
 
 bool Downlink::is_child_silent(NodeId child, TimePoint now) const {

@@ -94,9 +94,14 @@ class Downlink {
   [[nodiscard]] std::int64_t count_served_children(TimePoint now) const;
   // On the root: returns the groups of the shard leaders that have recently sent a frame.
   [[nodiscard]] GroupMask get_child_groups(TimePoint now) const;
+  // On the root: returns the groups of the shard leaders that have no root leader.
+  [[nodiscard]] GroupMask get_seeking_groups(TimePoint now) const;
   // On the root: returns the number of shards that every connected child dials.
   [[nodiscard]] std::uint8_t get_routed_shard_count() const;
   [[nodiscard]] const GatewayEvidence& get_gateway_evidence() const { return gateway_evidence_; }
+  // Returns when a gateway last reached the root. Unlike GatewayEvidence, it also counts the
+  // children that do not use this node.
+  [[nodiscard]] TimePoint get_root_contact_time() const { return root_contact_time_; }
 
  private:
   static constexpr LinkKey kMaxChildCount = 1U << 16U;
@@ -138,6 +143,7 @@ class Downlink {
   };
 
   void record_header(Child& child, const UpHeader& header, TimePoint now);
+  [[nodiscard]] static bool is_seeking(const Child& child, TimePoint now);
   [[nodiscard]] static bool is_served(const Child& child, TimePoint now);
   [[nodiscard]] static bool needs_update(const Child& child, const SaleDirectory* directory);
   [[nodiscard]] bool should_defer_update(const Child& child, const SaleDirectory* directory) const;
@@ -165,6 +171,7 @@ class Downlink {
   // When a child last sent a request in a claim lane.
   TimePoint claim_time_ = TimePoint::min();
   GatewayEvidence gateway_evidence_;
+  TimePoint root_contact_time_ = TimePoint::min();
   Bytes quotas_;
   Bytes frame_;
 };

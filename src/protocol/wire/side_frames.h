@@ -7,6 +7,7 @@
 
 #include "base/node_id.h"
 #include "protocol/wire/codec.h"
+#include "protocol/wire/frames.h"
 
 namespace tallytree {
 
@@ -52,6 +53,10 @@ struct SpeedReport {
   bool was_slow_leader = false;
   // The replicas that have recently answered its probes.
   std::uint8_t reached_peer_count = 0;
+  // On the root: the shards that seek its leader at this replica, and at the peers with a quorum
+  // that this replica hears.
+  GroupMask seeking_shards = 0;
+  GroupMask peer_seeking_shards = 0;
 };
 
 // Between any two replicas of a group.
