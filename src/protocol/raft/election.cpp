@@ -55,6 +55,7 @@ void Election::draw_timeout() {
 }
 
 void Election::reset_campaign(TimePoint now) {
+  has_failed_pre_vote_ = false;
   pre_vote_id_.reset();
   candidacy_.reset();
   timer_.restart_timer(now, timeout_ + leader_timeout_.get_margin(now));
@@ -200,7 +201,8 @@ void Election::handle_request(PeerIndex peer, Term term, const VoteRequest& requ
 
 // A replica answers only once it has lost the leader itself. Of two replicas that have, exactly one
 // yields: the one with the worse log, or with equal logs the higher replica index. A grant does not
-// restart the election timeout, so a requester that cannot receive does not delay the others.
+// restart the election timeout, so a requester that cannot receive does not delay the others. A
+// replica whose pre-vote has failed may reach no majority, so it also grants one that it outranks.
 void Election::handle_pre_vote_request(PeerIndex peer, const VoteRequest& request, TimePoint now) {
   if (leader_) {
     peers_[peer].deferred_request = request;
@@ -217,12 +219,13 @@ void Election::handle_pre_vote_request(PeerIndex peer, const VoteRequest& reques
   if (now < stickiness_end_time_ || is_voting) {
     return;
   }
-  if (can_campaign(now) && !is_outranked_by(peer, request.last) &&
-      (pre_vote_id_ || context_.log.get_last() > request.last)) {
-    start_pre_vote(now);
-  } else if (can_vote_for(request.last)) {
-    pre_vote_id_.reset();
+  const bool outranks_peer = can_campaign(now) && !is_outranked_by(peer, request.last) &&
+                             (pre_vote_id_ || context_.log.get_last() > request.last);
+  if (can_vote_for(request.last) && (!outranks_peer || has_failed_pre_vote_)) {
+    pre_vote_id_ = outranks_peer ? pre_vote_id_ : std::nullopt;
     peers_[peer].grant = {.election_id = request.election_id, .is_pre_vote = true};
+  } else if (outranks_peer) {
+    start_pre_vote(now);
   }
 }
 
@@ -262,6 +265,7 @@ void Election::advance_state(TimePoint now) {
   timer_.restart_timer(now, timeout_);
   forget_leader();
   expired_timeout_us_ = expired_timeout_us;
+  has_failed_pre_vote_ = has_failed_pre_vote_ || pre_vote_id_.has_value();
   pre_vote_id_.reset();
   // Otherwise a vote, possibly for itself, still waits for the disk.
   if (context_.writer.is_hard_state_durable()) {

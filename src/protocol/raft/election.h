@@ -95,6 +95,8 @@ class Election {
   std::optional<Candidacy> candidacy_;
   std::optional<PeerIndex> leader_;  // Or the candidate that has this replica's vote.
   TimePoint stickiness_end_time_ = kImmediately;
+  // A pre-vote has timed out since the last contact with a leader or a candidate.
+  bool has_failed_pre_vote_ = false;
   bool is_disabled_ = false;
 };
 

@@ -1,4 +1,5 @@
 // What differs in a group of five. simulation_test.cpp runs random faults on one.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "group_fixture.h"
@@ -191,6 +192,33 @@ TEST(RaftFiveFailover, RestartBesideADeadReplicaStallsAsOneFaultDoes) {
     group.run_for(100ms);
     EXPECT_TRUE(group.get_status(leader).is_ready) << "seed " << seed;
   }
+}
+
+// Stops the leader and a follower, and cuts the link between two of the other three. If
+// `has_short_log`, the third lacks the last entry. Returns whether the third is elected.
+bool run_election_across_cut(std::uint64_t seed, bool has_short_log) {
+  TestGroup group(seed, kConfig);
+  const ReplicaIndex leader = initialize_group(group);
+  std::vector<ReplicaIndex> peers = group.list_peers(leader);
+  std::ranges::rotate(peers, peers.begin() + static_cast<std::ptrdiff_t>(seed % peers.size()));
+  group.kill_replica(peers.at(0));
+  group.set_connected(peers.at(1), peers.at(2), false);
+  group.set_connected(leader, peers.at(3), !has_short_log);
+  group.propose_command(leader, "command");
+  group.run_for(100ms);
+  group.kill_replica(leader);
+  return group.run_until([&] { return group.find_leader() == peers.at(3); }, 1s);
+}
+
+TEST(RaftFiveFailover, ElectsTheOnlyReplicaThatReachesAMajority) {
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    EXPECT_TRUE(run_election_across_cut(seed, false)) << "seed " << seed;
+  }
+}
+
+// An expected failure; see the known issues in README.md.
+TEST(RaftFiveFailover, ElectsTheOnlyReplicaThatReachesAMajorityDespiteItsShortLog) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(run_election_across_cut(0, true)), "");
 }
 
 }  // namespace
