@@ -11,6 +11,7 @@ from api_clients import (connect_socket, count_shard_claims, encode_http_claim, 
 from local_cluster import wait_until
 
 HOLDS = {"hold_seconds": 3600, "waitlist_capacity": 5}
+CHANGE_REPORT_TIMEOUT = 0.35
 
 
 def expect_failure(reason, is_strict=True):
@@ -115,15 +116,18 @@ def test_seat_is_shown_only_once_its_shard_has_logged_it(cluster):
         assert read_http_response(file)[0] == 503
 
 
-@expect_failure("a shard forgets its latest confirmations and voids unnoticed")
 @pytest.mark.parametrize("action, outcome", [("confirm", "confirmed"), ("void", "voided")])
 def test_shard_that_loses_a_confirmation_or_void_stops_the_sale(cluster, action, outcome):
     sale = cluster.create_sale(10, **(HOLDS if action == "confirm" else {}))
     claim = cluster.claim_seat(sale, "a").body
     read_sale(cluster, sale)
     copy_disks(cluster, "shard")
+    start_time = time.monotonic()
     send_key_request(cluster, sale, "a", action,
                      {"expires_at": claim["expires_at"]} if action == "confirm" else None)
+    if time.monotonic() - start_time >= CHANGE_REPORT_TIMEOUT:
+        # The reply may not have waited for the root. A later block follows the shard's report.
+        cluster.claim_seat(cluster.create_sale(1), "b")
     restore_disks(cluster, "shard", list(cluster.nodes))
     reply = look_up_key(cluster, sale, "a")
     assert (reply.get("code") or reply.get("status")) in (outcome, "data_loss")

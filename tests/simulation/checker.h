@@ -27,7 +27,8 @@ struct StartedClaim {
 
 // Checks every completion against the product's promises, at the moment it happens. It sees
 // requests where they enter and leave a gateway, which is the tightest interval a client can see.
-// After a data loss it checks only seats, refusals and `granted`. Every method throws Violation.
+// After a data loss it checks only seats, refusals, voids and `granted`. Every method throws
+// Violation.
 class Checker {
  public:
   // `get_root_wall_time` returns the highest wall time that two root replicas have read.
@@ -89,6 +90,10 @@ class Checker {
   void check_hold_result(const Operation& operation, Step start, const OperationResult& result);
   void check_key_result(SaleHistory& sale, KeyHistory& key, Step start,
                         const OperationResult& result);
+  void check_result_after_loss(const Operation& operation, Step start,
+                               const OperationResult& result);
+  // `status` answers a claim or lookup of `key`.
+  void check_void_after_loss(const SaleHistory& sale, KeyHistory& key, Step start, Status status);
   void check_reading(SaleHistory& sale, Step start, const SaleReading& reading);
   void check_state(SaleHistory& sale, Step start, SaleState state);
   void check_capacity(SaleHistory& sale, Step start, SaleState state, SeatCount capacity);

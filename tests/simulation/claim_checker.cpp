@@ -40,6 +40,9 @@ void Checker::check_claim(const StartedClaim& claim, const ClaimResult& result, 
   require(result.status != Status::kUnknownSale || !key.granted.is_known_before(start) ||
               sale.delete_requested.is_known(),
           "{}/{} holds a seat and got unknown_sale", sale.name, key.key);
+  if (context_.has_lost_data) {
+    check_void_after_loss(sale, key, start, result.status);
+  }
   // A filter outlives the deletion at a gateway that has not learned of it.
   if (context_.has_lost_data || (!is_filtered && check_common_status(sale, start, result.status))) {
     return;

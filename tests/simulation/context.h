@@ -38,6 +38,10 @@ struct Context {
       : random(seed), scenario(draw_scenario(random, mode, replica_count)), trace_level(level) {}
 
   [[nodiscard]] TrueTime get_time() const { return scheduler.get_time(); }
+  // A shard's disks are then the only record of a confirmation, void or return that a client saw.
+  [[nodiscard]] bool may_forget_changes() const {
+    return has_lost_data && has_answered_without_root;
+  }
 
   template <typename... Arguments>
   void trace_event(fmt::format_string<Arguments...> message, Arguments&&... arguments) const {
@@ -61,6 +65,8 @@ struct Context {
   std::set<NodeId> skewed_roots;
   // True once a group has lost more disks than it can survive.
   bool has_lost_data = false;
+  // True once a shard has answered after kChangeReportTimeout.
+  bool has_answered_without_root = false;
   // The root is going to lose disks, and gateways can restart before it has recovered.
   bool may_lose_seal = false;
   // A member of that group.

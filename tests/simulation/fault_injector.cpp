@@ -344,6 +344,14 @@ void FaultInjector::schedule_data_loss() {
     context_.scheduler.schedule_after(burst_time, [this, &group] { inject_divergence(group); });
     return;
   }
+  if (!is_root && (context_.scenario.has_holds || context_.scenario.has_voids) &&
+      random_.draw_chance(70)) {
+    // Other faults would often cut the shard off from the root, which excuses the loss.
+    first_fault_time_ = random_.draw_chance(70) ? TrueTime::max() : first_fault_time_;
+    context_.scheduler.schedule_after(delay + random_.draw_skewed_duration(500ms),
+                                      [this, &group] { inject_shard_rollback(group); });
+    return;
+  }
   context_.scheduler.schedule_after(delay, [this, &group] { inject_data_loss(group); });
   context_.may_lose_seal = is_root;
 }
@@ -410,13 +418,31 @@ void FaultInjector::inject_divergence(const Cluster::Group& group) {
       continue;
     }
     context_.scheduler.schedule_after(duration, [this, replica, disk = replica->get_disk()] {
-      context_.has_lost_data = true;
-      context_.damaged_replica = replica->get_id();
-      context_.trace_event("data loss: {} gets an old disk", replica->get_id());
-      replica->kill_process(0ns, 1ms);
-      replica->restore_disk(disk);
+      restore_shard_disk(*replica, disk);
     });
   }
+}
+
+// Copies a shard's disks, and restores them shortly afterwards. Between two bursts of claims, the
+// shard then loses only confirmations, voids and returns.
+void FaultInjector::inject_shard_rollback(const Cluster::Group& group) {
+  const Duration duration = random_.draw_duration(20ms, 800ms);
+  for (ReplicaHost* replica : group) {
+    context_.scheduler.schedule_after(duration, [this, replica, disk = replica->get_disk()] {
+      first_fault_time_ = std::min(first_fault_time_, context_.get_time());
+      context_.statistics.record_event("fault.shard_rollback");
+      restore_shard_disk(*replica, disk);
+    });
+  }
+}
+
+void FaultInjector::restore_shard_disk(ReplicaHost& replica,
+                                       const raft::MemoryLogStore::Disk& disk) {
+  context_.has_lost_data = true;
+  context_.damaged_replica = replica.get_id();
+  context_.trace_event("data loss: {} gets an old disk", replica.get_id());
+  replica.kill_process(0ns, 1ms);
+  replica.restore_disk(disk);
 }
 
 void FaultInjector::inject_data_loss(const Cluster::Group& group) {

@@ -45,6 +45,8 @@ class FaultInjector {
   void poll_root_rollback(std::uint64_t previous_grant_count);
   void inject_root_rollback(const std::vector<raft::MemoryLogStore::Disk>& backups);
   void inject_divergence(const Cluster::Group& group);
+  void inject_shard_rollback(const Cluster::Group& group);
+  void restore_shard_disk(ReplicaHost& replica, const raft::MemoryLogStore::Disk& disk);
   void inject_data_loss(const Cluster::Group& group);
   void add_link_fault(int Link::Faults::*counter, const LinkFilter& filter, Duration duration);
   // Runs `undo` once: after `duration`, or in stop_faults if that is earlier.

@@ -55,7 +55,7 @@ void HoldChecker::check_claim(const SaleHistory& sale, const std::string& key, S
     require(follows_edit ? result.hold_seconds == sale.edited_hold_seconds
                          : sale.requested_hold_seconds.contains(result.hold_seconds),
             "{}/{} is held for {} s", sale.name, key, result.hold_seconds);
-    require(context_.has_lost_data || !holder.expires_at || holder.expires_at == expires_at,
+    require(context_.may_forget_changes() || !holder.expires_at || holder.expires_at == expires_at,
             "expires_at of {}/{} changed", sale.name, key);
     holder.expires_at = expires_at;
     holder.last_live_start = std::max(holder.last_live_start, start);
@@ -74,7 +74,7 @@ void HoldChecker::check_claim(const SaleHistory& sale, const std::string& key, S
   }
   const bool has_returned = holder.get_fact(kReleased).is_known_before(start) ||
                             holder.get_fact(kExpired).is_known_before(start);
-  require(context_.has_lost_data || !has_returned ||
+  require(context_.may_forget_changes() || !has_returned ||
               (status != Status::kGranted && status != Status::kWaitlisted),
           "a return is not final: {}/{} got {}", sale.name, key, status);
 }
@@ -104,8 +104,9 @@ void HoldChecker::check_change(const SaleHistory& sale, const ChangeHold& reques
   } else if (result.status == Status::kHoldMismatch) {
     const bool was_acceptable = holder.get_fact(kHeld).is_known_before(start) ||
                                 holder.get_fact(kOffered).is_known_before(start);
-    require(context_.has_lost_data || !was_acceptable || holder.expires_at != request.expires_at,
-            "{}/{} got hold_mismatch for its expires_at", sale.name, holder.key);
+    require(
+        context_.may_forget_changes() || !was_acceptable || holder.expires_at != request.expires_at,
+        "{}/{} got hold_mismatch for its expires_at", sale.name, holder.key);
   } else {
     check_lookup(sale, request.key, start, result);
   }
@@ -195,7 +196,7 @@ void HoldChecker::check_state(const SaleHistory& sale, Holder& holder, Step star
     record_seat(sale, holder, state.position == 0 ? 0 : state.position + offset,
                 state.seats[offset].get_value());
   }
-  require(context_.has_lost_data || !state.expires_at || !holder.expires_at ||
+  require(context_.may_forget_changes() || !state.expires_at || !holder.expires_at ||
               state.expires_at == holder.expires_at,
           "expires_at of {}/{} changed", sale.name, holder.key);
   holder.expires_at = state.expires_at ? state.expires_at : holder.expires_at;
@@ -266,7 +267,7 @@ void HoldChecker::record_status(const SaleHistory& sale, Holder& holder, Step st
   for (const SeatCount seat : holder.seats) {
     check_holders(sale, seat);
   }
-  if (context_.has_lost_data) {
+  if (context_.may_forget_changes()) {
     return;
   }
   check_cause(sale, holder, status);
@@ -312,11 +313,11 @@ void HoldChecker::check_holders(const SaleHistory& sale, SeatCount seat) {
       require(!later->second.seen.is_known_before(previous.last_live_start),
               "two live holders: seat {} of {} belongs to {} after its offer to {}", seat,
               sale.name, previous.key, successor);
-      require(context_.has_lost_data || !previous.get_fact(kConfirmed).is_known() ||
+      require(context_.may_forget_changes() || !previous.get_fact(kConfirmed).is_known() ||
                   can_void_confirmed_seats(sale, previous),
               "the confirmed seat {} of {} moved from {} to {} without a void", seat, sale.name,
               previous.key, successor);
-      require(context_.has_lost_data || may_have_returned(sale, previous),
+      require(context_.may_forget_changes() || may_have_returned(sale, previous),
               "two live holders: seat {} of {} moved from {} to {} without a cause", seat,
               sale.name, previous.key, successor);
     }

@@ -8,8 +8,8 @@
 namespace tallytree::simulation {
 
 // The invariants of holds and the waitlist that can be checked at a completion; FinalAudit has the
-// others. After a data loss it checks only that positions are unique and that a seat has one live
-// holder. Every method throws Violation.
+// others. After a data loss it does not check the order of positions, and while
+// Context::may_forget_changes not that a status is final. Every method throws Violation.
 class HoldChecker {
  public:
   // `step` is the Checker's. `get_shard_wall_time` returns the highest wall time that two replicas

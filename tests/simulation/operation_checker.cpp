@@ -94,10 +94,34 @@ void Checker::check_operation(const Operation& operation, Step start,
   check_hold_result(operation, start, result);
   if (!context_.has_lost_data) {
     std::visit([&](const auto& request) { check_result(request, start, result); }, operation);
-  } else if (const auto* read = std::get_if<ReadSale>(&operation);
-             read != nullptr && result.status == Status::kOk &&
-             !sales_.at(read->sale).delete_requested.is_known()) {
+  } else {
+    check_result_after_loss(operation, start, result);
+  }
+}
+
+void Checker::check_result_after_loss(const Operation& operation, Step start,
+                                      const OperationResult& result) {
+  if (const auto* read = std::get_if<ReadSale>(&operation);
+      read != nullptr && result.status == Status::kOk &&
+      !sales_.at(read->sale).delete_requested.is_known()) {
     check_granted_count(sales_.at(read->sale), start, std::get<SaleReading>(result.value));
+  } else if (const auto* lookup = std::get_if<LookUpKey>(&operation)) {
+    SaleHistory& sale = sales_.at(lookup->sale);
+    const auto* state = std::get_if<ClaimState>(&result.value);
+    const bool is_voided = state != nullptr && state->status == HoldStatus::kVoided;
+    check_void_after_loss(sale, sale.keys.get_or_create_value(lookup->key), start,
+                          is_voided ? Status::kVoided : result.status);
+  }
+}
+
+void Checker::check_void_after_loss(const SaleHistory& sale, KeyHistory& key, Step start,
+                                    Status status) {
+  const bool is_live = status == Status::kOk || status == Status::kGranted ||
+                       status == Status::kWaitlisted || status == Status::kNoSeat;
+  require(!is_live || !key.voided.is_known_before(start) || context_.may_forget_changes(),
+          "a void is forgotten: {}/{} got {}", sale.name, key.key, status);
+  if (status == Status::kVoided) {
+    key.voided.record_step(step_);
   }
 }
 

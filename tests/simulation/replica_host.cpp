@@ -31,6 +31,7 @@ std::unique_ptr<ProtocolNode> ReplicaHost::create_node() {
         std::make_unique<ShardNode>(get_config(), replica_config, *this, store, get_local_time());
   }
   replica_ = replica.get();
+  shard_ = dynamic_cast<const ShardNode*>(replica_);
   // The other modes treat a change of leader without a fault as a failure.
   if (const Mode mode = get_context().scenario.mode;
       mode == Mode::kBalancing || mode == Mode::kMixedFaults) {
@@ -46,6 +47,12 @@ void ReplicaHost::send_frame(NodeId peer, ByteView frame) {
     if (resignation && resignation->action == raft::Resignation::Action::kStartVote) {
       ++handover_count_;
     }
+  }
+  if (shard_ != nullptr && shard_->get_root_timeout_count() > 0 &&
+      !std::exchange(get_context().has_answered_without_root, true)) {
+    require(get_context().scenario.mode != Mode::kNoFaults,
+            "{} has answered without the root, although no node has failed", get_id());
+    get_context().statistics.record_event("change.root_timeout");
   }
   NodeHost::send_frame(peer, frame);
 }
@@ -63,6 +70,7 @@ raft::HostReport ReplicaHost::get_report() const {
 
 void ReplicaHost::handle_exit(bool /*is_drained*/) {
   replica_ = nullptr;
+  shard_ = nullptr;
   is_syncing_ = false;
   const std::size_t unsynced_count = store_.get_pending_write_count();
   const std::size_t kept_count = get_context().random.draw_index(unsynced_count + 1);

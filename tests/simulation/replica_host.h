@@ -9,7 +9,8 @@
 
 namespace tallytree {
 class ReplicaNode;
-}
+class ShardNode;
+}  // namespace tallytree
 
 namespace tallytree::simulation {
 
@@ -67,7 +68,8 @@ class ReplicaHost : public NodeHost, private raft::LogStore, private HostMonitor
 
   void start_sync();
 
-  ReplicaNode* replica_ = nullptr;  // Owned by NodeHost.
+  ReplicaNode* replica_ = nullptr;    // Owned by NodeHost.
+  const ShardNode* shard_ = nullptr;  // replica_, unless that is a root replica.
   raft::MemoryLogStore store_;
   std::vector<raft::MemoryLogStore::Disk> backups_;
   bool is_cloned_ = false;

@@ -47,8 +47,9 @@ class Simulation {
     }
     run_fault_phase();
     if (context_.scenario.mode == Mode::kDataLoss) {
-      // These make gateways request filters from a shard that may have lost winners.
+      // The claims make gateways request filters from a shard that may have lost winners.
       for (const auto& [name, sale] : cluster_.get_checker().get_sales()) {
+        workload_.add_late_lookups(sale, kDataLossExtension / 2);
         if (sale.sold_out.is_known()) {
           workload_.add_late_claims(sale, kPostLossClaimCount);
         }

@@ -150,6 +150,14 @@ void Workload::add_late_claims(const SaleHistory& sale, int count) {
   }
 }
 
+void Workload::add_late_lookups(const SaleHistory& sale, Duration delay) {
+  for (const KeyHistory* key : sale.keys.list_values()) {
+    if (has_holds(sale.settings) || key->void_requested.is_known()) {
+      schedule_operation(delay, LookUpKey{sale.name, key->key});
+    }
+  }
+}
+
 void Workload::add_queries(const std::vector<Claim>& claims) {
   const Scenario& scenario = context_.scenario;
   const std::string& sale = claims.front().sale;

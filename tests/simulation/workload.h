@@ -24,6 +24,8 @@ class Workload {
   void start_clients();
   // Schedules new keys, and retries of known ones, on a sale with at least one claim.
   void add_late_claims(const SaleHistory& sale, int count);
+  // Schedules a lookup of each key that can have a hold or a void.
+  void add_late_lookups(const SaleHistory& sale, Duration delay);
   // Returns the number of clients and operators that have no final answer yet.
   [[nodiscard]] std::size_t get_unfinished_count() const { return unfinished_count_; }
   // Returns true if every request that is still retried is a claim.

@@ -130,12 +130,18 @@ struct PublishOffersCommand {
   SaleId sale_id = 0;
 };
 
+// Stores each of `changes`, unless the root has a later one of that ledger.
+struct ChangeCommand {
+  std::uint8_t shard = 0;
+  std::vector<LedgerChange> changes;
+};
+
 using RootCommand =
     std::variant<format1::CutCommand, format1::CreateCommand, format2::ControlCommand,
                  ScheduleCommand, AlarmCommand, FailSaleCommand, FailDirectoryCommand, TickCommand,
                  CutCommand, format2::CreateCommand, format2::EditCommand, format2::TransferCommand,
                  PublishOffersCommand, format3::ControlCommand, format3::CreateCommand,
                  format3::EditCommand, format4::TransferCommand, ControlCommand, CreateCommand,
-                 format4::EditCommand, TransferCommand, EditCommand>;
+                 format4::EditCommand, TransferCommand, EditCommand, ChangeCommand>;
 
 }  // namespace tallytree

@@ -99,6 +99,7 @@ TimePoint RootLeader::flush(TimePoint now) {
   loss_detector_.check_watermark(context_.combiners.get_watermark(), now);
   propose_detected_loss();
   publish_tick();
+  acknowledge_changes();
   settlements_.refuse_obsolete_reads();
   if (repeated_pause_count_ == 0) {
     start_reads(now);
@@ -244,6 +245,10 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
     });
   } else if (const auto* returns = std::get_if<ReturnReport>(&message)) {
     transfers_.handle_report(shard, *returns);
+  } else if (const auto* changes = std::get_if<ChangeReport>(&message)) {
+    const RootCommand command = ChangeCommand{shard, changes->changes};
+    proposed_changes_.push_back(
+        {context_.replica.propose_command(encode(command)), shard, changes->number});
   } else if (const auto* memory = std::get_if<MemoryReport>(&message)) {
     full_groups_[get_shard_group(shard)] = memory->is_full;
   } else if (const auto* loss = std::get_if<LossReport>(&message)) {
@@ -307,7 +312,8 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
     return;
   }
   loss_detector_.check_join(shard, join);
-  JoinReply reply{.join_id = join.join_id};
+  std::erase_if(proposed_changes_, [shard](const auto& changes) { return changes.shard == shard; });
+  JoinReply reply{.join_id = join.join_id, .changes = context_.state.list_changes(shard)};
   for (const auto& [sale_id, allocation] : context_.state.get_allocations()) {
     if (shard >= allocation.shards.size() || allocation.shards[shard].served_length == 0) {
       continue;
@@ -325,6 +331,15 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
   sessions_.send_message(shard, reply);
   sessions_.send_message(shard, context_.state.get_tick());
   settlements_.resend_requests(shard);
+}
+
+void RootLeader::acknowledge_changes() {
+  for (; !proposed_changes_.empty() &&
+         proposed_changes_.front().index <= context_.replica.get_applied_index();
+       proposed_changes_.pop_front()) {
+    const ProposedChanges& changes = proposed_changes_.front();
+    sessions_.send_message(changes.shard, ChangeAcknowledgement{changes.report_number});
+  }
 }
 
 void RootLeader::propose_detected_loss() {

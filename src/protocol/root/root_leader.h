@@ -65,6 +65,13 @@ class RootLeader final : private RootObserver {
     TimePoint deadline;
   };
 
+  // A ChangeReport of a shard's current session, whose command is not applied yet.
+  struct ProposedChanges {
+    raft::LogIndex index = 0;
+    std::uint8_t shard = 0;
+    std::uint64_t report_number = 0;
+  };
+
   void handle_block(std::uint8_t shard, const SaleBlock& block) override;
   void handle_seal(SaleId sale_id) override { sealed_sales_.push_back(sale_id); }
   void handle_transfer_change(SaleId sale_id) override { transfers_.handle_change(sale_id); }
@@ -89,6 +96,7 @@ class RootLeader final : private RootObserver {
   [[nodiscard]] TimePoint release_deferred_reports(TimePoint now);
   void record_report(const ShardReport& report);
   void complete_join(std::uint8_t shard, LinkKey link, const Join& join);
+  void acknowledge_changes();
   void propose_detected_loss();
   void start_reads(TimePoint now);
   void propose_cut(TimePoint now);
@@ -116,6 +124,7 @@ class RootLeader final : private RootObserver {
   std::vector<ShardReport> reports_;
   boost::unordered_flat_map<std::pair<SaleId, std::uint8_t>, std::size_t> report_indexes_;
   std::deque<DeferredReport> deferred_reports_;
+  std::deque<ProposedChanges> proposed_changes_;
   std::uint32_t cut_count_ = 0;
   std::uint8_t used_shard_count_ = 0;
   std::vector<SaleId> sealed_sales_;

@@ -21,7 +21,8 @@ constexpr std::uint64_t kEstimatedRecordSize = 256;
 
 // The first snapshot piece is a SnapshotHeader and then a HeaderExtension, which format 1 lacks.
 // From format 3 on, kSnapshotFormat follows, and from format 5 on Data::limits_assignments.
-// The next pieces hold a vector of TransferSnapshots.
+// If the sales have changes, the number of their pieces ends it.
+// The next pieces hold a vector of ChangeSnapshots, if any, and then one of TransferSnapshots.
 // Each later piece is a sequence of SaleSnapshots.
 struct SnapshotHeader {
   std::uint64_t directory_version = 0;
@@ -35,6 +36,11 @@ constexpr std::uint8_t kSnapshotFormat = 5;
 struct HeaderExtension {
   std::uint64_t cut_count = 0;
   std::uint32_t transfer_piece_count = 0;
+};
+
+struct ChangeSnapshot {
+  SaleId sale_id = 0;
+  std::vector<EntryId> last_changes;
 };
 
 struct TransferSnapshot {
@@ -115,12 +121,20 @@ class RootState::Loader final : public raft::SnapshotLoader {
       const auto extension = is_format1 ? HeaderExtension() : decoder.read<HeaderExtension>();
       format_ = is_format1 ? 1 : decoder.is_empty() ? 2 : decoder.read<std::uint8_t>();
       data_.limits_assignments = format_ >= 5 && decoder.read<bool>();
+      change_pieces_.expect_pieces(decoder.is_empty() ? 0 : decoder.read<std::uint32_t>());
       data_.cut_count = extension.cut_count;
       transfer_pieces_.expect_pieces(extension.transfer_piece_count);
       data_.directory.advance_version(header.directory_version);
       data_.format1_grant_time = header.format1_grant_time;
       data_.has_lost_commits = header.has_lost_commits;
       data_.tick = header.tick;
+      return;
+    }
+    if (change_pieces_.is_expecting_piece()) {
+      using Snapshots = std::vector<ChangeSnapshot>;
+      for (auto& sale : change_pieces_.add_piece<Snapshots>(piece).value_or(Snapshots())) {
+        data_.last_changes[sale.sale_id] = std::move(sale.last_changes);
+      }
       return;
     }
     if (transfer_pieces_.is_expecting_piece() && format_ < 5) {
@@ -154,6 +168,7 @@ class RootState::Loader final : public raft::SnapshotLoader {
  private:
   RootState& state_;
   Data data_;
+  PieceJoiner change_pieces_;
   PieceJoiner transfer_pieces_;
   bool has_header_ = false;
   std::uint8_t format_ = kSnapshotFormat;
@@ -179,6 +194,16 @@ std::optional<WallTime> RootState::get_next_scheduled_time() const {
   return data_.schedule.empty() ? std::nullopt : std::optional(data_.schedule.begin()->first);
 }
 
+std::vector<LedgerChange> RootState::list_changes(std::uint8_t shard) const {
+  std::vector<LedgerChange> changes;
+  for (const auto& [sale_id, last_changes] : data_.last_changes) {
+    if (shard < last_changes.size() && last_changes[shard].index != 0) {
+      changes.push_back({sale_id, last_changes[shard]});
+    }
+  }
+  return changes;
+}
+
 void RootState::apply_entry(const raft::LogEntry& entry) {
   entry_index_ = entry.index;
   entry_observer_ =
@@ -194,11 +219,19 @@ std::vector<SharedBytes> RootState::create_snapshot() const {
   }
   std::vector<SharedBytes> pieces = encode_in_pieces(transfers);
   const HeaderExtension extension{data_.cut_count, static_cast<std::uint32_t>(pieces.size())};
-  pieces.insert(
-      pieces.begin(),
-      share_bytes(encode(SnapshotHeader{data_.directory.get_version(), data_.format1_grant_time,
-                                        data_.has_lost_commits, data_.tick},
-                         extension, kSnapshotFormat, data_.limits_assignments)));
+  Bytes header = encode(SnapshotHeader{data_.directory.get_version(), data_.format1_grant_time,
+                                       data_.has_lost_commits, data_.tick},
+                        extension, kSnapshotFormat, data_.limits_assignments);
+  if (!data_.last_changes.empty()) {
+    std::vector<ChangeSnapshot> changes;
+    for (const auto& [sale_id, last_changes] : data_.last_changes) {
+      changes.push_back({sale_id, last_changes});
+    }
+    const std::vector<SharedBytes> change_pieces = encode_in_pieces(changes);
+    append_encoded(header, static_cast<std::uint32_t>(change_pieces.size()));
+    pieces.insert(pieces.begin(), change_pieces.begin(), change_pieces.end());
+  }
+  pieces.insert(pieces.begin(), share_bytes(std::move(header)));
   // On the heap, the pieces would stay resident as free space after the snapshot is written.
   MappedArena arena;
   Bytes piece;
@@ -231,6 +264,9 @@ std::uint64_t RootState::estimate_snapshot_size() const {
   }
   for (const auto& [sale_id, transfers] : data_.transfers) {
     size += transfers.estimate_size();
+  }
+  for (const auto& [sale_id, last_changes] : data_.last_changes) {
+    size += last_changes.size() * sizeof(EntryId);
   }
   return size;
 }
@@ -346,6 +382,17 @@ void RootState::apply_command(const FailDirectoryCommand& command) {
   }
   for (SaleRecord& record : records) {
     change_state(std::move(record), SaleState::kFailed);
+  }
+}
+
+void RootState::apply_command(const ChangeCommand& command) {
+  for (const auto& [sale_id, entry] : command.changes) {
+    const auto allocation = data_.allocations.find(sale_id);
+    if (allocation != data_.allocations.end() && command.shard < allocation->second.shards.size()) {
+      std::vector<EntryId>& last_changes = data_.last_changes[sale_id];
+      last_changes.resize(allocation->second.shards.size());
+      last_changes[command.shard] = std::max(last_changes[command.shard], entry);
+    }
   }
 }
 
@@ -605,6 +652,7 @@ void RootState::change_state(SaleRecord record, SaleState state, WallTime time) 
   }
   if (state == SaleState::kDeleted) {
     data_.allocations.erase(record.id);
+    data_.last_changes.erase(record.id);
     if (data_.transfers.erase(record.id) > 0 && entry_observer_ != nullptr) {
       entry_observer_->handle_transfer_change(record.id);
     }

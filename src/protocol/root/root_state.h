@@ -61,6 +61,8 @@ class RootState final : public raft::StateMachine {
   // Has the sales that are not deleted and have had a return or a position.
   [[nodiscard]] const auto& get_transfers() const { return data_.transfers; }
   [[nodiscard]] const SeatTransfers* find_transfers(SaleId sale_id) const;
+  // Returns the latest change that `shard` has reported for each sale that is not deleted.
+  [[nodiscard]] std::vector<LedgerChange> list_changes(std::uint8_t shard) const;
   [[nodiscard]] bool has_lost_commits() const { return data_.has_lost_commits; }
   [[nodiscard]] bool has_open_sale() const { return data_.open_sale_count > 0; }
   [[nodiscard]] std::size_t get_failed_sale_count() const { return data_.failed_sale_count; }
@@ -86,6 +88,8 @@ class RootState final : public raft::StateMachine {
     SaleDirectory directory;
     boost::unordered_flat_map<SaleId, Allocation> allocations;
     std::map<SaleId, SeatTransfers> transfers;
+    // By shard. The index is 0 for a ledger without a change.
+    std::map<SaleId, std::vector<EntryId>> last_changes;
     // For each sale whose latest requests have only repeated its settings: its control_version
     // before them. No change of its state can undo such a request.
     boost::unordered_flat_map<SaleId, std::uint64_t> state_versions;
@@ -143,6 +147,7 @@ class RootState final : public raft::StateMachine {
     transfer_seats(command.transfer, true);
   }
   void apply_command(const PublishOffersCommand& command);
+  void apply_command(const ChangeCommand& command);
 
   // Calls `execute`, and reports its result. If that is kOk, the sale gets a new version even if
   // nothing has changed, so that no copy of an earlier request can take effect afterwards.

@@ -51,7 +51,7 @@ void CommitHandler::answer_void(SaleServer* sale, ByteView key, WallTime time) {
              record && record->first_index >= ledger.logged_block_length) {
     sale->repeat_client_void(origin, *record, time);
   } else {
-    context_.combiners.send_answer(origin, {record ? Status::kConfirmed : Status::kTooManyVoids});
+    context_.changes.send_answer(origin, {record ? Status::kConfirmed : Status::kTooManyVoids});
   }
 }
 

@@ -25,6 +25,7 @@ class CommitHandler final : public ShardObserver {
   void handle_applied_duplicate(const LoggedClaim& claim,
                                 const std::optional<KeyRecord>& record) override;
   void handle_applied_receipts(std::size_t mask_count) override;
+  void handle_ledger_change(SaleId sale_id) override { context_.changes.record_change(sale_id); }
   void handle_applied_operation(const ShardOperation& operation) override;
 
  private:

@@ -228,6 +228,7 @@ void HoldLedger::set_status(LedgerIndex index, HoldStatus status) {
   TALLYTREE_ASSERT(!is_returned(data_.statuses[index.get_value()]));
   --counts_[data_.statuses[index.get_value()]];
   data_.statuses.set_element(index.get_value(), status);
+  ledger_.has_new_change = true;
   counts_[status] += is_counted(index) ? 1 : 0;
 }
 

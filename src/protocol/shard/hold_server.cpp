@@ -126,9 +126,9 @@ void HoldServer::answer_probe(const SaleServer& sale, const Origin& origin, Byte
   // A block that has arrived since the barrier is ordered after a confirmation.
   const Status served_status =
       action == HoldAction::kConfirm ? Status::kNoSeat : Status::kVersionConflict;
-  context_.combiners.send_answer(origin, find_served_record(sale.get_ledger(), key)
-                                             ? Answer{served_status}
-                                             : sale.look_up_key(key));
+  context_.changes.send_answer(origin, find_served_record(sale.get_ledger(), key)
+                                           ? Answer{served_status}
+                                           : sale.look_up_key(key));
 }
 
 std::uint64_t HoldServer::handle_requests(const SaleServer& sale, const Origin& origin,
@@ -182,13 +182,14 @@ void HoldServer::answer_lookup(const SaleServer& sale, const Origin& origin, Byt
                               : std::nullopt) {
     // One barrier can release so many lookups that encoding their seats would stall the leader.
     if (record->quantity * sizeof(SeatNumber) > Downlink::kMaxSmallBodySize &&
-        !context_.combiners.has_answer_capacity(origin.link)) {
+        !(context_.combiners.has_answer_capacity(origin.link) &&
+          context_.changes.has_answer_capacity())) {
       return context_.combiners.send_answer(origin, {Status::kOverloaded});
     }
     const Bytes body = encode(describe_claim(sale.get_ledger(), *record));
-    context_.combiners.send_answer(origin, {.status = Status::kOk, .body = body});
+    context_.changes.send_answer(origin, {.status = Status::kOk, .body = body});
   } else {
-    context_.combiners.send_answer(origin, sale.look_up_key(key));
+    context_.changes.send_answer(origin, sale.look_up_key(key));
   }
 }
 
@@ -400,7 +401,7 @@ void HoldServer::answer_changes(SaleId sale_id, HoldAction action, std::size_t c
       context_.combiners.send_answer(origin, {Status::kUnknownSale});
     } else if (key.empty() && action == HoldAction::kConfirm &&
                !is_position_number(grant.first_seat) && is_confirmed(sale->get_ledger(), record)) {
-      context_.combiners.send_answer(origin, {Status::kOk, grant});
+      context_.changes.send_answer(origin, {Status::kOk, grant});
     } else {
       answer_change(*sale, origin, key.empty() ? record.key : key, action, expires_at);
     }
@@ -414,13 +415,13 @@ void HoldServer::answer_change(const SaleServer& sale, const Origin& origin, Byt
   if (!record || record->first_index >= ledger.logged_block_length) {
     // A block that has arrived since is ordered after this request.
     const Status status = sale.look_up_key(key).status;
-    context_.combiners.send_answer(origin, {status == Status::kGranted ? Status::kNoSeat : status});
+    context_.changes.send_answer(origin, {status == Status::kGranted ? Status::kNoSeat : status});
     return;
   }
   const ClaimState state = describe_claim(ledger, *record);
   const Status status = get_action_status(action, state, expires_at);
   const Bytes body = status == Status::kOk ? encode(state) : Bytes();
-  context_.combiners.send_answer(origin, {.status = status, .body = body});
+  context_.changes.send_answer(origin, {.status = status, .body = body});
 }
 
 const HoldLedger* HoldServer::find_holds(SaleId sale_id) const {

@@ -55,6 +55,7 @@ bool Ledger::add_block(const Block& block) {
 
 void Ledger::void_key(ByteView key, std::optional<WallTime> time) {
   const auto record = find_record(key);
+  has_new_change = has_new_change || !is_voided(key);
   if (holds && record && !is_voided(key)) {
     holds->count_voided_key(*record);
   }

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "protocol/shard/change_history.h"
 #include "protocol/shard/chunked_array.h"
 #include "protocol/shard/delivery_map.h"
 #include "protocol/shard/hold_ledger.h"
@@ -71,6 +72,8 @@ struct Ledger {
   Block last_block{.first_seat = 1};
   // True if hold_durations has a value other than 0.
   bool has_expiry = false;
+  // Set by a void and by a change of a HoldStatus, until ShardState adds the entry to `changes`.
+  bool has_new_change = false;
   // Set by PrepareDeletion: the root may have deleted the sale without this shard's knowledge.
   bool is_deletion_prepared = false;
   KeyStore keys;
@@ -85,6 +88,7 @@ struct Ledger {
   std::map<LedgerIndex, std::uint32_t> hold_durations;
   // Null unless the sale has holds.
   std::unique_ptr<HoldLedger> holds;
+  ChangeHistory changes;
   // The last result of a search in `blocks`. Keys that act together are often neighbors.
   mutable Block found_block;
 };

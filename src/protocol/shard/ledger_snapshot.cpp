@@ -36,7 +36,7 @@ struct SectionHeader {
 using Piece = std::variant<LedgerHeader, std::vector<Block>, std::vector<DeliveryMap::Word>,
                            std::vector<std::string>, RootTick, PrepareDeletion, format2::HoldHeader,
                            std::vector<VoidedKey>, format4::HoldHeader, std::vector<SetBlockHold>,
-                           SectionHeader, HoldHeader>;
+                           SectionHeader, HoldHeader, ChangeHistory>;
 
 void append_section(std::vector<SharedBytes>& pieces, Section section,
                     const std::vector<SharedBytes>& content) {
@@ -191,6 +191,8 @@ class LedgerLoader final : public raft::SnapshotLoader {
   void add_content(const format2::HoldHeader& header) { hold_pieces_.expect_pieces(header); }
   void add_content(const format4::HoldHeader& header) { hold_pieces_.expect_pieces(header); }
 
+  void add_content(const ChangeHistory& changes) { ledger_->changes = changes; }
+
   void add_content(const RootTick& tick) { root_tick_ = tick; }
 
   std::function<void(LedgerMap, RootTick)> install_;
@@ -223,6 +225,9 @@ std::vector<SharedBytes> create_ledger_snapshot(const LedgerMap& ledgers, RootTi
       const HoldSnapshot holds = create_hold_snapshot(*ledger->holds);
       pieces.push_back(share_bytes(encode(Piece(holds.header))));
       pieces.insert(pieces.end(), holds.pieces.begin(), holds.pieces.end());
+    }
+    if (ledger->changes.is_enabled) {
+      pieces.push_back(share_bytes(encode(Piece(ledger->changes))));
     }
     if (ledger->is_deletion_prepared) {
       pieces.push_back(share_bytes(encode(Piece(PrepareDeletion{sale_id}))));

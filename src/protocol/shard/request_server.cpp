@@ -353,7 +353,7 @@ void RequestServer::handle_page_request(const Origin& origin, const PageRequest&
     // The page shows a receipt from its arrival on, and a failure can lose an uncommitted one.
     context_.receipts.run_after_commit(
         [this, origin, reservation, body = current.get_ledger().encode_page(request)] {
-          context_.combiners.send_answer(origin, {.status = Status::kOk, .body = body});
+          context_.changes.send_answer(origin, {.status = Status::kOk, .body = body});
         });
   };
   answer_after_read(request.sale_id, origin, send_page);
@@ -373,7 +373,9 @@ void RequestServer::answer_after_read(SaleId sale_id, const Origin& origin,
 void RequestServer::release_confirmed_reads() {
   confirmed_actions_.release_confirmed([](const auto& action) { action(); });
   context_.unlogged_claims.release_confirmed([this](const UnloggedClaim& claim) {
-    if (claim.status != Status::kGranted) {
+    if (claim.status == Status::kVoided) {
+      context_.changes.send_answer(claim.origins.first, {claim.status}, claim.origins.count);
+    } else if (claim.status != Status::kGranted) {
       context_.combiners.send_answer(claim.origins.first, {claim.status}, claim.origins.count);
     } else if (SaleServer* sale = sales_.find_sale(claim.sale_id)) {
       sale->answer_known_key(claim.origins.first, claim.record);

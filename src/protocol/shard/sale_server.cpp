@@ -132,7 +132,7 @@ void SaleServer::handle_applied_duplicate(const Origin& origin, const LoggedClai
                                           const std::optional<KeyRecord>& record) {
   proposed_seat_count_ -= claim.quantity;
   if (!record) {
-    context_.combiners.send_answer(origin, {Status::kVoided});
+    context_.changes.send_answer(origin, {Status::kVoided});
   } else if (const auto refusal = find_final_refusal(record->first_index)) {
     context_.combiners.send_answer(origin, {*refusal});
   } else if (record->quantity != claim.quantity) {
@@ -152,7 +152,7 @@ void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record)
     refusal = ledger_.holds->find_refusal(record.first_index);
   }
   if (refusal) {
-    context_.combiners.send_answer(origin, {*refusal});
+    context_.changes.send_answer(origin, {*refusal});
     return;
   }
   const std::uint64_t revocation_count = deliveries_.get_proposed_revocation_count();
@@ -185,7 +185,7 @@ void SaleServer::answer_void(const Origin& origin, ByteView key) {
     duplicates_.emplace(known->first_index, Waiter{origin, *known, context_.now, true});
     voided_indexes_.insert(known->first_index);
   } else {
-    context_.combiners.send_answer(origin, {Status::kOk, find_grant(key)});
+    context_.changes.send_answer(origin, {Status::kOk, find_grant(key)});
   }
 }
 
@@ -401,8 +401,7 @@ void SaleServer::answer_original_run(const OriginalRun& run, bool is_voided) {
     context_.combiners.send_answer(origin, {Status::kGranted, grant}, count);
     return;
   }
-  context_.combiners.send_answer(origin, {is_voided ? Status::kVoided : Status::kUnavailable},
-                                 count);
+  context_.changes.send_answer(origin, {is_voided ? Status::kVoided : Status::kUnavailable}, count);
   for (std::uint32_t offset = 0; offset < count; ++offset) {
     deliveries_.record_undelivered({run.get_index(offset), grant.quantity}, grant.delivery_id);
   }

@@ -7,6 +7,7 @@
 
 #include "base/windowed_minimum.h"
 #include "protocol/replica/read_queue.h"
+#include "protocol/shard/change_reporter.h"
 #include "protocol/shard/delivery_tracker.h"
 #include "protocol/shard/receipt_merger.h"
 #include "protocol/tree/downlink.h"
@@ -34,6 +35,8 @@ struct LeaderContext {
   EntryBuilder entries;
   ReadQueue<UnloggedClaim> unlogged_claims;
   ReceiptMerger receipts;
+  // Sends each answer that can show a void or a change of a HoldStatus.
+  ChangeReporter changes{combiners};
   // The claims that are logged or postponed and not yet answered.
   std::size_t waiting_claim_count = 0;
   // At this many, new keys are refused.

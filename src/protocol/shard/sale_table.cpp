@@ -24,6 +24,9 @@ SaleServer* SaleTable::create_server(SaleId sale_id) {
   }
   context_.entries.append_deferrable(CreateLedger{sale_id, record->hash_key});
   Ledger& ledger = state_.create_ledger(sale_id, record->hash_key);
+  if (!ledger.changes.is_enabled) {
+    context_.entries.append_deferrable(TrackChanges{sale_id});
+  }
   Entry& entry = entries_[sale_id];
   entry = {std::make_unique<SaleServer>(context_, *record, ledger), &ledger, record};
   return entry.server.get();

@@ -102,10 +102,11 @@ TimePoint ShardLeader::flush() {
     next_expiry_time_ = context_.now + kClaimExpiryInterval;
     sales_.expire_claims();
   }
+  const TimePoint change_deadline = report_changes();
   const TimePoint settle_deadline = settlements_.flush(has_reports);
   const TimePoint hold_deadline = holds_.flush();
   root_.flush(state_, context_.now);
-  return std::min({settle_deadline, hold_deadline, filters_.flush(),
+  return std::min({change_deadline, settle_deadline, hold_deadline, filters_.flush(),
                    context_.receipts.flush(context_.entries, context_.now),
                    context_.entries.flush(replica_, context_.now)});
 }
@@ -126,6 +127,11 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
   }
   for (SaleServer* sale : holds_.handle_join_reply(reply)) {
     suspect_loss(*sale);
+  }
+  for (const SaleId sale_id : context_.changes.handle_join_reply(reply, state_.get_ledgers())) {
+    if (SaleServer* sale = sales_.find_sale(sale_id)) {
+      suspect_loss(*sale);
+    }
   }
   for (const SaleBlock& block : reply.retained_blocks) {
     handle_root_message(block);
@@ -174,6 +180,18 @@ void ShardLeader::handle_root_message(const AssignmentRun& run) {
   if (sale != nullptr && !sale->is_suspect() && !holds_.handle_assignments(*sale, run)) {
     suspect_loss(*sale);
   }
+}
+
+TimePoint ShardLeader::report_changes() {
+  // The report of a suspect ledger could replace the root's evidence of the loss.
+  const auto find_ledger = [this](SaleId sale_id) {
+    const SaleServer* sale = sales_.find_sale(sale_id);
+    return sale == nullptr || sale->is_suspect() ? nullptr : &sale->get_ledger();
+  };
+  if (const auto report = context_.changes.take_report(find_ledger, context_.now)) {
+    root_.send_message(*report);
+  }
+  return context_.changes.check_timeout(context_.now);
 }
 
 void ShardLeader::suspect_loss(SaleServer& sale) {

@@ -32,6 +32,9 @@ class ShardLeader {
   [[nodiscard]] std::size_t get_waiting_claim_count() const { return context_.waiting_claim_count; }
   [[nodiscard]] Duration get_root_latency() const { return context_.root_latency.get_minimum(); }
   [[nodiscard]] std::size_t get_filter_memory_size() const { return filters_.get_memory_size(); }
+  [[nodiscard]] std::uint64_t get_root_timeout_count() const {
+    return context_.changes.get_timeout_count();
+  }
 
   // Sets the time of the calls that follow.
   void set_time(TimePoint now) { context_.now = now; }
@@ -58,7 +61,11 @@ class ShardLeader {
   void handle_root_message(const SettleRequest& request) { settlements_.handle_request(request); }
   void handle_root_message(const RootTick& tick) { context_.entries.set_root_tick(tick); }
   void handle_root_message(const AssignmentRun& run);
+  void handle_root_message(const ChangeAcknowledgement& acknowledgement) {
+    context_.changes.handle_acknowledgement(acknowledgement);
+  }
   void suspect_loss(SaleServer& sale);
+  [[nodiscard]] TimePoint report_changes();
 
   raft::Replica& replica_;
   ShardState& state_;

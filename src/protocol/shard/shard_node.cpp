@@ -72,6 +72,7 @@ NodeStatus ShardNode::get_status() const {
 }
 
 void ShardNode::change_leadership(std::optional<raft::Term> term, TimePoint now) {
+  past_root_timeout_count_ = get_root_timeout_count();
   leader_.reset();
   backlog_ = {};
   controller_.start_term();

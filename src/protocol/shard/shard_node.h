@@ -23,6 +23,10 @@ class ShardNode final : private boost::base_from_member<ShardState>,
   void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
   [[nodiscard]] NodeStatus get_status() const override;
   [[nodiscard]] std::uint64_t get_received_claim_count() const override { return claims_received_; }
+  // Returns the sum of ChangeReporter::get_timeout_count over the terms of this process.
+  [[nodiscard]] std::uint64_t get_root_timeout_count() const {
+    return past_root_timeout_count_ + (leader_ ? leader_->get_root_timeout_count() : 0);
+  }
 
  private:
   void change_leadership(std::optional<raft::Term> term, TimePoint now) override;
@@ -49,6 +53,7 @@ class ShardNode final : private boost::base_from_member<ShardState>,
   RunBacklog backlog_;
   RateController controller_;
   std::uint64_t claims_received_ = 0;
+  std::uint64_t past_root_timeout_count_ = 0;
   TimePoint next_measurement_time_;
   // At the last measurement.
   bool was_serving_ = false;

@@ -75,10 +75,16 @@ struct ReceiptMask {
   std::uint64_t mask = 0;
 };
 
+// Enables the ledger's ChangeHistory. Follows a leader's CreateLedger, unless it is enabled
+// already.
+struct TrackChanges {
+  SaleId sale_id = 0;
+};
+
 using ShardOperation =
     std::variant<LoggedClaim, WrittenReceipt, SaleBlock, DeclareGap, RevokeGap, VoidRequest,
                  CreateLedger, DeleteLedger, RootTick, NextClaim, PrepareDeletion, HoldOperation,
-                 TimedVoid, ReceiptMask, ClientVoid>;
+                 TimedVoid, ReceiptMask, ClientVoid, TrackChanges>;
 
 template <class Operation>
 [[nodiscard]] bool starts_with_operation(ByteView operations) {

@@ -40,7 +40,7 @@ void ShardState::apply_entry(const raft::LogEntry& entry) {
     } else if (starts_with_receipt(decoder.get_remainder())) {
       apply_receipts(decoder, observer);
     } else {
-      apply_operations(decoder, observer);
+      apply_operations(decoder, {entry.term, entry.index}, observer);
     }
   }
 }
@@ -184,7 +184,7 @@ void ShardState::apply_receipts(Decoder& decoder, ShardObserver* observer) {
   }
 }
 
-void ShardState::apply_operations(Decoder& decoder, ShardObserver* observer) {
+void ShardState::apply_operations(Decoder& decoder, const EntryId& entry, ShardObserver* observer) {
   Batch<ShardOperation> batch;
   while (batch.size() < kPrefetchCount && !decoder.is_empty() &&
          !starts_with_claim(decoder.get_remainder()) &&
@@ -205,6 +205,13 @@ void ShardState::apply_operations(Decoder& decoder, ShardObserver* observer) {
   }
   for (const auto& [operation, ledger] : batch) {
     apply_operation(operation, ledger);
+    if (ledger != nullptr && !std::holds_alternative<DeleteLedger>(operation) &&
+        std::exchange(ledger->has_new_change, false) && ledger->changes.is_enabled) {
+      ledger->changes.add_entry(entry);
+      if (observer != nullptr) {
+        observer->handle_ledger_change(get_sale_id(operation));
+      }
+    }
     if (observer != nullptr) {
       observer->handle_applied_operation(operation);
     }
@@ -250,6 +257,10 @@ void ShardState::apply_operation(const ShardOperation& operation, Ledger* ledger
     ledger->void_key(voiding->key, voiding->time);
   } else if (const auto* client_void = std::get_if<ClientVoid>(&operation)) {
     ledger->void_unconfirmed_key(*client_void);
+  } else if (std::holds_alternative<TrackChanges>(operation)) {
+    ledger->changes.is_enabled = true;
+    // Loading the voids of an earlier disk format sets it.
+    ledger->has_new_change = false;
   } else if (std::holds_alternative<PrepareDeletion>(operation)) {
     ledger->is_deletion_prepared = true;
   } else if (std::holds_alternative<DeleteLedger>(operation)) {

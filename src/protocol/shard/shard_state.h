@@ -27,6 +27,8 @@ class ShardObserver {
   virtual void handle_applied_duplicate(const LoggedClaim& claim,
                                         const std::optional<KeyRecord>& record) = 0;
   virtual void handle_applied_receipts(std::size_t mask_count) = 0;
+  // The operation has extended the sale's ChangeHistory. Precedes its handle_applied_operation.
+  virtual void handle_ledger_change(SaleId /*sale_id*/) {}
   // For each operation that is neither a claim nor a ReceiptMask.
   virtual void handle_applied_operation(const ShardOperation& operation) = 0;
 };
@@ -67,7 +69,7 @@ class ShardState final : public raft::StateMachine {
   // kind. A NextClaim becomes a LoggedClaim by means of `last_claim`.
   void apply_claims(Decoder& decoder, LoggedClaim& last_claim, ShardObserver* observer);
   void apply_receipts(Decoder& decoder, ShardObserver* observer);
-  void apply_operations(Decoder& decoder, ShardObserver* observer);
+  void apply_operations(Decoder& decoder, const EntryId& entry, ShardObserver* observer);
   static void insert_keys(const Batch<LoggedClaim>& batch, std::span<const HashedKey> keys,
                           ShardObserver* observer);
   void apply_operation(const ShardOperation& operation, Ledger* ledger);

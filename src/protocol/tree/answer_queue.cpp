@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::size_t kAnswerFrameSize = std::size_t{1} << 20U;
 
+}  // namespace
+
 bool can_extend_run(const AnswerRun& run, const Origin& origin, std::uint32_t count,
                     const Answer& answer) {
   if (run.lane != origin.lane || run.first_sequence + run.count != origin.sequence ||
@@ -22,8 +24,6 @@ bool can_extend_run(const AnswerRun& run, const Origin& origin, std::uint32_t co
          is_position_number(answer.grant->first_seat) ==
              is_position_number(run.answer.grant->first_seat);
 }
-
-}  // namespace
 
 void AnswerQueue::add_answers(const Origin& origin, std::uint32_t count, const Answer& answer) {
   if (open_run_ && can_extend_run(*open_run_, origin, count, answer)) {

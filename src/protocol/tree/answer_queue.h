@@ -8,6 +8,10 @@
 
 namespace tallytree {
 
+// Returns true if `run` can also answer `count` requests from `origin` on with `answer`.
+[[nodiscard]] bool can_extend_run(const AnswerRun& run, const Origin& origin, std::uint32_t count,
+                                  const Answer& answer);
+
 // The unsent answers for one child, merged into AnswerRuns and divided into frames.
 class AnswerQueue {
  public:

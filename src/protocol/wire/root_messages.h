@@ -34,6 +34,20 @@ struct RootTick {
   std::uint64_t count = 0;
 };
 
+// Identifies an entry of a shard's log.
+struct EntryId {
+  raft::Term term = 0;
+  raft::LogIndex index = 0;
+
+  friend auto operator<=>(const EntryId&, const EntryId&) = default;
+};
+
+// The last entry that has voided a key of one ledger, or changed one of its HoldStatuses.
+struct LedgerChange {
+  SaleId sale_id = 0;
+  EntryId entry;
+};
+
 // From the shard.
 
 // Starts a session; sent whenever either leader or their connection changes. Both sides ignore
@@ -104,8 +118,14 @@ struct MemoryReport {
   bool is_full = false;
 };
 
+// Everything in it is committed. The numbers of one session ascend.
+struct ChangeReport {
+  std::uint64_t number = 0;
+  std::vector<LedgerChange> changes;
+};
+
 using ShardMessage = std::variant<Join, Report, Barrier, SettleReply, LossReport, ReceiptCount,
-                                  ReturnReport, MemoryReport>;
+                                  ReturnReport, MemoryReport, ChangeReport>;
 
 // From the root.
 
@@ -126,6 +146,13 @@ struct JoinReply {
   std::vector<StreamState> streams;
   // What earlier sessions have reported to this root leader, which may not be logged yet.
   std::vector<SalePrefix> reported_returns;
+  // The latest that the root has committed for each sale.
+  std::vector<LedgerChange> changes;
+};
+
+// The root has committed the session's ChangeReports up to this one.
+struct ChangeAcknowledgement {
+  std::uint64_t number = 0;
 };
 
 // Asks for the delivery counts of a ledger prefix. For a paused sale, `is_draining` extends the
@@ -145,7 +172,7 @@ struct SessionEnd {
   raft::Term shard_term = 0;
 };
 
-using RootMessage =
-    std::variant<JoinReply, SaleBlock, Barrier, SettleRequest, RootTick, AssignmentRun, SessionEnd>;
+using RootMessage = std::variant<JoinReply, SaleBlock, Barrier, SettleRequest, RootTick,
+                                 AssignmentRun, SessionEnd, ChangeAcknowledgement>;
 
 }  // namespace tallytree

@@ -167,6 +167,12 @@ inline constexpr Duration kRootTickInterval = 200ms;
 // Within this time every running combiner reconnects to a restarted replica and sends it a frame.
 inline constexpr Duration kWatermarkTimeout = kIdleHeartbeatInterval;
 
+// The detection of lost shard commits.
+
+// The longest time that an answer waits for the root to commit a confirmation or void; see
+// ChangeReporter. A gateway refuses no request for that delay.
+inline constexpr Duration kChangeReportTimeout = kMaxQueueDelay - kTargetDelay;
+
 // The winners' filters.
 
 // The time between two slices of a build on an idle shard leader, and on average on a busy one.

@@ -34,7 +34,7 @@ class TestCluster : private ClientHandler {
   }
 
   // Starts a new process of every node, with all connections.
-  void restart_nodes(bool keeps_gateway = false) {
+  void restart_nodes(bool keeps_gateway = false, bool restores_backups = true) {
     for (auto& [id, host] : hosts_) {
       host.sent_frames.clear();
       if (keeps_gateway && id == kGateway) {
@@ -45,7 +45,7 @@ class TestCluster : private ClientHandler {
       }
       host.node.reset();
       host.store.crash();
-      if (host.backup) {
+      if (host.backup && restores_backups) {
         host.store.restore_disk(*std::exchange(host.backup, std::nullopt));
       }
       if (id.role == Role::kRoot) {
@@ -153,6 +153,7 @@ class TestCluster : private ClientHandler {
       get_gateway().report_delivery(delivery, true);
     }
   }
+  [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] Gateway& get_gateway() { return dynamic_cast<Gateway&>(*hosts_.at(kGateway).node); }
 
   // By the roles of the sender and the receiver.

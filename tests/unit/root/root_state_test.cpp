@@ -78,6 +78,24 @@ TEST_F(RootStateTest, ServesEachLengthOnceAndClipsTheLastBlock) {
   EXPECT_THAT(get_sale().final_lengths, ElementsAre(4, 6));
 }
 
+TEST_F(RootStateTest, KeepsTheLatestChangeOfEachLedgerUntilItsSaleIsDeleted) {
+  create_sale("tour", {.capacity = 1, .hold_seconds = 9, .waitlist_capacity = 2});
+  report_length(0, 2);
+  const SaleId sale_id = get_sale().id;
+  apply(ChangeCommand{1, {{sale_id, {2, 8}}, {sale_id + 1, {2, 8}}}});
+  apply(ChangeCommand{1, {{sale_id, {1, 5}}}});
+  apply(ChangeCommand{2, {{sale_id, {3, 9}}}});
+  load_snapshot(state.create_snapshot());
+  EXPECT_THAT(state.list_changes(0), ElementsAre());
+  EXPECT_THAT(state.list_changes(1), ElementsAre(FieldsAre(sale_id, EntryId{2, 8})));
+  EXPECT_THAT(state.list_changes(2), ElementsAre());
+  EXPECT_NE(state.find_transfers(sale_id), nullptr);
+  apply(AlarmCommand{sale_id});
+  control_sale(SaleAction::kClose, get_sale().version);
+  ASSERT_EQ(control_sale(SaleAction::kDelete, get_sale().version), Status::kOk);
+  EXPECT_THAT(state.list_changes(1), ElementsAre());
+}
+
 TEST_F(RootStateTest, KeepsAPauseAcrossTheLastSeatAndGivesLoggedKeysTheirPositions) {
   create_sale("tour", {.capacity = 1, .hold_seconds = 9, .waitlist_capacity = 2});
   control_sale(SaleAction::kPause, get_sale().version);
