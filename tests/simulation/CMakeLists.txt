@@ -14,7 +14,7 @@ set(required_events
     batch.duplicate batch.sold_out_in_part batch.failed_in_part batch.client_left batch.large
     claim.closed claim.data_loss claim.key_reused claim.not_open claim.sold_out claim.unavailable
     claim.voided clone.original_fenced delete.ok disk.snapshot_installed disk.unsynced_writes_lost drain.completed
-    fault.divergence fault.recent_rollback fault.replaced_leader fault.root_rollback fault.starvation mode.peak
+    fault.divergence fault.recent_rollback fault.replaced_leader fault.root_rollback fault.shard_rollback fault.starvation mode.peak
     size.full_entry filter.closed filter.sold_out read.with_gaps read.with_unconfirmed
     close.offered close.waiting edit.added edit.hold_seconds edit.waitlist_capacity entry.partial void.confirmed
     claim.waitlisted claim.released claim.expired hold.confirmed hold.hold_mismatch entry.offered
