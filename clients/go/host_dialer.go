@@ -10,19 +10,40 @@ import (
 	"time"
 )
 
-// A connection waits this long for a lookup before it also tries the name's previous address.
-const refreshTimeout = 100 * time.Millisecond
+const (
+	// A connection waits this long for a lookup before it also tries the name's previous address.
+	refreshTimeout = 100 * time.Millisecond
+	// Above the default timeouts of two silent name servers.
+	slowLookupTimeout = 30 * time.Second
+)
 
 // hostDialer keeps a silent name server from delaying the connections to a known gateway.
 type hostDialer struct {
 	dialer net.Dialer
 	// previousAddresses maps "name:port" to the "IP:port" of its last connection.
 	previousAddresses sync.Map
+	// pendingRefreshes has each "name:port" for which refreshAddress is running.
+	pendingRefreshes sync.Map
 }
 
 type dialResult struct {
 	connection net.Conn
 	err        error
+}
+
+// refreshAddress completes a slow lookup, which the end of the dial that started it would cancel.
+// Only a connection shows which of the name's addresses works.
+func (d *hostDialer) refreshAddress(network, address string) {
+	if _, isPending := d.pendingRefreshes.LoadOrStore(address, true); isPending {
+		return
+	}
+	defer d.pendingRefreshes.Delete(address)
+	dialer := d.dialer
+	dialer.Timeout = slowLookupTimeout
+	if connection, err := dialer.Dial(network, address); err == nil {
+		d.previousAddresses.Store(address, connection.RemoteAddr().String())
+		_ = connection.Close()
+	}
 }
 
 func (d *hostDialer) dialHost(ctx context.Context, network, address string) (net.Conn, error) {
@@ -45,7 +66,11 @@ func (d *hostDialer) dialHost(ctx context.Context, network, address string) (net
 	for pendingCount := 1; ; {
 		select {
 		case <-timer.C:
-			if previous, isKnown := d.previousAddresses.Load(address); isKnown && !isResolved.Load() {
+			if isResolved.Load() {
+				continue
+			}
+			go d.refreshAddress(network, address)
+			if previous, isKnown := d.previousAddresses.Load(address); isKnown {
 				pendingCount++
 				go func() {
 					connection, err := d.dialer.DialContext(ctx, network, previous.(string))
