@@ -5,7 +5,7 @@ import type { LookupFunction } from "node:net";
 const REFRESH_TIMEOUT_MS = 100;
 
 interface HostEntry {
-  /** The result of the last lookup, unless that one failed. */
+  /** The result of the last successful lookup, unless the name no longer exists. */
   addresses?: LookupAddress[];
   /** Is not empty while a lookup is pending. */
   waiters: Set<(error: Error | null) => void>;
@@ -44,9 +44,11 @@ export class HostResolver {
     dns.lookup(host, { ...options, all: true }, (error, addresses) => {
       const { waiters } = entry;
       entry.waiters = new Set();
-      entry.addresses = error ? undefined : addresses;
+      if (!error || error.code === "ENOTFOUND") {
+        entry.addresses = error ? undefined : addresses;
+      }
       for (const deliverResult of waiters) {
-        deliverResult(error);
+        deliverResult(entry.addresses ? null : error);
       }
     });
   }
