@@ -8,10 +8,23 @@
 
 **Fix.** The libraries send a copy of the request every 750 ms, and keep the first response. The latest of 80 alarms then took 5.3 s behind nginx, and 2.2 s behind HAProxy.
 
-**What remains.** Each copy can reach the paused gateway again, and the second miss exceeds 2 s. A client with one URL cannot choose a gateway, so no delay between the copies gives a bound.
+**Second fix.** Each copy could reach the paused gateway again, and the second miss exceeded 2 s. For 1 s after a library has left a silent stream, it now sends a copy every 50 ms,
+but at most about 200 a second for all subscriptions together. With half of the gateways paused, all of those 18 or more copies miss once in 250,000 times.
+`examples/haproxy.cfg` uses `roundrobin`, because `leastconn` preferred the gateway that the subscribers had just left.
 
-**Rejected,** by reasoning. Shorter delays multiply the handshakes of a client that reconnects many streams, which [was a lasting outage](bug-subscription-reconnection-storm.md).
+| Two clients with 16 subscriptions each, on a busy machine | Runs | The latest alarm, s |
+|-|-|-|
+| `client_port` | 20 | 1.1 to 1.6 |
+| nginx | 10 | 1.2 to 1.4 |
+| HAProxy with `leastconn` | 10 | 1.4 to 2.2 |
+| HAProxy with `roundrobin` | 16 | 1.5 to 1.8 |
 
-**Cost.** While the root has no leader, a new subscription sends three requests instead of one.
+**What remains.** The limit on the copies. With 200 subscriptions for each client, the latest alarm took 1.6 and 1.7 s, and with 1,000 it took 5.4 and 7.1 s.
 
-**Test.** `TestSubscriptionSendsCopiesOfAnUnansweredRequest` and its counterpart in `recovery.test.ts`. `test_subscriptions_of_a_single_url_leave_a_paused_gateway_within_2_s` is expected to fail.
+**Rejected,** by reasoning. Copies without that limit multiply the handshakes of a client that reconnects many streams, which [was a lasting outage](bug-subscription-reconnection-storm.md).
+Short delays for every new subscription would do that to the gateways whenever the root has no leader.
+
+**Cost.** While the root has no leader, a new subscription sends three requests instead of one. After a network outage of 2 s, 1,000 subscriptions opened 1,510 connections instead of 1,059.
+
+**Test.** `TestSubscriptionSendsCopiesOfAnUnansweredRequest`, `TestReconnectionAfterASilentStreamSendsMoreCopies`, and their counterparts in `recovery.test.ts`.
+`test_subscriptions_of_a_single_url_leave_a_paused_gateway_within_2_s` passes with 16 subscriptions for each client, and is expected to fail with 500.

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -20,11 +21,17 @@ const (
 	heartbeatTimeout = time.Second
 	// Above the 15 s between the heartbeats of any other stream.
 	streamTimeout = 20 * time.Second
+	// After a silent stream, a reconnection sends its copies more often for this long.
+	searchDuration = time.Second
+	// Between such copies of all subscriptions together, which limits the rate of handshakes.
+	searchCopyInterval = 5 * time.Millisecond
 
 	// The types of the internal events for the start of a stream, and for an empty comment.
 	streamStartType = ":start"
 	heartbeatType   = ":heartbeat"
 )
+
+var errStreamAbandoned = errors.New("the gateway of the event stream is silent or not ready")
 
 // Event is a change of a sale.
 type Event struct {
@@ -116,10 +123,17 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 	var delays backoff
 	message := request{method: http.MethodGet, path: path, header: map[string]string{heartbeatHeader: heartbeatIntervalMs}}
 	permits := c.attemptLimits.selectSemaphore("subscribe", false)
+	hasSilentGateway := false
 	for permits.acquirePermit(ctx) {
-		hasStarted := false
+		hasStarted, startTime := false, time.Now()
+		getCopyDelay := func() time.Duration {
+			if hasSilentGateway && time.Since(startTime) < searchDuration {
+				return clampDuration(time.Duration(len(permits))*searchCopyInterval, minProbeTimeout, hedgeDelay)
+			}
+			return hedgeDelay
+		}
 		target, _ = c.gateways.selectGateway(target)
-		err := c.gateways.readStream(ctx, target, message, func(event Event) bool {
+		err := c.gateways.readStream(ctx, target, message, getCopyDelay, func(event Event) bool {
 			if event.Type == streamStartType {
 				hasStarted = true
 				permits.releasePermit()
@@ -140,6 +154,7 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 		} else if isCertificateError(err) && c.gateways.isEveryGatewayUntrusted() {
 			return failure.cause
 		}
+		hasSilentGateway = failure.cause == errStreamAbandoned
 		c.gateways.checkReadiness(target)
 		if !sleepFor(ctx, delays.drawDelay(failure)) {
 			break
@@ -148,18 +163,17 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 	return c.checkContext(parent)
 }
 
-// openStream sends a copy of message after each hedgeDelay, and returns the first response. Behind
-// a proxy or a shared port, a paused gateway passes probes and can get any copy.
-func (p *gatewayPool) openStream(ctx context.Context, target *gateway, message request) (*http.Response, error) {
+// openStream sends a copy of message after each result of getCopyDelay, and returns the first
+// response. Behind a proxy or a shared port, a paused gateway passes probes and can get any copy.
+func (p *gatewayPool) openStream(ctx context.Context, target *gateway, message request,
+	getCopyDelay func() time.Duration) (*http.Response, error) {
 	type result struct {
 		index int
 		reply *http.Response
 		err   error
 	}
-	results := make(chan result, attemptTimeout/hedgeDelay)
+	results := make(chan result, searchDuration/minProbeTimeout+attemptTimeout/hedgeDelay)
 	var cancels []context.CancelFunc
-	ticker := time.NewTicker(hedgeDelay)
-	defer ticker.Stop()
 	for {
 		if index := len(cancels); index < cap(results) {
 			copyContext, cancel := context.WithCancel(ctx)
@@ -170,7 +184,7 @@ func (p *gatewayPool) openStream(ctx context.Context, target *gateway, message r
 			}()
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(getCopyDelay()):
 		case first := <-results:
 			for index, cancel := range cancels {
 				if index != first.index {
@@ -183,16 +197,19 @@ func (p *gatewayPool) openStream(ctx context.Context, target *gateway, message r
 }
 
 // readStream returns nil once handle returns false.
-func (p *gatewayPool) readStream(parent context.Context, target *gateway, message request, handle func(Event) bool) error {
+func (p *gatewayPool) readStream(parent context.Context, target *gateway, message request,
+	getCopyDelay func() time.Duration, handle func(Event) bool) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	// A silent gateway closes no connection, so without heartbeats only probes detect it. With them,
-	// an unanswered probe says nothing new, and may only show that this process is busy.
-	var hasHeartbeats atomic.Bool
+	// an unanswered probe may only show that this process is busy, and a refusal can come from another
+	// gateway behind the URL. This is set once the stream has heartbeats.
+	var heartbeatInstance atomic.Pointer[string]
 	go func() {
 		defer cancel()
 		for sleepFor(ctx, minProbeTimeout) {
-			if health := p.checkHealth(target, backgroundProbeInterval); health == unready || health != ready && !hasHeartbeats.Load() {
+			health, instance := p.checkHealth(target, backgroundProbeInterval), heartbeatInstance.Load()
+			if health != ready && (instance == nil || health == unready && p.isInstanceUnready(target, *instance)) {
 				if _, otherHealth := p.selectGateway(target); otherHealth < health || health == unreachable {
 					return
 				}
@@ -201,7 +218,7 @@ func (p *gatewayPool) readStream(parent context.Context, target *gateway, messag
 	}()
 	idleTimer := time.AfterFunc(attemptTimeout, cancel)
 	defer idleTimer.Stop()
-	reply, err := p.openStream(ctx, target, message)
+	reply, err := p.openStream(ctx, target, message, getCopyDelay)
 	if err != nil {
 		return &transientError{cause: err}
 	}
@@ -210,11 +227,11 @@ func (p *gatewayPool) readStream(parent context.Context, target *gateway, messag
 		_, err := readBody(reply)
 		return err
 	}
-	idleTimeout := streamTimeout
+	idleTimeout, instance := streamTimeout, reply.Header.Get(instanceHeader)
 	if reply.Header.Get(heartbeatHeader) == heartbeatIntervalMs {
 		idleTimeout = heartbeatTimeout
-		hasHeartbeats.Store(true)
-	} else if instance := reply.Header.Get(instanceHeader); instance != "" {
+		heartbeatInstance.Store(&instance)
+	} else if instance != "" {
 		go func() {
 			defer cancel()
 			p.awaitSilence(ctx, target, instance)
@@ -249,6 +266,9 @@ func (p *gatewayPool) readStream(parent context.Context, target *gateway, messag
 			}
 			event = Event{}
 		}
+	}
+	if ctx.Err() != nil {
+		return &transientError{cause: errStreamAbandoned}
 	}
 	return &transientError{cause: io.ErrUnexpectedEOF}
 }

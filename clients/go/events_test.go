@@ -6,6 +6,8 @@ import (
 	"time"
 )
 
+const deletionEvent = "event: deleted\ndata: {}\n\n"
+
 // listEventTypes serves one of streams to each connection of a subscription, until that ends.
 func (f *fixture) listEventTypes(streams []string) []string {
 	f.serveRequests(func(request *mockRequest) {
@@ -40,33 +42,53 @@ func TestSubscriptionInfersAResumptionOnlyFromItsStream(t *testing.T) {
 	f.expectEqual(f.listEventTypes(streams), []string{"sold_out", "holds_paused", "holds_resumed", "deleted"})
 }
 
-func TestSubscriptionLeavesAStreamWithoutHeartbeatsAlthoughProbesSucceed(t *testing.T) {
-	f := newFixture(t, 1, Config{})
+// startSubscription returns the result of a subscription that lasts until its sale is deleted.
+func (f *fixture) startSubscription() <-chan error {
 	done := make(chan error, 1)
 	go func() { done <- f.client.Subscribe(background, "sale", func(Event) bool { return true }) }()
+	return done
+}
+
+// serveSilentStream answers the next request with one header, and then sends nothing.
+func (f *fixture) serveSilentStream(name, value string) {
 	testEnd := make(chan struct{})
-	defer close(testEnd)
+	f.Cleanup(func() { close(testEnd) })
 	f.receiveRequest().replies <- func(writer http.ResponseWriter) {
-		writer.Header().Set("Heartbeat-Interval-Ms", "250")
-		_, _ = writer.Write([]byte(": state open\n\n"))
+		writer.Header().Set(name, value)
 		writer.(http.Flusher).Flush()
 		<-testEnd
 	}
-	f.receiveRequest().sendReply(200, "event: deleted\ndata: {}\n\n")
-	f.expectEqual(receiveValue(t, done), nil)
+}
+
+func (f *fixture) endSubscription(request *mockRequest, done <-chan error) {
+	f.Helper()
+	request.sendReply(200, deletionEvent)
+	f.expectEqual(receiveValue(f, done), nil)
+}
+
+func TestSubscriptionLeavesAStreamWithoutHeartbeatsAlthoughProbesSucceed(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	done := f.startSubscription()
+	f.serveSilentStream("Heartbeat-Interval-Ms", "250")
+	f.endSubscription(f.receiveRequest(), done)
+}
+
+func TestReconnectionAfterASilentStreamSendsMoreCopies(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	done := f.startSubscription()
+	f.serveSilentStream("Heartbeat-Interval-Ms", "250")
+	first := f.receiveRequest()
+	// With one copy for each hedgeDelay, the first request would time out before these arrive.
+	for count := time.Duration(0); count <= attemptTimeout/hedgeDelay; count++ {
+		f.receiveRequest()
+	}
+	f.endSubscription(first, done)
 }
 
 func TestSubscriptionProbesTheProcessOfAStreamWithoutShortHeartbeats(t *testing.T) {
 	f := newFixture(t, 1, Config{})
-	done := make(chan error, 1)
-	go func() { done <- f.client.Subscribe(background, "sale", func(Event) bool { return true }) }()
-	testEnd := make(chan struct{})
-	defer close(testEnd)
-	f.receiveRequest().replies <- func(writer http.ResponseWriter) {
-		writer.Header().Set(instanceHeader, "own")
-		writer.(http.Flusher).Flush()
-		<-testEnd
-	}
+	done := f.startSubscription()
+	f.serveSilentStream(instanceHeader, "own")
 	var addresses []string
 	for _, instance := range []string{"other", "own", "own"} {
 		probe, header := f.receiveRequest(), instance
@@ -76,30 +98,51 @@ func TestSubscriptionProbesTheProcessOfAStreamWithoutShortHeartbeats(t *testing.
 	}
 	f.expectEqual([]bool{addresses[0] == addresses[1], addresses[1] == addresses[2]}, []bool{false, true})
 	f.expectEqual(f.receiveRequest().path, "/v1/instance")
-	f.receiveRequest().sendReply(200, "event: deleted\ndata: {}\n\n")
-	f.expectEqual(receiveValue(t, done), nil)
+	f.endSubscription(f.receiveRequest(), done)
+}
+
+func TestStreamWithHeartbeatsEndsOnlyIfItsOwnProcessIsUnready(t *testing.T) {
+	for _, instance := range []string{"probed", "other"} {
+		f := newFixture(t, 2, Config{})
+		done := f.startSubscription()
+		request := f.receiveRequest()
+		header, isAbandoned := instance, make(chan bool, 1)
+		request.replies <- func(writer http.ResponseWriter) {
+			writer.Header().Set(heartbeatHeader, heartbeatIntervalMs)
+			writer.Header().Set(instanceHeader, header)
+			// The stream of the probed process lasts until the reconnection.
+			for count := 0; len(f.requests) == 0 && (header == "probed" || count < 30); count++ {
+				if _, err := writer.Write([]byte(":\n\n")); err != nil {
+					break
+				}
+				writer.(http.Flusher).Flush()
+				time.Sleep(50 * time.Millisecond)
+				request.gateway.probeStatus.Store(503)
+			}
+			isAbandoned <- header == "probed" || len(f.requests) > 0
+		}
+		f.expectEqual(receiveValue(t, isAbandoned), instance == "probed")
+		f.endSubscription(f.receiveRequest(), done)
+	}
 }
 
 func TestSubscriptionSendsCopiesOfAnUnansweredRequest(t *testing.T) {
 	f := newFixture(t, 1, Config{})
-	done := make(chan error, 1)
-	go func() { done <- f.client.Subscribe(background, "sale", func(Event) bool { return true }) }()
+	done := f.startSubscription()
 	first := f.receiveRequest()
 	f.receiveRequest()
 	// The first request is still in flight, which it would not be before a retry.
-	first.sendReply(200, "event: deleted\ndata: {}\n\n")
-	f.expectEqual(receiveValue(t, done), nil)
+	f.endSubscription(first, done)
 }
 
 func TestSubscriptionKeepsAStreamWithALongerHeartbeatInterval(t *testing.T) {
 	f := newFixture(t, 1, Config{})
-	done := make(chan error, 1)
-	go func() { done <- f.client.Subscribe(background, "sale", func(Event) bool { return true }) }()
+	done := f.startSubscription()
 	f.receiveRequest().replies <- func(writer http.ResponseWriter) {
 		writer.Header().Set("Heartbeat-Interval-Ms", "15000")
 		writer.(http.Flusher).Flush()
 		time.Sleep(heartbeatTimeout * 3 / 2)
-		_, _ = writer.Write([]byte("event: deleted\ndata: {}\n\n"))
+		_, _ = writer.Write([]byte(deletionEvent))
 	}
 	f.expectEqual(receiveValue(t, done), nil)
 }

@@ -95,6 +95,13 @@ func (p *gatewayPool) checkHealth(target *gateway, probeInterval time.Duration) 
 	return target.getHealth(now)
 }
 
+// isInstanceUnready returns true if the last probe of target got unready from that process.
+func (p *gatewayPool) isInstanceUnready(target *gateway, instance string) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return target.observedHealth == unready && target.probedInstance == instance
+}
+
 // checkReadiness probes a gateway whose reply calls for a retry. One that refuses everything at
 // once has the fewest requests in flight, and would otherwise attract the most.
 func (p *gatewayPool) checkReadiness(target *gateway) {

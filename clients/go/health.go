@@ -37,6 +37,8 @@ type gateway struct {
 
 	// observedHealth ignores the pending probe.
 	observedHealth health
+	// probedInstance names the process that answered the last probe, if that one was unready.
+	probedInstance string
 	isProbing      bool
 	probeStartTime time.Time
 	// The time of the last reply or failed probe.
@@ -72,6 +74,7 @@ func (g *gateway) beginProbe(now time.Time, interval time.Duration) bool {
 
 func (g *gateway) endProbe(now time.Time, reply response) {
 	g.isProbing, g.contactTime, g.observedHealth = false, now, reply.classifyHealth()
+	g.probedInstance = reply.instance
 	if g.observedHealth <= unready {
 		// The limit keeps one pause of the gateway from delaying the detection of the next.
 		sample := clampDuration(now.Sub(g.probeStartTime), 0, 2*g.computeProbeTimeout())

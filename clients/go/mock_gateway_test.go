@@ -38,6 +38,7 @@ func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, message *http.Reques
 	body, _ := io.ReadAll(message.Body)
 	if message.URL.Path == probeRequest.path {
 		if status := g.probeStatus.Load(); status != 0 {
+			writer.Header().Set(instanceHeader, "probed")
 			writer.WriteHeader(int(status))
 		} else {
 			<-message.Context().Done()

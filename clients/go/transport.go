@@ -39,6 +39,8 @@ type response struct {
 	// statusCode is 0 if the gateway did not answer.
 	statusCode int
 	body       []byte
+	// instance is the value of instanceHeader.
+	instance string
 	// hasOtherAttempts is true if the request was also sent earlier or on another connection.
 	hasOtherAttempts bool
 	// err is nil, a *transientError or an *APIError.
@@ -111,7 +113,8 @@ func (p *gatewayPool) sendRequest(parent context.Context, target *gateway, reque
 	}
 	defer reply.Body.Close()
 	body, err := readBody(reply)
-	return response{gateway: target, request: request, statusCode: reply.StatusCode, body: body, err: err}
+	return response{gateway: target, request: request, statusCode: reply.StatusCode, body: body,
+		instance: reply.Header.Get(instanceHeader), err: err}
 }
 
 // readBody returns the body of a successful reply, a *transientError or an *APIError.

@@ -58,11 +58,11 @@ def spend_heartbeat_budget(cluster: Cluster) -> Iterator[None]:
         yield
 
 
-def measure_alarm_delay(cluster: Cluster, clients: list[Driver]) -> float:
+def measure_alarm_delay(cluster: Cluster, clients: list[Driver], count_per_client: int = 16) -> float:
     """Returns the seconds until all subscriptions have an alarm that fires in gateway-0's pause."""
     sale = cluster.create_sale(1)
     subscriptions = [(client, client.start_call("subscribe", sale))
-                     for client in clients for _ in range(16)]
+                     for client in clients for _ in range(count_per_client)]
     for client, events in subscriptions:
         assert client.receive_message(events)["type"] == "open"
     time.sleep(1)
@@ -86,14 +86,16 @@ def test_subscriptions_beyond_the_heartbeat_budget_leave_a_paused_gateway(
         assert measure_alarm_delay(cluster, clients) < 3
 
 
-@expect_failure("each copy of a reconnection to one URL can reach the paused gateway again",
-                is_strict=False)
+@pytest.mark.exclusive
+@pytest.mark.parametrize("count_per_client", [16, pytest.param(500, marks=expect_failure(
+    "a client moves about 200 subscriptions a second from a paused gateway", is_strict=False))])
 def test_subscriptions_of_a_single_url_leave_a_paused_gateway_within_2_s(
-        cluster: Cluster, connect_client: Callable[..., Driver]) -> None:  # noqa: F811
+        cluster: Cluster, connect_client: Callable[..., Driver],  # noqa: F811
+        count_per_client: int) -> None:
     start_second_gateway(cluster)
     urls = [f"http://{cluster.host}:{CLIENT_PORT}"]
     clients = [connect_client(cluster, gateways=urls) for _ in range(2)]
-    assert measure_alarm_delay(cluster, clients) < 2
+    assert measure_alarm_delay(cluster, clients, count_per_client) < 2
 
 
 def test_redis_client_leaves_a_gateway_that_is_cut_off(cluster: Cluster) -> None:

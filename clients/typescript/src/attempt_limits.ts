@@ -34,6 +34,10 @@ class Semaphore {
     });
   }
 
+  getFreePermitCount(): number {
+    return this.permitCount;
+  }
+
   releasePermit(): void {
     if (this.#waiters.size === 0) {
       this.permitCount++;

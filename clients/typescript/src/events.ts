@@ -1,24 +1,32 @@
 import type { IncomingMessage, OutgoingHttpHeaders } from "node:http";
 
+import { MAX_ATTEMPT_COUNT } from "./attempt_limits.js";
 import { AbortScope, addAbortListener } from "./cancellation.js";
 import { type GatewayPool, HEDGE_DELAY_MS } from "./gateways.js";
-import {
-  BACKGROUND_PROBE_INTERVAL_MS,
-  type Gateway,
-  Health,
-  MIN_PROBE_TIMEOUT_MS,
-} from "./health.js";
-import { INSTANCE_HEADER, SILENCE_TIMEOUT_MS, startSilenceTimer } from "./instance_monitor.js";
+import { type Gateway, Health, MIN_PROBE_TIMEOUT_MS } from "./health.js";
+import { SILENCE_TIMEOUT_MS, startSilenceTimer } from "./instance_monitor.js";
 import { convertFields, type Fields } from "./results.js";
 import { waitBeforeRetry } from "./retry.js";
-import { parseObject, readResponse, type Request, type Response } from "./transport.js";
+import type { MonitoredStream } from "./stream_monitor.js";
+import {
+  getInstance,
+  parseObject,
+  readResponse,
+  type Request,
+  type Response,
+} from "./transport.js";
 import type { FeedEvent, SaleEvent } from "./types.js";
 
 /** Several gateways can share a URL, so only heartbeats show that the stream's own one is alive. */
 const HEARTBEAT_HEADER = "heartbeat-interval-ms";
 const HEARTBEAT_INTERVAL_MS = "250";
+const HEARTBEAT_TEXT = ":\n\n";
 /** Above the 15 s between the heartbeats of a stream whose response does not confirm that interval. */
 const STREAM_TIMEOUT_MS = 20_000;
+/** After a silent stream, a reconnection sends its copies more often for this long. */
+const SEARCH_DURATION_MS = 1000;
+/** Between such copies of all subscriptions together, which limits the rate of handshakes. */
+const SEARCH_COPY_INTERVAL_MS = 5;
 
 /** The internal events for the start of a stream, and for an empty comment. */
 const STREAM_START: Fields = {};
@@ -51,27 +59,38 @@ function hasShortHeartbeats(stream: IncomingMessage): boolean {
   return stream.headers[HEARTBEAT_HEADER] === HEARTBEAT_INTERVAL_MS;
 }
 
-/** Destroys `stream` if it is silent. The time that the consumer takes does not count. */
-async function* readChunks(stream: IncomingMessage): AsyncGenerator<string> {
+/**
+ * Resolves to the next chunk that is not `ignoredChunk`, or to undefined at the end of `stream`.
+ * Aborts `scope` if the stream is silent. The time between two calls does not count.
+ */
+function readChunk(stream: IncomingMessage, scope: AbortScope, ignoredChunk?: string) {
   const timeoutMs = hasShortHeartbeats(stream) ? SILENCE_TIMEOUT_MS : STREAM_TIMEOUT_MS;
-  const startTimer = () => startSilenceTimer(timeoutMs, () => stream.destroy());
-  let cancelTimer = startTimer();
-  try {
-    for await (const chunk of stream.setEncoding("utf8")) {
+  const startTimer = () => startSilenceTimer(timeoutMs, () => scope.abort());
+  return new Promise<string | undefined>((resolve) => {
+    let cancelTimer = startTimer();
+    const handleChunk = (chunk?: string) => {
       cancelTimer();
-      yield String(chunk);
-      cancelTimer = startTimer();
-    }
-  } finally {
-    cancelTimer();
-  }
+      if (chunk !== undefined && chunk === ignoredChunk) {
+        cancelTimer = startTimer();
+      } else {
+        stream.pause().off("data", handleChunk).off("close", handleChunk);
+        resolve(chunk);
+      }
+    };
+    stream.on("data", handleChunk).on("close", handleChunk).resume();
+  });
 }
 
 /** Ends when `stream` ends or fails. The comment that names the state becomes an event. */
-async function* parseEvents(stream: IncomingMessage): AsyncGenerator<Fields> {
+async function* parseEvents(stream: IncomingMessage, scope: AbortScope): AsyncGenerator<Fields> {
   let pendingText = "";
+  // Repeated heartbeats skip the generators, which would cost most of a core for 3,000 streams.
+  let ignoredChunk: string | undefined;
+  stream.setEncoding("utf8");
   try {
-    for await (const chunk of readChunks(stream)) {
+    while (!stream.destroyed) {
+      const chunk = (await readChunk(stream, scope, ignoredChunk)) ?? "";
+      ignoredChunk = chunk === HEARTBEAT_TEXT && pendingText === "" ? chunk : undefined;
       const blocks = (pendingText + chunk).split("\n\n");
       pendingText = blocks.pop() ?? "";
       for (const block of blocks) {
@@ -99,65 +118,72 @@ async function acceptStream(stream: IncomingMessage): Promise<Response> {
 }
 
 /**
- * Sends a copy of `request` after each HEDGE_DELAY_MS, and returns the first response. Behind a
- * proxy or a shared port, a paused gateway passes probes and can get any copy. Releases the
- * caller's permit.
+ * Sends copies of `request`, and returns the first response. Behind a proxy or a shared port, a
+ * paused gateway passes probes and can get any copy. Releases the caller's permit.
  */
-function openStream(pool: GatewayPool, url: string, request: Request, signal: AbortSignal) {
+function openStream(
+  pool: GatewayPool,
+  url: string,
+  request: Request,
+  signal: AbortSignal,
+  hasSilentGateway: boolean,
+) {
+  const permits = pool.attemptLimits.subscriptions;
+  const searchEndTime = hasSilentGateway ? performance.now() + SEARCH_DURATION_MS : 0;
   const scope = new AbortScope(signal);
   let isDecided = false;
   return new Promise<Response>((resolve) => {
+    let timer: NodeJS.Timeout;
     const sendCopy = async () => {
+      const openingCount = MAX_ATTEMPT_COUNT - permits.getFreePermitCount();
+      const searchDelayMs = Math.max(MIN_PROBE_TIMEOUT_MS, openingCount * SEARCH_COPY_INTERVAL_MS);
+      const isSearching = performance.now() < searchEndTime;
+      timer = setTimeout(() => void sendCopy(), isSearching ? searchDelayMs : HEDGE_DELAY_MS);
       const response = await pool.transport.sendRequest(url, request, scope.signal, acceptStream);
       if (isDecided) {
         response.stream?.destroy();
         return;
       }
       isDecided = true;
-      clearInterval(timer);
+      clearTimeout(timer);
       scope.abort();
-      pool.attemptLimits.subscriptions.releasePermit();
+      permits.releasePermit();
       resolve(response);
     };
-    const timer = setInterval(() => void sendCopy(), HEDGE_DELAY_MS);
     void sendCopy();
   });
 }
 
-/** Yields the events of one connection, and returns the response that opened it. */
+/**
+ * Yields the events of one connection. Returns the response that opened it, and whether this client
+ * abandoned its stream.
+ */
 async function* readStream(
   pool: GatewayPool,
   target: Gateway,
   request: Request,
   signal: AbortSignal,
+  hasSilentGateway: boolean,
 ) {
   const scope = new AbortScope(signal);
-  // A silent gateway closes no connection, so without heartbeats only probes detect it. With them,
-  // an unanswered probe says nothing new, and may only show that this process is busy.
-  let hasHeartbeats = false;
-  const monitor = setInterval(() => {
-    const health = pool.checkHealth(target, BACKGROUND_PROBE_INTERVAL_MS);
-    if (
-      (hasHeartbeats ? health === Health.Unready : health !== Health.Ready) &&
-      (pool.getBestHealth() < health || health === Health.Unreachable)
-    ) {
-      scope.abort();
-    }
-  }, MIN_PROBE_TIMEOUT_MS);
-  addAbortListener(scope.signal, () => clearInterval(monitor));
+  const monitoredStream: MonitoredStream = { scope, hasHeartbeats: false };
+  pool.streams.watchStream(target, monitoredStream);
   try {
-    const response = await openStream(pool, target.url, request, scope.signal);
+    const response = await openStream(pool, target.url, request, scope.signal, hasSilentGateway);
     if (response.stream) {
-      hasHeartbeats = hasShortHeartbeats(response.stream);
+      monitoredStream.hasHeartbeats = hasShortHeartbeats(response.stream);
       addAbortListener(scope.signal, () => response.stream?.destroy());
-      const instance = response.stream.headers[INSTANCE_HEADER];
-      if (typeof instance === "string") {
+      if (scope.signal.aborted) {
+        response.stream.destroy();
+      }
+      const instance = (monitoredStream.instance = getInstance(response.stream));
+      if (instance !== undefined && !monitoredStream.hasHeartbeats) {
         pool.instances.watchInstance(target.url, instance, scope);
       }
       yield STREAM_START;
-      yield* parseEvents(response.stream);
+      yield* parseEvents(response.stream, scope);
     }
-    return response;
+    return { ...response, isAbandoned: response.stream !== undefined && scope.signal.aborted };
   } finally {
     scope.abort();
   }
@@ -170,12 +196,15 @@ async function* followStream(pool: GatewayPool, path: string, signal?: AbortSign
     const headers: OutgoingHttpHeaders = { [HEARTBEAT_HEADER]: HEARTBEAT_INTERVAL_MS };
     const request = { method: "GET", path, headers } as const;
     let target: Gateway | undefined;
+    let hasSilentGateway = false;
     for (let retryIndex = 0; ; retryIndex++) {
       if (!(await pool.attemptLimits.subscriptions.acquirePermit(scope.signal))) {
         scope.signal.throwIfAborted();
       }
       target = pool.selectGateway(target);
-      const { stream, refusal, failure } = yield* readStream(pool, target, request, scope.signal);
+      const events = readStream(pool, target, request, scope.signal, hasSilentGateway);
+      const { stream, refusal, failure, isAbandoned } = yield* events;
+      hasSilentGateway = isAbandoned;
       if (refusal) {
         throw refusal;
       } else if (stream) {

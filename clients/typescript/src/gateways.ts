@@ -4,6 +4,7 @@ import { AttemptLimits } from "./attempt_limits.js";
 import { AbortScope } from "./cancellation.js";
 import { BACKGROUND_PROBE_INTERVAL_MS, classifyHealth, Gateway, Health } from "./health.js";
 import { InstanceMonitors } from "./instance_monitor.js";
+import { StreamMonitors } from "./stream_monitor.js";
 import type { Request, Response, Transport } from "./transport.js";
 import { createArgumentError } from "./validation.js";
 
@@ -39,6 +40,7 @@ function parseGateway(address: string): Gateway {
 export class GatewayPool {
   readonly attemptLimits = new AttemptLimits();
   readonly instances: InstanceMonitors;
+  readonly streams = new StreamMonitors(this);
   readonly #gateways: Gateway[];
 
   constructor(

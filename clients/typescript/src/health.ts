@@ -30,6 +30,8 @@ export class Gateway {
   inFlightCount = 0;
   /** Ignores the pending probe. */
   observedHealth = Health.Ready;
+  /** The process that answered the last probe, if that one was unready. */
+  probedInstance: string | undefined;
   probeStartTime = -Infinity;
   /** The time of the last reply or failed probe. */
   contactTime = -Infinity;
@@ -69,6 +71,7 @@ export class Gateway {
     this.#isProbing = false;
     this.contactTime = now;
     this.observedHealth = classifyHealth(response);
+    this.probedInstance = response.instance;
     if (this.observedHealth <= Health.Unready) {
       // The limit keeps one pause of the gateway from delaying the detection of the next.
       const sampleMs = Math.min(now - this.probeStartTime, 2 * this.computeProbeTimeoutMs());

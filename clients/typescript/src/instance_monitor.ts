@@ -2,10 +2,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { AbortScope, addAbortListener } from "./cancellation.js";
 import { BACKGROUND_PROBE_INTERVAL_MS } from "./health.js";
-import { readResponse, type Request, type Transport } from "./transport.js";
+import { getInstance, readResponse, type Request, type Transport } from "./transport.js";
 
-/** A stream behind a shared port that gets no short heartbeats names its gateway's process. */
-export const INSTANCE_HEADER = "gateway-instance";
 /** For a heartbeat with a confirmed interval, and for the reply to a probe of one process. */
 export const SILENCE_TIMEOUT_MS = 1000;
 /** The delay before the next connection grows by this for each one that reached another process. */
@@ -61,7 +59,7 @@ export class InstanceMonitors {
       const cancelTimer = startSilenceTimer(SILENCE_TIMEOUT_MS, () => scope.abort());
       let delayMs = 0;
       await transport.sendRequest(url, PROBE_REQUEST, signal, (message) => {
-        delayMs = message.headers[INSTANCE_HEADER] === instance ? BACKGROUND_PROBE_INTERVAL_MS : 0;
+        delayMs = getInstance(message) === instance ? BACKGROUND_PROBE_INTERVAL_MS : 0;
         return readResponse(message);
       });
       cancelTimer();

@@ -25,6 +25,8 @@ export interface Response {
   body?: string;
   /** Replaces `body` for an event stream. */
   stream?: http.IncomingMessage;
+  /** The result of `getInstance` for a transient failure. */
+  instance?: string | undefined;
   refusal?: ApiError;
   failure?: Failure;
   isCertificateRejected?: boolean;
@@ -37,6 +39,11 @@ export function parseObject(json: string): Record<string, unknown> {
   } catch {
     return {};
   }
+}
+
+/** Returns the name of the gateway's process, which only some responses have. */
+export function getInstance(message: http.IncomingMessage): string | undefined {
+  return message.headers["gateway-instance"]?.toString();
 }
 
 export async function readResponse(message: http.IncomingMessage): Promise<Response> {
@@ -55,7 +62,11 @@ export async function readResponse(message: http.IncomingMessage): Promise<Respo
       : refusal.code === "data_loss" || refusal.code === "memory_full";
   return isDefinite
     ? { statusCode, refusal }
-    : { statusCode, failure: createTransientFailure(refusal, problem.retry_after_ms) };
+    : {
+        statusCode,
+        failure: createTransientFailure(refusal, problem.retry_after_ms),
+        instance: getInstance(message),
+      };
 }
 
 /** The connection pools of a client. Idle connections do not keep the process alive. */

@@ -40,7 +40,7 @@ export class MockGateway {
       const { keys = [] } = JSON.parse(body || "{}") as { keys?: string[] };
       this.requests.emit("request", new MockRequest(this, keys, response));
     } else if (this.probeStatus !== 0) {
-      response.writeHead(this.probeStatus).end();
+      response.writeHead(this.probeStatus, { "Gateway-Instance": "probed" }).end();
     }
   }
 }

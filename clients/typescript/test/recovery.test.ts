@@ -1,16 +1,21 @@
 import assert from "node:assert/strict";
 import dns, { type LookupAddress } from "node:dns";
 import { getEventListeners, once } from "node:events";
+import type { ServerResponse } from "node:http";
 import { createServer } from "node:https";
 import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
+import { promiseHooks } from "node:v8";
 
-import { GatewayPool } from "../src/gateways.js";
+import { GatewayPool, HEDGE_DELAY_MS } from "../src/gateways.js";
 import { Health } from "../src/health.js";
+import { HostResolver } from "../src/host_resolver.js";
 import { Client } from "../src/index.js";
-import { Transport } from "../src/transport.js";
+import { ATTEMPT_TIMEOUT_MS, Transport } from "../src/transport.js";
 import { createFixture, type MockGateway } from "./mock_gateway.js";
+
+const DELETION_EVENT = "event: deleted\ndata: {}\n\n";
 
 function formatUrl(host: string, gateway: MockGateway | undefined): string {
   return `http://${host}:${(gateway?.server.address() as AddressInfo).port}`;
@@ -83,6 +88,48 @@ test("one slow lookup serves later attempts and connections", async (context) =>
   assert.equal(callbacks.length, 2);
 });
 
+test("a name keeps its addresses until a lookup finds that it does not exist", async (context) => {
+  const codes = [undefined, "EAI_AGAIN", "EAI_AGAIN", "ENOTFOUND", "EAI_AGAIN"];
+  const { lookUpHost } = new HostResolver();
+  const results = [];
+  for (const code of codes) {
+    type Callback = (error: object | null, addresses?: LookupAddress[]) => void;
+    const { mock } = context.mock.method(dns, "lookup", (_: string, __: object, done: Callback) =>
+      code ? done({ code }) : done(null, [{ address: "192.0.2.1", family: 4 }]),
+    );
+    results.push(
+      await new Promise((resolve) =>
+        lookUpHost("gateway.test", {}, (error, address) => resolve(error?.code ?? address)),
+      ),
+    );
+    mock.restore();
+  }
+  assert.deepEqual(results, ["192.0.2.1", "192.0.2.1", "192.0.2.1", "ENOTFOUND", "EAI_AGAIN"]);
+});
+
+test(
+  "a stream with heartbeats ends only if its own process is unready",
+  { timeout: 20_000 },
+  async (context) => {
+    for (const instance of ["probed", "other"]) {
+      const { client, receiveRequest } = await createFixture(context, 2);
+      const event = client.subscribe("sale").next();
+      const { gateway, response } = await receiveRequest();
+      response.setHeader("Gateway-Instance", instance);
+      startStream(response, 250);
+      for (let count = 0; !response.closed && (instance === "probed" || count < 30); count++) {
+        response.write(":\n\n");
+        await sleep(50);
+        gateway.probeStatus = 503;
+      }
+      assert.equal(response.closed, instance === "probed");
+      response.end();
+      (await receiveRequest()).sendReply(200, DELETION_EVENT);
+      assert.equal((await event).value?.type, "deleted");
+    }
+  },
+);
+
 test("a subscription infers a resumption only from its stream", async (context) => {
   const { client, serveRequests } = await createFixture(context);
   const alarm = ': state sold_out\n\nevent: sold_out\ndata: {"state":"sold_out"}\n\n';
@@ -105,67 +152,94 @@ test("a subscription infers a resumption only from its stream", async (context) 
   assert.deepEqual(types, ["sold_out", "holds_paused", "holds_resumed", "deleted"]);
 });
 
-test(
+/** `serveRequests` returns the response on which the subscription must receive the deletion. */
+function testSubscription(
+  name: string,
+  serveRequests: (receiveResponse: () => Promise<ServerResponse>) => Promise<ServerResponse>,
+): void {
+  test(name, { timeout: 10_000 }, async (context) => {
+    const { client, receiveRequest } = await createFixture(context);
+    const event = client.subscribe("sale").next();
+    (await serveRequests(async () => (await receiveRequest()).response)).end(DELETION_EVENT);
+    assert.equal((await event).value?.type, "deleted");
+  });
+}
+
+function startStream(response: ServerResponse, heartbeatIntervalMs: number): ServerResponse {
+  response.writeHead(200, { "Heartbeat-Interval-Ms": heartbeatIntervalMs }).flushHeaders();
+  return response;
+}
+
+/** Returns the response to the first request, which a retry would have closed. */
+async function receiveCopies(receiveResponse: () => Promise<ServerResponse>, copyCount: number) {
+  const first = await receiveResponse();
+  for (let count = 0; count < copyCount; count++) {
+    await receiveResponse();
+  }
+  return first;
+}
+
+testSubscription(
   "a subscription leaves a stream without heartbeats although probes succeed",
-  { timeout: 10_000 },
-  async (context) => {
-    const { client, receiveRequest } = await createFixture(context);
-    const event = client.subscribe("sale").next();
-    (await receiveRequest()).response
-      .writeHead(200, { "Heartbeat-Interval-Ms": 250 })
-      .flushHeaders();
-    (await receiveRequest()).sendReply(200, "event: deleted\ndata: {}\n\n");
-    assert.equal((await event).value?.type, "deleted");
+  async (receiveResponse) => {
+    startStream(await receiveResponse(), 250);
+    return receiveResponse();
   },
 );
 
-test(
+testSubscription(
   "a subscription keeps a stream with a longer heartbeat interval",
-  { timeout: 10_000 },
-  async (context) => {
-    const { client, receiveRequest } = await createFixture(context);
-    const event = client.subscribe("sale").next();
-    const { response } = await receiveRequest();
-    response.writeHead(200, { "Heartbeat-Interval-Ms": 15_000 }).flushHeaders();
-    setTimeout(() => response.end("event: deleted\ndata: {}\n\n"), 1500);
-    assert.equal((await event).value?.type, "deleted");
-  },
+  async (receiveResponse) => sleep(1500, startStream(await receiveResponse(), 15_000)),
 );
 
-test(
+testSubscription(
   "a subscription probes the process of a stream without short heartbeats",
-  { timeout: 10_000 },
-  async (context) => {
-    const { client, receiveRequest } = await createFixture(context);
-    const event = client.subscribe("sale").next();
-    (await receiveRequest()).response.writeHead(200, { "Gateway-Instance": "own" }).flushHeaders();
+  async (receiveResponse) => {
+    (await receiveResponse()).writeHead(200, { "Gateway-Instance": "own" }).flushHeaders();
     const ports = [];
     for (const instance of ["other", "own", "own"]) {
-      const { response } = await receiveRequest();
+      const response = await receiveResponse();
       assert.equal(response.req.url, "/v1/instance");
       ports.push(response.req.socket.remotePort);
       response.writeHead(200, { "Gateway-Instance": instance }).end();
     }
     assert.deepEqual([ports[0] === ports[1], ports[1] === ports[2]], [false, true]);
-    assert.equal((await receiveRequest()).response.req.url, "/v1/instance");
-    (await receiveRequest()).sendReply(200, "event: deleted\ndata: {}\n\n");
-    assert.equal((await event).value?.type, "deleted");
+    assert.equal((await receiveResponse()).req.url, "/v1/instance");
+    return receiveResponse();
   },
 );
 
-test(
-  "a subscription sends copies of an unanswered request",
-  { timeout: 10_000 },
-  async (context) => {
-    const { client, receiveRequest } = await createFixture(context);
-    const event = client.subscribe("sale").next();
-    const first = await receiveRequest();
-    await receiveRequest();
-    // The first request is still in flight, which it would not be before a retry.
-    first.sendReply(200, "event: deleted\ndata: {}\n\n");
-    assert.equal((await event).value?.type, "deleted");
+testSubscription("a subscription sends copies of an unanswered request", (receiveResponse) =>
+  receiveCopies(receiveResponse, 1),
+);
+
+testSubscription(
+  "a reconnection after a silent stream sends more copies",
+  async (receiveResponse) => {
+    startStream(await receiveResponse(), 250);
+    // With one copy for each HEDGE_DELAY_MS, the first request would time out before these arrive.
+    return receiveCopies(receiveResponse, ATTEMPT_TIMEOUT_MS / HEDGE_DELAY_MS + 1);
   },
 );
+
+testSubscription("repeated heartbeats create no promises", async (receiveResponse) => {
+  const heartbeatCount = 200;
+  const response = startStream(await receiveResponse(), 250);
+  let promiseCount = 0;
+  const stopCounting = promiseHooks.onInit(() => promiseCount++) as () => void;
+  await new Promise<void>((resolve) => {
+    let count = 0;
+    const sendHeartbeat = () => {
+      response.write(":\n\n");
+      setTimeout(++count < heartbeatCount ? sendHeartbeat : resolve, 2);
+    };
+    sendHeartbeat();
+  });
+  stopCounting();
+  // The start of the stream and the probes create some.
+  assert(promiseCount < 5 * heartbeatCount, `${promiseCount} promises`);
+  return response;
+});
 
 test("a lost connection is retried with rejectUnauthorized: false", async (context) => {
   // A pre-shared key leaves the server without a certificate that could be verified.

@@ -81,8 +81,9 @@ Bytes Connection::encode_event_stream_header(bool is_chunked, Persistence persis
   header.append("X-Accel-Buffering: no\r\n");
   if (const auto heartbeat_interval = select_heartbeat_interval(requested_interval)) {
     header.append(fmt::format("Heartbeat-Interval-Ms: {}\r\n", *heartbeat_interval / 1ms));
-    // Any process of the port can answer the client's probes, so it must know which one to probe.
-    if (heartbeat_interval != requested_interval && is_port_shared()) {
+    // Behind a proxy or a shared port, any process can answer the client's probes. Without short
+    // heartbeats the client searches for this one, which needs connections that stay with it.
+    if (heartbeat_interval == requested_interval || is_port_shared()) {
       header.append(server_.get_instance_header());
     }
   }

@@ -227,7 +227,10 @@ void NodeServer::add_operational_routes() {
         : store_ ? "the replica is not initialized, or has not recovered or repaired its data"
                  : "the node has no parent, has not synchronized with the root or is cut off from "
                    "a shard";
-    return http::create_problem_response({.status = 503, .code = "unavailable", .detail = detail});
+    http::Response response =
+        http::create_problem_response({.status = 503, .code = "unavailable", .detail = detail});
+    response.extra_headers += http_server_.get_instance_header();
+    return response;
   };
   add_route("/readyz", Access::kPublic, check_readiness);
   if (options_.id.role == Role::kGateway) {
