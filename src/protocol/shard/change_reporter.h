@@ -6,6 +6,7 @@
 #include <set>
 #include <vector>
 
+#include "base/block_queue.h"
 #include "protocol/shard/ledger.h"
 #include "protocol/tree/downlink.h"
 
@@ -67,7 +68,7 @@ class ChangeReporter {
   bool needs_report_ = false;
   std::deque<PendingReport> pending_reports_;
   bool has_timed_out_ = false;
-  std::deque<DelayedAnswer> answers_;
+  BlockQueue<DelayedAnswer> answers_;
   std::size_t body_size_ = 0;
   std::uint64_t timeout_count_ = 0;
 };

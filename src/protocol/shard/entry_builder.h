@@ -5,6 +5,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/block_queue.h"
 #include "protocol/raft/replica.h"
 #include "protocol/shard/origin_run.h"
 #include "protocol/shard/shard_operations.h"
@@ -153,7 +154,7 @@ class EntryBuilder {
   std::optional<RootTick> unlogged_tick_;
   TimePoint deadline_ = kNever;
   std::deque<OriginRun> origins_;
-  std::deque<std::uint64_t> key_hashes_;
+  BlockQueue<std::uint64_t> key_hashes_;
 };
 
 }  // namespace tallytree

@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 
+#include "base/block_queue.h"
 #include "protocol/shard/commit_prober.h"
 #include "protocol/shard/offer_announcements.h"
 #include "protocol/shard/return_budget.h"
@@ -115,7 +116,7 @@ class HoldServer {
   std::map<SaleId, Progress> progress_;
   std::set<SaleId> changed_sales_;
   // In log order.
-  std::deque<PendingChange> pending_changes_;
+  BlockQueue<PendingChange> pending_changes_;
   ReturnBudget return_budget_{replica_};
   ServiceClock clock_;
   ServiceProber prober_{replica_, root_, clock_};

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/shard/shard_state.h"
+#include "unit/base/heap_growth.h"
 #include "unit/tree/cpu_environment.h"
 
 namespace tallytree {
@@ -138,6 +139,18 @@ TEST_F(ChangeReporterTest, BoundsTheSizeOfDelayedAnswers) {
   EXPECT_THAT(take_statuses(), ElementsAre(Status::kUnavailable));
   reporter.handle_acknowledgement({take_report().value().number});
   EXPECT_TRUE(reporter.has_answer_capacity());
+}
+
+TEST_F(ChangeReporterTest, DelayedAnswersShareTheirAllocations) {
+  constexpr int kAnswerCount = 1000;
+  void_key({1, 4});
+  // Alternating statuses form no run, like the grants of unrelated confirmations.
+  const auto delay_answer = [this](int index) {
+    send_answer(index % 2 == 0 ? Status::kOk : Status::kVoided);
+  };
+  EXPECT_LE(count_heap_increases(kAnswerCount, delay_answer), kAnswerCount / 20);
+  reporter.handle_acknowledgement({take_report().value().number});
+  EXPECT_EQ(take_statuses().size(), kAnswerCount);
 }
 
 }  // namespace

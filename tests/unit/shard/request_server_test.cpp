@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 
 #include "protocol/shard/commit_handler.h"
+#include "protocol/shard/hold_queries.h"
+#include "unit/base/heap_growth.h"
 #include "unit/raft/scripted_replica.h"
 #include "unit/tree/cpu_environment.h"
 
@@ -197,6 +199,35 @@ TEST_F(RequestServerTest, ClosedSaleMayOfferUntilItsProposedTimerCommandIsApplie
   EXPECT_TRUE(holds.has_late_offer(sale.get_record()));
   apply_entry(timer_entry);
   EXPECT_FALSE(holds.has_late_offer(sale.get_record()));
+}
+
+TEST_F(RequestServerTest, PendingConfirmationsShareTheirAllocations) {
+  constexpr int kKeyCount = 900;
+  SaleServer& sale = *sales.find_sale(kSaleId);
+  SaleRecord record = sale.get_record();
+  ++record.version;
+  record.settings.hold_seconds = 600;
+  directory.store_record(record);
+  const auto send_request = [this](const Request& request) {
+    server.handle_requests(kClaimOrigin, std::array{ByteView(encode(request))});
+  };
+  for (int index = 0; index < kKeyCount; ++index) {
+    send_request(ClaimRequest{kSaleId, 1, std::to_string(index)});
+  }
+  apply_entry(propose_entry({}));
+  const Block block{.range = {0, kKeyCount}, .first_seat = 1};
+  holds.prepare_block(sale, block);
+  ASSERT_TRUE(sale.handle_block(block));
+  apply_entry(propose_entry({}));
+
+  const Ledger& ledger = sale.get_ledger();
+  const WallTime expires_at = find_expiry_time(ledger, 0).value();
+  const auto confirm_key = [&](int index) {
+    send_request(HoldRequest{kSaleId, HoldAction::kConfirm, std::to_string(index), expires_at});
+  };
+  EXPECT_LE(count_heap_increases(kKeyCount, confirm_key), kKeyCount / 20);
+  apply_entry(propose_entry({}));
+  EXPECT_EQ(get_hold_status(ledger, kKeyCount - 1), HoldStatus::kConfirmed);
 }
 
 }  // namespace
