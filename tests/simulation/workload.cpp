@@ -162,7 +162,7 @@ void Workload::add_queries(const std::vector<Claim>& claims) {
   const Scenario& scenario = context_.scenario;
   const std::string& sale = claims.front().sale;
   for (int count = scenario.has_reads ? random_.draw_element({3, 20}) : 0; count > 0; --count) {
-    schedule_operation(draw_time(), ReadSale{sale}, random_.draw_integer(0, 1));
+    schedule_operation(draw_time(), ReadSale{sale, count % 3 == 0}, random_.draw_integer(0, 1));
   }
   for (int count = scenario.has_voids ? random_.draw_integer(1, 5) : 0; count > 0; --count) {
     schedule_operation(draw_time(), VoidKey{sale, random_.draw_element(claims).key, kActor,

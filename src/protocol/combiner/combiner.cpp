@@ -102,6 +102,10 @@ void Combiner::handle_run(const ReceivedRun& run, TimePoint now) {
   for (const ByteView request : run.split_requests()) {
     if (is_receipt_lane(origin.lane) && is_request_of_type<FilterRequest>(request)) {
       filter_chunks_.handle_request(origin, request, now);
+    } else if (is_request_of_type<ReadRequest>(request)) {
+      // The root times its answer by the deadline, so this start time reproduces the child's.
+      const TimePoint start_time = run.deadline - kRequestTimeout + uplink_.get_reply_margin();
+      uplink_.submit_request(origin.lane, origin, request, std::min(start_time, now));
     } else {
       uplink_.submit_request(origin.lane, origin, request, now);
     }

@@ -116,6 +116,8 @@ struct ResolveSale {  // kOk, with a SaleRecord confirmed by the root.
 };
 struct ReadSale {  // kOk, with a SaleReading.
   std::string sale;
+  // See ReadRequest.
+  bool is_urgent = false;
 };
 struct ListSales {};  // kOk, with the SaleRecords of the sales that are not deleted.
 // kGranted, with a ClaimResult that has no delivery; in a sale with holds, kOk with a ClaimState;

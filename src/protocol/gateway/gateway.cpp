@@ -249,7 +249,8 @@ void Gateway::submit_operation(RequestToken token, Operation operation, TimePoin
   const SaleRecord* record = read == nullptr ? nullptr : find_sale(read->sale);
   if (record != nullptr && record->state != SaleState::kDeleted) {
     const LaneIndex lane = get_request_lane(kRootGroup);
-    const Bytes request = encode(kVariantTag<Request, ReadRequest>, ReadRequest{record->id});
+    const Bytes request =
+        encode(kVariantTag<Request, ReadRequest>, ReadRequest{record->id, read->is_urgent});
     uplink_.submit_request(lane, {.link = kOperationSource, .lane = lane, .sequence = token},
                            request, tasks_.get_time());
     return;

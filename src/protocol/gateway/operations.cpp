@@ -37,8 +37,9 @@ void use_any_record(TaskRunner& runner, const TaskPointer& task, const std::stri
 }
 
 // Finishes `task` with a reading, or with `deleted_status` if the sale has been deleted.
-void read_sale(TaskRunner& runner, const TaskPointer& task, SaleId sale_id, Status deleted_status) {
-  runner.send_request(task, kRootGroup, ReadRequest{sale_id},
+void read_sale(TaskRunner& runner, const TaskPointer& task, ReadRequest request,
+               Status deleted_status) {
+  runner.send_request(task, kRootGroup, request,
                       [&runner, task, deleted_status](const Answer& answer) {
                         runner.finish_task(*task, answer.status == Status::kUnknownSale
                                                       ? OperationResult{deleted_status}
@@ -237,7 +238,7 @@ void finish_control(TaskRunner& runner, const TaskPointer& task, SaleId sale_id,
           std::make_unique<OperationResult>(OperationResult{Status::kOk, *record});
     }
     // kUnknownSale would deny that the action has taken effect.
-    read_sale(runner, task, sale_id, Status::kIndeterminate);
+    read_sale(runner, task, {.sale_id = sale_id, .is_urgent = true}, Status::kIndeterminate);
   }
 }
 
@@ -281,9 +282,10 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ResolveSal
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const ReadSale& operation) {
-  use_any_record(runner, task, operation.sale, [&runner, task](const SaleRecord& record) {
-    read_sale(runner, task, record.id, Status::kUnknownSale);
-  });
+  use_any_record(runner, task, operation.sale,
+                 [&runner, task, is_urgent = operation.is_urgent](const SaleRecord& record) {
+                   read_sale(runner, task, {record.id, is_urgent}, Status::kUnknownSale);
+                 });
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const ListSales& /*operation*/) {

@@ -35,7 +35,7 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
   // The read fixes the last seat, and makes every shard wait for the receipts up to it.
   void start_collection() {
     runner_.send_request(
-        task_, kRootGroup, ReadRequest{record_.id},
+        task_, kRootGroup, ReadRequest{.sale_id = record_.id, .is_urgent = true},
         [self = shared_from_this()](const Answer& answer) { self->handle_reading(answer); });
   }
 

@@ -47,8 +47,7 @@ RootLeader::RootLeader(const Context& context, raft::Term term)
   for (const auto& [version, record] : context_.state.get_directory().get_records()) {
     used_shard_count_ = std::max(used_shard_count_, record->shard_count);
     if (is_alarm_pending(*record)) {
-      // The previous leader's settlement has used up an unknown part of the alarm's time.
-      propose_command(AlarmCommand{record->id});
+      inherited_alarms_.push_back(record->id);
     }
     if (record->state == SaleState::kPaused && has_holds(record->settings) && !record->paused_at) {
       format2_paused_sales_.push_back(record->id);
@@ -57,10 +56,13 @@ RootLeader::RootLeader(const Context& context, raft::Term term)
   }
 }
 
-void RootLeader::handle_request(const Origin& origin, ByteView request, TimePoint now) {
+void RootLeader::handle_request(const Origin& origin, ByteView request, TimePoint deadline,
+                                TimePoint now) {
   const auto decoded = decode<Request>(request);
   if (const auto* read = std::get_if<ReadRequest>(&decoded)) {
-    reads_.add_item({read->sale_id, origin});
+    const TimePoint answer_time =
+        std::min(deadline - kReadAnswerMargin, read->is_urgent ? now + kDeliveryTimeout : kNever);
+    reads_.add_item({*read, {origin, answer_time}});
   } else if (std::holds_alternative<SyncRequest>(decoded)) {
     sync_requests_.add_item(origin);
   } else if (const auto* creation = std::get_if<CreateRequest>(&decoded)) {
@@ -105,9 +107,7 @@ TimePoint RootLeader::flush(TimePoint now) {
     start_reads(now);
   }
   answer_closes();
-  for (const SaleId sale_id : std::exchange(sealed_sales_, {})) {
-    settlements_.start_alarm(sale_id, now);
-  }
+  start_alarms(now);
   for (const SaleId sale_id : settlements_.flush(now)) {
     propose_command(AlarmCommand{sale_id});
   }
@@ -350,11 +350,29 @@ void RootLeader::propose_detected_loss() {
 }
 
 void RootLeader::start_reads(TimePoint now) {
-  std::map<SaleId, std::vector<Origin>> readers_by_sale;
+  std::map<ReadRequest, std::vector<Settlements::Reader>> readers_by_request;
   reads_.release_confirmed(
-      [&](const auto& read) { readers_by_sale[read.first].push_back(read.second); });
-  for (auto& [sale_id, readers] : readers_by_sale) {
-    settlements_.start_read(sale_id, std::move(readers), now);
+      [&](const auto& read) { readers_by_request[read.first].push_back(read.second); });
+  for (auto& [request, readers] : readers_by_request) {
+    settlements_.start_read(request, std::move(readers), now);
+  }
+}
+
+// The waits are measured from the last grant, so neither a slow commit nor a failover adds to them.
+void RootLeader::start_alarms(TimePoint now) {
+  const auto get_grant_age = [&](SaleId sale_id) -> Duration {
+    const WallTime grant_time = context_.state.get_directory().find_by_id(sale_id)->sealed_at;
+    const WallTime time = context_.replica.get_clock().estimate_time(now);
+    return std::min<WallTime>(std::max(time, grant_time) - grant_time, kMaxAlarmWait / 1us) * 1us;
+  };
+  // No winner has a reply before the commit, however long that took.
+  for (const SaleId sale_id : std::exchange(sealed_sales_, {})) {
+    settlements_.start_alarm(sale_id,
+                             std::max(kMaxAlarmWait - get_grant_age(sale_id), kTargetDelay), now);
+  }
+  // The previous leader's clock may have been ahead, and another failover may follow.
+  for (const SaleId sale_id : std::exchange(inherited_alarms_, {})) {
+    settlements_.start_alarm(sale_id, kDeliveryTimeout - get_grant_age(sale_id), now);
   }
 }
 

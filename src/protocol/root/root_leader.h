@@ -32,7 +32,7 @@ class RootLeader final : private RootObserver {
   RootLeader& operator=(const RootLeader&) = delete;
 
   [[nodiscard]] raft::Term get_term() const override { return term_; }
-  void handle_request(const Origin& origin, ByteView request, TimePoint now);
+  void handle_request(const Origin& origin, ByteView request, TimePoint deadline, TimePoint now);
   void handle_shard_messages(std::uint8_t shard, LinkKey link, ByteView messages, TimePoint now);
   // While this is set, or a shard reports the same, new sales are refused.
   void set_memory_full(bool is_full) { full_groups_[kRootGroup] = is_full; }
@@ -99,6 +99,7 @@ class RootLeader final : private RootObserver {
   void acknowledge_changes();
   void propose_detected_loss();
   void start_reads(TimePoint now);
+  void start_alarms(TimePoint now);
   void propose_cut(TimePoint now);
   [[nodiscard]] bool exceeds_memory_budget(const RootCommand& command) const;
   void propose_admin_commands(TimePoint now);
@@ -128,7 +129,9 @@ class RootLeader final : private RootObserver {
   std::uint32_t cut_count_ = 0;
   std::uint8_t used_shard_count_ = 0;
   std::vector<SaleId> sealed_sales_;
-  ReadQueue<std::pair<SaleId, Origin>> reads_;
+  // The sales whose alarm was pending at the start of this term.
+  std::vector<SaleId> inherited_alarms_;
+  ReadQueue<std::pair<ReadRequest, Settlements::Reader>> reads_;
   ReadQueue<Origin> sync_requests_;
   ReadQueue<std::function<void()>> confirmed_actions_;
   std::deque<AdminCommand> queued_commands_;

@@ -97,7 +97,7 @@ void RootNode::handle_run(const ReceivedRun& run, TimePoint now) {
   }
   Origin origin = run.origin;
   for (const ByteView request : run.split_requests()) {
-    leader_->handle_request(origin, request, now);
+    leader_->handle_request(origin, request, run.deadline, now);
     ++origin.sequence;
   }
 }

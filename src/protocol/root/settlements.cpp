@@ -1,6 +1,7 @@
 #include "protocol/root/settlements.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace tallytree {
@@ -22,19 +23,26 @@ bool can_end_by_receipts(const SaleReading& reading) {
 
 }  // namespace
 
-void Settlements::start_read(SaleId sale_id, std::vector<Origin> readers, TimePoint now) {
-  if (const auto refusal = find_refusal(sale_id)) {
+TimePoint Settlements::PendingAlarm::get_due_time() const {
+  return std::min(deadline, std::max(transit_end_time, last_receipt_time + kAlarmIdleTimeout));
+}
+
+void Settlements::start_read(const ReadRequest& request, std::vector<Reader> readers,
+                             TimePoint now) {
+  if (const auto refusal = find_refusal(request.sale_id)) {
     send_answers(readers, {*refusal});
   } else {
-    start_settlement(*state_.get_directory().find_by_id(sale_id), std::move(readers), now);
+    start_settlement(*state_.get_directory().find_by_id(request.sale_id), std::move(readers),
+                     request.is_urgent, now);
   }
 }
 
-void Settlements::start_alarm(SaleId sale_id, TimePoint now) {
+void Settlements::start_alarm(SaleId sale_id, Duration max_wait, TimePoint now) {
   const SaleRecord& record = *state_.get_directory().find_by_id(sale_id);
   if (is_alarm_pending(record)) {
-    start_settlement(record, {}, now);
-    sales_.at(sale_id)->alarm_time = now + kDeliveryTimeout;
+    Sale& sale = get_or_create_sale(record);
+    sale.alarm = PendingAlarm{now + max_wait, now + kDeliveryTimeout, now};
+    sale.poll_time = now;
   }
 }
 
@@ -96,6 +104,10 @@ void Settlements::refuse_obsolete_reads() {
       for (const Settlement& settlement : std::exchange(sale->settlements, {})) {
         send_answers(settlement.readers, {*refusal});
       }
+      for (const auto& [time, settlement] : std::exchange(sale->waiting_settlements, {})) {
+        send_answers(settlement.readers, {*refusal});
+      }
+      sale->alarm.reset();
     }
   }
 }
@@ -105,36 +117,54 @@ std::vector<SaleId> Settlements::flush(TimePoint now) {
   deadline_ = kNever;
   for (auto entry = sales_.begin(); entry != sales_.end();) {
     Sale& sale = *entry->second;
-    flush_sale(sale, now);
-    if (sale.alarm_time <= now) {
-      sale.alarm_time = kNever;
-      due_alarms.push_back(entry->first);
+    flush_queue(sale, now);
+    flush_waiting_settlements(sale, now);
+    if (std::exchange(sale.flushed_receipt_count, sale.receipt_count) != sale.receipt_count &&
+        sale.alarm) {
+      sale.alarm->last_receipt_time = now;
     }
-    deadline_ = std::min(deadline_, sale.alarm_time);
-    entry = sale.settlements.empty() ? sales_.erase(entry) : std::next(entry);
+    const TimePoint alarm_time = sale.alarm ? sale.alarm->get_due_time() : kNever;
+    if (alarm_time <= now) {
+      sale.alarm.reset();
+      due_alarms.push_back(entry->first);
+    } else {
+      deadline_ = std::min(deadline_, alarm_time);
+    }
+    poll_sale(entry->first, sale, now);
+    if (!sale.settlements.empty()) {
+      deadline_ = std::min(deadline_, sale.settlements.front().start_time + kRequestTimeout);
+    }
+    const bool is_idle = sale.settlements.empty() && sale.poll_time == kNever;
+    entry = is_idle ? sales_.erase(entry) : std::next(entry);
   }
   return due_alarms;
 }
 
-void Settlements::start_settlement(const SaleRecord& record, std::vector<Origin> readers,
-                                   TimePoint now) {
+Settlements::Sale& Settlements::get_or_create_sale(const SaleRecord& record) {
   std::unique_ptr<Sale>& sale = sales_[record.id];
   if (!sale) {
     sale = std::make_unique<Sale>();
     sale->receipt_counts.resize(record.shard_count);
   }
-  const GroupMask shards = get_group_bit(record.shard_count) - 1;
-  Settlement& settlement =
-      sale->settlements.emplace_back(Settlement{.id = ++last_settle_id_,
-                                                .start_time = now,
-                                                .reading = {.sale_id = record.id,
-                                                            .state = get_seat_state(record),
-                                                            .settings = record.settings,
-                                                            .paused_at = record.paused_at,
-                                                            .added_count = record.added_count},
-                                                .shards_without_reply = shards,
-                                                .unsettled_shards = shards,
-                                                .readers = std::move(readers)});
+  return *sale;
+}
+
+void Settlements::start_settlement(const SaleRecord& record, std::vector<Reader> readers,
+                                   bool is_urgent, TimePoint now) {
+  Sale& sale = get_or_create_sale(record);
+  std::ranges::sort(readers, std::greater(), &Reader::answer_time);
+  Settlement settlement{.start_time = now,
+                        .reading = {.sale_id = record.id,
+                                    .state = get_seat_state(record),
+                                    .settings = record.settings,
+                                    .paused_at = record.paused_at,
+                                    .added_count = record.added_count},
+                        .shards_without_reply = get_group_bit(record.shard_count) - 1,
+                        .readers = std::move(readers),
+                        .is_urgent = is_urgent};
+  settlement.is_final =
+      is_urgent || (!settlement.readers.empty() && get_step_time(settlement) <= now);
+  settlement.is_for_alarm = settlement.readers.empty() && sale.alarm;
   for (const Allocation::ShardPrefix& prefix : state_.get_allocations().at(record.id).shards) {
     replace_counts(settlement.totals, settlement.shards.emplace_back(),
                    {.granted = prefix.served_length.get_value()});
@@ -142,8 +172,16 @@ void Settlements::start_settlement(const SaleRecord& record, std::vector<Origin>
   if (has_holds(record.settings)) {
     add_hold_prefixes(settlement);
   }
-  for (std::uint8_t shard = 0; shard < record.shard_count; ++shard) {
-    send_request(shard, *sale, settlement);
+  queue_settlement(sale, std::move(settlement));
+}
+
+void Settlements::queue_settlement(Sale& sale, Settlement settlement) {
+  const auto shard_count = static_cast<std::uint8_t>(sale.receipt_counts.size());
+  settlement.id = ++last_settle_id_;
+  settlement.unsettled_shards = get_group_bit(shard_count) - 1;
+  sale.settlements.push_back(std::move(settlement));
+  for (std::uint8_t shard = 0; shard < shard_count; ++shard) {
+    send_request(shard, sale, sale.settlements.back());
   }
 }
 
@@ -164,7 +202,8 @@ void Settlements::send_request(std::uint8_t shard, const Sale& sale, const Settl
   SettleRequest request{.settle_id = settlement.id,
                         .first_open_id = sale.settlements.front().id,
                         .prefix = {reading.sale_id, LedgerIndex(settlement.shards[shard].granted)},
-                        .is_draining = reading.state == SaleState::kPaused || reading.paused_at};
+                        .is_draining = reading.state == SaleState::kPaused || reading.paused_at,
+                        .is_final = settlement.is_final};
   if (!settlement.holds.empty()) {
     request.prefix.length = std::max(request.prefix.length, settlement.holds[shard].served_length);
     request.offers = settlement.holds[shard].offers;
@@ -172,46 +211,102 @@ void Settlements::send_request(std::uint8_t shard, const Sale& sale, const Settl
   sessions_.send_message(shard, request);
 }
 
-TimePoint Settlements::get_end_time(const Sale& sale, const Settlement& settlement) const {
-  if (settlement.shards_without_reply != 0) {
-    return kNever;
+bool Settlements::is_exact(const Sale& sale, const Settlement& settlement) {
+  if (settlement.unsettled_shards == 0 && settlement.totals.unconfirmed == 0) {
+    return true;
   }
-  const SeatCount count = settlement.totals.granted - settlement.totals.gaps;
-  const bool uses_receipts = !settlement.readers.empty() && can_end_by_receipts(settlement.reading);
-  if (uses_receipts && sale.receipt_count >= count) {
-    return settlement.start_time;
-  }
-  if (settlement.unsettled_shards != 0) {
-    return kNever;
-  }
-  // Later seats make up for the unconfirmed ones, unless the sale is too slow for that.
-  const bool awaits_later_seats =
-      uses_receipts && settlement.totals.unconfirmed > 0 &&
-      sale.receipt_count + settlement.totals.recent >= count &&
-      get_seat_state(*state_.get_directory().find_by_id(settlement.reading.sale_id)) ==
-          SaleState::kOpen;
-  return settlement.start_time + (awaits_later_seats ? kDeliveryTimeout : 0ms);
+  // The receipt of one winner does not show that another has its reply.
+  return settlement.shards_without_reply == 0 && !settlement.is_for_alarm &&
+         can_end_by_receipts(settlement.reading) &&
+         sale.receipt_count >= settlement.totals.granted - settlement.totals.gaps;
 }
 
-// A later settlement has longer prefixes, so it has no reason to end before an earlier one.
-void Settlements::flush_sale(Sale& sale, TimePoint now) {
+bool Settlements::expects_receipts(const Sale& sale, const Settlement& settlement) const {
+  const PrefixCounts& totals = settlement.totals;
+  return can_end_by_receipts(settlement.reading) &&
+         sale.receipt_count + totals.recent >= totals.granted - totals.gaps &&
+         get_seat_state(*state_.get_directory().find_by_id(settlement.reading.sale_id)) ==
+             SaleState::kOpen;
+}
+
+TimePoint Settlements::get_step_time(const Settlement& settlement) {
+  return settlement.readers.back().answer_time - (settlement.is_final ? 0ms : kFinalSettleTime);
+}
+
+// The shards settle the requests in this order too.
+void Settlements::flush_queue(Sale& sale, TimePoint now) {
   for (; !sale.settlements.empty(); sale.settlements.pop_front()) {
-    const Settlement& settlement = sale.settlements.front();
-    const TimePoint end_time = get_end_time(sale, settlement);
-    const TimePoint deadline = std::min(end_time, settlement.start_time + kRequestTimeout);
-    if (now < deadline) {
-      deadline_ = std::min(deadline_, deadline);
+    Settlement& settlement = sale.settlements.front();
+    if (settlement.unsettled_shards == 0 || is_exact(sale, settlement)) {
+      finish_settlement(sale, std::move(settlement), now);
+    } else if (now < settlement.start_time + kRequestTimeout) {
       return;
     }
-    if (settlement.readers.empty() && sale.alarm_time != kNever) {
-      sale.alarm_time = now;
-    } else if (end_time <= now) {
-      answer_readers(settlement);
+  }
+}
+
+void Settlements::finish_settlement(Sale& sale, Settlement settlement, TimePoint now) {
+  const bool has_exact_count = is_exact(sale, settlement);
+  if (settlement.is_for_alarm && sale.alarm) {
+    (has_exact_count ? sale.alarm->deadline : sale.alarm->transit_end_time) = now;
+  }
+  // A settlement that is queued again is final, so any other is newer than every waiting one.
+  if (has_exact_count && !settlement.is_final) {
+    for (const auto& [time, waiting] : std::exchange(sale.waiting_settlements, {})) {
+      answer_readers(settlement, waiting.readers);
+    }
+  }
+  if (settlement.readers.empty()) {
+    return;
+  }
+  if (has_exact_count || (settlement.is_urgent && !expects_receipts(sale, settlement))) {
+    answer_readers(settlement, settlement.readers);
+  } else {
+    const TimePoint step_time = get_step_time(settlement);
+    sale.waiting_settlements.emplace(step_time, std::move(settlement));
+  }
+}
+
+void Settlements::flush_waiting_settlements(Sale& sale, TimePoint now) {
+  auto& waiting = sale.waiting_settlements;
+  while (!waiting.empty()) {
+    const bool has_exact_count = is_exact(sale, waiting.begin()->second);
+    if (!has_exact_count && now < waiting.begin()->first) {
+      deadline_ = std::min(deadline_, waiting.begin()->first);
+      return;
+    }
+    Settlement settlement = std::move(waiting.extract(waiting.begin()).mapped());
+    if (!has_exact_count && !std::exchange(settlement.is_final, true)) {
+      queue_settlement(sale, std::move(settlement));
+      continue;
+    }
+    std::vector<Reader>& readers = settlement.readers;
+    const auto first_due = std::ranges::partition_point(readers, [&](const Reader& reader) {
+      return !has_exact_count && reader.answer_time > now;
+    });
+    answer_readers(settlement, {first_due, readers.end()});
+    readers.erase(first_due, readers.end());
+    if (!readers.empty()) {
+      finish_settlement(sale, std::move(settlement), now);
     }
   }
 }
 
-void Settlements::answer_readers(const Settlement& settlement) {
+// Each poll also makes the shards report their receipts for another kDeliveryTimeout.
+void Settlements::poll_sale(SaleId sale_id, Sale& sale, TimePoint now) {
+  if (sale.waiting_settlements.empty() && !sale.alarm) {
+    sale.poll_time = kNever;
+    return;
+  }
+  if (sale.poll_time <= now) {
+    start_settlement(*state_.get_directory().find_by_id(sale_id), {}, false, now);
+    sale.poll_time = kNever;
+  }
+  sale.poll_time = std::min(sale.poll_time, now + kSettlePollInterval);
+  deadline_ = std::min(deadline_, sale.poll_time);
+}
+
+void Settlements::answer_readers(const Settlement& settlement, std::span<const Reader> readers) {
   SaleReading reading = settlement.reading;
   reading.granted = settlement.totals.granted;
   reading.gaps = settlement.totals.gaps;
@@ -230,7 +325,7 @@ void Settlements::answer_readers(const Settlement& settlement) {
         state_.get_directory().find_by_id(reading.sale_id)->settings.waitlist_capacity;
   }
   const Bytes body = encode(reading);
-  send_answers(settlement.readers, {.status = Status::kOk, .body = body});
+  send_answers(readers, {.status = Status::kOk, .body = body});
 }
 
 std::optional<Status> Settlements::find_refusal(SaleId sale_id) const {
@@ -243,9 +338,9 @@ std::optional<Status> Settlements::find_refusal(SaleId sale_id) const {
   return record->state == SaleState::kDeleted ? std::optional(Status::kUnknownSale) : std::nullopt;
 }
 
-void Settlements::send_answers(const std::vector<Origin>& readers, const Answer& answer) {
-  for (const Origin& reader : readers) {
-    combiners_.send_answer(reader, answer);
+void Settlements::send_answers(std::span<const Reader> readers, const Answer& answer) {
+  for (const Reader& reader : readers) {
+    combiners_.send_answer(reader.origin, answer);
   }
 }
 

@@ -47,8 +47,11 @@ std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range,
   if (entry == nullptr && state == DeliveryState::kGap) {
     entry = &trackings_.set_value(range.first_index, {range.count});
   } else if (entry == nullptr && has_only_original_delivery(range.first_index)) {
+    // Retries of seats that have timed out must not delay every later settlement.
+    const TimePoint expiry_time =
+        range.first_index < settled_length_ ? now : now + kDeliveryTimeout;
     entry = &trackings_.set_value(range.first_index,
-                                  {range.count, {original_delivery_id_}, now + kDeliveryTimeout});
+                                  {range.count, {original_delivery_id_}, expiry_time});
   } else if (entry == nullptr) {
     return ++last_delivery_id_;
   }
@@ -130,11 +133,10 @@ std::optional<PrefixCounts> DeliveryTracker::settle_prefix(LedgerIndex length,
                                                            std::uint64_t start_revocation_count,
                                                            TimePoint now) {
   expire_originals(now);
-  if (counted_length_ < length) {
-    const LedgerIndex settled_length =
-        ledger_.deliveries.find_unconfirmed(std::max(counted_length_, timed_out_length_));
-    counted_length_ = std::min(length, settled_length);
-    if (counted_length_ < length) {
+  if (settled_length_ < length) {
+    settled_length_ = std::min(
+        length, ledger_.deliveries.find_unconfirmed(std::max(settled_length_, timed_out_length_)));
+    if (settled_length_ < length) {
       return std::nullopt;
     }
   }
@@ -152,18 +154,27 @@ std::optional<PrefixCounts> DeliveryTracker::settle_prefix(LedgerIndex length,
     return std::nullopt;
   }
   SeatCount revoked_count = 0;
-  trackings_.erase_values(0, length, [&](LedgerIndex index, const Tracking& tracking) {
-    if (ledger_.deliveries.get_state(index) != DeliveryState::kUnconfirmed) {
+  if (revocation_count_ > start_revocation_count) {
+    trackings_.find_last(length, [&](LedgerIndex index, const Tracking& tracking) {
+      const bool is_revoked = tracking.revocation_number > start_revocation_count &&
+                              ledger_.deliveries.get_state(index) == DeliveryState::kUnconfirmed;
+      revoked_count += is_revoked ? tracking.count : 0;
       return false;
-    }
-    const bool is_revoked = tracking.revocation_number > start_revocation_count;
-    revoked_count += is_revoked ? tracking.count : 0;
-    return !is_revoked;
-  });
+    });
+  }
   const DeliveryMap::Counts counts = ledger_.deliveries.count_prefix(length);
   const SeatCount gaps = counts.gaps + revoked_count;
   const SeatCount granted = length.get_value();
   return PrefixCounts{granted, gaps, granted - counts.acknowledged - gaps, count_recent()};
+}
+
+void DeliveryTracker::record_counted_prefix(LedgerIndex length,
+                                            std::uint64_t start_revocation_count) {
+  counted_length_ = std::max(counted_length_, length);
+  trackings_.erase_values(0, length, [&](LedgerIndex index, const Tracking& tracking) {
+    return ledger_.deliveries.get_state(index) == DeliveryState::kUnconfirmed &&
+           tracking.revocation_number <= start_revocation_count;
+  });
 }
 
 PrefixCounts DeliveryTracker::count_prefix(LedgerIndex length, TimePoint now) {

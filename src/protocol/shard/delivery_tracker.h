@@ -14,7 +14,7 @@ namespace tallytree {
 // A leader's knowledge of which seats of one sale are on their way to clients.
 //
 // A seat may become a gap only if this leader knows every delivery of it, which requires that it
-// was logged or revoked in this term, and only if no settled prefix includes it. Nearly every seat
+// was logged or revoked in this term, and only if no counted prefix includes it. Nearly every seat
 // has one delivery, the original, which needs no memory of its own.
 class DeliveryTracker {
  public:
@@ -51,6 +51,8 @@ class DeliveryTracker {
   [[nodiscard]] std::optional<PrefixCounts> settle_prefix(LedgerIndex length,
                                                           std::uint64_t start_revocation_count,
                                                           TimePoint now);
+  // Keeps the seats that settle_prefix has just counted as unconfirmed from ever becoming gaps.
+  void record_counted_prefix(LedgerIndex length, std::uint64_t start_revocation_count);
   // Returns the counts at once. A seat that is on its way to a client is neither a gap nor
   // unconfirmed, and can still become either.
   [[nodiscard]] PrefixCounts count_prefix(LedgerIndex length, TimePoint now);
@@ -84,6 +86,8 @@ class DeliveryTracker {
   std::uint64_t last_delivery_id_;
   // Earlier leaders may have delivered the seats below this index.
   LedgerIndex term_start_length_;
+  // No original delivery below this index is in transit.
+  LedgerIndex settled_length_ = 0;
   // A read may have counted the untracked seats below this index.
   LedgerIndex counted_length_ = 0;
   // The original deliveries below timed_out_length_ have timed out, and each element gives the time

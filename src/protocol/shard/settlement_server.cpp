@@ -46,10 +46,6 @@ void SettlementServer::handle_request(const SettleRequest& request) {
   watch->requests.push_back(
       {request, replica_.request_read(), sale->get_deliveries().get_revocation_count()});
   watch->last_request_time = context_.now;
-  // No seat follows a position.
-  if (request.prefix.length <= sale->get_ledger().get_served_seat_length()) {
-    watch->receipt_deadline = context_.now + kRequestTimeout;
-  }
   if (request.first_open_id == request.settle_id) {
     // The root keeps a sale's receipt counts only while it has a settlement.
     watch->sent_receipt_count = 0;
@@ -95,6 +91,9 @@ void SettlementServer::flush_watch(SaleServer& sale, Watch& watch) {
     if (!counts) {
       break;
     }
+    if (open.request.is_final) {
+      deliveries.record_counted_prefix(LedgerIndex(counts->granted), open.start_revocation_count);
+    }
     root_.send_message(create_reply(ledger, open.request, *counts, true));
   }
   for (; watch.replied_count < watch.requests.size(); ++watch.replied_count) {
@@ -105,9 +104,6 @@ void SettlementServer::flush_watch(SaleServer& sale, Watch& watch) {
     root_.send_message(create_reply(
         ledger, open.request,
         deliveries.count_prefix(get_seat_length(ledger, open.request), context_.now), false));
-  }
-  if (context_.now > watch.receipt_deadline) {
-    return;
   }
   const SeatCount receipt_count =
       ledger.deliveries.count_prefix(ledger.get_served_seat_length()).acknowledged;

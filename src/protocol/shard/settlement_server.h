@@ -37,8 +37,6 @@ class SettlementServer {
     std::deque<OpenRequest> requests;
     std::size_t replied_count = 0;
     TimePoint last_request_time;
-    // Until then, a read may need the receipts of later seats.
-    TimePoint receipt_deadline;
     SeatCount sent_receipt_count = 0;
 
     void pop_request();

@@ -71,7 +71,12 @@ void RequestLane::submit_request(const Origin& origin, ByteView request, TimePoi
                                  TimePoint now) {
   if (is_read(request)) {
     const auto [entry, is_new] = unsent_reads_.try_emplace(Bytes(request), next_sequence_);
-    if (!is_new && deadline - slots_[find_slot(entry->second)].deadline <= kMaxQueueDelay) {
+    // The root may answer a slot only shortly before its deadline.
+    const auto can_share_deadline = [deadline](const Slot& slot) {
+      return deadline - slot.deadline <= kMaxQueueDelay &&
+             slot.deadline - deadline <= kMaxRunDeadlineSpread;
+    };
+    if (!is_new && can_share_deadline(slots_[find_slot(entry->second)])) {
       slots_[find_slot(entry->second)].has_merged_origins = true;
       merged_origins_[entry->second].push_back(origin);
       ++pending_count_;

@@ -163,6 +163,8 @@ struct SettleRequest {
   std::uint64_t first_open_id = 0;
   ServedLength prefix;
   bool is_draining = false;
+  // A client may get a count that includes the unconfirmed seats, so none may become a gap later.
+  bool is_final = false;
   std::optional<OfferPrefix> offers;
 };
 

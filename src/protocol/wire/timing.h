@@ -37,6 +37,20 @@ inline constexpr Duration kMaxRefusalDelay = kTargetDelay;
 inline constexpr Duration kSettleCheckInterval = 1ms;
 // The age up to which a read of a moving sale may reuse a count of the unconfirmed seats.
 inline constexpr Duration kUnconfirmedCountLifetime = kDeliveryTimeout / 10;
+// How often the root settles a sale again while a read or the alarm waits for late receipts.
+inline constexpr Duration kSettlePollInterval = kDeliveryTimeout / 5;
+// A read stops waiting for receipts this long before its deadline. That leaves time for a failover,
+// or for a claim that is pipelined behind the read.
+inline constexpr Duration kReadAnswerMargin = kMinRemainingTime + kTargetDelay;
+// This long before that, it has the shards prevent its unconfirmed seats from becoming gaps.
+inline constexpr Duration kFinalSettleTime = kDeliveryTimeout / 2;
+
+// The alarm.
+
+// It waits for unconfirmed winners until no receipt of the sale has arrived for this long.
+inline constexpr Duration kAlarmIdleTimeout = kDeliveryTimeout / 2;
+// It waits for at most this time from the last grant. The rest of its 2 s is for failovers.
+inline constexpr Duration kMaxAlarmWait = 2 * kDeliveryTimeout;
 
 // Batching.
 

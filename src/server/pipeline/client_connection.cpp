@@ -165,6 +165,10 @@ void ClientConnection::add_reply(Bytes reply) {
 }
 
 void ClientConnection::submit_operation(Operation operation, OperationEncoder encoder) {
+  // Claims and the alarm wait for an earlier read on their connection.
+  if (auto* read = std::get_if<ReadSale>(&operation)) {
+    read->is_urgent = dispatcher_.has_delayed_batch() || is_subscribed();
+  }
   dispatcher_.submit_operation(std::move(operation), std::move(encoder));
 }
 

@@ -35,6 +35,7 @@ class RequestDispatcher {
                                         std::uint32_t count);
   void submit_operation(Operation operation, OperationEncoder encoder);
   [[nodiscard]] bool has_pending_operation() const { return order_.has_pending_operation(); }
+  [[nodiscard]] bool has_delayed_batch() const { return order_.has_delayed_batch(); }
   // Submits the deferred requests that may start. Call from `reply_task`.
   void start_ready_requests();
 

@@ -20,6 +20,7 @@ bool RequestOrder::admit_batch(ReplyId id, const KeyBatch& batch) {
                          [sale_lock = reply.sale_lock](const BatchElement& element) {
                            return hash_key_lock(sale_lock, element.key);
                          });
+  has_delayed_batch_ = has_delayed_batch_ || !barrier_ids_.empty();
   if (batch.action == KeyAction::kClaim && !barrier_ids_.empty()) {
     barrier_ids_.append(id);
     ++reply.blocker_count;

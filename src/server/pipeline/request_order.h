@@ -30,6 +30,8 @@ class RequestOrder {
   // Returns a request that need no longer wait. Its reply may have expired.
   [[nodiscard]] std::optional<ReplyId> take_ready_request();
   [[nodiscard]] bool has_pending_operation() const { return !barrier_ids_.empty(); }
+  // Returns true if a batch has ever been queued behind a pending operation.
+  [[nodiscard]] bool has_delayed_batch() const { return has_delayed_batch_; }
   // Returns true if a pending operation precedes the queued reply `id`.
   [[nodiscard]] bool has_operation_before(ReplyId id) const {
     const ReplyId first_id = replies_.get_first_id();
@@ -58,6 +60,7 @@ class RequestOrder {
   RingQueue<ReplyId> barrier_ids_;
   RingQueue<ReplyId> ready_ids_;
   std::vector<ReplyId> next_owners_;
+  bool has_delayed_batch_ = false;
 };
 
 }  // namespace tallytree

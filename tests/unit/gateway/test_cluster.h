@@ -78,14 +78,34 @@ class TestCluster : private ClientHandler {
   // Drops the frames between the shard and the root until restart_nodes.
   void cut_root_links() { is_root_cut_ = true; }
 
+  // The leader of `role` no longer runs or receives frames.
+  void stop_leader(Role role) {
+    for (auto& [id, host] : hosts_) {
+      host.is_stopped |= id.role == role && host.node->is_leader();
+    }
+  }
+
+  // No write of `role` completes during `duration`.
+  void stall_disks(Role role, Duration duration) {
+    for (auto& [id, host] : hosts_) {
+      host.stall_end_time = id.role == role ? now_ + duration : host.stall_end_time;
+    }
+  }
+
   void run_for(Duration duration) {
     for (const TimePoint end_time = now_ + duration; now_ < end_time; now_ += 1ms) {
       for (auto& [id, host] : hosts_) {
+        if (host.is_stopped) {
+          continue;
+        }
         host.wall_time = now_.time_since_epoch() / 1us;
-        host.store.complete_all_writes();
+        if (now_ >= host.stall_end_time) {
+          host.store.complete_all_writes();
+        }
         (void)host.node->flush(now_);
         for (const auto& [peer, frame] : std::exchange(host.sent_frames, {})) {
-          if (!is_root_cut_ || !is_replica(id) || !is_replica(peer) || id.role == peer.role) {
+          if (!hosts_.at(peer).is_stopped &&
+              (!is_root_cut_ || !is_replica(id) || !is_replica(peer) || id.role == peer.role)) {
             std::size_t& max_size = max_frame_sizes[{id.role, peer.role}];
             max_size = std::max(max_size, frame.size());
             hosts_.at(peer).node->handle_frame(id, frame, now_);
@@ -105,8 +125,18 @@ class TestCluster : private ClientHandler {
     return false;
   }
 
-  OperationResult run_operation(const Operation& operation) {
+  void start_operation(const Operation& operation) {
     get_gateway().submit_operation(next_token_++, operation, now_);
+  }
+  void start_claim(std::string_view sale, std::string_view key) {
+    get_gateway().submit_claim(next_token_++, sale, key, 1, now_);
+  }
+  [[nodiscard]] bool has_pending_request() const { return result_count_ != next_token_; }
+  [[nodiscard]] std::size_t get_result_count() const { return result_count_; }
+  [[nodiscard]] const OperationResult& get_last_result() const { return last_result_; }
+
+  OperationResult run_operation(const Operation& operation) {
+    start_operation(operation);
     wait_for_results();
     return last_result_;
   }
@@ -115,7 +145,7 @@ class TestCluster : private ClientHandler {
   std::size_t run_operations(const std::vector<Operation>& operations) {
     const std::size_t previous_count = failure_count_;
     for (const Operation& operation : operations) {
-      get_gateway().submit_operation(next_token_++, operation, now_);
+      start_operation(operation);
     }
     wait_for_results();
     return failure_count_ - previous_count;
@@ -153,6 +183,11 @@ class TestCluster : private ClientHandler {
       get_gateway().report_delivery(delivery, true);
     }
   }
+  // Reports the latest grant that has no report yet.
+  void report_last_delivery(bool is_written) {
+    get_gateway().report_delivery(deliveries_.back(), is_written);
+    deliveries_.pop_back();
+  }
   [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] Gateway& get_gateway() { return dynamic_cast<Gateway&>(*hosts_.at(kGateway).node); }
 
@@ -170,6 +205,8 @@ class TestCluster : private ClientHandler {
     // NOLINTNEXTLINE(cert-msc32-c,cert-msc51-cpp): the test is deterministic.
     std::mt19937_64 random;
     WallTime wall_time = 0;
+    bool is_stopped = false;
+    TimePoint stall_end_time;
     std::vector<std::pair<NodeId, Bytes>> sent_frames;
     raft::MemoryLogStore store;
     std::optional<raft::MemoryLogStore::Disk> backup;

@@ -68,6 +68,24 @@ TEST_F(DeliveryTrackerTest, AsksForReceiptsUntilOneIsCommitted) {
 TEST_F(DeliveryTrackerTest, NeverMakesAGapOfACountedSeat) {
   now += kDeliveryTimeout;
   EXPECT_EQ(settle(tracker), "0/1");
+  tracker.record_counted_prefix(1, 0);
+  tracker.record_undelivered(kSeat, tracker.get_original_delivery_id());
+  EXPECT_EQ(settle(tracker), "0/1");
+}
+
+TEST_F(DeliveryTrackerTest, MakesAGapOfASettledSeatThatNoReadHasCounted) {
+  now += kDeliveryTimeout;
+  EXPECT_EQ(settle(tracker), "0/1");
+  tracker.record_undelivered(kSeat, tracker.get_original_delivery_id());
+  EXPECT_EQ(settle(tracker), "waiting");
+  apply_gap();
+  EXPECT_EQ(settle(tracker), "1/0");
+}
+
+TEST_F(DeliveryTrackerTest, RetryOfASettledSeatDelaysNothingAndPreventsItsGap) {
+  now += kDeliveryTimeout;
+  EXPECT_EQ(settle(tracker), "0/1");
+  ASSERT_TRUE(tracker.begin_redelivery(kSeat, now));
   tracker.record_undelivered(kSeat, tracker.get_original_delivery_id());
   EXPECT_EQ(settle(tracker), "0/1");
 }

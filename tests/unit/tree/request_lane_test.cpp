@@ -183,6 +183,14 @@ TEST_F(RequestLaneTest, ReadDoesNotExpireWithAMuchOlderOne) {
   EXPECT_EQ(last_status, Status::kUnavailable);
 }
 
+TEST_F(RequestLaneTest, ReadDoesNotShareALaterDeadline) {
+  const TimePoint now(kTargetDelay);
+  submit(10, ReadRequest{1}, now);
+  submit(11, ReadRequest{1});
+  EXPECT_THAT(send_frame(0, now), ElementsAre(Pair(0, 1), Pair(1, 1)));
+  EXPECT_EQ(remaining_ms * 1ms, kRequestTimeout - kTargetDelay);
+}
+
 TEST_F(RequestLaneTest, DoesNotMergeWithASentReadThatTheHandlerSubmitted) {
   follow_up_request = ReadRequest{1};
   submit_claims(abandoned_origin, 1);

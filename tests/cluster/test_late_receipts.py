@@ -1,0 +1,67 @@
+"""Reads of a sale whose gateway has not reported a delivery."""
+
+import signal
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from api_clients import connect_socket, count_shard_claims, encode_http_claim, read_sale
+from known_issues import PlanCluster, expect_failure, start_small_cluster
+from local_cluster import Cluster, wait_until
+
+# The least time that a read waits for receipts, on a gateway that lacks CPU time.
+MIN_READ_WAIT_SECONDS = 0.75
+
+
+@pytest.fixture
+def cluster(plan_cluster: PlanCluster) -> Cluster:
+    return start_small_cluster(plan_cluster, gateways=2)
+
+
+def kill_gateway_with_seat(cluster: Cluster, sale: str) -> None:
+    """Grants a seat to the key "first", which stays unconfirmed and reaches no client."""
+    read_sale(cluster, sale, "gateway-1")
+    with connect_socket(cluster, node_id="gateway-1") as connection:
+        with cluster.pause_nodes(*cluster.list_nodes("root")):
+            connection.sendall(encode_http_claim(cluster, sale, "first"))
+            wait_until(lambda: count_shard_claims(cluster) > 0, "a shard has the claim")
+            cluster.send_signal(signal.SIGSTOP, "gateway-1")
+        wait_until(lambda: "seat" in cluster.send_with_retries(
+            "GET", f"/v1/sales/{sale}/claims/first").body, "the seat is granted")
+        time.sleep(0.6)  # The delivery times out.
+        cluster.kill_nodes("gateway-1")
+
+
+def assert_read_waits(cluster: Cluster, sale: str, acknowledge_seat: Callable[[], object]) -> None:
+    """Asserts that a read does not count the unconfirmed seat before `acknowledge_seat` runs."""
+    with ThreadPoolExecutor() as executor:
+        start_time = time.monotonic()
+        read = executor.submit(read_sale, cluster, sale)
+        time.sleep(0.3)
+        has_ended_early = read.done() and time.monotonic() - start_time < MIN_READ_WAIT_SECONDS
+        acknowledge_seat()
+        assert not has_ended_early, f"no seat was acknowledged: {read.result()}"
+        assert read.result()["count"] >= 1
+
+
+def test_read_of_a_slow_sale_waits_for_a_later_seat(cluster: Cluster) -> None:
+    sale = cluster.create_sale(10)
+    kill_gateway_with_seat(cluster, sale)
+    assert_read_waits(cluster, sale, lambda: cluster.send_with_retries(
+        "POST", f"/v1/sales/{sale}/claims", headers={"Idempotency-Key": "second"}))
+
+
+def test_read_of_a_sold_out_sale_waits_for_the_retry_of_its_winner(cluster: Cluster) -> None:
+    sale = cluster.create_sale(1)
+    kill_gateway_with_seat(cluster, sale)
+    assert_read_waits(cluster, sale, lambda: cluster.send_with_retries(
+        "POST", f"/v1/sales/{sale}/claims", headers={"Idempotency-Key": "first"}))
+
+
+@expect_failure("no node knows whether a failed gateway wrote its last replies")
+def test_count_excludes_a_seat_that_no_client_has(cluster: Cluster) -> None:
+    sale = cluster.create_sale(10)
+    kill_gateway_with_seat(cluster, sale)
+    assert read_sale(cluster, sale)["count"] == 0

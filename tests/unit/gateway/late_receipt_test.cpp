@@ -1,0 +1,166 @@
+// Reads and the alarm while seats have no receipt.
+#include <gtest/gtest.h>
+
+#include "test_cluster.h"
+
+namespace tallytree {
+namespace {
+
+constexpr Duration kMaxReadWait = kRequestTimeout - kReadAnswerMargin;
+// Covers the round trips of a request in a TestCluster.
+constexpr Duration kTolerance = 30ms;
+
+class LateReceiptTest : public testing::Test {
+ protected:
+  // Grants `seat_count` seats, whose deliveries the gateway does not report.
+  void start_sale(SeatCount capacity, int seat_count) {
+    cluster.run_operation(CreateSale{"sale", {.capacity = capacity}});
+    claim_seats(seat_count);
+  }
+  void claim_seats(int count) {
+    cluster.run_batch(KeyAction::kClaim, "sale", std::exchange(key_count, key_count + count), count,
+                      1);
+  }
+
+  // Starts a read, and expects it to be pending after `duration`.
+  void start_waiting_read(Duration duration) {
+    cluster.start_operation(ReadSale{"sale"});
+    cluster.run_for(duration);
+    EXPECT_TRUE(cluster.has_pending_request());
+  }
+  SeatCount wait_for_count(Duration max_duration) {
+    cluster.run_for(max_duration);
+    EXPECT_FALSE(cluster.has_pending_request());
+    const auto reading = std::get<SaleReading>(cluster.get_last_result().value);
+    return reading.granted - reading.gaps;
+  }
+  [[nodiscard]] bool has_alarm_fired() {
+    return cluster.get_gateway().find_sale("sale")->has_alarm_fired;
+  }
+
+  TestCluster cluster;
+  int key_count = 0;
+};
+
+TEST_F(LateReceiptTest, ReadOfAnIdleSaleWaitsForALaterSeat) {
+  start_sale(10, 1);
+  cluster.run_for(1s);
+  start_waiting_read(kMaxReadWait - 4 * kTolerance);
+  cluster.start_claim("sale", "later");
+  cluster.run_for(kTolerance);
+  cluster.report_last_delivery(true);
+  EXPECT_EQ(wait_for_count(kTolerance), 1);
+}
+
+TEST_F(LateReceiptTest, ReadOfASoldOutSaleWaitsForALateReceipt) {
+  start_sale(1, 1);
+  cluster.run_for(3s);
+  start_waiting_read(kMaxReadWait - 2 * kTolerance);
+  cluster.report_last_delivery(true);
+  EXPECT_EQ(wait_for_count(kTolerance), 1);
+}
+
+TEST_F(LateReceiptTest, ReadOfAPausedSaleWaitsForALateReceipt) {
+  start_sale(10, 1);
+  cluster.run_operation(ControlSale{"sale", SaleAction::kPause});
+  start_waiting_read(600ms);
+  cluster.report_last_delivery(true);
+  EXPECT_EQ(wait_for_count(kSettlePollInterval + kTolerance), 1);
+}
+
+TEST_F(LateReceiptTest, ReadAfterTheAlarmExcludesALateGap) {
+  start_sale(1, 1);
+  cluster.run_for(3s);
+  start_waiting_read(kMaxReadWait - kFinalSettleTime - kTolerance);
+  cluster.report_last_delivery(false);
+  EXPECT_EQ(wait_for_count(kSettlePollInterval + 2 * kTolerance), 0);
+}
+
+TEST_F(LateReceiptTest, ReadWithoutAReceiptEndsBeforeItsDeadlineAndItsCountNeverFalls) {
+  start_sale(10, 1);
+  start_waiting_read(kMaxReadWait - kTolerance);
+  EXPECT_EQ(wait_for_count(2 * kTolerance), 1);
+  cluster.report_last_delivery(false);
+  cluster.run_for(100ms);
+  start_waiting_read(kMaxReadWait - kTolerance);
+  EXPECT_EQ(wait_for_count(2 * kTolerance), 1);
+}
+
+TEST_F(LateReceiptTest, RootFailoverDoesNotRestartTheWaitOfARead) {
+  start_sale(10, 1);
+  start_waiting_read(kMaxReadWait - kTolerance);
+  cluster.stop_leader(Role::kRoot);
+  EXPECT_EQ(wait_for_count(kReadAnswerMargin), 1);
+}
+
+TEST_F(LateReceiptTest, DeletionRefusesAWaitingRead) {
+  start_sale(1, 1);
+  cluster.run_for(1s);
+  start_waiting_read(kTolerance);
+  cluster.start_operation(ControlSale{"sale", SaleAction::kDelete});
+  cluster.run_for(2 * kTolerance);
+  EXPECT_FALSE(cluster.has_pending_request());
+}
+
+TEST_F(LateReceiptTest, UrgentReadsPagesAndControlsOvertakeAWaitingRead) {
+  start_sale(10, 1);
+  cluster.run_for(1s);
+  start_waiting_read(kTolerance);
+  for (const Operation& operation : {Operation(ReadSale{.sale = "sale", .is_urgent = true}),
+                                     Operation(ListSeats{.sale = "sale", .limit = 10}),
+                                     Operation(ControlSale{"sale", SaleAction::kPause})}) {
+    const std::size_t result_count = cluster.get_result_count();
+    cluster.start_operation(operation);
+    cluster.run_for(kTolerance);
+    EXPECT_EQ(cluster.get_result_count(), result_count + 1);
+    EXPECT_EQ(cluster.get_last_result().status, Status::kOk);
+  }
+}
+
+TEST_F(LateReceiptTest, AlarmWaitsWhileReceiptsArrive) {
+  start_sale(4, 4);
+  for (int index = 0; index < 4; ++index) {
+    cluster.run_for(200ms);
+    EXPECT_FALSE(has_alarm_fired());
+    cluster.report_last_delivery(true);
+  }
+  cluster.run_for(kSettlePollInterval + kTolerance);
+  EXPECT_TRUE(has_alarm_fired());
+}
+
+TEST_F(LateReceiptTest, ReceiptsDelayTheAlarmByAtMostItsLimit) {
+  start_sale(100, 100);
+  for (Duration time{}; time < kMaxAlarmWait + kTolerance; time += kTolerance) {
+    cluster.report_last_delivery(true);
+    cluster.run_for(kTolerance);
+  }
+  EXPECT_TRUE(has_alarm_fired());
+}
+
+TEST_F(LateReceiptTest, SilentGatewayDelaysTheAlarmOnlyByTheDeliveryTimeout) {
+  start_sale(1, 1);
+  cluster.run_for(kDeliveryTimeout - kTolerance);
+  EXPECT_FALSE(has_alarm_fired());
+  cluster.run_for(2 * kTolerance);
+  EXPECT_TRUE(has_alarm_fired());
+}
+
+TEST_F(LateReceiptTest, SlowCommitOfTheLastSeatShortensTheWaitOfTheAlarm) {
+  cluster.run_operation(CreateSale{"sale", {.capacity = 1}});
+  cluster.stall_disks(Role::kRoot, 800ms);
+  cluster.start_claim("sale", "key");
+  cluster.run_for(kMaxAlarmWait + kTolerance);
+  EXPECT_TRUE(has_alarm_fired());
+}
+
+TEST_F(LateReceiptTest, NextRootLeaderWaitsOnlyForTheRestOfTheDeliveryTimeout) {
+  start_sale(1, 1);
+  cluster.stop_leader(Role::kRoot);
+  cluster.run_for(kDeliveryTimeout - kTolerance);
+  EXPECT_FALSE(has_alarm_fired());
+  cluster.run_for(2 * kTolerance);
+  EXPECT_TRUE(has_alarm_fired());
+}
+
+}  // namespace
+}  // namespace tallytree
