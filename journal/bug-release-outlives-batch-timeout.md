@@ -12,4 +12,5 @@
 
 **Cost.** A release whose client closes the connection before the reply can be dropped, like a claim.
 
-**Test.** `ExpiredRequestTest.ReleaseEndsWithItsProbe`.
+**Test.** `ExpiredRequestTest.ReleaseEndsWithItsProbe`. The simulator's random timeouts found the mutation `expired_request_takes_step` in only 2 of 6,000 `mixed` seeds;
+`check_expired_release` finds it in 20 of 100 `cut` seeds.

@@ -8,8 +8,8 @@
 namespace tallytree::simulation {
 namespace {
 
-// Exceeds the errors that jumps of the monotonic clocks and delayed frames cause in one run.
-constexpr Duration kGrantTimeTolerance = 10min;
+// The error of granted_at that docs/guarantees.md allows for one wrong clock.
+constexpr Duration kMaxWrongClockError = 1s;
 
 }  // namespace
 
@@ -80,18 +80,36 @@ void Checker::record_grant(SaleHistory& sale, KeyHistory& key, const ClaimResult
           key.seats.size(), sale.name, key.key, result.quantity);
 }
 
-// One wrong clock has no effect, and several have none once the leader knows of their correction.
+// The root leader knows another clock only to within a round trip, and extrapolates it with its
+// monotonic clock. Without faults of either kind of clock, granted_at is exact.
+std::optional<Duration> Checker::get_grant_time_tolerance(const KeyHistory& key) const {
+  if (wrong_clock_round_trip_) {
+    return kMaxWrongClockError + *wrong_clock_round_trip_;
+  }
+  if (clock_agreement_.is_known_before(key.claimed.get_step())) {
+    return 0ns;
+  }
+  if (context_.skewed_roots.size() > 1) {
+    return std::nullopt;
+  }
+  // Other faults can make a round trip last from the start of the run.
+  return context_.root_clock_drift +
+         (context_.skewed_roots.empty() ? 0ns : kMaxWrongClockError + context_.get_time());
+}
+
 void Checker::check_grant_time(const SaleHistory& sale, const KeyHistory& key,
                                WallTime granted_at) const {
-  if (context_.skewed_roots.size() > 1 &&
-      !clock_agreement_.is_known_before(key.claimed.get_step())) {
+  const std::optional<Duration> tolerance = get_grant_time_tolerance(key);
+  if (!tolerance) {
     return;
   }
+  // After a data loss, a key can take the ledger index of an earlier one.
+  const TrueTime start_time = context_.has_lost_data ? TrueTime{} : key.claim_time;
   const WallTime now = get_true_wall_time(context_.get_time());
-  require(granted_at >= kStartWallTime - kGrantTimeTolerance / 1us &&
-              granted_at <= now + kGrantTimeTolerance / 1us,
-          "granted_at of {}/{} differs from the true time by {} us", sale.name, key.key,
-          granted_at - now);
+  require(granted_at >= get_true_wall_time(start_time - *tolerance) &&
+              granted_at <= now + *tolerance / 1us,
+          "granted_at of {}/{}, claimed at {}, differs from the true time by {} us; tolerance {}",
+          sale.name, key.key, start_time, granted_at - now, *tolerance);
 }
 
 void Checker::record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat) {

@@ -44,6 +44,9 @@ class Checker {
   void declare_quiescence();
   // Every wall clock is correct, and each leader has received its followers' readings.
   void declare_clock_agreement() { clock_agreement_.record_step(++step_); }
+  // From now on, one root replica's wall clock is wrong, and nothing else. `round_trip` bounds the
+  // time from a root leader's frame until it receives a follower's echo of that frame.
+  void declare_wrong_clock(Duration round_trip) { wrong_clock_round_trip_ = round_trip; }
 
   // In claim_checker.cpp.
   [[nodiscard]] StartedClaim begin_claim(const Claim& claim);
@@ -67,6 +70,8 @@ class Checker {
   void check_refusal(SaleHistory& sale, KeyHistory& key, Step start, Status status);
   void record_grant(SaleHistory& sale, KeyHistory& key, const ClaimResult& result);
   void record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat);
+  // Returns nullopt if most clocks may have been wrong.
+  [[nodiscard]] std::optional<Duration> get_grant_time_tolerance(const KeyHistory& key) const;
   void check_grant_time(const SaleHistory& sale, const KeyHistory& key, WallTime granted_at) const;
   // Precondition: `key` has a seat or a position.
   void check_closing_time(const SaleHistory& sale, const KeyHistory& key) const;
@@ -106,6 +111,7 @@ class Checker {
   std::map<std::string, SaleHistory> sales_;
   Step step_ = 0;
   Fact clock_agreement_;
+  std::optional<Duration> wrong_clock_round_trip_;
   HoldChecker holds_;
 };
 

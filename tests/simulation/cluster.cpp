@@ -28,6 +28,12 @@ bool has_leader(const Cluster::Group& group) {
 
 }  // namespace
 
+ReplicaHost& get_leader(const Cluster::Group& group) {
+  const auto leader = std::ranges::find_if(group, &ReplicaHost::is_leader);
+  require(leader != group.end(), "the group of {} has no leader", group.front()->get_id());
+  return **leader;
+}
+
 raft::Term get_highest_term(const Cluster::Group& group) {
   raft::Term term = 0;
   for (const ReplicaHost* replica : group) {
@@ -109,8 +115,21 @@ std::uint64_t Cluster::sum_terms() const {
 
 void Cluster::wait_until_healthy() {
   const TrueTime deadline = context_.get_time() + kRecoveryTimeout;
-  for (std::string problem; !(problem = describe_health_problem()).empty();) {
-    require(context_.get_time() < deadline, "no recovery within {}: {}", kRecoveryTimeout, problem);
+  // The news of a leader passes up to three links, and each child polls its parent for it.
+  const Scenario& scenario = context_.scenario;
+  const Duration max_outage_delay =
+      3 * (kBusyHeartbeatInterval + 2 * scenario.max_network_latency + scenario.zone_round_trip);
+  const auto has_outage = [](const GatewayHost* host) { return host->get_status().has_outage; };
+  for (TrueTime problem_time = context_.get_time();;) {
+    if (const std::string problem = describe_health_problem(); !problem.empty()) {
+      problem_time = context_.get_time();
+      require(problem_time < deadline, "no recovery within {}: {}", kRecoveryTimeout, problem);
+    } else if (std::ranges::any_of(gateways_, has_outage)) {
+      require(context_.get_time() - problem_time <= max_outage_delay,
+              "a gateway has not heard of a leader {} after the recovery", max_outage_delay);
+    } else {
+      return;
+    }
     context_.scheduler.run_for(kHealthCheckInterval);
   }
 }
@@ -119,9 +138,6 @@ std::string Cluster::describe_health_problem() const {
   for (const NodeHost* host : hosts_) {
     if (!host->is_running() || host->is_draining() || !host->get_status().is_ready) {
       return fmt::format("{} is not ready", host->get_id());
-    }
-    if (host->get_status().has_outage) {
-      return fmt::format("{} has not heard of a leader", host->get_id());
     }
   }
   for (const Group& group : groups_) {

@@ -18,7 +18,8 @@ class Cluster {
 
   // Starts every node and creates the Raft groups, as `tallytree init` does.
   void initialize_groups();
-  // Runs until every node is ready and connected and every group has a leader.
+  // Runs until every node is ready and connected and every group has a leader, of which every
+  // gateway has heard.
   void wait_until_healthy();
   // Returns a stopped host with the id of `original` and a copy of its disk. It is in no list.
   [[nodiscard]] ReplicaHost& add_clone(const ReplicaHost& original);
@@ -50,6 +51,8 @@ class Cluster {
   std::vector<std::unique_ptr<Link>> links_;
 };
 
+// Throws Violation if `group` has no leader.
+[[nodiscard]] ReplicaHost& get_leader(const Cluster::Group& group);
 // Precondition: every replica of `group` is alive.
 [[nodiscard]] raft::Term get_highest_term(const Cluster::Group& group);
 

@@ -63,6 +63,8 @@ struct Context {
   std::map<std::pair<int, std::uint64_t>, std::weak_ptr<char>> shared_segments;
   // The root replicas whose wall clock has been wrong at some time.
   std::set<NodeId> skewed_roots;
+  // The sum of what the monotonic clocks of the root replicas gain or lose against the true time.
+  Duration root_clock_drift{};
   // True once a group has lost more disks than it can survive.
   bool has_lost_data = false;
   // True once a shard has answered after kChangeReportTimeout.

@@ -1,6 +1,7 @@
 #include "simulation/fault_injector.h"
 
 #include <algorithm>
+#include <cstdlib>
 #include <functional>
 #include <iterator>
 #include <set>
@@ -166,6 +167,9 @@ void FaultInjector::inject_random_fault() {
 
 void FaultInjector::inject_host_fault(FaultKind kind, NodeHost& host, Duration duration) {
   record_target(host);
+  const auto record_drift = [&](Duration drift) {
+    context_.root_clock_drift += host.get_id().role == Role::kRoot ? drift : 0ns;
+  };
   switch (kind) {
     case FaultKind::kCrash:
       return host.kill_process(0ns, duration);
@@ -185,11 +189,17 @@ void FaultInjector::inject_host_fault(FaultKind kind, NodeHost& host, Duration d
       };
       return add_link_fault(&Link::Faults::black_hole_count, is_cut, duration);
     }
-    case FaultKind::kClockJump:
-      return host.jump_clock(random_.draw_skewed_duration(20s));
-    case FaultKind::kClockRate:
-      host.set_clock_rate(random_.draw_element({25, 50, 90, 110, 200, 400}));
+    case FaultKind::kClockJump: {
+      const Duration jump = random_.draw_skewed_duration(20s);
+      record_drift(jump);
+      return host.jump_clock(jump);
+    }
+    case FaultKind::kClockRate: {
+      const int percent = random_.draw_element({25, 50, 90, 110, 200, 400});
+      record_drift(4 * duration * std::abs(percent - 100) / 100);
+      host.set_clock_rate(percent);
       return schedule_undo(4 * duration, [&host] { host.set_clock_rate(100); });
+    }
     case FaultKind::kWallClockJump:
       if (host.get_id().role == Role::kRoot) {
         context_.skewed_roots.insert(host.get_id());

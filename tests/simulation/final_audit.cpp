@@ -1,7 +1,6 @@
 #include "simulation/final_audit.h"
 
 #include <algorithm>
-#include <deque>
 
 #include "protocol/tree/grant_table.h"
 #include "simulation/node_clock.h"
@@ -75,6 +74,15 @@ void FinalAudit::run_operation(const Operation& operation,
   });
   require(context_.scheduler.run_until([&] { return is_complete; }, kCompletionTimeout),
           "an operation of the final audit did not complete");
+}
+
+SaleRecord FinalAudit::create_sale(const std::string& name, const SaleSettings& settings) {
+  cluster_.get_checker().add_sale(name, settings);
+  SaleRecord sale;
+  run_operation(CreateSale{name, settings, "auditor"}, [&sale](const OperationResult& result) {
+    sale = std::get<SaleRecord>(result.value);
+  });
+  return sale;
 }
 
 SaleReading FinalAudit::read_sale(const SaleHistory& sale) {
@@ -206,7 +214,7 @@ void FinalAudit::check_filters(const SaleHistory& sale) {
 }
 
 void FinalAudit::retry_claims() {
-  std::deque<Claim> claims;
+  std::vector<Claim> claims;
   for (const SaleHistory* sale : list_live_sales()) {
     const std::vector<const KeyHistory*> keys = sale->keys.list_values();
     for (std::size_t index = 0; index < keys.size(); ++index) {
@@ -220,27 +228,32 @@ void FinalAudit::retry_claims() {
       }
     }
   }
-  // A batch can exceed a quota. Each one must still answer a claim.
-  while (!claims.empty()) {
-    const std::size_t previous_count = claims.size();
-    for (std::size_t count = std::min(previous_count, kRetryBatchSize); count > 0; --count) {
-      if (claims.size() > kPrefetchDistance) {
-        prefetch_object(*claims[kPrefetchDistance].history);
-      }
-      const Claim claim = std::move(claims.front());
-      claims.pop_front();
-      context_.random.draw_element(cluster_.get_gateways())
-          ->submit_claim(claim, [&claims, claim](std::optional<Status> status) {
-            require(status != Status::kNotOpen, "no progress: a sale is still not open");
-            if (status == Status::kOverloaded) {
-              claims.push_back(claim);
-            }
-          });
-    }
-    wait_until_idle();
-    require(claims.size() < previous_count, "no progress: every retry got overloaded");
-  }
+  const std::vector<Claim> refused_claims = submit_claims(claims, kRetryBatchSize);
+  require(submit_claims(refused_claims, kRefusedBatchSize).empty(),
+          "no progress: a retry got overloaded twice");
   context_.scheduler.run_for(kSettleDuration / 4);
+}
+
+std::vector<Claim> FinalAudit::submit_claims(const std::vector<Claim>& claims,
+                                             std::size_t batch_size) {
+  std::vector<Claim> refused_claims;
+  for (std::size_t index = 0; index < claims.size(); ++index) {
+    if (index + kPrefetchDistance < claims.size()) {
+      prefetch_object(*claims[index + kPrefetchDistance].history);
+    }
+    const Claim& claim = claims[index];
+    context_.random.draw_element(cluster_.get_gateways())
+        ->submit_claim(claim, [&refused_claims, &claim](std::optional<Status> status) {
+          require(status != Status::kNotOpen, "no progress: a sale is still not open");
+          if (status == Status::kOverloaded) {
+            refused_claims.push_back(claim);
+          }
+        });
+    if ((index + 1) % batch_size == 0 || index + 1 == claims.size()) {
+      wait_until_idle();
+    }
+  }
+  return refused_claims;
 }
 
 void FinalAudit::wait_until_idle() {

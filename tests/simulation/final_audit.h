@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/tree/quota.h"
 #include "simulation/cluster.h"
 
 namespace tallytree::simulation {
@@ -21,6 +22,9 @@ class FinalAudit {
   // In replaced_leader.cpp. Checks in a new sale that a shard leader whose followers get old disks
   // confirms no seat that its successor has passed on. Leaves the cluster damaged.
   void check_replaced_leader();
+  // In clock_faults.cpp. Reads a new sale across a jump of a shard leader's clock, and claims a
+  // seat with a wrong wall clock at the root's leader.
+  void check_clock_faults();
   // In hold_audit.cpp. Closes a new sale at about the time of a partial offer.
   void check_close_during_partial_offer();
 
@@ -34,12 +38,14 @@ class FinalAudit {
     std::optional<HoldDetails> hold;
   };
 
-  // Small enough not to overload any lane.
+  // The first exceeds a quota only if an overload has just reduced it, and the second never.
   static constexpr std::size_t kRetryBatchSize = 8000;
+  static constexpr std::size_t kRefusedBatchSize = kMinQuota.max_pending_count;
 
   [[nodiscard]] std::vector<const SaleHistory*> list_live_sales() const;
   void run_operation(const Operation& operation, const GatewayHost::OperationCallback& callback,
                      GatewayHost* gateway = nullptr);
+  [[nodiscard]] SaleRecord create_sale(const std::string& name, const SaleSettings& settings);
   [[nodiscard]] SaleReading read_sale(const SaleHistory& sale);
   // Returns only first grants.
   [[nodiscard]] std::vector<Row> list_seats(const SaleHistory& sale, bool is_gaps_only,
@@ -51,6 +57,9 @@ class FinalAudit {
   void check_grant_table(const SaleHistory& sale);
   void check_filters(const SaleHistory& sale);
   void retry_claims();
+  // Returns the claims that got `overloaded`.
+  [[nodiscard]] std::vector<Claim> submit_claims(const std::vector<Claim>& claims,
+                                                 std::size_t batch_size);
   void wait_until_idle();
 
   // In hold_audit.cpp.
@@ -60,6 +69,10 @@ class FinalAudit {
   void check_holds(const SaleHistory& sale);
   // Also for a sale without holds.
   void check_unsold_seats(const SaleHistory& sale);
+
+  // In clock_faults.cpp.
+  void check_clock_jump(const SaleRecord& sale);
+  void check_wrong_clock(const SaleRecord& sale);
 
   // In hold_outages.cpp.
   // Returns the first key of `sale` that belongs to `shard` and is not claimed yet, and claims it.

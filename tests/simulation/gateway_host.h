@@ -50,6 +50,9 @@ class GatewayHost : public NodeHost, public ClientHandler {
   // have the same sale and KeyAction.
   void submit_as_batch(const std::function<void()>& submit_requests);
 
+  // Answers every pending request with kUnavailable, as the timeout of its batch would.
+  void expire_pending_requests() { expire_requests(get_first_pending_token(), last_token_); }
+
   // While true, clients leave and stall as the scenario says.
   void set_client_faults(bool has_client_faults) { has_client_faults_ = has_client_faults; }
   // If true, a request that starts from now on must not fail, except by overload in that mode.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/wire/key_hasher.h"
+
 namespace tallytree::simulation {
 namespace {
 
@@ -23,11 +25,24 @@ OpenLoopClients::OpenLoopClients(Context& context, Cluster& cluster, std::string
   tick_timer_.set_deadline(context.get_time());
 }
 
+std::int64_t OpenLoopClients::count_largest_shard_backlog(const SaleRecord& sale) const {
+  std::vector<std::int64_t> counts(sale.shard_count);
+  for (std::size_t index = 0; index < histories_.size(); ++index) {
+    // A client that no gateway has read yet has no key.
+    if (is_waiting_[index] && histories_[index] != nullptr) {
+      const std::uint64_t key_hash = hash_claim_key(sale.hash_key, histories_[index]->key);
+      ++counts[select_shard(key_hash, sale.shard_count)];
+    }
+  }
+  return std::ranges::max(counts);
+}
+
 void OpenLoopClients::run_tick() {
   for (arrival_remainder_ += arrival_rate_; arrival_remainder_ >= kTicksPerSecond;
        arrival_remainder_ -= kTicksPerSecond) {
     ++backlog_;
     histories_.push_back(nullptr);
+    is_waiting_.push_back(true);
     start_attempt({.key_index = static_cast<std::uint32_t>(histories_.size() - 1)});
   }
   for (std::size_t index = 0; index < unread_attempts_.size(); ++index) {
@@ -91,6 +106,7 @@ void OpenLoopClients::finish_attempt(Attempt& attempt, std::optional<Status> sta
   if (status == Status::kGranted) {
     ++granted_count_;
     --backlog_;
+    is_waiting_[attempt.client.key_index] = false;
     return;
   }
   Client client = attempt.client;
@@ -101,6 +117,7 @@ void OpenLoopClients::finish_attempt(Attempt& attempt, std::optional<Status> sta
   if (client.attempt_count == policy_.max_attempt_count) {
     unresolved_count_ += client.has_unknown_outcome ? 1 : 0;
     --backlog_;
+    is_waiting_[client.key_index] = false;
     return;
   }
   const Duration delay = policy_.ignores_retry_after

@@ -33,6 +33,8 @@ class OpenLoopClients {
   [[nodiscard]] std::int64_t get_granted_count() const { return granted_count_; }
   // Returns the number of clients that wait for a reply or for their next attempt.
   [[nodiscard]] std::int64_t get_backlog() const { return backlog_; }
+  // Returns the largest part of the backlog that belongs to one shard of `sale`.
+  [[nodiscard]] std::int64_t count_largest_shard_backlog(const SaleRecord& sale) const;
   // Returns the number of clients that used up their attempts, of which one was `unavailable` or
   // timed out. Only their seats may remain gaps or unconfirmed.
   [[nodiscard]] std::int64_t get_unresolved_count() const { return unresolved_count_; }
@@ -66,6 +68,8 @@ class OpenLoopClients {
   std::int64_t arrival_remainder_ = 0;
   // Claim::history for each key_index.
   std::vector<const KeyHistory*> histories_;
+  // For each key_index, whether its client is in the backlog.
+  std::vector<bool> is_waiting_;
   // For each gateway, the attempts that it has not read from its sockets yet.
   std::vector<std::deque<std::shared_ptr<Attempt>>> unread_attempts_;
   std::deque<AttemptRecord> attempts_;

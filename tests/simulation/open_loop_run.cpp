@@ -171,8 +171,9 @@ class OpenLoopTest {
       settings.waitlist_capacity = context_.random.draw_element<SeatCount>({0, 1000});
     }
     cluster_.get_checker().add_sale(kSale, settings);
-    const Status status = run_operation(CreateSale{kSale, settings, "operator"}).status;
-    require(status == Status::kCreated, "create got {}", status);
+    const OperationResult result = run_operation(CreateSale{kSale, settings, "operator"});
+    require(result.status == Status::kCreated, "create got {}", result.status);
+    sale_ = std::get<SaleRecord>(result.value);
   }
 
   void poll_sale() {
@@ -440,10 +441,11 @@ class OpenLoopTest {
     } else {
       check_goodput("until the backlog was gone", wait_for_drain);
     }
-    // The whole residual backlog may belong to one shard.
-    const Duration shard_drain_time = kResidualBacklogDuration *
-                                      (capacity_ / plan_.shard_capacity) * 100 /
-                                      (100 - kBaseLoadPercent);
+    // A residual backlog that mostly belongs to one shard has only that shard's spare capacity.
+    const std::int64_t shard_backlog = std::min(clients_.count_largest_shard_backlog(sale_),
+                                                count_servable_claims(kResidualBacklogDuration));
+    const Duration shard_drain_time =
+        Duration(1s) * shard_backlog * 100 / (plan_.shard_capacity * (100 - kBaseLoadPercent));
     context_.scheduler.run_for(std::max(kResidualDrainTime, shard_drain_time + kTargetDelay));
   }
 
@@ -562,6 +564,7 @@ class OpenLoopTest {
   // In claims per second.
   const std::int64_t capacity_;
   OpenLoopClients clients_;
+  SaleRecord sale_;
   std::set<NodeId> disturbed_nodes_;
   // The term that each group must still have at the end.
   std::vector<raft::Term> terms_;

@@ -11,12 +11,8 @@ constexpr Duration kStepDuration = 600ms;
 }  // namespace
 
 void FinalAudit::check_replaced_leader() {
-  const SaleSettings settings{.capacity = 1, .hold_seconds = 600, .waitlist_capacity = 1};
-  cluster_.get_checker().add_sale("replaced", settings);
-  SaleRecord sale;
-  run_operation(
-      CreateSale{"replaced", settings, "auditor"},
-      [&sale](const OperationResult& result) { sale = std::get<SaleRecord>(result.value); });
+  const SaleRecord sale =
+      create_sale("replaced", {.capacity = 1, .hold_seconds = 600, .waitlist_capacity = 1});
   const std::string first_key = claim_on_shard(sale, 0);
   const std::string second_key = claim_on_shard(sale, 0);
   context_.scheduler.run_for(kStepDuration);

@@ -38,6 +38,10 @@ class Simulation {
     if (context_.scenario.has_host_faults()) {
       return run_host_cuts(context_, cluster_);
     }
+    if (context_.scenario.mode == Mode::kNoFaults) {
+      check_first_terms(cluster_.sum_terms() + count_shards_without_root(),
+                        context_.get_time() + raft::kMaxElectionTimeout);
+    }
     run_monitor();
     if (context_.scenario.mode == Mode::kExpiry) {
       return run_expiry_test(context_, cluster_);
@@ -74,6 +78,8 @@ class Simulation {
     } else if (context_.scenario.mode == Mode::kNoFaults && context_.scenario.has_holds) {
       available_time_.reset();
       audit_.check_replaced_leader();
+    } else if (context_.scenario.mode == Mode::kNoFaults) {
+      audit_.check_clock_faults();
     } else if (context_.scenario.mode == Mode::kPartialCut ||
                context_.scenario.mode == Mode::kSingleFault) {
       available_time_.reset();
@@ -140,22 +146,31 @@ class Simulation {
     }
   }
 
-  // Until then, a shard leader that is still dialing the root may hand over.
-  [[nodiscard]] bool do_shard_leaders_reach_root() {
+  [[nodiscard]] std::uint64_t count_shards_without_root() const {
     const auto reaches_root = [](const ReplicaHost* replica) {
       return replica->is_leader() && !replica->get_status().active_parents.empty();
     };
-    return std::all_of(
+    return std::count_if(
         cluster_.get_groups().begin() + 1, cluster_.get_groups().end(),
-        [&](const Cluster::Group& shard) { return std::ranges::any_of(shard, reaches_root); });
+        [&](const Cluster::Group& shard) { return std::ranges::none_of(shard, reaches_root); });
+  }
+
+  // A shard leader whose link to the root's leader was the last to connect has been cut off until
+  // now, and may hand over once. No other leader may change.
+  void check_first_terms(std::uint64_t max_term_sum, TrueTime deadline) {
+    require(cluster_.sum_terms() <= max_term_sum, "a leader changed at the start without a cut");
+    if (count_shards_without_root() == 0) {
+      first_term_sum_ = cluster_.sum_terms();
+      return;
+    }
+    require(context_.get_time() < deadline, "a shard has not joined the root without a fault");
+    context_.scheduler.schedule_after(kMonitorInterval, [this, max_term_sum, deadline] {
+      check_first_terms(max_term_sum, deadline);
+    });
   }
 
   // Checks the deadlines of what has not happened yet.
   void run_monitor() {
-    if (context_.scenario.mode == Mode::kNoFaults && !first_term_sum_ &&
-        do_shard_leaders_reach_root()) {
-      first_term_sum_ = cluster_.sum_terms();
-    }
     for (const GatewayHost* gateway : cluster_.get_gateways()) {
       gateway->check_deadlines();
     }

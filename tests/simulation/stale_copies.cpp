@@ -12,6 +12,8 @@ constexpr const char* kActor = "auditor";
 constexpr auto kFaultDurations = std::to_array<Duration>({500ms, 2500ms});
 // Covers the delivery and the commit of a delayed copy.
 constexpr Duration kDeliveryDuration = 200ms;
+// After its first result; see docs/api.md.
+constexpr Duration kBatchTimeout = 250ms;
 constexpr Duration kRetryDelay = 10ms;
 constexpr Duration kProgressTimeout = 10s;
 
@@ -35,18 +37,21 @@ class StaleCopyTrial {
     const Status status =
         run_with_retries(first_gateway_, ChangeHold{sale, "key", HoldAction::kRelease}).status;
     require(status == Status::kNoSeat, "the release of an unclaimed key got {}", status);
-    for (std::optional<Status> claim; claim != Status::kGranted;) {
-      claim.reset();
-      first_gateway_.submit_claim({sale, "key"}, [&claim](std::optional<Status> result) {
-        claim = result.value_or(Status::kUnavailable);
-      });
-      wait_until([&claim] { return claim.has_value(); });
-      context_.scheduler.run_for(claim == Status::kGranted ? 0ms : kRetryDelay);
-    }
-    wait_for_copies();
-    const OperationResult lookup = run_with_retries(second_gateway_, LookUpKey{sale, "key"});
-    require(std::get<ClaimState>(lookup.value).status == HoldStatus::kHeld,
-            "a release that got no_seat took effect later");
+    check_later_hold(first_gateway_, sale);
+  }
+
+  // The same if a batch's timeout has answered the release, and only its retry has got no_seat.
+  void check_expired_release() {
+    const std::string sale = "expired_release";
+    const ChangeHold release{sale, "key", HoldAction::kRelease};
+    create_sale(sale, {.capacity = 1, .hold_seconds = 3600});
+    schedule_fault(0ns);
+    first_gateway_.submit_operation(release, [](const OperationResult& /*result*/) {});
+    context_.scheduler.run_for(kBatchTimeout);
+    first_gateway_.expire_pending_requests();
+    const Status status = run_with_retries(second_gateway_, release).status;
+    require(status == Status::kNoSeat, "the release of an unclaimed key got {}", status);
+    check_later_hold(second_gateway_, sale);
   }
 
   // The only creator of a sale must not hear that it existed.
@@ -82,6 +87,22 @@ class StaleCopyTrial {
   }
 
  private:
+  // Claims a key whose release has got no_seat.
+  void check_later_hold(GatewayHost& gateway, const std::string& sale) {
+    for (std::optional<Status> claim; claim != Status::kGranted;) {
+      claim.reset();
+      gateway.submit_claim({sale, "key"}, [&claim](std::optional<Status> result) {
+        claim = result.value_or(Status::kUnavailable);
+      });
+      wait_until([&claim] { return claim.has_value(); });
+      context_.scheduler.run_for(claim == Status::kGranted ? 0ms : kRetryDelay);
+    }
+    wait_for_copies();
+    const OperationResult lookup = run_with_retries(second_gateway_, LookUpKey{sale, "key"});
+    require(std::get<ClaimState>(lookup.value).status == HoldStatus::kHeld,
+            "a release that got no_seat took effect later");
+  }
+
   // Sends `first` once. Sends `second`, which reverses its effect, once that shows or `first` ends.
   void check_overwrite(const Operation& first, const Operation& second, const std::string& sale,
                        const std::function<bool(const SaleRecord&)>& has_first_effect) {
@@ -199,6 +220,7 @@ void check_stale_copies(Context& context, Cluster& cluster) {
   trial.check_creation();
   trial.check_resume(context.random.draw_element({SaleAction::kPause, SaleAction::kClose}));
   trial.check_edit();
+  trial.check_expired_release();
 }
 
 }  // namespace tallytree::simulation
