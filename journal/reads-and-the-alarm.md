@@ -15,7 +15,8 @@ granted, which is larger by the replies in flight and by those whose client has 
 ## What cannot be known
 
 A gateway that dies may or may not have written its last replies. Either choice for those seats breaks one
-bound, so the read counts them and reports them as `unconfirmed`: the reply states its own margin.
+bound, so the read counts them and reports them as `unconfirmed`: the reply states its own margin. It first
+[waits for receipts](bug-count-exceeds-acknowledged.md) that would make the count exact.
 
 ## Keeping `count` monotonic
 

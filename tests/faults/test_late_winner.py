@@ -11,7 +11,7 @@ from harness.experiment import Experiment
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError,
-                   reason="the alarm waits only 500 ms for a slow gateway's replies")
+                   reason="the alarm cannot tell a paused gateway from a dead one")
 def test_winner_at_a_slow_gateway_hears_before_the_alarm(experiment: Experiment) -> None:
     cluster, gateway = experiment.cluster, experiment.deployment.gateways[0]
     experiment.create_sale("show", 1)
