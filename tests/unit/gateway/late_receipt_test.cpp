@@ -117,6 +117,20 @@ TEST_F(LateReceiptTest, UrgentReadsPagesAndControlsOvertakeAWaitingRead) {
   }
 }
 
+TEST_F(LateReceiptTest, UrgentReadOfAFastSaleWaitsForALaterSeat) {
+  start_sale(10, 1);
+  cluster.run_for(1s);
+  claim_seats(1);
+  cluster.report_last_delivery(true);
+  cluster.start_operation(ReadSale{.sale = "sale", .is_urgent = true});
+  cluster.run_for(kDeliveryTimeout - 4 * kTolerance);
+  EXPECT_TRUE(cluster.has_pending_request());
+  cluster.start_claim("sale", "later");
+  cluster.run_for(kTolerance);
+  cluster.report_last_delivery(true);
+  EXPECT_EQ(wait_for_count(kTolerance), 2);
+}
+
 TEST_F(LateReceiptTest, AlarmWaitsWhileReceiptsArrive) {
   start_sale(4, 4);
   for (int index = 0; index < 4; ++index) {
