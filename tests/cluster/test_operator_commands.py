@@ -79,10 +79,17 @@ def test_init_refuses_an_empty_root_beside_initialized_shards(cluster):
     expect_init_refusal_after_disk_loss(cluster, root_nodes, "all root replicas are empty")
 
 
-def test_init_refuses_empty_disks_while_a_node_knows_a_sale(cluster):
+def test_init_refuses_empty_disks_until_no_node_knows_a_sale(cluster):
     cluster.claim_seat(cluster.create_sale(10), "fan")
     replicas = cluster.list_nodes("root") + cluster.list_nodes("shard")
     expect_init_refusal_after_disk_loss(cluster, replicas, "knows a sale")
+
+    for node_id in cluster.list_nodes("combiner") + cluster.list_nodes("gateway"):
+        cluster.kill_nodes(node_id)
+        cluster.start_nodes(node_id)
+    cluster.run_command("init")
+    cluster.wait_until_healthy()
+    assert cluster.claim_seat(cluster.create_sale(10), "fan").body["seat"] == 1
 
 
 def test_status_reports_failures_and_what_is_safe_to_stop(cluster):

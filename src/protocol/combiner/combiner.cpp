@@ -55,7 +55,7 @@ TimePoint Combiner::flush(TimePoint now) {
   for (const auto& [lane, receipt] : std::exchange(undelivered_receipts_, {})) {
     uplink_.submit_request(lane, {kOwnLink, lane}, encode(Request(receipt)), now);
   }
-  uplink_.record_watermark(downlink_.get_watermark());
+  uplink_.set_child_watermark(downlink_.get_watermark());
   downlink_.record_watermark(uplink_.get_watermark());
   uplink_.set_gateway_evidence(downlink_.get_gateway_evidence());
   uplink_.set_grants_subscribed(downlink_.has_grant_subscribers());

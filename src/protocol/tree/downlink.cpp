@@ -55,6 +55,10 @@ void Downlink::handle_disconnect(NodeId child) {
   grant_subscriber_count_ -= state.link.grants.is_subscribed() ? 1 : 0;
   demands_.replace_demands(state.demands, {});
   state = {.id = child, .key = state.key + kMaxChildCount};
+  child_watermark_ = {};
+  for (const Child& other : children_) {
+    child_watermark_.merge_watermark(other.link.watermark);
+  }
 }
 
 void Downlink::handle_frame(NodeId child, ByteView frame, TimePoint now) {
@@ -111,8 +115,9 @@ void Downlink::record_header(Child& child, const UpHeader& header, TimePoint now
   }
   root_contact_time_ = std::max(root_contact_time_, subtract_age(now, header.gateway_age_ms));
   link.receive_time = now;
-  watermark_.merge_watermark(header.watermark);
-  watermark_.merge_watermark({.directory_version = header.directory_version});
+  link.watermark.merge_watermark(header.watermark);
+  link.watermark.merge_watermark({.directory_version = header.directory_version});
+  child_watermark_.merge_watermark(link.watermark);
   demands_.replace_demands(child.demands, header.demands);
 }
 

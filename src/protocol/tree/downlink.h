@@ -80,8 +80,9 @@ class Downlink {
   [[nodiscard]] const DemandTable& get_demands() const { return demands_; }
   [[nodiscard]] bool has_grant_subscribers() const { return grant_subscriber_count_ > 0; }
 
-  // Covers every frame that this node has received from a child.
-  [[nodiscard]] const Watermark& get_watermark() const { return watermark_; }
+  // Covers the connected children. Neither it nor a child's siblings keep the watermark of a
+  // disconnected one, so restarting the nodes that have seen a lost root ends every trace of it.
+  [[nodiscard]] const Watermark& get_watermark() const { return child_watermark_; }
   // Every later frame passes watermark.cut_count on to its child.
   void record_watermark(const Watermark& watermark) { watermark_.merge_watermark(watermark); }
 
@@ -127,6 +128,7 @@ class Downlink {
     std::optional<Service> announced_service;
     std::uint64_t directory_cursor = 0;
     GrantCursor grants;
+    Watermark watermark;
   };
   struct Child {
     NodeId id;
@@ -166,6 +168,8 @@ class Downlink {
   std::size_t grant_subscriber_count_ = 0;
   DemandTable demands_;
   Watermark watermark_;
+  // The maximum of the children's LinkState::watermark.
+  Watermark child_watermark_;
   // Until then a child that has never connected may still be dialing. Set by the first flush.
   TimePoint dial_deadline_ = kNever;
   // When a child last sent a request in a claim lane.

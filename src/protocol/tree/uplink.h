@@ -73,8 +73,9 @@ class Uplink {
   }
   // Returns DownHeader::needs_heartbeats of any active parent.
   [[nodiscard]] bool needs_heartbeats() const;
-  // Adds what this node's children have seen to its next frames.
-  void record_watermark(const Watermark& watermark) { sender_.record_watermark(watermark); }
+  // The next frames include `watermark`, which is what this node's children have seen.
+  void set_child_watermark(const Watermark& watermark) { sender_.set_child_watermark(watermark); }
+  // Returns what this node has seen in its parents' frames.
   [[nodiscard]] const Watermark& get_watermark() const { return sender_.get_watermark(); }
 
   // For a shard's link to the root. A follower disables it, so that it takes no budget. Messages go

@@ -145,6 +145,8 @@ std::size_t UpwardSender::send_frame(ParentIndex index, const DemandTable* child
   ParentLink& link = parent.link;
   const bool is_active = parent.active_groups != 0 && is_enabled_;
   encode_demands(parent.active_groups, child_demands, now);
+  Watermark watermark = watermark_;
+  watermark.merge_watermark(child_watermark_);
   const UpHeader header{
       .frame_number = link.record_send(is_active, get_interval(link), now),
       .directory_version = directory_.get_version(),
@@ -156,7 +158,7 @@ std::size_t UpwardSender::send_frame(ParentIndex index, const DemandTable* child
       .gateway_age_ms = compute_age_ms(gateway_evidence_.ready_time, now),
       .throttle_age_ms = compute_age_ms(gateway_evidence_.throttle_time, now),
       .gateway_directory_version = gateway_evidence_.directory_version,
-      .watermark = watermark_,
+      .watermark = watermark,
       .grant_subscription = (parent.active_groups & ~kShardGroups) != 0 ? grant_subscription_ : 0,
       .demands = demands_,
       .messages = parent.active_groups != 0 ? ByteView(outgoing_messages_) : ByteView(),

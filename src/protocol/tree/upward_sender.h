@@ -37,6 +37,7 @@ class UpwardSender {
   [[nodiscard]] bool is_enabled() const { return is_enabled_; }
   void set_gateway_evidence(const GatewayEvidence& evidence) { gateway_evidence_ = evidence; }
   void record_watermark(const Watermark& watermark) { watermark_.merge_watermark(watermark); }
+  void set_child_watermark(const Watermark& watermark) { child_watermark_ = watermark; }
   [[nodiscard]] const Watermark& get_watermark() const { return watermark_; }
   // Goes to the parents that are active for the root, with their next frames.
   void set_grant_subscription(std::uint32_t subscription) { grant_subscription_ = subscription; }
@@ -73,6 +74,7 @@ class UpwardSender {
   bool is_enabled_ = true;
   GatewayEvidence gateway_evidence_;
   Watermark watermark_;
+  Watermark child_watermark_;
   std::uint32_t grant_subscription_ = 0;
   Bytes outgoing_messages_;
   Bytes demands_;
