@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <optional>
+#include <tuple>
 #include <utility>
 
 #include "io/storage/file.h"
@@ -25,13 +26,40 @@ constexpr Duration kStallTimeout = 3s;
 constexpr Duration kMaxSyncTime = kRequestTimeout / 5;
 // One error of its log ends a replica, so a disk that fails only some writes is not usable either.
 constexpr Duration kFailureMemory = 60s;
+// An empty file, whose modification time is that of the last fatal error.
+constexpr const char* kErrorMarkName = "io-error";
+
+TimePoint read_failure_end_time(const std::filesystem::path& directory) {
+  std::error_code error;
+  const auto mark_time = std::filesystem::last_write_time(directory / kErrorMarkName, error);
+  if (error) {
+    return TimePoint::min();
+  }
+  // After a step of the wall clock, the mark can be in the future.
+  const Duration age = std::chrono::abs(std::filesystem::file_time_type::clock::now() - mark_time);
+  return std::chrono::steady_clock::now() + kFailureMemory - age;
+}
 
 }  // namespace
 
 DiskProbe::DiskProbe(const std::filesystem::path& directory)
-    : thread_([this, directory](const std::stop_token& token) {
+    : failure_end_time_(read_failure_end_time(directory)),
+      thread_([this, directory](const std::stop_token& token) {
         probe_until_stopped(token, directory);
       }) {}
+
+void DiskProbe::record_fatal_error(const std::filesystem::path& directory,
+                                   const std::exception& error) {
+  const auto* cause = dynamic_cast<const StorageError*>(&error);
+  if (cause == nullptr || cause->get_error_number() != EIO) {
+    return;
+  }
+  try {
+    std::ignore = File::create_empty(directory / kErrorMarkName);
+  } catch (const StorageError& mark_error) {
+    spdlog::warn("cannot record the I/O error: {}", mark_error.what());
+  }
+}
 
 bool DiskProbe::is_stalled(TimePoint now) const {
   return write_start_time_.load() <= now - kStallTimeout || now < failure_end_time_.load();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <exception>
 #include <filesystem>
 #include <thread>
 
@@ -14,6 +15,11 @@ class DiskProbe {
  public:
   explicit DiskProbe(const std::filesystem::path& directory);
 
+  // If `error` is a StorageError with EIO, leaves a mark in `directory`, so that the next process's
+  // probe reports it. Only logs a failure to do so.
+  static void record_fatal_error(const std::filesystem::path& directory,
+                                 const std::exception& error);
+
   // Returns true if no write has completed promptly for longer than a request may last, or if one
   // has recently failed.
   [[nodiscard]] bool is_stalled(TimePoint now) const;
@@ -24,7 +30,7 @@ class DiskProbe {
 
   // kNever between two writes, unless the first was slow.
   std::atomic<TimePoint> write_start_time_ = kNever;
-  std::atomic<TimePoint> failure_end_time_ = TimePoint::min();
+  std::atomic<TimePoint> failure_end_time_;
   std::jthread thread_;
 };
 

@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "io/storage/disk_probe.h"
 #include "io/storage/file_log_store_implementation.h"
 #include "io/storage/read_ahead.h"
 #include "io/storage/recovery.h"
@@ -108,7 +109,8 @@ void FileLogStore::Implementation::run_task(std::stop_source& session, const Tas
       spdlog::error("{}; rewriting the data directory from memory", error.what());
       condition_ = StoreCondition::kDamaged;
     }
-  } catch (...) {
+  } catch (const std::exception& error) {
+    DiskProbe::record_fatal_error(directory_.get_path(), error);
     const std::scoped_lock lock(mutex_);
     session.request_stop();
     if (!has_failed_) {

@@ -43,7 +43,6 @@ void LossDetector::check_join(std::uint8_t shard, const Join& join) {
           [&](const ServedLength& inherited) { return may_lack_block(shard, inherited); })) {
     watermark_deadline_ = process_start_time_ + kWatermarkTimeout;
   }
-  unchecked_shards_ &= ~get_group_bit(shard);
 }
 
 void LossDetector::check_watermark(const Watermark& watermark, TimePoint now) {

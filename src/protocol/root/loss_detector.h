@@ -18,6 +18,9 @@ class LossDetector {
 
   // Precondition: a ReadIndex that started after `join` arrived is confirmed.
   void check_join(std::uint8_t shard, const Join& join);
+  // The sender of the last checked Join still led `shard` afterwards. A deposed leader's Join can
+  // reveal a loss, but lacks its successor's blocks and so cannot rule one out.
+  void confirm_join(std::uint8_t shard) { unchecked_shards_ &= ~get_group_bit(shard); }
   // `watermark` is that of the combiners.
   void check_watermark(const Watermark& watermark, TimePoint now);
   // Returns the command that records a newly detected loss, once.
@@ -40,7 +43,7 @@ class LossDetector {
   const RootState& state_;
   raft::Replica& replica_;
   TimePoint process_start_time_;
-  // The shards whose Join the verification of the log still needs.
+  // The shards whose confirmed Join the verification of the log still needs.
   GroupMask unchecked_shards_;
   TimePoint watermark_deadline_ = kNever;
   ReadQueue<Watermark> suspect_watermarks_;

@@ -249,6 +249,8 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
     const RootCommand command = ChangeCommand{shard, changes->changes};
     proposed_changes_.push_back(
         {context_.replica.propose_command(encode(command)), shard, changes->number});
+  } else if (std::holds_alternative<JoinConfirmation>(message)) {
+    loss_detector_.confirm_join(shard);
   } else if (const auto* memory = std::get_if<MemoryReport>(&message)) {
     full_groups_[get_shard_group(shard)] = memory->is_full;
   } else if (const auto* loss = std::get_if<LossReport>(&message)) {

@@ -36,7 +36,7 @@ struct SectionHeader {
 using Piece = std::variant<LedgerHeader, std::vector<Block>, std::vector<DeliveryMap::Word>,
                            std::vector<std::string>, RootTick, PrepareDeletion, format2::HoldHeader,
                            std::vector<VoidedKey>, format4::HoldHeader, std::vector<SetBlockHold>,
-                           SectionHeader, HoldHeader, ChangeHistory>;
+                           SectionHeader, HoldHeader, ChangeHistory, SeenDirectory>;
 
 void append_section(std::vector<SharedBytes>& pieces, Section section,
                     const std::vector<SharedBytes>& content) {
@@ -60,7 +60,7 @@ void append_durations(std::vector<SharedBytes>& pieces, const Ledger& ledger) {
 
 class LedgerLoader final : public raft::SnapshotLoader {
  public:
-  explicit LedgerLoader(std::function<void(LedgerMap, RootTick)> install)
+  explicit LedgerLoader(std::function<void(LedgerMap, RootTick, SeenDirectory)> install)
       : install_(std::move(install)) {}
 
   void add_piece(ByteView piece) override {
@@ -75,13 +75,14 @@ class LedgerLoader final : public raft::SnapshotLoader {
     }
     const auto decoded = decode<Piece>(piece);
     if (ledger_ == nullptr && !std::holds_alternative<LedgerHeader>(decoded) &&
-        !std::holds_alternative<RootTick>(decoded)) {
+        !std::holds_alternative<RootTick>(decoded) &&
+        !std::holds_alternative<SeenDirectory>(decoded)) {
       throw DecodeError("shard snapshot has ledger content before a ledger header");
     }
     std::visit([this](const auto& content) { add_content(content); }, decoded);
   }
 
-  void finish_loading() override { install_(std::move(ledgers_), root_tick_); }
+  void finish_loading() override { install_(std::move(ledgers_), root_tick_, directory_); }
 
  private:
   void add_section_piece(ByteView piece) {
@@ -194,10 +195,12 @@ class LedgerLoader final : public raft::SnapshotLoader {
   void add_content(const ChangeHistory& changes) { ledger_->changes = changes; }
 
   void add_content(const RootTick& tick) { root_tick_ = tick; }
+  void add_content(const SeenDirectory& directory) { directory_ = directory; }
 
-  std::function<void(LedgerMap, RootTick)> install_;
+  std::function<void(LedgerMap, RootTick, SeenDirectory)> install_;
   LedgerMap ledgers_;
   RootTick root_tick_;
+  SeenDirectory directory_;
   Ledger* ledger_ = nullptr;
   SectionHeader missing_pieces_;
   HoldLoader hold_pieces_;
@@ -205,8 +208,12 @@ class LedgerLoader final : public raft::SnapshotLoader {
 
 }  // namespace
 
-std::vector<SharedBytes> create_ledger_snapshot(const LedgerMap& ledgers, RootTick root_tick) {
+std::vector<SharedBytes> create_ledger_snapshot(const LedgerMap& ledgers, RootTick root_tick,
+                                                SeenDirectory directory) {
   std::vector<SharedBytes> pieces = {share_bytes(encode(Piece(root_tick)))};
+  if (directory.version != 0) {
+    pieces.push_back(share_bytes(encode(Piece(directory))));
+  }
   for (const auto& [sale_id, ledger] : ledgers) {
     const std::vector<SharedBytes> chunks = ledger->keys.share_chunks();
     pieces.push_back(share_bytes(
@@ -249,7 +256,7 @@ std::uint64_t estimate_key_size(const Ledger& ledger) {
 }
 
 std::unique_ptr<raft::SnapshotLoader> create_ledger_loader(
-    std::function<void(LedgerMap, RootTick)> install) {
+    std::function<void(LedgerMap, RootTick, SeenDirectory)> install) {
   return std::make_unique<LedgerLoader>(std::move(install));
 }
 

@@ -1,5 +1,6 @@
 #include "protocol/shard/root_session.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace tallytree {
@@ -61,7 +62,9 @@ void RootSession::flush(const ShardState& state, TimePoint now) {
     session_number_ = uplink_.get_session_number();
     join_id_ = environment_.generate_random();
     has_join_reply_ = false;
-    Join join{join_id_, term_, uplink_.get_directory().get_version(), state.get_root_tick()};
+    Join join{join_id_, term_,
+              std::max(uplink_.get_directory().get_version(), state.get_directory_version()),
+              state.get_root_tick()};
     for (const auto& [sale_id, ledger] : state.get_ledgers()) {
       join.served_lengths.push_back({sale_id, ledger->get_served_length()});
     }

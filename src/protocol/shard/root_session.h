@@ -33,6 +33,8 @@ class RootSession {
   // Returns false if `reply` answers an earlier Join.
   bool accept_join_reply(const JoinReply& reply);
 
+  [[nodiscard]] std::uint64_t get_join_id() const { return join_id_; }
+
   // Discards `message` unless the session is established.
   template <class Message>
   void send_message(const Message& message) {

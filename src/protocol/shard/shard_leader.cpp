@@ -89,6 +89,11 @@ TimePoint ShardLeader::flush() {
     spdlog::critical("this shard has lost committed keys of sale_id {}", sale_id);
     root_.send_message(LossReport{sale_id});
   });
+  join_confirmations_.release_confirmed([this](const JoinConfirmation& confirmation) {
+    if (confirmation.join_id == root_.get_join_id()) {
+      root_.send_message(confirmation);
+    }
+  });
   requests_.release_confirmed_reads();
   const bool has_reports = sales_.drain_scheduled_reports([this](SaleServer& sale) {
     const Ledger& ledger = sale.get_ledger();
@@ -101,6 +106,10 @@ TimePoint ShardLeader::flush() {
   if (context_.now >= next_expiry_time_) {
     next_expiry_time_ = context_.now + kClaimExpiryInterval;
     sales_.expire_claims();
+  }
+  if (directory_.get_version() > logged_directory_version_) {
+    logged_directory_version_ = directory_.get_version();
+    context_.entries.append_urgent(SeenDirectory{logged_directory_version_});
   }
   const TimePoint change_deadline = report_changes();
   const TimePoint settle_deadline = settlements_.flush(has_reports);
@@ -116,6 +125,7 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
     return;
   }
   is_serving_ = true;
+  join_confirmations_.add_item({reply.join_id});
   root_.send_message(MemoryReport{context_.is_memory_full});
   settlements_.discard_requests();
   for (const ReportedKeys& reported : reply.reported_keys) {

@@ -80,8 +80,11 @@ class ShardLeader {
   RequestServer requests_{{context_, sales_, directory_, replica_, root_, filters_, holds_}};
   CommitHandler commits_{context_, sales_, holds_};
   ReadQueue<SaleId> suspect_sales_;
+  // Sent once this replica is known to have led after the JoinReply.
+  ReadQueue<JoinConfirmation> join_confirmations_{replica_};
   SettlementServer settlements_{context_, sales_, replica_, root_, holds_};
   TimePoint next_expiry_time_;
+  std::uint64_t logged_directory_version_ = state_.get_directory_version();
 };
 
 }  // namespace tallytree

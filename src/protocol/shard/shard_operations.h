@@ -81,10 +81,16 @@ struct TrackChanges {
   SaleId sale_id = 0;
 };
 
+// A version of the sale directory that the root has committed. It reveals a later loss of admin
+// actions, which no key or block need follow.
+struct SeenDirectory {
+  std::uint64_t version = 0;
+};
+
 using ShardOperation =
     std::variant<LoggedClaim, WrittenReceipt, SaleBlock, DeclareGap, RevokeGap, VoidRequest,
                  CreateLedger, DeleteLedger, RootTick, NextClaim, PrepareDeletion, HoldOperation,
-                 TimedVoid, ReceiptMask, ClientVoid, TrackChanges>;
+                 TimedVoid, ReceiptMask, ClientVoid, TrackChanges, SeenDirectory>;
 
 template <class Operation>
 [[nodiscard]] bool starts_with_operation(ByteView operations) {

@@ -46,7 +46,7 @@ void ShardState::apply_entry(const raft::LogEntry& entry) {
 }
 
 std::vector<SharedBytes> ShardState::create_snapshot() const {
-  return create_ledger_snapshot(ledgers_, root_tick_);
+  return create_ledger_snapshot(ledgers_, root_tick_, directory_);
 }
 
 std::uint64_t ShardState::estimate_snapshot_size() const {
@@ -66,10 +66,12 @@ std::uint64_t ShardState::estimate_key_size() const {
 }
 
 std::unique_ptr<raft::SnapshotLoader> ShardState::create_loader() {
-  return create_ledger_loader([this](LedgerMap ledgers, RootTick root_tick) {
-    ledgers_ = std::move(ledgers);
-    root_tick_ = root_tick;
-  });
+  return create_ledger_loader(
+      [this](LedgerMap ledgers, RootTick root_tick, SeenDirectory directory) {
+        ledgers_ = std::move(ledgers);
+        root_tick_ = root_tick;
+        directory_ = directory;
+      });
 }
 
 Ledger* ShardState::find_ledger(SaleId sale_id) const {
@@ -225,6 +227,10 @@ void ShardState::apply_operation(const ShardOperation& operation, Ledger* ledger
   }
   if (const auto* tick = std::get_if<RootTick>(&operation)) {
     root_tick_.count = std::max(root_tick_.count, tick->count);
+    return;
+  }
+  if (const auto* directory = std::get_if<SeenDirectory>(&operation)) {
+    directory_.version = std::max(directory_.version, directory->version);
     return;
   }
   if (ledger == nullptr) {

@@ -40,6 +40,7 @@ class ShardState final : public raft::StateMachine {
 
   [[nodiscard]] const LedgerMap& get_ledgers() const { return ledgers_; }
   [[nodiscard]] RootTick get_root_tick() const { return root_tick_; }
+  [[nodiscard]] std::uint64_t get_directory_version() const { return directory_.version; }
   // An empty ledger is equivalent to none, so a leader may call this ahead of its CreateLedger.
   Ledger& create_ledger(SaleId sale_id, const HashKey& hash_key);
 
@@ -76,8 +77,9 @@ class ShardState final : public raft::StateMachine {
 
   LedgerMap ledgers_;
   std::uint64_t applied_claim_count_ = 0;
-  // The highest that is logged.
+  // The highest that are logged.
   RootTick root_tick_;
+  SeenDirectory directory_;
   // The ledgers that this process has deleted. Not replicated.
   std::uint64_t deletion_count_ = 0;
 

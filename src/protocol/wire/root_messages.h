@@ -124,8 +124,13 @@ struct ChangeReport {
   std::vector<LedgerChange> changes;
 };
 
+// The sender has still led its shard after the JoinReply.
+struct JoinConfirmation {
+  std::uint64_t join_id = 0;
+};
+
 using ShardMessage = std::variant<Join, Report, Barrier, SettleReply, LossReport, ReceiptCount,
-                                  ReturnReport, MemoryReport, ChangeReport>;
+                                  ReturnReport, MemoryReport, ChangeReport, JoinConfirmation>;
 
 // From the root.
 

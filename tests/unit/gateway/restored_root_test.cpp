@@ -1,4 +1,4 @@
-// Lost commits of the root that no block in a shard's log reveals.
+// Lost admin actions of the root that no key or block follows.
 #include <gtest/gtest.h>
 
 #include "test_cluster.h"
@@ -6,39 +6,29 @@
 namespace tallytree {
 namespace {
 
-class RestoredRootTest : public testing::Test {
- protected:
-  RestoredRootTest() {
-    cluster.run_operation(
-        CreateSale{"sale", {.capacity = kMaxCapacity, .max_quantity = kMaxQuantity}});
-    cluster.run_for(100ms);
-    cluster.back_up_disks(Role::kRoot);
-  }
-
-  Status read_after_restart(bool keeps_gateway) {
-    cluster.restart_nodes(keeps_gateway);
-    cluster.run_for(3s);
-    return cluster.run_operation(ReadSale{"sale"}).status;
-  }
-
+// Returns the status of a read after `actions` are lost and every node has restarted.
+Status read_after_losing_actions(const std::vector<SaleAction>& actions) {
   TestCluster cluster;
-};
-
-TEST_F(RestoredRootTest, LoggedTickRevealsTheLoss) {
+  cluster.run_operation(CreateSale{"sale", {.capacity = 10}});
+  cluster.run_batch(KeyAction::kClaim, "sale", 0, 1, 1);
+  cluster.run_operation(ControlSale{"sale", SaleAction::kPause});
   cluster.run_for(1s);
-  cluster.run_operation(VoidKey{"sale", "key"});
-  EXPECT_EQ(read_after_restart(false), Status::kDataLoss);
+  cluster.back_up_disks(Role::kRoot);
+  for (const SaleAction action : actions) {
+    EXPECT_EQ(cluster.run_operation(ControlSale{"sale", action}).status, Status::kOk);
+  }
+  cluster.run_for(10ms);
+  cluster.restart_nodes();
+  cluster.run_for(3s);
+  return cluster.run_operation(ReadSale{"sale"}).status;
 }
 
-TEST_F(RestoredRootTest, GatewayRevealsACutThatEveryGroupHasLost) {
-  cluster.back_up_disks(Role::kShard);
-  cluster.run_batch(KeyAction::kClaim, "sale", 0, 1);
-  EXPECT_EQ(read_after_restart(true), Status::kDataLoss);
+TEST(RestoredRoot, LostCloseStopsTheSale) {
+  EXPECT_EQ(read_after_losing_actions({SaleAction::kClose}), Status::kDataLoss);
 }
 
-TEST_F(RestoredRootTest, LostIdleTicksStopNoSale) {
-  cluster.run_for(1s);
-  EXPECT_EQ(read_after_restart(false), Status::kOk);
+TEST(RestoredRoot, CurrentCopyStopsNoSale) {
+  EXPECT_EQ(read_after_losing_actions({}), Status::kOk);
 }
 
 }  // namespace

@@ -118,8 +118,10 @@ TEST_F(ShardStateTest, RestoresASnapshotThatLaterWritesDoNotChange) {
   apply(PrepareDeletion{kSaleId});
   apply(RootTick{5});
   apply(RootTick{4});
+  apply(SeenDirectory{7});
   const std::vector<SharedBytes> pieces = state.create_snapshot();
   apply(RootTick{6});
+  apply(SeenDirectory{8});
   apply(LoggedClaim{kSaleId, 1, "later"});
   apply(DeleteLedger{kSaleId});
 
@@ -132,6 +134,7 @@ TEST_F(ShardStateTest, RestoresASnapshotThatLaterWritesDoNotChange) {
     ASSERT_EQ(find_index("key-" + std::to_string(index)), LedgerIndex(index));
   }
   EXPECT_EQ(state.get_root_tick().count, 5);
+  EXPECT_EQ(state.get_directory_version(), 7);
   EXPECT_FALSE(find_index("later"));
   EXPECT_TRUE(get_ledger().is_deletion_prepared);
   EXPECT_TRUE(get_ledger().is_voided("key-5"));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "io/storage/data_directory.h"
+#include "io/storage/disk_probe.h"
 #include "io/storage/segment_allocator.h"
 #include "store_fixture.h"
 #include "support/system_call_hook.h"
@@ -91,6 +92,20 @@ TEST_F(IoFailureTest, FailedSyncIsNeitherAcknowledgedNorRetried) {
   EXPECT_THAT([this] { write_durably(create_append(3, 1, 1)); }, throws_sync_error);
   store.reset();
   EXPECT_EQ(intercepted_count, 1);
+}
+
+TEST_F(IoFailureTest, DiskProbeOfTheNextProcessReportsAFailedSync) {
+  reopen_store(kOneSegment);
+  write_durably(create_append(1, 1, 1));
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  EXPECT_FALSE(DiskProbe(directory).is_stalled(start_time));
+  intercept_calls(SystemCall::kSync, "log-0000000001", EIO);
+  EXPECT_THROW(write_durably(create_append(2, 1, 1)), StorageError);
+  store.reset();
+  EXPECT_TRUE(DiskProbe(directory).is_stalled(start_time));
+  std::filesystem::last_write_time(directory / "io-error",
+                                   std::filesystem::file_time_type::clock::now() - 2min);
+  EXPECT_FALSE(DiskProbe(directory).is_stalled(start_time));
 }
 
 TEST_F(IoFailureTest, FullDiskDuringAnAppendKeepsTheDurableWrites) {
