@@ -411,7 +411,14 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
     return;
   }
   get_context().trace_event("{} #{} gets {}", get_id(), token, format_result(result));
-  const Request pending = take_request(token, result.status);
+  // The reply to an `open` or `close` lacks its counts only where a read may fail.
+  const bool lacks_counts = std::holds_alternative<SaleRecord>(result.value) &&
+                            std::holds_alternative<ControlSale>(
+                                pending_requests_[get_request_index(token)]->operation->operation);
+  if (lacks_counts) {
+    get_context().statistics.record_event("control.without_counts");
+  }
+  const Request pending = take_request(token, lacks_counts ? Status::kUnavailable : result.status);
   const auto& request = pending.operation;
   get_context().statistics.record_event(
       fmt::format("{}.{}", get_operation_name(request->operation), result.status));

@@ -8,6 +8,14 @@ namespace {
 // Covers an election, or a seat's way from its release to its offer.
 constexpr Duration kStepDuration = 600ms;
 
+void cut_root_links(const Cluster& cluster, NodeId replica) {
+  for (const auto& link : cluster.get_links()) {
+    if (link->get_node_id(0) == replica && link->get_node_id(1).role == Role::kRoot) {
+      link->change_fault(1, &Link::Faults::black_hole_count, 1);
+    }
+  }
+}
+
 }  // namespace
 
 void FinalAudit::check_replaced_leader() {
@@ -31,11 +39,7 @@ void FinalAudit::check_replaced_leader() {
     backups.push_back(follower->get_disk());
   }
   // Otherwise the root would tell the leader of its successor.
-  for (const auto& link : cluster_.get_links()) {
-    if (link->get_node_id(0) == leader.get_id() && link->get_node_id(1).role == Role::kRoot) {
-      link->change_fault(1, &Link::Faults::black_hole_count, 1);
-    }
-  }
+  cut_root_links(cluster_, leader.get_id());
   // Otherwise its input would have the successor's term.
   for (const auto& link : cluster_.get_links()) {
     if (is_same_group(link->get_node_id(0), link->get_node_id(1)) &&
@@ -59,6 +63,8 @@ void FinalAudit::check_replaced_leader() {
     // Four followers would recover from each other, and elect a leader before this one resumes.
     followers[index]->kill_process(0ns, index <= followers.size() / 2 ? Duration(1ms) : 24h);
     followers[index]->restore_disk(backups[index]);
+    // Otherwise the leader would hand over while its reply waits for the root.
+    cut_root_links(cluster_, followers[index]->get_id());
   }
   context_.scheduler.run_for(kStepDuration);
   leader.set_paused(false);
