@@ -44,6 +44,10 @@ void FinalAudit::check_sales() {
   }
   retry_claims();
   for (const SaleHistory* sale : list_live_sales()) {
+    // A retry can take the last seat, whose alarm waits for unconfirmed winners.
+    const auto has_alarm = [sale] { return sale->alarm.is_known(); };
+    require(!sale->sold_out.is_known() || context_.scheduler.run_until(has_alarm, kMaxAlarmWait),
+            "{} has no alarm {} after the retries", sale->name, kMaxAlarmWait);
     check_ledger(*sale, true);
     if (has_holds(sale->settings)) {
       check_holds(*sale);

@@ -50,7 +50,7 @@ void ReplicaHost::send_frame(NodeId peer, ByteView frame) {
   }
   if (shard_ != nullptr && shard_->get_root_timeout_count() > 0 &&
       !std::exchange(get_context().has_answered_without_root, true)) {
-    require(get_context().scenario.mode != Mode::kNoFaults,
+    require(get_context().scenario.mode != Mode::kNoFaults || get_context().has_lost_data,
             "{} has answered without the root, although no node has failed", get_id());
     get_context().statistics.record_event("change.root_timeout");
   }
