@@ -23,4 +23,4 @@ A second review covered the changes to the simulator after 06f8cc3.
 |-|-|
 | Batches time out | It rarely found [its bug](bug-release-outlives-batch-timeout.md), and no test required the event. It now has a directed trial. Without its probe, a release fails 66 of 300 `cut` seeds |
 | Small limits on a page's steps | Sound. A collector that skips one shard's rows between steps fails 47 of 200 `none` seeds |
-| Root rollbacks of any age, among other faults | Stricter than before. |
+| Root rollbacks of any age, among other faults | Stricter than before. It lacked a restored disk with [an uncommitted cut](bug-restored-root-commits-old-cut.md) |

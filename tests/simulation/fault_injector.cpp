@@ -349,7 +349,8 @@ void FaultInjector::schedule_data_loss() {
   }
   const auto& groups = cluster_.get_groups();
   const Cluster::Group& group = groups[is_root ? 0 : 1 + random_.draw_index(groups.size() - 1)];
-  if (!is_root && random_.draw_chance(50)) {
+  context_.may_lose_seal = is_root;
+  if (random_.draw_chance(50)) {
     const Duration burst_time = random_.draw_element(context_.scenario.burst_times);
     context_.scheduler.schedule_after(burst_time, [this, &group] { inject_divergence(group); });
     return;
@@ -363,7 +364,6 @@ void FaultInjector::schedule_data_loss() {
     return;
   }
   context_.scheduler.schedule_after(delay, [this, &group] { inject_data_loss(group); });
-  context_.may_lose_seal = is_root;
 }
 
 // Restores the root right after the first grant that ends a period without any, because the
@@ -408,8 +408,8 @@ void FaultInjector::inject_root_rollback(const std::vector<raft::MemoryLogStore:
   }
 }
 
-// Cuts a shard's leader off from its peers, and later rolls them back to that time. The keys that
-// the old leader could not commit then take the ledger indexes that its successor has served.
+// Cuts a leader off from its peers, and later rolls them back to that time. The keys or cuts that
+// it could not commit then take the ledger indexes or the seats that its successor has served.
 void FaultInjector::inject_divergence(const Cluster::Group& group) {
   const auto leader =
       std::find_if(group.begin(), group.end(), std::mem_fn(&ReplicaHost::is_leader));

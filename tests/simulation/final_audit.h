@@ -25,6 +25,9 @@ class FinalAudit {
   // In clock_faults.cpp. Reads a new sale across a jump of a shard leader's clock, and claims a
   // seat with a wrong wall clock at the root's leader.
   void check_clock_faults();
+  // In diverged_root.cpp. Checks in a new sale that a restored root issues no seat twice through a
+  // cut that it never committed. Needs two shards, and leaves the cluster damaged.
+  void check_diverged_root();
   // In hold_audit.cpp. Closes a new sale at about the time of a partial offer.
   void check_close_during_partial_offer();
 

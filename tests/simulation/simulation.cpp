@@ -80,6 +80,10 @@ class Simulation {
       audit_.check_replaced_leader();
     } else if (context_.scenario.mode == Mode::kNoFaults) {
       audit_.check_clock_faults();
+      if (context_.scenario.nodes.front().shard_count > 1) {
+        available_time_.reset();
+        audit_.check_diverged_root();
+      }
     } else if (context_.scenario.mode == Mode::kPartialCut ||
                context_.scenario.mode == Mode::kSingleFault) {
       available_time_.reset();

@@ -28,7 +28,10 @@ LossDetector::LossDetector(const RootState& state, raft::Replica& replica, std::
 }
 
 void LossDetector::check_join(std::uint8_t shard, const Join& join) {
-  if (contradicts_state(shard, join)) {
+  const std::vector<SaleId> sale_ids = list_contradicted_sales(shard, join);
+  if (!sale_ids.empty() || join.directory_version > state_.get_directory().get_version() ||
+      join.logged_tick.count > state_.get_tick().count) {
+    contradicted_sales_.insert(contradicted_sales_.end(), sale_ids.begin(), sale_ids.end());
     std::uint64_t seen_version = join.directory_version;
     for (const ServedLength& served : join.served_lengths) {
       // A sale's id is the directory version of its creation.
@@ -69,7 +72,8 @@ std::optional<FailDirectoryCommand> LossDetector::take_command() {
   return std::exchange(command_, std::nullopt);
 }
 
-bool LossDetector::contradicts_state(std::uint8_t shard, const Join& join) const {
+std::vector<SaleId> LossDetector::list_contradicted_sales(std::uint8_t shard,
+                                                          const Join& join) const {
   const SaleDirectory& directory = state_.get_directory();
   const auto& allocations = state_.get_allocations();
   const auto is_unknown = [&](const ServedLength& served) {
@@ -86,10 +90,18 @@ bool LossDetector::contradicts_state(std::uint8_t shard, const Join& join) const
                : shard < transfers->shards.size() &&
                      transfers->shards[shard].contradicts_assignments(logged.prefix);
   };
-  return join.directory_version > directory.get_version() ||
-         std::any_of(join.assignments.begin(), join.assignments.end(), is_unassigned) ||
-         join.logged_tick.count > state_.get_tick().count ||
-         std::any_of(join.served_lengths.begin(), join.served_lengths.end(), is_unknown);
+  std::vector<SaleId> sale_ids;
+  for (const ServedLength& served : join.served_lengths) {
+    if (is_unknown(served)) {
+      sale_ids.push_back(served.sale_id);
+    }
+  }
+  for (const SalePrefix& logged : join.assignments) {
+    if (is_unassigned(logged)) {
+      sale_ids.push_back(logged.sale_id);
+    }
+  }
+  return sale_ids;
 }
 
 bool LossDetector::may_lack_block(std::uint8_t shard, const ServedLength& inherited) const {

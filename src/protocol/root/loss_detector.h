@@ -1,6 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "protocol/replica/read_queue.h"
 #include "protocol/root/root_state.h"
@@ -25,18 +27,25 @@ class LossDetector {
   void check_watermark(const Watermark& watermark, TimePoint now);
   // Returns the command that records a newly detected loss, once.
   [[nodiscard]] std::optional<FailDirectoryCommand> take_command();
+  // Returns the sales of which a shard has more seats or offers than this root, once. Even a
+  // finished one must stop, since it has ended with commits that differ from the lost ones.
+  [[nodiscard]] std::vector<SaleId> take_contradicted_sales() {
+    return std::exchange(contradicted_sales_, {});
+  }
 
   // While this is true, the leader must grant no seat, propose no tick, and neither change a sale
-  // nor call one unknown.
+  // nor call one unknown. After a loss, it stays true until the sales have stopped.
   [[nodiscard]] bool is_checking() const {
-    return unchecked_shards_ != 0 || is_confirming_watermark_ || watermark_deadline_ != kNever;
+    return unchecked_shards_ != 0 || is_confirming_watermark_ || watermark_deadline_ != kNever ||
+           has_lost_commits_ != state_.has_lost_commits();
   }
   [[nodiscard]] bool has_lost_commits() const { return has_lost_commits_; }
   // Returns when check_watermark must be called again.
   [[nodiscard]] TimePoint get_deadline() const { return watermark_deadline_; }
 
  private:
-  [[nodiscard]] bool contradicts_state(std::uint8_t shard, const Join& join) const;
+  [[nodiscard]] std::vector<SaleId> list_contradicted_sales(std::uint8_t shard,
+                                                            const Join& join) const;
   [[nodiscard]] bool may_lack_block(std::uint8_t shard, const ServedLength& inherited) const;
   void record_loss(std::string_view observer, std::uint64_t seen_version);
 
@@ -50,6 +59,7 @@ class LossDetector {
   bool is_confirming_watermark_ = false;
   bool has_lost_commits_;
   std::optional<FailDirectoryCommand> command_;
+  std::vector<SaleId> contradicted_sales_;
 };
 
 }  // namespace tallytree

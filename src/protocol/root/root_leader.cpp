@@ -117,6 +117,7 @@ TimePoint RootLeader::flush(TimePoint now) {
   if (loss_detector_.is_checking()) {
     return std::min(settlements_.get_deadline(), loss_detector_.get_deadline());
   }
+  release_withheld_blocks();
   sync_requests_.release_confirmed([this](const Origin& origin) {
     answer_with_version(origin,
                         {loss_detector_.has_lost_commits() ? Status::kDataLoss : Status::kOk});
@@ -132,7 +133,11 @@ TimePoint RootLeader::flush(TimePoint now) {
 }
 
 void RootLeader::handle_block(std::uint8_t shard, const SaleBlock& block) {
-  sessions_.send_message(shard, block);
+  if (withheld_blocks_.empty()) {
+    sessions_.send_message(shard, block);
+  } else {
+    withheld_blocks_.emplace_back(shard, block);
+  }
 }
 
 void RootLeader::handle_command_result(const CommandResult& result) {
@@ -315,16 +320,27 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
   }
   loss_detector_.check_join(shard, join);
   std::erase_if(proposed_changes_, [shard](const auto& changes) { return changes.shard == shard; });
+  std::erase_if(withheld_blocks_, [shard](const auto& entry) { return entry.first == shard; });
+  boost::unordered_flat_map<SaleId, LedgerIndex> joined_lengths;
+  for (const ServedLength& served : join.served_lengths) {
+    joined_lengths[served.sale_id] = served.length;
+  }
   JoinReply reply{.join_id = join.join_id, .changes = context_.state.list_changes(shard)};
   for (const auto& [sale_id, allocation] : context_.state.get_allocations()) {
     if (shard >= allocation.shards.size() || allocation.shards[shard].served_length == 0) {
       continue;
     }
     const Allocation::ShardPrefix& prefix = allocation.shards[shard];
-    reply.served_lengths.push_back({sale_id, prefix.served_length});
+    LedgerIndex served_length = prefix.served_length;
     for (const Block& block : prefix.retained_blocks) {
-      reply.retained_blocks.push_back({sale_id, block});
+      if (context_.replica.is_log_verified() || block.range.get_end() <= joined_lengths[sale_id]) {
+        reply.retained_blocks.push_back({sale_id, block});
+      } else {
+        withheld_blocks_.emplace_back(shard, SaleBlock{sale_id, block});
+        served_length = std::min(served_length, block.range.first_index);
+      }
     }
+    reply.served_lengths.push_back({sale_id, served_length});
     if (!prefix.retained_blocks.empty()) {
       reply.reported_keys.push_back({sale_id, prefix.reported_length, prefix.key_checksum});
     }
@@ -348,6 +364,29 @@ void RootLeader::propose_detected_loss() {
   if (const auto command = loss_detector_.take_command()) {
     propose_command(*command);
     settlements_.declare_lost_commits();
+  }
+  // Only after that command does a change get a version that every child accepts.
+  for (const SaleId sale_id : loss_detector_.take_contradicted_sales()) {
+    stop_finished_sale(sale_id);
+  }
+}
+
+void RootLeader::release_withheld_blocks() {
+  for (const auto& [shard, block] : std::exchange(withheld_blocks_, {})) {
+    if (loss_detector_.has_lost_commits()) {
+      stop_finished_sale(block.sale_id);
+    } else {
+      sessions_.send_message(shard, block);
+    }
+  }
+}
+
+void RootLeader::stop_finished_sale(SaleId sale_id) {
+  const SaleRecord* record = context_.state.get_directory().find_by_id(sale_id);
+  if (record != nullptr && !is_unfinished(*record) && record->state < SaleState::kDeleted) {
+    spdlog::critical("the root may have lost the last seats of sale_id {}; stopping that sale",
+                     sale_id);
+    propose_command(FailSaleCommand{sale_id});
   }
 }
 

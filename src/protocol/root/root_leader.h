@@ -98,6 +98,10 @@ class RootLeader final : private RootObserver {
   void complete_join(std::uint8_t shard, LinkKey link, const Join& join);
   void acknowledge_changes();
   void propose_detected_loss();
+  // Precondition: the LossDetector is not checking.
+  void release_withheld_blocks();
+  // A FailDirectoryCommand stops only the unfinished sales.
+  void stop_finished_sale(SaleId sale_id);
   void start_reads(TimePoint now);
   void start_alarms(TimePoint now);
   void propose_cut(TimePoint now);
@@ -126,6 +130,9 @@ class RootLeader final : private RootObserver {
   boost::unordered_flat_map<std::pair<SaleId, std::uint8_t>, std::size_t> report_indexes_;
   std::deque<DeferredReport> deferred_reports_;
   std::deque<ProposedChanges> proposed_changes_;
+  // The blocks that shards lack while the log is not verified, each with its shard. A restored disk
+  // can hold a cut that was never committed, and whose seats a lost cut gave to another shard.
+  std::vector<std::pair<std::uint8_t, SaleBlock>> withheld_blocks_;
   std::uint32_t cut_count_ = 0;
   std::uint8_t used_shard_count_ = 0;
   std::vector<SaleId> sealed_sales_;
