@@ -440,7 +440,7 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
   const auto* read = std::get_if<ReadSale>(&request->operation);
   const auto* reading = std::get_if<SaleReading>(&result.value);
   if (read != nullptr && reading != nullptr && !read->is_urgent &&
-      get_context().scenario.mode == Mode::kNoFaults &&
+      get_context().scenario.mode == Mode::kNoFaults && !get_context().has_lost_data &&
       reading->granted - reading->gaps > checker_.get_sales().at(read->sale).acknowledged_count) {
     // It may have shared the deadline of an older read.
     const Duration latency = get_active_time() - pending.start_time;
