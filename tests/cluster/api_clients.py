@@ -88,10 +88,10 @@ def read_http_response(file):
 class EventStream:
     """A subscription to a sale's server-sent events."""
 
-    def __init__(self, cluster, address, sale, token="client"):
+    def __init__(self, cluster, address, sale, token="client", headers=None):
         connection = http.client.HTTPConnection(*address, timeout=TIMEOUT_SECONDS)
-        connection.request("GET", f"/v1/sales/{sale}/events",
-                           headers={"Authorization": f"Bearer {cluster.read_token(token)}"})
+        connection.request("GET", f"/v1/sales/{sale}/events", headers={
+            "Authorization": f"Bearer {cluster.read_token(token)}", **(headers or {})})
         self.response = connection.getresponse()
         self.data = None
         assert self.response.status == 200

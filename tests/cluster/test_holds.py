@@ -139,6 +139,21 @@ def test_close_stops_offers_and_allows_deletion(shared_cluster):
     assert events.read_event() == "deleted"
 
 
+def test_reconnection_to_a_deleted_sale_with_offers_ends_with_deleted(shared_cluster):
+    cluster = shared_cluster
+    sale = cluster.create_sale(1, hold_seconds=LONG_HOLD_SECONDS, waitlist_capacity=1)
+    events = EventStream(cluster, cluster.get_address(), sale)
+    for key in "holder", "next":
+        cluster.claim_seat(sale, key)
+    change_hold(cluster, sale, "holder", "release")
+    assert [events.read_event(), events.read_event()] == ["sold_out", "offered"]
+    for action in "close", "delete":
+        cluster.run_command("sale", action, sale)
+    assert list(iter(events.read_event, None))[-1] == "deleted"
+    events = EventStream(cluster, cluster.get_address(), sale, headers={"Last-Event-ID": "1"})
+    assert list(iter(events.read_event, None)) == ["sold_out", "deleted"]
+
+
 def test_waitlisted_keys_pass_the_winners_filter(shared_cluster):
     cluster = shared_cluster
     sale = cluster.create_sale(1, waitlist_capacity=20)

@@ -27,7 +27,7 @@ class SaleWatcher {
       text += format_pause_event(record.name, record.id, get_seat_state(record),
                                  states_.is_holds_paused());
     }
-    if (offers_.take_new_offers(record)) {
+    if (offers_.take_new_offers(record) && record.state != SaleState::kDeleted) {
       text += format_offered_event(record.name, record.id, record.offered_position);
     }
     return text;
