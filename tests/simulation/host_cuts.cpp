@@ -133,6 +133,23 @@ class HostCutTest {
                   kSettleDuration * static_cast<int>(shard.size() - 1));
   }
 
+  // The root's leader loses the first shard's leader, and its successor the whole last shard. Both
+  // shards are served only if the root returns and the first shard follows it.
+  void run_competing_shards() {
+    const std::vector<NodeId> root = list_leader_first(cluster_.get_groups().front());
+    NodePairs first_cuts{{root[0], list_leader_first(cluster_.get_groups()[1]).front()}};
+    NodePairs second_cuts;
+    for (const ReplicaHost* replica : cluster_.get_groups().back()) {
+      for (std::size_t index = 1; index < root.size(); ++index) {
+        second_cuts.emplace_back(root[index], replica->get_id());
+      }
+    }
+    change_node_cuts(first_cuts, 1);
+    context_.scheduler.run_for(kSettleDuration);
+    run_node_cuts(second_cuts, "cuts from two shards");
+    change_node_cuts(first_cuts, -1);
+  }
+
   // In a group of five, the only follower that reaches the root and a lost child has no quorum.
   void run_follower_without_quorum() {
     const std::vector<NodeId> shard = list_leader_first(cluster_.get_groups().back());
@@ -190,24 +207,25 @@ class HostCutTest {
     return ids;
   }
 
-  void run_node_cuts(const NodePairs& cuts, std::string_view name,
-                     Duration settle_duration = kSettleDuration) {
-    const auto change_black_holes = [&](int delta) {
-      for (const auto& link : cluster_.get_links()) {
-        for (const auto& [left, right] : cuts) {
-          if (std::minmax({left, right}) ==
-              std::minmax({link->get_node_id(0), link->get_node_id(1)})) {
-            change_fault(*link, &Link::Faults::black_hole_count, delta);
-          }
+  void change_node_cuts(const NodePairs& cuts, int delta) {
+    for (const auto& link : cluster_.get_links()) {
+      for (const auto& [left, right] : cuts) {
+        if (std::minmax({left, right}) ==
+            std::minmax({link->get_node_id(0), link->get_node_id(1)})) {
+          change_fault(*link, &Link::Faults::black_hole_count, delta);
         }
       }
-    };
-    change_black_holes(1);
+    }
+  }
+
+  void run_node_cuts(const NodePairs& cuts, std::string_view name,
+                     Duration settle_duration = kSettleDuration) {
+    change_node_cuts(cuts, 1);
     context_.scheduler.run_for(settle_duration);
     check_claims(cluster_.get_gateways(), name);
     const std::uint64_t election_count = count_elections(kStableDuration);
     require(election_count == 0, "{} still caused {} elections", name, election_count);
-    change_black_holes(-1);
+    change_node_cuts(cuts, -1);
     cluster_.wait_until_healthy();
   }
 
@@ -369,6 +387,9 @@ void run_host_cuts(Context& context, Cluster& cluster) {
     return test.run_cyclic_cuts();
   }
   if (context.scenario.mode == Mode::kHiddenPath) {
+    if (cluster.get_groups().size() > 2) {
+      test.run_competing_shards();
+    }
     test.run_single_path();
     return test.run_hidden_path();
   }

@@ -68,7 +68,7 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
     return kNever;
   }
   if (const auto peer = poll_shard_search(status, now); peer && now >= next_transfer_time_) {
-    start_limited_transfer(peer, "a follower hears a replica that reaches a lost shard", now);
+    start_limited_transfer(peer, "a follower has a path to a lost shard", now);
     return kNever;
   }
   if (is_leader_ && now >= next_transfer_time_ && replace_slow_leader(status, now)) {

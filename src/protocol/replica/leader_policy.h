@@ -47,8 +47,9 @@ class LeaderPolicy {
   // After twice that time, returns the next follower with a quorum, so that each gets a turn.
   [[nodiscard]] std::optional<raft::PeerIndex> poll_root_search(const NeighborStatus& status,
                                                                 TimePoint now);
-  // Returns a follower that hears a replica at which a shard has long sought this root leader, if
-  // this leader hears neither. That follower's CutPolicy then selects the replica.
+  // Returns a follower at which, or at whose peer, a shard has long sought this root leader.
+  // CutPolicy does not hear that peer, and declines a follower that has lost another shard's leader
+  // although that shard could follow the root.
   [[nodiscard]] std::optional<raft::PeerIndex> poll_shard_search(const NeighborStatus& status,
                                                                  TimePoint now);
   // Returns true if it has started a transfer.
@@ -82,7 +83,7 @@ class LeaderPolicy {
   Duration slow_backoff_{};
   // Since when the gateways have reached a root that this replica has lost.
   TimePoint root_search_time_ = kNever;
-  // Since when only a replica that this leader does not hear has heard a shard.
+  // Since when only another replica has heard a shard.
   TimePoint shard_search_time_ = kNever;
 
   const HostMonitor* monitor_ = nullptr;

@@ -34,11 +34,13 @@ class PeerProber {
   [[nodiscard]] bool reaches_more_replicas(raft::PeerIndex peer) const {
     return peers_.at(peer).report.reached_peer_count > own_report_.reached_peer_count;
   }
-  // Returns the shards that seek the root's leader only at replicas that `peer` hears and that this
-  // replica does not.
+  // Returns the shards that seek the root's leader at `peer`, or else only at replicas that `peer`
+  // hears and that this replica does not.
   [[nodiscard]] GroupMask get_hidden_shards(raft::PeerIndex peer) const {
-    return peers_.at(peer).report.peer_seeking_shards &
-           ~(own_report_.seeking_shards | own_report_.peer_seeking_shards);
+    const SpeedReport& report = peers_.at(peer).report;
+    return (report.seeking_shards |
+            (report.peer_seeking_shards & ~own_report_.peer_seeking_shards)) &
+           ~own_report_.seeking_shards;
   }
   // Returns true if `peer` could not win an election. A count of 0 precedes its first probes.
   [[nodiscard]] bool lacks_quorum(raft::PeerIndex peer) const {
