@@ -1,4 +1,5 @@
 // Lost commits of the root that no block in a shard's log reveals.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_cluster.h"
@@ -42,13 +43,16 @@ TEST_F(RestoredRootTest, LostIdleTicksStopNoSale) {
 }
 
 // Returns the status of a read after `actions` are lost and every node has restarted.
-Status read_after_losing_actions(const std::vector<SaleAction>& actions) {
+Status read_after_losing_actions(const std::vector<SaleAction>& actions, bool is_shard_cut = false) {
   TestCluster cluster;
   cluster.run_operation(CreateSale{"sale", {.capacity = 10}});
   cluster.run_batch(KeyAction::kClaim, "sale", 0, 1, 1);
   cluster.run_operation(ControlSale{"sale", SaleAction::kPause});
   cluster.run_for(1s);
   cluster.back_up_disks(Role::kRoot);
+  if (is_shard_cut) {
+    cluster.cut_root_links();
+  }
   for (const SaleAction action : actions) {
     EXPECT_EQ(cluster.run_operation(ControlSale{"sale", action}).status, Status::kOk);
   }
@@ -60,6 +64,12 @@ Status read_after_losing_actions(const std::vector<SaleAction>& actions) {
 
 TEST(RestoredRoot, LostCloseStopsTheSale) {
   EXPECT_EQ(read_after_losing_actions({SaleAction::kClose}), Status::kDataLoss);
+}
+
+// An expected failure; see the known issues in README.md.
+TEST(RestoredRoot, LostCloseDuringAnOutageOfTheShardsStopsTheSale) {
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(read_after_losing_actions({SaleAction::kClose}, true), Status::kDataLoss), "");
 }
 
 TEST(RestoredRoot, CurrentCopyStopsNoSale) {
