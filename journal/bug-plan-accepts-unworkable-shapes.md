@@ -6,6 +6,6 @@
 
 **Cause.** The capacity model assumes a few busy sales.
 
-**Fix.** `plan` [prints that rate and has an option](bug-plan-ignores-many-sales.md), but its default still accepts such hosts.
+**Fix.** `plan` [prints that rate and has an option](bug-plan-ignores-many-sales.md), and by default plans for it on hosts that are large enough. It still accepts the others.
 
 **Test.** `test_plan_refuses_hosts_that_many_sales_overload` in `tests/cluster/test_known_api_issues.py`.

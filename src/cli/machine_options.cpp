@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <cmath>
 
+#include "admin/plan/planner.h"
+#include "admin/plan/shape.h"
+
 namespace tallytree {
 namespace {
 
@@ -43,7 +46,25 @@ void add_machine_options(Command& command, MachineOptions& options) {
                   "Each host's memory. Refuses nodes that do not fit, and prints the keys that do")
       .set_range(0.1, kMaxMachineSize);
   command.add_flag("--many-sales", options.has_many_sales,
-                   "Estimate for a load that is spread over about 1,000 sales, not a few");
+                   "Refuse hosts that cannot serve a load that is spread over about 1,000 sales");
+}
+
+std::uint32_t select_gateway_count(const MachineOptions& options, PlanOptions plan,
+                                   ClusterConfig cluster) {
+  const std::uint32_t existing_count = get_shape(cluster).gateway_count;
+  const std::uint32_t min_count =
+      std::max(existing_count, derive_gateway_count(plan, get_busy_sales(options)));
+  plan.gateway_count = std::max(existing_count, derive_gateway_count(plan, BusySales::kMany));
+  try {
+    extend_plan(cluster, plan);
+    MachineOptions strict_options = options;
+    strict_options.has_many_sales = true;
+    check_machines(strict_options, cluster, plan.peak_rate);
+    return plan.gateway_count;
+  } catch (const ConfigError&) {
+    // The caller's own checks report an error that the smaller plan has too.
+    return min_count;
+  }
 }
 
 void check_machines(const MachineOptions& options, const ClusterConfig& cluster, double peak_rate) {
@@ -86,9 +107,13 @@ std::string format_capacity(const MachineOptions& options, const ClusterConfig& 
         fmt::format("With {} cores each, this plan serves about {:.0f} attempts/s.\n",
                     options.core_count, estimate_served_rate(cluster, options.core_count, sales));
     if (sales == BusySales::kFew) {
+      const double rate = estimate_served_rate(cluster, options.core_count, BusySales::kMany);
       text +=
-          fmt::format("Spread over 1,000 sales, only about {:.0f}; --many-sales plans for that.\n",
-                      estimate_served_rate(cluster, options.core_count, BusySales::kMany));
+          rate >= round_down(peak_rate)
+              ? fmt::format("Spread over 1,000 sales, about {:.0f}.\n", rate)
+              : fmt::format(
+                    "Spread over 1,000 sales, only about {:.0f}; --many-sales plans for that.\n",
+                    rate);
     }
   }
   if (options.memory_gib > 0) {

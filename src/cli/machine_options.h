@@ -20,6 +20,10 @@ struct MachineOptions {
 }
 
 void add_machine_options(Command& command, MachineOptions& options);
+// Returns the gateways that many sales need, unless such hosts could serve only a few sales and
+// `options` allows that. `cluster` has the existing nodes of `plan`.
+[[nodiscard]] std::uint32_t select_gateway_count(const MachineOptions& options, PlanOptions plan,
+                                                 ClusterConfig cluster);
 // Throws ConfigError if such hosts cannot run `cluster` at `peak_rate` attempts per second.
 void check_machines(const MachineOptions& options, const ClusterConfig& cluster, double peak_rate);
 // Returns lines that state what the hosts need, and what those of `options` can serve.

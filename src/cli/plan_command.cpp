@@ -245,8 +245,7 @@ void change_plan(const PlanCommandOptions& options) {
       spread_first_combiners(cluster, plan);
     }
     if (options.machines.core_count > 0 && options.shape.gateway_count == 0) {
-      plan.gateway_count = std::max(plan.gateway_count,
-                                    derive_gateway_count(plan, get_busy_sales(options.machines)));
+      plan.gateway_count = select_gateway_count(options.machines, plan, cluster);
     }
     extend_plan(cluster, plan);
   }
@@ -269,7 +268,7 @@ int run_plan(const PlanCommandOptions& options) {
     if (options.machines.core_count == 0) {
       throw ConfigError("--gateways is required for a new plan without --cores");
     }
-    plan.gateway_count = derive_gateway_count(plan, get_busy_sales(options.machines));
+    plan.gateway_count = select_gateway_count(options.machines, plan, {.routing = plan.routing});
   }
   ClusterConfig cluster = create_plan(plan);
   check_machines(options.machines, cluster, plan.peak_rate);

@@ -55,7 +55,7 @@ def test_full_size_plan_prints_its_shape_and_rates_below_the_limit(tmp_path):
 def test_machine_size_selects_the_shape_and_an_extension(tmp_path):
     machines = ["--cores", 8, "--memory-gib", 32, "--out", tmp_path]
     output = run_tallytree("plan", "--hosts", HOSTS, "--peak-rate", "1e6", *machines).stdout
-    assert "Gateways: 3, combiners: 0, shards: 1" in output
+    assert "Gateways: 6, combiners: 0, shards: 1" in output
     assert "With 8 cores each" in output and "With 32 GiB each" in output
     output = run_tallytree("plan", "--extend", "--peak-rate", "3.5e6", *machines).stdout
     assert "Gateways: 6, combiners: 0, shards: 4" in output
@@ -199,7 +199,12 @@ def test_invalid_option_writes_nothing(tmp_path, arguments, cause):
 
 
 def test_plan_states_and_meets_the_cost_of_many_sales(tmp_path):
-    arguments = ["plan", "--cores", 16, "--peak-rate", "3e6", "--hosts", "a,b,c", "--out"]
-    output = run_tallytree(*arguments, tmp_path / "few").stdout
+    arguments = ["plan", "--peak-rate", "3e6", "--hosts", "a,b,c", "--out"]
+    output = run_tallytree(*arguments, tmp_path / "small", "--cores", 8).stdout
     assert "Gateways: 3," in output and "over 1,000 sales, only about 800000;" in output
+    output = run_tallytree(*arguments, tmp_path / "small", "--cores", 16, "--extend").stdout
+    assert "Gateways: 12," in output
+    arguments[1:1] = ["--cores", 16]
+    output = run_tallytree(*arguments, tmp_path / "large").stdout
+    assert "Gateways: 12," in output and "over 1,000 sales, about 3200000." in output
     assert "Gateways: 12," in run_tallytree(*arguments, tmp_path / "many", "--many-sales").stdout
