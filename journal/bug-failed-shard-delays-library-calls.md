@@ -15,6 +15,7 @@ and 7 s at 1,000 claims a second to 1,000 sales, for as long as the outage laste
 
 **Still open.** The batches that are sent in the first 0.9 s still wait, because that is what carries them through a failover. At 1,000 claims a second to 100 sales,
 they delayed healthy keys by up to 1.3 s, once (`test_start_of_a_shard_outage_delays_no_other_key`, expected to fail). Returning the permit of a waiting attempt
-would remove the bound on connections, and was not tried.
+would remove the bound on connections, and was not tried: a client cannot tell the keys of the two shards apart, so that load needs 450 more connections within 0.9 s.
+A TypeScript client opens [200 to 400 a second](bug-heartbeats-saturate-typescript-client.md) over TLS, so the handshakes would delay the healthy keys as long.
 
 **Test.** `test_only_a_single_request_waits_for_a_shard_with_an_outage`.

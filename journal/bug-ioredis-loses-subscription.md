@@ -18,6 +18,9 @@ subscription so survives the gateway's exit only if the gateway has done one of 
   same bytes until then. Every new ioredis connection would therefore get no `TRYAGAIN`, no winner's retry and no `sold_out` during an outage of the root, and its
   queued claims would be sent long after their callers have left.
 
+A gateway that confirmed at once and then closed the connection would break the documented refusal. The loss would also remain possible, because a gateway can crash
+between its replies to `INFO` and `SUBSCRIBE`.
+
 ioredis reports the loss as an `error` event with a `MaxRetriesPerRequestError`.
 
 **Mitigation.** The integration guide requires `maxRetriesPerRequest: null` for subscribers.
