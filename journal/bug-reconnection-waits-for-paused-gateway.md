@@ -19,12 +19,15 @@ but at most about 200 a second for all subscriptions together. With half of the 
 | HAProxy with `leastconn` | 10 | 1.4 to 2.2 |
 | HAProxy with `roundrobin` | 16 | 1.5 to 1.8 |
 
-**What remains.** The limit on the copies. With 200 subscriptions for each client, the latest alarm took 1.6 and 1.7 s, and with 1,000 it took 5.4 and 7.1 s.
+**What remains.** The limit on the copies. With 200 subscriptions for each client, the latest alarm took 1.6 and 2.1 s, and with 1,000 it took 8.7 to 10.1 s.
+
+**Failed attempt.** At first, the copies were also frequent while all 64 permits were taken. Then 1,000 subscriptions took only 5.4 and 7.1 s, but 3,000 over TLS opened 4,200 to 4,700
+connections after an outage, because their own handshakes looked like a paused gateway. They now open 3,500 to 4,000.
 
 **Rejected,** by reasoning. Copies without that limit multiply the handshakes of a client that reconnects many streams, which [was a lasting outage](bug-subscription-reconnection-storm.md).
 Short delays for every new subscription would do that to the gateways whenever the root has no leader.
 
-**Cost.** While the root has no leader, a new subscription sends three requests instead of one. After a network outage of 2 s, 1,000 subscriptions opened 1,510 connections instead of 1,059.
+**Cost.** While the root has no leader, a new subscription sends three requests instead of one.
 
 **Test.** `TestSubscriptionSendsCopiesOfAnUnansweredRequest`, `TestReconnectionAfterASilentStreamSendsMoreCopies`, and their counterparts in `recovery.test.ts`.
 `test_subscriptions_of_a_single_url_leave_a_paused_gateway_within_2_s` passes with 16 subscriptions for each client, and is expected to fail with 500.

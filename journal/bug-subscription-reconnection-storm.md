@@ -12,6 +12,6 @@ A stream with short heartbeats ignores unanswered probes. TypeScript creates its
 
 **Cost.** Subscriptions open at 64 per round trip. A stream with heartbeats leaves a silent gateway after 1 s instead of about 0.6 s.
 
-**Limit.** The heartbeats of 3,000 streams take most of a core in TypeScript. On a busy machine, such a client had up to 4 of 20 alarms late 15 s after the outage, without any storm of connections.
+**Limit.** [The heartbeats and handshakes of thousands of streams](bug-heartbeats-saturate-typescript-client.md) still delayed a TypeScript client's recovery.
 
 **Test.** `TestSubscriptionsThatOpenTogetherAreLimited`, `TestStreamWithHeartbeatsOutlastsUnansweredProbes`, and their counterparts in `attempt_limits.test.ts`.

@@ -127,8 +127,9 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 	for permits.acquirePermit(ctx) {
 		hasStarted, startTime := false, time.Now()
 		getCopyDelay := func() time.Duration {
-			if hasSilentGateway && time.Since(startTime) < searchDuration {
-				return clampDuration(time.Duration(len(permits))*searchCopyInterval, minProbeTimeout, hedgeDelay)
+			// Without a free permit, the delay can be that of this client's own handshakes.
+			if count := len(permits); hasSilentGateway && count < cap(permits) && time.Since(startTime) < searchDuration {
+				return clampDuration(time.Duration(count)*searchCopyInterval, minProbeTimeout, hedgeDelay)
 			}
 			return hedgeDelay
 		}

@@ -7,7 +7,7 @@ import { type Gateway, Health, MIN_PROBE_TIMEOUT_MS } from "./health.js";
 import { SILENCE_TIMEOUT_MS, startSilenceTimer } from "./instance_monitor.js";
 import { convertFields, type Fields } from "./results.js";
 import { waitBeforeRetry } from "./retry.js";
-import type { MonitoredStream } from "./stream_monitor.js";
+import { type MonitoredStream, SILENCE } from "./stream_monitor.js";
 import {
   getInstance,
   parseObject,
@@ -20,6 +20,8 @@ import type { FeedEvent, SaleEvent } from "./types.js";
 /** Several gateways can share a URL, so only heartbeats show that the stream's own one is alive. */
 const HEARTBEAT_HEADER = "heartbeat-interval-ms";
 const HEARTBEAT_INTERVAL_MS = "250";
+/** For the streams beyond MAX_SHORT_HEARTBEAT_STREAM_COUNT. */
+const LONG_HEARTBEAT_INTERVAL_MS = "2000";
 const HEARTBEAT_TEXT = ":\n\n";
 /** Above the 15 s between the heartbeats of a stream whose response does not confirm that interval. */
 const STREAM_TIMEOUT_MS = 20_000;
@@ -55,8 +57,15 @@ class EventFilter {
   }
 }
 
-function hasShortHeartbeats(stream: IncomingMessage): boolean {
-  return stream.headers[HEARTBEAT_HEADER] === HEARTBEAT_INTERVAL_MS;
+function selectSilenceTimeoutMs(stream: IncomingMessage): number {
+  switch (stream.headers[HEARTBEAT_HEADER]) {
+    case HEARTBEAT_INTERVAL_MS:
+      return SILENCE_TIMEOUT_MS;
+    case LONG_HEARTBEAT_INTERVAL_MS:
+      return Number(LONG_HEARTBEAT_INTERVAL_MS) + SILENCE_TIMEOUT_MS;
+    default:
+      return STREAM_TIMEOUT_MS;
+  }
 }
 
 /**
@@ -64,8 +73,8 @@ function hasShortHeartbeats(stream: IncomingMessage): boolean {
  * Aborts `scope` if the stream is silent. The time between two calls does not count.
  */
 function readChunk(stream: IncomingMessage, scope: AbortScope, ignoredChunk?: string) {
-  const timeoutMs = hasShortHeartbeats(stream) ? SILENCE_TIMEOUT_MS : STREAM_TIMEOUT_MS;
-  const startTimer = () => startSilenceTimer(timeoutMs, () => scope.abort());
+  const timeoutMs = selectSilenceTimeoutMs(stream);
+  const startTimer = () => startSilenceTimer(timeoutMs, () => scope.abort(SILENCE));
   return new Promise<string | undefined>((resolve) => {
     let cancelTimer = startTimer();
     const handleChunk = (chunk?: string) => {
@@ -137,7 +146,8 @@ function openStream(
     const sendCopy = async () => {
       const openingCount = MAX_ATTEMPT_COUNT - permits.getFreePermitCount();
       const searchDelayMs = Math.max(MIN_PROBE_TIMEOUT_MS, openingCount * SEARCH_COPY_INTERVAL_MS);
-      const isSearching = performance.now() < searchEndTime;
+      // Without a free permit, the delay can be that of this client's own handshakes.
+      const isSearching = openingCount < MAX_ATTEMPT_COUNT && performance.now() < searchEndTime;
       timer = setTimeout(() => void sendCopy(), isSearching ? searchDelayMs : HEDGE_DELAY_MS);
       const response = await pool.transport.sendRequest(url, request, scope.signal, acceptStream);
       if (isDecided) {
@@ -166,18 +176,19 @@ async function* readStream(
   hasSilentGateway: boolean,
 ) {
   const scope = new AbortScope(signal);
-  const monitoredStream: MonitoredStream = { scope, hasHeartbeats: false };
+  const monitoredStream: MonitoredStream = { scope, hasShortHeartbeats: false };
   pool.streams.watchStream(target, monitoredStream);
   try {
     const response = await openStream(pool, target.url, request, scope.signal, hasSilentGateway);
-    if (response.stream) {
-      monitoredStream.hasHeartbeats = hasShortHeartbeats(response.stream);
+    if (response.stream && scope.signal.aborted) {
+      response.stream.destroy();
+    } else if (response.stream) {
       addAbortListener(scope.signal, () => response.stream?.destroy());
-      if (scope.signal.aborted) {
-        response.stream.destroy();
-      }
+      const intervalMs = response.stream.headers[HEARTBEAT_HEADER];
       const instance = (monitoredStream.instance = getInstance(response.stream));
-      if (instance !== undefined && !monitoredStream.hasHeartbeats) {
+      if (intervalMs === HEARTBEAT_INTERVAL_MS) {
+        pool.streams.recordShortHeartbeats(monitoredStream);
+      } else if (instance !== undefined && intervalMs !== LONG_HEARTBEAT_INTERVAL_MS) {
         pool.instances.watchInstance(target.url, instance, scope);
       }
       yield STREAM_START;
@@ -193,7 +204,7 @@ async function* readStream(
 async function* followStream(pool: GatewayPool, path: string, signal?: AbortSignal) {
   const scope = new AbortScope(pool.lifetime, signal);
   try {
-    const headers: OutgoingHttpHeaders = { [HEARTBEAT_HEADER]: HEARTBEAT_INTERVAL_MS };
+    const headers: OutgoingHttpHeaders = {};
     const request = { method: "GET", path, headers } as const;
     let target: Gateway | undefined;
     let hasSilentGateway = false;
@@ -202,6 +213,9 @@ async function* followStream(pool: GatewayPool, path: string, signal?: AbortSign
         scope.signal.throwIfAborted();
       }
       target = pool.selectGateway(target);
+      headers[HEARTBEAT_HEADER] = pool.streams.canRequestShortHeartbeats()
+        ? HEARTBEAT_INTERVAL_MS
+        : LONG_HEARTBEAT_INTERVAL_MS;
       const events = readStream(pool, target, request, scope.signal, hasSilentGateway);
       const { stream, refusal, failure, isAbandoned } = yield* events;
       hasSilentGateway = isAbandoned;
