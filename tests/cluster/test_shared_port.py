@@ -58,7 +58,8 @@ def spend_heartbeat_budget(cluster: Cluster) -> Iterator[None]:
         yield
 
 
-def measure_alarm_delay(cluster: Cluster, clients: list[Driver], count_per_client: int = 16) -> float:
+def measure_alarm_delay(cluster: Cluster, clients: list[Driver],
+                        count_per_client: int = 16) -> float:
     """Returns the seconds until all subscriptions have an alarm that fires in gateway-0's pause."""
     sale = cluster.create_sale(1)
     subscriptions = [(client, client.start_call("subscribe", sale))
