@@ -20,8 +20,8 @@ bound, so the read counts them and reports them as `unconfirmed`: the reply stat
 
 ## Keeping `count` monotonic
 
-A counted seat must never become a gap. A leader therefore declares a gap only for a seat that was logged
-or revived in its own term and that no read has passed. Three cases shaped the implementation:
+A counted seat must never become a gap. A leader therefore declares a gap only for a seat whose block or revival
+was logged in its own term and that no read has passed. Three cases shaped the implementation:
 
 - **Receipts are resent,** so a count of outstanding deliveries would be decremented twice. Each delivery has
   an id instead. The original's id is implicit, so the normal case stores nothing per seat.

@@ -2,8 +2,9 @@
 
 import signal
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
 import pytest
 
@@ -20,8 +21,9 @@ def cluster(plan_cluster: PlanCluster) -> Cluster:
     return start_small_cluster(plan_cluster, gateways=2)
 
 
-def kill_gateway_with_seat(cluster: Cluster, sale: str) -> None:
-    """Grants a seat to the key "first", which stays unconfirmed and reaches no client."""
+@contextmanager
+def pause_gateway_with_seat(cluster: Cluster, sale: str) -> Iterator[None]:
+    """Pauses gateway-1 before it writes the seat of the key "first". On exit, the client leaves."""
     read_sale(cluster, sale, "gateway-1")
     with connect_socket(cluster, node_id="gateway-1") as connection:
         with cluster.pause_nodes(*cluster.list_nodes("root")):
@@ -31,6 +33,11 @@ def kill_gateway_with_seat(cluster: Cluster, sale: str) -> None:
         wait_until(lambda: "seat" in cluster.send_with_retries(
             "GET", f"/v1/sales/{sale}/claims/first").body, "the seat is granted")
         time.sleep(0.6)  # The delivery times out.
+        yield
+
+
+def kill_gateway_with_seat(cluster: Cluster, sale: str) -> None:
+    with pause_gateway_with_seat(cluster, sale):
         cluster.kill_nodes("gateway-1")
 
 
@@ -64,4 +71,15 @@ def test_read_of_a_sold_out_sale_waits_for_the_retry_of_its_winner(cluster: Clus
 def test_count_excludes_a_seat_that_no_client_has(cluster: Cluster) -> None:
     sale = cluster.create_sale(10)
     kill_gateway_with_seat(cluster, sale)
+    assert read_sale(cluster, sale)["count"] == 0
+
+
+@expect_failure("a new leader does not know to which gateways its predecessor has sent a seat")
+def test_count_excludes_a_seat_whose_client_left_during_a_failover(cluster: Cluster) -> None:
+    sale = cluster.create_sale(10)
+    with pause_gateway_with_seat(cluster, sale):
+        shard_nodes = cluster.list_nodes("shard")
+        cluster.kill_nodes(*shard_nodes)
+        cluster.start_nodes(*shard_nodes)
+    cluster.send_signal(signal.SIGCONT, "gateway-1")
     assert read_sale(cluster, sale)["count"] == 0

@@ -1,4 +1,4 @@
-"""Groups whose disks are all restored from a copy, and counts after a gateway's crash."""
+"""Groups whose disks are all restored from a copy."""
 
 import shutil
 import signal
@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from api_clients import (connect_socket, count_shard_claims, encode_http_claim, format_future_time,
-                         list_seats, read_http_response, read_sale, read_status)
+from api_clients import (connect_socket, encode_http_claim, format_future_time, list_seats,
+                         read_http_response, read_sale, read_status)
 from local_cluster import wait_until
 
 HOLDS = {"hold_seconds": 3600, "waitlist_capacity": 5}
@@ -159,18 +159,3 @@ def test_export_after_a_loss_shows_no_former_holder_as_current(cluster):
     wait_for_data_loss(cluster, sale)
     assert [(row["key"], row["status"]) for row in list_seats(cluster, sale)] == [
         ("holder", "unverified_held")]
-
-
-@expect_failure("count includes the seats of a gateway that failed before its replies")
-def test_count_excludes_a_seat_that_no_client_has(cluster):
-    sale = cluster.create_sale(10)
-    read_sale(cluster, sale, "gateway-1")
-    with connect_socket(cluster, node_id="gateway-1") as connection:
-        with cluster.pause_nodes(*cluster.list_nodes("root")):
-            connection.sendall(encode_http_claim(cluster, sale, "a"))
-            wait_until(lambda: count_shard_claims(cluster) > 0, "a shard has the claim")
-            cluster.send_signal(signal.SIGSTOP, "gateway-1")
-        wait_until(lambda: "seat" in look_up_key(cluster, sale, "a"), "the seat is granted")
-        time.sleep(0.6)  # A seat whose gateway fails later can be no gap.
-        cluster.kill_nodes("gateway-1")
-    assert read_sale(cluster, sale)["count"] == 0

@@ -16,6 +16,11 @@ std::uint64_t compute_first_delivery_id(raft::Term term) {
   return ((term.get_value() + (term.get_value() >> 32U) * 4096) << kDeliveryCounterBits) + 1;
 }
 
+// A reply follows the commit of its block, except under the disk formats without TrackChanges.
+LedgerIndex get_deliverable_length(const Ledger& ledger) {
+  return ledger.changes.is_enabled ? ledger.logged_block_length : ledger.keys.get_length();
+}
+
 }  // namespace
 
 DeliveryTracker::DeliveryTracker(SaleId sale_id, Ledger& ledger, EntryBuilder& entries,
@@ -25,7 +30,8 @@ DeliveryTracker::DeliveryTracker(SaleId sale_id, Ledger& ledger, EntryBuilder& e
       entries_(entries),
       original_delivery_id_(compute_first_delivery_id(term)),
       last_delivery_id_(original_delivery_id_),
-      term_start_length_(ledger.keys.get_length()) {
+      term_start_length_(get_deliverable_length(ledger)),
+      inherited_length_(ledger.keys.get_length()) {
   // Gateways resend the receipts that the previous leader did not commit.
   record_served_length(term_start_time);
 }
@@ -102,6 +108,20 @@ void DeliveryTracker::record_undelivered(IndexRange range, std::uint64_t deliver
   if (deliveries.empty()) {
     entry->is_gap_proposed = true;
     entries_.append_range(DeclareGap{sale_id_, {range.first_index, entry->count}});
+  }
+}
+
+void DeliveryTracker::abandon_inherited_keys(IndexRange block_range) {
+  const LedgerIndex end = std::min(block_range.get_end(), inherited_length_);
+  KeyStore::Cursor cursor(ledger_.keys);
+  for (LedgerIndex index = std::max(block_range.first_index, term_start_length_); index < end;) {
+    const KeyRecord& record = cursor.seek_index(index);
+    // The previous block can end inside a record.
+    if (record.first_index == index) {
+      record_undelivered({index, ledger_.create_grant(sale_id_, record).quantity},
+                         original_delivery_id_);
+    }
+    index = record.first_index + record.quantity;
   }
 }
 

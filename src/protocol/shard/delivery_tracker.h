@@ -13,9 +13,9 @@ namespace tallytree {
 
 // A leader's knowledge of which seats of one sale are on their way to clients.
 //
-// A seat may become a gap only if this leader knows every delivery of it, which requires that it
-// was logged or revoked in this term, and only if no counted prefix includes it. Nearly every seat
-// has one delivery, the original, which needs no memory of its own.
+// A seat may become a gap only if this leader knows every delivery of it, which requires that its
+// block or its revocation was logged in this term, and only if no counted prefix includes it.
+// Nearly every seat has one delivery, the original, which needs no memory of its own.
 class DeliveryTracker {
  public:
   DeliveryTracker(SaleId sale_id, Ledger& ledger, EntryBuilder& entries, raft::Term term,
@@ -40,6 +40,9 @@ class DeliveryTracker {
   [[nodiscard]] std::optional<std::uint64_t> begin_redelivery(IndexRange range, TimePoint now);
   void record_written(IndexRange range);
   void record_undelivered(IndexRange range, std::uint64_t delivery_id);
+  // Ends the original deliveries of those keys of a newly logged block that an earlier leader has
+  // logged, since their original claims never get an answer.
+  void abandon_inherited_keys(IndexRange block_range);
   // `range` has the seats of one or more keys.
   void handle_applied_gap(IndexRange range);
   // Returns the seats of the key that starts at `first_index`.
@@ -86,6 +89,8 @@ class DeliveryTracker {
   std::uint64_t last_delivery_id_;
   // Earlier leaders may have delivered the seats below this index.
   LedgerIndex term_start_length_;
+  // Earlier leaders have logged the keys below this index.
+  LedgerIndex inherited_length_;
   // No original delivery below this index is in transit.
   LedgerIndex settled_length_ = 0;
   // A read may have counted the untracked seats below this index.

@@ -257,6 +257,7 @@ void SaleServer::handle_logged_block(const Block& block) {
   deliveries_.record_served_length(context_.now);
   // Duplicates go first, so that a dead original does not make a gap of a seat that is awaited.
   retry_duplicates(block.range.first_index, block.range.get_end());
+  deliveries_.abandon_inherited_keys(block.range);
   answer_originals();
 }
 

@@ -93,6 +93,19 @@ TEST_F(LateReceiptTest, RootFailoverDoesNotRestartTheWaitOfARead) {
   EXPECT_EQ(wait_for_count(kReadAnswerMargin), 1);
 }
 
+TEST_F(LateReceiptTest, NextShardLeaderMakesAGapOfAClaimThatHasTimedOut) {
+  start_sale(10, 1);
+  cluster.report_last_delivery(true);
+  cluster.stall_disks(Role::kRoot, 3s);
+  cluster.start_claim("sale", "key");
+  cluster.run_for(kRequestTimeout + kTolerance);
+  ASSERT_FALSE(cluster.has_pending_request());
+  cluster.stop_leader(Role::kShard);
+  cluster.run_for(3s);
+  const auto reading = std::get<SaleReading>(cluster.run_operation(ReadSale{"sale"}).value);
+  EXPECT_EQ(std::tuple(reading.granted, reading.gaps, reading.unconfirmed), std::tuple(2U, 1U, 0U));
+}
+
 TEST_F(LateReceiptTest, DeletionRefusesAWaitingRead) {
   start_sale(1, 1);
   cluster.run_for(1s);

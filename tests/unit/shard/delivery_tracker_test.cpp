@@ -140,6 +140,37 @@ TEST_F(DeliveryTrackerTest, DividesMergedGapsAndRevocationsByKey) {
   EXPECT_EQ(std::tuple(reply.granted, reply.gaps, reply.unconfirmed), std::tuple(4U, 0U, 0U));
 }
 
+class InheritedKeyTest : public DeliveryTrackerTest {
+ protected:
+  // Returns the tracker of a next term, which logs the block of kSeat.
+  DeliveryTracker start_next_term(bool tracks_changes) {
+    ledger.changes.is_enabled = tracks_changes;
+    ledger.logged_block_length = 0;
+    DeliveryTracker successor(1, ledger, entries, 2, now);
+    ledger.logged_block_length = kSeat.get_end();
+    successor.record_served_length(now);
+    now += kDeliveryTimeout / 2;
+    return successor;
+  }
+};
+
+TEST_F(InheritedKeyTest, BecomesAGapOnceItsResentClaimIsUndelivered) {
+  DeliveryTracker successor = start_next_term(true);
+  const std::uint64_t delivery_id = successor.begin_redelivery(kSeat, now).value_or(0);
+  successor.abandon_inherited_keys(kSeat);
+  now += kDeliveryTimeout;
+  EXPECT_EQ(settle(successor), "0/1");
+  successor.record_undelivered(kSeat, delivery_id);
+  EXPECT_EQ(settle(successor), "waiting");
+}
+
+TEST_F(InheritedKeyTest, StaysUnconfirmedAfterAnUpgrade) {
+  DeliveryTracker successor = start_next_term(false);
+  successor.abandon_inherited_keys(kSeat);
+  now += kDeliveryTimeout;
+  EXPECT_EQ(settle(successor), "0/1");
+}
+
 TEST_F(DeliveryTrackerTest, DeclaresNoGapForASeatOfAnEarlierTerm) {
   DeliveryTracker successor(1, ledger, entries, 2, now);
   successor.record_undelivered(kSeat, successor.get_original_delivery_id());
