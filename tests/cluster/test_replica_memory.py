@@ -11,6 +11,7 @@ import pytest
 
 import test_slow_disk
 from api_clients import connect_socket
+from known_issues import expect_failure
 from local_cluster import Cluster, wait_until
 from resource_usage import (BATCH_SIZE, MAX_KEY_SIZE, MAX_QUANTITY, MIB, claim_batch, claim_keys,
                             connect_resp, delete_sale, generate_batches, read_memory_mib,
@@ -27,6 +28,8 @@ LIMIT_MIB = BUDGET_MIB * 5 // 2
 # A larger state leaves no memory for a snapshot of BUDGET_MIB.
 MAX_STATE_MIB = LIMIT_MIB - BUDGET_MIB
 TEMPORARY_KEY_COUNT = 10_000
+# A fifth of the state of 600,000 long keys.
+SPARE_MIB = 32
 
 
 def compute_documented_mib(key_count: int, key_size: int) -> int:
@@ -151,6 +154,15 @@ def set_available_memory(meminfo_path: Path, size_mib: int) -> None:
         file.write(f"MemAvailable: {size_mib << 10:12} kB\n")
 
 
+def start_with_available_memory(cluster: Cluster, node_id: str, meminfo_path: Path,
+                                size_mib: int) -> None:
+    set_available_memory(meminfo_path, size_mib)
+    cluster.command_prefix = [
+        "unshare", "--map-root-user", "--mount", "sh", "-ec",
+        'mount --bind "$0" /proc/meminfo; exec setpriv --pdeathsig KILL "$@"', meminfo_path]
+    cluster.start_nodes(node_id)
+
+
 @pytest.mark.usefixtures("require_namespaces")
 def test_follower_postpones_a_snapshot_while_its_host_lacks_memory(
         plan_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
@@ -161,11 +173,7 @@ def test_follower_postpones_a_snapshot_while_its_host_lacks_memory(
     cluster.kill_nodes(follower)
     shutil.rmtree(cluster.get_data_directory(follower))
     meminfo_path = tmp_path / "meminfo"
-    set_available_memory(meminfo_path, 1)
-    cluster.command_prefix = [
-        "unshare", "--map-root-user", "--mount", "sh", "-ec",
-        'mount --bind "$0" /proc/meminfo; exec setpriv --pdeathsig KILL "$@"', meminfo_path]
-    cluster.start_nodes(follower)
+    start_with_available_memory(cluster, follower, meminfo_path, 1)
     log_path = cluster.get_log_path(follower)
     wait_until(lambda: re.search("(discarded a partial|installed a) snapshot",
                                  log_path.read_text()), f"{follower} gets a snapshot")
@@ -173,3 +181,27 @@ def test_follower_postpones_a_snapshot_while_its_host_lacks_memory(
 
     set_available_memory(meminfo_path, 4096)
     cluster.wait_until_healthy()
+
+
+@expect_failure("a follower keeps its old state while it loads a snapshot", is_strict=False)
+@pytest.mark.usefixtures("require_namespaces")
+def test_follower_with_memory_for_one_copy_of_the_state_catches_up(
+        plan_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    key_count = 600_000
+    cluster = start_small_cluster(plan_cluster)
+    assert claim_keys(cluster, cluster.create_sale(key_count), key_count, MAX_KEY_SIZE)
+    follower = find_replica(cluster, "shard", "follower")
+    host_mib = read_memory_mib(cluster, follower) + SPARE_MIB
+    cluster.kill_nodes(follower)
+    # After 15 s, the leader keeps only the tail of its log for an absent follower.
+    time.sleep(16)
+    for _ in range(30):
+        extend_log(cluster)
+    meminfo_path = tmp_path / "meminfo"
+    start_with_available_memory(cluster, follower, meminfo_path, host_mib)
+
+    def has_snapshot() -> bool:
+        set_available_memory(meminfo_path, max(0, host_mib - read_memory_mib(cluster, follower)))
+        return "installed a snapshot" in cluster.get_log_path(follower).read_text()
+
+    wait_until(has_snapshot, f"{follower} installs a snapshot", timeout=10)
