@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 
 import pytest
 import redis
@@ -44,6 +45,29 @@ def test_rolling_restart_behind_nginx_fails_no_request(plan_cluster, tmp_path):
         assert stream.response.read().replace(b":\n\n", b"") == b": state open\n\n"
     reading = read_sale(cluster, load.sale)
     assert (reading["count"], reading["unconfirmed"]) == (len(load.seats), 0)
+
+
+def test_nginx_uses_a_restarted_gateway_before_the_next_one_has_drained(plan_cluster, tmp_path):
+    cluster = plan_cluster(gateways=2, shards=1)
+    cluster.start_cluster()
+    address = (cluster.host, 5080)
+    gateways = [cluster.get_address(node_id) for node_id in cluster.list_nodes("gateway")]
+
+    def list_statuses() -> set[int]:
+        return {cluster.send_request("GET", "/healthz", address=address).status for _ in range(20)}
+
+    with run_nginx_example(gateways, address, tmp_path):
+        cluster.kill_nodes("gateway-0")
+        # nginx counts whole seconds, so a failure at the start of one excludes a gateway longest.
+        time.sleep(1.01 - time.time() % 1)
+        assert list_statuses() == {200}
+        # The drain period, less the timeout of a connection that the stopping gateway has ignored.
+        stop_time = time.monotonic() + 1.5
+        cluster.start_nodes("gateway-0")
+        cluster.wait_until_ready("gateway-0")
+        time.sleep(max(0.0, stop_time - time.monotonic()))
+        cluster.kill_nodes("gateway-1")
+        assert list_statuses() == {200}
 
 
 @pytest.mark.parametrize("combiner_count", [0, 2])

@@ -8,6 +8,7 @@ import struct
 import threading
 import time
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, closing
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -129,6 +130,18 @@ def test_nginx_does_not_repeat_a_request_after_a_timeout(deployment: Deployment)
     with deployment.run_nginx(), deployment.send_request("PUT", "/pause") as response:
         assert response.status == 504
     assert deployment.list_requests() == [("PUT", b"{}")]
+
+
+def test_nginx_does_not_repeat_a_second_attempt_that_it_has_sent(deployment: Deployment) -> None:
+    request_count = 20
+    deployment.gateways[0].stop_server()
+    with deployment.run_nginx(), ThreadPoolExecutor(request_count) as executor:
+        responses = executor.map(deployment.send_request, ["PUT"] * request_count,
+                                 ["/pause"] * request_count)
+        wait_until(lambda: len(deployment.list_requests()) == request_count, "all are sent")
+        deployment.gateways[0] = ScriptedGateway(*deployment.gateways[0].address)
+        assert {response.status for response in responses} == {504}
+    assert len(deployment.list_requests()) == request_count
 
 
 @each_proxy
