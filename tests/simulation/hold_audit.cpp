@@ -41,14 +41,16 @@ std::vector<FinalAudit::Row> FinalAudit::list_rows(ListSeats request) {
 
 void FinalAudit::confirm_live_seats(const SaleHistory& sale) {
   const bool has_deferrals = context_.scenario.mode != Mode::kNoFaults || sale.toggles.size() > 1;
+  // A hold that starts while faults degrade the service is extended by up to its own length.
+  const std::uint32_t remaining_seconds =
+      sale.settings.hold_seconds * (context_.scenario.mode == Mode::kNoFaults ? 1 : 2);
   const WallTime deferred_expiry_time =
       has_deferrals
-          ? compute_expiry_time(get_true_wall_time(start_time_), sale.settings.hold_seconds)
-                .value_or(0)
+          ? compute_expiry_time(get_true_wall_time(start_time_), remaining_seconds).value_or(0)
           : 0;
   // A short hold with a stopped timer must not be confirmed before it is overdue.
   if (has_deferrals && sale.settings.hold_seconds <= 2) {
-    const auto expiry_time = start_time_ + sale.settings.hold_seconds * 1s;
+    const auto expiry_time = start_time_ + remaining_seconds * 1s;
     context_.scheduler.run_for(std::max<Duration>(expiry_time - context_.get_time(), 0s));
   }
   for (int pass = 0; pass < kMaxConfirmationPassCount; ++pass) {
