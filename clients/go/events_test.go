@@ -1,6 +1,8 @@
 package tallytree
 
 import (
+	"context"
+	"errors"
 	"net/http"
 	"testing"
 	"time"
@@ -103,26 +105,35 @@ func TestSubscriptionProbesTheProcessOfAStreamWithoutShortHeartbeats(t *testing.
 
 func TestStreamWithHeartbeatsEndsOnlyIfItsOwnProcessIsUnready(t *testing.T) {
 	for _, instance := range []string{"probed", "other"} {
-		f := newFixture(t, 2, Config{})
-		done := f.startSubscription()
-		request := f.receiveRequest()
-		header, isAbandoned := instance, make(chan bool, 1)
-		request.replies <- func(writer http.ResponseWriter) {
-			writer.Header().Set(heartbeatHeader, heartbeatIntervalMs)
-			writer.Header().Set(instanceHeader, header)
-			// The stream of the probed process lasts until the reconnection.
-			for count := 0; len(f.requests) == 0 && (header == "probed" || count < 30); count++ {
-				if _, err := writer.Write([]byte(":\n\n")); err != nil {
-					break
+		f, header := newFixture(t, 2, Config{}), instance
+		ctx, cancel := context.WithTimeout(background, testTimeout)
+		f.serveRequests(func(request *mockRequest) {
+			request.replies <- func(writer http.ResponseWriter) {
+				writer.Header().Set(heartbeatHeader, heartbeatIntervalMs)
+				writer.Header().Set(instanceHeader, header)
+				for sleepFor(ctx, time.Millisecond) {
+					_, _ = writer.Write([]byte(":\n\n"))
+					writer.(http.Flusher).Flush()
 				}
-				writer.(http.Flusher).Flush()
-				time.Sleep(50 * time.Millisecond)
-				request.gateway.probeStatus.Store(503)
 			}
-			isAbandoned <- header == "probed" || len(f.requests) > 0
+		})
+		pool := f.client.gateways
+		var err error
+		// A late probe can end a request before its stream starts.
+		for hasStarted := false; !hasStarted && ctx.Err() == nil; {
+			var endTime time.Time
+			err = pool.readStream(ctx, pool.gateways[0], request{method: http.MethodGet, path: "/v1/events"},
+				func() time.Duration { return hedgeDelay }, func(Event) bool {
+					hasStarted = true
+					f.gateways[0].probeStatus.Store(503)
+					if !pool.isInstanceUnready(pool.gateways[0], "probed") {
+						endTime = time.Now().Add(10 * minProbeTimeout)
+					}
+					return header == "probed" || endTime.IsZero() || time.Now().Before(endTime)
+				})
 		}
-		f.expectEqual(receiveValue(t, isAbandoned), instance == "probed")
-		f.endSubscription(f.receiveRequest(), done)
+		f.expectEqual([]bool{ctx.Err() == nil, errors.Is(err, errStreamAbandoned)}, []bool{true, instance == "probed"})
+		cancel()
 	}
 }
 

@@ -4,7 +4,9 @@ import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import type { TestContext } from "node:test";
 
+import { GatewayPool } from "../src/gateways.js";
 import { Client, type Config } from "../src/index.js";
+import { Transport } from "../src/transport.js";
 
 export class MockRequest {
   constructor(
@@ -45,13 +47,27 @@ export class MockGateway {
   }
 }
 
+export function formatUrl(host: string, gateway: MockGateway | undefined): string {
+  return `http://${host}:${(gateway?.server.address() as AddressInfo).port}`;
+}
+
+/** Returns a pool that is closed at the end of `test`. */
+export function createPool(test: TestContext, gateways: MockGateway[]): GatewayPool {
+  const transport = new Transport("token", undefined);
+  const lifetime = new AbortController();
+  test.after(() => {
+    lifetime.abort();
+    transport.close();
+  });
+  const urls = gateways.map((gateway) => formatUrl("127.0.0.1", gateway));
+  return new GatewayPool(urls, transport, lifetime.signal);
+}
+
 export async function createFixture(test: TestContext, gatewayCount = 1, config?: Partial<Config>) {
   const requests = new EventEmitter();
   const gateways = Array.from({ length: gatewayCount }, () => new MockGateway(requests));
   await Promise.all(gateways.map(({ server }) => once(server.listen(0, "127.0.0.1"), "listening")));
-  const urls = gateways.map(
-    ({ server }) => `http://127.0.0.1:${(server.address() as AddressInfo).port}`,
-  );
+  const urls = gateways.map((gateway) => formatUrl("127.0.0.1", gateway));
   const client = new Client({ gateways: urls, token: "token\n", ...config });
   test.after(() => {
     client.close();

@@ -8,18 +8,15 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promiseHooks } from "node:v8";
 
-import { GatewayPool, HEDGE_DELAY_MS } from "../src/gateways.js";
+import { AbortScope } from "../src/cancellation.js";
+import { HEDGE_DELAY_MS } from "../src/gateways.js";
 import { Health } from "../src/health.js";
 import { HostResolver } from "../src/host_resolver.js";
 import { Client } from "../src/index.js";
-import { ATTEMPT_TIMEOUT_MS, Transport } from "../src/transport.js";
-import { createFixture, type MockGateway } from "./mock_gateway.js";
+import { ATTEMPT_TIMEOUT_MS } from "../src/transport.js";
+import { createFixture, createPool, formatUrl } from "./mock_gateway.js";
 
 const DELETION_EVENT = "event: deleted\ndata: {}\n\n";
-
-function formatUrl(host: string, gateway: MockGateway | undefined): string {
-  return `http://${host}:${(gateway?.server.address() as AddressInfo).port}`;
-}
 
 test("a finished call leaves no listener on its signal", async (context) => {
   const { client, serveRequests } = await createFixture(context);
@@ -44,13 +41,7 @@ test("a signal also cancels a call that follows a finished one", async (context)
 
 test("the search for a healthier gateway finds one that has recovered", async (context) => {
   const { gateways } = await createFixture(context);
-  const transport = new Transport("token", undefined);
-  context.after(() => transport.close());
-  const pool = new GatewayPool(
-    [formatUrl("127.0.0.1", gateways[0])],
-    transport,
-    new AbortController().signal,
-  );
+  const pool = createPool(context, gateways);
   pool.selectGateway().observedHealth = Health.Unreachable;
   for (
     const deadline = performance.now() + 10_000;
@@ -111,22 +102,21 @@ test(
   "a stream with heartbeats ends only if its own process is unready",
   { timeout: 20_000 },
   async (context) => {
-    for (const instance of ["probed", "other"]) {
-      const { client, receiveRequest } = await createFixture(context, 2);
-      const event = client.subscribe("sale").next();
-      const { gateway, response } = await receiveRequest();
-      response.setHeader("Gateway-Instance", instance);
-      startStream(response, 250);
-      for (let count = 0; !response.closed && (instance === "probed" || count < 30); count++) {
-        response.write(":\n\n");
-        await sleep(50);
-        gateway.probeStatus = 503;
-      }
-      assert.equal(response.closed, instance === "probed");
-      response.end();
-      (await receiveRequest()).sendReply(200, DELETION_EVENT);
-      assert.equal((await event).value?.type, "deleted");
+    const { gateways } = await createFixture(context, 2);
+    const pool = createPool(context, gateways);
+    const target = pool.selectGateway();
+    const watchStream = (instance: string) => {
+      const scope = new AbortScope();
+      context.after(() => scope.abort());
+      pool.streams.watchStream(target, { scope, instance, hasShortHeartbeats: true });
+      return scope.signal;
+    };
+    const [other, probed] = [watchStream("other"), watchStream("probed")];
+    for (const gateway of gateways) {
+      gateway.probeStatus = formatUrl("127.0.0.1", gateway) === target.url ? 503 : 200;
     }
+    await once(probed, "abort");
+    assert.equal(other.aborted, false);
   },
 );
 

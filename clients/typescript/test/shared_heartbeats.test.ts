@@ -1,29 +1,19 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import type { ServerResponse } from "node:http";
-import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 
 import { AbortScope } from "../src/cancellation.js";
 import { followSale } from "../src/events.js";
-import { GatewayPool } from "../src/gateways.js";
 import { MAX_SHORT_HEARTBEAT_STREAM_COUNT, SILENCE } from "../src/stream_monitor.js";
-import { Transport } from "../src/transport.js";
-import { createFixture } from "./mock_gateway.js";
+import { createFixture, createPool } from "./mock_gateway.js";
 
 test(
   "streams beyond the limit share the heartbeats of their process",
   { timeout: 10_000 },
   async (context) => {
     const { gateways, receiveRequest } = await createFixture(context);
-    const transport = new Transport("token", undefined);
-    const lifetime = new AbortController();
-    context.after(() => {
-      lifetime.abort();
-      transport.close();
-    });
-    const { port } = gateways[0]?.server.address() as AddressInfo;
-    const pool = new GatewayPool([`http://127.0.0.1:${port}`], transport, lifetime.signal);
+    const pool = createPool(context, gateways);
     const addStream = (instance: string) => {
       const scope = new AbortScope();
       pool.streams.recordShortHeartbeats({ scope, instance, hasShortHeartbeats: false });
