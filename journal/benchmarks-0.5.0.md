@@ -8,6 +8,7 @@ and 0.4.0 (06f8cc3) against f507bb1, which has all but the last few fixes of 0.5
 - **`compact-holds` is much worse.** f507bb1 was overloaded in 4 of 6 runs, with a granted p99 of 1.3 to 3.4 s, and in two of them 0.1 and 0.2% of the claims failed.
   0.4.0 was overloaded in none of 6, although most of its runs had more steal time. We did not trace it. The third commit alone does not show it, and
   its parent was overloaded in 1 of 3 runs. So were older commits [at times](benchmarks-0.4.0.md): the scenario has almost no headroom.
+  That is [since traced and fixed](bug-confirmations-overload-shard-leaders.md).
 - **At a low rate, the third commit adds about 0.6 ms to the p50 and 1.1 ms to the p99.**
 - At 3 million attempts/s, that commit alone raised the granted p50 from 17–20 to 26–31 ms and the median p99 from 35 to 59 ms. Its runs had more steal time, so that probably
   overstates it. Between 0.4.0 and f507bb1, the latency and CPU time of `on-sale` and `on-sale-peak` differ by less than their spread.
@@ -144,4 +145,4 @@ Not measured again: the other scenarios, faults, separate machines and the clien
 ## A profile of `compact-holds`
 
 One `perf record` of each version, at half the rate on a shared machine, showed about the same samples in the shard's busiest functions (`apply_claims` 1,226 and 1,206, `insert_key` 860 and 784,
-`confirm_record` 551 and 601). So the new storage of holds has no obvious hot spot. The cause of the overloads remains untraced.
+`confirm_record` 551 and 601). So the new storage of holds has no obvious hot spot. [Later profiles](bug-confirmations-overload-shard-leaders.md) found a cost that both versions shared.

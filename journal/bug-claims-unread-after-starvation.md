@@ -35,6 +35,18 @@ Counters showed that a quarter of the refusals took the full path. Half of those
 The longer `retry_after_ms` was not measured by itself, and is not taken. With the first two changes, the reproduction's goodput was 62 and 72% of the capacity, without a failed claim or a gap. Before,
 it was 38 and 73%, with 472,000 failed claims and 56,000 gaps in the first run. It needs 67%, so the bug stays open. Single HTTP claims, and claims that alternate between sales, gain only from the second change.
 
+**A third attempt** landed nothing. Pairs ran concurrently on two cores and then exchanged them. The host's other load changed the shards' CPU time per grant between 1.0 and 3.7 µs
+within minutes, which can hide a gain of a fifth. The unchanged code passed the reproduction in 4 of 4 runs, at a goodput of 73 to 75% against the required 67%. At a fixed 200,000/s its backlog often stayed or grew.
+
+| Change | Outcome |
+|-|-|
+| `retry_after_ms` grows up to 2,000 while a lane refuses more claims than it serves | 4 pairs: goodput of 70 to 73%. At a fixed rate it refused 10 instead of 17 million attempts, but the gateways still took 40 to 48% of the core, against 41 to 50% |
+| Gateways wake at most every 25 ms while a leader waits for a core | 2 pairs: half as many context switches of the gateways, which took 38 to 42% against 37 to 47%. Goodput was higher in one pair and lower in the other |
+| A leader's slices do not shrink with their duration, which includes its wait for a core | 8 pairs: goodput was higher in 4 and lower in 4 |
+| Slices of half a window, up to 16,384 | 2 pairs: one gained. In the other, latency passed the clients' timeout, and 597,000 claims failed |
+
+Once latency exceeds a client timeout of 1 s, the timeouts sustain the overload by themselves: with half of a core for the cluster, goodput fell below a third of the offered rate, with or without the longer `retry_after_ms`.
+
 **Cost.** Under such an excess, a larger pending limit applies up to 300 ms later; a larger window applies at once. Each admission has two more comparisons.
 Since the first attempt, each claim has one more comparison, and each queued reply one more field.
 

@@ -27,6 +27,9 @@ With [cheaper refusals and a steadier admission](bug-claims-unread-after-starvat
 0.4.0 passed 5 of 5 there. With 45 busy processes instead of 19, as a substitute for steal time, it ended after 331 to 760 ms in ten runs, against 477 to 2,330 ms in four of 0.4.0. Two of the ten still had a latency
 above 1 s in their last second. Not built: answering `sold_out` without a ReadIndex once the filter is built, which would save the false positives two turns of the scheduler.
 
+Five later runs with contended gateways, on cores that nothing else used, ended their overloads after 440 to 774 ms. With 40 busy processes, slices that do not shrink with their duration
+did not help: 2 of 8 alternating runs exceeded 1 s with them, and 2 of 8 without. Most of those runs had little load left at the sell-out, so the comparison is weak.
+
 **Wrong guess.** The log's probe idles a starved leader for about 100 ms, but no trace showed it to be the cause, so it is unchanged.
 
 **Cost.** A build that ends before the block's commit is discarded and repeated. A leader that is busy with other work during a stall lowers its rate.
