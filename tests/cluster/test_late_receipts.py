@@ -14,6 +14,8 @@ from local_cluster import Cluster, wait_until
 
 # The least time that a read waits for receipts, on a gateway that lacks CPU time.
 MIN_READ_WAIT_SECONDS = 0.75
+# A read does not wait for an older seat.
+MAX_SEAT_AGE_SECONDS = 1.25
 
 
 @pytest.fixture
@@ -42,12 +44,15 @@ def kill_gateway_with_seat(cluster: Cluster, sale: str) -> None:
 
 
 def assert_read_waits(cluster: Cluster, sale: str, acknowledge_seat: Callable[[], object]) -> None:
-    """Asserts that a read does not count the unconfirmed seat before `acknowledge_seat` runs."""
+    """Asserts that a read does not count a new unconfirmed seat before `acknowledge_seat` runs."""
+    age_limit_time = time.monotonic() + MAX_SEAT_AGE_SECONDS
+    kill_gateway_with_seat(cluster, sale)
     with ThreadPoolExecutor() as executor:
         start_time = time.monotonic()
         read = executor.submit(read_sale, cluster, sale)
         time.sleep(0.3)
-        has_ended_early = read.done() and time.monotonic() - start_time < MIN_READ_WAIT_SECONDS
+        has_ended_early = read.done() and time.monotonic() < min(
+            start_time + MIN_READ_WAIT_SECONDS, age_limit_time)
         acknowledge_seat()
         assert not has_ended_early, f"no seat was acknowledged: {read.result()}"
         assert read.result()["count"] >= 1
@@ -55,14 +60,12 @@ def assert_read_waits(cluster: Cluster, sale: str, acknowledge_seat: Callable[[]
 
 def test_read_of_a_slow_sale_waits_for_a_later_seat(cluster: Cluster) -> None:
     sale = cluster.create_sale(10)
-    kill_gateway_with_seat(cluster, sale)
     assert_read_waits(cluster, sale, lambda: cluster.send_with_retries(
         "POST", f"/v1/sales/{sale}/claims", headers={"Idempotency-Key": "second"}))
 
 
 def test_read_of_a_sold_out_sale_waits_for_the_retry_of_its_winner(cluster: Cluster) -> None:
     sale = cluster.create_sale(1)
-    kill_gateway_with_seat(cluster, sale)
     assert_read_waits(cluster, sale, lambda: cluster.send_with_retries(
         "POST", f"/v1/sales/{sale}/claims", headers={"Idempotency-Key": "first"}))
 

@@ -418,8 +418,8 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
   if (lacks_counts) {
     get_context().statistics.record_event("control.without_counts");
   }
-  const Request pending = take_request(token, lacks_counts ? Status::kUnavailable : result.status);
-  const auto& request = pending.operation;
+  const auto request =
+      take_request(token, lacks_counts ? Status::kUnavailable : result.status).operation;
   get_context().statistics.record_event(
       fmt::format("{}.{}", get_operation_name(request->operation), result.status));
   OperationResult renumbered = result;
@@ -437,17 +437,6 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
   remove_offset(renumbered, get_seat_offset(checker_, request->operation),
                 page != nullptr && page->is_waitlist);
   checker_.check_operation(request->operation, request->start, renumbered);
-  const auto* read = std::get_if<ReadSale>(&request->operation);
-  const auto* reading = std::get_if<SaleReading>(&result.value);
-  if (read != nullptr && reading != nullptr && !read->is_urgent &&
-      get_context().scenario.mode == Mode::kNoFaults && !get_context().has_lost_data &&
-      reading->granted - reading->gaps > checker_.get_sales().at(read->sale).acknowledged_count) {
-    // It may have shared the deadline of an older read.
-    const Duration latency = get_active_time() - pending.start_time;
-    require(latency >= kRequestTimeout - kReadAnswerMargin - kMaxQueueDelay,
-            "early read: count of {} exceeds the acknowledged count after only {}", read->sale,
-            latency);
-  }
   request->callback(renumbered);
 }
 

@@ -252,7 +252,7 @@ void Gateway::submit_operation(RequestToken token, Operation operation, TimePoin
     const Bytes request =
         encode(kVariantTag<Request, ReadRequest>, ReadRequest{record->id, read->is_urgent});
     uplink_.submit_request(lane, {.link = kOperationSource, .lane = lane, .sequence = token},
-                           request, tasks_.get_time());
+                           request, start_time);
     return;
   }
   // Voids are not batched, so those that wait for one shard would take all of a client's

@@ -57,8 +57,10 @@ void TaskRunner::send_request(const TaskPointer& task, GroupIndex group, const R
                       .lane = select_request_lane(group, request, get_directory()),
                       .sequence = next_request_number_++};
   answer_steps_.emplace(origin.sequence, std::pair(task, std::move(step)));
-  // A late read has no effect, and newer reads that are merged with it share its deadline.
-  const bool is_read = std::holds_alternative<ReadRequest>(request) ||
+  // A late read has no effect, and newer reads that are merged with it share its deadline. The
+  // root needs the true deadline of one that is not urgent.
+  const auto* read = std::get_if<ReadRequest>(&request);
+  const bool is_read = (read != nullptr && read->is_urgent) ||
                        std::holds_alternative<SyncRequest>(request) ||
                        std::holds_alternative<PageRequest>(request);
   uplink_.submit_request(origin.lane, origin, encode(request), is_read ? now_ : task->start_time);

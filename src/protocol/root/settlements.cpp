@@ -13,12 +13,8 @@ void replace_counts(PrefixCounts& totals, PrefixCounts& part, const PrefixCounts
   totals.unconfirmed += new_part.unconfirmed - part.unconfirmed;
   totals.voided += new_part.voided - part.voided;
   totals.recent += new_part.recent - part.recent;
+  totals.recent_in_read_wait += new_part.recent_in_read_wait - part.recent_in_read_wait;
   part = new_part;
-}
-
-// The prefixes of a paused sale still grow.
-bool can_end_by_receipts(const SaleReading& reading) {
-  return reading.state != SaleState::kPaused && !reading.paused_at;
 }
 
 }  // namespace
@@ -153,15 +149,17 @@ void Settlements::start_settlement(const SaleRecord& record, std::vector<Reader>
                                    bool is_urgent, TimePoint now) {
   Sale& sale = get_or_create_sale(record);
   std::ranges::sort(readers, std::greater(), &Reader::answer_time);
-  Settlement settlement{.start_time = now,
-                        .reading = {.sale_id = record.id,
-                                    .state = get_seat_state(record),
-                                    .settings = record.settings,
-                                    .paused_at = record.paused_at,
-                                    .added_count = record.added_count},
-                        .shards_without_reply = get_group_bit(record.shard_count) - 1,
-                        .readers = std::move(readers),
-                        .is_urgent = is_urgent};
+  Settlement settlement{
+      .start_time = now,
+      .reading = {.sale_id = record.id,
+                  .state = get_seat_state(record),
+                  .settings = record.settings,
+                  .paused_at = record.paused_at,
+                  .added_count = record.added_count},
+      .shards_without_reply = get_group_bit(record.shard_count) - 1,
+      .readers = std::move(readers),
+      .is_urgent = is_urgent,
+      .is_draining = get_seat_state(record) == SaleState::kPaused || record.paused_at};
   settlement.is_final =
       is_urgent || (!settlement.readers.empty() && get_step_time(settlement) <= now);
   settlement.is_for_alarm = settlement.readers.empty() && sale.alarm;
@@ -202,7 +200,7 @@ void Settlements::send_request(std::uint8_t shard, const Sale& sale, const Settl
   SettleRequest request{.settle_id = settlement.id,
                         .first_open_id = sale.settlements.front().id,
                         .prefix = {reading.sale_id, LedgerIndex(settlement.shards[shard].granted)},
-                        .is_draining = reading.state == SaleState::kPaused || reading.paused_at,
+                        .is_draining = settlement.is_draining,
                         .is_final = settlement.is_final};
   if (!settlement.holds.empty()) {
     request.prefix.length = std::max(request.prefix.length, settlement.holds[shard].served_length);
@@ -217,16 +215,16 @@ bool Settlements::is_exact(const Sale& sale, const Settlement& settlement) {
   }
   // The receipt of one winner does not show that another has its reply.
   return settlement.shards_without_reply == 0 && !settlement.is_for_alarm &&
-         can_end_by_receipts(settlement.reading) &&
+         !settlement.is_draining &&
          sale.receipt_count >= settlement.totals.granted - settlement.totals.gaps;
 }
 
 bool Settlements::expects_receipts(const Sale& sale, const Settlement& settlement) const {
   const PrefixCounts& totals = settlement.totals;
-  return can_end_by_receipts(settlement.reading) &&
-         sale.receipt_count + totals.recent >= totals.granted - totals.gaps &&
-         get_seat_state(*state_.get_directory().find_by_id(settlement.reading.sale_id)) ==
-             SaleState::kOpen;
+  const SaleRecord& record = *state_.get_directory().find_by_id(settlement.reading.sale_id);
+  const SeatCount recent = settlement.is_urgent ? totals.recent : totals.recent_in_read_wait;
+  return sale.receipt_count + recent >= totals.granted - totals.gaps &&
+         (!settlement.is_urgent || get_seat_state(record) == SaleState::kOpen);
 }
 
 TimePoint Settlements::get_step_time(const Settlement& settlement) {
@@ -246,6 +244,7 @@ void Settlements::flush_queue(Sale& sale, TimePoint now) {
 }
 
 void Settlements::finish_settlement(Sale& sale, Settlement settlement, TimePoint now) {
+  settlement.is_draining = false;
   const bool has_exact_count = is_exact(sale, settlement);
   if (settlement.is_for_alarm && sale.alarm) {
     (has_exact_count ? sale.alarm->deadline : sale.alarm->transit_end_time) = now;
@@ -259,12 +258,16 @@ void Settlements::finish_settlement(Sale& sale, Settlement settlement, TimePoint
   if (settlement.readers.empty()) {
     return;
   }
-  if (has_exact_count || (settlement.is_urgent && !expects_receipts(sale, settlement))) {
-    answer_readers(settlement, settlement.readers);
-  } else {
-    const TimePoint step_time = get_step_time(settlement);
-    sale.waiting_settlements.emplace(step_time, std::move(settlement));
+  if (has_exact_count) {
+    return answer_readers(settlement, settlement.readers);
   }
+  if (!std::exchange(settlement.was_settled, true) && !expects_receipts(sale, settlement)) {
+    for (Reader& reader : settlement.readers) {
+      reader.answer_time = now;
+    }
+  }
+  const TimePoint step_time = get_step_time(settlement);
+  sale.waiting_settlements.emplace(step_time, std::move(settlement));
 }
 
 void Settlements::flush_waiting_settlements(Sale& sale, TimePoint now) {

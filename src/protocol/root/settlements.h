@@ -78,6 +78,10 @@ class Settlements {
     std::vector<Reader> readers;
     // See ReadRequest.
     bool is_urgent = false;
+    // See SettleRequest. The prefixes of a paused sale grow until every shard has settled them.
+    bool is_draining = false;
+    // Every shard has settled it, although it may have been queued again since.
+    bool was_settled = false;
     // See SettleRequest. Only a final settlement may report a count that is not exact.
     bool is_final = false;
     // A poll that started after the last seat, and before the alarm was due.
@@ -118,7 +122,8 @@ class Settlements {
   void add_hold_prefixes(Settlement& settlement) const;
   void send_request(std::uint8_t shard, const Sale& sale, const Settlement& settlement);
   [[nodiscard]] static bool is_exact(const Sale& sale, const Settlement& settlement);
-  // Returns true if as many seats as the last kDeliveryTimeout brought would make the count exact.
+  // Returns true if as many receipts as there are recent seats would make the count exact. These
+  // are either the unconfirmed seats themselves, or show that the sale is fast enough.
   [[nodiscard]] bool expects_receipts(const Sale& sale, const Settlement& settlement) const;
   // Returns when a settlement with unconfirmed seats answers a reader, or else must become final.
   [[nodiscard]] static TimePoint get_step_time(const Settlement& settlement);

@@ -185,7 +185,8 @@ std::optional<PrefixCounts> DeliveryTracker::settle_prefix(LedgerIndex length,
   const DeliveryMap::Counts counts = ledger_.deliveries.count_prefix(length);
   const SeatCount gaps = counts.gaps + revoked_count;
   const SeatCount granted = length.get_value();
-  return PrefixCounts{granted, gaps, granted - counts.acknowledged - gaps, count_recent()};
+  return PrefixCounts{granted, gaps, granted - counts.acknowledged - gaps,
+                      count_seats_from(timed_out_length_), count_seats_from(old_length_)};
 }
 
 void DeliveryTracker::record_counted_prefix(LedgerIndex length,
@@ -205,7 +206,8 @@ PrefixCounts DeliveryTracker::count_prefix(LedgerIndex length, TimePoint now) {
   }
   const SeatCount gaps = ledger_.deliveries.count_prefix(length).gaps;
   const SeatCount granted = length.get_value();
-  return {granted, gaps, std::min(unconfirmed_count_, granted - gaps), count_recent()};
+  return {granted, gaps, std::min(unconfirmed_count_, granted - gaps),
+          count_seats_from(timed_out_length_), count_seats_from(old_length_)};
 }
 
 SeatCount DeliveryTracker::count_unconfirmed(TimePoint now) const {
@@ -229,8 +231,14 @@ bool DeliveryTracker::has_only_original_delivery(LedgerIndex index) const {
 }
 
 void DeliveryTracker::expire_originals(TimePoint now) {
-  for (; !timeouts_.empty() && timeouts_.front().first <= now; timeouts_.pop_front()) {
-    timed_out_length_ = timeouts_.front().second;
+  for (; timed_out_count_ < timeouts_.size() && timeouts_[timed_out_count_].first <= now;
+       ++timed_out_count_) {
+    timed_out_length_ = timeouts_[timed_out_count_].second;
+  }
+  for (; timed_out_count_ > 0 && timeouts_.front().first - kDeliveryTimeout + kMaxReadWait <= now;
+       --timed_out_count_) {
+    old_length_ = timeouts_.front().second;
+    timeouts_.pop_front();
   }
 }
 

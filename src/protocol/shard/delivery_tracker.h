@@ -77,8 +77,9 @@ class DeliveryTracker {
   [[nodiscard]] bool is_in_transit(LedgerIndex index, const Tracking& tracking,
                                    TimePoint now) const;
   [[nodiscard]] SeatCount count_unconfirmed(TimePoint now) const;
-  [[nodiscard]] SeatCount count_recent() const {
-    return ledger_.get_served_length() - timed_out_length_;
+  [[nodiscard]] SeatCount count_seats_from(LedgerIndex index) const {
+    const LedgerIndex seat_length = ledger_.get_served_seat_length();
+    return seat_length - std::min(seat_length, index);
   }
   void expire_originals(TimePoint now);
 
@@ -99,6 +100,10 @@ class DeliveryTracker {
   // at which those below its length do.
   LedgerIndex timed_out_length_ = 0;
   std::deque<std::pair<TimePoint, LedgerIndex>> timeouts_;
+  // This many elements of timeouts_ have timed out. Each stays until its seats are older than
+  // kMaxReadWait, like those below old_length_.
+  std::size_t timed_out_count_ = 0;
+  LedgerIndex old_length_ = 0;
   std::uint64_t revocation_count_ = 0;
   std::uint64_t proposed_revocation_count_ = 0;
   // By first ledger index.

@@ -150,9 +150,9 @@ struct PrepareDeletion {
 // Answered with a SaleReading.
 struct ReadRequest {
   SaleId sale_id = 0;
-  // A read whose count exceeds the receipts waits for more until kReadAnswerMargin before its
-  // deadline. An urgent one delays other work, so it waits only if the sale's rate suffices, and
-  // for at most kDeliveryTimeout.
+  // A read that expects further receipts waits for them until kReadAnswerMargin before its
+  // deadline. An urgent one delays other work, so it waits only in an open sale, for at most
+  // kDeliveryTimeout.
   bool is_urgent = false;
 
   friend auto operator<=>(const ReadRequest&, const ReadRequest&) = default;

@@ -85,8 +85,9 @@ struct PrefixCounts {
   SeatCount granted = 0;
   SeatCount gaps = 0;
   SeatCount unconfirmed = 0;
-  // The seats of the whole ledger that were served in the last kDeliveryTimeout.
+  // The seats of the whole ledger that were served in the last kDeliveryTimeout, and kMaxReadWait.
   SeatCount recent = 0;
+  SeatCount recent_in_read_wait = 0;
   // 0 in a sale with holds, whose HoldCounts have the voids.
   SeatCount voided = 0;
 };

@@ -42,6 +42,7 @@ inline constexpr Duration kSettlePollInterval = kDeliveryTimeout / 5;
 // A read stops waiting for receipts this long before its deadline. That leaves time for a failover,
 // or for a claim that is pipelined behind the read.
 inline constexpr Duration kReadAnswerMargin = kMinRemainingTime + kTargetDelay;
+inline constexpr Duration kMaxReadWait = kRequestTimeout - kReadAnswerMargin;
 // This long before that, it has the shards prevent its unconfirmed seats from becoming gaps.
 inline constexpr Duration kFinalSettleTime = kDeliveryTimeout / 2;
 

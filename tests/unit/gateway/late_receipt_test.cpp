@@ -6,7 +6,6 @@
 namespace tallytree {
 namespace {
 
-constexpr Duration kMaxReadWait = kRequestTimeout - kReadAnswerMargin;
 // Covers the round trips of a request in a TestCluster.
 constexpr Duration kTolerance = 30ms;
 
@@ -42,7 +41,7 @@ class LateReceiptTest : public testing::Test {
   int key_count = 0;
 };
 
-TEST_F(LateReceiptTest, ReadOfAnIdleSaleWaitsForALaterSeat) {
+TEST_F(LateReceiptTest, ReadOfASlowSaleWaitsForALaterSeat) {
   start_sale(10, 1);
   cluster.run_for(1s);
   start_waiting_read(kMaxReadWait - 4 * kTolerance);
@@ -54,7 +53,7 @@ TEST_F(LateReceiptTest, ReadOfAnIdleSaleWaitsForALaterSeat) {
 
 TEST_F(LateReceiptTest, ReadOfASoldOutSaleWaitsForALateReceipt) {
   start_sale(1, 1);
-  cluster.run_for(3s);
+  cluster.run_for(1s);
   start_waiting_read(kMaxReadWait - 2 * kTolerance);
   cluster.report_last_delivery(true);
   EXPECT_EQ(wait_for_count(kTolerance), 1);
@@ -70,7 +69,7 @@ TEST_F(LateReceiptTest, ReadOfAPausedSaleWaitsForALateReceipt) {
 
 TEST_F(LateReceiptTest, ReadAfterTheAlarmExcludesALateGap) {
   start_sale(1, 1);
-  cluster.run_for(3s);
+  cluster.run_for(1s);
   start_waiting_read(kMaxReadWait - kFinalSettleTime - kTolerance);
   cluster.report_last_delivery(false);
   EXPECT_EQ(wait_for_count(kSettlePollInterval + 2 * kTolerance), 0);
@@ -82,8 +81,46 @@ TEST_F(LateReceiptTest, ReadWithoutAReceiptEndsBeforeItsDeadlineAndItsCountNever
   EXPECT_EQ(wait_for_count(2 * kTolerance), 1);
   cluster.report_last_delivery(false);
   cluster.run_for(100ms);
+  cluster.start_operation(ReadSale{"sale"});
+  EXPECT_EQ(wait_for_count(kTolerance), 1);
+}
+
+TEST_F(LateReceiptTest, ReadDoesNotWaitForOldSeatsUnlessTheSaleIsFastEnough) {
+  start_sale(10, 2);
+  cluster.run_for(kMaxReadWait);
+  claim_seats(1);
+  cluster.report_last_delivery(true);
+  cluster.start_operation(ReadSale{"sale"});
+  EXPECT_EQ(wait_for_count(kTolerance), 3);
+  claim_seats(1);
+  cluster.report_last_delivery(true);
   start_waiting_read(kMaxReadWait - kTolerance);
-  EXPECT_EQ(wait_for_count(2 * kTolerance), 1);
+}
+
+TEST_F(LateReceiptTest, PositionsMakeNoReadWait) {
+  cluster.run_operation(CreateSale{"sale", {.capacity = 1, .waitlist_capacity = 10}});
+  claim_seats(1);
+  cluster.run_for(kMaxReadWait);
+  claim_seats(5);
+  cluster.start_operation(ReadSale{"sale"});
+  EXPECT_EQ(wait_for_count(kTolerance), 1);
+}
+
+TEST_F(LateReceiptTest, ReadOfAPausedSaleCountsNoSeatFromAfterTheResume) {
+  start_sale(10, 1);
+  cluster.run_operation(ControlSale{"sale", SaleAction::kPause});
+  start_waiting_read(kTolerance);
+  cluster.start_operation(ControlSale{"sale", SaleAction::kResume});
+  cluster.run_for(kDeliveryTimeout + kTolerance);
+  cluster.start_claim("sale", "later");
+  EXPECT_EQ(wait_for_count(kMaxReadWait - kDeliveryTimeout), 1);
+}
+
+TEST_F(LateReceiptTest, ReadThatWaitedInAPipelineMeetsItsDeadline) {
+  start_sale(10, 1);
+  cluster.run_for(1s);
+  cluster.start_operation(ReadSale{"sale"}, kMaxReadWait);
+  EXPECT_EQ(wait_for_count(kTolerance), 1);
 }
 
 TEST_F(LateReceiptTest, RootFailoverDoesNotRestartTheWaitOfARead) {

@@ -125,8 +125,8 @@ class TestCluster : private ClientHandler {
     return false;
   }
 
-  void start_operation(const Operation& operation) {
-    get_gateway().submit_operation(next_token_++, operation, now_);
+  void start_operation(const Operation& operation, Duration age = {}) {
+    get_gateway().submit_operation(next_token_++, operation, now_ - age);
   }
   void start_claim(std::string_view sale, std::string_view key) {
     get_gateway().submit_claim(next_token_++, sale, key, 1, now_);

@@ -51,9 +51,11 @@ TEST_F(DeliveryTrackerTest, CountsOnlyTimedOutSeatsAsUnconfirmedWithoutWaiting) 
   now += kDeliveryTimeout;
   EXPECT_EQ(tracker.count_prefix(1, now).unconfirmed, 1);
   EXPECT_EQ(tracker.count_prefix(1, now).recent, 0);
+  EXPECT_EQ(tracker.count_prefix(1, now).recent_in_read_wait, 1);
   // The retry is on its way to a client.
   ASSERT_TRUE(tracker.begin_redelivery(kSeat, now));
   EXPECT_EQ(tracker.count_prefix(1, now + kUnconfirmedCountLifetime).unconfirmed, 0);
+  EXPECT_EQ(tracker.count_prefix(1, now - kDeliveryTimeout + kMaxReadWait).recent_in_read_wait, 0);
 }
 
 TEST_F(DeliveryTrackerTest, AsksForReceiptsUntilOneIsCommitted) {
