@@ -11,12 +11,16 @@ gateway's own report would have made its count exact within the request's deadli
 - Every settlement, also the alarm's, kept its unconfirmed seats from ever becoming gaps. A gateway that resumed after 600 ms and reported that its clients
   had left was ignored, and every later read was too high.
 
-**Fix.** A read whose count exceeds the receipts waits in every state of the sale, until 650 ms before its deadline: 1.25 s. It leaves the queue of
+**Fix.** A read whose count exceeds the receipts waits until 650 ms before its deadline, which is 1.25 s, if the last 1.25 s have brought as many seats as it lacks. Those are
+either the unconfirmed seats themselves, in any state of the sale, or show that the sale is fast enough. It leaves the queue of
 settlements meanwhile, so it delays no other. The root settles the sale again every 100 ms, which finds late gaps and keeps the shards' receipt counts coming. Only a *final*
 settlement, 250 ms before such an answer, prevents gaps. Combiners now pass a read's deadline on, so a failover does not restart the wait.
 
 Some reads are *urgent*, and keep the former rule: those of pages and of admin replies, and those on a connection that has a subscription or has pipelined a
 key request behind a read.
+
+**A failed attempt.** At first every read waited, however old its unconfirmed seats were. An independent test showed that one lost reply then slowed a finished sale's reads for good:
+a library has 64 reads in flight for all sales, so at 200 reads a second, those of a healthy sale took 30 s. A read therefore misses a receipt that nothing predicted.
 
 **Rejected.**
 
@@ -32,8 +36,7 @@ key request behind a read.
 anything else. Every surviving node has the same inputs in both, so a read returns the same value, but the bounds require 1 in A and 0 in B. A log entry before the write
 only moves the crash between that entry and the write. A pause that outlasts the read equals a crash. Such a read reports its margin as `unconfirmed`.
 
-**Cost.** While a sale has more unconfirmed seats than it delivers in 1.25 s, each read takes that long; in a finished sale, until those keys retry. Each sale with a waiting
-read adds ten settlements a second. `ReadRequest` and `SettleRequest` have one more byte.
+**Cost.** Reads take up to 1.25 s just after a loss, and for as long as a sale delivers about as many seats in that time as are unconfirmed. Each sale with a waiting
+read adds ten settlements a second. Any other read with unconfirmed seats needs a second, final settlement. The settlements' messages have two more fields.
 
-**Tests.** `LateReceiptTest`, `UrgentReadTest` and `tests/cluster/test_late_receipts.py`, whose expected failure is execution B. Without faults, the simulator
-requires that a read above the acknowledged count has waited.
+**Tests.** `LateReceiptTest`, `UrgentReadTest` and `tests/cluster/test_late_receipts.py`, whose expected failure is execution B.
