@@ -13,11 +13,16 @@ the old leader's log was the longest, and its cut was committed after all. Such 
 **Fix.** Until its log is verified, the root withholds every block that a shard lacks. No client has seen such a block, since a shard logs it first. After a loss it sends none, and stops
 their sales. It also stops a finished sale of which a shard has more seats or offers than it knows. Offers wait until the command that stops the sales is applied.
 
+**The first fix was incomplete.** In seed 11776 of `loss`, the old cuts had served every shard at least as far as the lost ones, but with other seats. No length revealed a loss, and the root released
+its blocks. A shard now compares the seats of each block that overlaps its own, and its `LossReport` precedes the confirmation of its join. The root then stops that sale and sends none of its blocks.
+The log names the shard as the group that lost commits, although it was the root.
+
 **Rejected.** Delaying the whole `JoinReply` would stop a shard's answers to winners for as long as another shard is down.
 
 **Cost.** After a restart of the root, claims that were in flight wait until every shard has joined, as new ones already did. After a loss, a sale that had just sold out stops
 if a shard had not received its last block yet.
 
 **Not covered.** The root publishes its sales while it checks. A node that has not seen a later version can therefore briefly show the sell-out of the old cut, before the sale stops. No seed has shown that.
+If only differing seats stopped the sale, a shard that joins later still gets the old cut's block, so the stopped sale's export can list a seat that no claim was granted.
 
-**Test.** The simulator's `check_diverged_root`, which failed in 9 of 60 `none` seeds, and the mutation `unverified_root_sends_blocks`. The `loss` mode now also makes the root diverge, which failed in 2 of 4,000 seeds.
+**Test.** The simulator's `check_diverged_root`, which failed in 9 of 60 `none` seeds, and the mutations `unverified_root_sends_blocks` and `block_seats_not_compared`. The `loss` mode now also makes the root diverge, which failed in 2 of 4,000 seeds.

@@ -7,6 +7,9 @@ namespace {
 
 // Covers the recovery of the root and an election.
 constexpr Duration kStepDuration = 1s;
+// After the first key's report, and before the old leader resigns.
+constexpr Duration kLaterClaimDelay = 60ms;
+constexpr int kLaterClaimCount = 6;
 
 template <typename Filter>
 void change_cuts(const Cluster& cluster, const Filter& is_cut, int change) {
@@ -24,7 +27,7 @@ void change_cuts(const Cluster& cluster, const Filter& is_cut, int change) {
 void FinalAudit::check_diverged_root() {
   // With one seat, the uncommitted cut also ends the sale.
   const SaleRecord sale =
-      create_sale("diverged", {.capacity = context_.random.draw_element<SeatCount>({1, 3})});
+      create_sale("diverged", {.capacity = context_.random.draw_element<SeatCount>({1, 20})});
   for (GatewayHost* gateway : cluster_.get_gateways()) {
     gateway->set_availability_required(false);
   }
@@ -42,8 +45,18 @@ void FinalAudit::check_diverged_root() {
     backups.push_back(replica->get_disk());
   }
   change_cuts(cluster_, is_first_cut, 1);
+  // Either both leaders give seats to the same keys of shard 1, or only the successor does.
+  const bool has_equal_lengths = sale.settings.capacity > 1 && context_.random.draw_chance(50);
+  if (has_equal_lengths) {
+    context_.scheduler.schedule_after(kLaterClaimDelay, [this, name = sale.name] {
+      for (int index = 0; index < kLaterClaimCount; ++index) {
+        cluster_.get_gateways().front()->submit_claim({name, fmt::format("later{}", index)},
+                                                      [](auto /*status*/) {});
+      }
+    });
+  }
   const std::string first_key = claim_on_shard(sale, 0);
-  const std::string second_key = claim_on_shard(sale, 1);
+  const std::string second_key = has_equal_lengths ? "later0" : claim_on_shard(sale, 1);
 
   context_.trace_event("data loss: the peers of {} get old disks", leader);
   context_.statistics.record_event("fault.diverged_root");

@@ -262,6 +262,7 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
     spdlog::critical("shard {} has lost committed keys of sale_id {}; stopping that sale", shard,
                      loss->sale_id);
     propose_command(FailSaleCommand{loss->sale_id});
+    lost_sales_.insert(loss->sale_id);
   }
 }
 
@@ -333,7 +334,7 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
     const Allocation::ShardPrefix& prefix = allocation.shards[shard];
     LedgerIndex served_length = prefix.served_length;
     for (const Block& block : prefix.retained_blocks) {
-      if (context_.replica.is_log_verified() || block.range.get_end() <= joined_lengths[sale_id]) {
+      if (context_.replica.is_log_verified() || block.range.first_index < joined_lengths[sale_id]) {
         reply.retained_blocks.push_back({sale_id, block});
       } else {
         withheld_blocks_.emplace_back(shard, SaleBlock{sale_id, block});
@@ -375,7 +376,7 @@ void RootLeader::release_withheld_blocks() {
   for (const auto& [shard, block] : std::exchange(withheld_blocks_, {})) {
     if (loss_detector_.has_lost_commits()) {
       stop_finished_sale(block.sale_id);
-    } else {
+    } else if (!lost_sales_.contains(block.sale_id)) {
       sessions_.send_message(shard, block);
     }
   }

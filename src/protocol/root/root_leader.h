@@ -4,6 +4,7 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <deque>
 #include <functional>
+#include <set>
 
 #include "protocol/root/loss_detector.h"
 #include "protocol/root/settlements.h"
@@ -133,6 +134,8 @@ class RootLeader final : private RootObserver {
   // The blocks that shards lack while the log is not verified, each with its shard. A restored disk
   // can hold a cut that was never committed, and whose seats a lost cut gave to another shard.
   std::vector<std::pair<std::uint8_t, SaleBlock>> withheld_blocks_;
+  // Those of this term's LossReports. A shard also reports a block that differs from its own.
+  std::set<SaleId> lost_sales_;
   std::uint32_t cut_count_ = 0;
   std::uint8_t used_shard_count_ = 0;
   std::vector<SaleId> sealed_sales_;

@@ -243,7 +243,10 @@ void SaleServer::prefetch_for_block() const {
 }
 
 bool SaleServer::handle_block(const Block& block) {
-  if (!ledger_.add_block(block)) {
+  // A restored root can have given a served index another seat.
+  const LedgerIndex index = block.range.first_index;
+  if ((index < ledger_.get_served_length() && ledger_.get_number(index) != block.first_seat) ||
+      !ledger_.add_block(block)) {
     return false;
   }
   if (is_next_block(block)) {

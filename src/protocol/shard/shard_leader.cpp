@@ -125,7 +125,6 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
     return;
   }
   is_serving_ = true;
-  join_confirmations_.add_item({reply.join_id});
   root_.send_message(MemoryReport{context_.is_memory_full});
   settlements_.discard_requests();
   for (const ReportedKeys& reported : reply.reported_keys) {
@@ -152,6 +151,8 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
       suspect_loss(*sale);
     }
   }
+  // The root must have the LossReports by then.
+  join_confirmations_.add_item({reply.join_id});
   for (const auto& [sale_id, ledger] : state_.get_ledgers()) {
     const SaleRecord* record = directory_.find_by_id(sale_id);
     if (record != nullptr && record->state == SaleState::kDeleted) {
