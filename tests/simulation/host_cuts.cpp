@@ -124,13 +124,19 @@ class HostCutTest {
     const std::vector<NodeId> shard = list_leader_first(cluster_.get_groups().back());
     const std::size_t connected_index = 1 + context_.random.draw_index(shard.size() - 1);
     NodePairs cuts{{root[0], shard[connected_index]}};
+    // Half of the time, that follower is also cut off from the replica before it.
+    const bool has_detour = context_.random.draw_chance(50);
     for (std::size_t index = 0; index < shard.size(); ++index) {
+      if (has_detour && index != 0 &&
+          (shard[index].index + 1U) % shard.size() == shard[connected_index].index) {
+        cuts.emplace_back(shard[index], shard[connected_index]);
+      }
       for (const NodeId replica : index == connected_index ? std::vector<NodeId>() : root) {
         cuts.emplace_back(shard[index], replica);
       }
     }
     run_node_cuts(cuts, "a single path between a shard and the root",
-                  kSettleDuration * static_cast<int>(shard.size() - 1));
+                  kSettleDuration * static_cast<int>((shard.size() - 1) * (has_detour ? 4 : 1)));
   }
 
   // The root's leader loses the first shard's leader, and its successor the whole last shard. Both

@@ -64,6 +64,8 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
     return kNever;
   }
   if (const auto peer = poll_root_search(status, now); peer && now >= next_transfer_time_) {
+    last_search_peer_ = peer;
+    next_search_peer_ = *peer + 1;
     start_limited_transfer(peer, "the gateways reach the root, and this replica does not", now);
     return kNever;
   }
@@ -87,21 +89,20 @@ std::optional<raft::PeerIndex> LeaderPolicy::poll_root_search(const NeighborStat
   }
   root_search_time_ = std::min(root_search_time_, now);
   const Duration search_duration = now - root_search_time_;
-  // A PeerIndex skips this replica's own index.
-  const auto follows_this_replica = [&status](raft::PeerIndex peer) {
-    return status.peers->get_peer_id(peer).index > peer;
-  };
+  // Each replica tries its peers in turn, so the leadership reaches every connected replica.
   std::optional<raft::PeerIndex> successor;
-  for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
+  for (std::size_t offset = 0; offset < replica_.get_peer_count(); ++offset) {
+    const auto peer =
+        static_cast<raft::PeerIndex>((next_search_peer_ + offset) % replica_.get_peer_count());
     if (replica_.find_follower_link_report(peer, now) == nullptr || status.lacks_quorum(peer)) {
       continue;
     }
-    if (search_duration >= raft::kAbsenceTimeout && status.peers->reaches_more_replicas(peer)) {
+    if (search_duration >= raft::kAbsenceTimeout && status.peers->reaches_more_replicas(peer) &&
+        peer != last_search_peer_) {
       return peer;
     }
     // The root moves only for a shard's leader that one of its followers hears.
-    if (search_duration >= 2 * raft::kAbsenceTimeout &&
-        (!successor || (follows_this_replica(peer) && !follows_this_replica(*successor)))) {
+    if (search_duration >= 2 * raft::kAbsenceTimeout && !successor) {
       successor = peer;
     }
   }

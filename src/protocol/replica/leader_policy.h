@@ -29,7 +29,10 @@ class HostMonitor {
 // to one with better links (CutPolicy), disk, network or machine. See journal/leader-balancing.md.
 class LeaderPolicy {
  public:
-  explicit LeaderPolicy(raft::Replica& replica) : replica_(replica) {}
+  // The first search for the root selects `first_search_peer`, modulo the number of peers. The
+  // replica's own index thus selects the next replica.
+  explicit LeaderPolicy(raft::Replica& replica, std::size_t first_search_peer = 0)
+      : replica_(replica), next_search_peer_(first_search_peer) {}
 
   // Makes a better machine and the group's preferred replica count as advantages. `monitor` must
   // outlive this object. `preferred_peer` is unset on the preferred replica itself.
@@ -69,6 +72,7 @@ class LeaderPolicy {
   void start_transfer(std::optional<raft::PeerIndex> successor, const char* reason, TimePoint now);
 
   raft::Replica& replica_;
+  std::size_t next_search_peer_;
   CutPolicy cut_policy_{replica_};
   TimePoint next_cut_transfer_time_ = TimePoint::min();
   // The result of find_better_host, and since when it has been the same.
@@ -83,6 +87,8 @@ class LeaderPolicy {
   Duration slow_backoff_{};
   // Since when the gateways have reached a root that this replica has lost.
   TimePoint root_search_time_ = kNever;
+  // The successor of the last such search.
+  std::optional<raft::PeerIndex> last_search_peer_;
   // Since when only another replica has heard a shard.
   TimePoint shard_search_time_ = kNever;
 

@@ -82,7 +82,7 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   Downlink combiners_;
   ChildRelay relay_;
   PeerProber prober_;
-  LeaderPolicy leader_policy_{replica_};
+  LeaderPolicy leader_policy_{replica_, id_.index};
   std::optional<raft::Term> leader_term_;
   std::uint64_t won_election_count_ = 0;
   std::function<bool()> is_memory_full_ = [] { return false; };
