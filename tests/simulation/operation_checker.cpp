@@ -116,8 +116,10 @@ void Checker::check_result_after_loss(const Operation& operation, Step start,
 
 void Checker::check_void_after_loss(const SaleHistory& sale, KeyHistory& key, Step start,
                                     Status status) {
+  // A shard erases the voids of a deleted sale, which a restored root can list again.
   const bool is_live = status == Status::kOk || status == Status::kGranted ||
-                       status == Status::kWaitlisted || status == Status::kNoSeat;
+                       status == Status::kWaitlisted ||
+                       (status == Status::kNoSeat && !sale.delete_requested.is_known());
   require(!is_live || !key.voided.is_known_before(start) || context_.may_forget_changes(),
           "a void is forgotten: {}/{} got {}", sale.name, key.key, status);
   if (status == Status::kVoided) {
