@@ -24,7 +24,7 @@ class SaleWatcher {
       text += format_state_event(record, state);
     }
     if (states_.take_pause_change(record)) {
-      text += format_pause_event(record.name, record.id, get_seat_state(record),
+      text += format_pause_event(record.name, record.id, StateWatcher::get_announced_state(record),
                                  states_.is_holds_paused());
     }
     if (offers_.take_new_offers(record) && record.state != SaleState::kDeleted) {

@@ -224,6 +224,17 @@ TEST_F(HttpApiTest, StreamsEachVisibleChangeOnce) {
       "0\r\n\r\n");
 }
 
+TEST_F(HttpApiTest, PauseOfHoldsShowsNoCloseBeforeTheAlarm) {
+  change_sale(SaleState::kOpen);
+  TestClient client = open_confirmed_event_stream();
+  client.receive_until(": state open\n\n\r\n");
+  port.sales["show"].has_granted_last_seat = true;
+  port.sales["show"].paused_at = 1;
+  change_sale(SaleState::kClosed);
+  EXPECT_THAT(client.receive_until("}\n"),
+              AllOf(HasSubstr("event: holds_paused"), HasSubstr(R"("state":"open")")));
+}
+
 TEST_F(HttpApiTest, AnnouncesAlarmWhoseStateWasSkipped) {
   change_sale(SaleState::kOpen);
   TestClient client = open_confirmed_event_stream();

@@ -43,7 +43,8 @@ TEST_F(RestoredRootTest, LostIdleTicksStopNoSale) {
 }
 
 // Returns the status of a read after `actions` are lost and every node has restarted.
-Status read_after_losing_actions(const std::vector<SaleAction>& actions, bool is_shard_cut = false) {
+Status read_after_losing_actions(const std::vector<SaleAction>& actions,
+                                 bool is_shard_cut = false) {
   TestCluster cluster;
   cluster.run_operation(CreateSale{"sale", {.capacity = 10}});
   cluster.run_batch(KeyAction::kClaim, "sale", 0, 1, 1);
