@@ -76,7 +76,8 @@ std::size_t FilterServer::get_memory_size() const {
 bool FilterServer::has_final_length(const SaleServer& sale, LedgerIndex final_length) const {
   const SaleRecord& record = sale.get_record();
   return is_sealed(record.state) && record.final_lengths[context_.shard] == final_length &&
-         !sale.is_suspect() && sale.get_ledger().keys.get_length() >= final_length;
+         !sale.is_suspect() && sale.get_ledger().keys.get_length() >= final_length &&
+         sale.get_ledger().get_served_length() <= final_length;
 }
 
 const Ledger* FilterServer::find_final_ledger(SaleId sale_id) const {

@@ -358,8 +358,9 @@ std::optional<Status> SaleServer::find_final_refusal(LedgerIndex index) const {
   if (record_.state >= SaleState::kDeleted) {
     return record_.state == SaleState::kDeleted ? Status::kUnknownSale : Status::kDataLoss;
   }
+  // A restored root can publish a final length below the served one before it stops the sale.
   if (!is_sealed(record_.state) || index < record_.final_lengths[context_.shard] ||
-      awaits_last_block()) {
+      index < ledger_.get_served_length() || awaits_last_block()) {
     return std::nullopt;
   }
   return record_.state == SaleState::kClosed ? Status::kClosed : Status::kSoldOut;

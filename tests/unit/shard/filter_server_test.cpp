@@ -112,6 +112,22 @@ TEST_F(FilterServerTest, RefusesALengthThatIsNotFinal) {
   EXPECT_EQ(take_answer().status, Status::kUnavailable);
 }
 
+TEST_F(FilterServerTest, RefusesNoWinnerBeyondTheFinalLengthOfARestoredRoot) {
+  apply_operation(LoggedClaim{kSaleId, 1, "c"});
+  apply_operation(SaleBlock{kSaleId, {{0, 3}, 1}});
+  SaleServer& sale = *sales.find_sale(kSaleId);
+  sale.answer_known_key({.lane = get_request_lane(get_shard_group(0))},
+                        sale.get_ledger().find_record("c").value());
+  EXPECT_EQ(take_answer().status, Status::kGranted);
+}
+
+TEST_F(FilterServerTest, RefusesAFinalLengthBelowTheServedOne) {
+  apply_operation(LoggedClaim{kSaleId, 1, "c"});
+  apply_operation(SaleBlock{kSaleId, {{0, 3}, 1}});
+  request_chunk();
+  EXPECT_EQ(take_answer().status, Status::kUnavailable);
+}
+
 TEST_F(FilterServerTest, RefusesASuspectLedger) {
   set_logged_block_length(kFinalLength);
   sales.find_sale(kSaleId)->mark_suspect();
