@@ -90,3 +90,5 @@ never knew it. The third is therefore from a voter that is recovering too, which
 
 **A wrong guess:** this argument seemed to explain the passing audit, but it also passed without both rules. It restarted four followers, which elected a leader before the old one resumed.
 One follower now stays down. Without both rules (`replaced_leader_five_confirms`), seed 1 has two holders of a seat. Without the resignation alone, 3,000 seeds pass.
+
+Once a confirmation's reply waited for the root, the old leader handed over before it answered, and both mutations passed at either group size. The audit now cuts its followers off from the root too.

@@ -271,3 +271,29 @@ with three replicas; the other 15 would take about 175 more core-hours.
 
 The three failures are unnecessary changes of leader, and are not fixed. In the `slow_disks` seeds all disks of the shard are slow, and in the `machines` seed scheduling stalls
 cause one handover. The ranges include the six seeds of `zones` and `slow_leader` that failed at 6da95a7, which now pass with the same limits.
+
+## The failing seeds of earlier sweeps
+
+The six seeds of `zones` and `slow_leader` still fail at 6da95a7 in the recorded way, and pass at 9187bab. Their causes are those named above.
+`mixed` 99675 and `overload` 15574 had [one cause](bug-clock-jump-stalls-reads.md), and `none` 34933 was [a real cut at the start](bug-replaced-checks-too-weak.md).
+
+## Every mode at 01370d9
+
+Each mode ran from seed 1 for 70 s per group size on a loaded machine, 15,223 seeds in all. That cannot show that the rare failures above are gone. With three and with five replicas:
+
+`balancing` 151 and 79, `crossed` 178 and 134, `cut` 922 and 481, `cyclic_cuts` 197 and 89, `excess` 87 and 73, `expiry` 360 and 267, `host_cuts` 50 and 10,
+`latency_step` 117 and 77, `loss` 2,711 and 1,158, `lost_gateway` 115 and 80, `low_bandwidth` 30 and 28, `machines` 142 and 87, `mixed` 1,285 and 781, `no_path` 112 and
+66, `none` 1,250 and 651, `overload` 16 and 18, `peak` 122 and 101, `recovery` 83 and 57, `shared_cores` 142 and 148, `single` 1,020 and 464, `slow_disks` 261 and 217,
+`slow_host` 258 and 102, `slow_leader` 229 and 153, `zones` 35 and 29.
+
+This sweep, and shorter ones of the commits around it, had these failures.
+
+| Seed | Failure | Result |
+|-|-|-|
+| `loss` 893 with five replicas, 11776, 43417 | **A seat issued twice; a winner refused** | [Fixed](bug-restored-root-commits-old-cut.md) |
+| `none` 232, five | A gateway never used a filter | [Fixed](bug-shared-filter-stays-unused.md) |
+| `none` 54, five | The audit read a sale before its alarm was due | The audit waits for it, for at most `kMaxAlarmWait` |
+| `mixed` 79, five | A paused hold outlasted the audit's wait by its extension of 577 ms | After faults, the audit allows the documented extension |
+| `loss` 1897, five | A restored root listed a deleted sale, whose erased void then got `no_seat` | The checker allows that status after a deletion |
+| `zones` 146 and 510, five, at 5f7761d; 1 of the first 300 | Goodput of 87 and 88%; p99 of 779 ms in the first | Open. With zones 70 ms apart, a claim takes over 500 ms without any queue, and the pending limit covers only 500 ms. Both passed at later commits, without a change for it |
+| `latency_step` 87; 1 of 194 | With syncs of 250 ms, a p99 just above the limit of 1,050 ms | Open. The queue from the step has not quite drained after 2 s |
