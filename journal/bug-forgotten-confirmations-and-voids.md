@@ -22,6 +22,12 @@ A *change* is a void or a new `HoldStatus`, so it also covers releases, expiries
 - `TrackChanges` enables a ledger's history. Without it, a replica that replays an earlier release's log would have entries that one with a snapshot lacks, and a failover
   between them would report a loss.
 
+An independent model-run test then found two gaps:
+
+- The changes of an earlier release stayed unknown to the root until the ledger's next one. `TrackChanges` now counts as a change of a ledger with voids or holds.
+- A root that was restored together with the shard left no evidence, because a `ChangeCommand` raises no `Watermark`. An empty cut now precedes it, so every running node
+  that has seen the answer reveals the loss. The root omits that cut while it checks its log, where it could conceal a lost one. Like every loss of the root, this stops only unfinished sales.
+
 The counts of a read do not wait, so they can include a change whose reply still does.
 
 ## Rejected
@@ -33,7 +39,7 @@ The counts of a read do not wait, so they can include a change whose reply still
 
 ## Cost
 
-A confirmation, release or void waits for one more commit, the root's. While a shard has changes in flight, its lookups and pages do too. The root logs one entry for each report,
+A confirmation, release or void waits for one more commit, the root's. While a shard has changes in flight, its lookups and pages do too. The root logs two small entries for each report,
 which leaves in the link's paced frames. For each key a shard sets one flag and queues the answer; consecutive answers share one element. Throughput was not measured.
 
 ## The case that no protocol can detect

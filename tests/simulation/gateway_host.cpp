@@ -51,7 +51,8 @@ std::string format_result(const OperationResult& result) {
 const std::string* find_changed_sale(const Operation& operation) {
   return std::visit(
       [](const auto& request) -> const std::string* {
-        if constexpr (requires { request.expected_version; }) {
+        if constexpr (
+            requires { request.expected_version; } || requires { request.expires_at; }) {
           return &request.sale;
         }
         return nullptr;

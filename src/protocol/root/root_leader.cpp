@@ -251,6 +251,11 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
   } else if (const auto* returns = std::get_if<ReturnReport>(&message)) {
     transfers_.handle_report(shard, *returns);
   } else if (const auto* changes = std::get_if<ChangeReport>(&message)) {
+    // The empty cut raises the Watermark, which reveals a loss of the change by both groups. During
+    // the check it could conceal a lost cut.
+    if (!changes->changes.empty() && !loss_detector_.is_checking()) {
+      propose_command(CutCommand{});
+    }
     const RootCommand command = ChangeCommand{shard, changes->changes};
     proposed_changes_.push_back(
         {context_.replica.propose_command(encode(command)), shard, changes->number});

@@ -265,8 +265,8 @@ void ShardState::apply_operation(const ShardOperation& operation, Ledger* ledger
     ledger->void_unconfirmed_key(*client_void);
   } else if (std::holds_alternative<TrackChanges>(operation)) {
     ledger->changes.is_enabled = true;
-    // Loading the voids of an earlier disk format sets it.
-    ledger->has_new_change = false;
+    // This entry stands for the changes of an earlier release.
+    ledger->has_new_change = ledger->holds || !ledger->voids.is_empty();
   } else if (std::holds_alternative<PrepareDeletion>(operation)) {
     ledger->is_deletion_prepared = true;
   } else if (std::holds_alternative<DeleteLedger>(operation)) {

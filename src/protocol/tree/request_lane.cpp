@@ -218,9 +218,21 @@ void RequestLane::complete_run(const AnswerRun& run, ParentIndex parent) {
     const std::uint64_t unanswered = slot.was_sent ? slot.unanswered : 0;
     const std::uint32_t slot_offset = offset - first;
     if ((mask & unanswered) != 0 && (!is_refusal || slot.parent == parent)) {
-      complete_slot(position, mask & unanswered,
-                    slot.was_rewound ? adapt_resent_answer(index_, run.answer) : run.answer,
-                    slot_offset);
+      const Answer answer = slot.was_rewound ? adapt_resent_answer(index_, run.answer) : run.answer;
+      // A void hides that another copy has confirmed or released the key.
+      std::uint64_t hidden = 0;
+      visit_bits(slot.was_rewound && answer.status == Status::kVoided ? mask & unanswered : 0,
+                 [&](unsigned bit) {
+                   if (is_request_of_type<HoldRequest>(get_request(position, bit))) {
+                     hidden |= create_mask(bit, 1);
+                   }
+                 });
+      if (hidden != 0) {
+        complete_slot(position, hidden, {Status::kIndeterminate});
+      }
+      if (const std::uint64_t others = mask & unanswered & ~hidden; others != 0) {
+        complete_slot(position, others, answer, slot_offset);
+      }
     }
     visit_ranges(mask & ~unanswered, [&](unsigned first_bit, unsigned bit_count) {
       report_unmatched(run, slot_offset + first_bit, slot_offset + first_bit + bit_count);

@@ -52,6 +52,14 @@ TEST_F(RestoredShardTest, LostVoidOfAnUnknownKeyStopsTheSale) {
   EXPECT_EQ(read_after_restart(), Status::kDataLoss);
 }
 
+TEST_F(RestoredShardTest, GatewayRevealsAConfirmationThatTheRootHasLostToo) {
+  cluster.back_up_disks(Role::kRoot);
+  measure_latency(confirmation);
+  cluster.restart_nodes(true);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.run_operation(ReadSale{"sale"}).status, Status::kDataLoss);
+}
+
 TEST_F(RestoredShardTest, LostRepetitionStopsNoSale) {
   measure_latency(confirmation);
   cluster.back_up_disks(Role::kShard);

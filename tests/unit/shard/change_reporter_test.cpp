@@ -127,9 +127,9 @@ TEST_F(ChangeReporterTest, FindsALostChangeBehindLaterOnesInASnapshot) {
 }
 
 // A replica that has loaded that change from an earlier release's snapshot would lack its entry.
-TEST_F(ChangeReporterTest, ReportsNoChangeFromBeforeTrackChanges) {
+TEST_F(ChangeReporterTest, ReportsTrackChangesInsteadOfAnEarlierChange) {
   EXPECT_THAT(reporter.handle_join_reply({}, state.get_ledgers()), IsEmpty());
-  EXPECT_FALSE(take_report());
+  EXPECT_THAT(take_report().value().changes, ElementsAre(FieldsAre(kSaleId, EntryId{1, 3})));
 }
 
 TEST_F(ChangeReporterTest, BoundsTheSizeOfDelayedAnswers) {

@@ -153,6 +153,23 @@ TEST_F(RequestLaneTest, ReportsARefusalAsIndeterminateIfAnotherCopyCanHaveAnEffe
             Status::kVersionConflict);
 }
 
+TEST_F(RequestLaneTest, ReportsVoidedAsIndeterminateOnlyForAResentHoldRequest) {
+  const auto get_reported_status = [this](const auto& request, bool is_resent) {
+    lane = RequestLane(get_request_lane(get_shard_group(0)), *this);
+    submit(0, request);
+    send_frame(0);
+    if (is_resent) {
+      lane.rewind_requests(0);
+      send_frame(1);
+    }
+    lane.complete_run({lane.get_index(), 0, 1, {Status::kVoided}}, is_resent ? 1 : 0);
+    return last_status;
+  };
+  EXPECT_EQ(get_reported_status(HoldRequest{}, true), Status::kIndeterminate);
+  EXPECT_EQ(get_reported_status(HoldRequest{}, false), Status::kVoided);
+  EXPECT_EQ(get_reported_status(LookupRequest{}, true), Status::kVoided);
+}
+
 TEST_F(RequestLaneTest, AnswersOnceAndReportsTheSecondGrant) {
   submit_claims(0, 1);
   send_frame(0);
