@@ -200,7 +200,8 @@ bool run_election_across_cut(std::uint64_t seed, bool has_short_log) {
   TestGroup group(seed, kConfig);
   const ReplicaIndex leader = initialize_group(group);
   std::vector<ReplicaIndex> peers = group.list_peers(leader);
-  std::ranges::rotate(peers, peers.begin() + static_cast<std::ptrdiff_t>(seed % peers.size()));
+  std::rotate(peers.begin(), peers.begin() + static_cast<std::ptrdiff_t>(seed % peers.size()),
+              peers.end());
   group.kill_replica(peers.at(0));
   group.set_connected(peers.at(1), peers.at(2), false);
   group.set_connected(leader, peers.at(3), !has_short_log);
