@@ -50,8 +50,9 @@ inline constexpr Duration kFinalSettleTime = kDeliveryTimeout / 2;
 
 // It waits for unconfirmed winners until no receipt of the sale has arrived for this long.
 inline constexpr Duration kAlarmIdleTimeout = kDeliveryTimeout / 2;
-// It waits for at most this time from the last grant. The rest of its 2 s is for failovers.
-inline constexpr Duration kMaxAlarmWait = 2 * kDeliveryTimeout;
+// It waits for at most this time from the last grant. The rest of its 2 s is for failovers, or for
+// a library to leave a paused gateway.
+inline constexpr Duration kMaxAlarmWait = kDeliveryTimeout * 7 / 5;
 
 // Batching.
 

@@ -182,8 +182,8 @@ TEST_F(LateReceiptTest, UrgentReadOfAFastSaleWaitsForALaterSeat) {
 }
 
 TEST_F(LateReceiptTest, AlarmWaitsWhileReceiptsArrive) {
-  start_sale(4, 4);
-  for (int index = 0; index < 4; ++index) {
+  start_sale(3, 3);
+  for (int index = 0; index < 3; ++index) {
     cluster.run_for(200ms);
     EXPECT_FALSE(has_alarm_fired());
     cluster.report_last_delivery(true);
@@ -211,7 +211,7 @@ TEST_F(LateReceiptTest, SilentGatewayDelaysTheAlarmOnlyByTheDeliveryTimeout) {
 
 TEST_F(LateReceiptTest, SlowCommitOfTheLastSeatShortensTheWaitOfTheAlarm) {
   cluster.run_operation(CreateSale{"sale", {.capacity = 1}});
-  cluster.stall_disks(Role::kRoot, 800ms);
+  cluster.stall_disks(Role::kRoot, kDeliveryTimeout);
   cluster.start_claim("sale", "key");
   cluster.run_for(kMaxAlarmWait + kTolerance);
   EXPECT_TRUE(has_alarm_fired());
