@@ -118,9 +118,10 @@ bool SettlementServer::prepare_reply(const SaleServer& sale, OpenRequest& open) 
       holds_.has_late_offer(sale.get_record()) || (request.is_draining && !sale.is_drained())) {
     return false;
   }
-  // After a resume, a prefix that kept growing would never settle.
+  // After a resume, a prefix that kept growing would never settle. The served length is the shorter
+  // one while an unverified root withholds a block.
   if (std::exchange(request.is_draining, false)) {
-    request.prefix.length = sale.get_ledger().get_served_length();
+    request.prefix.length = std::max(request.prefix.length, sale.get_ledger().get_served_length());
   }
   if (const HoldLedger* holds = sale.get_ledger().holds.get();
       holds != nullptr && request.offers &&

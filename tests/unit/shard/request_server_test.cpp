@@ -4,6 +4,7 @@
 
 #include "protocol/shard/commit_handler.h"
 #include "protocol/shard/hold_queries.h"
+#include "protocol/shard/settlement_server.h"
 #include "unit/base/heap_growth.h"
 #include "unit/raft/scripted_replica.h"
 #include "unit/tree/cpu_environment.h"
@@ -174,6 +175,29 @@ TEST_F(RequestServerTest, LogsReceiptsAsMasksAndAnswersThemOnceApplied) {
     }
   }
   EXPECT_THAT(committed_indexes, ElementsAre(0, 62, 63, 64, 65, 69));
+}
+
+TEST_F(RequestServerTest, DrainingSettlementWaitsForABlockThatTheRootWithholds) {
+  const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
+  server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
+  apply_entry(propose_entry({}));
+  RootSession session(uplink, *this, state, 1, [] { return std::vector<SalePrefix>(); });
+  session.flush(state, {});
+  ASSERT_TRUE(session.accept_join_reply({.join_id = session.get_join_id()}));
+  Bytes& messages = uplink.get_outgoing_messages();
+  messages.clear();
+  SettlementServer settlements(context, sales, *node.replica, session, holds);
+  const raft::ReadNumber read_number = node.replica->request_read();
+  settlements.handle_request({.settle_id = 1, .prefix = {kSaleId, 1}, .is_draining = true});
+  node.run_step();
+  node.receive_reply(1, {.read_number = read_number});
+  (void)settlements.flush(true);
+  EXPECT_THAT(messages, IsEmpty());
+
+  ASSERT_TRUE(sales.find_sale(kSaleId)->handle_block({.range = {0, 1}, .first_seat = 1}));
+  apply_entry(propose_entry({}));
+  (void)settlements.flush(true);
+  EXPECT_EQ(std::get<SettleReply>(Decoder(messages).read<ShardMessage>()).counts.granted, 1);
 }
 
 TEST_F(RequestServerTest, ClosedSaleMayOfferUntilItsProposedTimerCommandIsApplied) {
