@@ -331,6 +331,10 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
   for (const ServedLength& served : join.served_lengths) {
     joined_lengths[served.sale_id] = served.length;
   }
+  // A client may have those blocks, so the shard cannot answer for their keys without them.
+  for (const ServedLength& deliverable : join.deliverable_lengths) {
+    joined_lengths[deliverable.sale_id] = deliverable.length;
+  }
   JoinReply reply{.join_id = join.join_id, .changes = context_.state.list_changes(shard)};
   for (const auto& [sale_id, allocation] : context_.state.get_allocations()) {
     if (shard >= allocation.shards.size() || allocation.shards[shard].served_length == 0) {

@@ -28,6 +28,8 @@ struct ChangeHistory {
   // Set by TrackChanges. Replicas agree on no earlier entry, since a snapshot may have replaced it.
   bool is_enabled = false;
   std::vector<EntryId> last_entries;
+  // The length of the ledger at TrackChanges, and so of the keys that an earlier release logged.
+  LedgerIndex initial_length = 0;
 };
 
 }  // namespace tallytree

@@ -16,11 +16,6 @@ std::uint64_t compute_first_delivery_id(raft::Term term) {
   return ((term.get_value() + (term.get_value() >> 32U) * 4096) << kDeliveryCounterBits) + 1;
 }
 
-// A reply follows the commit of its block, except under the disk formats without TrackChanges.
-LedgerIndex get_deliverable_length(const Ledger& ledger) {
-  return ledger.changes.is_enabled ? ledger.logged_block_length : ledger.keys.get_length();
-}
-
 }  // namespace
 
 DeliveryTracker::DeliveryTracker(SaleId sale_id, Ledger& ledger, EntryBuilder& entries,
@@ -30,7 +25,7 @@ DeliveryTracker::DeliveryTracker(SaleId sale_id, Ledger& ledger, EntryBuilder& e
       entries_(entries),
       original_delivery_id_(compute_first_delivery_id(term)),
       last_delivery_id_(original_delivery_id_),
-      term_start_length_(get_deliverable_length(ledger)),
+      term_start_length_(ledger.get_deliverable_length()),
       inherited_length_(ledger.keys.get_length()) {
   // Gateways resend the receipts that the previous leader did not commit.
   record_served_length(term_start_time);

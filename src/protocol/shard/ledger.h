@@ -27,6 +27,12 @@ struct Ledger {
   [[nodiscard]] LedgerIndex get_served_length() const { return last_block.range.get_end(); }
   // Returns the same without the waitlist positions.
   [[nodiscard]] LedgerIndex get_served_seat_length() const;
+  // Returns the length of the prefix whose seats a reply may have shown. A reply follows the commit
+  // of its block, except under the disk formats without TrackChanges.
+  [[nodiscard]] LedgerIndex get_deliverable_length() const {
+    return changes.is_enabled ? std::max(logged_block_length, changes.initial_length)
+                              : keys.get_length();
+  }
   [[nodiscard]] bool is_voided(ByteView key) const { return voids.contains(key); }
   void prefetch_for_new_claim() const { prefetch_address(this); }
   void prefetch_for_applied_claim() const { prefetch_members(hash_key, voids.is_empty()); }

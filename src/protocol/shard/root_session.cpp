@@ -67,6 +67,9 @@ void RootSession::flush(const ShardState& state, TimePoint now) {
               state.get_root_tick()};
     for (const auto& [sale_id, ledger] : state.get_ledgers()) {
       join.served_lengths.push_back({sale_id, ledger->get_served_length()});
+      if (ledger->get_deliverable_length() > ledger->get_served_length()) {
+        join.deliverable_lengths.push_back({sale_id, ledger->get_deliverable_length()});
+      }
     }
     join.inherited_lengths = inherited_lengths_;
     join.assignments = list_assignments_();

@@ -264,7 +264,9 @@ void ShardState::apply_operation(const ShardOperation& operation, Ledger* ledger
   } else if (const auto* client_void = std::get_if<ClientVoid>(&operation)) {
     ledger->void_unconfirmed_key(*client_void);
   } else if (std::holds_alternative<TrackChanges>(operation)) {
-    ledger->changes.is_enabled = true;
+    if (!std::exchange(ledger->changes.is_enabled, true)) {
+      ledger->changes.initial_length = ledger->keys.get_length();
+    }
     // This entry stands for the changes of an earlier release.
     ledger->has_new_change = ledger->holds || !ledger->voids.is_empty();
   } else if (std::holds_alternative<PrepareDeletion>(operation)) {

@@ -63,6 +63,8 @@ struct Join {
   std::vector<ServedLength> inherited_lengths;
   // For each sale with holds, those that are logged or proposed.
   std::vector<SalePrefix> assignments;
+  // The ledgers in which an earlier release may have shown seats beyond the served length.
+  std::vector<ServedLength> deliverable_lengths;
 };
 
 // A request for a block. Both lengths are cumulative and committed, so a report is idempotent.

@@ -173,6 +173,14 @@ TEST_F(InheritedKeyTest, StaysUnconfirmedAfterAnUpgrade) {
   EXPECT_EQ(settle(successor), "0/1");
 }
 
+TEST_F(InheritedKeyTest, StaysUnconfirmedInTheSecondTermAfterAnUpgrade) {
+  ledger.changes.initial_length = kSeat.get_end();
+  DeliveryTracker successor = start_next_term(true);
+  successor.abandon_inherited_keys(kSeat);
+  now += kDeliveryTimeout;
+  EXPECT_EQ(settle(successor), "0/1");
+}
+
 TEST_F(DeliveryTrackerTest, DeclaresNoGapForASeatOfAnEarlierTerm) {
   DeliveryTracker successor(1, ledger, entries, 2, now);
   successor.record_undelivered(kSeat, successor.get_original_delivery_id());

@@ -54,6 +54,21 @@ TEST_F(JoinConfirmationTest, FollowsAReadIndexThatStartsAfterTheJoinReply) {
   EXPECT_TRUE(has_sent_confirmation(leader));
 }
 
+TEST_F(JoinConfirmationTest, JoinNamesTheKeysWhoseSeatsAnEarlierReleaseMayHaveShown) {
+  constexpr SaleId kSaleId = 7;
+  ShardState state;
+  for (const ShardOperation& operation :
+       std::vector<ShardOperation>{CreateLedger{kSaleId}, LoggedClaim{kSaleId, 1, "old"},
+                                   TrackChanges{kSaleId}, LoggedClaim{kSaleId, 1, "new"}}) {
+    state.apply_entry({1, 1, share_bytes(encode(operation))});
+  }
+  ShardLeader leader({*this, *node.replica, state, children, root}, 0, 2, node.now);
+  (void)leader.flush();
+  const auto join = std::get<Join>(Decoder(root.get_outgoing_messages()).read<ShardMessage>());
+  ASSERT_EQ(join.deliverable_lengths.size(), 1);
+  EXPECT_EQ(join.deliverable_lengths.front().length, LedgerIndex(1));
+}
+
 TEST_F(JoinConfirmationTest, VerifiesTheLogOfTheRoot) {
   const RootState state;
   LossDetector detector(state, *node.replica, 1, node.now);
