@@ -1,7 +1,7 @@
 # Journal
 
 Each entry has a problem, the options with their measurements, and a decision. Entries are not rewritten when the code changes,
-so the last column says what holds in version 0.4.0.
+so the last column says what holds in version 0.5.0.
 
 Each `bug-*.md` records one bug: the check that found it, its symptom and cause, the fix with its cost, and its test. The README's known issues list those that are open.
 
@@ -134,4 +134,5 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [benchmarks-0.2.0](benchmarks-0.2.0.md) | The runs of 0.2.0 | A record |
 | [benchmarks-0.3.0](benchmarks-0.3.0.md) | The runs of 0.3.0 | A record |
 | [benchmarks-0.4.0](benchmarks-0.4.0.md) | What the fixes of 0.4.0 cost | A record |
+| [unexplained-observations](unexplained-observations.md) | Attempts to reproduce three delays that were seen once | A record |
 | [benchmarks-0.5.0](benchmarks-0.5.0.md) | What the fixes of 0.5.0 cost | A record |

@@ -1,4 +1,5 @@
 // Lost commits of a shard that no block of the root reveals.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_cluster.h"
@@ -58,6 +59,14 @@ TEST_F(RestoredShardTest, GatewayRevealsAConfirmationThatTheRootHasLostToo) {
   cluster.restart_nodes(true);
   cluster.run_for(3s);
   EXPECT_EQ(cluster.run_operation(ReadSale{"sale"}).status, Status::kDataLoss);
+}
+
+// An expected failure; see the known issues in README.md.
+TEST_F(RestoredShardTest, ConfirmationThatBothGroupsLoseStopsTheSaleAfterEveryNodeHasRestarted) {
+  cluster.back_up_disks(Role::kRoot);
+  measure_latency(confirmation);
+  const Status status = read_after_restart();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, Status::kDataLoss), "");
 }
 
 TEST_F(RestoredShardTest, LostRepetitionStopsNoSale) {
