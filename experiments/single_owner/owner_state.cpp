@@ -31,9 +31,10 @@ class OwnerState::Loader final : public raft::SnapshotLoader {
  public:
   explicit Loader(OwnerState& state)
       : state_(state),
-        ledger_loader_(create_ledger_loader([&state](LedgerMap ledgers, RootTick /*root_tick*/) {
-          state.ledgers_ = std::move(ledgers);
-        })) {}
+        ledger_loader_(create_ledger_loader(
+            [&state](LedgerMap ledgers, RootTick /*root_tick*/, SeenDirectory /*directory*/) {
+              state.ledgers_ = std::move(ledgers);
+            })) {}
 
   void add_piece(ByteView piece) override {
     if (sales_) {
@@ -91,7 +92,7 @@ std::vector<SharedBytes> OwnerState::create_snapshot() const {
   for (const auto& [version, record] : directory_.get_records()) {
     sales.push_back({*record, granted_counts_.at(record->id)});
   }
-  std::vector<SharedBytes> pieces = create_ledger_snapshot(ledgers_, {});
+  std::vector<SharedBytes> pieces = create_ledger_snapshot(ledgers_, {}, {});
   pieces.insert(pieces.begin(), share_bytes(encode(sales)));
   return pieces;
 }
