@@ -43,7 +43,8 @@ void FinalAudit::confirm_live_seats(const SaleHistory& sale) {
   const bool has_deferrals = context_.scenario.mode != Mode::kNoFaults || sale.toggles.size() > 1;
   // A hold that starts while faults degrade the service is extended by up to its own length.
   const std::uint32_t remaining_seconds =
-      sale.settings.hold_seconds * (context_.scenario.mode == Mode::kNoFaults ? 1 : 2);
+      sale.settings.hold_seconds *
+      (context_.scenario.mode != Mode::kNoFaults && context_.has_degraded_service ? 2 : 1);
   const WallTime deferred_expiry_time =
       has_deferrals
           ? compute_expiry_time(get_true_wall_time(start_time_), remaining_seconds).value_or(0)

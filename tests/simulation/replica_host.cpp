@@ -54,6 +54,9 @@ void ReplicaHost::send_frame(NodeId peer, ByteView frame) {
             "{} has answered without the root, although no node has failed", get_id());
     get_context().statistics.record_event("change.root_timeout");
   }
+  if (shard_ != nullptr && shard_->get_degraded_time() > 0s) {
+    get_context().has_degraded_service = true;
+  }
   NodeHost::send_frame(peer, frame);
 }
 

@@ -63,6 +63,7 @@ class HoldServer {
   // offer.
   [[nodiscard]] bool has_late_offer(const SaleRecord& record) const;
   [[nodiscard]] bool has_running_timers() const { return timers_.has_running_timers(); }
+  [[nodiscard]] Duration get_degraded_time() const { return clock_.get_degraded_time(); }
   void record_confirmation_overload() { clock_.record_degradation(context_.now); }
   [[nodiscard]] TimePoint flush();
 

@@ -32,6 +32,7 @@ class ShardLeader {
   [[nodiscard]] std::size_t get_waiting_claim_count() const { return context_.waiting_claim_count; }
   [[nodiscard]] Duration get_root_latency() const { return context_.root_latency.get_minimum(); }
   [[nodiscard]] std::size_t get_filter_memory_size() const { return filters_.get_memory_size(); }
+  [[nodiscard]] Duration get_degraded_time() const { return holds_.get_degraded_time(); }
   [[nodiscard]] std::uint64_t get_root_timeout_count() const {
     return context_.changes.get_timeout_count();
   }

@@ -23,6 +23,10 @@ class ShardNode final : private boost::base_from_member<ShardState>,
   void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
   [[nodiscard]] NodeStatus get_status() const override;
   [[nodiscard]] std::uint64_t get_received_claim_count() const override { return claims_received_; }
+  // Returns ServiceClock::get_degraded_time of the current term, or 0 on a follower.
+  [[nodiscard]] Duration get_degraded_time() const {
+    return leader_ ? leader_->get_degraded_time() : Duration();
+  }
   // Returns the sum of ChangeReporter::get_timeout_count over the terms of this process.
   [[nodiscard]] std::uint64_t get_root_timeout_count() const {
     return past_root_timeout_count_ + (leader_ ? leader_->get_root_timeout_count() : 0);
