@@ -26,9 +26,9 @@ set(required_events
 if(NOT TALLYTREE_SANITIZERS)
   add_test(NAME simulation.seeds
            COMMAND cluster_simulation --count 5000 --jobs 4 --require ${required_events})
-  # Only 0.1% of the seeds above offer an overload, and not every overload causes a refusal.
+  # Only 0.1% of the seeds above offer an overload, and about one overload in twenty causes a refusal.
   add_test(NAME simulation.overload
-           COMMAND cluster_simulation --mode overload --count 16 --jobs 4 --require claim.overloaded)
+           COMMAND cluster_simulation --mode overload --count 48 --jobs 4 --require claim.overloaded)
   # Only 7% of the seeds above lose data, and about 1 in 700 of those makes a shard's keys diverge.
   add_test(NAME simulation.loss COMMAND cluster_simulation --mode loss --count 4000 --jobs 4)
   set_tests_properties(simulation.loss simulation.overload PROPERTIES PROCESSORS 4)
