@@ -1,14 +1,14 @@
 # Benchmark runs of 0.5.0
 
-Two comparisons: 58a56a8, which [logs a block at its shard before any reply shows it](bug-root-rollback-repeats-numbers.md), against its parent cb74361;
-and 0.4.0 (06f8cc3) against f507bb1, which has all but the last few fixes of 0.5.0.
+Three comparisons: 58a56a8, which [logs a block at its shard before any reply shows it](bug-root-rollback-repeats-numbers.md), against its parent cb74361;
+0.4.0 (06f8cc3) against f507bb1, which has most fixes of 0.5.0; and 5f7761d against a16cc51, for [the last fixes](#the-last-fixes).
 
-## Results
+## Results of the first two
 
 - **`compact-holds` is much worse.** f507bb1 was overloaded in 4 of 6 runs, with a granted p99 of 1.3 to 3.4 s, and in two of them 0.1 and 0.2% of the claims failed.
   0.4.0 was overloaded in none of 6, although most of its runs had more steal time. We did not trace it. The third commit alone does not show it, and
   its parent was overloaded in 1 of 3 runs. So were older commits [at times](benchmarks-0.4.0.md): the scenario has almost no headroom.
-  That is [since traced and fixed](bug-confirmations-overload-shard-leaders.md).
+  One cause is [since traced and fixed](bug-confirmations-overload-shard-leaders.md), but the overload [still occurs](#the-last-fixes).
 - **At a low rate, the third commit adds about 0.6 ms to the p50 and 1.1 ms to the p99.**
 - At 3 million attempts/s, that commit alone raised the granted p50 from 17–20 to 26–31 ms and the median p99 from 35 to 59 ms. Its runs had more steal time, so that probably
   overstates it. Between 0.4.0 and f507bb1, the latency and CPU time of `on-sale` and `on-sale-peak` differ by less than their spread.
@@ -19,7 +19,7 @@ and 0.4.0 (06f8cc3) against f507bb1, which has all but the last few fixes of 0.5
 ## Method
 
 Each comparison ran on a separate 32-core virtual machine (AMD EPYC) that ran nothing else. Both commits were built with `./run build`, and each used its own generator and checker.
-They alternated, the older first, without a warm-up. Each run executed these in order; the first comparison has only the second to fourth.
+They alternated, the older first, without a warm-up. Each run executed these in order; the first comparison has only the second to fourth, and the third only the first four.
 
 ```sh
 bench/run on-sale
@@ -141,6 +141,74 @@ The third run of 06f8cc3 had the most steal time in both, and flatters the fixes
 | Seconds | 1.41, 1.54, 1.21 | 2.28, 2.36, 2.24 |
 
 Not measured again: the other scenarios, faults, separate machines and the client libraries.
+
+## The last fixes
+
+Between 5f7761d and a16cc51, confirmations began to wait for a root commit (5dd4545), reads and the alarm to wait longer for receipts (52db0fe, d52e8f2),
+and shards to log directory versions (b7a3d96). The leader's queues got larger blocks (fb9a565).
+
+- **`compact-holds` was overloaded in 1 of 3 runs of each commit.** The run of a16cc51 was the worse one, and had only 0.1% steal time against 7.3%. We did not trace it.
+- **The checkout p50 rose from 14–23 to 21–34 ms,** as expected of one more commit. All three runs of 5f7761d were invalid, so this comparison is weak.
+- `on-sale`, `on-sale-peak` and `low-rate` show no cost beyond their spread, in reads and the alarm either. They have no faults, so they hardly exercise the longer waits.
+- Every run of `on-sale` and `on-sale-peak` sold exactly 2,000,000 seats at over 3.02 million attempts/s without a retry, with no node above 12,800 messages/s.
+- Every history passed its check. No request failed, and no run had a gap, an election or an unexpected exit.
+- About 70% of the wall time of `compact-holds` follows the load: the export of 12 million seats, the check and the shutdown, which we did not time separately.
+  The export's extra 0.9 s for 2 million seats would be 5 s for 12 million, and so most of [the difference from 0.4.0](bug-confirmations-overload-shard-leaders.md). That is an estimate.
+
+| `on-sale` | 5f7761d | a16cc51 |
+|-|-|-|
+| Granted p50 | 26.7, 31.1, 24.1 | 22.9, 23.8, 38.4 |
+| Granted p99 | 100.2, 54.0, 40.8 | 36.1, 40.1, 72.7 |
+| Sold-out p99 | 15.8, 23.0, 15.0 | 12.3, 12.4, 21.5 |
+| Read p99 | 56.0, 51.0, 43.7 | 38.7, 37.1, 60.3 |
+| Stall | 119, 147, 131 | 109, 109, 141 |
+| Alarm | 89, 67, 62 | 81, 62, 92 |
+| Answers at the peak, million/s | 3.03, 3.03, 3.03 | 3.03, 3.03, 3.03 |
+| CPU per attempt, µs | 20.8, 20.0, 23.8 | 21.6, 20.4, 23.8 |
+| Busiest node, messages/s | 12,078; 11,532; 12,090 | 12,395; 12,382; 10,462 |
+| Steal time, % | 0.1, 0.1, 8.7 | 0.7, 0.1, 5.8 |
+| Wall time, s | 141, 139, 139 | 139, 139, 140 |
+
+| `on-sale-peak` | 5f7761d | a16cc51 |
+|-|-|-|
+| Granted p50 | 24.3, 28.0, 26.2 | 21.5, 21.6, 21.0 |
+| Granted p99 | 40.9, 56.9, 58.2 | 41.0, 36.0, 52.5 |
+| Sold-out p99 | 27.2, 25.9, 47.9 | 24.5, 28.7, 23.8 |
+| Read p99 | 45.7, 49.9, 63.1 | 42.6, 46.4, 45.3 |
+| Stall | 82, 114, 119 | 85, 138, 77 |
+| Alarm | 71, 54, 123 | 62, 87, 55 |
+| Answers at the peak, million/s | 3.03, 3.03, 3.03 | 3.03, 3.03, 3.03 |
+| CPU per attempt, µs | 6.10, 6.13, 6.10 | 5.91, 6.11, 5.89 |
+| Busiest node, messages/s | 12,362; 11,653; 11,849 | 12,484; 12,708; 12,235 |
+| Steal time, % | 0.1, 0.6, 1.1 | 0.0, 0.1, 0.1 |
+| Wall time, s | 19, 19, 19 | 19, 19, 20 |
+
+| `low-rate` | 5f7761d | a16cc51 |
+|-|-|-|
+| Granted p50 | 2.42, 2.41, 2.45 | 2.17, 2.47, 2.59 |
+| Granted p99 | 4.41, 4.15, 4.32 | 4.13, 4.17, 5.05 |
+| Stall | 7.9, 25.0, 8.7 | 7.6, 6.1, 9.9 |
+| CPU per grant, ms | 5.15, 5.13, 5.48 | 4.71, 5.43, 5.60 |
+| Steal time, % | 0.0, 0.0, 0.0 | 0.0, 0.0, 0.0 |
+| Wall time, s | 21, 21, 21 | 21, 21, 21 |
+
+| `compact-holds` | 5f7761d | a16cc51 |
+|-|-|-|
+| Granted p50 | 18†, 19†, 41† | 27, 52, 20 |
+| Granted p99 | 103†; 120†; 1,146† | 121; 1,545; 73 |
+| Checkout p50 | 14†, 15†, 23† | 28, 34, 21 |
+| Checkout p99 | 221†, 232†, 324† | 184, 357, 149 |
+| Stall | 156†; 141†; 1,889† | 141; 2,281; 111 |
+| Retries of claims | 0; 0; 340,337 | 0; 1,006,596; 0 |
+| Of them, after `overloaded` | 0; 0; 5,259 | 0; 346,209; 0 |
+| Goodput, million/s | 3.01, 3.02, 2.65 | 2.98, 2.75, 2.96 |
+| CPU per grant, µs | 4.64, 4.57, 4.65 | 4.66, 5.07, 4.54 |
+| Busiest shard replica, cores | 0.98, 0.95, 1.03 | 0.92, 1.06, 0.87 |
+| Steal time, % | 0.3, 0.3, 7.3 | 0.4, 0.1, 1.6 |
+| Wall time, s | 32, 32, 35 | 35, 34, 35 |
+| Of it, export, check and shutdown | 22, 23, 24 | 25, 23, 26 |
+
+The other retries followed `unavailable`. The variant with releases and `sale export` were not run in this comparison.
 
 ## A profile of `compact-holds`
 

@@ -36,7 +36,9 @@ At 750,000/s its granted p99 was 83, 103, 213 and 123 ms, against 148, 108, 107 
 | Steal time, % | 0.1, 0.3, 0.3 | 1.0, 0.1, 7.2 | 3.4, 0.1, 5.7 | 0.1, 2.7, 7.2 |
 
 No claim was refused as `overloaded`, no request failed, and every history passed its check. 38d03a8 has other fixes too, and the code without this one was not run on that machine.
-Both variants together, with their exports and checks, took 64 to 74 s against 54 to 59; we did not trace that.
+Both variants together, with their exports and checks, took 64 to 74 s against 54 to 59, probably because of the slower export.
+
+**The overload can still occur.** In [later runs](benchmarks-0.5.0.md#the-last-fixes), a16cc51 was overloaded in 1 of 3, as was 5f7761d, which lacks this fix.
 
 **Wrong guesses.** The lowest recent limit applies only after many refusals. The pool's smaller reserve left no page zeroing on the leader's thread.
 
