@@ -178,7 +178,8 @@ def run_redis_client(request, cluster, library, *arguments):
 @pytest.mark.parametrize("library", ["phpredis", "predis", "redigo", "go-redis", "node-redis",
                                      "ioredis", "redis-py"])
 def test_client_tells_the_refusals_of_a_batch_from_its_seats(request, shared_cluster, library):
-    sale = shared_cluster.create_sale(1, waitlist_capacity=1)
+    # With a full waitlist, the gateway's filter may answer sold_out for the voided key.
+    sale = shared_cluster.create_sale(1, waitlist_capacity=2)
     keys = ["granted", "waitlisted", "voided"]
     shared_cluster.send_with_retries("POST", f"/v1/sales/{sale}/claims/voided/void")
     for key in keys:
