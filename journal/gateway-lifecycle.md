@@ -9,7 +9,7 @@ nginx has no active health checks, so it notices a gateway only by a failed conn
 
 | `examples/nginx.conf` | Result, one run each |
 |-|-|
-| With `fail_timeout=1s` | No request fails, but [a later run did](bug-nginx-excludes-restarted-gateway.md) |
+| With `fail_timeout=1s` | No request fails, but [a later run did](bug-nginx-exclusion-outlasts-drain.md) |
 | With the default of 10 s | 502, because both gateways are marked as failed |
 | Without `non_idempotent` | No request fails either. It stays for a connection that closes after nginx has sent a claim, which this run did not hit |
 
