@@ -53,6 +53,14 @@ def start_cluster_with_hung_follower(plan_cluster: Callable[..., Cluster], libra
     return cluster, follower
 
 
+def start_cluster_with_keys(plan_cluster: Callable[..., Cluster],
+                            key_count: int) -> tuple[Cluster, str]:
+    """Returns the cluster, whose shard has key_count long keys, and a follower of that shard."""
+    cluster = start_small_cluster(plan_cluster)
+    assert claim_keys(cluster, cluster.create_sale(key_count), key_count, MAX_KEY_SIZE)
+    return cluster, find_replica(cluster, "shard", "follower")
+
+
 def extend_log(cluster: Cluster) -> None:
     """Adds 2.5 MiB to the log and nothing to the state, with a sale that it deletes again."""
     sale = cluster.create_sale(TEMPORARY_KEY_COUNT)
@@ -166,10 +174,7 @@ def start_with_available_memory(cluster: Cluster, node_id: str, meminfo_path: Pa
 @pytest.mark.usefixtures("require_namespaces")
 def test_follower_postpones_a_snapshot_while_its_host_lacks_memory(
         plan_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    key_count = 100_000
-    cluster = start_small_cluster(plan_cluster)
-    assert claim_keys(cluster, cluster.create_sale(key_count), key_count, MAX_KEY_SIZE)
-    follower = find_replica(cluster, "shard", "follower")
+    cluster, follower = start_cluster_with_keys(plan_cluster, 100_000)
     cluster.kill_nodes(follower)
     shutil.rmtree(cluster.get_data_directory(follower))
     meminfo_path = tmp_path / "meminfo"
@@ -187,10 +192,7 @@ def test_follower_postpones_a_snapshot_while_its_host_lacks_memory(
 @pytest.mark.usefixtures("require_namespaces")
 def test_follower_with_memory_for_one_copy_of_the_state_catches_up(
         plan_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    key_count = 600_000
-    cluster = start_small_cluster(plan_cluster)
-    assert claim_keys(cluster, cluster.create_sale(key_count), key_count, MAX_KEY_SIZE)
-    follower = find_replica(cluster, "shard", "follower")
+    cluster, follower = start_cluster_with_keys(plan_cluster, 600_000)
     host_mib = read_memory_mib(cluster, follower) + SPARE_MIB
     cluster.kill_nodes(follower)
     # After 15 s, the leader keeps only the tail of its log for an absent follower.
