@@ -21,9 +21,11 @@ namespace {
 constexpr Duration kProbeInterval = 1s;
 // Exceeds the 2 s within which every request completes.
 constexpr Duration kStallTimeout = 3s;
-// A claim waits for two commits of its shard, each for the sync in progress and then for its own.
-// The last fifth is left for the root and the network.
-constexpr Duration kMaxSyncTime = kRequestTimeout / 5;
+// A claim waits for two commits of its shard and one of the root, which can share their disks.
+// Each waits for the sync in progress and then for its own.
+constexpr int kSyncsPerClaim = 3 * 2;
+constexpr Duration kNetworkAllowance = 100ms;
+constexpr Duration kMaxSyncTime = (kRequestTimeout - kNetworkAllowance) / kSyncsPerClaim;
 // One error of its log ends a replica, so a disk that fails only some writes is not usable either.
 constexpr Duration kFailureMemory = 60s;
 // An empty file, whose modification time is that of the last fatal error.

@@ -8,6 +8,7 @@
 #include <thread>
 #include <vector>
 
+#include "protocol/wire/timing.h"
 #include "support/system_call_hook.h"
 #include "support/temporary_directory.h"
 
@@ -60,11 +61,12 @@ TEST(DiskProbe, FailedSyncDoesNotCountAsCompleted) { EXPECT_TRUE(is_stalled_afte
 
 TEST(DiskProbe, FullDiskIsNotStalled) { EXPECT_FALSE(is_stalled_after_error(ENOSPC)); }
 
-TEST(DiskProbe, SyncThatOutlastsAQuarterOfARequestDoesNotCountAsCompleted) {
+// A claim can wait for six syncs.
+TEST(DiskProbe, SyncThatOutlastsASixthOfARequestDoesNotCountAsCompleted) {
   TimePoint start_time;
   const auto sync_slowly = [&start_time] {
     start_time = std::chrono::steady_clock::now();
-    std::this_thread::sleep_for(500ms);
+    std::this_thread::sleep_for(kRequestTimeout / 6);
     return 0;
   };
   check_after_syncs({sync_slowly}, [&start_time](const DiskProbe& probe) {
