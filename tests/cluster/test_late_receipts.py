@@ -86,3 +86,26 @@ def test_count_excludes_a_seat_whose_client_left_during_a_failover(cluster: Clus
         cluster.start_nodes(*shard_nodes)
     cluster.send_signal(signal.SIGCONT, "gateway-1")
     assert read_sale(cluster, sale)["count"] == 0
+
+
+@expect_failure("a new leader does not know to which gateways its predecessor has sent a seat",
+                is_strict=False)
+def test_seat_of_a_timed_out_claim_becomes_a_gap_after_a_failover(
+        plan_cluster: PlanCluster) -> None:
+    """No gateway fails and the client stays connected, so the seat must not stay unconfirmed."""
+    cluster = plan_cluster("--combiners", 2, gateways=1, shards=1)
+    cluster.start_cluster()
+    sale = cluster.create_sale(10)
+    read_sale(cluster, sale)
+    combiner_nodes = cluster.list_nodes("combiner")
+    failed_nodes = [*cluster.list_nodes("shard"), *combiner_nodes]
+    with connect_socket(cluster) as connection:
+        with cluster.pause_nodes(*cluster.list_nodes("root")):
+            connection.sendall(encode_http_claim(cluster, sale, "first"))
+            wait_until(lambda: count_shard_claims(cluster) > 0, "a shard has the claim")
+            cluster.send_signal(signal.SIGSTOP, *combiner_nodes)
+        assert connection.recv(4096).startswith(b"HTTP/1.1 503")
+        cluster.kill_nodes(*failed_nodes)
+        cluster.start_nodes(*failed_nodes)
+        reading = read_sale(cluster, sale)
+    assert (reading["granted"], reading["gaps"], reading["unconfirmed"]) == (1, 1, 0)
