@@ -129,8 +129,8 @@ groups:
           summary: "The clock of {{ $labels.instance }} is {{ $value }} s from its group's."
           description: "Correct that host's clock. A second wrong clock in the root could open a sale early."
       - alert: TallytreeFrequentElections
-        # A crash resets the counter of wins, but not the term. Recovery raises the term by a random
-        # step of up to 1,000,000, so only its small steps count as elections.
+        # A crash resets the counter of wins, but not the term. Recovery can raise the term by
+        # 2^32, so only its small steps count as elections.
         expr: |
           sum by (group) (increase(tallytree_raft_elections_won_total[5m])) > 5
             or sum_over_time((
