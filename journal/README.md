@@ -136,3 +136,227 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [benchmarks-0.4.0](benchmarks-0.4.0.md) | What the fixes of 0.4.0 cost | A record |
 | [unexplained-observations](unexplained-observations.md) | Attempts to reproduce three delays that were seen once | A record |
 | [benchmarks-0.5.0](benchmarks-0.5.0.md) | What the fixes of 0.5.0 cost | A record |
+
+## Bugs
+
+- [The TypeScript library leaked composite signals](bug-abort-signal-leak.md)
+- [An acknowledged seat became unconfirmed](bug-acknowledged-seat-reverts.md)
+- [Adding many seats to a waitlist blocked the sale's reads](bug-added-seats-block-reads.md)
+- [One admin request was applied twice](bug-admin-request-applied-twice.md)
+- [A reconnecting subscriber missed the alarm of a deleted sale](bug-alarm-lost-with-deleted-sale.md)
+- [Two small deviations from the API reference](bug-api-deviations.md)
+- [A shard replica's base memory exceeded the documented 60 MiB](bug-base-memory-exceeds-documented.md)
+- [Two leaders that were cut off from each other's group stopped every sale](bug-both-leaders-cut-from-other-group.md)
+- [A busy gateway did not enforce its buffer limit](bug-busy-gateway-ignores-buffer-limit.md)
+- [A failover sent a cancelled claim again](bug-cancelled-call-sent-again.md)
+- [`check` passed a run in which a gateway never raised the alarm](bug-check-misses-absent-alarm.md)
+- [`check` did not verify several refusals, or the seats of an offer](bug-check-misses-wrong-refusals.md)
+- [`check` rejected the close of a sold-out sale with holds](bug-check-rejects-close-after-sell-out.md)
+- [`bench` checked no alarm of a gateway that had any fault](bug-checker-exempts-gateway-for-whole-run.md)
+- [Two examples claimed in a busy loop](bug-checkout-busy-loop.md)
+- [The Python checkout failed behind nginx for a key with dot segments](bug-checkout-with-dot-segments-behind-nginx.md)
+- [Some checks were weaker than their promise](bug-checks-weaker-than-promises.md)
+- [A library's pending claims delayed its confirmations](bug-claims-block-confirmations.md)
+- [Claims stayed unread after a starvation (partly fixed)](bug-claims-unread-after-starvation.md)
+- [Reads of a sale failed after a shard leader's clock had jumped](bug-clock-jump-stalls-reads.md)
+- [A close just after the last seat gave contradictory answers](bug-close-before-alarm.md)
+- [Seats were acknowledged after close_notify](bug-close-notify-acknowledged.md)
+- [A closed standard stream corrupted an export](bug-closed-stream-corrupts-export.md)
+- [Closed subscribers kept their memory](bug-closed-subscribers-keep-memory.md)
+- [`--safe-to-stop` approved a combiner whose backup was cut off from a shard](bug-combiner-backup-cut-off.md)
+- [Concurrent exports exhausted a shard leader's memory](bug-concurrent-exports-exhaust-memory.md)
+- [Replicas of one host could load more snapshots together than fit](bug-concurrent-snapshots-exceed-host-memory.md)
+- [Concurrent voids failed without a fault](bug-concurrent-voids-collapse.md)
+- [A confirmed key accepted any expires_at](bug-confirmation-ignores-expires-at.md)
+- [Confirmations overloaded the shards' leaders](bug-confirmations-overload-shard-leaders.md)
+- [`count` exceeded the acknowledged count in slow and finished sales (partly impossible)](bug-count-exceeds-acknowledged.md)
+- [A cut between two machines stalled claims for seconds](bug-cut-between-machines-stalls-claims.md)
+- [A shard that no gateway reached stopped the expiries of every shard](bug-cut-off-shard-stops-all-expiries.md)
+- [The dashboard missed the alarm of a sale that closed soon afterwards](bug-dashboard-misses-alarm.md)
+- [The dashboard showed added seats as granted until its first reading](bug-dashboard-unread-added-seats.md)
+- [The dashboard showed wrong figures](bug-dashboard-wrong-figures.md)
+- [A read that was deferred in a pipeline got `unavailable`](bug-deferred-read-times-out.md)
+- [Starting gateways stalled the root after many deletions](bug-deleted-sales-stall-root.md)
+- [A deleted sale's voids kept their memory](bug-deleted-voids-keep-memory.md)
+- [A deposed shard leader vouched for a restored root](bug-deposed-leader-verifies-restored-root.md)
+- [A DNS outage ended the gateways that share a client port](bug-dns-outage-ends-gateways.md)
+- [The documents contradicted each other](bug-documents-contradict-each-other.md)
+- [`TallytreeFrequentElections` missed a burst of leader crashes](bug-election-alert-misses-crashes.md)
+- [A request for events overtook a pipelined deletion](bug-event-stream-overtakes-delete.md)
+- [Expired holds delayed the erasure of deleted keys](bug-expired-holds-delay-erasure.md)
+- [An expired resume undid a later pause](bug-expired-resume-undoes-pause.md)
+- [An export delayed other sales' claims](bug-export-delays-claims.md)
+- [`sale export` never completed at 16 Mbit/s](bug-export-fails-on-slow-link.md)
+- [The export of a stopped sale omitted surviving seats](bug-export-omits-surviving-seats.md)
+- [The export of a stopped sale showed a former holder as current](bug-export-shows-former-holder.md)
+- [`plan --extend` put every combiner on the new host, and omitted restarts](bug-extension-placement-and-restarts.md)
+- [One failed shard blocked a library's voids of the other shards](bug-failed-shard-blocks-voids.md)
+- [A failed shard delayed a library's calls for the other shards](bug-failed-shard-delays-library-calls.md)
+- [An idle replica whose store had failed stayed ready](bug-failed-store-stays-healthy.md)
+- [A disk that failed every sync counted as healthy](bug-failing-disk-counted-as-healthy.md)
+- [Failovers at the peak delay claims beyond 2 s (open)](bug-failovers-at-peak-exceed-deadline.md)
+- [`TallytreeFrequentElections` fired after one election](bug-false-election-alert.md)
+- [The feed's alarm lacked its counts](bug-feed-alarm-without-counts.md)
+- [Feeds that connected together delayed the alarm](bug-feeds-block-gateway.md)
+- [A filtered export stalled its shard](bug-filtered-export-stalls-shard.md)
+- [A group of five elected no leader, although one replica reached a majority](bug-five-replicas-elect-no-leader.md)
+- [The harness's flood starved the recording clients](bug-flood-starves-recording-clients.md)
+- [A follower without memory for two states cannot catch up (open)](bug-follower-cannot-load-snapshot.md)
+- [One cut-off gateway made the libraries leave healthy streams](bug-foreign-probe-ends-healthy-streams.md)
+- [A shard forgot its latest confirmations and voids](bug-forgotten-confirmations-and-voids.md)
+- [A sale that the root had forgotten stayed open](bug-forgotten-sale-stays-open.md)
+- [The full lanes of many shards exceeded a frame](bug-full-lanes-exceed-frame.md)
+- [A gateway loaded another host's certificate](bug-gateway-accepts-wrong-host-certificate.md)
+- [A gateway with spare CPU time stopped reading](bug-gateway-stops-reading.md)
+- [With slow lookups, the Go library kept a name's old address](bug-go-keeps-old-address.md)
+- [Go's transport repeated a void without the library's knowledge](bug-go-transport-repeats-void.md)
+- [With one clock behind, a stalled root granted seats after closes_at](bug-grants-after-closes-at-with-slow-clock.md)
+- [A stalled root granted seats after closes_at](bug-grants-after-closes-at.md)
+- [Handovers that were missing, and handovers that helped nobody](bug-handover-policy.md)
+- [A group of five kept handing over to a follower that could not be elected](bug-handover-to-follower-without-quorum.md)
+- [Redis clients behind HAProxy stayed on a gateway that was cut off](bug-haproxy-keeps-resp-on-cut-off-gateway.md)
+- [Subscribers behind HAProxy missed the alarm after a host went silent](bug-haproxy-subscriber-misses-alarm.md)
+- [A healed link stayed unused for 2.1 s](bug-healed-link-stays-unused.md)
+- [The heartbeats of idle subscriptions saturated a gateway](bug-heartbeats-saturate-gateway.md)
+- [Heartbeats saturated a TypeScript client](bug-heartbeats-saturate-typescript-client.md)
+- [Seven cuts separated the root from a shard, although a path remained](bug-hidden-path-to-the-root.md)
+- [The holders of one seat exceeded a frame](bug-holders-of-one-seat-exceed-frame.md)
+- [Holds expired while their shard's disks stalled](bug-holds-expire-during-disk-stall.md)
+- [Holds expired while an overload refused their confirmations](bug-holds-expire-during-overload.md)
+- [Holds expired while load balancers dropped every gateway](bug-holds-expire-while-gateways-are-dropped.md)
+- [Holds expired while only unready gateways ran](bug-holds-expire-with-unready-gateways.md)
+- [Expired holds filled a disk of the documented size](bug-holds-fill-sized-disk.md)
+- [A follower with a hung disk accumulated snapshots](bug-hung-follower-accumulates-snapshots.md)
+- [A follower's hung disk filled the leader's memory budget](bug-hung-follower-fills-leader-memory.md)
+- [The capacity of input buffers was not counted](bug-input-capacity-not-counted.md)
+- [A disk that failed only some syncs counted as healthy](bug-intermittent-errors-pass-disk-probe.md)
+- [An interrupted export left its temporary file](bug-interrupted-export-leaves-file.md)
+- [An interrupted `secrets` or `plan` command could not be repeated](bug-interrupted-plan-change.md)
+- [A `plan` change that was killed before its output lost its steps](bug-interrupted-plan-loses-steps.md)
+- [A restart hid an I/O error of the log](bug-io-error-forgotten-at-restart.md)
+- [ioredis loses its subscription in a long outage](bug-ioredis-loses-subscription.md)
+- [A killed gateway made the others fetch private filters](bug-killed-gateway-prevents-shared-filter.md)
+- [Releases of large holds stalled a shard](bug-large-releases-stall-shard.md)
+- [Holds that started during an overload got no extra time](bug-later-holds-get-no-degraded-time.md)
+- [With few spare file descriptors, the libraries failed claims](bug-libraries-fail-without-descriptors.md)
+- [The libraries stayed down after a network outage](bug-library-connection-storm.md)
+- [A library returned a refusal while another copy was pending](bug-library-refusal-outlived-by-copy.md)
+- [tallytree-load reported valid seats, and missed wrong answers](bug-load-checker-gaps.md)
+- [Long voided keys repeated the compaction without end](bug-long-voided-keys-repeat-compaction.md)
+- [A lookup ignored its preconditions](bug-lookup-ignores-preconditions.md)
+- [A burst of lookups exhausted a shard leader's memory](bug-lookups-exhaust-shard-memory.md)
+- [Groups of five failed with many shards](bug-many-shards-of-five.md)
+- [Many offers expired late, and their events left in bursts](bug-mass-offers-late-and-in-bursts.md)
+- [The libraries reported `memory_full` as a refusal without effect](bug-memory-full-reported-as-refusal.md)
+- [`memory_full` came and went at the budget](bug-memory-full-toggles.md)
+- [After the loss of every disk, the new cluster refused every sale](bug-new-root-inherits-watermark.md)
+- [Adding a shard made every gateway unready](bug-new-shard-makes-gateways-unready.md)
+- [A rolling restart behind nginx failed claims while subscribers arrived](bug-nginx-excludes-restarted-gateway.md)
+- [A rolling restart behind nginx could fail requests](bug-nginx-exclusion-outlasts-drain.md)
+- [nginx sent every request to a gateway that was cut off](bug-nginx-prefers-cut-off-gateway.md)
+- [Subscribers behind nginx got the alarm 18 s late](bug-nginx-subscriber-gets-alarm-late.md)
+- [The nodes of a host can write each other's data (open)](bug-nodes-share-an-account.md)
+- [An edit enabled holds with a null waitlist_capacity](bug-null-waitlist-capacity.md)
+- [An offer started after the close had returned (open)](bug-offer-starts-after-close.md)
+- [A stream sent `offered` after `deleted`](bug-offered-follows-deleted.md)
+- [Expired offers exhausted a shard's memory](bug-offers-exhaust-memory.md)
+- [Offers expired without an `offered` event](bug-offers-expire-without-event.md)
+- [`open` and `close` got 503 while one shard had no leader](bug-open-fails-without-one-shard.md)
+- [An opening froze a gateway](bug-opening-freezes-gateway.md)
+- [An overload outlasts the sell-out (partly fixed)](bug-overload-outlasts-sell-out.md)
+- [Bulk clients sustained an overload](bug-overload-sustains-itself.md)
+- [Removing the package left its units enabled](bug-package-leaves-units-enabled.md)
+- [A partial offer took its time from one wrong clock](bug-partial-offer-takes-wrong-clock.md)
+- [`holds_paused` showed a close before the alarm](bug-pause-event-shows-close-before-alarm.md)
+- [The libraries delivered a pause and its resumption twice](bug-pause-events-delivered-twice.md)
+- [A pause from 0.2.0 ended at the close](bug-pause-of-0.2.0-ends-at-close.md)
+- [A waiting read of a paused sale counted seats from after the resume](bug-paused-read-counts-later-seats.md)
+- [The pending offers of many sales exceeded a frame](bug-pending-offers-exceed-frame.md)
+- [The pending returns of many sales exceeded a frame](bug-pending-returns-exceed-frame.md)
+- [phpredis read every refusal in a batch as true](bug-phpredis-batch-errors.md)
+- [After a timeout, phpredis gave each order the previous order's seat](bug-phpredis-timeout-shifts-replies.md)
+- [Pipelined metrics requests stopped all grants](bug-pipelined-metrics-requests.md)
+- [`status` reached no node after `plaintext_clients` was set](bug-plaintext-change-blocks-status.md)
+- [`plan --cores` accepts hosts that many sales overload (open)](bug-plan-accepts-unworkable-shapes.md)
+- [`plan --cores` accepted hosts that 1,000 busy sales overload](bug-plan-ignores-many-sales.md)
+- [A change of ports blocked the rolling restart](bug-port-change-blocks-rolling-restart.md)
+- [Waitlist positions were answered as seats](bug-positions-granted-as-seats.md)
+- [The example proxies repeated requests that a gateway had received](bug-proxies-repeat-sent-requests.md)
+- [Pyramid routing refused claims without an overload](bug-pyramid-refuses-without-overload.md)
+- [The first read after a restart omitted a withheld block](bug-read-omits-withheld-block.md)
+- [Receipts formed a log entry that fitted no frame](bug-receipts-exceed-log-entry.md)
+- [A reconnecting subscription waited for a paused gateway](bug-reconnection-waits-for-paused-gateway.md)
+- [A recovered term could repeat delivery ids](bug-recovered-term-repeats-delivery-ids.md)
+- [Redis clients of client_port stayed on a gateway that was cut off](bug-redis-clients-stay-behind-shared-port.md)
+- [A refused release took away a later hold](bug-refused-release-applies-later.md)
+- [A request took effect after its batch's timeout and a refused retry](bug-release-outlives-batch-timeout.md)
+- [Repeated creations kept a pause from succeeding](bug-repeated-put-starves-pause.md)
+- [Replaced checks of the simulator allowed more than their cause](bug-replaced-checks-too-weak.md)
+- [Three kinds of request waited for a dead shard](bug-requests-wait-for-dead-shard.md)
+- [A confirmation took effect and was then refused with `voided`](bug-resent-confirmation-refused-after-void.md)
+- [A restarted root created sales on a shard that no gateway reached](bug-restarted-root-uses-unrouted-shard.md)
+- [A restored root issued a seat twice through a cut that it had never committed](bug-restored-root-commits-old-cut.md)
+- [A restored root reopened a closed sale unnoticed](bug-restored-root-reopens-closed-sale.md)
+- [Claims wait far longer than a root outage (open)](bug-retries-outlast-root-outage.md)
+- [A returning replica stalled claims](bug-returning-replica-stalls-claims.md)
+- [The documented rollback discarded confirmations](bug-rollback-loses-confirmations.md)
+- [The root served one of two shards, although it could serve both](bug-root-keeps-one-of-two-shards.md)
+- [A root rollback of under 200 ms issued acknowledged numbers again](bug-root-rollback-repeats-numbers.md)
+- [A leader was safe to stop although its followers were cut apart](bug-safe-to-stop-ignores-cut-peers.md)
+- [`sale` commands failed while one host was silent](bug-sale-command-silent-host.md)
+- [Seats of clients that had closed counted as acknowledged](bug-seats-of-closed-clients.md)
+- [Two gateways shared one bit of a follower's report](bug-shared-child-bit.md)
+- [A gateway never used a filter that its host had fetched](bug-shared-filter-stays-unused.md)
+- [One silent name server failed commands and TypeScript calls](bug-silent-name-server-blocks-clients.md)
+- [A silent name server delayed a Go subscriber's alarm](bug-silent-name-server-delays-go-alarm.md)
+- [With slow commits, a shard narrowly misses its targets (open)](bug-slow-commits-miss-flow-targets.md)
+- [A silent name server prevented every reconnection](bug-slow-dns-blocks-reconnection.md)
+- [Subscriptions beyond the heartbeat budget stayed on a paused gateway](bug-slow-heartbeats-hide-paused-gateway.md)
+- [A leader whose clock was slightly behind delayed the schedule](bug-slow-leader-clock-delays-close.md)
+- [A leader stayed behind a slow link, and a lossy host caused elections](bug-slow-network-leader.md)
+- [A steady slow reader was disconnected](bug-slow-reader-disconnected.md)
+- [Recovery from starvation is slow (open)](bug-slow-recovery-from-starvation.md)
+- [A root failover to a slow disk delays the alarm (open)](bug-slow-root-successor-delays-alarm.md)
+- [A slow follower and a cut-off replica exchanged the lead](bug-slow-successor.md)
+- [A disk with syncs of 2 to 3 s counted as healthy](bug-slow-syncs-pass-disk-probe.md)
+- [Small sold-out sales starved a large sale's filter](bug-small-sales-starve-filter.md)
+- [A finished `sale` command ran again](bug-stale-sale-command.md)
+- [A follower with a hung disk counted as healthy](bug-stalled-disk-counted-as-healthy.md)
+- [A leader with a stalled disk resigned late after a follower's short pause](bug-stalled-leader-after-short-pause.md)
+- [A leader with a stalled disk resigned late](bug-stalled-leader-resigns-late.md)
+- [The replica with a hung disk was never safe to stop](bug-stalled-replica-never-safe-to-stop.md)
+- [CPU starvation exceeds the time bounds (partly fixed)](bug-starvation-exceeds-time-bounds.md)
+- [`status` was healthy after the root had lost commits](bug-status-misses-root-loss.md)
+- [`status` was healthy while the root was cut off from the shards](bug-status-misses-root-partition.md)
+- [A cut-off gateway kept its streams for 4.5 s](bug-stream-outlives-cut.md)
+- [SUBSCRIBE with several channels lost an alarm](bug-subscribe-interleaves-messages.md)
+- [Subscriptions stayed on a paused gateway behind a shared port](bug-subscriber-stays-behind-shared-port.md)
+- [A client with many TLS subscriptions never recovered from an outage](bug-subscription-reconnection-storm.md)
+- [A repeated request reported its own success as a failure](bug-success-reported-as-failure.md)
+- [A recovered term could collide with a forgotten one](bug-term-step-collision.md)
+- [Three cuts separated the root's leader from a shard's leader](bug-three-cuts-separate-leaders.md)
+- [A timed-out claim stayed in `count` after a shard failover (partly fixed)](bug-timed-out-claim-stays-unconfirmed.md)
+- [TLS messages without data blocked a node and exhausted its memory](bug-tls-control-messages.md)
+- [A trailing slash in `secrets_directory` deleted the hosts' keys](bug-trailing-slash-deletes-host-keys.md)
+- [Two clusters could share a client_port](bug-two-clusters-share-client-port.md)
+- [Two cuts between four hosts withheld the alarm and refused claims](bug-two-cuts-withhold-alarm.md)
+- [Two root failovers stopped every shard while one was down](bug-two-root-failovers-stop-shards.md)
+- [The TypeScript library forgot a gateway's address in a DNS outage](bug-typescript-forgets-address.md)
+- [A TypeScript subscriber never probed a restarted gateway](bug-typescript-stale-gateway-health.md)
+- [An unreachable replica was safe to stop beside a lagging one](bug-unreachable-candidate-hides-lagging-peer.md)
+- [A medium error in `identity` ended the replica](bug-unreadable-identity-ends-replica.md)
+- [A lost connection counted as a rejected certificate](bug-unverified-tls-ends-retries.md)
+- [`up` cut a gateway's drain short](bug-up-cuts-off-draining-gateway.md)
+- [An invalid reload ended up and its nodes](bug-up-exits-on-invalid-reload.md)
+- [`up` restarted nothing without `logs/`, and died of an early SIGHUP](bug-up-fails-without-logs-or-on-early-reload.md)
+- [The upgrade from 0.2.0 expired holds and offers](bug-upgrade-from-0.2.0-expires-holds.md)
+- [After an upgrade, received seats got `no_seat` and became gaps](bug-upgrade-withholds-shown-blocks.md)
+- [An offer behind vacated positions stalled the root](bug-vacated-positions-stall-root.md)
+- [A snapshot of many voids stalled its shard](bug-void-snapshot-stalls-shard.md)
+- [A key with dot segments could not be voided behind nginx](bug-void-with-dot-segments-behind-nginx.md)
+- [A voided key of a scheduled sale got no_seat](bug-voided-key-gets-no-seat.md)
+- [Voids exhausted a shard's memory](bug-voids-exhaust-memory.md)
+- [Waiting requests exhausted a gateway's memory](bug-waiting-requests-exhaust-memory.md)
+- [Reads of a sale with a waitlist exceeded the acknowledged count](bug-waitlist-read-exceeds-acknowledged.md)
+- [Winners hear after the alarm (narrowed; the rest is impossible)](bug-winners-hear-after-alarm.md)
+- [0.0 was not an integer](bug-zero-with-fraction.md)

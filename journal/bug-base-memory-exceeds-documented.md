@@ -1,6 +1,8 @@
 # A shard replica's base memory exceeded the documented 60 MiB
 
-**Found by** a model-run review of changes to the documents: the figure had become "up to 120 MiB".
+**Found by** a model-run review of changes to the documents.
+
+**Symptom.** The figure had become "up to 120 MiB", and an idle replica used 81.
 
 **Cause.** The pool's reserve of free blocks had been [doubled to 48 MiB](shard-cpu.md#the-reserve-ran-out-in-the-middle-of-the-on-sale), and after a deletion it kept half as much again.
 

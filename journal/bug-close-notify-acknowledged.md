@@ -13,6 +13,9 @@ Before it writes a seat over TLS, the gateway peeks at the end of the unread inp
 
 **Rejected.** Treating every `close_notify` as a close ends the documented half-close. Reading ahead before every write removes the backpressure on a pipelining client.
 
+**Why those seats stay unconfirmed.** In execution A a client closes its session, waits for the gateway's `close_notify` and discards what it reads. In B it half-closes and reads its reply. The gateway
+receives the same bytes and TCP acknowledgements in both. The manual promises a gap in A and a delivered seat in B, so neither status is safe. This adds a case to those in which a seat stays unconfirmed.
+
 **Cost.** A half-close without a FIN always waits the 250 ms, and its seats are unconfirmed. While a TLS connection has a backlog, a write with seats copies that backlog once if it has grown.
 
 **Limit.** A `close_notify` with TLS 1.3 padding is noticed only when it is read.

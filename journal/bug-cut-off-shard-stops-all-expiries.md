@@ -10,3 +10,5 @@
 
 **Reversed.** If every gateway is cut off from some running shard, a load balancer or `client_port` drops them all, and
 [the holds of the other shards expired meanwhile](bug-holds-expire-while-gateways-are-dropped.md), which is worse.
+
+**Test.** None remains. The reversal replaced it with its opposite, `test_hold_loses_no_time_while_every_gateway_is_cut_off_from_another_shard`.

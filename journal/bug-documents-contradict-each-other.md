@@ -9,4 +9,7 @@ the waitlist of an old sale, a deleted name, closing a library client, `memory_f
 
 **Fix.** Each general statement now names its case. Only `memory_full` needed a change of behavior: the libraries report it as an unknown outcome.
 
+A later comparison found a twelfth. After a shard's loss, the guarantees stopped "the sales that had seats there", and the runbook those that "lost seats". Every release has compared each sale by itself, so the two
+agree only if all disks were empty. The guarantees now say so.
+
 **Test.** None.

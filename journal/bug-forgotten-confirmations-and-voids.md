@@ -50,6 +50,7 @@ Confirmations continue without a root leader. Consider two executions in which t
 2. No confirmation is sent. Every process stops at T and starts at the same time as in 1.
 
 Every disk and process has the same state in both. The second loses no disk, so it must not report `data_loss`; therefore the first cannot. A shard cannot tell a slow root from one that is down.
+Releases continue without a root leader too, so the same pair refutes the earlier promise that loss detection covers every return.
 
 ## Tests
 

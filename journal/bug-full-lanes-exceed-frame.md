@@ -2,6 +2,8 @@
 
 **Found by** a model's reading of the code, and reproduced in a unit test only.
 
+**Symptom.** None was observed in a cluster.
+
 **Cause.** Each lane could add 768 KiB to an upward frame, and a frame to a combiner carries the lanes of up to 63 shards. After a failover they can all be full, and the sender
 would abort at the assertion on the frame size.
 

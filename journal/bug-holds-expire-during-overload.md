@@ -16,6 +16,10 @@ withholds degraded time from its timers. Anyone with a client token can cause it
 expires" contradict each other. So a sale withholds at most `hold_seconds`, and regains one second of that for each normal second. A hold
 lasts twice its time under an endless flood of confirmations.
 
+**Why some limit is needed.** The manual had promised that a hold lasts `hold_seconds` in which its customer can act. It had also listed the times that do not count, without overload, and
+promised the expiry a few tenths of a second after the rest. A shard's rate is finite and its clients' is not, and only the shard can tell a valid confirmation from an invalid one, so a large enough
+flood makes the cluster refuse valid ones. The first promise then forbids the expiry while the flood lasts, and the second requires it. Keeping only the first would let one client token keep every unpaid seat from the waitlist for good.
+
 **A further bug,** found by the simulator's flood of invalid confirmations: that of an unknown key was logged after its barrier. `LogMeter`
 did not attribute those entries to any request, so the log's queue had no bound. Commits took 4 s, which is an outage for every sale, and nothing
 expired. Such a confirmation is now answered after a ReadIndex, without an entry.

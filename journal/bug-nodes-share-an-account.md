@@ -6,6 +6,8 @@
 
 **Cause.** One `User` and one `StateDirectory` serve every instance.
 
+**Fix.** None was kept.
+
 **Failed attempt.** With `StateDirectory=tallytree/%i`, `test_replicas_recreate_their_directories_in_the_sandbox_of_the_unit` fails. A running replica then cannot recreate its removed directory,
 so it would lose the data that it now writes again from memory. That is worse than this bug. Processes of one account could also still reach each other's mounts through `/proc`.
 

@@ -8,6 +8,8 @@
 
 **Fix.** It is a bulk string. No successful element is a string.
 
+The manual had promised both simple strings and that phpredis works with its defaults. That client gives every simple string the same value, so only one of the two can hold.
+
 **Rejected.** `OPT_REPLY_LITERAL` is not the default. Real errors make other clients discard the whole array.
 
 **Cost.** Up to 5 bytes for each refused key. Redigo returns `[]byte` instead of `string`, which the changelog lists.

@@ -19,7 +19,7 @@ claims exceed 64 MiB. The claims that one barrier or edit releases had the same 
 
 **Rejected.** A queue for the receipts beyond the budget: with slow commits it outlasts the gateway's 2 s, and each retry lengthens it.
 
-**Cost.** Receipts beyond the budget wait for a retry, 50 ms. Receipts of large batches take less space in the log than before.
+**Cost.** Receipts beyond the budget wait for a retry, 50 ms. Receipts of large batches take less space in the log than before. The documented limit of a frame rises from 64 to 66 MiB, with wire format 4.
 
 **Stopped data.** 0.3.0 granted 1,430,000 claims, and its shard leaders then aborted five times. On those directories this release discarded an entry of 154 MB
 on two replicas and served within 2 s. A retry of every claim returned the acknowledged seats. Such directories are too large for a fixture, so the tests build the same log.

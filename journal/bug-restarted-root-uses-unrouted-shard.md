@@ -12,4 +12,5 @@
 
 **Cost.** One byte per frame.
 
-**Test.** `test_gateways_stay_ready_after_a_root_crash_while_a_shard_is_added`. `test_hold_expires_while_the_gateways_are_cut_off_from_another_shard` used this bug as its setup; it now restarts the gateways with the earlier configuration, and also asserts that they are unready.
+**Test.** `test_gateways_stay_ready_after_a_root_crash_while_a_shard_is_added`. A test of holds used this bug as its setup. It now restarts the gateways with the earlier configuration, and has become
+`test_hold_loses_no_time_while_every_gateway_is_cut_off_from_another_shard`.

@@ -4,7 +4,7 @@
 
 **Symptom.** Ten holds were confirmed after an upgrade. The rollback was allowed, since no seat had been granted, and all ten seats were then confirmed for other customers.
 
-**Cause.** The condition named only grants.
+**Cause.** The condition named only grants. It contradicted the promise that a confirmed seat moves only by an admin's void, because the copies lack every later confirmation.
 
 **Fix.** The upgrade keeps the gateways' ports closed to clients until the operator has checked the cluster, and the copies may be restored only until then.
 

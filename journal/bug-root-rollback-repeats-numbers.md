@@ -2,6 +2,8 @@
 
 **Found by** the simulator, in 3 of 20,000 `loss` seeds. It then excluded the case, and the documents named it as a limit.
 
+**Symptom.** After the root's disks were restored from a recent copy and every node had restarted, an acknowledged number was issued again.
+
 **Cause.** A shard replied as soon as the root had committed a block, and logged the block up to 20 ms later. If the root lost that commit and every node restarted, no disk showed the loss.
 
 **Fix.** Claims, retries, lookups and voids show a block only once the shard has applied it from its own log. A joining shard reports those lengths, so the root detects the loss.

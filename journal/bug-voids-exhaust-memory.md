@@ -12,6 +12,7 @@ cancelled at the budget. With 500,000 holds and 500,000 positions, `memory_used_
 The void of a key that never claimed stores a new key, and no reservation can cover those. It is also how a client fences a claim that got `memory_full`. At the budget, a shard
 therefore accepts such voids until they take 4 MiB, and then answers `memory_full`.
 The earlier promise that a full shard serves every void cannot hold: a void must be remembered until its sale is deleted, and a client can send any number of distinct keys.
+The limit of 100,000 for each sale does not bind an admin, and in 10,000 sales it allows clients a billion.
 A shard that accepts them all exceeds any memory, and one that forgets one can grant that key a seat.
 
 **Cost.** A budget admits 22% fewer keys of 36 bytes. In a sale with voids, a claim searches the key index twice.
