@@ -99,16 +99,22 @@ void ClaimTracer::record_proposal(raft::LogIndex last_index) {
       span.log_index = last_index;
       end_stage(span, role_ == Role::kRoot ? ClaimStage::kRootCommit : ClaimStage::kShardQueue,
                 State::kProposed);
+    } else if (span.state == State::kBlockReceived) {
+      span.log_index = last_index;
+      span.state = State::kBlockProposed;
     }
   }
 }
 
 void ClaimTracer::record_commit(raft::LogIndex applied_index) {
   for (Span& span : spans_) {
-    if (span.state != State::kProposed || span.log_index > applied_index) {
+    if ((span.state != State::kProposed && span.state != State::kBlockProposed) ||
+        span.log_index > applied_index) {
       continue;
     }
-    if (role_ == Role::kRoot) {
+    if (span.state == State::kBlockProposed) {
+      span.state = State::kAnswered;
+    } else if (role_ == Role::kRoot) {
       end_stage(span, ClaimStage::kRootCommit, State::kAnswered);
     } else {
       end_stage(span, ClaimStage::kShardCommit, State::kQueued);
@@ -155,7 +161,8 @@ void ClaimTracer::receive_replies(ByteView replies) {
     });
     if (span != spans_.end()) {
       span->stage_time += std::reduce(reply.durations.begin(), reply.durations.end(), WallTime{0});
-      end_stage(*span, get_role_stages(role_).link, State::kAnswered);
+      end_stage(*span, get_role_stages(role_).link,
+                role_ == Role::kShard ? State::kBlockReceived : State::kAnswered);
       std::ranges::transform(span->durations, reply.durations, span->durations.begin(),
                              std::plus());
     }

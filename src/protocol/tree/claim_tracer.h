@@ -48,7 +48,8 @@ class ClaimTracer {
 
   // At a replica.
 
-  // The runs that have started are in the log up to `last_index`.
+  // The runs that have started, and the blocks that have arrived, are in the log up to
+  // `last_index`.
   void record_proposal(raft::LogIndex last_index);
   void record_commit(raft::LogIndex applied_index);
   void discard_traces();
@@ -62,7 +63,16 @@ class ClaimTracer {
   void receive_replies(ByteView replies);
 
  private:
-  enum class State : std::uint8_t { kStarted, kProposed, kQueued, kSent, kAnswered };
+  enum class State : std::uint8_t {
+    kStarted,
+    kProposed,
+    kQueued,
+    kSent,
+    // Only at a shard, which commits the root's block before it answers.
+    kBlockReceived,
+    kBlockProposed,
+    kAnswered,
+  };
 
   // One claim's time at this node.
   struct Span {

@@ -59,6 +59,12 @@ class ClaimTracerTest : public testing::Test {
     EXPECT_EQ(root.tracer.take_replies(kChildLink + 1), "");
     bytes = pass_time(512, [&] { return root.tracer.take_replies(kChildLink); });
     pass_time(1024, [&] { shard.tracer.receive_replies(bytes); });
+    // The shard answers once it has committed the block.
+    shard.tracer.record_commit(9);
+    shard.tracer.record_proposal(10);
+    shard.tracer.record_commit(9);
+    EXPECT_EQ(shard.tracer.take_replies(kChildLink), "");
+    pass_time(32'768, [&] { shard.tracer.record_commit(10); });
     bytes = pass_time(2048, [&] { return shard.tracer.take_replies(kChildLink); });
     pass_time(4096, [&] { combiner.tracer.receive_replies(bytes); });
     return Bytes(pass_time(8192, [&] { return combiner.tracer.take_replies(kChildLink); }));
@@ -82,9 +88,9 @@ TEST_F(ClaimTracerTest, AttributesEachDurationToItsStageDespiteClockOffsets) {
   pass_time(16'384, [&] { gateway.tracer.receive_replies(replies); });
   gateway.tracer.finish_claim(kClaim, true, {});
   ASSERT_EQ(gateway.tracer.get_log().total_count, 1);
-  EXPECT_THAT(
-      gateway.tracer.get_log().recent_traces.front().durations,
-      ElementsAre(1, 2 + 16'384, 4, 8 + 4096, 16, 32, 64, 128 + 1024, 256, 512, 2048, 8192));
+  EXPECT_THAT(gateway.tracer.get_log().recent_traces.front().durations,
+              ElementsAre(1, 2 + 16'384, 4, 8 + 4096, 16, 32, 64, 128 + 1024, 256, 512,
+                          32'768 + 2048, 8192));
 }
 
 TEST_F(ClaimTracerTest, DiscardsTheTraceOfARefusedClaim) {
