@@ -18,6 +18,7 @@ from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
 from api_clients import connect_redis, format_future_time
+from known_issues import expect_failure
 from local_cluster import BINARY, wait_until
 
 BROWSER_ARGUMENTS = [
@@ -415,6 +416,75 @@ def test_sale_that_sells_out_and_closes_between_two_polls_raises_an_alarm(cluste
     wait_for_text(browser, "#alarms", f"{sold_out_sale}: SOLD OUT")
     wait_for_text(browser, ".sale.closed", "1 of 2 granted")
     assert other_sale not in list_texts(browser, "#alarms")[0]
+
+
+def claim_and_delete_sale(cluster, sale):
+    cluster.claim_seat(sale, "a")
+    cluster.run_command("sale", "close", sale)
+    cluster.run_command("sale", "delete", sale)
+
+
+def list_alarm_names(browser):
+    return sorted(text.split(":")[0] for text in list_texts(browser, "#alarm-list button"))
+
+
+def test_sale_that_sells_out_and_is_deleted_between_two_polls_raises_an_alarm(cluster, dashboard,
+                                                                              browser):
+    sold_out_sales = [cluster.create_sale(1),
+                      cluster.create_sale(1, hold_seconds=600, waitlist_capacity=0)]
+    other_sale, last_sale = cluster.create_sale(2), cluster.create_sale(1)
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, "#sales-note", "4 open")
+    dashboard.send_signal(signal.SIGSTOP)
+    for sale in other_sale, *sold_out_sales:
+        claim_and_delete_sale(cluster, sale)
+    dashboard.send_signal(signal.SIGCONT)
+    wait_until(lambda: list_alarm_names(browser) == sorted(sold_out_sales), "both alarms are shown")
+
+    browser.find_element(By.ID, "dismiss-alarms").click()
+    browser.refresh()
+    cluster.claim_seat(last_sale, "a")
+    wait_for_text(browser, "#alarms", f"{last_sale}: SOLD OUT")
+    assert list_alarm_names(browser) == list_texts(browser, ".name") == [last_sale]
+
+
+def test_deleted_sale_raises_the_alarm_that_the_page_has_missed_and_repeats_none(cluster, dashboard,
+                                                                                 browser):
+    shown_sale = cluster.create_sale(1, hold_seconds=600, waitlist_capacity=0)
+    missed_sale = cluster.create_sale(1)
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, "#sales-note", "2 open")
+    cluster.claim_seat(shown_sale, "a")
+    cluster.run_command("sale", "close", shown_sale)
+    wait_for_text(browser, "#sales-note", "1 closed")
+    wait_for_text(browser, "#alarms", f"{shown_sale}: SOLD OUT")
+    browser.find_element(By.ID, "dismiss-alarms").click()
+    cluster.run_command("sale", "delete", shown_sale)
+    wait_for_text(browser, "#sales-note", "1–1 of 1")
+
+    browser.get("about:blank")
+    cluster.claim_seat(missed_sale, "a")
+    wait_until(lambda: [sale.get("state") for sale in get_overview(cluster, dashboard, "")["sales"]]
+               == ["sold_out"], "the dashboard has read the sale")
+    cluster.run_command("sale", "delete", missed_sale)
+    wait_until(lambda: get_overview(cluster, dashboard, "")["sale_count"] == 0, "the list is empty")
+    browser.get(dashboard.url)
+    wait_for_text(browser, "#alarms", f"{missed_sale}: SOLD OUT")
+    assert list_alarm_names(browser) == [missed_sale]
+
+
+@expect_failure("the dashboard never learns the name of such a sale", is_strict=False)
+def test_sale_that_exists_only_between_two_polls_raises_an_alarm(cluster, dashboard, browser):
+    last_sale = cluster.create_sale(1)
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, "#sales-note", "1 open")
+    dashboard.send_signal(signal.SIGSTOP)
+    sale = cluster.create_sale(1)
+    claim_and_delete_sale(cluster, sale)
+    dashboard.send_signal(signal.SIGCONT)
+    cluster.claim_seat(last_sale, "a")
+    wait_for_text(browser, "#alarms", f"{last_sale}: SOLD OUT")
+    assert sale in list_alarm_names(browser)
 
 
 def test_page_shows_added_seats_and_the_age_of_figures_without_a_shard(cluster, dashboard, browser):

@@ -51,6 +51,9 @@ Request create_request(const HttpCall& call, const std::string& token) {
   if (call.request.sale_version) {
     request.set("Sale-Version", std::to_string(*call.request.sale_version));
   }
+  if (call.request.is_reconnection) {
+    request.set("Last-Event-ID", "0");
+  }
   if (!call.request.body.empty()) {
     request.set(http::field::content_type, "application/json");
     request.body() = call.request.body;

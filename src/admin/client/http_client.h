@@ -30,6 +30,8 @@ struct HttpRequest {
   std::string body;
   // Sent as the Sale-Version header.
   std::optional<std::uint64_t> sale_version;
+  // Sends Last-Event-ID, with which the event stream of a deleted sale has its alarm and ends.
+  bool is_reconnection = false;
 };
 
 struct HttpResponse {

@@ -57,6 +57,9 @@ DashboardServer::DashboardServer(DashboardOptions options)
       [this](const auto& request) { return create_overview_response(request.query); });
   server_.add_route(http::Method::kGet, "/v1/sales", Access::kMonitor,
                     [this](const auto&) { return create_list_response(); });
+  server_.add_route(http::Method::kGet, "/v1/deleted-sales", Access::kMonitor, [this](const auto&) {
+    return http::Response{.body = sales_.get_deleted_list(), .extra_headers = kSecurityHeaders};
+  });
   port_ = server_.listen(options_.endpoint, tls_ ? &*tls_ : nullptr);
   reload_timer_.set_timeout(kTokenReloadInterval);
   node_thread_ = std::jthread([this](const std::stop_token& token) { poll_nodes(token); });

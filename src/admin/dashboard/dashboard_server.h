@@ -23,8 +23,9 @@ struct DashboardOptions {
   std::function<ClusterClient()> create_client;
 };
 
-// Serves the page, and the latest poll at /v1/overview and /v1/sales to monitor and admin tokens.
-// One thread polls the nodes and one the sales, however many browsers are open. Not thread-safe.
+// Serves the page, and the latest poll at /v1/overview, /v1/sales and /v1/deleted-sales to monitor
+// and admin tokens. One thread polls the nodes and one the sales, however many browsers are open.
+// Not thread-safe.
 class DashboardServer {
  public:
   // Listens on options.endpoint. Throws ConfigError, TokenError or net::NetworkError.

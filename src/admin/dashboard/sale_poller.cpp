@@ -59,6 +59,7 @@ void SalePoller::poll_sales(const ClusterClient& client, std::span<const NodeId>
   if (is_due) {
     next_poll_time_ = now + interval_;
     fetch_list(client, gateways.front());
+    read_deleted_sales(client, gateways.front());
   }
 }
 
@@ -77,6 +78,11 @@ void SalePoller::wait_for_poll(const std::stop_token& stop_token) {
 std::string SalePoller::get_list() const {
   const std::lock_guard lock(mutex_);
   return list_;
+}
+
+std::string SalePoller::get_deleted_list() const {
+  const std::lock_guard lock(mutex_);
+  return deleted_sales_.format_list();
 }
 
 std::vector<std::string> SalePoller::get_default_names() const {
@@ -179,11 +185,39 @@ void SalePoller::fetch_list(const ClusterClient& client, NodeId gateway) {
     default_names_ = select_default_names(sales);
     sale_count_ = sales.size();
     list_ = std::move(response.body);
-    // A time, so that a restarted dashboard repeats no version.
-    list_version_ = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    deleted_sales_.replace_list(sales);
+    increase_list_version();
   }
   list_time_ = response.received_at;
   error_.clear();
+}
+
+// `gateway` has served the list, so it knows of the deletions.
+void SalePoller::read_deleted_sales(const ClusterClient& client, NodeId gateway) {
+  std::unique_lock lock(mutex_);
+  const std::vector<std::string> names = deleted_sales_.list_unread_names();
+  lock.unlock();
+  std::vector<NodeRequest> requests;
+  requests.reserve(names.size());
+  for (const std::string& name : names) {
+    requests.push_back(
+        {gateway, {.target = format_sale_path(name) + "/events", .is_reconnection = true}});
+  }
+  const std::vector<HttpResponse> responses = client.send_requests(requests, kReadTimeout);
+  lock.lock();
+  bool has_changed = false;
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    has_changed = deleted_sales_.record_events(names[index], responses[index]) || has_changed;
+  }
+  if (has_changed) {
+    increase_list_version();
+  }
+}
+
+void SalePoller::increase_list_version() {
+  // A time, so that a restarted dashboard repeats no version.
+  list_version_ = std::max<std::uint64_t>(
+      list_version_ + 1, std::chrono::system_clock::now().time_since_epoch() / 1ms);
 }
 
 }  // namespace tallytree

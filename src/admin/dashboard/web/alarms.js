@@ -27,22 +27,24 @@ function storeState(state) {
   sessionStorage.setItem(STORAGE_KEY, JSON.stringify(state));
 }
 
-/** @param {import("./sales.js").Sale[]} sales All sales. The first list raises no alarm. */
+/**
+ * The first list raises no alarm.
+ * @param {import("./sales.js").Sale[]} sales All sales, also deleted ones. A name's last entry counts.
+ */
 export function recordAlarms(sales) {
   // A closed sale with holds has the key of its sell-out, if there was one.
   const getKey = (/** @type {Alarm} */ { sale_id, state }) =>
     `${sale_id} ${state === "closed" ? "sold_out" : state}`;
-  const current = sales
+  const current = [...new Map(sales.map((sale) => [sale.sale, sale])).values()]
     .filter((sale) => sale.state in ALARM_LABELS || (sale.state === "closed" && "hold_seconds" in sale))
     .map(({ sale, sale_id, state }) => ({ sale, sale_id, state }));
   const seenKeys = new Set(alarmState.seenKeys ?? current.map(getKey));
   const unreadKeys = new Set(alarmState.closedSales?.map(getKey));
-  const isNew = (/** @type {Alarm} */ alarm) => !seenKeys.has(getKey(alarm));
+  const isNew = (/** @type {Alarm} */ alarm) =>
+    !seenKeys.has(getKey(alarm)) || unreadKeys.has(getKey(alarm));
   storeState({
     alarms: [...current.filter((alarm) => alarm.state !== "closed" && isNew(alarm)), ...alarmState.alarms],
-    closedSales: current.filter(
-      (alarm) => alarm.state === "closed" && (isNew(alarm) || unreadKeys.has(getKey(alarm))),
-    ),
+    closedSales: current.filter((alarm) => alarm.state === "closed" && isNew(alarm)),
     seenKeys: current.map(getKey),
   });
 }

@@ -111,8 +111,10 @@ async function watchCluster(token) {
       latest = { overview, receiveTime: Date.now() };
       if (overview.sales_version !== 0 && overview.sales_version !== salesVersion) {
         const { sales } = await fetchDocument("v1/sales", token);
+        // In this order, a sale that is deleted meanwhile is in at least one of the lists.
+        const { sales: deletedSales } = await fetchDocument("v1/deleted-sales", token);
         saleView.replaceSales(sales);
-        recordAlarms(sales);
+        recordAlarms([...sales, ...deletedSales]);
         salesVersion = overview.sales_version;
       }
       recordClosedSales(overview.sales);
