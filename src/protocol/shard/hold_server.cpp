@@ -124,8 +124,9 @@ bool HoldServer::handle_request(const SaleServer& sale, const Origin& origin,
 void HoldServer::answer_probe(const SaleServer& sale, const Origin& origin, ByteView key,
                               HoldAction action) {
   // A block that has arrived since the barrier is ordered after a confirmation.
-  const Status served_status =
-      action == HoldAction::kConfirm ? Status::kNoSeat : Status::kVersionConflict;
+  const Status served_status = action != HoldAction::kConfirm     ? Status::kVersionConflict
+                               : sale.get_ledger().is_voided(key) ? Status::kVoided
+                                                                  : Status::kNoSeat;
   context_.changes.send_answer(origin, find_served_record(sale.get_ledger(), key)
                                            ? Answer{served_status}
                                            : sale.look_up_key(key));

@@ -318,6 +318,10 @@ Answer SaleServer::look_up_key(ByteView key) const {
   if (const auto grant = find_grant(key)) {
     return {Status::kGranted, grant};
   }
+  // An unverified root withholds blocks, so the barrier has not brought every committed one.
+  if (awaits_last_block()) {
+    return {Status::kUnavailable};
+  }
   const auto known = ledger_.keys.find_key(hash_claim_key(record_.hash_key, key), key);
   const bool is_final = find_final_refusal(known ? known->first_index : kEndOfLedger).has_value();
   return {is_final ? Status::kNoSeatFinal : Status::kNoSeat};

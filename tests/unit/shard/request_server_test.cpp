@@ -200,6 +200,36 @@ TEST_F(RequestServerTest, DrainingSettlementWaitsForABlockThatTheRootWithholds) 
   EXPECT_EQ(std::get<SettleReply>(Decoder(messages).read<ShardMessage>()).counts.granted, 1);
 }
 
+TEST_F(RequestServerTest, SealedSaleDeniesNoSeatBeforeItsLastBlock) {
+  const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
+  server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
+  apply_entry(propose_entry({}));
+  SaleServer& sale = *sales.find_sale(kSaleId);
+  SaleRecord record = sale.get_record();
+  ++record.version;
+  record.state = SaleState::kClosed;
+  record.final_lengths = {1};
+  directory.store_record(record);
+  EXPECT_EQ(sale.look_up_key("a").status, Status::kUnavailable);
+  EXPECT_EQ(sale.look_up_key("other").status, Status::kUnavailable);
+
+  ASSERT_TRUE(sale.handle_block({.range = {0, 1}, .first_seat = 1}));
+  apply_entry(propose_entry({}));
+  EXPECT_EQ(sale.look_up_key("a").status, Status::kGranted);
+  EXPECT_EQ(sale.look_up_key("other").status, Status::kNoSeatFinal);
+}
+
+TEST_F(RequestServerTest, ConfirmationOfAVoidedKeyIsVoidedWhenItsBlockHasJustArrived) {
+  const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
+  server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
+  apply_entry(propose_entry({}));
+  apply_entry(encode(ShardOperation(TimedVoid{kSaleId, "a", "admin", 0})), 0);
+  SaleServer& sale = *sales.find_sale(kSaleId);
+  ASSERT_TRUE(sale.handle_block({.range = {0, 1}, .first_seat = 1}));
+  holds.answer_probe(sale, kClaimOrigin.advance_by(1), "a", HoldAction::kConfirm);
+  EXPECT_THAT(take_answers(), ElementsAre(FieldsAre(1, 1, Status::kVoided)));
+}
+
 TEST_F(RequestServerTest, ClosedSaleMayOfferUntilItsProposedTimerCommandIsApplied) {
   SaleServer& sale = *sales.find_sale(kSaleId);
   SaleRecord record = sale.get_record();
