@@ -6,10 +6,15 @@
 
 **Cause.** The empty replicas started while the old gateways still ran. They kept those gateways' watermark after the gateways had restarted, and also sent it down to the new ones. The new root took it for proof of lost commits.
 
-**Fix.** A node keeps only what it has seen in its parents' frames. A child's watermark counts, and travels upwards, only while that child is connected. The procedure now names the order of the restarts, since a gateway still learns from an old combiner.
+**Fix.** A node keeps only what it has seen in its parents' frames. A child's watermark counts, and travels upwards, only while that child is connected.
 
-**Rejected.** A check in `init` alone would have made the operator restart every replica a second time.
+**The first fix was incomplete.** It named an order for the restarts, and a second independent test found two ways past it. A restarted combiner relayed the old gateways' watermark, which its parents kept.
+Shards that lost their disks before the root learned it from the old root. `init` succeeded in both cases, and also when the only sale had been deleted.
+Running nodes pass the watermark on in both directions by design. The procedure now stops every node before it starts any, and `init` refuses while a
+reachable node has a watermark (`has_seen_root_commits` in its status).
+
+**Rejected.** Forgetting more of a watermark would weaken the detection of a restored root.
 
 **Cost.** A restarted node forgets what only a gateway that has since failed had told it. The shards' disks remember every block and admin action.
 
-**Test.** `test_init_refuses_empty_disks_until_no_node_knows_a_sale`.
+**Test.** `test_init_refuses_empty_disks_until_no_node_remembers_the_root`.

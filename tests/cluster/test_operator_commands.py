@@ -14,7 +14,7 @@ from threading import Thread
 
 import pytest
 
-from local_cluster import BINARY, run_tallytree, wait_until
+from local_cluster import BINARY, Cluster, run_tallytree, wait_until
 
 
 def test_init_waits_for_every_replica_and_is_repeatable(plan_cluster):
@@ -79,16 +79,21 @@ def test_init_refuses_an_empty_root_beside_initialized_shards(cluster):
     expect_init_refusal_after_disk_loss(cluster, root_nodes, "all root replicas are empty")
 
 
-def test_init_refuses_empty_disks_until_no_node_knows_a_sale(cluster):
-    cluster.claim_seat(cluster.create_sale(10), "fan")
+@pytest.mark.parametrize("is_sale_deleted, expected_error", [
+    (False, "knows a sale"), (True, "has seen a lost root's commits")])
+def test_init_refuses_empty_disks_until_no_node_remembers_the_root(
+        cluster: Cluster, is_sale_deleted: bool, expected_error: str) -> None:
+    sale = cluster.create_sale(1)
+    cluster.claim_seat(sale, "fan")
+    if is_sale_deleted:
+        cluster.run_command("sale", "delete", sale)
+        wait_until(lambda: not any(node["sale_count"] for node in cluster.run_json_command(
+            "status", check=False)["nodes"] if node["role"] != "shard"), "no node knows the sale")
     replicas = cluster.list_nodes("root") + cluster.list_nodes("shard")
-    expect_init_refusal_after_disk_loss(cluster, replicas, "knows a sale")
+    expect_init_refusal_after_disk_loss(cluster, replicas, expected_error)
 
-    for node_id in cluster.list_nodes("combiner") + cluster.list_nodes("gateway"):
-        cluster.kill_nodes(node_id)
-        cluster.start_nodes(node_id)
-    cluster.run_command("init")
-    cluster.wait_until_healthy()
+    cluster.kill_nodes(*cluster.nodes)
+    cluster.start_cluster()
     assert cluster.claim_seat(cluster.create_sale(10), "fan").body["seat"] == 1
 
 

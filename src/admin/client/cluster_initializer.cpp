@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 #include "server/config/leader_placement.h"
 
@@ -65,7 +66,7 @@ class Initializer {
       const std::string unreachable = describe_unreachable(reports);
       const bool is_blocked = is_empty(groups.front()) && !unreachable.empty();
       if (!is_blocked && is_empty(groups.front()) && created_groups_.empty()) {
-        check_no_known_sale();
+        check_no_known_commits();
       }
       return is_blocked ? unreachable : advance_group(groups.front());
     }
@@ -101,18 +102,19 @@ class Initializer {
     }
   }
 
-  // If every disk is lost, only the memory of the other nodes shows that the cluster has existed.
-  void check_no_known_sale() const {
-    std::vector<NodeId> ids = list_nodes(client_.get_cluster());
-    std::erase_if(ids, is_replica);
-    for (const NodeReport& report : poll_nodes(client_, ids)) {
-      const boost::json::value* sale_count = report.fields.if_contains("sale_count");
-      if (sale_count != nullptr && *sale_count != 0 && is_root_still_empty()) {
-        throw std::runtime_error(fmt::format(
-            "all root replicas are empty, but {} knows a sale; refusing to create the root again, "
-            "because that could sell seats twice",
-            format_node_id(report.id)));
-      }
+  // If every disk is lost, only the memory of the nodes shows that the cluster has existed. They
+  // pass it on to restarted neighbors, and a new root would take it for a loss of its own.
+  void check_no_known_commits() const {
+    const std::vector<NodeReport> reports = poll_nodes(client_, list_nodes(client_.get_cluster()));
+    const auto witness = std::ranges::max_element(reports, {}, [](const NodeReport& report) {
+      return std::pair(report.has_seen_root_commits, report.sale_count);
+    });
+    if (witness->has_seen_root_commits && is_root_still_empty()) {
+      throw std::runtime_error(fmt::format(
+          "all root replicas are empty, but {} {}; refusing to create the root again, because that "
+          "could sell seats twice. To start a new cluster, stop every node and then start them all",
+          format_node_id(witness->id),
+          witness->sale_count > 0 ? "knows a sale" : "has seen a lost root's commits"));
     }
   }
 

@@ -26,6 +26,7 @@ struct NodeReport {
   bool is_fenced = false;
   bool is_disk_stalled = false;
   bool has_lost_commits = false;
+  bool has_seen_root_commits = false;
   // The peers that the node dials and has no connection to.
   std::vector<NodeId> disconnected_peers;
   // On a leader: the replicas that healthy_replica_count omits.
@@ -33,6 +34,7 @@ struct NodeReport {
   std::uint64_t uptime_seconds = 0;
   std::uint64_t term = 0;
   std::uint64_t healthy_replica_count = 0;
+  std::uint64_t sale_count = 0;
   std::uint64_t failed_sale_count = 0;
   std::uint64_t removed_gateway_count = 0;
   // Both are 0 unless the node is a replica.

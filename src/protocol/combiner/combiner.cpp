@@ -85,6 +85,7 @@ bool Combiner::is_drained() const {
 NodeStatus Combiner::get_status() const {
   NodeStatus status = uplink_.get_status();
   status.is_ready = status.is_ready && !is_draining_;
+  status.has_watermark |= downlink_.get_watermark().is_ahead_of({});
   status.claims_received = claims_received_;
   status.filter_memory_size = filter_chunks_.get_memory_size();
   return status;

@@ -87,7 +87,9 @@ void ReplicaNode::begin_drain(TimePoint now) {
 
 NodeStatus ReplicaNode::get_status() const {
   const ReplicaStatus replica = replica_.get_status();
-  return {.is_ready = replica.is_ready, .replica = replica};
+  return {.is_ready = replica.is_ready,
+          .replica = replica,
+          .has_watermark = combiners_.get_watermark().is_ahead_of({})};
 }
 
 TimePoint ReplicaNode::flush_leader_policy(TimePoint now) {

@@ -59,7 +59,9 @@ void ShardNode::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
 
 NodeStatus ShardNode::get_status() const {
   NodeStatus status = ReplicaNode::get_status();
-  status.active_parents = root_.get_status().active_parents;
+  const NodeStatus uplink_status = root_.get_status();
+  status.active_parents = uplink_status.active_parents;
+  status.has_watermark |= uplink_status.has_watermark;
   status.pending_claims = leader_ ? leader_->get_waiting_claim_count() : 0;
   status.claims_received = claims_received_;
   status.filter_memory_size = leader_ ? leader_->get_filter_memory_size() : 0;

@@ -244,7 +244,9 @@ ParentLoad Uplink::get_parent_load() const {
 }
 
 NodeStatus Uplink::get_status() const {
-  NodeStatus status{.sale_count = directory_.get_live_count()};
+  NodeStatus status{
+      .sale_count = directory_.get_live_count(),
+      .has_watermark = directory_.get_version() > 0 || get_watermark().is_ahead_of({})};
   for (const Router::Parent& parent : router_.get_parents()) {
     if (parent.active_groups != 0 && sender_.is_enabled()) {
       status.active_parents.push_back(tunnels_.get_remote_id(parent.link.get_id()));

@@ -100,6 +100,8 @@ struct NodeStatus {
   std::uint64_t sale_count = 0;
   // On a root replica: the sales in state kFailed.
   std::uint64_t failed_sale_count = 0;
+  // This node or a child has a Watermark that a new root would take for proof of lost commits.
+  bool has_watermark = false;
   // On a gateway: some Raft group has been unreachable for longer than a failover takes.
   bool has_outage = false;
   // On a gateway: the claims that a WinnerFilter has answered.

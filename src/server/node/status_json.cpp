@@ -79,6 +79,7 @@ std::string format_status_json(const NodeSnapshot& snapshot) {
       {"filter_bytes", status.filter_memory_size},
       {"sale_count", status.sale_count},
       {"failed_sale_count", status.failed_sale_count},
+      {"has_seen_root_commits", status.has_watermark},
       {"stored_key_count", status.stored_key_count},
       {"gap_count", status.gap_count},
       {"messages_sent", snapshot.sent.frame_count},
