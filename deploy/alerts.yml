@@ -10,6 +10,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
           description: "Read the node's last log line, and restart it."
+      - alert: TallytreeNodeRestarting
+        # Each restart resets the `for` of the other alerts.
+        expr: changes(process_start_time_seconds{job="tallytree"}[5m]) > 3
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has restarted more than 3 times in 5 minutes."
+          description: "The node's log has the cause of each exit, such as a full disk."
       - alert: TallytreeNodeNotReady
         expr: tallytree_ready == 0
         for: 1m

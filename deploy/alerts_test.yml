@@ -122,6 +122,17 @@ tests:
         exp_samples:
           - {labels: '{group="root"}', value: 1}
 
+  - name: a node that keeps exiting between scrapes, and one that is restarted twice
+    interval: 15s
+    input_series:
+      - {series: 'process_start_time_seconds{job="tallytree",instance="a"}', values: 1x30 450 stale 480 495 stale 525+15x4}
+      - {series: 'process_start_time_seconds{job="tallytree",instance="b"}', values: 1x30 450x4 520x4}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TallytreeNodeRestarting",instance="a"}', value: 1}
+
   - name: sale alerts
     interval: 15s
     input_series:

@@ -6,7 +6,7 @@
 
 **Cause.** Only the [probe's memory](bug-intermittent-errors-pass-disk-probe.md) held an error, and only one of its own. Under load the log meets nearly every error first, and that ends the process.
 
-**Fix.** A store that fails with EIO creates the file `io-error`, and the next process's probe counts the minute from its time. The file is not synced, and a disk that refuses it leaves no mark; such a disk also fails the probe.
+**Fix.** A store that fails with a storage error creates the file `io-error`, and the next process's probe counts the minute from its time. The file is not synced, and a disk that refuses it leaves no mark; such a disk also fails the probe.
 
 **Cost.** None.
 

@@ -52,8 +52,7 @@ DiskProbe::DiskProbe(const std::filesystem::path& directory)
 
 void DiskProbe::record_fatal_error(const std::filesystem::path& directory,
                                    const std::exception& error) {
-  const auto* cause = dynamic_cast<const StorageError*>(&error);
-  if (cause == nullptr || cause->get_error_number() != EIO) {
+  if (dynamic_cast<const StorageError*>(&error) == nullptr) {
     return;
   }
   try {

@@ -15,7 +15,7 @@ class DiskProbe {
  public:
   explicit DiskProbe(const std::filesystem::path& directory);
 
-  // If `error` is a StorageError with EIO, leaves a mark in `directory`, so that the next process's
+  // If `error` is a StorageError, leaves a mark in `directory`, so that the next process's
   // probe reports it. Only logs a failure to do so.
   static void record_fatal_error(const std::filesystem::path& directory,
                                  const std::exception& error);

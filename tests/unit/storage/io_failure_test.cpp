@@ -108,6 +108,16 @@ TEST_F(IoFailureTest, DiskProbeOfTheNextProcessReportsAFailedSync) {
   EXPECT_FALSE(DiskProbe(directory).is_stalled(start_time));
 }
 
+TEST_F(IoFailureTest, DiskProbeOfTheNextProcessReportsAFullDisk) {
+  reopen_store(kOneSegment);
+  write_durably(create_append(1, 1, 1));
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  intercept_calls(SystemCall::kWrite, "log-0000000001", ENOSPC);
+  EXPECT_THROW(write_durably(create_append(2, 1, 1)), StorageError);
+  store.reset();
+  EXPECT_TRUE(DiskProbe(directory).is_stalled(start_time));
+}
+
 TEST_F(IoFailureTest, FullDiskDuringAnAppendKeepsTheDurableWrites) {
   reopen_store(kOneSegment);
   write_durably(create_append(1, 1, 1));
