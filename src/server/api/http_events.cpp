@@ -15,7 +15,7 @@ class SaleWatcher {
  public:
   // A final state is announced even if it precedes the subscription.
   explicit SaleWatcher(const SaleRecord& record)
-      : states_(record.state <= SaleState::kSealed ? record.state : SaleState::kOpen) {}
+      : states_(is_unfinished(get_seat_state(record)) ? record.state : SaleState::kOpen) {}
 
   // Returns an empty string if the change is not visible to clients.
   Bytes format_events(const SaleRecord& record) {
@@ -24,7 +24,7 @@ class SaleWatcher {
       text += format_state_event(record, state);
     }
     if (states_.take_pause_change(record)) {
-      text += format_pause_event(record.name, record.id, StateWatcher::get_announced_state(record),
+      text += format_pause_event(record.name, record.id, states_.get_announced_state(),
                                  states_.is_holds_paused());
     }
     if (offers_.take_new_offers(record) && record.state != SaleState::kDeleted) {

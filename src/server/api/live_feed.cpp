@@ -50,7 +50,6 @@ class LiveFeed::EventBatch {
 
 void LiveFeed::Sale::update_record(const SaleRecord& record) {
   id = record.id;
-  state = StateWatcher::get_announced_state(record);
   has_alarm_fired = record.has_alarm_fired;
   const SeatCount new_capacity = record.settings.capacity;
   const SeatCount new_granted = std::max(
@@ -69,12 +68,13 @@ void LiveFeed::Sale::update_record(const SaleRecord& record) {
 
 void LiveFeed::Sale::append_event(std::string_view name, std::optional<SaleState> new_state,
                                   Bytes& output) const {
-  const std::string_view state_name = format_sale_state(new_state.value_or(state));
+  const SaleState state = new_state.value_or(watcher.get_announced_state());
+  const std::string_view state_name = format_sale_state(state);
   TextBuffer<256> buffer;
   buffer << "event: " << (new_state ? state_name : "remaining") << "\ndata: {\"sale\":\"" << name
          << R"(","sale_id":)" << id.get_value() << R"(,"state":")" << state_name << "\"";
   // The record of a sale that is long deleted lacks its settings.
-  if (new_state.value_or(state) != SaleState::kDeleted && capacity != 0) {
+  if (state != SaleState::kDeleted && capacity != 0) {
     buffer << R"(,"capacity":)" << capacity << R"(,"remaining":)" << get_remaining();
   }
   buffer << "}\n\n";
@@ -181,8 +181,8 @@ bool LiveFeed::apply_changes(EventBatch& events) {
       sale.has_new_count = false;
     }
     if (sale.watcher.take_pause_change(record)) {
-      events.begin_sale(record.name) +=
-          format_pause_event(record.name, sale.id, sale.state, sale.watcher.is_holds_paused());
+      events.begin_sale(record.name) += format_pause_event(
+          record.name, sale.id, sale.watcher.get_announced_state(), sale.watcher.is_holds_paused());
     }
     if (record.state == SaleState::kDeleted) {
       sales_.erase(entry);
@@ -238,12 +238,13 @@ Bytes LiveFeed::format_snapshot(std::string_view prefix) const {
   Bytes text;
   for (auto [entry, end] = find_prefix_range(sales_, prefix); entry != end; ++entry) {
     const auto& [name, sale] = *entry;
-    if (sale.has_alarm_fired && sale.state != SaleState::kSoldOut) {
+    const SaleState state = sale.watcher.get_announced_state();
+    if (sale.has_alarm_fired && state != SaleState::kSoldOut) {
       sale.append_event(name, SaleState::kSoldOut, text);
     }
-    sale.append_event(name, sale.state, text);
+    sale.append_event(name, state, text);
     if (sale.watcher.is_holds_paused()) {
-      text += format_pause_event(name, sale.id, sale.state, true);
+      text += format_pause_event(name, sale.id, state, true);
     }
     sale.append_offered_event(name, text);
   }

@@ -57,7 +57,6 @@ class LiveFeed {
 
     SaleId id = 0;
     StateWatcher watcher;
-    SaleState state = SaleState::kOpen;
     bool has_alarm_fired = false;
     SeatCount capacity = 0;
     SeatCount granted = 0;

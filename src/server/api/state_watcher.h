@@ -15,10 +15,8 @@ class StateWatcher {
   explicit StateWatcher(std::optional<SaleState> known_state = std::nullopt)
       : state_(known_state) {}
 
-  // A close between the last seat and the alarm is announced after the alarm.
-  [[nodiscard]] static SaleState get_announced_state(const SaleRecord& record) {
-    return is_alarm_pending(record) ? SaleState::kSealed : get_seat_state(record);
-  }
+  // Must follow list_new_states.
+  [[nodiscard]] SaleState get_announced_state() const { return state_.value_or(SaleState::kOpen); }
   [[nodiscard]] bool is_outdated(const SaleRecord& record) const {
     return record.version < version_;
   }
@@ -32,7 +30,10 @@ class StateWatcher {
     if (record.has_alarm_fired && !std::exchange(has_alarm_fired_, true)) {
       state_ = states.emplace_back(SaleState::kSoldOut);
     }
-    if (const SaleState state = get_announced_state(record);
+    // Between the last seat and the alarm, a close is not announced yet, and a pause does not end.
+    const SaleState pending_state =
+        state_ == SaleState::kPaused ? SaleState::kPaused : SaleState::kSealed;
+    if (const SaleState state = is_alarm_pending(record) ? pending_state : get_seat_state(record);
         !state_ || format_sale_state(state) != format_sale_state(*state_)) {
       state_ = states.emplace_back(state);
     }
@@ -43,7 +44,7 @@ class StateWatcher {
     if (is_outdated(record) || record.state >= SaleState::kDeleted) {
       return false;
     }
-    const bool is_paused = record.paused_at && get_seat_state(record) != SaleState::kPaused;
+    const bool is_paused = record.paused_at && state_ != SaleState::kPaused;
     return std::exchange(is_holds_paused_, is_paused) != is_paused;
   }
   // Returns whether the sale has a pause that its state does not show, after the last seat or the

@@ -235,6 +235,20 @@ TEST_F(HttpApiTest, PauseOfHoldsShowsNoCloseBeforeTheAlarm) {
               AllOf(HasSubstr("event: holds_paused"), HasSubstr(R"("state":"open")")));
 }
 
+TEST_F(HttpApiTest, PausedSaleDoesNotOpenBetweenItsLastSeatAndTheAlarm) {
+  change_sale(SaleState::kPaused);
+  TestClient client = open_confirmed_event_stream();
+  client.receive_until(": state paused\n\n\r\n");
+  port.sales["show"].has_granted_last_seat = true;
+  port.sales["show"].paused_at = 1;
+  change_sale(SaleState::kSealed);
+  port.sales["show"].has_alarm_fired = true;
+  change_sale(SaleState::kSoldOut);
+  EXPECT_THAT(client.receive_until("}\n"), HasSubstr("event: sold_out"));
+  EXPECT_THAT(client.receive_until("}\n"),
+              AllOf(HasSubstr("event: holds_paused"), HasSubstr(R"("state":"sold_out")")));
+}
+
 TEST_F(HttpApiTest, AnnouncesAlarmWhoseStateWasSkipped) {
   change_sale(SaleState::kOpen);
   TestClient client = open_confirmed_event_stream();
