@@ -118,6 +118,7 @@ TimePoint RootLeader::flush(TimePoint now) {
     return std::min(settlements_.get_deadline(), loss_detector_.get_deadline());
   }
   release_withheld_blocks();
+  propose_empty_cut();
   sync_requests_.release_confirmed([this](const Origin& origin) {
     answer_with_version(origin,
                         {loss_detector_.has_lost_commits() ? Status::kDataLoss : Status::kOk});
@@ -251,11 +252,8 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
   } else if (const auto* returns = std::get_if<ReturnReport>(&message)) {
     transfers_.handle_report(shard, *returns);
   } else if (const auto* changes = std::get_if<ChangeReport>(&message)) {
-    // The empty cut raises the Watermark, which reveals a loss of the change by both groups. During
-    // the check it could conceal a lost cut.
-    if (!changes->changes.empty() && !loss_detector_.is_checking()) {
-      propose_command(CutCommand{});
-    }
+    needs_empty_cut_ = needs_empty_cut_ || !changes->changes.empty();
+    propose_empty_cut();
     const RootCommand command = ChangeCommand{shard, changes->changes};
     proposed_changes_.push_back(
         {context_.replica.propose_command(encode(command)), shard, changes->number});
@@ -378,6 +376,13 @@ void RootLeader::propose_detected_loss() {
   // Only after that command does a change get a version that every child accepts.
   for (const SaleId sale_id : loss_detector_.take_contradicted_sales()) {
     stop_finished_sale(sale_id);
+  }
+}
+
+void RootLeader::propose_empty_cut() {
+  // During the check it could conceal a lost cut.
+  if (!loss_detector_.is_checking() && std::exchange(needs_empty_cut_, false)) {
+    propose_command(CutCommand{});
   }
 }
 

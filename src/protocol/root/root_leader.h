@@ -101,6 +101,8 @@ class RootLeader final : private RootObserver {
   void propose_detected_loss();
   // Precondition: the LossDetector is not checking.
   void release_withheld_blocks();
+  // Raises the Watermark after a ChangeReport, which reveals a loss of that change by both groups.
+  void propose_empty_cut();
   // A FailDirectoryCommand stops only the unfinished sales.
   void stop_finished_sale(SaleId sale_id);
   void start_reads(TimePoint now);
@@ -136,6 +138,7 @@ class RootLeader final : private RootObserver {
   std::vector<std::pair<std::uint8_t, SaleBlock>> withheld_blocks_;
   // Those of this term's LossReports. A shard also reports a block that differs from its own.
   std::set<SaleId> lost_sales_;
+  bool needs_empty_cut_ = false;
   std::uint32_t cut_count_ = 0;
   std::uint8_t used_shard_count_ = 0;
   std::vector<SaleId> sealed_sales_;

@@ -61,6 +61,18 @@ TEST_F(RestoredShardTest, GatewayRevealsAConfirmationThatTheRootHasLostToo) {
   EXPECT_EQ(cluster.run_operation(ReadSale{"sale"}).status, Status::kDataLoss);
 }
 
+TEST_F(RestoredShardTest, GatewayRevealsAConfirmationThatTheRootLoggedDuringItsCheck) {
+  cluster.back_up_disks(Role::kRoot);
+  cluster.cut_root_links();
+  measure_latency(confirmation);
+  // The shard reports the confirmation when it joins the restarted root.
+  cluster.restart_nodes(true, false);
+  cluster.run_for(3s);
+  cluster.restart_nodes(true);
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.run_operation(ReadSale{"sale"}).status, Status::kDataLoss);
+}
+
 // An expected failure; see the known issues in README.md.
 TEST_F(RestoredShardTest, ConfirmationThatBothGroupsLoseStopsTheSaleAfterEveryNodeHasRestarted) {
   cluster.back_up_disks(Role::kRoot);

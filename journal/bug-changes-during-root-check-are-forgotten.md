@@ -1,0 +1,17 @@
+# Confirmations that a restarted root had logged were forgotten unnoticed (partly fixed)
+
+**Found by** an independent model-run test of restored disks.
+
+**Symptom.** The root restarted while one shard was down, and logged the other shard's confirmations. Both groups were then restored from a copy. The gateway kept running, yet no sale stopped, and the confirmed seats expired.
+
+**Cause.** An [empty cut](bug-forgotten-confirmations-and-voids.md) shows a change to the running nodes. The root omits it while it checks its log, and did not propose it afterwards.
+
+**Fix.** The root proposes that cut when the check ends.
+
+**What remains.** A loss before the check has ended stays unnoticed. A fix needs a count of changes in the `Watermark`, and so another wire format. It was not built.
+
+**Rejected.** A cut during the check could conceal a lost one.
+
+**Cost.** One entry after a restart of the root.
+
+**Test.** `RestoredShardTest.GatewayRevealsAConfirmationThatTheRootLoggedDuringItsCheck`. `test_loss_of_a_confirmation_by_both_groups_stops_the_sale` shows the rest, and is expected to fail.

@@ -1,0 +1,68 @@
+"""A root that has restarted, and that waits for a stopped shard to verify its log."""
+
+import shutil
+import time
+
+import pytest
+
+from known_issues import PlanCluster, expect_failure, start_small_cluster
+from local_cluster import Cluster, Response, wait_until
+
+KEYS = [f"key-{index}" for index in range(40)]
+
+
+@pytest.fixture
+def cluster(plan_cluster: PlanCluster) -> Cluster:
+    return start_small_cluster(plan_cluster, shards=2)
+
+
+@pytest.fixture
+def sale(cluster: Cluster) -> str:
+    name: str = cluster.create_sale(100, hold_seconds=3600, waitlist_capacity=5)
+    cluster.claim_seats(name, KEYS)
+    return name
+
+
+def list_replicas(cluster: Cluster, *groups: str) -> list[str]:
+    return [node_id for node_id in cluster.nodes if node_id.startswith(groups)]
+
+
+def start_without_second_shard(cluster: Cluster, sale: str) -> tuple[str, Response]:
+    """Starts the stopped replicas. Returns a key of the first shard, and its lookup."""
+    def find_served_key() -> tuple[str, Response] | None:
+        lookups = ((key, cluster.send_request("GET", f"/v1/sales/{sale}/claims/{key}"))
+                   for key in KEYS)
+        return next(((key, lookup) for key, lookup in lookups if lookup.status == 200), None)
+
+    cluster.start_nodes(*list_replicas(cluster, "root", "shard-0"))
+    result: tuple[str, Response] = wait_until(find_served_key, "the first shard answers")
+    return result
+
+
+@expect_failure("holds and offers run while nobody can subscribe or pause")
+def test_sale_whose_holds_run_accepts_a_subscriber(cluster: Cluster, sale: str) -> None:
+    cluster.kill_nodes(*list_replicas(cluster, "root", "shard"))
+    start_without_second_shard(cluster, sale)
+    assert cluster.send_request("HEAD", f"/v1/sales/{sale}/events").status == 200
+
+
+@expect_failure("no running node has seen a change that the root logs during its check")
+def test_loss_of_a_confirmation_by_both_groups_stops_the_sale(cluster: Cluster, sale: str) -> None:
+    restored_nodes = list_replicas(cluster, "root", "shard-0")
+    directories = [cluster.get_data_directory(node_id) for node_id in restored_nodes]
+    cluster.kill_nodes(*list_replicas(cluster, "root", "shard"))
+    for directory in directories:
+        shutil.copytree(directory, directory.with_suffix(".copy"))
+    key, lookup = start_without_second_shard(cluster, sale)
+    confirmation = cluster.send_with_retries("POST", f"/v1/sales/{sale}/claims/{key}/confirm",
+                                             {"expires_at": lookup.body["expires_at"]})
+    if confirmation.status != 200:
+        pytest.fail(f"the confirmation got {confirmation.body}")
+    time.sleep(0.5)
+
+    cluster.kill_nodes(*restored_nodes)
+    for directory in directories:
+        shutil.rmtree(directory)
+        directory.with_suffix(".copy").rename(directory)
+    cluster.start_nodes(*list_replicas(cluster, "root", "shard"))
+    assert cluster.send_with_retries("GET", f"/v1/sales/{sale}").status == 500
