@@ -2,6 +2,7 @@
 
 import ctypes
 import http.client
+import math
 import signal
 import socket
 import struct
@@ -15,6 +16,7 @@ from pathlib import Path
 
 import pytest
 
+from known_issues import PlanCluster, start_small_cluster
 from local_cluster import TIMEOUT_SECONDS, Cluster, generate_loopback_address, wait_until
 from proxies import Address, run_haproxy_example, run_nginx_example
 
@@ -166,6 +168,17 @@ def test_nginx_does_not_prefer_a_gateway_without_event_streams(deployment: Deplo
         assert 200 in send_requests("/sale")
 
 
+@pytest.mark.parametrize("is_budget_spent", [False, True])
+def test_nginx_opens_an_event_stream_at_a_gateway_that_is_not_cut_off(
+        deployment: Deployment, is_budget_spent: bool) -> None:
+    deployment.gateways[0].status = 503
+    for gateway in deployment.gateways:
+        gateway.is_budget_spent = is_budget_spent
+    with deployment.run_nginx(), ExitStack() as responses:
+        assert {responses.enter_context(deployment.send_request("GET", "/v1/events")).status
+                for _ in range(20)} == {200}
+
+
 def test_event_streams_do_not_keep_nginx_from_a_restarted_gateway(deployment: Deployment) -> None:
     with deployment.run_nginx():
         deployment.gateways[0].stop_server()
@@ -250,3 +263,42 @@ def test_haproxy_ends_resp_connections_of_unready_but_not_draining_gateways(
         cluster.kill_nodes(*cluster.list_nodes("combiner"))
         wait_until(lambda: not any(map(is_served, new_connections)),
                    "HAProxy ends the connections of gateway-1", timeout=20)
+
+
+def test_haproxy_uses_a_draining_gateway_if_no_other_is_ready(plan_cluster: PlanCluster) -> None:
+    cluster = plan_cluster("--combiners", 0, gateways=2, shards=1)
+    cluster.config_path.write_text("drain_period_ms = 60000\n" + cluster.config_path.read_text())
+    cluster.start_cluster()
+    gateways = [(cluster.get_address(node_id), cluster.get_address(node_id, "resp_port"))
+                for node_id in cluster.list_nodes("gateway")]
+    http_address, resp_address = (cluster.host, 5080), (cluster.host, 5379)
+    with run_haproxy_example(gateways, http_address, resp_address):
+        cluster.kill_nodes("gateway-0")
+        cluster.send_signal(signal.SIGTERM, "gateway-1")
+        # Longer than the four failed checks that mark a gateway as down.
+        time.sleep(3)
+        assert cluster.send_request("GET", "/v1/status", address=http_address).status == 200
+        with socket.create_connection(resp_address, TIMEOUT_SECONDS) as connection:
+            connection.sendall(f"AUTH {cluster.read_token('client')}\r\n".encode())
+            assert connection.recv(64) == b"+OK\r\n"
+        cluster.kill_nodes("gateway-1")
+
+
+def test_haproxy_does_not_hold_an_event(plan_cluster: PlanCluster) -> None:
+    cluster = start_small_cluster(plan_cluster)
+    sale = cluster.create_sale(1)
+    # After the alarm, a new stream needs no request to the root.
+    cluster.claim_seat(sale, "winner")
+    gateway = (cluster.get_address("gateway-0"), cluster.get_address("gateway-0", "resp_port"))
+    address = (cluster.host, 5080)
+
+    def measure_event_delay() -> float:
+        with closing(http.client.HTTPConnection(*address, timeout=TIMEOUT_SECONDS)) as connection:
+            start_time = time.monotonic()
+            connection.request("GET", f"/v1/sales/{sale}/events",
+                               headers={"Authorization": f"Bearer {cluster.read_token('client')}"})
+            is_stream = connection.getresponse().readline().startswith(b": state")
+            return time.monotonic() - start_time if is_stream else math.inf
+
+    with run_haproxy_example([gateway] * 2, address, (cluster.host, 5379)):
+        wait_until(lambda: measure_event_delay() < 0.15, "an event takes under 150 ms", timeout=20)
