@@ -18,7 +18,7 @@ short heartbeats from the same `Gateway-Instance` goes silent.
 | | 8,000 | 0.95 |
 | Short heartbeats for 1,000 streams | 6,000 | 0.21 |
 
-**Cost.** A stream beyond the first 1,000 whose process has no stream with short heartbeats relies on probes, and behind a shared URL leaves a paused gateway after 3 s.
+**Cost.** A stream beyond the first 1,000 [needs one with short heartbeats](bug-long-heartbeats-outlast-short-ones.md) at its process.
 It infers a missed `holds_resumed` after 2 s instead of 250 ms.
 
 **Limit.** A reconnection over TLS took 2 to 4 ms of CPU time, so 3,000 still need about 10 s after an outage, and over 20 s with half a core.

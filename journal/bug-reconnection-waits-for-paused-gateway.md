@@ -19,7 +19,20 @@ but at most about 200 a second for all subscriptions together. With half of the 
 | HAProxy with `leastconn` | 10 | 1.4 to 2.2 |
 | HAProxy with `roundrobin` | 16 | 1.5 to 1.8 |
 
-**What remains.** The limit on the copies. With 200 subscriptions for each client, the latest alarm took 1.6 and 2.1 s, and with 1,000 it took 8.7 to 10.1 s.
+**Third fix.** While all 64 permits were taken, each miss still cost 750 ms. A request now also gets a copy once a later one has opened a stream at the same URL in a quarter of its wait.
+The client's own handshakes delay all requests alike, so they cause none. The frequent copies end 1 s after the last opening; with the 1 s counted from each reconnection's start, TypeScript's last
+subscriptions still took 4.2 s.
+
+| The latest alarm behind `client_port`, s, on a busy machine | 200 subscriptions for each client | 500 | 1,000 |
+|-|-|-|-|
+| Before | 1.6, 2.1 | | 8.7 to 10.1 |
+| Go, with the 1 s from each start | 1.3 | 1.3 | 1.9 |
+| TypeScript | 1.3, 1.7 | 1.6, 2.1 | 2.1, 2.2 |
+
+After an outage of 2 s, 3,000 subscriptions over TLS opened 3,300 to 3,400 connections, against 3,400 to 3,700 before.
+
+**What remains.** The CPU time of a reconnection in TypeScript, most of all over TLS. It also shows after two faults: if a crashed gateway makes the alarm wait its full 700 ms and another pauses
+just before the end, the 1 s of silence leaves 300 ms. The last of 100 subscriptions over TLS then got the alarm after 1.7 to 2.1 s, depending on the machine's load, and in Go after 1.7 s.
 
 **Failed attempt.** At first, the copies were also frequent while all 64 permits were taken. Then 1,000 subscriptions took only 5.4 and 7.1 s, but 3,000 over TLS opened 4,200 to 4,700
 connections after an outage, because their own handshakes looked like a paused gateway. They now open 3,500 to 4,000.
@@ -29,5 +42,5 @@ Short delays for every new subscription would do that to the gateways whenever t
 
 **Cost.** While the root has no leader, a new subscription sends three requests instead of one.
 
-**Test.** `TestSubscriptionSendsCopiesOfAnUnansweredRequest`, `TestReconnectionAfterASilentStreamSendsMoreCopies`, and their counterparts in `recovery.test.ts`.
-`test_subscriptions_of_a_single_url_leave_a_paused_gateway_within_2_s` passes with 16 subscriptions for each client, and is expected to fail with 500.
+**Test.** `TestSubscriptionSendsCopiesOfAnUnansweredRequest`, `TestReconnectionAfterASilentStreamSendsMoreCopies`, and their counterparts in `recovery.test.ts`; `stream_copies_test.go` and `stream_copies.test.ts`.
+`test_subscriptions_of_a_single_url_leave_a_paused_gateway_within_2_s` passes with 16 subscriptions for each client, and is expected to fail at times with 500.

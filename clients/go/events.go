@@ -21,10 +21,6 @@ const (
 	heartbeatTimeout = time.Second
 	// Above the 15 s between the heartbeats of any other stream.
 	streamTimeout = 20 * time.Second
-	// After a silent stream, a reconnection sends its copies more often for this long.
-	searchDuration = time.Second
-	// Between such copies of all subscriptions together, which limits the rate of handshakes.
-	searchCopyInterval = 5 * time.Millisecond
 
 	// The types of the internal events for the start of a stream, and for an empty comment.
 	streamStartType = ":start"
@@ -125,16 +121,17 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 	permits := c.attemptLimits.selectSemaphore("subscribe", false)
 	hasSilentGateway := false
 	for permits.acquirePermit(ctx) {
-		hasStarted, startTime := false, time.Now()
-		getCopyDelay := func() time.Duration {
-			// Without a free permit, the delay can be that of this client's own handshakes.
-			if count := len(permits); hasSilentGateway && count < cap(permits) && time.Since(startTime) < searchDuration {
-				return clampDuration(time.Duration(count)*searchCopyInterval, minProbeTimeout, hedgeDelay)
-			}
-			return hedgeDelay
+		hasStarted := false
+		var searchStartTime time.Time
+		if hasSilentGateway {
+			searchStartTime = time.Now()
+		}
+		isCopyOverdue := func(copyStartTime time.Time) bool {
+			return pendingCopy{startTime: copyStartTime, searchStartTime: searchStartTime,
+				openingCount: len(permits), lastOpening: target.lastStreamOpening.Load()}.isOverdue(time.Now())
 		}
 		target, _ = c.gateways.selectGateway(target)
-		err := c.gateways.readStream(ctx, target, message, getCopyDelay, func(event Event) bool {
+		err := c.gateways.readStream(ctx, target, message, isCopyOverdue, func(event Event) bool {
 			if event.Type == streamStartType {
 				hasStarted = true
 				permits.releasePermit()
@@ -164,10 +161,10 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 	return c.checkContext(parent)
 }
 
-// openStream sends a copy of message after each result of getCopyDelay, and returns the first
+// openStream sends a copy of message whenever the last one is overdue, and returns the first
 // response. Behind a proxy or a shared port, a paused gateway passes probes and can get any copy.
 func (p *gatewayPool) openStream(ctx context.Context, target *gateway, message request,
-	getCopyDelay func() time.Duration) (*http.Response, error) {
+	isCopyOverdue func(startTime time.Time) bool) (*http.Response, error) {
 	type result struct {
 		index int
 		reply *http.Response
@@ -175,17 +172,23 @@ func (p *gatewayPool) openStream(ctx context.Context, target *gateway, message r
 	}
 	results := make(chan result, searchDuration/minProbeTimeout+attemptTimeout/hedgeDelay)
 	var cancels []context.CancelFunc
+	var lastStartTime time.Time
 	for {
-		if index := len(cancels); index < cap(results) {
+		if index := len(cancels); index == 0 || index < cap(results) && isCopyOverdue(lastStartTime) {
+			startTime := time.Now()
+			lastStartTime = startTime
 			copyContext, cancel := context.WithCancel(ctx)
 			cancels = append(cancels, cancel)
 			go func() {
 				reply, err := p.openResponse(copyContext, target, message)
+				if err == nil && reply.StatusCode == http.StatusOK {
+					target.lastStreamOpening.Store(&streamOpening{startTime, time.Since(startTime)})
+				}
 				results <- result{index, reply, err}
 			}()
 		}
 		select {
-		case <-time.After(getCopyDelay()):
+		case <-time.After(minProbeTimeout):
 		case first := <-results:
 			for index, cancel := range cancels {
 				if index != first.index {
@@ -199,7 +202,7 @@ func (p *gatewayPool) openStream(ctx context.Context, target *gateway, message r
 
 // readStream returns nil once handle returns false.
 func (p *gatewayPool) readStream(parent context.Context, target *gateway, message request,
-	getCopyDelay func() time.Duration, handle func(Event) bool) error {
+	isCopyOverdue func(startTime time.Time) bool, handle func(Event) bool) error {
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	// A silent gateway closes no connection, so without heartbeats only probes detect it. With them,
@@ -210,16 +213,20 @@ func (p *gatewayPool) readStream(parent context.Context, target *gateway, messag
 		defer cancel()
 		for sleepFor(ctx, minProbeTimeout) {
 			health, instance := p.checkHealth(target, backgroundProbeInterval), heartbeatInstance.Load()
-			if health != ready && (instance == nil || health == unready && p.isInstanceUnready(target, *instance)) {
-				if _, otherHealth := p.selectGateway(target); otherHealth < health || health == unreachable {
-					return
-				}
+			if health == ready || instance != nil && health == silent {
+				continue
+			}
+			_, otherHealth := p.selectGateway(target)
+			isOtherHealthier := otherHealth < health
+			if instance == nil && (isOtherHealthier || health == unreachable) ||
+				instance != nil && isOtherHealthier && (p.isInstanceUnready(target, *instance) || p.checkOutage(target)) {
+				return
 			}
 		}
 	}()
 	idleTimer := time.AfterFunc(attemptTimeout, cancel)
 	defer idleTimer.Stop()
-	reply, err := p.openStream(ctx, target, message, getCopyDelay)
+	reply, err := p.openStream(ctx, target, message, isCopyOverdue)
 	if err != nil {
 		return &transientError{cause: err}
 	}

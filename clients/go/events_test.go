@@ -123,7 +123,7 @@ func TestStreamWithHeartbeatsEndsOnlyIfItsOwnProcessIsUnready(t *testing.T) {
 		for hasStarted := false; !hasStarted && ctx.Err() == nil; {
 			var endTime time.Time
 			err = pool.readStream(ctx, pool.gateways[0], request{method: http.MethodGet, path: "/v1/events"},
-				func() time.Duration { return hedgeDelay }, func(Event) bool {
+				func(time.Time) bool { return false }, func(Event) bool {
 					hasStarted = true
 					f.gateways[0].probeStatus.Store(503)
 					if !pool.isInstanceUnready(pool.gateways[0], "probed") {

@@ -24,8 +24,9 @@ type gatewayPool struct {
 	gateways      []*gateway
 	instances     instanceMonitors
 
-	mutex     sync.Mutex
-	nextIndex int
+	mutex               sync.Mutex
+	nextIndex           int
+	connectionCheckTime time.Time
 }
 
 func newGatewayPool(lifetime context.Context, config Config) (*gatewayPool, error) {
@@ -82,6 +83,9 @@ func (p *gatewayPool) startProbeIfDue(target *gateway, now time.Time, interval t
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
 			target.endProbe(time.Now(), reply)
+			if target.observedHealth == unready {
+				p.closeStaleConnectionsIfDue(time.Now())
+			}
 		}()
 	}
 }

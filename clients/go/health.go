@@ -2,6 +2,7 @@ package tallytree
 
 import (
 	"net/http"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,17 +31,21 @@ const (
 
 // gateway is the failure detector of one URL. Probes distinguish a silent gateway from a slow
 // cluster, to which copies of late requests would only add load. The pool's mutex guards the
-// fields other than url and host.
+// fields other than url, host and lastStreamOpening.
 type gateway struct {
-	url, host     string
-	inFlightCount int
+	url, host         string
+	inFlightCount     int
+	lastStreamOpening atomic.Pointer[streamOpening]
 
 	// observedHealth ignores the pending probe.
 	observedHealth health
 	// probedInstance names the process that answered the last probe, if that one was unready.
 	probedInstance string
-	isProbing      bool
-	probeStartTime time.Time
+	// hasNoReadyGateway is the result of the last probes on new connections since it was last ready.
+	hasNoReadyGateway bool
+	outageCheckTime   time.Time
+	isProbing         bool
+	probeStartTime    time.Time
 	// The time of the last reply or failed probe.
 	contactTime time.Time
 	// The smoothed latency of probes and its mean deviation, as in RFC 6298.
@@ -75,6 +80,7 @@ func (g *gateway) beginProbe(now time.Time, interval time.Duration) bool {
 func (g *gateway) endProbe(now time.Time, reply response) {
 	g.isProbing, g.contactTime, g.observedHealth = false, now, reply.classifyHealth()
 	g.probedInstance = reply.instance
+	g.hasNoReadyGateway = g.hasNoReadyGateway && g.observedHealth != ready
 	if g.observedHealth <= unready {
 		// The limit keeps one pause of the gateway from delaying the detection of the next.
 		sample := clampDuration(now.Sub(g.probeStartTime), 0, 2*g.computeProbeTimeout())

@@ -21,6 +21,8 @@ type mockGateway struct {
 	requests chan *mockRequest
 	// probeStatus is the status of probes; with 0 they get no reply.
 	probeStatus atomic.Int32
+	// With hasManyProcesses, the probes of each connection name another process.
+	hasManyProcesses atomic.Bool
 }
 
 type mockRequest struct {
@@ -39,6 +41,9 @@ func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, message *http.Reques
 	if message.URL.Path == probeRequest.path {
 		if status := g.probeStatus.Load(); status != 0 {
 			writer.Header().Set(instanceHeader, "probed")
+			if g.hasManyProcesses.Load() {
+				writer.Header().Set(instanceHeader, message.RemoteAddr)
+			}
 			writer.WriteHeader(int(status))
 		} else {
 			<-message.Context().Done()

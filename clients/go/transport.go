@@ -70,8 +70,9 @@ func isCertificateError(err error) bool {
 }
 
 func newTransport(config *tls.Config) *http.Transport {
+	dialer := &hostDialer{dialer: net.Dialer{Timeout: attemptTimeout}}
 	return &http.Transport{
-		DialContext:         waitForDescriptors((&hostDialer{dialer: net.Dialer{Timeout: attemptTimeout}}).dialHost),
+		DialContext:         waitForDescriptors(rotateAddresses(dialer.dialHost)),
 		TLSClientConfig:     config.Clone(),
 		TLSHandshakeTimeout: attemptTimeout,
 		MaxIdleConnsPerHost: 1024,

@@ -89,7 +89,7 @@ def test_subscriptions_beyond_the_heartbeat_budget_leave_a_paused_gateway(
 
 @pytest.mark.exclusive
 @pytest.mark.parametrize("count_per_client", [16, pytest.param(500, marks=expect_failure(
-    "a client moves about 60 subscriptions a second from a paused gateway", is_strict=False))])
+    "a TypeScript client reconnects only hundreds of subscriptions a second", is_strict=False))])
 def test_subscriptions_of_a_single_url_leave_a_paused_gateway_within_2_s(
         cluster: Cluster, connect_client: Callable[..., Driver],  # noqa: F811
         count_per_client: int) -> None:

@@ -2,12 +2,13 @@ import type { IncomingMessage, OutgoingHttpHeaders } from "node:http";
 
 import { MAX_ATTEMPT_COUNT } from "./attempt_limits.js";
 import { AbortScope, addAbortListener } from "./cancellation.js";
-import { type GatewayPool, HEDGE_DELAY_MS } from "./gateways.js";
+import type { GatewayPool } from "./gateways.js";
 import { type Gateway, Health, MIN_PROBE_TIMEOUT_MS } from "./health.js";
 import { SILENCE_TIMEOUT_MS, startSilenceTimer } from "./instance_monitor.js";
 import { convertFields, type Fields } from "./results.js";
 import { waitBeforeRetry } from "./retry.js";
-import { type MonitoredStream, SILENCE } from "./stream_monitor.js";
+import { isCopyOverdue } from "./stream_copies.js";
+import { type MonitoredStream, PROMOTION, SILENCE } from "./stream_monitor.js";
 import {
   getInstance,
   parseObject,
@@ -25,10 +26,6 @@ const LONG_HEARTBEAT_INTERVAL_MS = "2000";
 const HEARTBEAT_TEXT = ":\n\n";
 /** Above the 15 s between the heartbeats of a stream whose response does not confirm that interval. */
 const STREAM_TIMEOUT_MS = 20_000;
-/** After a silent stream, a reconnection sends its copies more often for this long. */
-const SEARCH_DURATION_MS = 1000;
-/** Between such copies of all subscriptions together, which limits the rate of handshakes. */
-const SEARCH_COPY_INTERVAL_MS = 5;
 
 /** The internal events for the start of a stream, and for an empty comment. */
 const STREAM_START: Fields = {};
@@ -132,24 +129,42 @@ async function acceptStream(stream: IncomingMessage): Promise<Response> {
  */
 function openStream(
   pool: GatewayPool,
-  url: string,
+  target: Gateway,
   request: Request,
   signal: AbortSignal,
   hasSilentGateway: boolean,
 ) {
   const permits = pool.attemptLimits.subscriptions;
-  const searchEndTime = hasSilentGateway ? performance.now() + SEARCH_DURATION_MS : 0;
+  const searchStartTime = hasSilentGateway ? performance.now() : undefined;
   const scope = new AbortScope(signal);
   let isDecided = false;
   return new Promise<Response>((resolve) => {
     let timer: NodeJS.Timeout;
+    const checkCopy = (startTime: number) => {
+      const copy = {
+        startTime,
+        searchStartTime,
+        openingCount: MAX_ATTEMPT_COUNT - permits.getFreePermitCount(),
+        lastOpening: target.lastStreamOpening,
+      };
+      if (isCopyOverdue(copy, performance.now())) {
+        void sendCopy();
+      } else {
+        timer = setTimeout(checkCopy, MIN_PROBE_TIMEOUT_MS, startTime);
+      }
+    };
     const sendCopy = async () => {
-      const openingCount = MAX_ATTEMPT_COUNT - permits.getFreePermitCount();
-      const searchDelayMs = Math.max(MIN_PROBE_TIMEOUT_MS, openingCount * SEARCH_COPY_INTERVAL_MS);
-      // Without a free permit, the delay can be that of this client's own handshakes.
-      const isSearching = openingCount < MAX_ATTEMPT_COUNT && performance.now() < searchEndTime;
-      timer = setTimeout(() => void sendCopy(), isSearching ? searchDelayMs : HEDGE_DELAY_MS);
-      const response = await pool.transport.sendRequest(url, request, scope.signal, acceptStream);
+      const startTime = performance.now();
+      timer = setTimeout(checkCopy, MIN_PROBE_TIMEOUT_MS, startTime);
+      const response = await pool.transport.sendRequest(
+        target.url,
+        request,
+        scope.signal,
+        acceptStream,
+      );
+      if (response.stream) {
+        target.lastStreamOpening = { startTime, latencyMs: performance.now() - startTime };
+      }
       if (isDecided) {
         response.stream?.destroy();
         return;
@@ -166,7 +181,7 @@ function openStream(
 
 /**
  * Yields the events of one connection. Returns the response that opened it, and whether this client
- * abandoned its stream.
+ * abandoned or promoted its stream.
  */
 async function* readStream(
   pool: GatewayPool,
@@ -179,7 +194,7 @@ async function* readStream(
   const monitoredStream: MonitoredStream = { scope, hasShortHeartbeats: false };
   pool.streams.watchStream(target, monitoredStream);
   try {
-    const response = await openStream(pool, target.url, request, scope.signal, hasSilentGateway);
+    const response = await openStream(pool, target, request, scope.signal, hasSilentGateway);
     if (response.stream && scope.signal.aborted) {
       response.stream.destroy();
     } else if (response.stream) {
@@ -188,13 +203,24 @@ async function* readStream(
       const instance = (monitoredStream.instance = getInstance(response.stream));
       if (intervalMs === HEARTBEAT_INTERVAL_MS) {
         pool.streams.recordShortHeartbeats(monitoredStream);
-      } else if (instance !== undefined && intervalMs !== LONG_HEARTBEAT_INTERVAL_MS) {
-        pool.instances.watchInstance(target.url, instance, scope);
+      } else if (intervalMs === LONG_HEARTBEAT_INTERVAL_MS) {
+        monitoredStream.hasLongHeartbeats = true;
+      } else {
+        monitoredStream.hasDefaultHeartbeats = true;
+        if (instance !== undefined) {
+          pool.instances.watchInstance(target.url, instance, scope);
+        }
       }
       yield STREAM_START;
-      yield* parseEvents(response.stream, scope);
+      for await (const fields of parseEvents(response.stream, scope)) {
+        monitoredStream.readPauseTime = performance.now();
+        yield fields;
+        monitoredStream.readPauseTime = undefined;
+      }
     }
-    return { ...response, isAbandoned: response.stream !== undefined && scope.signal.aborted };
+    const isPromoted = scope.signal.reason === PROMOTION;
+    const isAbandoned = response.stream !== undefined && scope.signal.aborted && !isPromoted;
+    return { ...response, isAbandoned, isPromoted };
   } finally {
     scope.abort();
   }
@@ -208,16 +234,18 @@ async function* followStream(pool: GatewayPool, path: string, signal?: AbortSign
     const request = { method: "GET", path, headers } as const;
     let target: Gateway | undefined;
     let hasSilentGateway = false;
+    let isPromotion = false;
     for (let retryIndex = 0; ; retryIndex++) {
       if (!(await pool.attemptLimits.subscriptions.acquirePermit(scope.signal))) {
         scope.signal.throwIfAborted();
       }
-      target = pool.selectGateway(target);
-      headers[HEARTBEAT_HEADER] = pool.streams.canRequestShortHeartbeats()
+      target = isPromotion && target ? target : pool.selectGateway(target);
+      headers[HEARTBEAT_HEADER] = pool.streams.canRequestShortHeartbeats(isPromotion)
         ? HEARTBEAT_INTERVAL_MS
         : LONG_HEARTBEAT_INTERVAL_MS;
       const events = readStream(pool, target, request, scope.signal, hasSilentGateway);
-      const { stream, refusal, failure, isAbandoned } = yield* events;
+      const { stream, refusal, failure, isAbandoned, isPromoted } = yield* events;
+      isPromotion = isPromoted;
       hasSilentGateway = isAbandoned;
       if (refusal) {
         throw refusal;

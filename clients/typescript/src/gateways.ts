@@ -17,6 +17,8 @@ const HEALTH_POLL_INTERVAL_MS = 10;
  */
 export const HEDGE_DELAY_MS = 750;
 const MAX_COPY_COUNT = 4;
+/** If half of a URL's gateways are ready, this many probes all miss them once in 256 times. */
+const OUTAGE_PROBE_COUNT = 8;
 const PROBE_REQUEST: Request = { method: "GET", path: "/readyz/gateway" };
 
 export interface Attempt {
@@ -42,6 +44,7 @@ export class GatewayPool {
   readonly instances: InstanceMonitors;
   readonly streams = new StreamMonitors(this);
   readonly #gateways: Gateway[];
+  #connectionCheckTime = -Infinity;
 
   constructor(
     addresses: readonly string[],
@@ -91,11 +94,71 @@ export class GatewayPool {
   checkHealth(target: Gateway, probeIntervalMs: number): Health {
     const now = performance.now();
     if (target.beginProbe(now, probeIntervalMs)) {
-      void this.transport
-        .sendRequest(target.url, PROBE_REQUEST, this.lifetime)
-        .then((response) => target.endProbe(performance.now(), response));
+      void this.transport.sendRequest(target.url, PROBE_REQUEST, this.lifetime).then((response) => {
+        target.endProbe(performance.now(), response);
+        if (target.observedHealth === Health.Unready) {
+          void this.#closeStaleConnections();
+        }
+      });
     }
     return target.getHealth(now);
+  }
+
+  /**
+   * A probe on an idle connection describes only the gateway that has that connection. Behind a TCP
+   * load balancer or a shared port, only new connections describe the whole URL.
+   */
+  async #probeNewConnection(target: Gateway): Promise<Response> {
+    const transport = this.transport.clone();
+    const response = await transport.sendRequest(target.url, PROBE_REQUEST, this.lifetime);
+    transport.close();
+    return response;
+  }
+
+  /**
+   * Resolves to true if `target` refuses connections, or they reach only unready processes. Replies
+   * of a single process show nothing about the others.
+   */
+  async #detectOutage(target: Gateway): Promise<boolean> {
+    const instances = new Set<string | undefined>();
+    for (let count = 0; count < OUTAGE_PROBE_COUNT; count++) {
+      const response = await this.#probeNewConnection(target);
+      if (classifyHealth(response) !== Health.Unready) {
+        const cause = response.failure?.cause as NodeJS.ErrnoException | undefined;
+        return cause?.code === "ECONNREFUSED";
+      }
+      instances.add(response.instance);
+    }
+    return instances.size > 1;
+  }
+
+  /** While no URL is ready, closes the idle connections once a new one reaches a ready gateway. */
+  async #closeStaleConnections(): Promise<void> {
+    const now = performance.now();
+    if (
+      now - this.#connectionCheckTime < BACKGROUND_PROBE_INTERVAL_MS ||
+      this.#gateways.some((gateway) => gateway.getHealth(now) === Health.Ready)
+    ) {
+      return;
+    }
+    this.#connectionCheckTime = now;
+    const candidates = this.#gateways.filter(
+      (gateway) => gateway.getHealth(now) === Health.Unready,
+    );
+    const target = candidates[Math.floor(Math.random() * candidates.length)];
+    if (target && (await this.#probeNewConnection(target)).statusCode === 200) {
+      this.transport.closeIdleConnections();
+    }
+  }
+
+  /** Returns the last result of `#detectOutage`, and renews it in the background. */
+  checkOutage(target: Gateway): boolean {
+    const now = performance.now();
+    if (now - target.outageCheckTime >= BACKGROUND_PROBE_INTERVAL_MS) {
+      target.outageCheckTime = now;
+      void this.#detectOutage(target).then((hasOutage) => (target.hasNoReadyGateway = hasOutage));
+    }
+    return target.hasNoReadyGateway;
   }
 
   /**

@@ -1,3 +1,4 @@
+import type { StreamOpening } from "./stream_copies.js";
 import { ATTEMPT_TIMEOUT_MS, type Response } from "./transport.js";
 
 export const MIN_PROBE_TIMEOUT_MS = 50;
@@ -32,9 +33,13 @@ export class Gateway {
   observedHealth = Health.Ready;
   /** The process that answered the last probe, if that one was unready. */
   probedInstance: string | undefined;
+  /** The result of the last probes on new connections since it was last ready. */
+  hasNoReadyGateway = false;
+  outageCheckTime = -Infinity;
   probeStartTime = -Infinity;
   /** The time of the last reply or failed probe. */
   contactTime = -Infinity;
+  lastStreamOpening: StreamOpening | undefined;
   #isProbing = false;
   // The smoothed latency of probes and its mean deviation, as in RFC 6298.
   #latencyMs = 0;
@@ -72,6 +77,7 @@ export class Gateway {
     this.contactTime = now;
     this.observedHealth = classifyHealth(response);
     this.probedInstance = response.instance;
+    this.hasNoReadyGateway &&= this.observedHealth !== Health.Ready;
     if (this.observedHealth <= Health.Unready) {
       // The limit keeps one pause of the gateway from delaying the detection of the next.
       const sampleMs = Math.min(now - this.probeStartTime, 2 * this.computeProbeTimeoutMs());

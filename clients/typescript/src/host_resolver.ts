@@ -9,6 +9,18 @@ interface HostEntry {
   addresses?: LookupAddress[];
   /** Is not empty while a lookup is pending. */
   waiters: Set<(error: Error | null) => void>;
+  connectionCount: number;
+}
+
+/**
+ * Rotates the addresses of the first one's family by `offset`. A paused gateway accepts
+ * connections, so Node.js would never try the addresses after it.
+ */
+function rotateAddresses(addresses: LookupAddress[], offset: number): LookupAddress[] {
+  // The other family may have no route.
+  const preferred = addresses.filter(({ family }) => family === addresses[0]?.family);
+  const others = addresses.filter(({ family }) => family !== addresses[0]?.family);
+  return [...preferred.splice(offset % preferred.length), ...preferred, ...others];
 }
 
 /**
@@ -19,14 +31,14 @@ export class HostResolver {
   readonly #entries = new Map<string, HostEntry>();
 
   readonly lookUpHost: LookupFunction = (host, options, callback) => {
-    const entry = this.#entries.get(host) ?? { waiters: new Set() };
+    const entry = this.#entries.get(host) ?? { waiters: new Set(), connectionCount: 0 };
     this.#entries.set(host, entry);
     let hasResult = false;
     const deliverResult = (error: Error | null) => {
       if (!hasResult) {
         hasResult = true;
         clearTimeout(timer);
-        const { addresses = [] } = entry;
+        const addresses = rotateAddresses(entry.addresses ?? [], entry.connectionCount++);
         callback(
           error,
           options.all ? addresses : (addresses[0]?.address ?? ""),

@@ -9,20 +9,31 @@ import {
 
 /** Each costs four reads a second. Further streams share those of their gateway's process. */
 export const MAX_SHORT_HEARTBEAT_STREAM_COUNT = 1000;
+/** Beyond that limit, for the processes that would otherwise have no such stream. */
+export const MAX_PROMOTED_STREAM_COUNT = 250;
 /** The abort reason of a stream whose heartbeat is overdue. */
 export const SILENCE = "the stream is silent";
+/** The abort reason of a stream that must reconnect to the same URL with short heartbeats. */
+export const PROMOTION = "the stream's process has no short heartbeats";
+/** A stream whose consumer holds an event for longer does not show that its process is alive. */
+const MAX_READ_PAUSE_MS = 250;
 
 export interface MonitoredStream {
   readonly scope: AbortScope;
   hasShortHeartbeats: boolean;
+  hasLongHeartbeats?: boolean;
+  /** The gateway has refused the requested interval. */
+  hasDefaultHeartbeats?: boolean;
   instance?: string | undefined;
+  /** Is set while the consumer holds an event. No timer of the stream runs meanwhile. */
+  readPauseTime?: number | undefined;
 }
 
 /** Polls the health of each gateway once for all of a client's streams that it serves. */
 export class StreamMonitors {
   readonly #monitors = new Map<Gateway, { streams: Set<MonitoredStream>; timer: NodeJS.Timeout }>();
-  /** The number of streams with short heartbeats, of each process that has any. */
-  readonly #shortHeartbeatCounts = new Map<string | undefined, number>();
+  /** The streams with short heartbeats, of each process that has any. */
+  readonly #shortHeartbeatStreams = new Map<string | undefined, Set<MonitoredStream>>();
 
   constructor(readonly pool: GatewayPool) {}
 
@@ -33,7 +44,10 @@ export class StreamMonitors {
     }
     const monitor = this.#monitors.get(target) ?? {
       streams: new Set(),
-      timer: setInterval(() => this.#checkStreams(target, monitor.streams), MIN_PROBE_TIMEOUT_MS),
+      timer: setInterval(() => {
+        this.#checkStreams(target, monitor.streams);
+        this.#promoteStreams(monitor.streams);
+      }, MIN_PROBE_TIMEOUT_MS),
     };
     this.#monitors.set(target, monitor);
     monitor.streams.add(stream);
@@ -46,25 +60,25 @@ export class StreamMonitors {
     });
   }
 
-  canRequestShortHeartbeats(): boolean {
-    const counts = [...this.#shortHeartbeatCounts.values()];
-    return counts.reduce((sum, count) => sum + count, 0) < MAX_SHORT_HEARTBEAT_STREAM_COUNT;
+  canRequestShortHeartbeats(isPromotion = false): boolean {
+    const sets = [...this.#shortHeartbeatStreams.values()];
+    const limit = MAX_SHORT_HEARTBEAT_STREAM_COUNT + (isPromotion ? MAX_PROMOTED_STREAM_COUNT : 0);
+    return sets.reduce((sum, streams) => sum + streams.size, 0) < limit;
   }
 
-  /** If the last such stream of a process ends in SILENCE, aborts its other streams too. */
+  /** If a process's last such stream that is being read ends in SILENCE, aborts its others too. */
   recordShortHeartbeats(stream: MonitoredStream): void {
     const { instance, scope } = stream;
-    const counts = this.#shortHeartbeatCounts;
+    const instanceStreams = this.#shortHeartbeatStreams.get(instance) ?? new Set();
     stream.hasShortHeartbeats = true;
-    counts.set(instance, (counts.get(instance) ?? 0) + 1);
+    this.#shortHeartbeatStreams.set(instance, instanceStreams.add(stream));
     addAbortListener(scope.signal, () => {
-      const count = (counts.get(instance) ?? 0) - 1;
-      if (count > 0) {
-        counts.set(instance, count);
-        return;
+      instanceStreams.delete(stream);
+      if (instanceStreams.size === 0) {
+        this.#shortHeartbeatStreams.delete(instance);
       }
-      counts.delete(instance);
-      if (instance !== undefined && scope.signal.reason === SILENCE) {
+      const isSilent = scope.signal.reason === SILENCE;
+      if (instance !== undefined && isSilent && !this.#readsShortHeartbeats(instance)) {
         [...this.#monitors.values()]
           .flatMap(({ streams }) => [...streams])
           .filter((other) => other.instance === instance)
@@ -73,14 +87,51 @@ export class StreamMonitors {
     });
   }
 
+  #readsShortHeartbeats(instance: string): boolean {
+    const now = performance.now();
+    for (const { readPauseTime = now } of this.#shortHeartbeatStreams.get(instance) ?? []) {
+      if (now - readPauseTime < MAX_READ_PAUSE_MS) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Reconnects one stream of each process that has only long heartbeats. Behind a shared URL it can
+   * reach another process, and a later call then reconnects the next one.
+   */
+  #promoteStreams(streams: Set<MonitoredStream>): void {
+    const candidates = new Map<string, MonitoredStream>();
+    for (const stream of streams) {
+      if (stream.hasDefaultHeartbeats) {
+        // A gateway's budget is spent, so a reconnection would only lengthen the interval.
+        return;
+      } else if (
+        stream.hasLongHeartbeats &&
+        stream.instance &&
+        stream.readPauseTime === undefined
+      ) {
+        candidates.set(stream.instance, stream);
+      }
+    }
+    for (const [instance, stream] of candidates) {
+      if (!this.#readsShortHeartbeats(instance) && this.canRequestShortHeartbeats(true)) {
+        stream.scope.abort(PROMOTION);
+      }
+    }
+  }
+
   #checkStreams(target: Gateway, streams: Set<MonitoredStream>): void {
     const health = this.pool.checkHealth(target, BACKGROUND_PROBE_INTERVAL_MS);
-    if (
-      health === Health.Ready ||
-      (health !== Health.Unreachable && this.pool.getBestHealth() >= health)
-    ) {
+    if (health === Health.Ready) {
       return;
     }
+    const isOtherHealthier = this.pool.getBestHealth() < health;
+    if (health !== Health.Unreachable && !isOtherHealthier) {
+      return;
+    }
+    const canHaveOutage = isOtherHealthier && health !== Health.Silent;
     for (const stream of streams) {
       // A silent gateway closes no connection, so without heartbeats only probes detect it. With
       // them, an unanswered probe may only show that this process is busy, and a refusal can come
@@ -88,8 +139,8 @@ export class StreamMonitors {
       const isUnready = health === Health.Unready && target.probedInstance === stream.instance;
       const hasHeartbeats =
         stream.hasShortHeartbeats ||
-        (stream.instance !== undefined && this.#shortHeartbeatCounts.has(stream.instance));
-      if (!hasHeartbeats || isUnready) {
+        (stream.instance !== undefined && this.#readsShortHeartbeats(stream.instance));
+      if (!hasHeartbeats || isUnready || (canHaveOutage && this.pool.checkOutage(target))) {
         stream.scope.abort();
       }
     }

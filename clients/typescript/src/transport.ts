@@ -156,6 +156,14 @@ export class Transport {
     });
   }
 
+  closeIdleConnections(): void {
+    for (const agent of [this.#httpAgent, this.#httpsAgent]) {
+      for (const socket of Object.values(agent.freeSockets).flat()) {
+        socket?.destroy();
+      }
+    }
+  }
+
   close(): void {
     this.#httpAgent.destroy();
     this.#httpsAgent.destroy();

@@ -1,11 +1,19 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import type { ServerResponse } from "node:http";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { AbortScope } from "../src/cancellation.js";
 import { followSale } from "../src/events.js";
-import { MAX_SHORT_HEARTBEAT_STREAM_COUNT, SILENCE } from "../src/stream_monitor.js";
+import { Health } from "../src/health.js";
+import {
+  MAX_PROMOTED_STREAM_COUNT,
+  MAX_SHORT_HEARTBEAT_STREAM_COUNT,
+  type MonitoredStream,
+  PROMOTION,
+  SILENCE,
+} from "../src/stream_monitor.js";
 import { createFixture, createPool } from "./mock_gateway.js";
 
 test(
@@ -20,7 +28,8 @@ test(
       return scope;
     };
     const [first, second, finished] = [addStream("a"), addStream("a"), addStream("b")];
-    for (let count = 3; count < MAX_SHORT_HEARTBEAT_STREAM_COUNT; count++) {
+    addStream("b");
+    for (let count = 4; count < MAX_SHORT_HEARTBEAT_STREAM_COUNT; count++) {
       addStream("c");
     }
 
@@ -51,5 +60,105 @@ test(
     await once(silentResponse, "close");
     await expectEvent(1, "paused");
     assert.equal(otherResponse.closed, false);
+  },
+);
+
+/** Returns a client's pool whose streams with short heartbeats are at their limit, all at "full". */
+async function createFullPool(context: TestContext, gatewayCount = 1) {
+  const { gateways, serveRequests } = await createFixture(context, gatewayCount);
+  const pool = createPool(context, gateways);
+  const createStream = (instance: string): MonitoredStream => {
+    const scope = new AbortScope();
+    context.after(() => scope.abort());
+    return { scope, instance, hasShortHeartbeats: false };
+  };
+  const addShortStreams = (count: number, instance: string) =>
+    Array.from({ length: count }, () => {
+      const stream = createStream(instance);
+      pool.streams.recordShortHeartbeats(stream);
+      return stream;
+    });
+  const target = pool.selectGateway();
+  const addOtherStream = (instance: string, fields: Partial<MonitoredStream>) => {
+    const stream = { ...createStream(instance), ...fields };
+    pool.streams.watchStream(target, stream);
+    return stream.scope;
+  };
+  addShortStreams(MAX_SHORT_HEARTBEAT_STREAM_COUNT, "full");
+  return { pool, serveRequests, addShortStreams, addOtherStream };
+}
+
+test(
+  "a process without short heartbeats gets them by a reconnection",
+  { timeout: 20_000 },
+  async (context) => {
+    const { pool, serveRequests } = await createFullPool(context, 2);
+    // An overdue probe would also end the stream.
+    context.mock.method(pool, "checkHealth", () => Health.Ready);
+    const usedGateways = new Set();
+    serveRequests(({ gateway, response }) => {
+      usedGateways.add(gateway);
+      if (response.req.headers["heartbeat-interval-ms"] === "250") {
+        response.end("event: deleted\ndata: {}\n\n");
+      } else {
+        response
+          .writeHead(200, { "Heartbeat-Interval-Ms": 2000, "Gateway-Instance": "a" })
+          .flushHeaders();
+      }
+    });
+    const event = followSale(pool, "sale").next();
+    assert.equal((await event).value?.type, "deleted");
+    assert.equal(usedGateways.size, 1);
+  },
+);
+
+test(
+  "a stream whose consumer holds an event stands in for no other",
+  { timeout: 20_000 },
+  async (context) => {
+    const { gateways, serveRequests } = await createFixture(context);
+    const pool = createPool(context, gateways);
+    serveRequests(({ response }) => {
+      response.writeHead(200, { "Heartbeat-Interval-Ms": 250, "Gateway-Instance": "a" });
+      response.write(": state open\n\n");
+    });
+    const [held, silent] = [followSale(pool, "sale"), followSale(pool, "sale")];
+    context.after(() => held.return());
+    await held.next();
+    await silent.next();
+    const scope = new AbortScope();
+    context.after(() => scope.abort());
+    pool.streams.watchStream(pool.selectGateway(), {
+      scope,
+      instance: "a",
+      hasShortHeartbeats: true,
+    });
+    silent.next().catch(() => undefined);
+    await once(scope.signal, "abort");
+  },
+);
+
+test(
+  "a promotion needs a read stream, a free reserve and a gateway that grants intervals",
+  { timeout: 20_000 },
+  async (context) => {
+    const { addShortStreams, addOtherStream } = await createFullPool(context);
+    const reserve = addShortStreams(MAX_PROMOTED_STREAM_COUNT, "full");
+    const covered = addOtherStream("full", { hasLongHeartbeats: true });
+    const candidate = addOtherStream("a", { hasLongHeartbeats: true });
+    const held = addOtherStream("a", { hasLongHeartbeats: true, readPauseTime: 0 });
+    const listPromotions = () =>
+      [covered, candidate, held].map(({ signal }) => signal.reason === PROMOTION);
+    await sleep(150);
+    assert.deepEqual(listPromotions(), [false, false, false]);
+
+    const refused = addOtherStream("b", { hasDefaultHeartbeats: true });
+    reserve[0]?.scope.abort();
+    await sleep(150);
+    assert.deepEqual(listPromotions(), [false, false, false]);
+
+    refused.abort();
+    await once(candidate.signal, "abort");
+    assert.deepEqual(listPromotions(), [false, true, false]);
   },
 );
