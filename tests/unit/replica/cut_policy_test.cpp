@@ -32,7 +32,9 @@ class CutPolicyTest : public testing::Test, public DownlinkHandler {
       }
       node.receive_reply(1, {.match_index = 2, .is_electable = true, .link_report = reports[0]});
       node.receive_reply(2, {.match_index = 2, .is_electable = true, .link_report = reports[1]});
-      if (const auto successor = policy.flush({.children = &downlink}, node.now).successor) {
+      if (const auto successor =
+              policy.flush({.has_lost_root = has_lost_root, .children = &downlink}, node.now)
+                  .successor) {
         return successor;
       }
     }
@@ -42,6 +44,7 @@ class CutPolicyTest : public testing::Test, public DownlinkHandler {
   raft::ScriptedReplica node{raft::make_disk(1, {1})};
   Downlink downlink{node.environment, *this};
   CutPolicy policy{*node.replica};
+  bool has_lost_root = false;
   std::vector<NodeId> heard_gateways{kServedGateway};
   std::array<raft::LinkReport, 2> reports{
       {{.seeking_children = {kCutGateway}}, {.seeking_children = {kCutGateway}}}};
@@ -55,6 +58,14 @@ TEST_F(CutPolicyTest, SkipsAFollowerThatHasLostAnotherGateway) {
 TEST_F(CutPolicyTest, StaysIfEveryFollowerHasLostAsMany) {
   reports[0].lost_children = reports[1].lost_children = {kServedGateway};
   EXPECT_EQ(run_for(2s), std::nullopt);
+}
+
+TEST_F(CutPolicyTest, UsesATunnelWhileNoSuccessorCouldJoinTheRoot) {
+  has_lost_root = true;
+  EXPECT_EQ(run_for(2s), std::nullopt);
+  EXPECT_EQ(policy.list_detours(node.now).size(), reports.size());
+  has_lost_root = false;
+  EXPECT_TRUE(run_for(kHandoverDelay));
 }
 
 TEST_F(CutPolicyTest, IgnoresALostGatewayThatHasStopped) {
