@@ -12,4 +12,4 @@
 
 **Cost.** A root that is restored during an upgrade can still send those blocks from an uncommitted cut. One more field in the `Join` and in a ledger's snapshot.
 
-**Test.** `InheritedKeyTest.StaysUnconfirmedInTheSecondTermAfterAnUpgrade` and `JoinNamesTheKeysWhoseSeatsAnEarlierReleaseMayHaveShown`. Only the independent test's script covers the root's part.
+**Test.** `InheritedKeyTest.StaysUnconfirmedInTheSecondTermAfterAnUpgrade` and `JoinNamesTheKeysWhoseSeatsAnEarlierReleaseMayHaveShown`. `WithheldBlocksTest` covers the root's part.

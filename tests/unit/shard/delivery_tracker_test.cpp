@@ -75,6 +75,16 @@ TEST_F(DeliveryTrackerTest, NeverMakesAGapOfACountedSeat) {
   EXPECT_EQ(settle(tracker), "0/1");
 }
 
+TEST_F(DeliveryTrackerTest, NeverMakesAGapOfACountedSeatWithARetry) {
+  const std::uint64_t retry_id = tracker.begin_redelivery(kSeat, now).value();
+  now += kDeliveryTimeout;
+  EXPECT_EQ(settle(tracker), "0/1");
+  tracker.record_counted_prefix(1, 0);
+  tracker.record_undelivered(kSeat, tracker.get_original_delivery_id());
+  tracker.record_undelivered(kSeat, retry_id);
+  EXPECT_EQ(settle(tracker), "0/1");
+}
+
 TEST_F(DeliveryTrackerTest, MakesAGapOfASettledSeatThatNoReadHasCounted) {
   now += kDeliveryTimeout;
   EXPECT_EQ(settle(tracker), "0/1");
