@@ -25,5 +25,7 @@ if a shard had not received its last block yet.
 **Not covered.** The root publishes its sales while it checks. A node that has not seen a later version can therefore briefly show the sell-out of the old cut, before the sale stops. In seed 43417 of `loss`, a winner then got `sold_out`. A shard now refuses no key that has a block, and serves no
 filter that omits one (`FilterServerTest.RefusesNoWinnerBeyondTheFinalLengthOfARestoredRoot`), but the state and the alarm can still show.
 If only differing seats stopped the sale, a shard that joins later still gets the old cut's block, so the stopped sale's export can list a seat that no claim was granted.
+`RestoredRoot.UncommittedSellOutRaisesNoAlarm` shows the alarm, as an expected failure. Holding the alarm until the log is verified would withhold every true one while a shard is down
+after a restart of the root, and so break a promise under tolerated faults to keep one under a loss of two disks.
 
 **Test.** The simulator's `check_diverged_root`, which failed in 9 of 60 `none` seeds, and the mutations `unverified_root_sends_blocks` and `block_seats_not_compared`. The `loss` mode now also makes the root diverge, which failed in 2 of 4,000 seeds.

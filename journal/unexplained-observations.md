@@ -19,7 +19,7 @@ TCP's backoff can silence one connection for that long after a loss of its packe
 | Delay | Cause |
 |-|-|
 | An alarm after 2.1 s, once in CI | [TCP's backoff](bug-healed-link-stays-unused.md), which is fixed. It ended connections 2.8 s after their last acknowledgment |
-| An alarm after 2.04 to 2.21 s, in 4 of 317 double faults of an independent model-run test | The root's leader failed, and its successor's syncs took about 600 ms. The alarm needs several commits. It has no test |
+| An alarm after 2.04 to 2.21 s, in 4 of 317 double faults of an independent model-run test | The root's leader failed, and its successor's syncs took about 600 ms. [The alarm needs several commits](bug-slow-disk-delays-alarm-after-failover.md) |
 
 ## Backlogs of 1 to 2 s in bursts of TLS connections
 

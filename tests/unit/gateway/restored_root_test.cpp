@@ -73,6 +73,34 @@ TEST(RestoredRoot, LostCloseDuringAnOutageOfTheShardsStopsTheSale) {
       EXPECT_EQ(read_after_losing_actions({SaleAction::kClose}, true), Status::kDataLoss), "");
 }
 
+// An expected failure; see the known issues in README.md.
+TEST(RestoredRoot, UncommittedSellOutRaisesNoAlarm) {
+  TestCluster cluster;
+  cluster.run_operation(CreateSale{"sale", {.capacity = 1}});
+  cluster.run_for(100ms);
+  cluster.back_up_disks(Role::kRoot);
+  // Only the deposed leader logs the cut that sells out. Its successor first adds seats.
+  cluster.isolate_root_leader();
+  cluster.start_claim("sale", "0");
+  cluster.run_for(20ms);
+  cluster.cut_root_links();
+  cluster.run_for(2s);
+  ASSERT_EQ(cluster.run_operation(EditSale{"sale", {.capacity = 10}}).status, Status::kOk);
+  cluster.reconnect_root_links();
+  cluster.run_for(1s);
+  cluster.run_batch(KeyAction::kClaim, "sale", 0, 2, 1);
+  ASSERT_FALSE(cluster.has_seen_alarm());
+
+  // The shard, which alone can reveal the loss, joins after the restored root's alarm timeout.
+  cluster.restart_nodes();
+  cluster.cut_root_links();
+  cluster.run_for(3s);
+  cluster.reconnect_root_links();
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.run_operation(ReadSale{"sale"}).status, Status::kDataLoss);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.has_seen_alarm()), "");
+}
+
 TEST(RestoredRoot, CurrentCopyStopsNoSale) {
   EXPECT_EQ(read_after_losing_actions({}), Status::kOk);
 }

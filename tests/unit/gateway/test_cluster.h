@@ -37,6 +37,8 @@ class TestCluster : private ClientHandler {
   void restart_nodes(bool keeps_gateway = false, bool restores_backups = true) {
     for (auto& [id, host] : hosts_) {
       host.sent_frames.clear();
+      host.is_isolated = false;
+      host.sync.reset();
       if (keeps_gateway && id == kGateway) {
         for (const NodeId peer : list_dialed_peers({.id = id})) {
           host.node->handle_disconnect(peer, now_);
@@ -75,8 +77,42 @@ class TestCluster : private ClientHandler {
     }
   }
 
-  // Drops the frames between the shard and the root until restart_nodes.
+  // Drops the frames between the shard and the root until restart_nodes or reconnect_root_links.
   void cut_root_links() { is_root_cut_ = true; }
+  void reconnect_root_links() {
+    is_root_cut_ = false;
+    for (auto& [id, host] : hosts_) {
+      for (const NodeId peer : list_dialed_peers({.id = id})) {
+        if (id.role == Role::kShard && peer.role == Role::kRoot) {
+          host.node->handle_disconnect(peer, now_);
+          hosts_.at(peer).node->handle_disconnect(id, now_);
+          host.node->handle_connect(peer, now_);
+          hosts_.at(peer).node->handle_connect(id, now_);
+        }
+      }
+    }
+  }
+
+  // Until restart_nodes, the root's leader exchanges no frame with its followers. That call keeps
+  // its disk, whatever back_up_disks has saved.
+  void isolate_root_leader() {
+    for (auto& [id, host] : hosts_) {
+      if (id.role == Role::kRoot && host.node->is_leader()) {
+        host.is_isolated = true;
+        host.backup.reset();
+      }
+    }
+  }
+
+  // Each later sync of one follower of `role` takes `latency`.
+  void slow_down_follower(Role role, Duration latency) {
+    for (auto& [id, host] : hosts_) {
+      if (id.role == role && !host.node->is_leader()) {
+        host.sync_latency = latency;
+        return;
+      }
+    }
+  }
 
   // The leader of `role` no longer runs or receives frames.
   void stop_leader(Role role) {
@@ -100,11 +136,12 @@ class TestCluster : private ClientHandler {
         }
         host.wall_time = now_.time_since_epoch() / 1us;
         if (now_ >= host.stall_end_time) {
-          host.store.complete_all_writes();
+          host.advance_sync(now_);
         }
         (void)host.node->flush(now_);
         for (const auto& [peer, frame] : std::exchange(host.sent_frames, {})) {
           if (!hosts_.at(peer).is_stopped &&
+              (id.role != peer.role || !(host.is_isolated || hosts_.at(peer).is_isolated)) &&
               (!is_root_cut_ || !is_replica(id) || !is_replica(peer) || id.role == peer.role)) {
             std::size_t& max_size = max_frame_sizes[{id.role, peer.role}];
             max_size = std::max(max_size, frame.size());
@@ -188,6 +225,8 @@ class TestCluster : private ClientHandler {
     get_gateway().report_delivery(deliveries_.back(), is_written);
     deliveries_.pop_back();
   }
+  // Covers every sale and every process of the gateway.
+  [[nodiscard]] bool has_seen_alarm() const { return has_seen_alarm_; }
   [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] Gateway& get_gateway() { return dynamic_cast<Gateway&>(*hosts_.at(kGateway).node); }
 
@@ -201,12 +240,26 @@ class TestCluster : private ClientHandler {
     void send_frame(NodeId peer, ByteView frame) override { sent_frames.emplace_back(peer, frame); }
     [[nodiscard]] WallTime get_wall_time() const override { return wall_time; }
     [[nodiscard]] std::uint64_t generate_random() override { return random(); }
+    // One sync covers the writes submitted before it starts.
+    void advance_sync(TimePoint now) {
+      if (!sync && store.get_pending_write_count() > 0) {
+        sync = {now + sync_latency, store.get_submitted_write()};
+      }
+      if (sync && now >= sync->first) {
+        store.complete_writes(sync->second);
+        sync.reset();
+      }
+    }
 
     // NOLINTNEXTLINE(cert-msc32-c,cert-msc51-cpp): the test is deterministic.
     std::mt19937_64 random;
     WallTime wall_time = 0;
     bool is_stopped = false;
+    bool is_isolated = false;
     TimePoint stall_end_time;
+    Duration sync_latency{};
+    // The end time and the last write of the running sync.
+    std::optional<std::pair<TimePoint, raft::WriteNumber>> sync;
     std::vector<std::pair<NodeId, Bytes>> sent_frames;
     raft::MemoryLogStore store;
     std::optional<raft::MemoryLogStore::Disk> backup;
@@ -239,11 +292,14 @@ class TestCluster : private ClientHandler {
   [[nodiscard]] bool is_claim_awaited(RequestToken token) const override {
     return token != expired_token_;
   }
-  void handle_sale_change(const SaleRecord& /*record*/) override {}
+  void handle_sale_change(const SaleRecord& record) override {
+    has_seen_alarm_ |= record.has_alarm_fired;
+  }
 
   TimePoint now_{1h};
   std::map<NodeId, Host> hosts_;
   bool is_root_cut_ = false;
+  bool has_seen_alarm_ = false;
   RequestToken next_token_ = 0;
   std::optional<RequestToken> expired_token_;
   RequestToken result_count_ = 0;
