@@ -24,3 +24,17 @@ A second review covered the changes to the simulator after 06f8cc3.
 | Batches time out | It rarely found [its bug](bug-release-outlives-batch-timeout.md), and no test required the event. It now has a directed trial. Without its probe, a release fails 66 of 300 `cut` seeds |
 | Small limits on a page's steps | Sound. A collector that skips one shard's rows between steps fails 47 of 200 `none` seeds |
 | Root rollbacks of any age, among other faults | Stricter than before. It lacked a restored disk with [an uncommitted cut](bug-restored-root-commits-old-cut.md) |
+
+A third review covered the last changes before 0.5.0.
+
+| Commit | Change | Result |
+|-|-|-|
+| bbe55a1 | After any degraded time, the audit allowed a hold twice its length | It now adds the lesser of that length and the measured degraded time. Random faults do not expose the mutation `hold_extended_in_full` in 3,000 seeds, so a directed trial does: 3 of the first 69 seeds fail, and none of 300 under the old bound |
+| c70942d | Any confirmation or release could be indeterminate in a failover | Now only if its key has a void. Reporting every resent one so fails 4 of the first 12 seeds |
+| d5ca82a | After a loss, any request for a deletion excused a forgotten void | A refused request no longer does |
+| 42d91b1 | One of the 48 `overload` seeds caused a refusal | Half of them now give a shard's claims a CPU cost, and 18 do |
+| 290ba31 | Only a unit test detected `hold_returns_queued_twice` | A directed trial resets a shard's session while the root syncs a return. The simulation detects the mutation again |
+| 52db0fe | `NeverMakesAGapOfACountedSeat` marks the seat as counted itself | Sound: without the server's call, seed 443 fails. A second test now covers a seat with a retry |
+| 5dd4545 | The test of a lost confirmation adds a claim after a slow reply | Sound. With that claim forced, it still fails if the root omits the changes from its `JoinReply` |
+| 1758031 | The libraries' tests of a foreign probe drive the pool directly | Sound. They fail if the instance is ignored or a stream is never ended |
+| b84b942 | The test of a batch's refusals keeps a free position | Sound. Its assertion is unchanged, and the other answer is documented |

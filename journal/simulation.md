@@ -297,4 +297,4 @@ This sweep, and shorter ones of the commits around it, had these failures.
 | `loss` 1897, five | A restored root listed a deleted sale, whose erased void then got `no_seat` | The checker allows that status after a deletion |
 | `zones` 146 and 510, five, at 5f7761d; 1 of the first 300 | Goodput of 87 and 88%; p99 of 779 ms in the first | Open. With zones 70 ms apart, a claim takes over 500 ms without any queue, and the pending limit covers only 500 ms. Both passed at later commits, without a change for it |
 | `latency_step` 87; 1 of 194 | With syncs of 250 ms, a p99 just above the limit of 1,050 ms | Open. The queue from the step has not quite drained after 2 s |
-| `mixed` 101640 at ffb07a0; 1 of about 10,000 | A seat that the audit had read as unconfirmed was acknowledged in its gap report | Open. Two shards changed their leaders in between, and a later ledger agrees with the report. Probably a former leader still had an uncommitted receipt, which the audit does not expect; that is not confirmed |
+| `mixed` 101640 at ffb07a0; 1 of about 10,000 | A seat that the audit had read as unconfirmed was acknowledged in its gap report | [A race of the audit](bug-simulator-reports-correct-runs.md), which is fixed |

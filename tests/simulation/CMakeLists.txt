@@ -15,10 +15,10 @@ set(required_events
     batch.expired control.without_counts fault.wrong_leader_clock fault.diverged_root
     claim.closed claim.data_loss claim.key_reused claim.not_open claim.sold_out claim.unavailable
     claim.voided clone.original_fenced delete.ok disk.snapshot_installed disk.unsynced_writes_lost drain.completed
-    fault.divergence fault.recent_rollback fault.replaced_leader fault.root_rollback fault.shard_rollback fault.starvation mode.peak
+    fault.divergence fault.recent_rollback fault.repeated_return fault.replaced_leader fault.root_rollback fault.shard_rollback fault.starvation mode.peak
     size.full_entry filter.closed filter.sold_out read.with_gaps read.with_unconfirmed
     close.offered close.waiting edit.added edit.hold_seconds edit.waitlist_capacity entry.partial void.confirmed
-    claim.waitlisted claim.released claim.expired hold.confirmed hold.hold_mismatch entry.offered
+    claim.waitlisted claim.released claim.expired hold.confirmed hold.extended hold.hold_mismatch entry.offered
     entry.confirmed entry.expired entry.released entry.voided
     stale.ok stale.unavailable
     outage.pause outage.gateways outage.shard outage.root outage.other_shard outage.flapping
@@ -26,7 +26,7 @@ set(required_events
 if(NOT TALLYTREE_SANITIZERS)
   add_test(NAME simulation.seeds
            COMMAND cluster_simulation --count 5000 --jobs 4 --require ${required_events})
-  # Only 0.1% of the seeds above offer an overload, and about one overload in twenty causes a refusal.
+  # Only 0.1% of the seeds above offer an overload, and without a CPU cost it rarely causes a refusal.
   add_test(NAME simulation.overload
            COMMAND cluster_simulation --mode overload --count 48 --jobs 4 --require claim.overloaded)
   # Only 7% of the seeds above lose data, and about 1 in 700 of those makes a shard's keys diverge.
@@ -99,6 +99,18 @@ if(NOT TALLYTREE_SANITIZERS)
   add_test(NAME simulation.zones_seed_403 COMMAND cluster_simulation --mode zones --seed 403)
   # The commits of a drain alone show 1.5 times the log's bandwidth.
   add_test(NAME simulation.zones_seed_2406 COMMAND cluster_simulation --mode zones --seed 2406)
+  # Expected failures; see the known issues in README.md. Each test requires its missed target.
+  add_test(NAME simulation.known_zones_goodput
+           COMMAND cluster_simulation --mode zones --replicas 5 --seed 463)
+  set_tests_properties(simulation.known_zones_goodput PROPERTIES PASS_REGULAR_EXPRESSION
+                       ": goodput was 8[0-9]% of the capacity for [0-9]+ ms during the excess load\n")
+  add_test(NAME simulation.known_zones_latency
+           COMMAND cluster_simulation --mode zones --replicas 5 --seed 441)
+  set_tests_properties(simulation.known_zones_latency PROPERTIES PASS_REGULAR_EXPRESSION
+                       ": granted p99 per attempt was [789][0-9][0-9] ms\n")
+  add_test(NAME simulation.known_latency_step COMMAND cluster_simulation --mode latency_step --seed 87)
+  set_tests_properties(simulation.known_latency_step PROPERTIES PASS_REGULAR_EXPRESSION
+                       ": with syncs of 250 ms, 0 attempts failed and granted p99 was 1[01][0-9][0-9] ms\n")
   # The first slow sync starts late in a period of SyncComparison, and ends in the next.
   add_test(NAME simulation.slow_leader_seed_1502
            COMMAND cluster_simulation --mode slow_leader --seed 1502)

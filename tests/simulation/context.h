@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <map>
@@ -69,8 +70,8 @@ struct Context {
   bool has_lost_data = false;
   // True once a shard has answered after kChangeReportTimeout.
   bool has_answered_without_root = false;
-  // A shard leader has measured degraded service time; see ServiceClock.
-  bool has_degraded_service = false;
+  // By shard, the sum of ServiceClock::get_degraded_time over all its leaders' terms.
+  std::array<Duration, kMaxShardCount> degraded_times{};
   // The root is going to lose disks, and gateways can restart before it has recovered.
   bool may_lose_seal = false;
   // A member of that group.

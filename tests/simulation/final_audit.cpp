@@ -108,14 +108,21 @@ std::vector<FinalAudit::Row> FinalAudit::list_seats(const SaleHistory& sale, boo
 // The Checker compares each row with the replies; this adds what holds only at rest.
 void FinalAudit::check_ledger(const SaleHistory& sale, bool is_retried) {
   const TrueTime read_time = context_.get_time();
+  const std::uint64_t term_sum = cluster_.sum_terms();
   const SaleReading reading = read_sale(sale);
   const std::vector<Row> rows = list_seats(sale, false);
+  // A former shard leader that leads again logs the receipts that it had not committed.
+  const auto matches_count = [&](std::size_t later_count, std::size_t earlier_count) {
+    return later_count == earlier_count ||
+           (later_count < earlier_count && cluster_.sum_terms() != term_sum);
+  };
   const auto count_rows = [&rows](DeliveryState delivery) -> std::size_t {
     return std::count_if(rows.begin(), rows.end(),
                          [delivery](const Row& row) { return row.delivery == delivery; });
   };
-  require(rows.size() == reading.granted && count_rows(DeliveryState::kGap) == reading.gaps &&
-              count_rows(DeliveryState::kUnconfirmed) == reading.unconfirmed,
+  require(rows.size() == reading.granted &&
+              matches_count(count_rows(DeliveryState::kGap), reading.gaps) &&
+              matches_count(count_rows(DeliveryState::kUnconfirmed), reading.unconfirmed),
           "the ledger of {} has {} seats, {} gaps and {} unconfirmed; a read has {}, {} and {}",
           sale.name, rows.size(), count_rows(DeliveryState::kGap),
           count_rows(DeliveryState::kUnconfirmed), reading.granted, reading.gaps,
@@ -128,7 +135,8 @@ void FinalAudit::check_ledger(const SaleHistory& sale, bool is_retried) {
     check_row(sale, row, is_retried);
   }
   if (!is_retried) {
-    require(list_seats(sale, true).size() == reading.gaps + reading.unconfirmed,
+    require(matches_count(list_seats(sale, true).size(),
+                          rows.size() - count_rows(DeliveryState::kAcknowledged)),
             "the gap report of {} differs from its ledger", sale.name);
   }
   require(reading.granted + reading.added_count < reading.settings.capacity ||

@@ -30,6 +30,12 @@ class FinalAudit {
   void check_diverged_root();
   // In hold_audit.cpp. Closes a new sale at about the time of a partial offer.
   void check_close_during_partial_offer();
+  // In hold_audit.cpp. Checks in a new sale that a return which a new session repeats before the
+  // root has committed it leads to one offer.
+  void check_repeated_return();
+  // In hold_audit.cpp. Checks in a new sale that a short degradation extends a later hold by no
+  // more than the degraded time. Among random faults, few holds start that soon before the audit.
+  void check_bounded_extension();
 
  private:
   struct Row {

@@ -47,7 +47,7 @@ std::string format_result(const OperationResult& result) {
   return std::string(get_status_name(result.status));
 }
 
-// Returns nullptr unless `operation` is a creation, edit or control.
+// Returns nullptr unless `operation` is a creation, edit, control, confirmation or release.
 const std::string* find_changed_sale(const Operation& operation) {
   return std::visit(
       [](const auto& request) -> const std::string* {
@@ -432,6 +432,12 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
                                 get_context().sum_terms() != request->start_term_sum ||
                                 checker_.get_sales().at(*sale).delete_requested.is_known()),
             "request #{} at {} got {} without a cause", token, get_id(), result.status);
+    if (const auto* change = std::get_if<ChangeHold>(&request->operation)) {
+      // Only a void hides the effect of its first copy.
+      const KeyHistory* key = checker_.get_sales().at(*sale).keys.find_value(change->key);
+      require(key != nullptr && key->void_requested.is_known(), "{}/{} got {} without a void",
+              *sale, change->key, result.status);
+    }
     renumbered.status = Status::kUnavailable;
   }
   const auto* page = std::get_if<ListSeats>(&request->operation);

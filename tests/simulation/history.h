@@ -175,6 +175,8 @@ struct SaleHistory {
   Fact closed;
   std::optional<SeatCount> final_granted;
   Fact delete_requested;
+  // The deletion requests that have not got kInvalidState, and so may have taken effect.
+  int possible_deletion_count = 0;
   Fact deleted;
 
   KeyTable<KeyHistory> keys;

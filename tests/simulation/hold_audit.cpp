@@ -13,12 +13,20 @@ using enum HoldStatus;
 constexpr Duration kTransferDuration = 400ms;
 // The service time that a leader has not logged when it hands over; see docs/holds.md.
 constexpr Duration kLeaderChangeDeferral = 250ms;
+// Degrades a shard's service, and exceeds the time in which a shard reconnects and joins the root.
+constexpr Duration kSlowSyncLatency = 300ms;
 constexpr int kMaxConfirmationPassCount = 100;
 constexpr HoldStatusMask kExpirableStatuses =
     (1U << static_cast<unsigned>(kHeld)) | (1U << static_cast<unsigned>(kOffered));
 
 SeatCount count_returned_seats(const SaleReading& reading) {
   return reading.granted + reading.added_count - reading.holds.get_live_count();
+}
+
+void set_sync_latency(const Cluster::Group& group, Duration latency) {
+  for (ReplicaHost* replica : group) {
+    replica->set_fixed_sync_latency(latency);
+  }
 }
 
 }  // namespace
@@ -41,18 +49,16 @@ std::vector<FinalAudit::Row> FinalAudit::list_rows(ListSeats request) {
 
 void FinalAudit::confirm_live_seats(const SaleHistory& sale) {
   const bool has_deferrals = context_.scenario.mode != Mode::kNoFaults || sale.toggles.size() > 1;
-  // A hold that starts while faults degrade the service is extended by up to its own length.
-  const std::uint32_t remaining_seconds =
-      sale.settings.hold_seconds *
-      (context_.scenario.mode != Mode::kNoFaults && context_.has_degraded_service ? 2 : 1);
-  const WallTime deferred_expiry_time =
-      has_deferrals
-          ? compute_expiry_time(get_true_wall_time(start_time_), remaining_seconds).value_or(0)
-          : 0;
+  // Degraded time extends a hold by at most its own length; see docs/holds.md.
+  const auto get_deferred_expiry_time = [&] {
+    const Duration hold_duration = sale.settings.hold_seconds * 1s;
+    const Duration degraded_time =
+        context_.scenario.mode == Mode::kNoFaults ? 0ns : std::ranges::max(context_.degraded_times);
+    return start_time_ + hold_duration + std::min(hold_duration, degraded_time);
+  };
   // A short hold with a stopped timer must not be confirmed before it is overdue.
   if (has_deferrals && sale.settings.hold_seconds <= 2) {
-    const auto expiry_time = start_time_ + remaining_seconds * 1s;
-    context_.scheduler.run_for(std::max<Duration>(expiry_time - context_.get_time(), 0s));
+    context_.scheduler.run_for(std::max(get_deferred_expiry_time() - context_.get_time(), 0ns));
   }
   for (int pass = 0; pass < kMaxConfirmationPassCount; ++pass) {
     const SaleReading previous = read_sale(sale);
@@ -63,6 +69,8 @@ void FinalAudit::confirm_live_seats(const SaleHistory& sale) {
         get_true_wall_time(context_.get_time() - kTransferDuration - deferral);
     const std::vector<Row> rows =
         list_rows({.sale = sale.name, .limit = kMaxCapacity, .statuses = kExpirableStatuses});
+    const WallTime deferred_expiry_time =
+        has_deferrals ? get_true_wall_time(get_deferred_expiry_time()) : 0;
     const bool awaits_partial_offer =
         previous.holds[kWaiting] > 0 && count_returned_seats(previous) > 0 &&
         previous.state != SaleState::kClosed && sale.settings.hold_seconds != 0 &&
@@ -110,6 +118,56 @@ void FinalAudit::check_close_during_partial_offer() {
   context_.statistics.record_event(fmt::format("close.{}", format_hold_status(status)));
   context_.scheduler.run_for(kTransferDuration);
   require(look_up_claim(sale, "pair").status == status, "{} made an offer after its close", sale);
+}
+
+void FinalAudit::check_repeated_return() {
+  const SaleRecord sale =
+      create_sale("repeated", {.capacity = 1, .hold_seconds = 3600, .waitlist_capacity = 2});
+  const std::string holder = claim_on_shard(sale, 0);
+  const std::string first_key = claim_on_shard(sale, 0);
+  const std::string second_key = claim_on_shard(sale, 0);
+  for (GatewayHost* gateway : cluster_.get_gateways()) {
+    gateway->set_availability_required(false);
+  }
+  context_.statistics.record_event("fault.repeated_return");
+  set_sync_latency(cluster_.get_groups().front(), kSlowSyncLatency);
+  context_.scheduler.schedule_after(context_.random.draw_duration(0ns, kSlowSyncLatency / 2),
+                                    [this] {
+                                      for (const auto& link : cluster_.get_links()) {
+                                        if (link->get_node_id(0).role == Role::kShard &&
+                                            link->get_node_id(1).role == Role::kRoot) {
+                                          link->reset_connection(1ms);
+                                        }
+                                      }
+                                    });
+  run_operation(ChangeHold{sale.name, holder, HoldAction::kRelease}, [](const auto& /*result*/) {});
+  context_.scheduler.run_for(kSlowSyncLatency);
+  set_sync_latency(cluster_.get_groups().front(), 0ns);
+  cluster_.wait_until_healthy();
+  context_.scheduler.run_for(2 * kSlowSyncLatency + kTransferDuration);
+  require(look_up_claim(sale.name, first_key).status == kOffered &&
+              look_up_claim(sale.name, second_key).status == kWaiting,
+          "one return in {} has not led to exactly one offer", sale.name);
+}
+
+void FinalAudit::check_bounded_extension() {
+  const SaleRecord sale = create_sale("extended", {.capacity = 3, .hold_seconds = 2});
+  context_.degraded_times = {};
+  // Only a sale with a running timer counts degraded time.
+  claim_on_shard(sale, 0);
+  const Cluster::Group& shard = cluster_.get_groups().at(1);
+  set_sync_latency(shard, kSlowSyncLatency);
+  context_.scheduler.run_for(2 * kSlowSyncLatency);
+  set_sync_latency(shard, 0ns);
+  cluster_.wait_until_healthy();
+  context_.scheduler.run_for(kSlowSyncLatency);
+  claim_on_shard(sale, 0);
+  if (context_.degraded_times.front() > 0ns) {
+    context_.statistics.record_event("hold.extended");
+  }
+  start_time_ = context_.get_time();
+  start_term_sum_ = cluster_.sum_terms();
+  confirm_live_seats(cluster_.get_checker().get_sales().at(sale.name));
 }
 
 void FinalAudit::check_unsold_seats(const SaleHistory& sale) {

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/invariant.h"
+#include "protocol/gateway/task_runner.h"
 #include "protocol/wire/codec.h"
 
 namespace tallytree::simulation {
@@ -296,8 +297,11 @@ void NodeHost::flush_node() {
 }
 
 // A replica that catches up asks for one immediate flush for each batch of entries that it applies,
-// and a process applies each entry once.
+// and a process applies each entry once. A gateway does so for each batch of deferred claims.
 std::uint64_t NodeHost::get_max_apply_count() const {
+  if (get_id().role == Role::kGateway) {
+    return get_status().claims_received / TaskRunner::kMaxResumedElementCount;
+  }
   const bool has_small_batches =
       context_.scenario.replica_config.batch_size < raft::ReplicaConfig().batch_size;
   return has_small_batches && is_replica(get_id()) ? get_status().replica->commit_index.get_value()

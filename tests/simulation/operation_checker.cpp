@@ -83,6 +83,7 @@ Step Checker::begin_operation(const Operation& operation) {
       sale.open_requested.record_step(step_);
     } else {
       sale.delete_requested.record_step(step_);
+      ++sale.possible_deletion_count;
     }
   }
   return step_;
@@ -91,6 +92,11 @@ Step Checker::begin_operation(const Operation& operation) {
 void Checker::check_operation(const Operation& operation, Step start,
                               const OperationResult& result) {
   ++step_;
+  if (const auto* control = std::get_if<ControlSale>(&operation);
+      control != nullptr && control->action == SaleAction::kDelete &&
+      result.status == Status::kInvalidState) {
+    --sales_.at(control->sale).possible_deletion_count;
+  }
   check_hold_result(operation, start, result);
   if (!context_.has_lost_data) {
     std::visit([&](const auto& request) { check_result(request, start, result); }, operation);
@@ -119,7 +125,7 @@ void Checker::check_void_after_loss(const SaleHistory& sale, KeyHistory& key, St
   // A shard erases the voids of a deleted sale, which a restored root can list again.
   const bool is_live = status == Status::kOk || status == Status::kGranted ||
                        status == Status::kWaitlisted ||
-                       (status == Status::kNoSeat && !sale.delete_requested.is_known());
+                       (status == Status::kNoSeat && sale.possible_deletion_count == 0);
   require(!is_live || !key.voided.is_known_before(start) || context_.may_forget_changes(),
           "a void is forgotten: {}/{} got {}", sale.name, key.key, status);
   if (status == Status::kVoided) {

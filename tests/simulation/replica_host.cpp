@@ -1,5 +1,6 @@
 #include "simulation/replica_host.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "protocol/root/root_node.h"
@@ -54,8 +55,11 @@ void ReplicaHost::send_frame(NodeId peer, ByteView frame) {
             "{} has answered without the root, although no node has failed", get_id());
     get_context().statistics.record_event("change.root_timeout");
   }
-  if (shard_ != nullptr && shard_->get_degraded_time() > 0s) {
-    get_context().has_degraded_service = true;
+  if (shard_ != nullptr) {
+    // Each term's value starts at 0, and its election sends frames before that.
+    const Duration degraded_time = shard_->get_degraded_time();
+    get_context().degraded_times.at(get_id().shard) +=
+        std::max(degraded_time - std::exchange(degraded_time_, degraded_time), 0ns);
   }
   NodeHost::send_frame(peer, frame);
 }

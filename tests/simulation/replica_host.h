@@ -78,6 +78,8 @@ class ReplicaHost : public NodeHost, private raft::LogStore, private HostMonitor
   Duration extra_sync_latency_{};
   Duration fixed_sync_latency_{};
   Duration wakeup_delay_{};
+  // ShardNode::get_degraded_time at the last send_frame.
+  Duration degraded_time_{};
   // The time that the disk needs for the bytes of the next sync.
   Duration transfer_time_{};
   Timer compaction_timer_;

@@ -239,6 +239,10 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode,
         .page_step_size = filter_random.draw_element<std::uint32_t>({300, 3000}),
         .page_scan_count = filter_random.draw_element<std::uint32_t>({3, 50})};
   }
+  // Without a CPU cost, only about one seed in fifty exceeds a quota.
+  if (mode == Mode::kOverload && filter_random.draw_chance(50)) {
+    scenario.cpu_costs.shard_claim = 20us;
+  }
   return scenario;
 }
 

@@ -75,6 +75,11 @@ class Simulation {
       audit_.check_deferred_expiry();
     } else if (context_.scenario.mode == Mode::kMixedFaults && context_.scenario.has_holds) {
       audit_.check_close_during_partial_offer();
+      if (context_.random.draw_chance(50)) {
+        audit_.check_repeated_return();
+      } else {
+        audit_.check_bounded_extension();
+      }
     } else if (context_.scenario.mode == Mode::kNoFaults && context_.scenario.has_holds) {
       available_time_.reset();
       audit_.check_replaced_leader();

@@ -51,6 +51,10 @@ void Workload::add_sale(const std::string& sale) {
   }
   settings.capacity = random_.draw_element<SeatCount>(
       {1, 2, demand / 2, 3 * demand / 4, demand - 1, demand, demand + 1, 10 * demand});
+  if (scenario.cpu_costs.shard_claim > 0ns) {
+    // After the sell-out, the filters keep the load from the shards.
+    settings.capacity = std::max(settings.capacity, demand / 2);
+  }
   settings.first_seat = random_.draw_element<SeatCount>({1, 1, 2, 1'000'000'000});
   if (scenario.has_holds) {
     draw_hold_settings(settings, demand);
