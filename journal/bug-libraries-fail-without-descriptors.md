@@ -17,4 +17,7 @@ In one run each, no claim failed; the slowest took 3.1 s in TypeScript, and 4.2 
 
 **With DNS names.** A later independent test found that Go still failed 1,017 of 60,000 claims under a limit of 32, because the error of a lookup hides `EMFILE`.
 After a lookup failure other than "no such host", it now dials the name's previous address (`TestLookupWithoutADescriptorDoesNotFailAConnectionToAKnownHost`).
-TypeScript failed no claim in that test, but its slowest took 12.3 s instead of 7.3 s. That is not traced.
+
+**In TypeScript.** Under a limit of 32, of which Node.js uses 20, its slowest claim took 7.6 to 8.0 s, and 12 to 18 s with DNS names. No claim failed in these runs.
+Each of hundreds of waiting attempts built a request and a TLS socket every 100 ms, and new attempts overtook them. Now they wait in one queue for each URL, only the first polls, and each new connection wakes the next.
+In one run each, the slowest claim took 2.3 s, and 2.2 s with DNS names, against 1.6 s without a limit ("only one of the attempts without a descriptor tries new connections").

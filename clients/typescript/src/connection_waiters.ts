@@ -1,3 +1,5 @@
+import { addAbortListener } from "./cancellation.js";
+
 /** The process may also close descriptors other than this library's connections. */
 const DESCRIPTOR_POLL_INTERVAL_MS = 100;
 
@@ -7,29 +9,48 @@ export function isDescriptorError(cause: unknown): boolean {
   return code === "EMFILE" || code === "ENFILE";
 }
 
+interface WaiterQueue {
+  readonly waiters: Set<() => void>;
+  /** Only the first waiter polls, because a failed connection costs as much CPU time as a request. */
+  readonly pollTimer: NodeJS.Timeout;
+}
+
 /**
- * The requests that found no idle connection and no free file descriptor. Their attempts keep their
- * permits while they wait, so later calls merge into batches.
+ * The requests that found no idle connection and no free file descriptor, and those behind them.
+ * Their attempts keep their permits while they wait, so later calls merge into batches.
  */
 export class ConnectionWaiters {
-  readonly #waitersByUrl = new Map<string, Set<() => void>>();
+  readonly #queuesByUrl = new Map<string, WaiterQueue>();
 
-  /** Resolves once a connection to `url` is idle, or after the poll interval. */
-  waitForConnection(url: string): Promise<void> {
-    const waiters = this.#waitersByUrl.get(url) ?? new Set();
-    this.#waitersByUrl.set(url, waiters);
+  hasWaiters(url: string): boolean {
+    return this.#queuesByUrl.has(url);
+  }
+
+  /** Resolves once the caller may try a connection to `url`, at `deadline`, or with `signal`. */
+  waitForConnection(url: string, deadline: number, signal: AbortSignal): Promise<void> {
+    const queue = this.#queuesByUrl.get(url) ?? {
+      waiters: new Set(),
+      pollTimer: setInterval(() => this.wakeFirstWaiter(url), DESCRIPTOR_POLL_INTERVAL_MS),
+    };
+    this.#queuesByUrl.set(url, queue);
     return new Promise((resolve) => {
       const endWait = () => {
         clearTimeout(timer);
-        waiters.delete(endWait);
+        removeListener();
+        queue.waiters.delete(endWait);
+        if (queue.waiters.size === 0) {
+          clearInterval(queue.pollTimer);
+          this.#queuesByUrl.delete(url);
+        }
         resolve();
       };
-      const timer = setTimeout(endWait, DESCRIPTOR_POLL_INTERVAL_MS);
-      waiters.add(endWait);
+      const timer = setTimeout(endWait, signal.aborted ? 0 : deadline - performance.now());
+      const removeListener = addAbortListener(signal, endWait);
+      queue.waiters.add(endWait);
     });
   }
 
   wakeFirstWaiter(url: string): void {
-    this.#waitersByUrl.get(url)?.values().next().value?.();
+    this.#queuesByUrl.get(url)?.waiters.values().next().value?.();
   }
 }

@@ -104,14 +104,18 @@ export class Transport {
     read = readResponse,
   ): Promise<Response> {
     const deadline = performance.now() + ATTEMPT_TIMEOUT_MS;
-    for (let timeoutMs = ATTEMPT_TIMEOUT_MS; ;) {
+    let timeoutMs = ATTEMPT_TIMEOUT_MS;
+    for (let mustWait = this.#waiters.hasWaiters(url); ; mustWait = true) {
+      if (mustWait) {
+        await this.#waiters.waitForConnection(url, deadline, signal);
+        timeoutMs = Math.floor(deadline - performance.now());
+        if (signal.aborted || timeoutMs <= 0) {
+          const cause = new Error(`${url}: no idle connection and no free file descriptor`);
+          return { statusCode: 0, failure: createTransientFailure(cause) };
+        }
+      }
       const response = await this.#sendOnConnection(url, request, signal, read, timeoutMs);
       if (!response.failure || !isDescriptorError(response.failure.cause)) {
-        return response;
-      }
-      await this.#waiters.waitForConnection(url);
-      timeoutMs = Math.floor(deadline - performance.now());
-      if (signal.aborted || timeoutMs <= 0) {
         return response;
       }
     }
@@ -130,6 +134,12 @@ export class Transport {
       headers: { ...this.#headers, ...request.headers },
       agent: isSecure ? this.#httpsAgent : this.#httpAgent,
     });
+    if (!outgoing.reusedSocket && this.#waiters.hasWaiters(url)) {
+      // One free descriptor suggests that there are more.
+      outgoing.once("socket", (socket) =>
+        socket.once("connect", () => this.#waiters.wakeFirstWaiter(url)),
+      );
+    }
     const abort = (message: string) => outgoing.destroy(new Error(`${url}: ${message}`));
     const timer = setTimeout(abort, timeoutMs, `no reply in ${ATTEMPT_TIMEOUT_MS} ms`);
     const removeListener = addAbortListener(signal, () => abort("the request was aborted"));

@@ -2,12 +2,14 @@ import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
 import { Agent } from "node:http";
 import { type AddressInfo, connect, type NetConnectOpts, Socket } from "node:net";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Transport } from "../src/transport.js";
 import { createFixture } from "./mock_gateway.js";
 
-test("an attempt without a descriptor uses the next idle connection", async (context) => {
+/** Returns a transport that has a descriptor for only its first connection. */
+async function createLimitedTransport(context: TestContext) {
   const { gateways, receiveRequest, serveRequests } = await createFixture(context);
   const url = `http://127.0.0.1:${(gateways[0]?.server.address() as AddressInfo).port}`;
   const events = new EventEmitter();
@@ -24,9 +26,19 @@ test("an attempt without a descriptor uses the next idle connection", async (con
   context.mock.method(prototype, "createConnection", createConnection);
   const transport = new Transport("token", undefined);
   context.after(() => transport.close());
-  const sendRead = () =>
-    transport.sendRequest(url, { method: "GET", path: "/" }, new AbortController().signal);
+  const sendRead = (signal = new AbortController().signal) =>
+    transport.sendRequest(url, { method: "GET", path: "/" }, signal);
+  return {
+    receiveRequest,
+    serveRequests,
+    events,
+    sendRead,
+    getConnectionCount: () => connectionCount,
+  };
+}
 
+test("an attempt without a descriptor uses the next idle connection", async (context) => {
+  const { receiveRequest, serveRequests, events, sendRead } = await createLimitedTransport(context);
   const first = sendRead();
   const firstRequest = await receiveRequest();
   const second = sendRead();
@@ -35,4 +47,23 @@ test("an attempt without a descriptor uses the next idle connection", async (con
   firstRequest.sendReply(200, {});
   assert.equal((await first).statusCode, 200);
   assert.equal((await second).statusCode, 200);
+});
+
+test("only one of the attempts without a descriptor tries new connections", async (context) => {
+  const { receiveRequest, events, sendRead, getConnectionCount } =
+    await createLimitedTransport(context);
+  const controller = new AbortController();
+  const attempts = [sendRead(controller.signal)];
+  await receiveRequest();
+  attempts.push(sendRead(controller.signal));
+  await once(events, "refusal");
+  await sleep(10);
+  const waiterCount = 100;
+  for (let count = 0; count < waiterCount; count++) {
+    attempts.push(sendRead(controller.signal));
+  }
+  await sleep(250);
+  controller.abort();
+  assert((await Promise.all(attempts)).every(({ statusCode }) => statusCode === 0));
+  assert(getConnectionCount() < 2 * waiterCount, `${getConnectionCount()} connections`);
 });
