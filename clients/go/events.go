@@ -66,7 +66,8 @@ func (c *Client) Subscribe(ctx context.Context, sale string, handle func(Event) 
 		case heartbeatType:
 			// A stream reports a pause before its first heartbeat, but no resumption that preceded it.
 			return isPaused || deliverEvent(Event{Type: "holds_resumed", State: state})
-		case "holds_paused":
+		// The stream of a failed sale reports no pause, so that sale's pause counts as unchanged.
+		case "holds_paused", "failed":
 			isPaused = true
 		}
 		if event.State != "" {

@@ -44,6 +44,12 @@ func TestSubscriptionInfersAResumptionOnlyFromItsStream(t *testing.T) {
 	f.expectEqual(f.listEventTypes(streams), []string{"sold_out", "holds_paused", "holds_resumed", "deleted"})
 }
 
+func TestSubscriptionInfersNoResumptionForAFailedSale(t *testing.T) {
+	f := newFixture(t, 1, Config{})
+	streams := []string{"event: holds_paused\ndata: {}\n\n", ": state failed\n\nevent: failed\ndata: {}\n\n:\n\n" + deletionEvent}
+	f.expectEqual(f.listEventTypes(streams), []string{"holds_paused", "failed", "deleted"})
+}
+
 // startSubscription returns the result of a subscription that lasts until its sale is deleted.
 func (f *fixture) startSubscription() <-chan error {
 	done := make(chan error, 1)

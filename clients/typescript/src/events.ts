@@ -275,7 +275,8 @@ export async function* followSale(pool: GatewayPool, sale: string, signal?: Abor
     } else if (fields === HEARTBEAT && hasStreamReportedPause) {
       continue;
     }
-    hasStreamReportedPause ||= fields.type === "holds_paused";
+    // The stream of a failed sale reports no pause, so that sale's pause counts as unchanged.
+    hasStreamReportedPause ||= fields.type === "holds_paused" || fields.type === "failed";
     // A stream reports a pause before its first heartbeat, but no resumption that preceded it.
     const event = {
       ...(fields === HEARTBEAT ? { type: "holds_resumed" } : fields),

@@ -142,6 +142,20 @@ test("a subscription infers a resumption only from its stream", async (context) 
   assert.deepEqual(types, ["sold_out", "holds_paused", "holds_resumed", "deleted"]);
 });
 
+test("a subscription infers no resumption for a failed sale", async (context) => {
+  const { client, serveRequests } = await createFixture(context);
+  const streams = [
+    "event: holds_paused\ndata: {}\n\n",
+    `: state failed\n\nevent: failed\ndata: {}\n\n:\n\n${DELETION_EVENT}`,
+  ];
+  serveRequests((request) => request.sendReply(200, streams.shift() ?? ""));
+  const types = [];
+  for await (const event of client.subscribe("sale")) {
+    types.push(event.type);
+  }
+  assert.deepEqual(types, ["holds_paused", "failed", "deleted"]);
+});
+
 /** `serveRequests` returns the response on which the subscription must receive the deletion. */
 function testSubscription(
   name: string,
