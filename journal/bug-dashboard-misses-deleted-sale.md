@@ -9,6 +9,9 @@
 **Fix.** The dashboard keeps the last entry of each sale that leaves the list. Unless that shows an alarm, it requests the sale's events with `Last-Event-ID`,
 which [returns the alarm of a deleted sale](bug-alarm-lost-with-deleted-sale.md). The page adds these sales, from `/v1/deleted-sales`, to the list that it compares.
 
+An independent model-run review found that a kept entry hid the alarm of a new sale with its name, after the cluster was initialized again.
+An entry is now dropped once the list has its name or its id (`test_sales_of_a_previous_cluster_hide_no_alarm`).
+
 **Rejected,** by reasoning. The live feed would add the grants of every sale to the tree's traffic, and loses a deleted sale in each reconnection.
 
 **Cost.** One request to a gateway for each deleted sale without a listed alarm, and one more request of the page for each new list.

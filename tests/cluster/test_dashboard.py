@@ -473,6 +473,28 @@ def test_deleted_sale_raises_the_alarm_that_the_page_has_missed_and_repeats_none
     assert list_alarm_names(browser) == [missed_sale]
 
 
+def test_sales_of_a_previous_cluster_hide_no_alarm(cluster, dashboard, browser):
+    create_sales(cluster, ["first", "second"])
+    for sale in "first", "second":
+        cluster.claim_seat(sale, "a")
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, "#sales-note", "2 sold out")
+    cluster.kill_nodes(*cluster.nodes)
+    for node_id in cluster.list_nodes("root") + cluster.list_nodes("shard"):
+        shutil.rmtree(cluster.get_data_directory(node_id))
+    cluster.start_cluster()
+    wait_for_text(browser, "#sales-note", "none yet")
+    browser.execute_script("document.getElementById('dismiss-alarms').click()")
+
+    # "other" has the id of "second", and "second" that of "first".
+    create_sales(cluster, ["second"])
+    create_sales(cluster, ["other"])
+    wait_for_text(browser, "#sales-note", "2 open")
+    for sale in "second", "other":
+        cluster.claim_seat(sale, "a")
+    wait_until(lambda: list_alarm_names(browser) == ["other", "second"], "both alarms are shown")
+
+
 @expect_failure("the dashboard never learns the name of such a sale", is_strict=False)
 def test_sale_that_exists_only_between_two_polls_raises_an_alarm(cluster, dashboard, browser):
     last_sale = cluster.create_sale(1)

@@ -12,6 +12,10 @@ namespace {
 
 std::string_view get_name(const boost::json::object& sale) { return sale.at("sale").as_string(); }
 
+std::uint64_t get_id(const boost::json::object& sale) {
+  return sale.at("sale_id").to_number<std::uint64_t>();
+}
+
 bool has_alarm(const boost::json::object& sale) {
   return sale.at("state") == "sold_out" || sale.at("state") == "failed";
 }
@@ -20,7 +24,9 @@ bool has_alarm(const boost::json::object& sale) {
 
 void DeletedSales::replace_list(boost::json::array sales) {
   std::set<std::string_view> names;
+  std::set<std::uint64_t> ids;
   for (const boost::json::value& sale : sales) {
+    ids.insert(get_id(sale.as_object()));
     names.insert(get_name(sale.as_object()));
   }
   for (const boost::json::value& sale : listed_sales_) {
@@ -29,6 +35,10 @@ void DeletedSales::replace_list(boost::json::array sales) {
       deleted_sales_[deleted_names_.back()] = sale.as_object();
     }
   }
+  // A cluster that is initialized again reuses names and ids, by which a page identifies an alarm.
+  std::erase_if(deleted_sales_, [&](const auto& entry) {
+    return names.contains(entry.first) || ids.contains(get_id(entry.second));
+  });
   for (; deleted_names_.size() > kMaxLiveSaleCount; deleted_names_.pop_front()) {
     deleted_sales_.erase(deleted_names_.front());
   }
