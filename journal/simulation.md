@@ -274,7 +274,13 @@ cause one handover. The ranges include the six seeds of `zones` and `slow_leader
 
 ## The failing seeds of earlier sweeps
 
-The six seeds of `zones` and `slow_leader` still fail at 6da95a7 in the recorded way, and pass at 9187bab. Their causes are those named above.
+The six seeds of `zones` and `slow_leader` were traced at 6da95a7, and run again there with only the changes of 5ab2087 to the quotas, the trimming margin and `SyncComparison`.
+
+| Seeds | At 6da95a7 | With those changes |
+|-|-|-|
+| `zones` 403, 1442, 1485; with five replicas 510, 652 | Each has zones 70 ms apart and ten times the capacity. Every claim that took over 750 ms started in the first 43 ms of the overload | No such claim; a p99 of 646 to 672 ms |
+| `slow_leader` 1502 | The handover came 381 ms after the fault | After 277 ms, and the seed passes |
+
 `mixed` 99675 and `overload` 15574 had [one cause](bug-clock-jump-stalls-reads.md), and `none` 34933 was [a real cut at the start](bug-replaced-checks-too-weak.md).
 
 ## Every mode at 01370d9
@@ -298,3 +304,38 @@ This sweep, and shorter ones of the commits around it, had these failures.
 | `zones` 146 and 510, five, at 5f7761d; 1 of the first 300 | Goodput of 87 and 88%; p99 of 779 ms in the first | Open. With zones 70 ms apart, a claim takes over 500 ms without any queue, and the pending limit covers only 500 ms. Both passed at later commits, without a change for it |
 | `latency_step` 87; 1 of 194 | With syncs of 250 ms, a p99 just above the limit of 1,050 ms | Open. The queue from the step has not quite drained after 2 s |
 | `mixed` 101640 at ffb07a0; 1 of about 10,000 | A seat that the audit had read as unconfirmed was acknowledged in its gap report | [A race of the audit](bug-simulator-reports-correct-runs.md), which is fixed |
+
+## Every mode before 0.5.0
+
+Each mode ran ranges of fresh seeds above 200,000 on a loaded machine, 56,120 in all. About 30% ran at b84b942, a quarter at 40ac1c9, and the rest between them, with the
+[tighter checks](bug-replaced-checks-too-weak.md#later-changes). None had a wrong answer. The counts are too small to show that failures of one in 10,000 seeds are gone.
+
+| Mode | Three replicas | Five | Failed |
+|-|-|-|-|
+| `balancing` | 280 | 120 | None |
+| `crossed` | 280 | 200 | None |
+| `cut` | 5,600 | 3,500 | None |
+| `cyclic_cuts` | 350 | 100 | None |
+| `excess` | 140 | 100 | None |
+| `expiry` | 700 | 200 | None |
+| `hidden_path` | 280 | 40 | None |
+| `host_cuts` | 70 | 20 | None |
+| `latency_step` | 280 | 200 | None |
+| `loss` | 7,200 | 4,500 | None |
+| `lost_gateway` | 280 | 200 | None |
+| `low_bandwidth` | 70 | 50 | None |
+| `machines` | 280 | 120 | None |
+| `mixed` | 7,000 | 3,500 | None |
+| `no_path` | 210 | 90 | None |
+| `none` | 4,800 | 3,000 | None |
+| `overload` | 35 | 25 | None |
+| `peak` | 210 | 150 | None |
+| `recovery` | 140 | 100 | None |
+| `shared_cores` | 350 | 150 | None |
+| `single` | 5,600 | 3,500 | None |
+| `slow_disks` | 420 | 300 | None |
+| `slow_host` | 420 | 60 | None |
+| `slow_leader` | 350 | 250 | With five, 202039 |
+| `zones` | 175 | 125 | 200508 and 200534; with five, 200548 |
+
+All four failures are [missed targets of flow control](bug-distant-zones-miss-targets.md), and are open.

@@ -111,6 +111,10 @@ if(NOT TALLYTREE_SANITIZERS)
   add_test(NAME simulation.known_latency_step COMMAND cluster_simulation --mode latency_step --seed 87)
   set_tests_properties(simulation.known_latency_step PROPERTIES PASS_REGULAR_EXPRESSION
                        ": with syncs of 250 ms, 0 attempts failed and granted p99 was 1[01][0-9][0-9] ms\n")
+  add_test(NAME simulation.known_slow_leader
+           COMMAND cluster_simulation --mode slow_leader --replicas 5 --seed 202039)
+  set_tests_properties(simulation.known_slow_leader PROPERTIES PASS_REGULAR_EXPRESSION
+                       ": granted p99 was [0-9]+ ms before the trigger and [4-9][0-9] ms after the recovery\n")
   # The first slow sync starts late in a period of SyncComparison, and ends in the next.
   add_test(NAME simulation.slow_leader_seed_1502
            COMMAND cluster_simulation --mode slow_leader --seed 1502)
