@@ -7,7 +7,7 @@
 | `zones`, five replicas | 174, 463, 533 of the first 600 | Goodput of 85 to 88% during an excess load, against 90% |
 | | 441 | Granted p99 of 870 ms, against 750 |
 | | 182 | 95 attempts were refused after the recovery |
-| `zones`, fresh seeds | 200508 and 200534; with five replicas 200548; of 300 | A p99 of 786 ms, goodput of 85%, and a p99 of 883 ms |
+| `zones`, fresh seeds | 200508 and 200534; with five replicas 200548 and 201256; of 300 | A p99 of 786 ms, goodput of 85%, a p99 of 883 ms, and goodput of 88% |
 | `slow_leader`, five replicas | 202039, of 250 | A p99 of 58 ms one second after the fault, against 14 before |
 | `latency_step` | 87 of the first 300 | With syncs of 250 ms, a p99 just above the limit of 1,050 ms |
 

@@ -336,6 +336,6 @@ Each mode ran ranges of fresh seeds above 200,000 on a loaded machine, 56,120 in
 | `slow_disks` | 420 | 300 | None |
 | `slow_host` | 420 | 60 | None |
 | `slow_leader` | 350 | 250 | With five, 202039 |
-| `zones` | 175 | 125 | 200508 and 200534; with five, 200548 |
+| `zones` | 175 | 125 | 200508 and 200534; with five, 200548 and 201256 |
 
-All four failures are [missed targets of flow control](bug-distant-zones-miss-targets.md), and are open.
+All five failures are [missed targets of flow control](bug-distant-zones-miss-targets.md), and are open.
