@@ -139,7 +139,7 @@ export class StreamMonitors {
       const isUnready = health === Health.Unready && target.probedInstance === stream.instance;
       const hasHeartbeats =
         stream.hasShortHeartbeats ||
-        (stream.instance !== undefined && this.#readsShortHeartbeats(stream.instance));
+        (stream.instance !== undefined && this.#shortHeartbeatStreams.has(stream.instance));
       if (!hasHeartbeats || isUnready || (canHaveOutage && this.pool.checkOutage(target))) {
         stream.scope.abort();
       }

@@ -146,7 +146,7 @@ test(
     const reserve = addShortStreams(MAX_PROMOTED_STREAM_COUNT, "full");
     const covered = addOtherStream("full", { hasLongHeartbeats: true });
     const candidate = addOtherStream("a", { hasLongHeartbeats: true });
-    const held = addOtherStream("a", { hasLongHeartbeats: true, readPauseTime: 0 });
+    const held = addOtherStream("a", { hasLongHeartbeats: true, readPauseTime: -Infinity });
     const listPromotions = () =>
       [covered, candidate, held].map(({ signal }) => signal.reason === PROMOTION);
     await sleep(150);
@@ -160,5 +160,20 @@ test(
     refused.abort();
     await once(candidate.signal, "abort");
     assert.deepEqual(listPromotions(), [false, true, false]);
+  },
+);
+
+test(
+  "an overdue probe ends no stream of a process whose consumers are all busy",
+  { timeout: 20_000 },
+  async (context) => {
+    const { pool, addShortStreams, addOtherStream } = await createFullPool(context, 2);
+    context.mock.method(pool, "checkHealth", () => Health.Silent);
+    const readPauseTime = -Infinity;
+    Object.assign(addShortStreams(1, "a")[0] ?? {}, { readPauseTime });
+    const held = addOtherStream("a", { hasLongHeartbeats: true, readPauseTime });
+    const withoutHeartbeats = addOtherStream("b", { hasDefaultHeartbeats: true });
+    await once(withoutHeartbeats.signal, "abort");
+    assert.equal(held.signal.aborted, false);
   },
 );
