@@ -1,7 +1,8 @@
 # Benchmark runs of 0.5.0
 
-Three comparisons: 58a56a8, which [logs a block at its shard before any reply shows it](bug-root-rollback-repeats-numbers.md), against its parent cb74361;
+The first three comparisons: 58a56a8, which [logs a block at its shard before any reply shows it](bug-root-rollback-repeats-numbers.md), against its parent cb74361;
 0.4.0 (06f8cc3) against f507bb1, which has most fixes of 0.5.0; and 5f7761d against a16cc51, for [the last fixes](#the-last-fixes).
+Two of those were also compared with their parents: [the detection of lost confirmations and voids](#the-detection-of-lost-confirmations-and-voids) and [the wait for late receipts](#the-wait-for-late-receipts).
 
 ## Results of the first two
 
@@ -19,7 +20,7 @@ Three comparisons: 58a56a8, which [logs a block at its shard before any reply sh
 ## Method
 
 Each comparison ran on a separate 32-core virtual machine (AMD EPYC) that ran nothing else. Both commits were built with `./run build`, and each used its own generator and checker.
-They alternated, the older first, without a warm-up. Each run executed these in order; the first comparison has only the second to fourth, and the third only the first four.
+They alternated, the older first, without a warm-up. Each run executed these in order; the first comparison has only the second to fourth, and the third and later ones only the first four.
 
 ```sh
 bench/run on-sale
@@ -209,6 +210,124 @@ and shards to log directory versions (b7a3d96). The leader's queues got larger b
 | Of it, export, check and shutdown | 22, 23, 24 | 25, 23, 26 |
 
 The other retries followed `unavailable`. The variant with releases and `sale export` were not run in this comparison.
+
+## The detection of lost confirmations and voids
+
+5dd4545, which makes [confirmations wait for a root commit](bug-forgotten-confirmations-and-voids.md), against its parent 38db604.
+
+- **In `compact-holds`, the median checkout p50 rose from 17 to 20 ms,** which is within the spread. Five of the six runs were invalid, so this comparison is weak.
+- **5dd4545 was overloaded in 1 of 3 runs of `compact-holds`, and its parent in none.** Three runs cannot attribute that to the fix: 5f7761d, which lacks it, was also overloaded in 1 of 3.
+- The other scenarios have no confirmations, and their ranges overlap. The median granted p50 of `on-sale-peak` rose from 22 to 26 ms, and that of `on-sale` fell from 32 to 29 ms.
+- Every run of `on-sale` and `on-sale-peak` sold exactly 2,000,000 seats at 3.03 million attempts/s without a retry, with no node above 12,700 messages/s.
+- Every history passed its check. No request failed, and no run had a gap, an election or an unexpected exit.
+
+| `on-sale` | 38db604 | 5dd4545 |
+|-|-|-|
+| Granted p50 | 32.4, 36.0, 21.3 | 29.2, 29.8, 22.7 |
+| Granted p99 | 93.5, 60.3, 37.8 | 49.1, 52.6, 38.0 |
+| Sold-out p99 | 16.5, 17.4, 10.1 | 14.7, 14.8, 11.6 |
+| Read p99 | 61.2, 51.0, 35.7 | 44.6, 46.0, 37.1 |
+| Stall | 135, 115, 100 | 125, 101, 91 |
+| Alarm | 92, 76, 59 | 66, 65, 56 |
+| CPU per attempt, µs | 20.8, 21.0, 21.2 | 21.0, 21.1, 20.5 |
+| Busiest node, messages/s | 11,331; 11,091; 12,074 | 11,465; 12,068; 12,341 |
+| Steal time, % | 0.1, 0.6, 0.1 | 0.3, 0.1, 0.0 |
+
+| `on-sale-peak` | 38db604 | 5dd4545 |
+|-|-|-|
+| Granted p50 | 21.5, 21.8, 27.4 | 25.7, 34.4, 23.2 |
+| Granted p99 | 39.4, 43.8, 49.1 | 50.5, 62.5, 38.1 |
+| Sold-out p99 | 25.8, 23.6, 34.7 | 29.5, 31.5, 25.7 |
+| Read p99 | 51.7, 45.7, 53.9 | 68.5, 60.0, 45.1 |
+| Stall | 119, 85, 146 | 125, 119, 105 |
+| Alarm | 134, 54, 123 | 116, 67, 55 |
+| CPU per attempt, µs | 5.96, 5.98, 6.40 | 6.18, 6.38, 6.14 |
+| Busiest node, messages/s | 12,458; 12,184; 12,620 | 12,243; 11,199; 12,094 |
+| Steal time, % | 0.0, 0.1, 0.2 | 0.2, 0.6, 0.1 |
+
+| `low-rate` | 38db604 | 5dd4545 |
+|-|-|-|
+| Granted p50 | 2.46, 2.40, 2.96 | 2.46, 2.57, 2.51 |
+| Granted p99 | 4.10, 4.21, 5.31 | 4.29, 4.22, 4.14 |
+| Stall | 7.8, 40.8, 9.2 | 6.3, 7.5, 5.9 |
+| CPU per grant, ms | 5.35, 5.12, 6.31 | 5.24, 5.62, 5.49 |
+| Steal time, % | 0.0, 0.0, 0.0 | 0.0, 0.0, 0.0 |
+
+| `compact-holds` | 38db604 | 5dd4545 |
+|-|-|-|
+| Granted p50 | 35†, 15†, 22† | 19†, 44, 17† |
+| Granted p99 | 260†, 294†, 183† | 205†; 1,157; 145† |
+| Checkout p50 | 26†, 12†, 17† | 20†, 30, 18† |
+| Checkout p99 | 193†, 547†, 293† | 100†, 149, 95† |
+| Stall | 498†, 358†, 209† | 217†; 1,747; 169† |
+| Retries of claims | 39,050; 0; 0 | 0; 732,099; 0 |
+| Of them, after `overloaded` | 0, 0, 0 | 0; 289,290; 0 |
+| Goodput, million/s | 2.91, 2.95, 3.14 | 2.93, 2.73, 2.97 |
+| CPU per grant, µs | 4.43, 4.67, 4.71 | 4.52, 4.87, 4.62 |
+| Busiest shard replica, cores | 1.02, 0.93, 0.92 | 1.00, 1.04, 0.95 |
+| Steal time, % | 0.3, 0.1, 0.9 | 0.1, 0.1, 0.2 |
+
+## The wait for late receipts
+
+52db0fe, which makes [reads](bug-count-exceeds-acknowledged.md) and [the alarm](bug-winners-hear-after-alarm.md) wait longer for receipts, against its parent fb9a565.
+The host's speed varied during the first series, so we ran a second one on a new virtual machine, without `on-sale`. The scenarios have no faults, so they hardly exercise the longer waits.
+
+- **`on-sale-peak` was slower with the fix, but the runs do not separate that from the host's noise.** Over six runs, the median granted p50 rose from 23 to 35 ms and the p99 from 43 to 63 ms.
+  The read p50 rose from 5 to 12 ms, the read p99 from 49 to 68 ms, and the alarm from 68 to 83 ms.
+- Three of the fix's four slow runs had 1.6 to 3.6% steal time, and no run of the parent had over 0.3%. The fourth was invalid, and the `low-rate` after it needed almost twice the usual CPU time.
+  The other two had a granted p50 of 22 and 23 ms, and a16cc51, which includes the fix, [had 21 to 22 ms](#the-last-fixes).
+- The median granted p50 of `low-rate` rose from 2.4 to 2.8 ms. It has neither reads nor an alarm, and its ranges overlap, as do those of `on-sale`.
+- **`compact-holds` was overloaded in 2 of 6 runs of the parent, with stalls of up to 3.7 s, and in 1 of 6 of the fix.** Both include [the larger queue blocks](bug-confirmations-overload-shard-leaders.md).
+- Every run of `on-sale` and `on-sale-peak` sold exactly 2,000,000 seats at 3.02 to 3.03 million attempts/s without a retry, with no node above 13,000 messages/s.
+- Every history passed its check. No request failed, and no run had a gap, an election or an unexpected exit.
+
+| `on-sale` | fb9a565 | 52db0fe |
+|-|-|-|
+| Granted p50 | 25.4, 21.4, 45.4† | 22.9, 39.4, 40.3 |
+| Granted p99 | 64.0, 38.5, 95.2† | 39.0, 69.5, 72.3 |
+| Sold-out p99 | 13.8, 12.8, 33.1† | 9.5, 18.2, 25.3 |
+| Read p50 | 3.4, 3.2, 5.3† | 3.2, 3.7, 6.5 |
+| Read p99 | 43.4, 34.8, 75.5† | 38.0, 59.1, 61.6 |
+| Stall | 97, 168, 194† | 121, 155, 181 |
+| Alarm | 80, 65, 146† | 121, 98, 109 |
+| CPU per attempt, µs | 20.5, 18.9, 23.0 | 20.2, 23.7, 25.2 |
+| Busiest node, messages/s | 12,134; 12,361; 11,508 | 12,083; 10,471; 10,873 |
+| Steal time, % | 0.1, 0.1, 0.1 | 0.1, 0.9, 7.2 |
+
+| `on-sale-peak` | fb9a565 | 52db0fe | fb9a565, second series | 52db0fe, second series |
+|-|-|-|-|-|
+| Granted p50 | 21.0, 22.0, 20.6 | 21.9, 33.6†, 47.8 | 34.2, 30.1, 23.4 | 38.3, 22.9, 36.4 |
+| Granted p99 | 32.5, 38.2, 34.8 | 35.1, 83.5†, 77.8 | 94.6, 60.4, 47.8 | 64.8, 38.1, 61.3 |
+| Sold-out p99 | 24.2, 23.3, 26.9 | 26.9, 65.7†, 55.4 | 44.5, 34.6, 27.6 | 42.8, 28.1, 45.3 |
+| Read p50 | 4.4, 4.1, 4.9 | 4.5, 13.3†, 14.6 | 8.8, 5.5, 5.6 | 10.5, 5.0, 16.0 |
+| Read p99 | 38.4, 43.0, 51.4 | 42.0, 93.7†, 88.6 | 93.8, 59.7, 46.1 | 65.1, 44.4, 70.3 |
+| Stall | 107, 70, 121 | 89, 202†, 153 | 125, 110, 166 | 148, 101, 167 |
+| Alarm | 63, 64, 110 | 52, 140†, 77 | 102, 72, 60 | 84, 81, 101 |
+| CPU per attempt, µs | 5.95, 5.87, 5.95 | 6.01, 6.72, 6.64 | 6.76, 6.32, 6.12 | 6.54, 6.11, 6.50 |
+| Busiest node, messages/s | 12,299; 12,186; 12,986 | 12,602; 11,788; 9,416 | 11,104; 11,830; 12,283 | 11,213; 12,401; 11,278 |
+| Steal time, % | 0.0, 0.1, 0.0 | 0.1, 0.2, 2.9 | 0.3, 0.2, 0.1 | 1.6, 0.1, 3.6 |
+
+| `low-rate` | fb9a565 | 52db0fe | fb9a565, second series | 52db0fe, second series |
+|-|-|-|-|-|
+| Granted p50 | 2.44, 2.19, 2.82 | 2.20, 4.01, 2.80 | 2.74, 2.27, 2.32 | 2.78, 2.49, 2.78 |
+| Granted p99 | 4.17, 4.05, 8.02 | 4.17, 13.64, 6.29 | 4.59, 3.93, 4.17 | 4.54, 4.28, 4.84 |
+| Stall | 6.7, 27.5, 12.4 | 6.5, 18.2, 11.4 | 8.2, 8.7, 6.8 | 5.8, 7.5, 7.5 |
+| CPU per grant, ms | 5.20, 4.76, 6.39 | 4.63, 8.97, 6.24 | 6.03, 4.99, 4.98 | 6.05, 5.30, 6.00 |
+| Steal time, % | 0.0, 0.0, 0.0 | 0.0, 0.0, 0.0 | 0.0, 0.0, 0.0 | 0.0, 0.0, 0.0 |
+
+| `compact-holds` | fb9a565 | 52db0fe | fb9a565, second series | 52db0fe, second series |
+|-|-|-|-|-|
+| Granted p50 | 37, 14, 48 | 31, 29†, 15 | 56, 19, 115† | 34, 33†, 15 |
+| Granted p99 | 109, 246, 158 | 152, 149†, 69 | 1,745; 74; 2,264† | 1,329; 132†; 67 |
+| Checkout p50 | 34, 15, 54 | 29, 32†, 16 | 36, 20, 40† | 25, 33†, 16 |
+| Checkout p99 | 163, 734, 215 | 107, 145†, 79 | 942, 69, 192† | 297, 121†, 60 |
+| Stall | 125, 300, 169 | 163, 169†, 86 | 2,757; 85; 3,690† | 2,040; 169†; 118 |
+| Retries of claims | 0, 0, 0 | 0, 0, 0 | 1,474,733; 0; 2,000,818 | 871,130; 0; 0 |
+| Of them, after `overloaded` | 0, 0, 0 | 0, 0, 0 | 921,964; 0; 1,381,686 | 294,784; 0; 0 |
+| Goodput, million/s | 3.00, 2.97, 3.09 | 3.00, 2.98, 3.00 | 2.73, 2.98, 2.73 | 2.78, 2.99, 3.00 |
+| CPU per grant, µs | 4.53, 4.52, 4.85 | 4.37, 5.17, 4.43 | 4.96, 4.29, 5.03 | 4.89, 4.59, 4.45 |
+| Busiest shard replica, cores | 0.90, 0.87, 0.97 | 0.96, 0.99, 0.89 | 1.08, 0.92, 1.06 | 1.05, 0.91, 0.87 |
+| Steal time, % | 3.9, 0.1, 1.2 | 0.1, 0.3, 0.2 | 0.3, 0.0, 1.1 | 0.2, 3.9, 0.1 |
 
 ## A profile of `compact-holds`
 

@@ -39,4 +39,7 @@ only moves the crash between that entry and the write. A pause that outlasts the
 **Cost.** Reads take up to 1.25 s just after a loss, and for as long as a sale delivers about as many seats in that time as are unconfirmed. Each sale with a waiting
 read adds ten settlements a second. Any other read with unconfirmed seats needs a second, final settlement. The settlements' messages have two more fields.
 
+In [six runs of `on-sale-peak` against the parent commit](benchmarks-0.5.0.md#the-wait-for-late-receipts), without faults, the median read p50 rose from 5 to 12 ms, the read p99 from 49 to 68 ms, and the granted p99 from 43 to 63 ms.
+The fix's runs had more steal time and the ranges overlap, so a cost is neither shown nor excluded. The on-sale still answers 3.02 million attempts/s, with no node above 12,700 messages/s.
+
 **Tests.** `LateReceiptTest`, `UrgentReadTest` and `tests/cluster/test_late_receipts.py`, whose expected failure is execution B.

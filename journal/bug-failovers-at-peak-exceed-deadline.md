@@ -11,8 +11,15 @@ The generator missed its schedule in every round, so the figures are approximate
 
 Round 4 also answered only 68% of the offered rate, and refused 2.8 million attempts as `overloaded`.
 
+**Further runs** of `peak.py` alternated two commits on a separate 32-core machine, three times each. d2c238d passed all three.
+
+| Commit | Worst stall of each run, ms |
+|-|-|
+| d2c238d | 1,628; 603; 1,785 |
+| 0.4.0 (06f8cc3) | 1,559; **3,150**; **2,132** |
+
 **Cause.** Not traced. The refusals suggest that of [the slow recovery from a root outage](bug-retries-outlast-root-outage.md): the machine has no spare CPU time to drain a backlog.
-[Runs of 0.3.0](fault-tests.md) had stalls of 252 to 1,663 ms on other days, so a later fix may have made it worse.
+[Runs of 0.3.0](fault-tests.md) had stalls of 252 to 1,663 ms on other days. 0.4.0 also exceeds 2 s, so the delay predates the fixes of 0.5.0.
 
 **Fix.** None was attempted.
 

@@ -40,7 +40,11 @@ The counts of a read do not wait, so they can include a change whose reply still
 ## Cost
 
 A confirmation, release or void waits for one more commit, the root's. While a shard has changes in flight, its lookups and pages do too. The root logs two small entries for each report,
-which leaves in the link's paced frames. For each key a shard sets one flag and queues the answer; consecutive answers share one element. Throughput was not measured.
+which leaves in the link's paced frames. For each key a shard sets one flag and queues the answer; consecutive answers share one element.
+
+In [three runs against the parent commit](benchmarks-0.5.0.md#the-detection-of-lost-confirmations-and-voids) with 3 million claims and confirmations a second, the median p50 of a confirmation rose from 17 to 20 ms.
+The median goodput was 2.93 instead of 2.95 million/s. Both differences are within the spread, and the generator missed its schedule in five of the six runs. One run of the fix was overloaded, and none of the parent.
+The on-sale still answers 3.03 million attempts/s, with no node above 12,400 messages/s.
 
 ## The case that no protocol can detect
 

@@ -22,4 +22,7 @@ granted before the alarm all the same. Between 500 ms and that limit, the wait i
 
 **Cost.** In a sale with unconfirmed seats from an earlier failure, the alarm waits 250 ms after the last receipt, where it did not wait. Under late receipts it can take 700 ms instead of 500 ms. After a commit of over 200 ms, the winners have less time than before.
 
-**Tests.** The alarm's cases of `LateReceiptTest`. `test_winner_at_a_slow_gateway_hears_before_the_alarm` stays an expected failure. The run with 800 gateways was not repeated.
+In [six runs of `on-sale-peak` against the parent commit](benchmarks-0.5.0.md#the-wait-for-late-receipts), without faults, the alarm took 52 to 140 ms instead of 60 to 110 ms, and a median of 83 instead of 68 ms.
+In three of `on-sale`, it took 98 to 121 ms instead of 65 to 146 ms. The fix's runs had more steal time, and the measured commit still had the limit of 1 s.
+
+**Tests.** The alarm's cases of `LateReceiptTest`. `test_winner_at_a_slow_gateway_hears_before_the_alarm` stays an expected failure. The run with 800 gateways on a slow machine was not repeated.
