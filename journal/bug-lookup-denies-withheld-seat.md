@@ -8,8 +8,12 @@
 
 **Fix.** While a sold-out or closed sale lacks its last block, a shard answers those requests for keys without a seat with `unavailable`. Claims already waited in that state.
 
-**Rejected.** Waiting for the block: it stays withheld for as long as the other shard is down, and the client retries anyway.
+**The first fix was incomplete.** A second independent test found that a sale with a waitlist is not sealed at its last seat, and so has no final lengths. After the last seat, a lookup of a stored key now waits for its block.
 
-**Cost.** Those requests fail until every shard has joined the restarted root.
+**Not covered.** Before the last seat, such a key gets a `no_seat` that is not final, like any claim in flight. So do confirmations and releases while waitlist positions remain.
 
-**Test.** `RequestServerTest.SealedSaleDeniesNoSeatBeforeItsLastBlock`.
+**Rejected.** Letting every such request wait: the block stays withheld for as long as the other shard is down, and the client retries anyway.
+
+**Cost.** Those requests fail until every shard has joined the restarted root. A lookup of a key whose position is in flight waits for it.
+
+**Test.** `RequestServerTest.SealedSaleDeniesNoSeatBeforeItsLastBlock` and `RequestServerTest.LookupOfAStoredKeyWaitsForItsBlockAfterTheLastSeat`.

@@ -117,6 +117,7 @@ class SaleServer {
   // No answer shows a block before this call. A root that loses the block is then detected,
   // whatever else fails.
   void handle_logged_block(const Block& block);
+  // Returns whether a lookup of `key` must wait, because the key may have a seat in such a block.
   [[nodiscard]] bool has_unlogged_block(ByteView key) const;
   // Calls `resume` once the block of `key` is logged or the sale's state changes, unless
   // kRequestTimeout passes first. Precondition: has_unlogged_block(key).

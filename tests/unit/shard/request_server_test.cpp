@@ -219,6 +219,26 @@ TEST_F(RequestServerTest, SealedSaleDeniesNoSeatBeforeItsLastBlock) {
   EXPECT_EQ(sale.look_up_key("other").status, Status::kNoSeatFinal);
 }
 
+TEST_F(RequestServerTest, LookupOfAStoredKeyWaitsForItsBlockAfterTheLastSeat) {
+  const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
+  server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
+  apply_entry(propose_entry({}));
+  SaleServer& sale = *sales.find_sale(kSaleId);
+  EXPECT_FALSE(sale.has_unlogged_block("a"));
+  SaleRecord record = sale.get_record();
+  ++record.version;
+  record.has_granted_last_seat = true;
+  directory.store_record(record);
+  EXPECT_FALSE(sale.has_unlogged_block("other"));
+  ASSERT_TRUE(sale.has_unlogged_block("a"));
+  std::optional<Status> status;
+  sale.defer_until_logged("a", [&] { status = sale.look_up_key("a").status; });
+
+  ASSERT_TRUE(sale.handle_block({.range = {0, 1}, .first_seat = 1}));
+  apply_entry(propose_entry({}));
+  EXPECT_EQ(status, Status::kGranted);
+}
+
 TEST_F(RequestServerTest, ConfirmationOfAVoidedKeyIsVoidedWhenItsBlockHasJustArrived) {
   const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
   server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
