@@ -21,6 +21,8 @@ inline constexpr unsigned kHeadroomShift = 8;
 
 // The state of a replica outside its Raft group: mainly its links.
 struct NeighborStatus {
+  // On a shard replica, whose leader serves nobody until it has joined the root.
+  bool needs_root = false;
   // On a shard replica: the root leader has just answered, or has stopped answering.
   bool reaches_root = false;
   bool has_lost_root = false;

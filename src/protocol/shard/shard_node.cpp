@@ -173,6 +173,7 @@ void ShardNode::start_deferred_runs(TimePoint now) {
 }
 
 void ShardNode::describe_neighbors(NeighborStatus& status, TimePoint now) const {
+  status.needs_root = true;
   status.reaches_root = root_.has_responsive_parent(now);
   status.has_lost_root = root_.get_reachable_groups() == 0;
   const DemandTable& demands = status.children->get_demands();

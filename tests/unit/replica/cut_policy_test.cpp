@@ -30,11 +30,11 @@ class CutPolicyTest : public testing::Test, public DownlinkHandler {
         downlink.handle_frame(gateway, encode(UpHeader{.frame_number = 1, .is_active = true}),
                               node.now);
       }
-      node.receive_reply(1, {.match_index = 2, .is_electable = true, .link_report = reports[0]});
+      node.receive_reply(
+          1, {.match_index = 2, .is_electable = true, .flags = flags, .link_report = reports[0]});
       node.receive_reply(2, {.match_index = 2, .is_electable = true, .link_report = reports[1]});
       if (const auto successor =
-              policy.flush({.has_lost_root = has_lost_root, .children = &downlink}, node.now)
-                  .successor) {
+              policy.flush({.needs_root = needs_root, .children = &downlink}, node.now).successor) {
         return successor;
       }
     }
@@ -44,7 +44,8 @@ class CutPolicyTest : public testing::Test, public DownlinkHandler {
   raft::ScriptedReplica node{raft::make_disk(1, {1})};
   Downlink downlink{node.environment, *this};
   CutPolicy policy{*node.replica};
-  bool has_lost_root = false;
+  bool needs_root = false;
+  raft::FollowerFlags flags = 0;
   std::vector<NodeId> heard_gateways{kServedGateway};
   std::array<raft::LinkReport, 2> reports{
       {{.seeking_children = {kCutGateway}}, {.seeking_children = {kCutGateway}}}};
@@ -61,10 +62,10 @@ TEST_F(CutPolicyTest, StaysIfEveryFollowerHasLostAsMany) {
 }
 
 TEST_F(CutPolicyTest, UsesATunnelWhileNoSuccessorCouldJoinTheRoot) {
-  has_lost_root = true;
+  needs_root = true;
   EXPECT_EQ(run_for(2s), std::nullopt);
   EXPECT_EQ(policy.list_detours(node.now).size(), reports.size());
-  has_lost_root = false;
+  flags = kReachesRoot;
   EXPECT_TRUE(run_for(kHandoverDelay));
 }
 
