@@ -12,6 +12,7 @@
 
 **Rejected.** A cut during the check could conceal a lost one.
 
-**Cost.** One entry after a restart of the root.
+**Cost.** One entry after a restart of the root. Like any cut, it can conceal a loss by both groups from the only witness, if that gateway is paused or cut off until the check has ended.
+A second independent test showed this with a copy from a root outage, where the earlier code stopped the sale. The fix stays, since its own case needs no late gateway.
 
 **Test.** `RestoredShardTest.GatewayRevealsAConfirmationThatTheRootLoggedDuringItsCheck`. `test_loss_of_a_confirmation_by_both_groups_stops_the_sale` shows the rest, and is expected to fail.

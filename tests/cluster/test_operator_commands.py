@@ -8,7 +8,8 @@ import socket
 import string
 import subprocess
 import tomllib
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from threading import Thread
 
@@ -37,27 +38,46 @@ def test_init_waits_for_every_replica_and_is_repeatable(plan_cluster):
     assert cluster.claim_seat(sale, "key").body == grant
 
 
-def test_init_waits_for_a_healthy_follower(plan_cluster):
-    cluster = plan_cluster(shards=1)
+@contextmanager
+def serve_statuses(cluster: Cluster, node_ids: list[str],
+                   get_fields: Callable[[dict[str, str]], dict[str, object]]) -> Iterator[None]:
+    """Answers in place of each node, with its identity and the fields for its configuration."""
     cluster_id = tomllib.loads(cluster.config_path.read_text())["cluster_id"]
-    healthy_counts = {"root": 2, "shard": 1}
 
     class StatusHandler(BaseHTTPRequestHandler):
-        def do_GET(self):
-            node = self.server.node
+        def do_GET(self) -> None:
+            node = nodes[self.server]
             self.send_response(200)
             self.end_headers()
-            self.wfile.write(json.dumps({
-                "id": node["id"], "cluster_id": cluster_id, "initialized": True,
-                "raft_state": "leader" if node["id"].endswith("-0") else "follower",
-                "healthy_replicas": healthy_counts[node["role"]]}).encode())
+            self.wfile.write(json.dumps(
+                {"id": node["id"], "cluster_id": cluster_id, **get_fields(node)}).encode())
 
+    nodes: dict[object, dict[str, str]] = {}
     with ExitStack() as stack:
-        for node_id in cluster.list_nodes("root") + cluster.list_nodes("shard"):
+        for node_id in node_ids:
             server = stack.enter_context(HTTPServer(cluster.get_address(node_id), StatusHandler))
-            server.node = cluster.nodes[node_id]
+            nodes[server] = cluster.nodes[node_id]
             Thread(target=server.serve_forever, args=[0.01]).start()
             stack.callback(server.shutdown)
+        yield
+
+
+def test_init_refuses_beside_a_gateway_of_an_earlier_release_that_knows_a_sale(
+        plan_cluster: Callable[..., Cluster]) -> None:
+    cluster = plan_cluster(shards=1)
+    cluster.start_nodes(*cluster.list_nodes("root"), *cluster.list_nodes("shard"))
+    with serve_statuses(cluster, ["gateway-0"], lambda _: {"sale_count": 1}):
+        result = cluster.run_command("init", check=False)
+    assert result.returncode == 1 and "gateway-0 knows a sale" in result.stderr
+
+
+def test_init_waits_for_a_healthy_follower(plan_cluster):
+    cluster = plan_cluster(shards=1)
+    healthy_counts = {"root": 2, "shard": 1}
+    replicas = cluster.list_nodes("root") + cluster.list_nodes("shard")
+    with serve_statuses(cluster, replicas, lambda node: {
+            "initialized": True, "healthy_replicas": healthy_counts[node["role"]],
+            "raft_state": "leader" if node["id"].endswith("-0") else "follower"}):
         result = cluster.run_command("init", "--timeout", 0.3, check=False)
         assert result.returncode == 1 and "shard-0 has no healthy follower" in result.stderr
         healthy_counts["shard"] = 2

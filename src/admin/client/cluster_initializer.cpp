@@ -109,7 +109,7 @@ class Initializer {
     const auto witness = std::ranges::max_element(reports, {}, [](const NodeReport& report) {
       return std::pair(report.has_seen_root_commits, report.sale_count);
     });
-    if (witness->has_seen_root_commits && is_root_still_empty()) {
+    if ((witness->has_seen_root_commits || witness->sale_count > 0) && is_root_still_empty()) {
       throw std::runtime_error(fmt::format(
           "all root replicas are empty, but {} {}; refusing to create the root again, because that "
           "could sell seats twice. To start a new cluster, stop every node and then start them all",

@@ -47,6 +47,18 @@ TEST_F(ChildStatusTest, UnknownChildIsSilentOnceItHasHadTimeToConnect) {
   }
 }
 
+TEST_F(ChildStatusTest, WatermarkCoversOnlyTheConnectedChildren) {
+  for (const std::uint16_t index : {0, 1}) {
+    const NodeId gateway{Role::kGateway, 0, index};
+    downlink.handle_connect(gateway);
+    downlink.handle_frame(
+        gateway, encode(UpHeader{.frame_number = 1, .watermark = {.cut_count = 5U + index}}), now);
+  }
+  EXPECT_EQ(downlink.get_watermark().cut_count, 6);
+  downlink.handle_disconnect({Role::kGateway, 0, 1});
+  EXPECT_EQ(downlink.get_watermark().cut_count, 5);
+}
+
 // The backup parent of its gateways may be on the leader's side of the cut.
 TEST_F(ChildStatusTest, OneCombinerSeeks) {
   connect_child({Role::kCombiner, 0, 0}, true);
