@@ -147,8 +147,10 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [Two small deviations from the API reference](bug-api-deviations.md)
 - [A shard replica's base memory exceeded the documented 60 MiB](bug-base-memory-exceeds-documented.md)
 - [Two leaders that were cut off from each other's group stopped every sale](bug-both-leaders-cut-from-other-group.md)
+- [One busy consumer delayed the alarms of other TypeScript subscriptions](bug-busy-consumer-delays-other-alarms.md)
 - [A busy gateway did not enforce its buffer limit](bug-busy-gateway-ignores-buffer-limit.md)
 - [A failover sent a cancelled claim again](bug-cancelled-call-sent-again.md)
+- [Confirmations that a restarted root had logged were forgotten unnoticed (partly fixed)](bug-changes-during-root-check-are-forgotten.md)
 - [`check` passed a run in which a gateway never raised the alarm](bug-check-misses-absent-alarm.md)
 - [`check` did not verify several refusals, or the seats of an offer](bug-check-misses-wrong-refusals.md)
 - [`check` rejected the close of a sold-out sale with holds](bug-check-rejects-close-after-sell-out.md)
@@ -168,17 +170,20 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [Replicas of one host could load more snapshots together than fit](bug-concurrent-snapshots-exceed-host-memory.md)
 - [Concurrent voids failed without a fault](bug-concurrent-voids-collapse.md)
 - [A confirmed key accepted any expires_at](bug-confirmation-ignores-expires-at.md)
+- [A confirmation of a voided key got no_seat](bug-confirmation-of-voided-key-gets-no-seat.md)
 - [Confirmations overloaded the shards' leaders](bug-confirmations-overload-shard-leaders.md)
 - [`count` exceeded the acknowledged count in slow and finished sales (partly impossible)](bug-count-exceeds-acknowledged.md)
 - [A cut between two machines stalled claims for seconds](bug-cut-between-machines-stalls-claims.md)
 - [A shard that no gateway reached stopped the expiries of every shard](bug-cut-off-shard-stops-all-expiries.md)
 - [The dashboard missed the alarm of a sale that closed soon afterwards](bug-dashboard-misses-alarm.md)
+- [The dashboard missed the alarm of a sale that was deleted soon afterwards](bug-dashboard-misses-deleted-sale.md)
 - [The dashboard showed added seats as granted until its first reading](bug-dashboard-unread-added-seats.md)
 - [The dashboard showed wrong figures](bug-dashboard-wrong-figures.md)
 - [A read that was deferred in a pipeline got `unavailable`](bug-deferred-read-times-out.md)
 - [Starting gateways stalled the root after many deletions](bug-deleted-sales-stall-root.md)
 - [A deleted sale's voids kept their memory](bug-deleted-voids-keep-memory.md)
 - [A deposed shard leader vouched for a restored root](bug-deposed-leader-verifies-restored-root.md)
+- [Distant zones and slow disks miss the targets of flow control](bug-distant-zones-miss-targets.md)
 - [A DNS outage ended the gateways that share a client port](bug-dns-outage-ends-gateways.md)
 - [The documents contradicted each other](bug-documents-contradict-each-other.md)
 - [`TallytreeFrequentElections` missed a burst of leader crashes](bug-election-alert-misses-crashes.md)
@@ -190,6 +195,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [The export of a stopped sale omitted surviving seats](bug-export-omits-surviving-seats.md)
 - [The export of a stopped sale showed a former holder as current](bug-export-shows-former-holder.md)
 - [`plan --extend` put every combiner on the new host, and omitted restarts](bug-extension-placement-and-restarts.md)
+- [A library announced `holds_resumed` for a failed sale](bug-failed-sale-resumes-holds.md)
 - [One failed shard blocked a library's voids of the other shards](bug-failed-shard-blocks-voids.md)
 - [A failed shard delayed a library's calls for the other shards](bug-failed-shard-delays-library-calls.md)
 - [An idle replica whose store had failed stayed ready](bug-failed-store-stays-healthy.md)
@@ -205,6 +211,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [One cut-off gateway made the libraries leave healthy streams](bug-foreign-probe-ends-healthy-streams.md)
 - [A shard forgot its latest confirmations and voids](bug-forgotten-confirmations-and-voids.md)
 - [A sale that the root had forgotten stayed open](bug-forgotten-sale-stays-open.md)
+- [A replica that kept exiting on a full disk counted as healthy](bug-full-disk-passes-safe-to-stop.md)
 - [The full lanes of many shards exceeded a frame](bug-full-lanes-exceed-frame.md)
 - [A gateway loaded another host's certificate](bug-gateway-accepts-wrong-host-certificate.md)
 - [A gateway with spare CPU time stopped reading](bug-gateway-stops-reading.md)
@@ -212,8 +219,11 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [Go's transport repeated a void without the library's knowledge](bug-go-transport-repeats-void.md)
 - [With one clock behind, a stalled root granted seats after closes_at](bug-grants-after-closes-at-with-slow-clock.md)
 - [A stalled root granted seats after closes_at](bug-grants-after-closes-at.md)
+- [A handover during a root outage stopped a healthy shard](bug-handover-during-root-outage-stops-shard.md)
 - [Handovers that were missing, and handovers that helped nobody](bug-handover-policy.md)
 - [A group of five kept handing over to a follower that could not be elected](bug-handover-to-follower-without-quorum.md)
+- [A rolling restart failed requests behind HAProxy](bug-haproxy-fails-rolling-restart.md)
+- [HAProxy held each event for 200 ms](bug-haproxy-holds-events.md)
 - [Redis clients behind HAProxy stayed on a gateway that was cut off](bug-haproxy-keeps-resp-on-cut-off-gateway.md)
 - [Subscribers behind HAProxy missed the alarm after a host went silent](bug-haproxy-subscriber-misses-alarm.md)
 - [A healed link stayed unused for 2.1 s](bug-healed-link-stays-unused.md)
@@ -239,10 +249,13 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [Releases of large holds stalled a shard](bug-large-releases-stall-shard.md)
 - [Holds that started during an overload got no extra time](bug-later-holds-get-no-degraded-time.md)
 - [With few spare file descriptors, the libraries failed claims](bug-libraries-fail-without-descriptors.md)
+- [The libraries never tried the second address of a name](bug-libraries-use-only-first-address.md)
 - [The libraries stayed down after a network outage](bug-library-connection-storm.md)
 - [A library returned a refusal while another copy was pending](bug-library-refusal-outlived-by-copy.md)
 - [tallytree-load reported valid seats, and missed wrong answers](bug-load-checker-gaps.md)
+- [A TypeScript stream with long heartbeats had no short ones to share](bug-long-heartbeats-outlast-short-ones.md)
 - [Long voided keys repeated the compaction without end](bug-long-voided-keys-repeat-compaction.md)
+- [A lookup after the alarm denied a seat](bug-lookup-denies-withheld-seat.md)
 - [A lookup ignored its preconditions](bug-lookup-ignores-preconditions.md)
 - [A burst of lookups exhausted a shard leader's memory](bug-lookups-exhaust-shard-memory.md)
 - [Groups of five failed with many shards](bug-many-shards-of-five.md)
@@ -254,12 +267,14 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [A rolling restart behind nginx failed claims while subscribers arrived](bug-nginx-excludes-restarted-gateway.md)
 - [A rolling restart behind nginx could fail requests](bug-nginx-exclusion-outlasts-drain.md)
 - [nginx sent every request to a gateway that was cut off](bug-nginx-prefers-cut-off-gateway.md)
+- [nginx returned subscribers to a cut-off gateway](bug-nginx-returns-subscribers-to-cut-off-gateway.md)
 - [Subscribers behind nginx got the alarm 18 s late](bug-nginx-subscriber-gets-alarm-late.md)
 - [The nodes of a host can write each other's data (open)](bug-nodes-share-an-account.md)
 - [An edit enabled holds with a null waitlist_capacity](bug-null-waitlist-capacity.md)
 - [An offer started after the close had returned (open)](bug-offer-starts-after-close.md)
 - [A stream sent `offered` after `deleted`](bug-offered-follows-deleted.md)
 - [Expired offers exhausted a shard's memory](bug-offers-exhaust-memory.md)
+- [Offers expire while nobody can subscribe (open)](bug-offers-expire-while-root-checks.md)
 - [Offers expired without an `offered` event](bug-offers-expire-without-event.md)
 - [`open` and `close` got 503 while one shard had no leader](bug-open-fails-without-one-shard.md)
 - [An opening froze a gateway](bug-opening-freezes-gateway.md)
@@ -271,6 +286,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [The libraries delivered a pause and its resumption twice](bug-pause-events-delivered-twice.md)
 - [A pause from 0.2.0 ended at the close](bug-pause-of-0.2.0-ends-at-close.md)
 - [A waiting read of a paused sale counted seats from after the resume](bug-paused-read-counts-later-seats.md)
+- [A paused sale announced that it was open](bug-paused-sale-announces-open.md)
 - [The pending offers of many sales exceeded a frame](bug-pending-offers-exceed-frame.md)
 - [The pending returns of many sales exceeded a frame](bug-pending-returns-exceed-frame.md)
 - [phpredis read every refusal in a batch as true](bug-phpredis-batch-errors.md)
@@ -298,6 +314,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [A restored root issued a seat twice through a cut that it had never committed](bug-restored-root-commits-old-cut.md)
 - [A restored root reopened a closed sale unnoticed](bug-restored-root-reopens-closed-sale.md)
 - [Claims wait far longer than a root outage (open)](bug-retries-outlast-root-outage.md)
+- [Behind a TCP load balancer, every retry went to the cut-off gateway](bug-retries-stay-on-cut-off-gateway.md)
 - [A returning replica stalled claims](bug-returning-replica-stalls-claims.md)
 - [The documented rollback discarded confirmations](bug-rollback-loses-confirmations.md)
 - [The root served one of two shards, although it could serve both](bug-root-keeps-one-of-two-shards.md)
@@ -309,7 +326,9 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [A gateway never used a filter that its host had fetched](bug-shared-filter-stays-unused.md)
 - [One silent name server failed commands and TypeScript calls](bug-silent-name-server-blocks-clients.md)
 - [A silent name server delayed a Go subscriber's alarm](bug-silent-name-server-delays-go-alarm.md)
+- [Two checks of the simulator failed correct runs](bug-simulator-reports-correct-runs.md)
 - [With slow commits, a shard narrowly misses its targets (open)](bug-slow-commits-miss-flow-targets.md)
+- [A slow disk delays the alarm beyond 2 s after a failover of the root](bug-slow-disk-delays-alarm-after-failover.md)
 - [A silent name server prevented every reconnection](bug-slow-dns-blocks-reconnection.md)
 - [Subscriptions beyond the heartbeat budget stayed on a paused gateway](bug-slow-heartbeats-hide-paused-gateway.md)
 - [A leader whose clock was slightly behind delayed the schedule](bug-slow-leader-clock-delays-close.md)
@@ -329,6 +348,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [`status` was healthy after the root had lost commits](bug-status-misses-root-loss.md)
 - [`status` was healthy while the root was cut off from the shards](bug-status-misses-root-partition.md)
 - [A cut-off gateway kept its streams for 4.5 s](bug-stream-outlives-cut.md)
+- [Subscriptions stayed on a cut-off host behind its shared port](bug-streams-stay-on-cut-off-host.md)
 - [SUBSCRIBE with several channels lost an alarm](bug-subscribe-interleaves-messages.md)
 - [Subscriptions stayed on a paused gateway behind a shared port](bug-subscriber-stays-behind-shared-port.md)
 - [A client with many TLS subscriptions never recovered from an outage](bug-subscription-reconnection-storm.md)
@@ -337,6 +357,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [Three cuts separated the root's leader from a shard's leader](bug-three-cuts-separate-leaders.md)
 - [A timed-out claim stayed in `count` after a shard failover (partly fixed)](bug-timed-out-claim-stays-unconfirmed.md)
 - [TLS messages without data blocked a node and exhausted its memory](bug-tls-control-messages.md)
+- [Gateways logged too few traces](bug-traces-precede-answers.md)
 - [A trailing slash in `secrets_directory` deleted the hosts' keys](bug-trailing-slash-deletes-host-keys.md)
 - [Two clusters could share a client_port](bug-two-clusters-share-client-port.md)
 - [Two cuts between four hosts withheld the alarm and refused claims](bug-two-cuts-withhold-alarm.md)
@@ -349,6 +370,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [`up` cut a gateway's drain short](bug-up-cuts-off-draining-gateway.md)
 - [An invalid reload ended up and its nodes](bug-up-exits-on-invalid-reload.md)
 - [`up` restarted nothing without `logs/`, and died of an early SIGHUP](bug-up-fails-without-logs-or-on-early-reload.md)
+- [The upgrade's steps let waitlist entries expire](bug-upgrade-expires-partial-offers.md)
 - [The upgrade from 0.2.0 expired holds and offers](bug-upgrade-from-0.2.0-expires-holds.md)
 - [After an upgrade, received seats got `no_seat` and became gaps](bug-upgrade-withholds-shown-blocks.md)
 - [An offer behind vacated positions stalled the root](bug-vacated-positions-stall-root.md)
