@@ -113,6 +113,10 @@ std::uint64_t Cluster::sum_terms() const {
   return sum;
 }
 
+std::uint64_t Cluster::sum_shard_terms() const {
+  return sum_terms() - get_highest_term(groups_.front()).get_value();
+}
+
 void Cluster::wait_until_healthy() {
   const TrueTime deadline = context_.get_time() + kRecoveryTimeout;
   // The news of a leader passes up to three links, and each child polls its parent for it.

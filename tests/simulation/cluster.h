@@ -26,6 +26,7 @@ class Cluster {
 
   // Precondition: every replica is alive.
   [[nodiscard]] std::uint64_t sum_terms() const;
+  [[nodiscard]] std::uint64_t sum_shard_terms() const;
   [[nodiscard]] Checker& get_checker() { return checker_; }
   [[nodiscard]] const std::vector<NodeHost*>& get_hosts() const { return hosts_; }
   [[nodiscard]] const std::vector<GatewayHost*>& get_gateways() const { return gateways_; }

@@ -108,13 +108,13 @@ std::vector<FinalAudit::Row> FinalAudit::list_seats(const SaleHistory& sale, boo
 // The Checker compares each row with the replies; this adds what holds only at rest.
 void FinalAudit::check_ledger(const SaleHistory& sale, bool is_retried) {
   const TrueTime read_time = context_.get_time();
-  const std::uint64_t term_sum = cluster_.sum_terms();
+  const std::uint64_t term_sum = cluster_.sum_shard_terms();
   const SaleReading reading = read_sale(sale);
   const std::vector<Row> rows = list_seats(sale, false);
   // A former shard leader that leads again logs the receipts that it had not committed.
   const auto matches_count = [&](std::size_t later_count, std::size_t earlier_count) {
     return later_count == earlier_count ||
-           (later_count < earlier_count && cluster_.sum_terms() != term_sum);
+           (later_count < earlier_count && cluster_.sum_shard_terms() != term_sum);
   };
   const auto count_rows = [&rows](DeliveryState delivery) -> std::size_t {
     return std::count_if(rows.begin(), rows.end(),

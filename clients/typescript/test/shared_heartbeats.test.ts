@@ -88,6 +88,15 @@ async function createFullPool(context: TestContext, gatewayCount = 1) {
   return { pool, serveRequests, addShortStreams, addOtherStream };
 }
 
+test("only a silent end of the last short stream ends its process's others", async (context) => {
+  const { addShortStreams, addOtherStream } = await createFullPool(context);
+  for (const reason of [undefined, SILENCE]) {
+    const other = addOtherStream("a", {});
+    addShortStreams(1, "a").forEach(({ scope }) => scope.abort(reason));
+    assert.equal(other.signal.aborted, reason === SILENCE);
+  }
+});
+
 test(
   "a process without short heartbeats gets them by a reconnection",
   { timeout: 20_000 },

@@ -28,6 +28,7 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
 
   void send_frame(NodeId peer, ByteView frame) override {
     const ByteView encoded_demands = Decoder(frame).read<UpHeader>().demands;
+    sent_watermark = Decoder(frame).read<UpHeader>().watermark;
     demands[peer] = encoded_demands.empty() ? 0 : decode<LaneDemand>(encoded_demands).count;
     if (peer != silent_parent) {
       unechoed_frames.emplace_back(peer, Decoder(frame).read<UpHeader>().frame_number);
@@ -91,6 +92,7 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
   std::optional<NodeId> silent_parent;
   std::vector<std::pair<NodeId, std::uint64_t>> unechoed_frames;
   std::vector<Status> statuses;
+  Watermark sent_watermark;
   // The last one that each parent has received.
   std::map<NodeId, std::uint32_t> demands;
 };
@@ -156,6 +158,16 @@ class CombinerUplinkTest : public UplinkTest {
 };
 
 TEST_F(CombinerUplinkTest, TrimsItsQueueAfterAStepInTheQuota) { check_trimming(); }
+
+TEST_F(CombinerUplinkTest, RelaysItsChildrensWatermarkWithoutKeepingIt) {
+  for (const std::uint64_t cut_count : {6, 5}) {
+    uplink.set_child_watermark({.cut_count = cut_count});
+    run_for(2 * kIdleHeartbeatInterval);
+    EXPECT_EQ(sent_watermark.cut_count, cut_count);
+    // This is the one that the children get.
+    EXPECT_EQ(uplink.get_watermark().cut_count, 0);
+  }
+}
 
 TEST_F(UplinkTest, ShortensTheRequestTimeoutOnlyAfterALateFlush) {
   run_for(100ms);
