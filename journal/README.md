@@ -255,7 +255,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [tallytree-load reported valid seats, and missed wrong answers](bug-load-checker-gaps.md)
 - [A TypeScript stream with long heartbeats had no short ones to share](bug-long-heartbeats-outlast-short-ones.md)
 - [Long voided keys repeated the compaction without end](bug-long-voided-keys-repeat-compaction.md)
-- [A lookup after the alarm denied a seat](bug-lookup-denies-withheld-seat.md)
+- [A lookup denied a seat that the root withheld (partly fixed)](bug-lookup-denies-withheld-seat.md)
 - [A lookup ignored its preconditions](bug-lookup-ignores-preconditions.md)
 - [A burst of lookups exhausted a shard leader's memory](bug-lookups-exhaust-shard-memory.md)
 - [Groups of five failed with many shards](bug-many-shards-of-five.md)

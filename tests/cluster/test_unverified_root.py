@@ -1,10 +1,12 @@
 """A root that has restarted, and that waits for a stopped shard to verify its log."""
 
 import shutil
+import signal
 import time
 
 import pytest
 
+from api_clients import connect_socket, encode_http_claim
 from known_issues import PlanCluster, expect_failure, start_small_cluster
 from local_cluster import Cluster, Response, wait_until
 
@@ -66,3 +68,23 @@ def test_loss_of_a_confirmation_by_both_groups_stops_the_sale(cluster: Cluster, 
         directory.with_suffix(".copy").rename(directory)
     cluster.start_nodes(*list_replicas(cluster, "root", "shard"))
     assert cluster.send_with_retries("GET", f"/v1/sales/{sale}").status == 500
+
+
+@expect_failure("a shard takes a withheld block for a claim in flight", is_strict=False)
+def test_release_of_a_withheld_seat_is_not_refused(cluster: Cluster, sale: str) -> None:
+    keys = [f"late-{index}" for index in range(20)]
+    with connect_socket(cluster) as connection:
+        # The first shard stores and reports its keys, but does not receive their block.
+        with cluster.pause_nodes(*list_replicas(cluster, "root")):
+            connection.sendall(b"".join(encode_http_claim(cluster, sale, key) for key in keys))
+            time.sleep(0.08)
+            cluster.send_signal(signal.SIGSTOP, *list_replicas(cluster, "shard-0"))
+        time.sleep(0.3)
+        cluster.kill_nodes(*list_replicas(cluster, "root", "shard"))
+    start_without_second_shard(cluster, sale)
+    path = f"/v1/sales/{sale}/claims"
+    refused_keys = [key for key in keys
+                    if cluster.send_request("POST", f"{path}/{key}/release").status == 404]
+    cluster.start_nodes(*list_replicas(cluster, "shard-1"))
+    cluster.wait_until_healthy()
+    assert not set(refused_keys) & set(cluster.export_seats(sale))

@@ -265,13 +265,12 @@ void SaleServer::handle_logged_block(const Block& block) {
 }
 
 bool SaleServer::has_unlogged_block(ByteView key) const {
-  // After the last seat, a stored key can have one in a block that an unverified root withholds.
-  const LedgerIndex end_index =
-      record_.has_granted_last_seat ? ledger_.keys.get_length() : ledger_.get_served_length();
-  const auto record =
-      ledger_.logged_block_length < end_index ? ledger_.find_record(key) : std::nullopt;
+  // Any stored key can have a seat in a block that an unverified root withholds.
+  const auto record = ledger_.logged_block_length < ledger_.keys.get_length()
+                          ? ledger_.find_record(key)
+                          : std::nullopt;
   return record && record->first_index >= ledger_.logged_block_length &&
-         record->first_index < end_index && !find_final_refusal(record->first_index);
+         !find_final_refusal(record->first_index);
 }
 
 void SaleServer::defer_until_logged(ByteView key, std::function<void()> resume) {

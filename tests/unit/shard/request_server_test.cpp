@@ -219,16 +219,11 @@ TEST_F(RequestServerTest, SealedSaleDeniesNoSeatBeforeItsLastBlock) {
   EXPECT_EQ(sale.look_up_key("other").status, Status::kNoSeatFinal);
 }
 
-TEST_F(RequestServerTest, LookupOfAStoredKeyWaitsForItsBlockAfterTheLastSeat) {
+TEST_F(RequestServerTest, LookupOfAStoredKeyWaitsForItsBlock) {
   const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
   server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
   apply_entry(propose_entry({}));
   SaleServer& sale = *sales.find_sale(kSaleId);
-  EXPECT_FALSE(sale.has_unlogged_block("a"));
-  SaleRecord record = sale.get_record();
-  ++record.version;
-  record.has_granted_last_seat = true;
-  directory.store_record(record);
   EXPECT_FALSE(sale.has_unlogged_block("other"));
   ASSERT_TRUE(sale.has_unlogged_block("a"));
   std::optional<Status> status;
