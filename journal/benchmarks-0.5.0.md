@@ -3,6 +3,7 @@
 The first three comparisons: 58a56a8, which [logs a block at its shard before any reply shows it](bug-root-rollback-repeats-numbers.md), against its parent cb74361;
 0.4.0 (06f8cc3) against f507bb1, which has most fixes of 0.5.0; and 5f7761d against a16cc51, for [the last fixes](#the-last-fixes).
 Two of those were also compared with their parents: [the detection of lost confirmations and voids](#the-detection-of-lost-confirmations-and-voids) and [the wait for late receipts](#the-wait-for-late-receipts).
+The last comparison, b84b942 against 53e6ba7, covers [the fixes before the release](#the-fixes-before-the-release) and is the only one with faults.
 
 ## Results of the first two
 
@@ -20,7 +21,7 @@ Two of those were also compared with their parents: [the detection of lost confi
 ## Method
 
 Each comparison ran on a separate 32-core virtual machine (AMD EPYC) that ran nothing else. Both commits were built with `./run build`, and each used its own generator and checker.
-They alternated, the older first, without a warm-up. Each run executed these in order; the first comparison has only the second to fourth, and the third and later ones only the first four.
+They alternated, the older first, without a warm-up. Each run executed these in order; the first comparison has only the second to fourth, the third and later ones only the first four, and the last one lists its own.
 
 ```sh
 bench/run on-sale
@@ -333,3 +334,67 @@ The host's speed varied during the first series, so we ran a second one on a new
 
 One `perf record` of each version, at half the rate on a shared machine, showed about the same samples in the shard's busiest functions (`apply_claims` 1,226 and 1,206, `insert_key` 860 and 784,
 `confirm_record` 551 and 601). So the new storage of holds has no obvious hot spot. [Later profiles](bug-confirmations-overload-shard-leaders.md) found a cost that both versions shared.
+
+## The fixes before the release
+
+b84b942 against 53e6ba7. Each run executed `bench/run` with the five scenarios below, in that order.
+
+- **53e6ba7 was slower in four of the five scenarios, but the runs do not separate that from the host's noise.** In each of the four, it also had more steal time.
+  The median granted p99 rose from 68 to 74 ms in `on-sale-peak`, from 4.1 to 4.3 ms in `low-rate`, from 43 to 119 ms in `kill-shard-leader` and from 93 to 115 ms in `pause-shard-leader`.
+  In `kill-root-leader`, where b84b942 had more steal time, it fell from 68 to 50 ms. These medians include the invalid runs.
+- **The first run of 53e6ba7 was overloaded and invalid in three scenarios, with 23 to 51% steal time.** In `kill-shard-leader`, 3,090,160 claims failed, and 47,938 numbers became gaps.
+  No run of b84b942 had over 7.8% steal time, so we do not know how it behaves under the same conditions.
+- In the valid runs of `on-sale-peak`, the granted p50 rose from 21–25 to 40–42 ms, and the steal time from 0.0 to 1.2–1.3%. The median granted p50 of `low-rate` rose from 2.2 to 2.6 ms. We traced neither.
+- Apart from the three overloaded ones, no run had a retry, a failed claim or a gap, and every stall was below 300 ms.
+- Every history passed its check, and no node exited unexpectedly. Every run of `on-sale-peak` sold exactly 2,000,000 seats. Every run with a fault sold exactly 15,000,000 and had one election; the others had none.
+
+| `on-sale-peak` | b84b942 | 53e6ba7 |
+|-|-|-|
+| Granted p50 | 24.7, 83.3†, 20.9 | 532.4†, 42.5, 39.8 |
+| Granted p99 | 67.8, 135.3†, 41.5 | 938.3†, 74.0, 64.8 |
+| Stall | 129, 195†, 75 | 1,935†; 151; 128 |
+| Retries of claims | 0, 0, 0 | 204,285; 0; 0 |
+| Achieved rate, million/s | 3.03, 3.02, 3.03 | 3.00, 3.03, 3.03 |
+| Busiest node, messages/s | 12,208; 8,479; 12,589 | 4,447; 10,640; 11,032 |
+| Steal time, % | 0.0, 5.8, 0.0 | 22.8, 1.2, 1.3 |
+
+| `low-rate` | b84b942 | 53e6ba7 |
+|-|-|-|
+| Granted p50 | 2.10, 2.47, 2.21 | 4.10, 2.42, 2.58 |
+| Granted p99 | 3.78, 4.27, 4.09 | 14.72, 4.05, 4.27 |
+| Stall | 7.5, 7.5, 8.2 | 30.9, 22.2, 9.5 |
+| Achieved rate, per second | 105, 98, 104 | 99, 98, 101 |
+| Seats | 2,101; 1,962; 2,077 | 1,987; 1,959; 2,025 |
+| Busiest node, messages/s | 1,561; 1,612; 1,561 | 1,603; 1,556; 1,653 |
+| Steal time, % | 0.0, 0.0, 0.0 | 1.7, 0.0, 0.0 |
+
+| `kill-shard-leader` | b84b942 | 53e6ba7 |
+|-|-|-|
+| Granted p50 | 43.3, 21.8, 22.6 | 2,694†; 43.2; 50.2 |
+| Granted p99 | 142.1, 42.5, 40.9 | infinite†, 118.8, 98.8 |
+| Stall | 230, 114, 299 | infinite†, 175, 198 |
+| Retries of claims | 0, 0, 0 | 25,926,971; 0; 0 |
+| Failed claims | 0, 0, 0 | 3,090,160; 0; 0 |
+| Gaps | 0, 0, 0 | 47,938; 0; 0 |
+| Achieved rate, million/s | 3.02, 3.03, 3.01 | 1.32, 3.03, 3.02 |
+| Busiest node, messages/s | 14,676; 15,198; 14,957 | 6,296; 13,825; 13,310 |
+| Steal time, % | 2.3, 0.1, 1.7 | 50.8, 9.1, 11.9 |
+
+| `pause-shard-leader` | b84b942 | 53e6ba7 |
+|-|-|-|
+| Granted p50 | 24.8, 29.6, 39.5 | 108.6†, 44.8, 31.7 |
+| Granted p99 | 77.2, 92.9, 113.9 | 459.6†, 115.2, 88.8 |
+| Stall | 153, 286, 190 | 1,093†; 166; 227 |
+| Retries of claims | 0, 0, 0 | 216,900; 0; 0 |
+| Achieved rate, million/s | 3.03, 3.02, 3.02 | 3.02, 3.03, 3.03 |
+| Busiest node, messages/s | 15,090; 15,099; 13,999 | 10,099; 13,714; 14,803 |
+| Steal time, % | 1.4, 3.3, 7.7 | 24.2, 10.0, 2.8 |
+
+| `kill-root-leader` | b84b942 | 53e6ba7 |
+|-|-|-|
+| Granted p50 | 23.2, 39.7, 39.4 | 28.3, 24.7, 26.1 |
+| Granted p99 | 39.7, 67.9, 74.1 | 49.7, 45.8, 52.2 |
+| Stall | 176, 133, 146 | 146, 132, 143 |
+| Achieved rate, million/s | 3.03, 3.03, 3.03 | 3.03, 3.03, 3.03 |
+| Busiest node, messages/s | 15,447; 14,323; 14,101 | 14,837; 15,175; 15,087 |
+| Steal time, % | 0.3, 7.8, 7.7 | 2.1, 0.7, 0.9 |
