@@ -35,6 +35,8 @@ struct NeighborStatus {
   std::uint64_t memory_headroom = UINT64_MAX;
   // On a shard's leader: the claims exceed its window.
   bool is_overloaded = false;
+  // On a shard's leader: it serves holds or offers that are running.
+  bool has_running_holds = false;
   // May be nullptr.
   const PeerProber* peers = nullptr;
 

@@ -101,8 +101,9 @@ std::optional<raft::PeerIndex> LeaderPolicy::poll_root_search(const NeighborStat
         peer != last_search_peer_) {
       return peer;
     }
-    // The root moves only for a shard's leader that one of its followers hears.
-    if (search_duration >= 2 * raft::kAbsenceTimeout && !successor) {
+    // The root moves only for a shard's leader that one of its followers hears. A successor
+    // without such a path would refuse the confirmations that this leader serves.
+    if (search_duration >= 2 * raft::kAbsenceTimeout && !successor && !status.has_running_holds) {
       successor = peer;
     }
   }

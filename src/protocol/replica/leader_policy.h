@@ -47,7 +47,8 @@ class LeaderPolicy {
  private:
   // Returns a follower that reaches more replicas, once this shard leader has long been without a
   // root that its gateways reach. A replica that this one cannot hear may have a path to the root.
-  // After twice that time, returns the next follower with a quorum, so that each gets a turn.
+  // After twice that time, returns the next follower with a quorum, so that each gets a turn,
+  // unless holds are running.
   [[nodiscard]] std::optional<raft::PeerIndex> poll_root_search(const NeighborStatus& status,
                                                                 TimePoint now);
   // Returns a follower at which, or at whose peer, a shard has long sought this root leader.

@@ -96,6 +96,12 @@ TEST_F(RestoredShardTest, OnlyTheFirstReplyWaitsForAnUnreachableRoot) {
   EXPECT_LT(measure_latency(release), 50ms);
 }
 
+TEST_F(RestoredShardTest, ConfirmationsContinueThroughALongCutFromTheRoot) {
+  cluster.cut_root_links();
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.run_operation(confirmation).status, Status::kOk);
+}
+
 TEST_F(RestoredShardTest, NextLeaderReportsAConfirmationOfARootOutage) {
   cluster.cut_root_links();
   measure_latency(confirmation);
