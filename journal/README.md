@@ -319,7 +319,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [The documented rollback discarded confirmations](bug-rollback-loses-confirmations.md)
 - [The root served one of two shards, although it could serve both](bug-root-keeps-one-of-two-shards.md)
 - [A root rollback of under 200 ms issued acknowledged numbers again](bug-root-rollback-repeats-numbers.md)
-- [A shard that was cut off from the root stopped confirming after 5 s](bug-root-search-stops-confirmations.md)
+- [A shard that was cut off from the root stopped confirming after 5 s (partly fixed)](bug-root-search-stops-confirmations.md)
 - [A leader was safe to stop although its followers were cut apart](bug-safe-to-stop-ignores-cut-peers.md)
 - [`sale` commands failed while one host was silent](bug-sale-command-silent-host.md)
 - [Seats of clients that had closed counted as acknowledged](bug-seats-of-closed-clients.md)

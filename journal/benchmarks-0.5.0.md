@@ -398,3 +398,18 @@ b84b942 against 53e6ba7. Each run executed `bench/run` with the five scenarios b
 | Achieved rate, million/s | 3.03, 3.03, 3.03 | 3.03, 3.03, 3.03 |
 | Busiest node, messages/s | 15,447; 14,323; 14,101 | 14,837; 15,175; 15,087 |
 | Steal time, % | 0.3, 7.8, 7.7 | 2.1, 0.7, 0.9 |
+
+### The release's code
+
+b84b942 then alternated with c139cf2 on another, slower 32-core machine that ran nothing else. The higher p50 of the runs above did not recur.
+
+| `on-sale-peak` | b84b942 | c139cf2 |
+|-|-|-|
+| Granted p50 | 43.0†, 40.4, 92.8† | 38.7, 43.0, 193.5† |
+| Granted p99 | 111†, 133, 209† | 131, 119, 340† |
+| Stall | 176†, 290, 350† | 617, 232, 500† |
+| CPU per attempt, µs | 8.04, 7.93, 8.12 | 8.03, 8.00, 8.25 |
+| Steal time, % | 0.1, 0.0, 5.3 | 0.0, 0.0, 6.1 |
+
+One full `on-sale` of c139cf2 followed. It was invalid, at 9.9% steal time, with a granted p99 of 394 ms and a stall of 623 ms. All seven runs sold exactly 2,000,000 seats without a gap or a failed claim,
+at over 3.01 million attempts/s and with no node above 12,400 messages/s, and every history passed its check.

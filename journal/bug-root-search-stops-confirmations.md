@@ -1,4 +1,4 @@
-# A shard that was cut off from the root stopped confirming after 5 s
+# A shard that was cut off from the root stopped confirming after 5 s (partly fixed)
 
 **Found by** an independent model-run test of releases during a partition, and again by a test of overlapping faults.
 
@@ -9,9 +9,10 @@
 **Fix.** A serving leader with running holds or offers does not hand over without evidence of a better path.
 
 **Not covered.** Without running holds, as in a paused sale, the search still ends the shard's answers to winners' retries and to confirmations.
+A second independent test showed the same after 3 s with running holds, if the leader is also cut off from a follower. That handover stays, because it repairs [three cuts](bug-three-cuts-separate-leaders.md), and this case takes ten.
 
 **Rejected.** Removing the search: a shard without holds would again grant nothing although a path remains.
 
 **Cost.** While holds run, a path that only a follower has to the root's followers is not found, so that shard grants no seat until a cut heals.
 
-**Test.** `RestoredShardTest.ConfirmationsContinueThroughALongCutFromTheRoot`.
+**Test.** `RestoredShardTest.ConfirmationsContinueThroughALongCutFromTheRoot`, and the expected failure beside it.
