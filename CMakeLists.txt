@@ -55,10 +55,16 @@ add_custom_target(check_layers
   COMMAND ${CMAKE_COMMAND} -DSOURCE_DIRECTORY=${PROJECT_SOURCE_DIR}/src
           -P ${PROJECT_SOURCE_DIR}/cmake/check_layers.cmake)
 
-# Defines the static library tallytree_<name> from the calling directory's sources. The remaining
-# arguments are the libraries that it depends on.
+# Defines the static library tallytree_<name> from the sources of the calling directory and of its
+# subdirectories that have no CMakeLists.txt. The remaining arguments are its dependencies.
 function(add_tallytree_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB list_files */CMakeLists.txt)
+  foreach(list_file ${list_files})
+    cmake_path(GET list_file PARENT_PATH directory)
+    file(GLOB other_sources ${directory}/*.cpp)
+    list(REMOVE_ITEM sources ${other_sources})
+  endforeach()
   add_library(tallytree_${name} STATIC ${sources})
   target_compile_options(tallytree_${name} PRIVATE ${product_options})
   target_link_libraries(tallytree_${name} PUBLIC ${ARGN})

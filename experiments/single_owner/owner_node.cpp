@@ -103,7 +103,7 @@ void OwnerNode::serve_request(const Origin& origin, const WrittenReceipt& receip
   }
   // Only a deposed leader can lack these indexes; the gateway then tries again.
   if (std::uint64_t{receipt.range.first_index.get_value()} + receipt.range.count >
-      state_.get_ledger(receipt.sale_id).get_served_length().get_value()) {
+      state_.get_ledger(receipt.sale_id).get_allocated_length().get_value()) {
     get_combiners().send_answer(origin, {Status::kUnavailable});
     return;
   }

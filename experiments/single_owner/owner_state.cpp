@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/shard/ledger_snapshot.h"
+#include "protocol/shard/state/ledger_snapshot.h"
 
 namespace tallytree::experiments {
 namespace {

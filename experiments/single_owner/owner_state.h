@@ -3,8 +3,8 @@
 #include <variant>
 
 #include "protocol/raft/state_machine.h"
-#include "protocol/root/root_commands.h"
-#include "protocol/shard/ledger.h"
+#include "protocol/root/state/root_commands.h"
+#include "protocol/shard/state/ledger.h"
 #include "protocol/tree/sale_directory.h"
 
 namespace tallytree::experiments {

@@ -1,7 +1,7 @@
 #include "simulation/size_checker.h"
 
-#include "protocol/shard/hold_commands.h"
-#include "protocol/shard/shard_operations.h"
+#include "protocol/shard/state/hold_commands.h"
+#include "protocol/shard/state/shard_operations.h"
 #include "protocol/wire/frames.h"
 #include "simulation/formatters.h"
 #include "simulation/violation.h"

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "admin/plan/shape.h"
-#include "protocol/shard/ledger_memory.h"
+#include "protocol/shard/state/ledger_memory.h"
 
 namespace tallytree {
 namespace {

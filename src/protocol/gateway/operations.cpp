@@ -58,7 +58,7 @@ void send_key_request(TaskRunner& runner, const TaskPointer& task, const SaleRec
 // Sends the release that follows `probe`.
 void send_release(TaskRunner& runner, const TaskPointer& task, GroupIndex group,
                   HoldRequest probe) {
-  probe.is_key_served = true;
+  probe.is_key_allocated = true;
   runner.send_request(task, group, probe, [&runner, task, group](const Answer& answer) {
     // Another copy of this request could still take effect after kNoSeat.
     runner.finish_task(*task, answer.status == Status::kNoSeat

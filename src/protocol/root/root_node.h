@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "protocol/replica/replica_node.h"
-#include "protocol/root/grant_sampler.h"
-#include "protocol/root/root_leader.h"
+#include "protocol/root/leader/grant_sampler.h"
+#include "protocol/root/leader/root_leader.h"
 #include "protocol/tree/tree_config.h"
 
 namespace tallytree {

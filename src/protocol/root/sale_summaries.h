@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "protocol/root/root_state.h"
+#include "protocol/root/state/root_state.h"
 #include "protocol/wire/protocol_node.h"
 
 namespace tallytree {

@@ -4,9 +4,9 @@
 #include <optional>
 
 #include "protocol/replica/replica_node.h"
+#include "protocol/shard/leader/shard_leader.h"
 #include "protocol/shard/rate_controller.h"
 #include "protocol/shard/run_backlog.h"
-#include "protocol/shard/shard_leader.h"
 
 namespace tallytree {
 

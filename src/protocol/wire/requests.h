@@ -79,9 +79,11 @@ struct HoldRequest {
   // With kRelease: a shard has reported that the key has a seat or a position. Without this flag, a
   // release changes nothing and such a key gets kVersionConflict, because another copy of the
   // request may have got kNoSeat.
-  bool is_key_served = false;
+  bool is_key_allocated = false;
 
-  [[nodiscard]] bool is_probe() const { return action == HoldAction::kRelease && !is_key_served; }
+  [[nodiscard]] bool is_probe() const {
+    return action == HoldAction::kRelease && !is_key_allocated;
+  }
 };
 
 inline constexpr std::uint32_t kMaxPageRowCount = 16'384;

@@ -23,7 +23,7 @@ struct SaleBlock {
 };
 
 // The length of the ledger prefix that has blocks.
-struct ServedLength {
+struct AllocatedLength {
   SaleId sale_id = 0;
   LedgerIndex length = 0;
 };
@@ -57,14 +57,14 @@ struct Join {
   raft::Term shard_term = 0;
   std::uint64_t directory_version = 0;
   RootTick logged_tick;
-  std::vector<ServedLength> served_lengths;
+  std::vector<AllocatedLength> allocated_lengths;
   // The ledgers that had keys without a block when this leader's term began, with their lengths at
   // that time. An earlier leader may have delivered blocks for those keys.
-  std::vector<ServedLength> inherited_lengths;
+  std::vector<AllocatedLength> inherited_lengths;
   // For each sale with holds, those that are logged or proposed.
   std::vector<SalePrefix> assignments;
-  // The ledgers in which an earlier release may have shown seats beyond the served length.
-  std::vector<ServedLength> deliverable_lengths;
+  // The ledgers in which an earlier release may have shown seats beyond the allocated length.
+  std::vector<AllocatedLength> deliverable_lengths;
 };
 
 // A request for a block. Both lengths are cumulative and committed, so a report is idempotent.
@@ -148,7 +148,7 @@ struct ReportedKeys {
 struct JoinReply {
   std::uint64_t join_id = 0;
   std::vector<SaleBlock> retained_blocks;
-  std::vector<ServedLength> served_lengths;
+  std::vector<AllocatedLength> allocated_lengths;
   // For each sale with a retained block.
   std::vector<ReportedKeys> reported_keys;
   std::vector<StreamState> streams;
@@ -169,7 +169,7 @@ struct SettleRequest {
   std::uint64_t settle_id = 0;
   // The sale's requests with lower ids need no further reply.
   std::uint64_t first_open_id = 0;
-  ServedLength prefix;
+  AllocatedLength prefix;
   bool is_draining = false;
   // A client may get a count that includes the unconfirmed seats, so none may become a gap later.
   bool is_final = false;

@@ -1,4 +1,4 @@
-#include "protocol/root/publication_queue.h"
+#include "protocol/root/leader/publication_queue.h"
 
 #include <gmock/gmock.h>
 

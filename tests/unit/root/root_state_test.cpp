@@ -1,4 +1,4 @@
-#include "protocol/root/root_state.h"
+#include "protocol/root/state/root_state.h"
 
 #include <gmock/gmock.h>
 

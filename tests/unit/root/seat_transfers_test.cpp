@@ -1,4 +1,4 @@
-#include "protocol/root/seat_transfers.h"
+#include "protocol/root/state/seat_transfers.h"
 
 #include <gmock/gmock.h>
 #include <rapidcheck.h>

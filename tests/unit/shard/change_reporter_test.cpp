@@ -1,8 +1,8 @@
-#include "protocol/shard/change_reporter.h"
+#include "protocol/shard/leader/change_reporter.h"
 
 #include <gmock/gmock.h>
 
-#include "protocol/shard/shard_state.h"
+#include "protocol/shard/state/shard_state.h"
 #include "unit/base/heap_growth.h"
 #include "unit/tree/cpu_environment.h"
 

@@ -1,4 +1,4 @@
-#include "protocol/shard/commit_prober.h"
+#include "protocol/shard/holds/commit_prober.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "protocol/shard/delivery_tracker.h"
+#include "protocol/shard/leader/delivery_tracker.h"
 
 #include <gtest/gtest.h>
 
@@ -14,7 +14,7 @@ class DeliveryTrackerTest : public testing::Test {
     ledger.keys.insert_key(0, "key", 1);
     ledger.add_block({kSeat, 1});
     ledger.logged_block_length = kSeat.get_end();
-    tracker.record_served_length(now);
+    tracker.record_allocated_length(now);
   }
 
   // Returns "gaps/unconfirmed", or "waiting".
@@ -135,7 +135,7 @@ TEST_F(DeliveryTrackerTest, DividesMergedGapsAndRevocationsByKey) {
   constexpr IndexRange kAllSeats = {0, 4};
   ledger.keys.insert_key(0, "next", 3);
   ledger.add_block({kNextSeats, 2});
-  tracker.record_served_length(now);
+  tracker.record_allocated_length(now);
   tracker.record_undelivered(kSeat, tracker.get_original_delivery_id());
   tracker.record_undelivered(kNextSeats, tracker.get_original_delivery_id());
   ledger.deliveries.set_state(kAllSeats, DeliveryState::kGap);
@@ -160,7 +160,7 @@ class InheritedKeyTest : public DeliveryTrackerTest {
     ledger.logged_block_length = 0;
     DeliveryTracker successor(1, ledger, entries, 2, now);
     ledger.logged_block_length = kSeat.get_end();
-    successor.record_served_length(now);
+    successor.record_allocated_length(now);
     now += kDeliveryTimeout / 2;
     return successor;
   }

@@ -1,8 +1,8 @@
-#include "protocol/shard/entry_builder.h"
+#include "protocol/shard/leader/entry_builder.h"
 
 #include <gmock/gmock.h>
 
-#include "protocol/shard/shard_state.h"
+#include "protocol/shard/state/shard_state.h"
 #include "unit/raft/scripted_replica.h"
 
 namespace tallytree {

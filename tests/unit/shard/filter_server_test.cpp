@@ -1,4 +1,4 @@
-#include "protocol/shard/filter_server.h"
+#include "protocol/shard/leader/filter_server.h"
 
 #include <gtest/gtest.h>
 

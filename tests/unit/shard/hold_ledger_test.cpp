@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "protocol/shard/hold_queries.h"
-#include "protocol/shard/shard_state.h"
+#include "protocol/shard/state/hold_queries.h"
+#include "protocol/shard/state/shard_state.h"
 
 namespace tallytree {
 namespace {

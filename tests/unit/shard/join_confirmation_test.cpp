@@ -1,8 +1,8 @@
 // Only a shard's current leader can verify the root's log.
 #include <gtest/gtest.h>
 
-#include "protocol/root/loss_detector.h"
-#include "protocol/shard/shard_leader.h"
+#include "protocol/root/leader/loss_detector.h"
+#include "protocol/shard/leader/shard_leader.h"
 #include "unit/raft/scripted_replica.h"
 #include "unit/tree/cpu_environment.h"
 

@@ -1,4 +1,4 @@
-#include "protocol/shard/ledger_index_map.h"
+#include "protocol/shard/leader/ledger_index_map.h"
 
 #include <gtest/gtest.h>
 

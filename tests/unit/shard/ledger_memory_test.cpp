@@ -1,11 +1,11 @@
-#include "protocol/shard/ledger_memory.h"
+#include "protocol/shard/state/ledger_memory.h"
 
 #include <gtest/gtest.h>
 
 #include <set>
 
-#include "protocol/shard/hold_queries.h"
-#include "protocol/shard/shard_state.h"
+#include "protocol/shard/state/hold_queries.h"
+#include "protocol/shard/state/shard_state.h"
 
 namespace tallytree {
 namespace {

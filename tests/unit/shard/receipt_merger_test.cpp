@@ -1,4 +1,4 @@
-#include "protocol/shard/receipt_merger.h"
+#include "protocol/shard/leader/receipt_merger.h"
 
 #include <gtest/gtest.h>
 

@@ -1,10 +1,10 @@
-#include "protocol/shard/request_server.h"
+#include "protocol/shard/leader/request_server.h"
 
 #include <gmock/gmock.h>
 
-#include "protocol/shard/commit_handler.h"
-#include "protocol/shard/hold_queries.h"
-#include "protocol/shard/settlement_server.h"
+#include "protocol/shard/leader/commit_handler.h"
+#include "protocol/shard/leader/settlement_server.h"
+#include "protocol/shard/state/hold_queries.h"
 #include "unit/base/heap_growth.h"
 #include "unit/raft/scripted_replica.h"
 #include "unit/tree/cpu_environment.h"

@@ -1,8 +1,8 @@
 // The root tells a shard leader that it has been replaced.
 #include <gtest/gtest.h>
 
-#include "protocol/root/shard_sessions.h"
-#include "protocol/shard/shard_leader.h"
+#include "protocol/root/leader/shard_sessions.h"
+#include "protocol/shard/leader/shard_leader.h"
 #include "unit/raft/scripted_replica.h"
 #include "unit/tree/cpu_environment.h"
 

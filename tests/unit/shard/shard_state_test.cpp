@@ -1,4 +1,4 @@
-#include "protocol/shard/shard_state.h"
+#include "protocol/shard/state/shard_state.h"
 
 #include <gtest/gtest.h>
 

@@ -4,8 +4,8 @@
 #include <random>
 #include <set>
 
-#include "protocol/shard/offer_log.h"
-#include "protocol/shard/range_queue.h"
+#include "protocol/shard/state/offer_log.h"
+#include "protocol/shard/state/range_queue.h"
 
 namespace tallytree {
 namespace {

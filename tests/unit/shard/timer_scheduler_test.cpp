@@ -1,4 +1,4 @@
-#include "protocol/shard/timer_scheduler.h"
+#include "protocol/shard/holds/timer_scheduler.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 // The blocks that a root leader sends to a joining shard before its log is verified.
 #include <gmock/gmock.h>
 
-#include "protocol/root/root_leader.h"
+#include "protocol/root/leader/root_leader.h"
 #include "unit/raft/scripted_replica.h"
 #include "unit/tree/cpu_environment.h"
 

@@ -1,0 +1,396 @@
+#include "protocol/shard/leader/request_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+#include <boost/container/small_vector.hpp>
+#include <boost/container/static_vector.hpp>
+#include <utility>
+
+namespace tallytree {
+namespace {
+
+// Bounds the memory of the encoded pages, and the time for which one flush scans.
+constexpr std::size_t kMaxPendingPageSize = std::size_t{16} << 20U;
+
+// Returns 0, which is no sale's id, for a ReceiptBatch.
+SaleId get_request_sale_id(const Request& request) {
+  return std::visit(
+      [](const auto& alternative) -> SaleId {
+        using Type = std::decay_t<decltype(alternative)>;
+        if constexpr (kVariantTag<Request, Type> < kVariantTag<Request, ReadRequest> ||
+                      std::is_same_v<Type, FilterRequest> || std::is_same_v<Type, HoldRequest> ||
+                      std::is_same_v<Type, ClientVoidRequest>) {
+          return alternative.sale_id;
+        } else if constexpr (std::is_same_v<Type, ReceiptBatch>) {
+          return 0;
+        } else {
+          throw DecodeError("a shard received a request that is meant for the root");
+        }
+      },
+      request);
+}
+
+// The barrier brings every block, seal and deletion that the root committed before the request.
+bool needs_barrier(const SaleServer& sale, const Origin& origin, const Request& request) {
+  const auto* hold = std::get_if<HoldRequest>(&request);
+  return std::holds_alternative<LookupRequest>(request) ||
+         (hold != nullptr && HoldServer::needs_barrier(sale, *hold)) ||
+         (sale.get_ledger().is_deletion_prepared && !is_receipt_lane(origin.lane));
+}
+
+}  // namespace
+
+RequestServer::RequestServer(const Dependencies& dependencies)
+    : context_(dependencies.context),
+      sales_(dependencies.sales),
+      directory_(dependencies.directory),
+      replica_(dependencies.replica),
+      root_(dependencies.root),
+      filters_(dependencies.filters),
+      holds_(dependencies.holds),
+      confirmed_actions_(replica_) {}
+
+void RequestServer::handle_requests(Origin origin, std::span<const ByteView> requests) {
+  while (!requests.empty()) {
+    const std::size_t count = handle_prefix(origin, requests, false);
+    origin = origin.advance_by(count);
+    requests = requests.subspan(count);
+  }
+}
+
+void RequestServer::handle_deferred_requests(Origin origin, std::span<const ByteView> requests,
+                                             bool is_directory_confirmed) {
+  // After an error the requests are handled one by one, so that only the invalid ones are refused.
+  for (bool is_isolating = false; !requests.empty();) {
+    std::size_t count = 1;
+    try {
+      count = handle_prefix(origin, is_isolating ? requests.first(1) : requests,
+                            is_directory_confirmed);
+    } catch (const DecodeError& error) {
+      if (!std::exchange(is_isolating, true)) {
+        continue;
+      }
+      if (std::has_single_bit(++invalid_request_count_)) {
+        spdlog::error("refused an invalid request from a combiner ({} in this term): {}",
+                      invalid_request_count_, error.what());
+      }
+      context_.combiners.send_answer(origin, {Status::kUnavailable});
+    }
+    origin = origin.advance_by(count);
+    requests = requests.subspan(count);
+  }
+}
+
+std::size_t RequestServer::handle_prefix(const Origin& origin, std::span<const ByteView> requests,
+                                         bool is_directory_confirmed) {
+  if (!is_directory_confirmed) {
+    if (const std::size_t count = is_request_of_type<ClaimRequest>(requests.front())
+                                      ? handle_claims(origin, requests)
+                                  : is_request_of_type<HoldRequest>(requests.front())
+                                      ? handle_hold_requests(origin, requests)
+                                      : handle_receipts(origin, requests)) {
+      return count;
+    }
+  }
+  handle_single_request(origin, requests.front(), is_directory_confirmed);
+  return 1;
+}
+
+std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const ByteView> requests) {
+  boost::container::static_vector<std::pair<ClaimRequest, SaleServer*>, kMaxRequestRunCount> claims;
+  boost::container::static_vector<HashedKey, kMaxRequestRunCount> keys;
+  SaleServer* sale = nullptr;
+  const HashKey* hash_key = nullptr;
+  for (const ByteView request : requests) {
+    if (claims.size() == kMaxRequestRunCount || !is_request_of_type<ClaimRequest>(request)) {
+      break;
+    }
+    const auto claim = decode<ClaimRequest>(request.substr(1));
+    if (sale == nullptr || claim.sale_id != claims.back().first.sale_id) {
+      const SaleTable::Entry* entry = sales_.find_entry(claim.sale_id);
+      if (entry == nullptr) {
+        break;
+      }
+      entry->prefetch_for_new_claim();
+      sale = entry->server.get();
+      hash_key = &entry->record->hash_key;
+    }
+    claims.emplace_back(claim, sale);
+    keys.push_back({hash_key, claim.key});
+  }
+  hash_claim_keys({keys.data(), keys.size()});
+  for (std::size_t index = 0; index < claims.size(); ++index) {
+    claims[index].second->validate_claim(claims[index].first, keys[index].key_hash);
+  }
+  boost::container::static_vector<std::size_t, kMaxRequestRunCount> unlogged_indexes;
+  for (std::size_t index = 0; index < claims.size(); ++index) {
+    const auto& [claim, server] = claims[index];
+    if (!server->try_log_claim(origin.advance_by(index), claim, keys[index].key_hash)) {
+      unlogged_indexes.push_back(index);
+    }
+  }
+  // Only these need a lookup.
+  for (const std::size_t index : unlogged_indexes) {
+    claims[index].second->get_ledger().keys.prefetch_key(keys[index].key_hash);
+  }
+  for (const std::size_t index : unlogged_indexes) {
+    const auto& [claim, server] = claims[index];
+    handle_request(origin.advance_by(index),
+                   {requests[index], claim, claim.sale_id, server, keys[index].key_hash}, false);
+  }
+  return claims.size();
+}
+
+std::size_t RequestServer::handle_hold_requests(const Origin& origin,
+                                                std::span<const ByteView> requests) {
+  const auto first = decode<HoldRequest>(requests.front().substr(1));
+  const SaleServer* sale = sales_.find_used_sale(first.sale_id);
+  if (sale == nullptr || !sale->get_ledger().holds || sale->get_ledger().is_deletion_prepared ||
+      sale->is_suspect() || sale->get_record().state == SaleState::kFailed ||
+      first.action > HoldAction::kRelease) {
+    return 0;
+  }
+  boost::container::static_vector<HoldRequest, kMaxRequestRunCount> changes;
+  for (const ByteView request : requests) {
+    if (changes.size() == kMaxRequestRunCount || !is_request_of_type<HoldRequest>(request)) {
+      break;
+    }
+    const auto change = decode<HoldRequest>(request.substr(1));
+    if (change.sale_id != first.sale_id || change.action != first.action ||
+        !is_valid_key(change.key)) {
+      break;
+    }
+    changes.push_back(change);
+  }
+  if (!changes.empty()) {
+    visit_bits(holds_.handle_requests(*sale, origin, {changes.data(), changes.size()}),
+               [&](unsigned index) {
+                 handle_single_request(origin.advance_by(index), requests[index], false);
+               });
+  }
+  return changes.size();
+}
+
+std::size_t RequestServer::handle_receipts(const Origin& origin,
+                                           std::span<const ByteView> requests) {
+  std::size_t count = 0;
+  for (; count < requests.size() && is_receipt_lane(origin.lane) &&
+         is_request_of_type<WrittenReceipt>(requests[count]);
+       ++count) {
+    const auto receipt = decode<WrittenReceipt>(requests[count].substr(1));
+    SaleServer* sale = sales_.find_used_sale(receipt.sale_id);
+    if (sale == nullptr || sale->get_record().state == SaleState::kFailed ||
+        !sale->handle_receipt(receipt)) {
+      break;
+    }
+    context_.receipts.add_origin(origin.advance_by(count));
+  }
+  return count;
+}
+
+void RequestServer::handle_single_request(const Origin& origin, ByteView request,
+                                          bool is_directory_confirmed) {
+  DecodedRequest decoded{request, decode<Request>(request)};
+  decoded.sale_id = get_request_sale_id(decoded.request);
+  decoded.sale = sales_.find_sale(decoded.sale_id);
+  if (const auto* claim = std::get_if<ClaimRequest>(&decoded.request);
+      claim != nullptr && decoded.sale != nullptr) {
+    decoded.key_hash = hash_claim_key(decoded.sale->get_record().hash_key, claim->key);
+    decoded.sale->validate_claim(*claim, decoded.key_hash);
+  }
+  handle_request(origin, decoded, is_directory_confirmed);
+}
+
+void RequestServer::handle_request(const Origin& origin, const DecodedRequest& decoded_request,
+                                   bool is_directory_confirmed) {
+  const auto& [request, decoded, sale_id, sale, key_hash] = decoded_request;
+  if (const auto* batch = std::get_if<ReceiptBatch>(&decoded)) {
+    if (!handle_receipt_batch(origin, *batch, is_directory_confirmed)) {
+      defer_request(origin, request);
+    }
+  } else if (sale == nullptr) {
+    if (directory_.find_by_id(sale_id) != nullptr) {
+      context_.combiners.send_answer(origin, {Status::kUnknownSale});
+    } else if (is_directory_confirmed) {
+      // A gateway has seen this id committed, so the root has lost it.
+      context_.combiners.send_answer(origin, {Status::kDataLoss});
+    } else {
+      defer_request(origin, request);
+    }
+  } else if (const auto* preparation = std::get_if<PrepareDeletion>(&decoded)) {
+    context_.entries.append_urgent(*preparation);
+    context_.entries.push_origin(origin);
+  } else if (!is_directory_confirmed && needs_barrier(*sale, origin, decoded)) {
+    defer_request(origin, request);
+  } else if (const bool has_failed = sale->get_record().state == SaleState::kFailed;
+             has_failed ? !std::holds_alternative<PageRequest>(decoded) : sale->is_suspect()) {
+    context_.combiners.send_answer(origin, {has_failed ? Status::kDataLoss : Status::kUnavailable});
+  } else if (const auto* claim = std::get_if<ClaimRequest>(&decoded)) {
+    if (!sale->handle_claim(origin, *claim, key_hash, is_directory_confirmed)) {
+      defer_request(origin, request);
+    }
+  } else {
+    handle_sale_request(*sale, origin, decoded);
+  }
+}
+
+bool RequestServer::handle_receipt_batch(const Origin& origin, const ReceiptBatch& batch,
+                                         bool is_directory_confirmed) {
+  boost::container::small_vector<const Ledger*, kPrefetchCount> ledgers;
+  for (Decoder decoder(batch.receipts); !decoder.is_empty();) {
+    if (const auto* entry = sales_.find_entry(decoder.read<WrittenReceipt>().sale_id)) {
+      entry->prefetch_for_receipt();
+      ledgers.push_back(entry->ledger);
+    }
+  }
+  for (const Ledger* ledger : ledgers) {
+    ledger->deliveries.prefetch_last_word();
+  }
+  bool has_logged_receipt = false;
+  bool needs_retry = false;
+  for (Decoder decoder(batch.receipts); !decoder.is_empty();) {
+    const auto receipt = decoder.read<WrittenReceipt>();
+    SaleServer* sale = sales_.find_sale(receipt.sale_id);
+    if (sale == nullptr || sale->get_record().state == SaleState::kFailed) {
+      if (!is_directory_confirmed && directory_.find_by_id(receipt.sale_id) == nullptr) {
+        return false;
+      }
+    } else if (sale->handle_receipt(receipt)) {
+      has_logged_receipt = true;
+    } else {
+      needs_retry = true;
+    }
+  }
+  if (has_logged_receipt && !needs_retry) {
+    context_.receipts.add_origin(origin);
+  } else {
+    context_.combiners.send_answer(origin, {needs_retry ? Status::kUnavailable : Status::kOk});
+  }
+  return true;
+}
+
+void RequestServer::defer_request(const Origin& origin, ByteView request) {
+  if (!root_.defer_request(origin, request, context_.now)) {
+    context_.combiners.send_answer(origin, {Status::kOverloaded});
+  }
+}
+
+void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
+                                        const Request& request) {
+  Downlink& combiners = context_.combiners;
+  if (const auto* written = std::get_if<WrittenReceipt>(&request)) {
+    if (sale.handle_receipt(*written)) {
+      context_.receipts.add_origin(origin);
+    } else {
+      combiners.send_answer(origin, {Status::kUnavailable});
+    }
+  } else if (const auto* undelivered = std::get_if<UndeliveredReceipt>(&request)) {
+    // No later leader could use this receipt, so it need not wait for a commit.
+    if (sale.has_indexes(undelivered->range)) {
+      sale.get_deliveries().record_undelivered(undelivered->range, undelivered->delivery_id);
+    }
+    combiners.send_answer(origin, {Status::kOk});
+  } else if (const auto* voiding = std::get_if<VoidRequest>(&request)) {
+    holds_.append_void(sale, origin, voiding->key, voiding->actor);
+  } else if (const auto* client_void = std::get_if<ClientVoidRequest>(&request)) {
+    holds_.append_void(sale, origin, client_void->key, std::nullopt);
+  } else if (const auto* hold = std::get_if<HoldRequest>(&request)) {
+    if (!holds_.handle_request(sale, origin, *hold)) {
+      answer_after_read(
+          hold->sale_id, origin,
+          [this, origin, key = Bytes(hold->key), action = hold->action](const SaleServer& current) {
+            holds_.answer_probe(current, origin, key, action);
+          });
+    }
+  } else if (const auto* lookup = std::get_if<LookupRequest>(&request)) {
+    answer_after_read(lookup->sale_id, origin,
+                      [this, origin, key = Bytes(lookup->key)](const SaleServer& current) {
+                        answer_lookup(current.get_id(), origin, key);
+                      });
+  } else if (const auto* page = std::get_if<PageRequest>(&request)) {
+    handle_page_request(origin, *page);
+  } else if (const auto* filter = std::get_if<FilterRequest>(&request)) {
+    const auto handle_chunk = [this, origin, chunk = *filter](const SaleServer& current) {
+      filters_.handle_request(current, origin, chunk);
+    };
+    if (filters_.is_built(filter->sale_id)) {
+      handle_chunk(sale);
+    } else {
+      answer_after_read(filter->sale_id, origin, handle_chunk);
+    }
+  }
+}
+
+void RequestServer::answer_lookup(SaleId sale_id, const Origin& origin, const Bytes& key) {
+  SaleServer* sale = sales_.find_sale(sale_id);
+  if (sale == nullptr || sale->get_record().state == SaleState::kFailed) {
+    context_.combiners.send_answer(origin,
+                                   {sale == nullptr ? Status::kUnknownSale : Status::kDataLoss});
+  } else if (sale->has_unlogged_block(key)) {
+    sale->defer_until_logged(key,
+                             [this, sale_id, origin, key] { answer_lookup(sale_id, origin, key); });
+  } else {
+    holds_.answer_lookup(*sale, origin, key);
+  }
+}
+
+void RequestServer::handle_page_request(const Origin& origin, const PageRequest& request) {
+  if (*pending_page_size_ >= kMaxPendingPageSize) {
+    return context_.combiners.send_answer(origin, {Status::kOverloaded});
+  }
+  *pending_page_size_ += request.max_size;
+  const std::shared_ptr<void> reservation(
+      nullptr,
+      [total = pending_page_size_, size = request.max_size](void* /*pointer*/) { *total -= size; });
+  const auto send_page = [this, origin, request, reservation](const SaleServer& current) {
+    // Only the ledger of a stopped sale knows whether its seats were granted with holds.
+    if (const Ledger& ledger = current.get_ledger();
+        !ledger.holds && ledger.logged_block_length > 0 && request.statuses != kEveryHoldStatus &&
+        request.statuses != kVoidedStatus) {
+      return context_.combiners.send_answer(origin, {Status::kNoHolds});
+    }
+    // The page shows a receipt from its arrival on, and a failure can lose an uncommitted one.
+    context_.receipts.run_after_commit(
+        [this, origin, reservation, body = current.get_ledger().encode_page(request)] {
+          context_.changes.send_answer(origin, {.status = Status::kOk, .body = body});
+        });
+  };
+  answer_after_read(request.sale_id, origin, send_page);
+}
+
+void RequestServer::answer_after_read(SaleId sale_id, const Origin& origin,
+                                      std::function<void(const SaleServer&)> answer) {
+  confirmed_actions_.add_item([this, sale_id, origin, send_answer = std::move(answer)] {
+    if (const SaleServer* sale = sales_.find_sale(sale_id)) {
+      send_answer(*sale);
+    } else {
+      context_.combiners.send_answer(origin, {Status::kUnknownSale});
+    }
+  });
+}
+
+void RequestServer::release_confirmed_reads() {
+  confirmed_actions_.release_confirmed([](const auto& action) { action(); });
+  context_.unlogged_claims.release_confirmed([this](const UnloggedClaim& claim) {
+    if (claim.status == Status::kVoided) {
+      context_.changes.send_answer(claim.origins.first, {claim.status}, claim.origins.count);
+    } else if (claim.status != Status::kGranted) {
+      context_.combiners.send_answer(claim.origins.first, {claim.status}, claim.origins.count);
+    } else if (SaleServer* sale = sales_.find_sale(claim.sale_id)) {
+      sale->answer_known_key(claim.origins.first, claim.record);
+    } else {
+      context_.combiners.send_answer(claim.origins.first, {Status::kUnknownSale});
+    }
+  });
+}
+
+void RequestServer::release_postponed_claims(SaleServer& sale) {
+  Bytes storage;
+  while (const auto run = sale.take_unblocked_claims(storage)) {
+    const auto requests = run->split_requests();
+    handle_deferred_requests(run->origin, {requests.data(), requests.size()}, false);
+  }
+}
+
+}  // namespace tallytree

@@ -1,0 +1,84 @@
+#include "protocol/shard/leader/root_session.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace tallytree {
+namespace {
+
+constexpr std::size_t kMaxDeferredRequestCount = 500'000;
+
+}  // namespace
+
+RootSession::RootSession(Uplink& uplink, Environment& environment, const ShardState& state,
+                         raft::Term term, AssignmentLister list_assignments)
+    : uplink_(uplink),
+      environment_(environment),
+      term_(term),
+      list_assignments_(std::move(list_assignments)),
+      return_window_(environment.get_size_limits().session_item_count) {
+  for (const auto& [sale_id, ledger] : state.get_ledgers()) {
+    if (ledger->get_allocated_length() < ledger->keys.get_length()) {
+      inherited_lengths_.push_back({sale_id, ledger->keys.get_length()});
+    }
+  }
+}
+
+bool RootSession::accept_join_reply(const JoinReply& reply) {
+  if (reply.join_id != join_id_ || session_number_ != uplink_.get_session_number()) {
+    return false;
+  }
+  has_join_reply_ = true;
+  return_window_.restart_session();
+  needs_barrier_ = !deferred_requests_.empty();
+  return true;
+}
+
+bool RootSession::defer_request(const Origin& origin, ByteView request, TimePoint now) {
+  if (deferred_requests_.size() >= kMaxDeferredRequestCount) {
+    return false;
+  }
+  deferred_requests_.push_back({origin, Bytes(request), now, request_barrier()});
+  return true;
+}
+
+std::vector<RootSession::DeferredRequest> RootSession::take_confirmed_requests(
+    const Barrier& barrier) {
+  confirmed_barrier_number_ = barrier.number;
+  std::vector<DeferredRequest> requests;
+  for (; !deferred_requests_.empty() && deferred_requests_.front().barrier_number <= barrier.number;
+       deferred_requests_.pop_front()) {
+    requests.push_back(std::move(deferred_requests_.front()));
+  }
+  return requests;
+}
+
+void RootSession::flush(const ShardState& state, TimePoint now) {
+  while (!deferred_requests_.empty() &&
+         deferred_requests_.front().start_time + kRequestTimeout <= now) {
+    deferred_requests_.pop_front();
+  }
+  if (session_number_ != uplink_.get_session_number()) {
+    session_number_ = uplink_.get_session_number();
+    join_id_ = environment_.generate_random();
+    has_join_reply_ = false;
+    Join join{join_id_, term_,
+              std::max(uplink_.get_directory().get_version(), state.get_directory_version()),
+              state.get_root_tick()};
+    for (const auto& [sale_id, ledger] : state.get_ledgers()) {
+      join.allocated_lengths.push_back({sale_id, ledger->get_allocated_length()});
+      if (ledger->get_deliverable_length() > ledger->get_allocated_length()) {
+        join.deliverable_lengths.push_back({sale_id, ledger->get_deliverable_length()});
+      }
+    }
+    join.inherited_lengths = inherited_lengths_;
+    join.assignments = list_assignments_();
+    uplink_.get_outgoing_messages().clear();
+    append_alternative<ShardMessage>(uplink_.get_outgoing_messages(), join);
+  }
+  if (is_established() && std::exchange(needs_barrier_, false)) {
+    send_message(Barrier{next_barrier_number_++});
+  }
+}
+
+}  // namespace tallytree

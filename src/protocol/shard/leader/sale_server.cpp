@@ -1,0 +1,463 @@
+#include "protocol/shard/leader/sale_server.h"
+
+#include <limits>
+#include <vector>
+
+#include "protocol/shard/state/ledger_memory.h"
+
+namespace tallytree {
+namespace {
+
+// Reached only while the root is unavailable for longer than combiners keep their requests.
+constexpr std::size_t kMaxWaitingClaimCount = 1'000'000;
+constexpr LedgerIndex kEndOfLedger(std::numeric_limits<SeatCount>::max());
+
+}  // namespace
+
+SaleServer::SaleServer(LeaderContext& context, const SaleRecord& record, Ledger& ledger)
+    : context_(context),
+      id_(record.id),
+      record_(record),
+      ledger_(ledger),
+      proposed_block_length_(ledger.logged_block_length),
+      deliveries_(record.id, ledger, context.entries, context.term, context.start_time) {
+  context.receipts.add_uncommitted_receipts(record.id, ledger.deliveries);
+}
+
+bool SaleServer::is_drained() const {
+  return record_.state != SaleState::kPaused ||
+         (proposed_seat_count_ == 0 && ledger_.get_allocated_length() == ledger_.keys.get_length());
+}
+
+std::uint64_t SaleServer::compute_pending_memory_size() const {
+  const LedgerIndex end =
+      is_sealed(record_.state) ? record_.final_lengths[context_.shard] : ledger_.keys.get_length();
+  return (proposed_seat_count_ + (end - std::min(end, ledger_.logged_block_length))) *
+         get_index_memory_size(record_.settings);
+}
+
+void SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t key_hash) const {
+  if (!is_valid_key(claim.key) || select_shard(key_hash, record_.shard_count) != context_.shard ||
+      claim.quantity == 0 || claim.quantity > record_.settings.max_quantity) {
+    throw DecodeError("claim has an invalid key or quantity, or belongs to another shard");
+  }
+}
+
+bool SaleServer::try_log_claim(const Origin& origin, const ClaimRequest& claim,
+                               std::uint64_t key_hash) {
+  if (!is_selling() || has_postponed_claims_ || context_.is_memory_full ||
+      context_.memory_headroom - get_memory_size(claim) <= context_.lookup_headroom ||
+      context_.waiting_claim_count >= context_.max_waiting_claim_count || must_postpone_claims() ||
+      predates_opening(claim)) {
+    return false;
+  }
+  log_claim(origin, claim, key_hash);
+  return true;
+}
+
+bool SaleServer::predates_opening(const ClaimRequest& claim) const {
+  return record_.state == SaleState::kOpen && claim.opening_count < record_.opening_count;
+}
+
+bool SaleServer::awaits_memory_measurement() const {
+  return record_.state == SaleState::kOpen && !context_.is_memory_full &&
+         context_.memory_headroom <= 0;
+}
+
+std::int64_t SaleServer::get_memory_size(const ClaimRequest& claim) const {
+  return static_cast<std::int64_t>(claim.quantity * get_index_memory_size(record_.settings));
+}
+
+void SaleServer::log_claim(const Origin& origin, const ClaimRequest& claim,
+                           std::uint64_t key_hash) {
+  ++context_.waiting_claim_count;
+  proposed_seat_count_ += claim.quantity;
+  context_.memory_headroom -= get_memory_size(claim);
+  context_.entries.append_claim({claim.sale_id, claim.quantity, claim.key}, key_hash);
+  context_.entries.push_origin(origin);
+}
+
+void SaleServer::postpone_claim(const Origin& origin, const ClaimRequest& claim) {
+  ++context_.waiting_claim_count;
+  has_postponed_claims_ = true;
+  if (postponed_claims_.empty() || postponed_claims_.back().start_time != context_.now ||
+      postponed_claims_.back().origins.count == kMaxRequestRunCount ||
+      !postponed_claims_.back().origins.try_append({origin})) {
+    postponed_claims_.push_back({{origin}, {}, context_.now});
+  }
+  context_.request_buffer.clear();
+  append_alternative<Request>(context_.request_buffer, claim);
+  append_encoded(postponed_claims_.back().claims, context_.request_buffer);
+}
+
+bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
+                              std::uint64_t key_hash, bool is_state_confirmed) {
+  if (ledger_.voids.contains(claim.key, key_hash)) {
+    answer_unlogged(origin, Status::kVoided);
+  } else if (const auto known = ledger_.keys.find_key(key_hash, claim.key)) {
+    const Status status = known->quantity == claim.quantity ? Status::kGranted : Status::kKeyReused;
+    answer_unlogged(origin, find_final_refusal(known->first_index).value_or(status), *known);
+  } else if (const auto refusal = find_final_refusal(kEndOfLedger)) {
+    answer_unlogged(origin, *refusal);
+  } else if (context_.waiting_claim_count >= context_.max_waiting_claim_count ||
+             awaits_memory_measurement()) {
+    context_.combiners.send_answer(origin, {Status::kOverloaded});
+  } else if (must_postpone_claims()) {
+    postpone_claim(origin, claim);
+  } else if (predates_opening(claim)) {
+    context_.combiners.send_answer(origin, {Status::kVersionConflict});
+  } else if (record_.state == SaleState::kOpen && context_.is_memory_full) {
+    answer_unlogged(origin, Status::kMemoryFull);
+  } else if (record_.state == SaleState::kOpen) {
+    log_claim(origin, claim, key_hash);
+  } else if (is_state_confirmed) {
+    answer_unlogged(origin, Status::kNotOpen);
+  } else {
+    return false;
+  }
+  return true;
+}
+
+void SaleServer::handle_added_keys(const OriginRun& origins, LedgerIndex first_index,
+                                   Quantity quantity) {
+  proposed_seat_count_ -= std::uint64_t{origins.count} * quantity;
+  context_.waiting_claim_count += origins.count;
+  originals_.push_back({origins, first_index, quantity, context_.now});
+  if (record_.state != SaleState::kOpen) {
+    refuse_originals();
+  }
+}
+
+void SaleServer::handle_applied_duplicate(const Origin& origin, const LoggedClaim& claim,
+                                          const std::optional<KeyRecord>& record) {
+  proposed_seat_count_ -= claim.quantity;
+  if (!record) {
+    context_.changes.send_answer(origin, {Status::kVoided});
+  } else if (const auto refusal = find_final_refusal(record->first_index)) {
+    context_.combiners.send_answer(origin, {*refusal});
+  } else if (record->quantity != claim.quantity) {
+    context_.combiners.send_answer(origin, {Status::kKeyReused});
+  } else {
+    answer_known_key(origin, *record);
+  }
+}
+
+void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record) {
+  if (!context_.combiners.is_connected(origin.link)) {
+    return;
+  }
+  auto refusal =
+      ledger_.is_voided(record.key) ? Status::kVoided : find_final_refusal(record.first_index);
+  if (!refusal && ledger_.holds) {
+    refusal = ledger_.holds->find_refusal(record.first_index);
+  }
+  if (refusal) {
+    context_.changes.send_answer(origin, {*refusal});
+    return;
+  }
+  const std::uint64_t revocation_count = deliveries_.get_proposed_revocation_count();
+  if (record.first_index < ledger_.logged_block_length) {
+    Grant grant = ledger_.create_grant(id_, record);
+    if (const auto delivery_id =
+            deliveries_.begin_redelivery({grant.first_index, grant.quantity}, context_.now)) {
+      grant.delivery_id = *delivery_id;
+      context_.combiners.send_answer(origin, {Status::kGranted, grant});
+      return;
+    }
+  }
+  if (context_.waiting_claim_count >= kMaxWaitingClaimCount) {
+    context_.combiners.send_answer(origin, {Status::kOverloaded});
+    return;
+  }
+  ++context_.waiting_claim_count;
+  if (deliveries_.get_proposed_revocation_count() > revocation_count) {
+    revocations_.push_back({origin, record, context_.now});
+  } else {
+    duplicates_.emplace(record.first_index, Waiter{origin, record, context_.now});
+  }
+}
+
+void SaleServer::answer_void(const Origin& origin, ByteView key) {
+  const auto known = ledger_.keys.find_key(hash_claim_key(record_.hash_key, key), key);
+  if (known && known->first_index >= ledger_.logged_block_length &&
+      !find_final_refusal(known->first_index)) {
+    ++context_.waiting_claim_count;
+    duplicates_.emplace(known->first_index, Waiter{origin, *known, context_.now, true});
+    voided_indexes_.insert(known->first_index);
+  } else {
+    context_.changes.send_answer(origin, {Status::kOk, find_grant(key)});
+  }
+}
+
+void SaleServer::repeat_client_void(const Origin& origin, const KeyRecord& record, WallTime time) {
+  const bool is_refused = find_final_refusal(record.first_index).has_value();
+  if (is_refused || record.first_index < proposed_block_length_) {
+    context_.entries.append_urgent(ClientVoid{id_, record.key, time, 0, is_refused});
+    context_.entries.push_origin(origin);
+  } else {
+    ++context_.waiting_claim_count;
+    duplicates_.emplace(record.first_index, Waiter{origin, record, context_.now, true, time});
+  }
+}
+
+bool SaleServer::has_indexes(IndexRange range) const {
+  return range.count > 0 && std::uint64_t{range.first_index.get_value()} + range.count <=
+                                ledger_.keys.get_length().get_value();
+}
+
+bool SaleServer::handle_receipt(const WrittenReceipt& receipt) {
+  if (is_suspect_ || !has_indexes(receipt.range) || context_.receipts.is_full()) {
+    return false;
+  }
+  deliveries_.record_written(receipt.range);
+  context_.receipts.add_receipt(receipt);
+  return true;
+}
+
+void SaleServer::handle_applied_revocation(IndexRange range) {
+  for (LedgerIndex index = range.first_index; index < range.get_end();) {
+    const IndexRange seats = deliveries_.handle_applied_revocation(index, context_.now);
+    // The revocation counts as a delivery of its own, so that the seats become a gap again if no
+    // claim waits for them any more.
+    const auto delivery_id = deliveries_.begin_redelivery(seats, context_.now);
+    if (!revocations_.empty() && revocations_.front().record.first_index == index) {
+      const Waiter waiter = revocations_.front();
+      revocations_.pop_front();
+      --context_.waiting_claim_count;
+      if (context_.now < waiter.start_time + kRequestTimeout) {
+        answer_known_key(waiter.origin, waiter.record);
+      }
+    }
+    retry_duplicates(index, seats.get_end());
+    deliveries_.record_undelivered(seats, delivery_id.value_or(kNoReceiptNeeded));
+    index = seats.get_end();
+  }
+}
+
+void SaleServer::prefetch_for_block() const {
+  ledger_.prefetch_last_block();
+  deliveries_.prefetch_timeouts();
+  if (!originals_.empty()) {
+    prefetch_object(originals_.front());
+  }
+}
+
+bool SaleServer::handle_block(const Block& block) {
+  // A restored root can have given a served index another seat.
+  const LedgerIndex index = block.range.first_index;
+  if ((index < ledger_.get_allocated_length() && ledger_.get_number(index) != block.first_seat) ||
+      !ledger_.add_block(block)) {
+    return false;
+  }
+  if (is_next_block(block)) {
+    proposed_block_length_ = block.range.get_end();
+    context_.entries.append_urgent(SaleBlock{id_, block});
+  }
+  return true;
+}
+
+void SaleServer::handle_logged_block(const Block& block) {
+  deliveries_.record_allocated_length(context_.now);
+  // Duplicates go first, so that a dead original does not make a gap of a seat that is awaited.
+  retry_duplicates(block.range.first_index, block.range.get_end());
+  deliveries_.abandon_inherited_keys(block.range);
+  answer_originals();
+}
+
+bool SaleServer::has_unlogged_block(ByteView key) const {
+  // Any stored key can have a seat in a block that an unverified root withholds.
+  const auto record = ledger_.logged_block_length < ledger_.keys.get_length()
+                          ? ledger_.find_record(key)
+                          : std::nullopt;
+  return record && record->first_index >= ledger_.logged_block_length &&
+         !find_final_refusal(record->first_index);
+}
+
+void SaleServer::defer_until_logged(ByteView key, std::function<void()> resume) {
+  ++context_.waiting_claim_count;
+  duplicates_.emplace(ledger_.find_record(key).value().first_index,
+                      Waiter{.start_time = context_.now, .resume = std::move(resume)});
+}
+
+void SaleServer::handle_state_change() {
+  refuse_originals();
+  for (const Waiter& waiter : revocations_) {
+    duplicates_.emplace(waiter.record.first_index, waiter);
+  }
+  revocations_.clear();
+  retry_duplicates(0, kEndOfLedger);
+}
+
+std::optional<ReceivedRun> SaleServer::take_unblocked_claims(Bytes& storage) {
+  has_postponed_claims_ = !postponed_claims_.empty();
+  if (!has_postponed_claims_ || must_postpone_claims()) {
+    return std::nullopt;
+  }
+  const OriginRun origins = postponed_claims_.front().origins;
+  storage = std::move(postponed_claims_.front().claims);
+  postponed_claims_.pop_front();
+  context_.waiting_claim_count -= origins.count;
+  return ReceivedRun{.origin = origins.first,
+                     .count = static_cast<std::uint8_t>(origins.count),
+                     .requests = storage};
+}
+
+void SaleServer::expire_claims() {
+  const TimePoint cutoff = context_.now - kRequestTimeout;
+  context_.waiting_claim_count -= std::erase_if(
+      duplicates_, [cutoff](const auto& entry) { return entry.second.start_time < cutoff; });
+  for (; !postponed_claims_.empty() && postponed_claims_.front().start_time < cutoff;
+       postponed_claims_.pop_front()) {
+    context_.waiting_claim_count -= postponed_claims_.front().origins.count;
+  }
+}
+
+Answer SaleServer::look_up_key(ByteView key) const {
+  if (ledger_.is_voided(key)) {
+    return {Status::kVoided};
+  }
+  if (const auto grant = find_grant(key)) {
+    return {Status::kGranted, grant};
+  }
+  // An unverified root withholds blocks, so the barrier has not brought every committed one.
+  if (awaits_last_block()) {
+    return {Status::kUnavailable};
+  }
+  const auto known = ledger_.keys.find_key(hash_claim_key(record_.hash_key, key), key);
+  const bool is_final = find_final_refusal(known ? known->first_index : kEndOfLedger).has_value();
+  return {is_final ? Status::kNoSeatFinal : Status::kNoSeat};
+}
+
+std::optional<Grant> SaleServer::find_grant(ByteView key) const {
+  const auto known = ledger_.keys.find_key(hash_claim_key(record_.hash_key, key), key);
+  if (!known || known->first_index >= ledger_.logged_block_length) {
+    return std::nullopt;
+  }
+  return ledger_.create_grant(id_, *known);
+}
+
+bool SaleServer::awaits_last_block() const {
+  return is_sealed(record_.state) &&
+         ledger_.get_allocated_length() < record_.final_lengths[context_.shard];
+}
+
+bool SaleServer::must_postpone_claims() const {
+  if (record_.state != SaleState::kOpen) {
+    // The key may be among the proposed ones, which a paused sale still serves.
+    return (record_.state == SaleState::kPaused && proposed_seat_count_ > 0) || awaits_last_block();
+  }
+  const SeatNumber last_known_seat =
+      ledger_.last_block.first_seat + ledger_.last_block.range.count - 1;
+  const std::uint64_t unallocated_count =
+      proposed_seat_count_ + (ledger_.keys.get_length() - ledger_.get_allocated_length());
+  const SaleSettings& settings = record_.settings;
+  const SeatNumber last_seat =
+      is_position_number(last_known_seat)
+          ? kPositionBase
+          : get_last_seat(settings, settings.capacity - record_.added_count);
+  return std::max(last_known_seat, get_last_seat(settings, 0)).get_value() + unallocated_count >=
+         last_seat.get_value() + settings.waitlist_capacity;
+}
+
+std::optional<Status> SaleServer::find_final_refusal(LedgerIndex index) const {
+  if (record_.state >= SaleState::kDeleted) {
+    return record_.state == SaleState::kDeleted ? Status::kUnknownSale : Status::kDataLoss;
+  }
+  // A restored root can publish a final length below the served one before it stops the sale.
+  if (!is_sealed(record_.state) || index < record_.final_lengths[context_.shard] ||
+      index < ledger_.get_allocated_length() || awaits_last_block()) {
+    return std::nullopt;
+  }
+  return record_.state == SaleState::kClosed ? Status::kClosed : Status::kSoldOut;
+}
+
+void SaleServer::answer_unlogged(const Origin& origin, Status status, const KeyRecord& record) {
+  UnloggedClaim* last =
+      status == Status::kGranted ? nullptr : context_.unlogged_claims.find_open_item();
+  if (last == nullptr || last->status != status || !last->origins.try_append({origin})) {
+    context_.unlogged_claims.add_item({{origin}, id_, status, record});
+  }
+}
+
+void SaleServer::answer_originals() {
+  const LedgerIndex allocated_length = ledger_.logged_block_length;
+  while (!originals_.empty() && originals_.front().first_index < allocated_length) {
+    OriginalRun& run = originals_.front();
+    context_.root_latency.record_sample(context_.now - run.start_time, context_.now);
+    const auto voided = voided_indexes_.lower_bound(run.first_index);
+    const LedgerIndex end_index =
+        voided == voided_indexes_.end() ? allocated_length : std::min(*voided, allocated_length);
+    // A voided key, or one that has only a part of its seats, is answered by itself.
+    const std::uint32_t count = std::clamp<std::uint32_t>(
+        (end_index - run.first_index) / run.quantity, 1, run.origins.count);
+    const OriginalRun prefix{run.origins.take_prefix(count), run.first_index, run.quantity,
+                             run.start_time};
+    run.first_index = run.get_index(count);
+    if (run.origins.count == 0) {
+      originals_.pop_front();
+    }
+    context_.waiting_claim_count -= count;
+    answer_original_run(prefix, end_index == prefix.first_index);
+  }
+  voided_indexes_.erase(voided_indexes_.begin(), voided_indexes_.lower_bound(allocated_length));
+}
+
+void SaleServer::answer_original_run(const OriginalRun& run, bool is_voided) {
+  const auto& [origin, count] = run.origins;
+  Grant grant = ledger_.create_grant(id_, {run.first_index, run.quantity});
+  grant.delivery_id = deliveries_.get_original_delivery_id();
+  if (!is_voided && context_.combiners.is_connected(origin.link) &&
+      context_.now < run.start_time + kRequestTimeout) {
+    context_.combiners.send_answer(origin, {Status::kGranted, grant}, count);
+    return;
+  }
+  context_.changes.send_answer(origin, {is_voided ? Status::kVoided : Status::kUnavailable}, count);
+  for (std::uint32_t offset = 0; offset < count; ++offset) {
+    deliveries_.record_undelivered({run.get_index(offset), grant.quantity}, grant.delivery_id);
+  }
+}
+
+void SaleServer::refuse_originals() {
+  while (!originals_.empty()) {
+    OriginalRun& run = originals_.back();
+    const auto refusal = find_final_refusal(run.get_index(run.origins.count - 1));
+    if (!refusal) {
+      return;
+    }
+    std::uint32_t kept_count = 0;
+    while (!find_final_refusal(run.get_index(kept_count))) {
+      ++kept_count;
+    }
+    OriginRun refused = run.origins;
+    run.origins = refused.take_prefix(kept_count);
+    context_.waiting_claim_count -= refused.count;
+    context_.combiners.send_answer(refused.first, {*refusal}, refused.count);
+    if (kept_count == 0) {
+      originals_.pop_back();
+    }
+  }
+}
+
+void SaleServer::retry_duplicates(LedgerIndex first_index, LedgerIndex end_index) {
+  const auto begin = duplicates_.lower_bound(first_index);
+  if (begin == duplicates_.end() || begin->first >= end_index) {
+    return;
+  }
+  const auto end = duplicates_.lower_bound(end_index);
+  const std::vector<std::pair<LedgerIndex, Waiter>> waiters(begin, end);
+  duplicates_.erase(begin, end);
+  context_.waiting_claim_count -= waiters.size();
+  for (const auto& [index, waiter] : waiters) {
+    if (waiter.resume) {
+      waiter.resume();
+    } else if (waiter.client_void_time) {
+      repeat_client_void(waiter.origin, waiter.record, *waiter.client_void_time);
+    } else if (waiter.is_void) {
+      answer_void(waiter.origin, waiter.record.key);
+    } else {
+      answer_known_key(waiter.origin, waiter.record);
+    }
+  }
+}
+
+}  // namespace tallytree

@@ -1,0 +1,97 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/shard/leader/sale_server.h"
+#include "protocol/shard/state/shard_state.h"
+
+namespace tallytree {
+
+// A shard leader's SaleServers, each created on its first use. Not thread-safe.
+class SaleTable {
+ public:
+  // With the SaleServer's own pointers, a prefetch would have to wait for that object first.
+  struct Entry {
+    std::unique_ptr<SaleServer> server;
+    const Ledger* ledger = nullptr;
+    const SaleRecord* record = nullptr;
+
+    void prefetch_for_new_claim() const {
+      server->prefetch_for_new_claim();
+      ledger->prefetch_for_new_claim();
+      prefetch_members(record->settings, record->opening_count);
+    }
+    void prefetch_for_applied_claim() const {
+      server->prefetch_for_applied_claim();
+      prefetch_address(&record->state);
+    }
+    void prefetch_for_block() const {
+      prefetch_object(*server);
+      ledger->prefetch_for_block();
+      prefetch_address(&record->state);
+    }
+    void prefetch_for_receipt() const {
+      server->prefetch_for_new_claim();
+      prefetch_object(server->get_deliveries());
+      ledger->prefetch_for_receipt();
+      prefetch_address(&record->state);
+    }
+  };
+
+  // The references must outlive this object.
+  SaleTable(LeaderContext& context, const SaleDirectory& directory, ShardState& state)
+      : context_(context), directory_(directory), state_(state) {}
+
+  // Returns nullptr if the directory has no such sale in this shard, or it is deleted.
+  [[nodiscard]] SaleServer* find_sale(SaleId sale_id) {
+    SaleServer* sale = find_used_sale(sale_id);
+    return sale != nullptr ? sale : create_server(sale_id);
+  }
+  // Like find_sale, but creates no SaleServer.
+  [[nodiscard]] SaleServer* find_used_sale(SaleId sale_id) const {
+    const Entry* entry = find_entry(sale_id);
+    return entry == nullptr ? nullptr : entry->server.get();
+  }
+  // Like find_used_sale. The entry is valid until a sale is added or removed.
+  [[nodiscard]] const Entry* find_entry(SaleId sale_id) const {
+    const auto entry = entries_.find(sale_id);
+    return entry == entries_.end() ? nullptr : &entry->second;
+  }
+  // Must be called when the sale is deleted.
+  void remove_sale(SaleId sale_id) { entries_.erase(sale_id); }
+  void expire_claims();
+  [[nodiscard]] std::uint64_t compute_pending_memory_size() const;
+
+  // The next Report of `sale` differs from its last.
+  void schedule_report(SaleServer& sale) {
+    if (!sale.is_report_scheduled()) {
+      sale.set_report_scheduled(true);
+      unreported_sales_.push_back(sale.get_id());
+    }
+  }
+  // Calls send_report(sale) for each scheduled report. Returns false if there was none.
+  template <class Callback>
+  bool drain_scheduled_reports(Callback&& send_report) {
+    for (const SaleId sale_id : unreported_sales_) {
+      if (SaleServer* sale = find_used_sale(sale_id)) {
+        sale->set_report_scheduled(false);
+        send_report(*sale);
+      }
+    }
+    const bool has_reports = !unreported_sales_.empty();
+    unreported_sales_.clear();
+    return has_reports;
+  }
+
+ private:
+  [[nodiscard]] SaleServer* create_server(SaleId sale_id);
+
+  LeaderContext& context_;
+  const SaleDirectory& directory_;
+  ShardState& state_;
+  boost::unordered_flat_map<SaleId, Entry> entries_;
+  std::vector<SaleId> unreported_sales_;
+};
+
+}  // namespace tallytree

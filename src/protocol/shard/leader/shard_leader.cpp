@@ -1,0 +1,214 @@
+#include "protocol/shard/leader/shard_leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <utility>
+
+#include "protocol/wire/timing.h"
+
+namespace tallytree {
+
+ShardLeader::ShardLeader(const Dependencies& dependencies, std::uint8_t shard, raft::Term term,
+                         TimePoint now)
+    : replica_(dependencies.replica),
+      state_(dependencies.state),
+      directory_(dependencies.root.get_directory()),
+      context_{shard,
+               term,
+               now,
+               now,
+               dependencies.combiners,
+               EntryBuilder(dependencies.environment.get_size_limits().entry_size),
+               ReadQueue<UnloggedClaim>(replica_)},
+      root_(dependencies.root, dependencies.environment, state_, term,
+            [this] { return holds_.list_assignments(); }),
+      sales_(context_, directory_, state_),
+      filters_(context_, sales_, dependencies.environment),
+      suspect_sales_(replica_) {
+  state_.set_observer(&commits_);
+}
+
+void ShardLeader::set_memory_full(bool is_full) {
+  if (std::exchange(context_.is_memory_full, is_full) != is_full) {
+    root_.send_message(MemoryReport{is_full});
+  }
+}
+
+void ShardLeader::record_memory(const LedgerMemory& memory, std::uint64_t headroom) {
+  context_.memory_headroom =
+      static_cast<std::int64_t>(std::min<std::uint64_t>(headroom, INT64_MAX)) -
+      static_cast<std::int64_t>(sales_.compute_pending_memory_size());
+  context_.lookup_headroom = context_.memory_headroom / 2;
+  context_.unknown_void_size = memory.unknown_void_size;
+}
+
+void ShardLeader::handle_sale_change(const SaleRecord& record) {
+  if (SaleServer* sale = sales_.find_used_sale(record.id)) {
+    sale->handle_state_change();
+    requests_.release_postponed_claims(*sale);
+    holds_.handle_change(record.id);
+  }
+  if (record.state == SaleState::kDeleted && state_.get_ledgers().contains(record.id)) {
+    sales_.remove_sale(record.id);
+    context_.entries.append_urgent(DeleteLedger{record.id});
+  }
+}
+
+void ShardLeader::handle_root_messages(ByteView messages) {
+  const auto handle_message = [this](const auto& message) {
+    if (std::is_same_v<decltype(message), const JoinReply&> || root_.is_established()) {
+      handle_root_message(message);
+    }
+  };
+  for (Decoder decoder(messages); !decoder.is_empty();) {
+    boost::container::static_vector<RootMessage, kPrefetchCount> batch;
+    while (!decoder.is_empty() && batch.size() < batch.capacity()) {
+      decoder.read_into(batch.emplace_back());
+    }
+    boost::container::static_vector<const SaleServer*, kPrefetchCount> sales;
+    for (const RootMessage& message : batch) {
+      const auto* block = std::get_if<SaleBlock>(&message);
+      if (const auto* entry = block == nullptr ? nullptr : sales_.find_entry(block->sale_id)) {
+        entry->prefetch_for_block();
+        sales.push_back(entry->server.get());
+      }
+    }
+    for (const SaleServer* sale : sales) {
+      sale->prefetch_for_block();
+    }
+    for (const RootMessage& message : batch) {
+      std::visit(handle_message, message);
+    }
+  }
+}
+
+TimePoint ShardLeader::flush() {
+  suspect_sales_.release_confirmed([this](SaleId sale_id) {
+    spdlog::critical("this shard has lost committed keys of sale_id {}", sale_id);
+    root_.send_message(LossReport{sale_id});
+  });
+  join_confirmations_.release_confirmed([this](const JoinConfirmation& confirmation) {
+    if (confirmation.join_id == root_.get_join_id()) {
+      root_.send_message(confirmation);
+    }
+  });
+  requests_.release_confirmed_reads();
+  const bool has_reports = sales_.drain_scheduled_reports([this](SaleServer& sale) {
+    const Ledger& ledger = sale.get_ledger();
+    if (!sale.is_suspect()) {
+      root_.send_message(Report{sale.get_id(), ledger.keys.get_length(), ledger.logged_block_length,
+                                ledger.keys.get_checksum()});
+      requests_.release_postponed_claims(sale);
+    }
+  });
+  if (context_.now >= next_expiry_time_) {
+    next_expiry_time_ = context_.now + kClaimExpiryInterval;
+    sales_.expire_claims();
+  }
+  if (directory_.get_version() > logged_directory_version_) {
+    logged_directory_version_ = directory_.get_version();
+    context_.entries.append_urgent(SeenDirectory{logged_directory_version_});
+  }
+  const TimePoint change_deadline = report_changes();
+  const TimePoint settle_deadline = settlements_.flush(has_reports);
+  const TimePoint hold_deadline = holds_.flush();
+  root_.flush(state_, context_.now);
+  return std::min({change_deadline, settle_deadline, hold_deadline, filters_.flush(),
+                   context_.receipts.flush(context_.entries, context_.now),
+                   context_.entries.flush(replica_, context_.now)});
+}
+
+void ShardLeader::handle_root_message(const JoinReply& reply) {
+  if (!root_.accept_join_reply(reply)) {
+    return;
+  }
+  is_serving_ = true;
+  root_.send_message(MemoryReport{context_.is_memory_full});
+  settlements_.discard_requests();
+  for (const ReportedKeys& reported : reply.reported_keys) {
+    SaleServer* sale = sales_.find_sale(reported.sale_id);
+    if (sale != nullptr && sale->get_ledger().keys.compute_prefix_checksum(
+                               reported.ledger_length) != reported.key_checksum) {
+      suspect_loss(*sale);
+    }
+  }
+  for (SaleServer* sale : holds_.handle_join_reply(reply)) {
+    suspect_loss(*sale);
+  }
+  for (const SaleId sale_id : context_.changes.handle_join_reply(reply, state_.get_ledgers())) {
+    if (SaleServer* sale = sales_.find_sale(sale_id)) {
+      suspect_loss(*sale);
+    }
+  }
+  for (const SaleBlock& block : reply.retained_blocks) {
+    handle_root_message(block);
+  }
+  for (const AllocatedLength& served : reply.allocated_lengths) {
+    SaleServer* sale = sales_.find_sale(served.sale_id);
+    if (sale != nullptr && sale->get_ledger().get_allocated_length() < served.length) {
+      suspect_loss(*sale);
+    }
+  }
+  // The root must have the LossReports by then.
+  join_confirmations_.add_item({reply.join_id});
+  for (const auto& [sale_id, ledger] : state_.get_ledgers()) {
+    const SaleRecord* record = directory_.find_by_id(sale_id);
+    if (record != nullptr && record->state == SaleState::kDeleted) {
+      context_.entries.append_urgent(DeleteLedger{sale_id});
+    } else if (ledger->get_allocated_length() < ledger->keys.get_length()) {
+      if (SaleServer* sale = sales_.find_sale(sale_id)) {
+        sales_.schedule_report(*sale);
+      }
+    }
+  }
+}
+
+void ShardLeader::handle_root_message(const SaleBlock& block) {
+  SaleServer* sale = sales_.find_sale(block.sale_id);
+  if (sale == nullptr || sale->is_suspect()) {
+    return;
+  }
+  holds_.prepare_block(*sale, block.block);
+  if (!sale->handle_block(block.block)) {
+    suspect_loss(*sale);
+  } else if (is_sealed(sale->get_record().state)) {
+    sale->handle_state_change();
+    requests_.release_postponed_claims(*sale);
+  }
+}
+
+void ShardLeader::handle_root_message(const Barrier& barrier) {
+  for (const auto& deferred : root_.take_confirmed_requests(barrier)) {
+    const ByteView request = deferred.request;
+    requests_.handle_deferred_requests(deferred.origin, {&request, 1}, true);
+  }
+}
+
+void ShardLeader::handle_root_message(const AssignmentRun& run) {
+  SaleServer* sale = sales_.find_sale(run.sale_id);
+  if (sale != nullptr && !sale->is_suspect() && !holds_.handle_assignments(*sale, run)) {
+    suspect_loss(*sale);
+  }
+}
+
+TimePoint ShardLeader::report_changes() {
+  // The report of a suspect ledger could replace the root's evidence of the loss.
+  const auto find_ledger = [this](SaleId sale_id) {
+    const SaleServer* sale = sales_.find_sale(sale_id);
+    return sale == nullptr || sale->is_suspect() ? nullptr : &sale->get_ledger();
+  };
+  if (const auto report = context_.changes.take_report(find_ledger, context_.now)) {
+    root_.send_message(*report);
+  }
+  return context_.changes.check_timeout(context_.now);
+}
+
+void ShardLeader::suspect_loss(SaleServer& sale) {
+  sale.mark_suspect();
+  // Only a leader that a quorum still accepts after learning the root's length has lost data.
+  suspect_sales_.add_item(sale.get_record().id);
+}
+
+}  // namespace tallytree

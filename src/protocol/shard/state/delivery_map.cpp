@@ -1,0 +1,90 @@
+#include "protocol/shard/state/delivery_map.h"
+
+#include <bit>
+
+namespace tallytree {
+namespace {
+
+constexpr SeatCount kWordBits = DeliveryMap::kWordBits;
+constexpr std::uint64_t kAllBits = ~std::uint64_t{0};
+
+std::size_t get_word_index(LedgerIndex index) { return index.get_value() / kWordBits; }
+SeatCount get_bit_index(LedgerIndex index) { return index.get_value() % kWordBits; }
+std::uint64_t get_mask_from(LedgerIndex index) { return kAllBits << get_bit_index(index); }
+
+}  // namespace
+
+DeliveryState DeliveryMap::get_state(LedgerIndex index) const {
+  const Word word = get_word_index(index) < words_.size() ? words_[get_word_index(index)] : Word();
+  const std::uint64_t bit = std::uint64_t{1} << get_bit_index(index);
+  if ((word.acknowledged & bit) != 0) {
+    return DeliveryState::kAcknowledged;
+  }
+  return (word.gaps & bit) != 0 ? DeliveryState::kGap : DeliveryState::kUnconfirmed;
+}
+
+bool DeliveryMap::has_committed_acknowledgement(LedgerIndex index) const {
+  return get_word_index(index) < words_.size() &&
+         ((words_[get_word_index(index)].committed >> get_bit_index(index)) & 1U) != 0;
+}
+
+void DeliveryMap::set_state(IndexRange range, DeliveryState state) {
+  visit_masks(range, [this, state](std::size_t word_index, std::uint64_t mask) {
+    update_word(word_index, mask, state, false);
+  });
+}
+
+void DeliveryMap::update_word(std::size_t word_index, std::uint64_t mask, DeliveryState state,
+                              bool is_committed) {
+  while (words_.size() <= word_index) {
+    words_.push_back({});
+  }
+  const Word word = words_[word_index];
+  const std::uint64_t acknowledged =
+      word.acknowledged | (state == DeliveryState::kAcknowledged ? mask : 0);
+  const std::uint64_t gaps = state == DeliveryState::kGap ? word.gaps | mask : word.gaps & ~mask;
+  replace_word(word_index,
+               {acknowledged, gaps & ~acknowledged, word.committed | (is_committed ? mask : 0)});
+}
+
+DeliveryMap::Counts DeliveryMap::count_prefix(LedgerIndex end) const {
+  Counts counts = totals_;
+  std::uint64_t mask = get_mask_from(end);
+  for (std::size_t position = get_word_index(end); position < words_.size(); ++position) {
+    counts.acknowledged -= std::popcount(words_[position].acknowledged & mask);
+    counts.gaps -= std::popcount(words_[position].gaps & mask);
+    mask = kAllBits;
+  }
+  return counts;
+}
+
+void DeliveryMap::append_word(Word word) {
+  words_.push_back({});
+  replace_word(words_.size() - 1, word);
+}
+
+LedgerIndex DeliveryMap::find(LedgerIndex begin, bool skips_gaps, std::size_t word_count) const {
+  LedgerIndex index = begin;
+  for (; word_count > 0 && get_word_index(index) < words_.size(); --word_count) {
+    const Word word = words_[get_word_index(index)];
+    const std::uint64_t matches =
+        ~(word.acknowledged | (skips_gaps ? word.gaps : 0)) & get_mask_from(index);
+    index -= get_bit_index(index);
+    if (matches != 0) {
+      return index + std::countr_zero(matches);
+    }
+    index += kWordBits;
+  }
+  return index;
+}
+
+void DeliveryMap::replace_word(std::size_t word_index, Word value) {
+  const Word word = words_[word_index];
+  uncommitted_count_ += value.acknowledged != value.committed ? 1 : 0;
+  uncommitted_count_ -= word.acknowledged != word.committed ? 1 : 0;
+  totals_.acknowledged += std::popcount(value.acknowledged) - std::popcount(word.acknowledged);
+  totals_.gaps += std::popcount(value.gaps) - std::popcount(word.gaps);
+  words_.set_element(word_index, value);
+}
+
+}  // namespace tallytree

@@ -1,0 +1,137 @@
+// The part of HoldLedger that times holds and offers.
+#include <algorithm>
+
+#include "protocol/shard/state/hold_ledger.h"
+#include "protocol/shard/state/hold_queries.h"
+
+namespace tallytree {
+namespace {
+
+// Stored log entries depend on these two values.
+// The longest service time before a range whose expires_at has not passed is checked again.
+constexpr std::int64_t kMaxRecheckDelayUs = 250'000;
+// A format2::ExpireClaims starts no further range after this many indexes.
+constexpr SeatCount kFormat2ExpiredCount = 8192;
+
+// Returns the service_time_us at which a timer that `command` starts has run for `hold_seconds`.
+std::int64_t compute_end_time(const HoldLedger::Timers& timers, const AdvanceTimers& command,
+                              std::uint32_t hold_seconds) {
+  return timers.service_time_us + command.pending_time_us +
+         std::chrono::seconds(hold_seconds) / 1us;
+}
+
+}  // namespace
+
+bool HoldLedger::has_unstarted_timers(SeatCount offered_position, bool can_offer) const {
+  const auto entry = can_offer ? find_incomplete_entry() : std::nullopt;
+  return !data_.new_ranges.is_empty() || timers_.unannounced.has_key_up_to(offered_position) ||
+         (entry && entry->first_index != timers_.incomplete_index);
+}
+
+std::optional<Duration> HoldLedger::find_remaining_time(bool can_offer) const {
+  std::optional<std::int64_t> end_us;
+  if (const auto entry = can_offer ? find_incomplete_entry() : std::nullopt;
+      entry && entry->first_index == timers_.incomplete_index) {
+    end_us = timers_.partial_offer_time_us;
+  }
+  if (!timers_.running.is_empty()) {
+    end_us = std::min(timers_.running.items[0].key, end_us.value_or(INT64_MAX));
+  }
+  return end_us ? std::optional<Duration>((*end_us - timers_.service_time_us) * 1us) : std::nullopt;
+}
+
+// Seats arrive in the order of the positions, so no other entry is incomplete.
+std::optional<IndexRange> HoldLedger::find_incomplete_entry() const {
+  const LedgerIndex end = data_.assigned_length;
+  if (!ledger_.has_expiry || end == 0 ||
+      data_.statuses[end.get_value() - 1] != HoldStatus::kWaiting) {
+    return std::nullopt;
+  }
+  return get_logged_range(KeyStore::Cursor(ledger_.keys).seek_index(end - 1));
+}
+
+void HoldLedger::advance_incomplete_entry(const AdvanceTimers& command, WallTime time) {
+  const auto entry = command.can_offer ? find_incomplete_entry() : std::nullopt;
+  if (entry && entry->first_index != timers_.incomplete_index) {
+    timers_.incomplete_index = entry->first_index;
+    timers_.partial_offer_time_us = compute_end_time(timers_, command, data_.hold_seconds);
+  } else if (entry && timers_.partial_offer_time_us <= timers_.service_time_us) {
+    offer_entry(*entry, time);
+  }
+}
+
+void HoldLedger::add_timer(IndexRange range, WallTime start_time) {
+  if (const auto expires_at =
+          compute_expiry_time(start_time, ledger_.get_hold_seconds(range.first_index))) {
+    data_.new_ranges.push_range(*expires_at, range);
+  }
+}
+
+void HoldLedger::apply_change(const AdvanceTimersWithOfferTime& timed_command, WallTime time) {
+  const AdvanceTimers& command = timed_command.advance;
+  timers_.service_time_us += command.service_time_us;
+  advance_incomplete_entry(command, timed_command.offer_time);
+  start_timers(command);
+  for (SeatCount count = 0;
+       count < command.max_count && timers_.running.has_key_up_to(timers_.service_time_us);) {
+    const auto [deadline_us, range] = timers_.running.pop_item();
+    if (const WallTime expires_at = find_expiry_time(ledger_, range.first_index).value_or(0);
+        expires_at > time) {
+      timers_.running.push_range(
+          timers_.service_time_us + std::min(expires_at - time, kMaxRecheckDelayUs), range);
+      ++count;
+      continue;
+    }
+    LedgerIndex end = range.first_index + std::min(range.count, command.max_count - count);
+    if (end < range.get_end()) {
+      // A key's seats expire together.
+      const KeyRecord record = KeyStore::Cursor(ledger_.keys).seek_index(end - 1);
+      end = std::min(range.get_end(), record.first_index + record.quantity);
+    }
+    expire_range({range.first_index, end - range.first_index}, time);
+    count += end - range.first_index;
+    if (end < range.get_end()) {
+      timers_.running.push_range(deadline_us, {end, range.get_end() - end});
+    }
+  }
+}
+
+void HoldLedger::start_timers(const AdvanceTimers& command) {
+  const auto start_timer = [this, &command](IndexRange range) {
+    timers_.running.push_range(
+        compute_end_time(timers_, command, ledger_.get_hold_seconds(range.first_index)), range);
+  };
+  for (SeatCount count = 0; count < command.max_count && !data_.new_ranges.is_empty(); ++count) {
+    const IndexRange range = data_.new_ranges.pop_item().range;
+    if (range.first_index < get_seat_length()) {
+      start_timer(range);
+    } else {
+      timers_.unannounced.push_range(ledger_.get_number(range.get_end() - 1) - kPositionBase,
+                                     range);
+    }
+  }
+  for (SeatCount count = 0;
+       count < command.max_count && timers_.unannounced.has_key_up_to(command.offered_position);
+       ++count) {
+    start_timer(timers_.unannounced.pop_item().range);
+  }
+  has_timer_backlog_ = has_unstarted_timers(command.offered_position, false);
+}
+
+void HoldLedger::apply_change(const format2::ExpireClaims& /*command*/, WallTime time) {
+  for (SeatCount count = 0; count < kFormat2ExpiredCount && data_.new_ranges.has_key_up_to(time);) {
+    const IndexRange range = data_.new_ranges.pop_item().range;
+    expire_range(range, time);
+    count += range.count;
+  }
+}
+
+void HoldLedger::expire_range(IndexRange range, WallTime time) {
+  for (LedgerIndex index = range.first_index; index < range.get_end(); ++index) {
+    if (is_expirable(data_.statuses[index.get_value()])) {
+      return_range({index, 1}, HoldStatus::kExpired, time);
+    }
+  }
+}
+
+}  // namespace tallytree

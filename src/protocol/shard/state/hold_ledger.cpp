@@ -1,0 +1,249 @@
+#include "protocol/shard/state/hold_ledger.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/invariant.h"
+#include "protocol/shard/state/hold_queries.h"
+
+namespace tallytree {
+
+HoldLedger::HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog returns,
+                       const std::optional<HoldCounts>& counts)
+    : ledger_(ledger),
+      data_(std::move(data)),
+      timers_(std::move(timers)),
+      returns_(std::move(returns)),
+      counts_(counts.value_or(HoldCounts())) {
+  if (get_length() != ledger.logged_block_length ||
+      data_.position_count > get_length().get_value() ||
+      get_length() > ledger.get_allocated_length() || data_.assigned_length > get_length()) {
+    throw DecodeError("the holds of a ledger do not match its logged blocks");
+  }
+  if (ledger.hold_durations.empty()) {
+    ledger.set_hold_seconds(0, data_.hold_seconds);
+  }
+  for (LedgerIndex index = 0; !counts && index < get_length(); ++index) {
+    counts_[data_.statuses[index.get_value()]] += is_counted(index) ? 1 : 0;
+    counts_[HoldStatus::kVoided] += is_voided_after_return(index) ? 1 : 0;
+  }
+}
+
+void HoldLedger::apply_command(Ledger& ledger, ByteView command) {
+  const auto timed = decode<TimedHoldCommand>(command);
+  if (const auto* enabling = std::get_if<EnableHolds>(&timed.command);
+      enabling != nullptr && !ledger.holds) {
+    ledger.holds = std::make_unique<HoldLedger>(ledger, Data{enabling->hold_seconds}, Timers(),
+                                                ReturnLog(), HoldCounts());
+  }
+  TALLYTREE_ASSERT(ledger.holds != nullptr);
+  std::visit([&](const auto& alternative) { ledger.holds->apply_change(alternative, timed.time); },
+             timed.command);
+}
+
+void HoldLedger::add_logged_blocks() {
+  while (get_length() < ledger_.logged_block_length) {
+    add_block(ledger_.find_block(get_length()));
+  }
+  std::erase_if(data_.pending_voids, [this](const TimedRange& pending) {
+    const IndexRange range = pending.range;
+    if (range.first_index < get_length()) {
+      return_range({range.first_index, std::min(range.count, get_length() - range.first_index)},
+                   HoldStatus::kVoided, pending.time);
+    }
+    return range.first_index < get_length();
+  });
+}
+
+void HoldLedger::count_voided_key(const KeyRecord& record) {
+  const LedgerIndex end = std::min(record.first_index + record.quantity, get_length());
+  for (LedgerIndex index = record.first_index; index < end; ++index) {
+    counts_[HoldStatus::kVoided] += is_released_or_expired_seat(index) ? 1 : 0;
+  }
+}
+
+std::optional<Status> HoldLedger::find_refusal(LedgerIndex index) const {
+  return index < get_length() ? find_hold_refusal(data_.statuses[index.get_value()]) : std::nullopt;
+}
+
+HoldCounts HoldLedger::count_prefix(LedgerIndex length, SeatCount last_position) const {
+  HoldCounts counts = counts_;
+  for (LedgerIndex index = length; index < get_length(); ++index) {
+    counts[data_.statuses[index.get_value()]] -= is_counted(index) ? 1 : 0;
+    counts[HoldStatus::kVoided] -= is_voided_after_return(index) ? 1 : 0;
+  }
+  for (LedgerIndex end = std::min(length, data_.assigned_length);
+       end > get_seat_length() && ledger_.get_number(end - 1) > kPositionBase + last_position;
+       --end) {
+    if (find_offer(end - 1)) {
+      --counts[data_.statuses[end.get_value() - 1]];
+      counts[HoldStatus::kVoided] -= is_voided_after_return(end - 1) ? 1 : 0;
+      ++counts[HoldStatus::kWaiting];
+    }
+  }
+  counts.position_count = length - std::min(length, get_seat_length());
+  return counts;
+}
+
+void HoldLedger::apply_change(const SetBlockHold& command, WallTime /*time*/) {
+  ledger_.set_hold_seconds(command.first_index, command.hold_seconds);
+}
+
+void HoldLedger::apply_change(const ConfirmClaim& command, WallTime /*time*/) {
+  const auto record = ledger_.find_record(command.key);
+  if (record && record->first_index < get_length() &&
+      find_expiry_time(ledger_, record->first_index) == command.expires_at) {
+    confirm_record(*record);
+  }
+}
+
+void HoldLedger::confirm_record(const KeyRecord& record) {
+  if (record.first_index >= get_length() ||
+      !is_expirable(data_.statuses[record.first_index.get_value()])) {
+    return;
+  }
+  const IndexRange range = get_logged_range(record);
+  for (LedgerIndex index = range.first_index; index < range.get_end(); ++index) {
+    if (is_expirable(data_.statuses[index.get_value()])) {
+      set_status(index, HoldStatus::kConfirmed);
+    }
+  }
+}
+
+void HoldLedger::apply_change(const ReleaseClaim& command, WallTime time) {
+  if (const auto record = ledger_.find_record(command.key)) {
+    release_record(*record, time);
+  }
+}
+
+void HoldLedger::release_record(const KeyRecord& record, WallTime time) {
+  if (record.first_index < get_length() &&
+      data_.statuses[record.first_index.get_value()] != HoldStatus::kConfirmed) {
+    return_range(get_logged_range(record), HoldStatus::kReleased, time);
+  }
+}
+
+void HoldLedger::apply_change(const ChangeRecords& command, WallTime time) {
+  for (const IndexRange& range : command.records) {
+    const KeyRecord record{range.first_index, static_cast<Quantity>(range.count)};
+    command.action == HoldAction::kConfirm ? confirm_record(record) : release_record(record, time);
+  }
+}
+
+void HoldLedger::void_claim(ByteView key, WallTime time) {
+  const auto record = ledger_.find_record(key);
+  if (record && record->first_index < get_length()) {
+    return_range(get_logged_range(*record), HoldStatus::kVoided, time);
+  } else if (record && !ledger_.is_voided(key)) {
+    data_.pending_voids.push_back({time, {record->first_index, record->quantity}});
+  }
+}
+
+void HoldLedger::apply_change(const AssignSeats& command, WallTime time) {
+  TALLYTREE_ASSERT(command.first_assignment == data_.assignments.length);
+  KeyStore::Cursor cursor(ledger_.keys);
+  for (const Assignment& assignment : command.assignments) {
+    const LedgerIndex index = assignment.index;
+    TALLYTREE_ASSERT(index >= std::max(data_.assigned_length, get_seat_length()) &&
+                     index < get_length());
+    data_.assignments.append_item(assignment.get_item());
+    data_.assigned_length = index + 1;
+    if (data_.statuses[index.get_value()] != HoldStatus::kWaiting) {
+      // The entry left while the seat was in transit.
+      returns_.append_return({assignment.seat, index, time});
+      continue;
+    }
+    data_.pending_seats.emplace(index, assignment.seat);
+    if (const IndexRange entry = get_logged_range(cursor.seek_index(index));
+        entry.get_end() == index + 1) {
+      offer_entry(entry, time);
+    }
+  }
+}
+
+// Only the blocks that take the last seat and the last position end inside a record.
+IndexRange HoldLedger::get_logged_range(const KeyRecord& record) const {
+  return {record.first_index,
+          std::min<SeatCount>(record.quantity, get_length() - record.first_index)};
+}
+
+void HoldLedger::add_block(const Block& block) {
+  const IndexRange range = block.range;
+  const bool is_waitlist = is_position_number(block.first_seat);
+  TALLYTREE_ASSERT(range.first_index == get_length() && (is_waitlist || data_.position_count == 0));
+  const HoldStatus status = get_initial_status(block.first_seat, ledger_.has_expiry);
+  while (get_length() < range.get_end()) {
+    data_.statuses.push_back(status);
+  }
+  counts_[status] += range.count;
+  if (!is_waitlist) {
+    add_timer(range, block.granted_at);
+    return;
+  }
+  data_.position_count += range.count;
+  if (block.first_seat == kPositionBase + 1) {
+    // The claim that took the last seat gives up the positions that it straddles.
+    const IndexRange claim =
+        get_logged_range(KeyStore::Cursor(ledger_.keys).seek_index(range.first_index));
+    if (claim.first_index < range.first_index) {
+      return_range({range.first_index, claim.get_end() - range.first_index}, HoldStatus::kReleased,
+                   block.granted_at);
+    }
+  }
+}
+
+void HoldLedger::offer_entry(IndexRange range, WallTime time) {
+  if (ledger_.get_hold_seconds(range.first_index) != data_.hold_seconds) {
+    ledger_.set_hold_seconds(range.first_index, data_.hold_seconds);
+  }
+  const LedgerIndex end = data_.assigned_length;
+  return_range({end, range.get_end() - end}, HoldStatus::kReleased, time);
+  for (LedgerIndex index = range.first_index; index < end; ++index) {
+    const auto pending = data_.pending_seats.extract(index);
+    TALLYTREE_ASSERT(!pending.empty() && data_.statuses[index.get_value()] == HoldStatus::kWaiting);
+    data_.offers.append_offer({pending.mapped(), index, std::max<WallTime>(time, 1)});
+    set_status(index, data_.hold_seconds == 0 ? HoldStatus::kConfirmed : HoldStatus::kOffered);
+  }
+  add_timer(range, std::max<WallTime>(time, 1));
+}
+
+void HoldLedger::return_range(IndexRange range, HoldStatus status, WallTime time) {
+  for (LedgerIndex index = range.first_index; index < range.get_end(); ++index) {
+    if (!is_returned(data_.statuses[index.get_value()])) {
+      set_status(index, status);
+      returns_.append_return({take_number(index), index, time});
+    }
+  }
+}
+
+SeatNumber HoldLedger::take_number(LedgerIndex index) {
+  if (const auto offer = find_offer(index)) {
+    return offer->number;
+  }
+  const auto pending = data_.pending_seats.extract(index);
+  return pending.empty() ? ledger_.get_number(index) : pending.mapped();
+}
+
+void HoldLedger::set_status(LedgerIndex index, HoldStatus status) {
+  TALLYTREE_ASSERT(!is_returned(data_.statuses[index.get_value()]));
+  --counts_[data_.statuses[index.get_value()]];
+  data_.statuses.set_element(index.get_value(), status);
+  ledger_.has_new_change = true;
+  counts_[status] += is_counted(index) ? 1 : 0;
+}
+
+bool HoldLedger::is_counted(LedgerIndex index) const {
+  return index < get_seat_length() || !is_returned(data_.statuses[index.get_value()]) ||
+         find_offer(index);
+}
+
+bool HoldLedger::is_released_or_expired_seat(LedgerIndex index) const {
+  const HoldStatus status = data_.statuses[index.get_value()];
+  return is_returned(status) && status != HoldStatus::kVoided && is_counted(index);
+}
+
+bool HoldLedger::is_voided_after_return(LedgerIndex index) const {
+  return is_released_or_expired_seat(index) && ledger_.voids.find_index(index, index + 1) == index;
+}
+
+}  // namespace tallytree

@@ -1,0 +1,143 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "protocol/shard/state/hold_commands.h"
+#include "protocol/shard/state/key_store.h"
+#include "protocol/shard/state/offer_log.h"
+#include "protocol/shard/state/range_queue.h"
+#include "protocol/shard/state/return_log.h"
+#include "protocol/wire/root_messages.h"
+
+namespace tallytree {
+
+struct Ledger;
+
+// The HoldStatus of each ledger index that has a logged block, the seats of the waitlist's
+// positions, and the stream of returns. Changes only when a log entry is applied.
+class HoldLedger {
+ public:
+  struct TimedRange {
+    WallTime time = 0;
+    IndexRange range;
+  };
+  // Stored in snapshots.
+  struct Data {
+    // Of the next offer.
+    std::uint32_t hold_seconds = 0;
+    // By ledger index. The last position_count indexes are positions.
+    ChunkedArray<HoldStatus> statuses;
+    SeatCount position_count = 0;
+    OfferLog offers;
+    // The seats of the positions that are assigned and still waiting.
+    std::map<LedgerIndex, SeatNumber> pending_seats;
+    StreamPrefix assignments;
+    // One past the ledger index of the last assignment.
+    LedgerIndex assigned_length = 0;
+    // The blocks and offers that no AdvanceTimers has seen, by expires_at.
+    RangeQueue new_ranges;
+    // The voided keys that have no block yet.
+    std::vector<TimedRange> pending_voids;
+  };
+  // Stored in snapshots.
+  struct Timers {
+    // The sum over all AdvanceTimers.
+    std::int64_t service_time_us = 0;
+    // The offers that no event has covered, by their last position.
+    RangeQueue unannounced;
+    // By the service_time_us of their expiry.
+    RangeQueue running;
+    // The first index of the last entry that was incomplete, and the service_time_us of its partial
+    // offer.
+    std::optional<LedgerIndex> incomplete_index;
+    std::int64_t partial_offer_time_us = 0;
+  };
+
+  // `ledger` owns this object. Without `counts`, it visits every index to compute them.
+  HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog returns,
+             const std::optional<HoldCounts>& counts);
+
+  // Applies the command of a HoldOperation.
+  static void apply_command(Ledger& ledger, ByteView command);
+  // Must be called when the ledger's logged_block_length has grown.
+  void add_logged_blocks();
+  // Must be called before `key` enters the ledger's VoidList.
+  void void_claim(ByteView key, WallTime time);
+  // Must be called once when the key of `record` enters the ledger's VoidList.
+  void count_voided_key(const KeyRecord& record);
+
+  [[nodiscard]] const Data& get_data() const { return data_; }
+  [[nodiscard]] const Timers& get_timers() const { return timers_; }
+  [[nodiscard]] const ReturnLog& get_returns() const { return returns_; }
+  [[nodiscard]] const HoldCounts& get_counts() const { return counts_; }
+  [[nodiscard]] LedgerIndex get_length() const { return LedgerIndex(data_.statuses.size()); }
+  // Returns the number of indexes that are first grants.
+  [[nodiscard]] LedgerIndex get_seat_length() const { return get_length() - data_.position_count; }
+  // Returns the seat and the time of the offer that the position at `index` has had.
+  [[nodiscard]] std::optional<NumberEvent> find_offer(LedgerIndex index) const {
+    return index >= get_seat_length() ? data_.offers.get_events().find_event(index) : std::nullopt;
+  }
+  // Returns the status of an index whose seat or position has returned, and otherwise nullopt.
+  [[nodiscard]] std::optional<Status> find_refusal(LedgerIndex index) const;
+  [[nodiscard]] bool has_unstarted_timers(SeatCount offered_position, bool can_offer) const;
+  // Returns true if the max_count of the last AdvanceTimers has kept a timer from starting.
+  [[nodiscard]] bool has_timer_backlog() const { return has_timer_backlog_; }
+  // Returns the service time until the first running timer ends.
+  [[nodiscard]] std::optional<Duration> find_remaining_time(bool can_offer) const;
+  // Returns the counts of the first `length` indexes, as if no position after `last_position` had a
+  // seat. Takes time in proportion to the indexes and assignments that this leaves out.
+  [[nodiscard]] HoldCounts count_prefix(LedgerIndex length, SeatCount last_position) const;
+
+ private:
+  void apply_change(const EnableHolds& command, WallTime /*time*/) {
+    data_.hold_seconds = command.hold_seconds;
+  }
+  void apply_change(const SetBlockHold& command, WallTime time);
+  void apply_change(const ConfirmClaim& command, WallTime time);
+  void apply_change(const ReleaseClaim& command, WallTime time);
+  void apply_change(const VoidClaim& command, WallTime time) { void_claim(command.key, time); }
+  void apply_change(const format2::ExpireClaims& command, WallTime time);
+  void apply_change(const AdvanceTimers& command, WallTime time) {
+    apply_change(AdvanceTimersWithOfferTime{command, time}, time);
+  }
+  void apply_change(const AdvanceTimersWithOfferTime& timed_command, WallTime time);
+  void apply_change(const AssignSeats& command, WallTime time);
+  void apply_change(const ChangeRecords& command, WallTime time);
+
+  // These two have no effect on a record without a logged block.
+  void confirm_record(const KeyRecord& record);
+  void release_record(const KeyRecord& record, WallTime time);
+
+  [[nodiscard]] IndexRange get_logged_range(const KeyRecord& record) const;
+  void add_block(const Block& block);
+  // Returns the indexes of the entry that has only some of its seats, if it can get a partial
+  // offer.
+  [[nodiscard]] std::optional<IndexRange> find_incomplete_entry() const;
+  void advance_incomplete_entry(const AdvanceTimers& command, WallTime time);
+  // Offers the entry the seats that it has, and vacates its other positions.
+  void offer_entry(IndexRange range, WallTime time);
+  void add_timer(IndexRange range, WallTime start_time);
+  void start_timers(const AdvanceTimers& command);
+  void expire_range(IndexRange range, WallTime time);
+  // Gives `status` to the indexes that have not returned, and returns their seats or positions.
+  void return_range(IndexRange range, HoldStatus status, WallTime time);
+  // Returns the seat that `index` has, or else the number of its position.
+  [[nodiscard]] SeatNumber take_number(LedgerIndex index);
+  void set_status(LedgerIndex index, HoldStatus status);
+  // Returns false for an index that returned before it had a seat.
+  [[nodiscard]] bool is_counted(LedgerIndex index) const;
+  [[nodiscard]] bool is_released_or_expired_seat(LedgerIndex index) const;
+  // Such an index counts under its status and also as kVoided.
+  [[nodiscard]] bool is_voided_after_return(LedgerIndex index) const;
+
+  Ledger& ledger_;
+  Data data_;
+  Timers timers_;
+  ReturnLog returns_;
+  // Not in snapshots, because only the timing of a leader's proposals depends on it.
+  bool has_timer_backlog_ = false;
+  HoldCounts counts_;
+};
+
+}  // namespace tallytree

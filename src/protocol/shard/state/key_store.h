@@ -1,0 +1,104 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/prefetch.h"
+#include "protocol/shard/state/key_index.h"
+#include "protocol/wire/requests.h"
+
+namespace tallytree {
+
+// The number of keys whose index entries are worth prefetching together.
+inline constexpr std::size_t kPrefetchCount = 32;
+
+// A key and the ledger indexes of its seats.
+struct KeyRecord {
+  LedgerIndex first_index = 0;
+  Quantity quantity = 0;
+  ByteView key;
+};
+
+// The append-only list of one sale's keys in one shard, indexed by key. Records never move, so a
+// KeyRecord stays valid as long as the store, and a snapshot shares their memory.
+class KeyStore {
+ public:
+  explicit KeyStore(const HashKey& hash_key) : hash_key_(hash_key) {}
+  KeyStore(const KeyStore&) = delete;
+  KeyStore& operator=(const KeyStore&) = delete;
+
+  // Returns the next ledger index.
+  [[nodiscard]] LedgerIndex get_length() const { return length_; }
+  [[nodiscard]] std::size_t get_key_count() const { return key_count_; }
+  [[nodiscard]] std::size_t get_record_size() const { return record_size_; }
+
+  // Depends on every key and its position.
+  [[nodiscard]] std::uint32_t get_checksum() const { return checksum_; }
+  // Returns what get_checksum returned at `length`, or nullopt if the store never had that length.
+  // Takes time in proportion to the later keys.
+  [[nodiscard]] std::optional<std::uint32_t> compute_prefix_checksum(LedgerIndex length) const;
+
+  void prefetch_next_record() const {
+    prefetch_address(free_space_.data());
+    prefetch_address(free_space_.data() + std::min(kCacheLineSize, free_space_.size()));
+  }
+
+  // Each `key_hash` below is hash_claim_key of the store's hash key and the key.
+  void prefetch_key(std::uint64_t key_hash) const { index_.prefetch_slots(key_hash); }
+  // Reads the index entry that prefetch_key has prefetched.
+  void prefetch_record(std::uint64_t key_hash) const;
+  [[nodiscard]] std::optional<KeyRecord> find_key(std::uint64_t key_hash, ByteView key) const;
+  // Appends a record unless the key has one. Returns the key's record, and whether it is new.
+  std::pair<KeyRecord, bool> insert_key(std::uint64_t key_hash, ByteView key, Quantity quantity);
+
+  // Finds the records of increasing ledger indexes.
+  class Cursor {
+   public:
+    explicit Cursor(const KeyStore& store) : store_(store) {}
+    // Precondition: `index` is below the store's length and not below that of the previous call.
+    const KeyRecord& seek_index(LedgerIndex index);
+
+   private:
+    const KeyStore& store_;
+    KeyRecord record_;
+    Decoder decoder_{{}};
+    LedgerIndex chunk_end_index_ = 0;
+  };
+
+  // Returns the encoded KeyRecords, in order.
+  [[nodiscard]] std::vector<SharedBytes> share_chunks() const;
+
+ private:
+  struct Chunk {
+    MemoryBlock memory;
+    // Of the records. That of the last chunk is its capacity less free_space_.
+    std::size_t size = 0;
+    LedgerIndex first_index = 0;
+    std::uint32_t capacity = 0;
+
+    [[nodiscard]] char* get_data() const { return static_cast<char*>(memory.get()); }
+  };
+
+  [[nodiscard]] ByteView get_records(const Chunk& chunk) const;
+  void add_chunk();
+  [[nodiscard]] KeyRecord read_record(KeyIndex::Location location) const;
+  // Points record.key to its stored copy.
+  KeyIndex::Location append_record(KeyRecord& record);
+  void split_index();
+
+  // First, next to what its Ledger prefetches for a new claim.
+  LedgerIndex length_ = 0;
+  std::uint32_t checksum_ = 0;
+  std::size_t key_count_ = 0;
+  std::size_t record_size_ = 0;
+  // The unused end of the last chunk, and its location, so that an insertion reads no Chunk.
+  std::span<char> free_space_;
+  KeyIndex::Location next_location_ = 0;
+  KeyIndex index_{1};
+  std::vector<Chunk> chunks_;
+  HashKey hash_key_;
+};
+
+}  // namespace tallytree

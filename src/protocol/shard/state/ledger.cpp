@@ -1,0 +1,159 @@
+#include "protocol/shard/state/ledger.h"
+
+#include <algorithm>
+
+#include "protocol/shard/state/hold_queries.h"
+
+namespace tallytree {
+namespace {
+
+// Returns `index` if it has a row for `request`. Otherwise returns a later index, before which
+// none has.
+LedgerIndex skip_unlisted_indexes(const Ledger& ledger, const PageRequest& request,
+                                  LedgerIndex index) {
+  if (request.is_gaps_only) {
+    if (const LedgerIndex next =
+            ledger.deliveries.find_unacknowledged(index, request.max_scan_count);
+        next != index) {
+      return next;
+    }
+  }
+  if (request.statuses == kEveryHoldStatus) {
+    return index;
+  }
+  if (ledger.holds) {
+    return has_status(request.statuses, get_hold_status(ledger, index)) ? index : index + 1;
+  }
+  // Without holds, the only filter is that for voided seats.
+  return has_status(request.statuses, HoldStatus::kVoided)
+             ? ledger.voids.find_index(index, ledger.get_allocated_length())
+             : ledger.get_allocated_length();
+}
+
+}  // namespace
+
+LedgerIndex Ledger::get_allocated_seat_length() const {
+  if (!is_position_number(last_block.first_seat)) {
+    return get_allocated_length();
+  }
+  const std::size_t block_index = blocks.find_partition_point(
+      [](const Block& block) { return !is_position_number(block.first_seat); });
+  return blocks[block_index].range.first_index;
+}
+
+bool Ledger::add_block(const Block& block) {
+  if (block.range.get_end() <= get_allocated_length()) {
+    return true;
+  }
+  if (block.range.first_index != get_allocated_length() ||
+      block.range.get_end() > keys.get_length()) {
+    return false;
+  }
+  blocks.push_back(block);
+  last_block = block;
+  return true;
+}
+
+void Ledger::void_key(ByteView key, std::optional<WallTime> time) {
+  const auto record = find_record(key);
+  has_new_change = has_new_change || !is_voided(key);
+  if (holds && record && !is_voided(key)) {
+    holds->count_voided_key(*record);
+  }
+  voids.add_key(key, hash_claim_key(hash_key, key), time,
+                record ? IndexRange{record->first_index, record->quantity} : IndexRange());
+}
+
+void Ledger::void_unconfirmed_key(const ClientVoid& operation) {
+  const auto record = find_record(operation.key);
+  if (!record) {
+    if (voids.get_unknown_count() >= operation.max_unknown_count) {
+      return;
+    }
+  } else if (record->first_index < logged_block_length
+                 ? get_hold_status(*this, record->first_index) == HoldStatus::kConfirmed
+                 : !operation.can_precede_block) {
+    return;
+  }
+  if (holds) {
+    holds->void_claim(operation.key, operation.time);
+  }
+  void_key(operation.key, operation.time);
+}
+
+Block Ledger::find_block(LedgerIndex index) const {
+  if (index >= last_block.range.first_index) {
+    return last_block;
+  }
+  if (index < found_block.range.first_index || index >= found_block.range.get_end()) {
+    found_block = blocks[blocks.find_partition_point(
+        [index](const Block& other) { return other.range.get_end() <= index; })];
+  }
+  return found_block;
+}
+
+SeatNumber Ledger::get_number(LedgerIndex index) const {
+  const Block block = find_block(index);
+  return block.first_seat + (index - block.range.first_index);
+}
+
+Grant Ledger::create_grant(SaleId sale_id, const KeyRecord& record) const {
+  const LedgerIndex index = record.first_index;
+  const Block block = find_block(index);
+  // Only the block that takes a sale's last seat or last position ends inside a record.
+  const auto quantity =
+      static_cast<Quantity>(std::min<SeatCount>(record.quantity, block.range.get_end() - index));
+  return {.sale_id = sale_id,
+          .granted_at = block.granted_at,
+          .first_seat = block.first_seat + (index - block.range.first_index),
+          .first_index = index,
+          .quantity = quantity,
+          .hold_seconds = get_hold_seconds(index)};
+}
+
+LedgerIndex Ledger::find_index_after(SeatNumber number) const {
+  const std::size_t block_index = blocks.find_partition_point(
+      [number](const Block& other) { return other.first_seat + other.range.count - 1 <= number; });
+  if (block_index == blocks.size()) {
+    return get_allocated_length();
+  }
+  const Block block = blocks[block_index];
+  return block.range.first_index + (number < block.first_seat ? 0 : number + 1 - block.first_seat);
+}
+
+Bytes Ledger::encode_page(const PageRequest& request) const {
+  PagePart part{.end = {request.last}};
+  KeyStore::Cursor cursor(keys);
+  std::size_t size = 0;
+  std::size_t scan_count = 0;
+  for (LedgerIndex index = find_index_after(request.after); index < get_allocated_length();) {
+    const Block block = find_block(index);
+    const SeatNumber seat = block.first_seat + (index - block.range.first_index);
+    if (seat > request.last) {
+      break;
+    }
+    if (scan_count > 0 && (part.rows.size() >= request.get_row_limit() ||
+                           size >= request.max_size || scan_count >= request.max_scan_count)) {
+      part.end = {seat - 1};
+      break;
+    }
+    if (const LedgerIndex next = skip_unlisted_indexes(*this, request, index); next != index) {
+      scan_count += request.is_gaps_only ? 1 + (next - index) / DeliveryMap::kWordBits : 1;
+      index = next;
+      continue;
+    }
+    const ByteView key = cursor.seek_index(index).key;
+    part.rows.push_back({seat, key, block.granted_at, deliveries.get_state(index), is_voided(key),
+                         holds ? std::optional(describe_row(*this, index)) : std::nullopt,
+                         voids.find_time(key)});
+    size += get_encoded_size(part.rows.back());
+    ++scan_count;
+    ++index;
+  }
+  if (holds && !request.is_gaps_only) {
+    add_offer_rows(*this, request, part);
+  }
+  return encode(part);
+}
+
+}  // namespace tallytree

@@ -1,0 +1,53 @@
+#include "protocol/shard/state/number_runs.h"
+
+namespace tallytree {
+
+void NumberRuns::append_event(const NumberEvent& event) {
+  if (!runs_.empty()) {
+    const std::size_t last_index = runs_.size() - 1;
+    const Run last = runs_[last_index];
+    const SeatCount count = last.end_offset - get_first_offset(last_index);
+    if (const NumberEvent next = advance_event(last.first, count);
+        count < kMaxRunLength && next.number == event.number && next.index == event.index &&
+        next.time == event.time) {
+      runs_.set_element(last_index, {last.first, last.end_offset + 1});
+      return;
+    }
+  }
+  runs_.push_back({event, get_length() + 1});
+}
+
+template <class Predicate>
+std::size_t NumberRuns::find_run(Predicate is_before) const {
+  if (found_index_ < runs_.size() && is_before(runs_[found_index_])) {
+    ++found_index_;
+  } else if (found_index_ > 0 && !is_before(runs_[found_index_ - 1])) {
+    --found_index_;
+  }
+  if ((found_index_ < runs_.size() && is_before(runs_[found_index_])) ||
+      (found_index_ > 0 && !is_before(runs_[found_index_ - 1]))) {
+    found_index_ = runs_.find_partition_point(is_before);
+  }
+  return found_index_;
+}
+
+NumberEvent NumberRuns::get_event(std::uint64_t offset) const {
+  const std::size_t run_index =
+      find_run([offset](const Run& run) { return run.end_offset <= offset; });
+  return advance_event(runs_[run_index].first,
+                       static_cast<SeatCount>(offset - get_first_offset(run_index)));
+}
+
+std::optional<NumberEvent> NumberRuns::find_event(LedgerIndex index) const {
+  const std::size_t end = find_run([index](const Run& run) { return run.first.index <= index; });
+  if (end == 0) {
+    return std::nullopt;
+  }
+  const Run run = runs_[end - 1];
+  const SeatCount offset = index - run.first.index;
+  return offset < run.end_offset - get_first_offset(end - 1)
+             ? std::optional(advance_event(run.first, offset))
+             : std::nullopt;
+}
+
+}  // namespace tallytree
