@@ -21,7 +21,13 @@ int run_bench(const BenchOptions& options) {
   if (!is_correct(result)) {
     return kViolationExitCode;
   }
-  return result.load.is_valid ? 0 : kInvalidRunExitCode;
+  if (!result.load.is_valid) {
+    return kInvalidRunExitCode;
+  }
+  // The generator does not retry reads, so those fail with any gateway.
+  return count_failed_claims(result.load) + result.load.checkout.failed_count == 0
+             ? 0
+             : kFailedRequestExitCode;
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "loadtest/check/checker.h"
 #include "loadtest/check/history_file.h"
 #include "loadtest/check/ledger_fetch.h"
+#include "loadtest/load/load_sales.h"
 
 namespace tallytree {
 namespace {
@@ -21,6 +22,7 @@ struct CheckOptions {
   std::vector<std::string> failed_gateways;
   double clock_uncertainty_ms = kUnspecified;
   ReportFiles files;
+  bool deletes_sales = false;
 };
 
 History read_histories(const CheckOptions& options) {
@@ -54,6 +56,9 @@ int run_check(const CheckOptions& options) {
   boost::json::object fields = convert_to_json(report);
   fields["check"] = convert_to_json(result);
   write_report_files(options.files, std::move(fields), history);
+  if (options.deletes_sales && count_violations(result) == 0) {
+    delete_sales(client, history);
+  }
   return count_violations(result) == 0 ? 0 : kViolationExitCode;
 }
 
@@ -73,6 +78,7 @@ void add_check_command(Command& program) {
   command.add_option("--failed-gateways", options->failed_gateways,
                      "Gateways that were killed, paused or cut off, and so owe no alarm");
   add_report_options(command, options->files);
+  add_deletion_flag(command, options->deletes_sales);
   command.set_action([options] { return run_check(*options); });
 }
 

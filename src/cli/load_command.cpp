@@ -9,6 +9,7 @@
 #include "loadtest/check/checker.h"
 #include "loadtest/check/history_file.h"
 #include "loadtest/check/ledger_fetch.h"
+#include "loadtest/load/load_sales.h"
 #include "loadtest/load/load_setup.h"
 #include "loadtest/load/trace_report.h"
 
@@ -23,6 +24,7 @@ struct LoadOptions {
   std::filesystem::path history_path;
   double start_seconds = 0;
   bool is_check_enabled = false;
+  bool deletes_sales = false;
 };
 
 History run_with_progress(const Scenario& scenario, const LoadPlan& plan) {
@@ -81,6 +83,9 @@ int run_load(LoadOptions options) {
     exit_code = count_violations(result) == 0 ? exit_code : kViolationExitCode;
   }
   write_report_files(options.files, std::move(fields), history);
+  if (options.deletes_sales && exit_code != kViolationExitCode) {
+    delete_sales(client, history);
+  }
   return exit_code;
 }
 
@@ -95,12 +100,14 @@ void add_load_command(Command& program) {
   command.add_option("--history", options->history_path, "Write the history to this file");
   command.add_flag("--check", options->is_check_enabled, "Check the history after the run");
   add_report_options(command, options->files);
-  command.add_option("--sale", options->setup.sale,
-                     "Claim the seats of this existing sale; by default the run creates its own");
-  command
-      .add_option("--generator-count", options->setup.generator_count,
-                  "The number of generator processes that share the run")
-      .set_range(1, kMaxGeneratorCount);
+  const CommandOption sale = command.add_option(
+      "--sale", options->setup.sale,
+      "Claim the seats of this existing sale; by default the run creates its own");
+  const CommandOption generator_count =
+      command
+          .add_option("--generator-count", options->setup.generator_count,
+                      "The number of generator processes that share the run")
+          .set_range(1, kMaxGeneratorCount);
   command.add_option("--generator-index", options->setup.generator_index,
                      "This generator's index, from 0");
   command.add_option("--host", options->setup.host,
@@ -111,6 +118,9 @@ void add_load_command(Command& program) {
       .add_option("--start-at", options->start_seconds,
                   "The start in seconds since the Unix epoch, equal for all generators of a run")
       .set_range(1, 4e9);
+  add_deletion_flag(command, options->deletes_sales)
+      .exclude_option(sale)
+      .exclude_option(generator_count);
   command.set_action([options] { return run_load(*options); });
 }
 

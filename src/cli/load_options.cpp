@@ -14,4 +14,9 @@ void add_report_options(Command& command, ReportFiles& files) {
                      "Write latency and backlog per 10 ms to this file as JSON");
 }
 
+CommandOption add_deletion_flag(Command& command, bool& deletes_sales) {
+  return command.add_flag("--delete-sales", deletes_sales,
+                          "Finally delete the run's sales, unless a check finds a violation");
+}
+
 }  // namespace tallytree

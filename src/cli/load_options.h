@@ -13,6 +13,8 @@ namespace tallytree {
 inline constexpr int kViolationExitCode = 1;
 // The history is correct, but the generator missed its schedule.
 inline constexpr int kInvalidRunExitCode = 3;
+// The history is correct and the run is valid, but a claim or a checkout got no answer.
+inline constexpr int kFailedRequestExitCode = 4;
 
 struct ScenarioOptions {
   std::filesystem::path path;
@@ -21,5 +23,6 @@ struct ScenarioOptions {
 
 void add_scenario_options(Command& command, ScenarioOptions& options);
 void add_report_options(Command& command, ReportFiles& files);
+CommandOption add_deletion_flag(Command& command, bool& deletes_sales);
 
 }  // namespace tallytree

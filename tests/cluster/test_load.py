@@ -6,6 +6,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
 
 import pytest
 
@@ -84,6 +85,34 @@ def test_load_reports_the_stages_of_its_own_claims(shared_cluster, scenario_path
     assert all(means[name] > 0 for name in ("gateway_link", "shard_commit", "root_commit"))
     assert sum(means.values()) < report["granted"]["max_ms"]
     assert all(f" {name} " in result.stdout.splitlines()[-1] for name in means)
+
+
+def test_load_staggers_unequal_sales_and_deletes_them(shared_cluster, scenario_path, tmp_path):
+    history_path = tmp_path / "history"
+    shared_cluster.run_command(
+        "load", scenario_path, "--history", history_path, "--set", "sales.capacity_ratio=4",
+        "--set", "sales.openings=3", "--set", "sales.opening_interval_ms=200")
+    header = json.loads(history_path.read_bytes().split(b"\n")[1])
+    sales = [json.loads(shared_cluster.run_command("sale", "show", sale["name"], "--json").stdout)
+             for sale in header["sales"]]
+    assert [sale["capacity"] for sale in sales] == [190, 447, 263]
+    assert [datetime.fromisoformat(sale["opens_at"]).timestamp() - header["start_time"] / 1e6
+            for sale in sales[1:]] == pytest.approx([0.1, 0.3], abs=0.001)
+    exit_code, report = check_histories(shared_cluster, tmp_path, history_path, "--delete-sales")
+    assert (exit_code, report["check"]["capacity"]) == (0, 900)
+    assert sales[0]["sale"][:-1] not in shared_cluster.run_command("sale", "list").stdout
+
+
+def test_bench_reports_failed_requests(scenario_path, tmp_path):
+    with scenario_path.open("a") as file:
+        file.write('[[fault]]\nat_seconds = 0.2\nduration_seconds = 0.8\n'
+                   'action = "pause"\ntarget = "gateway"\n')
+    result = run_tallytree("bench", scenario_path, "--set", "retry.max_attempts=1",
+                           "--set", "retry.timeout_ms=300", check=False,
+                           env={**os.environ, "TMPDIR": str(tmp_path)})
+    summary = dict(pair.split("=") for pair in result.stdout.splitlines()[-1].split())
+    assert (result.returncode, summary["violations"]) == (4, "0")
+    assert int(summary["failed_claims"]) > 0 and float(summary["granted_p50_ms"]) > 0
 
 
 def test_check_detects_seat_outside_history(shared_cluster, scenario_path, tmp_path):

@@ -9,6 +9,8 @@
 #include <random>
 #include <thread>
 
+#include "admin/client/concurrent_tasks.h"
+
 namespace tallytree {
 namespace {
 
@@ -17,6 +19,7 @@ constexpr Duration kAttemptTimeout = 4s;
 constexpr Duration kRetryDelay = 100ms;
 // Unreachable gateways are skipped without a delay, up to this many in a row.
 constexpr std::size_t kMaxImmediateRetryCount = 16;
+constexpr std::size_t kMaxConcurrentRetryCount = 32;
 
 bool is_retryable(const HttpResponse& response) {
   return response.status == 0 || response.status == 429 || response.status == 503;
@@ -94,14 +97,34 @@ std::vector<HttpResponse> ClusterClient::send_requests(std::span<const NodeReque
   return responses;
 }
 
+// The gateways of one host often fail together, so consecutive indexes select different hosts.
+NodeId ClusterClient::select_gateway(std::size_t index) const {
+  const std::vector<NodeId>& gateways = host_gateways_[index % host_gateways_.size()];
+  return gateways[index / host_gateways_.size() % gateways.size()];
+}
+
+std::vector<HttpResponse> ClusterClient::send_to_gateways(
+    std::span<const HttpRequest> requests) const {
+  std::vector<NodeRequest> attempts;
+  attempts.reserve(requests.size());
+  for (const HttpRequest& request : requests) {
+    attempts.push_back({select_gateway(gateway_index_ + attempts.size()), request});
+  }
+  std::vector<HttpResponse> responses = send_requests(attempts, kAttemptTimeout);
+  run_concurrently(requests.size(), kMaxConcurrentRetryCount, [&](std::size_t index) {
+    if (is_retryable(responses[index])) {
+      responses[index] = send_to_gateway(requests[index]);
+    }
+  });
+  return responses;
+}
+
 AttemptResult ClusterClient::send_attempts(const HttpRequest& request, Duration timeout) const {
   const TimePoint deadline = std::chrono::steady_clock::now() + timeout;
   std::size_t index = gateway_index_;
   bool has_unknown_attempt = false;
   for (std::size_t attempt_count = 1;; ++attempt_count, ++index) {
-    // The gateways of one host often fail together.
-    const std::vector<NodeId>& gateways = host_gateways_[index % host_gateways_.size()];
-    const std::array gateway = {gateways[index / host_gateways_.size() % gateways.size()]};
+    const std::array gateway = {select_gateway(index)};
     HttpResponse response =
         std::move(send_to_nodes(gateway, request, std::min(timeout, kAttemptTimeout)).front());
     has_unknown_attempt = has_unknown_attempt || (is_retryable(response) && response.was_sent);

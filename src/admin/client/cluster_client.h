@@ -50,11 +50,16 @@ class ClusterClient {
                                              Duration timeout = kRetryTimeout) const {
     return send_attempts(request, timeout).response;
   }
+  // Like send_to_gateway for each of `requests`, concurrently and spread over the gateways.
+  [[nodiscard]] std::vector<HttpResponse> send_to_gateways(
+      std::span<const HttpRequest> requests) const;
   // Like send_to_gateway, but returns the parsed body (null if empty). Throws std::runtime_error
   // unless the status is 2xx.
   boost::json::value call_api(const HttpRequest& request, Duration timeout = kRetryTimeout) const;
 
  private:
+  [[nodiscard]] NodeId select_gateway(std::size_t index) const;
+
   ClusterConfig cluster_;
   HttpClient http_client_;
   std::size_t gateway_count_;

@@ -201,6 +201,16 @@ std::string format_overload_pairs(const BenchmarkResult& result) {
       get_peak_resident_mb(result, format_role(Role::kGateway)), result.steal_percent);
 }
 
+std::string format_request_pairs(const LoadReport& load) {
+  const auto refusals = load.errors.find(std::string(format_outcome(Outcome::kOverloaded)));
+  return fmt::format(
+      "granted_p50_ms={:.2f} sold_out_p99_ms={:.2f} checkout_p99_ms={:.2f} read_p99_ms={:.2f} "
+      "failed_claims={} failed_checkouts={} failed_reads={} refusals={}",
+      load.granted.p50_ms, load.sold_out.p99_ms, load.checkout.p99_ms, load.reads.p99_ms,
+      count_failed_claims(load), load.checkout.failed_count, load.reads.failed_count,
+      refusals == load.errors.end() ? 0 : refusals->second);
+}
+
 }  // namespace
 
 BenchmarkResult run_benchmark(const Scenario& scenario, const BenchmarkOptions& options) {
@@ -277,7 +287,7 @@ std::string format_summary_line(const BenchmarkResult& result) {
       "granted_p99_ms={:.2f} achieved_rate={:.0f} peak_messages_per_second={} "
       "granted_p999_ms={:.2f} "
       "stall_ms={:.1f} alarm_ms={:.1f} seats={} gaps={} valid={} violations={} "
-      "unexpected_exits={} cpu_us_per_grant={:.3f} cpu_us_per_attempt={:.3f} {}{}\n",
+      "unexpected_exits={} cpu_us_per_grant={:.3f} cpu_us_per_attempt={:.3f} {}{} {}\n",
       load.granted.p99_ms, load.achieved_rate, get_peak_message_rate(result), load.granted.p999_ms,
       load.stall_ms, load.alarm_delay.max_ms, result.check.seat_count, result.check.gap_count,
       load.is_valid, count_violations(result.check), result.unexpected_exits.size(),
@@ -286,7 +296,8 @@ std::string format_summary_line(const BenchmarkResult& result) {
       result.check.has_holds
           ? fmt::format(" offer_p99_ms={:.1f} offer_event_p99_ms={:.1f}", result.check.offer_p99_ms,
                         result.check.offer_event_p99_ms)
-          : "");
+          : "",
+      format_request_pairs(load));
 }
 
 }  // namespace tallytree

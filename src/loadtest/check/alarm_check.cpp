@@ -1,6 +1,6 @@
 // Promise 3.
 #include <algorithm>
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <utility>
 
 #include "base/node_id.h"
@@ -67,7 +67,7 @@ void check_late_alarm(CheckContext& context, const SubscriptionRecord& subscript
 
 void check_alarms(CheckContext& context) {
   RunTime run_end_time = 0;
-  std::map<std::pair<SaleIndex, GatewayIndex>, RunTime> last_end_times;
+  boost::unordered_flat_map<std::pair<SaleIndex, GatewayIndex>, RunTime> last_end_times;
   visit_records(context.history.subscriptions, [&](const SubscriptionRecord& subscription) {
     run_end_time = std::max(run_end_time, subscription.ended_at);
     // kNoTime once the gateway has fired.

@@ -42,8 +42,8 @@ class ClaimChecker {
   }
 
  private:
-  // The generator has at most 1,000 hot keys for each of 1,000 sales; other sources are dense.
-  static constexpr std::uint64_t kMaxUnusedKeyCount = 1'000'000;
+  // The generator has at most 1,000 hot keys for each sale; other sources are dense.
+  static constexpr std::uint64_t kMaxUnusedKeyCount = std::uint64_t{1000} * kMaxLiveSaleCount;
 
   void allocate_keys() {
     std::vector<std::uint64_t> key_counts(std::size_t{1} << 16U);

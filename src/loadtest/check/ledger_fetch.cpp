@@ -118,10 +118,6 @@ class Reading {
   [[nodiscard]] SeatCount get_count(std::string_view name) const {
     return fields_.at(name).to_number<SeatCount>();
   }
-  // For a field that earlier releases, which benchmarks compare with, lack.
-  [[nodiscard]] SeatCount get_count(std::string_view name, SeatCount default_count) const {
-    return fields_.contains(name) ? get_count(name) : default_count;
-  }
   [[nodiscard]] bool is_closed() const { return fields_.at("state") == "closed"; }
   [[nodiscard]] bool has_holds() const { return fields_.contains("hold_seconds"); }
   // Returns the time within which the first waiting entry, whatever its quantity, is offered.
@@ -133,10 +129,8 @@ class Reading {
     if (get_count("returned") >= get_count("max_quantity")) {
       return kOfferTimeout;
     }
-    // Earlier releases, which have no count of added seats, make no partial offer.
     const Duration hold_duration = get_count("hold_seconds") * 1s;
-    return hold_duration > 0s && hold_duration <= kOfferTimeout && fields_.contains("added") &&
-                   fields_.at("paused_at").is_null()
+    return hold_duration > 0s && hold_duration <= kOfferTimeout && fields_.at("paused_at").is_null()
                ? std::optional(hold_duration + kOfferTimeout)
                : std::nullopt;
   }
@@ -185,7 +179,7 @@ ExportedLedger fetch_ledger(const ClusterClient& client, const std::string& sale
                       .offered_position = first.get_count("through_position"),
                       .is_stalled = are_offers_stalled(client, sale, first)};
     }
-    const SeatCount offset = first.get_count("first_seat", 1) - 1;
+    const SeatCount offset = first.get_count("first_seat") - 1;
     export_ledger(client, {.sale = sale, .has_expiry_column = true},
                   create_line_sink([&](std::string_view line) {
                     add_seat_row(line, key_parser, offset, ledger);
@@ -204,7 +198,7 @@ ExportedLedger fetch_ledger(const ClusterClient& client, const std::string& sale
     }
     if (ledger.holds && first == last) {
       ledger.holds->live_count =
-          ledger.granted + last.get_count("added", 0) - last.get_count("returned");
+          ledger.granted + last.get_count("added") - last.get_count("returned");
     }
     // A difference that remains in the last export is returned, and reported as a violation.
     if (last.get_count("granted") == ledger.granted && last.get_count("gaps") == ledger.gaps &&

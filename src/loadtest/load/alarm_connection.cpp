@@ -8,12 +8,21 @@
 
 namespace tallytree {
 
-ChannelTable create_channel_table(const std::vector<HistorySale>& sales) {
+ChannelTable create_channel_table(const std::string& prefix,
+                                  const std::vector<HistorySale>& sales) {
   ChannelTable channels;
   for (const HistorySale& sale : sales) {
-    channels.emplace("soldout:" + sale.name, static_cast<SaleIndex>(channels.size()));
+    channels.emplace(prefix + sale.name, static_cast<SaleIndex>(channels.size()));
   }
   return channels;
+}
+
+Bytes encode_subscription(const ChannelTable& channels) {
+  std::vector<std::string> command = {"SUBSCRIBE"};
+  for (const auto& channel : channels) {
+    command.push_back(channel.first);
+  }
+  return encode_resp_command(command);
 }
 
 bool AlarmConnection::is_awaiting_alarm() const {
@@ -30,13 +39,7 @@ std::vector<SubscriptionRecord> AlarmConnection::take_records(RunTime ended_at) 
   return std::exchange(records_, {});
 }
 
-void AlarmConnection::handle_connect() {
-  std::vector<std::string> command = {"SUBSCRIBE"};
-  for (const auto& channel : channels_) {
-    command.push_back(channel.first);
-  }
-  get_output() += encode_resp_command(command);
-}
+void AlarmConnection::handle_connect() { get_output() += encode_subscription(channels_); }
 
 void AlarmConnection::handle_replies(ByteView& input) {
   const RunTime now = get_thread().clock.read_reply_time();

@@ -8,10 +8,12 @@
 
 namespace tallytree {
 
-// Maps the channel "soldout:{sale}" to the sale.
+// Maps the channel "{prefix}{sale}" to the sale.
 using ChannelTable = std::unordered_map<std::string, SaleIndex>;
 
-[[nodiscard]] ChannelTable create_channel_table(const std::vector<HistorySale>& sales);
+[[nodiscard]] ChannelTable create_channel_table(const std::string& prefix,
+                                                const std::vector<HistorySale>& sales);
+[[nodiscard]] Bytes encode_subscription(const ChannelTable& channels);
 
 // Subscribes to the alarm of every sale at one gateway, over RESP. Not thread-safe.
 class AlarmConnection final : public GatewayConnection {

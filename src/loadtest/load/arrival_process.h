@@ -33,9 +33,10 @@ class FastRandom {
     return static_cast<std::uint32_t>((((*this)() >> 32U) * bound) >> 32U);
   }
 
-  bool draw_boolean(double probability) {
-    return probability > 0 && static_cast<double>((*this)() >> 11U) * 0x1p-53 < probability;
-  }
+  // Returns a value from 0 up to, but not including, 1.
+  double draw_fraction() { return static_cast<double>((*this)() >> 11U) * 0x1p-53; }
+
+  bool draw_boolean(double probability) { return probability > 0 && draw_fraction() < probability; }
 
  private:
   std::uint64_t state_;

@@ -10,7 +10,6 @@
 namespace tallytree {
 namespace {
 
-constexpr std::string_view kChannelPrefix = "offered:";
 // That of the gateways' retry_after_ms.
 constexpr Duration kRetryDelay = 50ms;
 
@@ -95,7 +94,7 @@ void CheckoutClients::decide_payment(HoldRecord record, RunTime now) {
   const CheckoutOptions& options = scenario_.checkout;
   // A function of the key, so that both clicks of a double click decide alike.
   FastRandom key_random((std::uint64_t{record.key_source} << 32U) | record.key_index);
-  const double draw = static_cast<double>(key_random() >> 11U) * 0x1p-53;
+  const double draw = key_random.draw_fraction();
   if (draw < options.expiry_fraction) {
     return;
   }
@@ -174,29 +173,20 @@ void CheckoutClients::send_due_requests() {
 }
 
 void CheckoutClients::OfferConnection::handle_connect() {
-  std::vector<std::string> command = {"SUBSCRIBE"};
-  for (const HistorySale& sale : get_thread().run.sales) {
-    command.push_back(fmt::format("{}{}", kChannelPrefix, sale.name));
-  }
-  get_output() += encode_resp_command(command);
+  get_output() += encode_subscription(channels_);
 }
 
 void CheckoutClients::OfferConnection::handle_replies(ByteView& input) {
-  const std::vector<HistorySale>& sales = get_thread().run.sales;
   RespReply reply;
   while (parse_resp_reply(input, reply)) {
-    const ByteView channel = reply.elements[1].text;
-    const auto sale = std::find_if(sales.begin(), sales.end(), [channel](const HistorySale& other) {
-      return channel.starts_with(kChannelPrefix) &&
-             channel.substr(kChannelPrefix.size()) == other.name;
-    });
-    if (reply.head.type != '*' || sale == sales.end()) {
+    const auto channel = channels_.find(std::string(reply.elements[1].text));
+    if (reply.head.type != '*' || channel == channels_.end()) {
       throw std::runtime_error(
           fmt::format("gateway-{} answered the subscription to offers with {:?}",
                       get_gateway().index, reply.head.text));
     }
     if (reply.elements[0].text == "message") {
-      owner_.handle_offers(static_cast<SaleIndex>(sale - sales.begin()),
+      owner_.handle_offers(channel->second,
                            static_cast<SeatCount>(std::stoul(std::string(reply.elements[2].text))));
     }
   }

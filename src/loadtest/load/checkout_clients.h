@@ -4,6 +4,7 @@
 #include <queue>
 #include <vector>
 
+#include "loadtest/load/alarm_connection.h"
 #include "loadtest/load/arrival_process.h"
 #include "loadtest/load/delay_queue.h"
 #include "loadtest/load/record_log.h"
@@ -32,7 +33,9 @@ class CheckoutClients {
   class OfferConnection final : public GatewayConnection {
    public:
     OfferConnection(CheckoutClients& owner, const GatewayTarget& gateway)
-        : GatewayConnection(owner.thread_, gateway, ClientProtocol::kResp), owner_(owner) {}
+        : GatewayConnection(owner.thread_, gateway, ClientProtocol::kResp),
+          owner_(owner),
+          channels_(create_channel_table("offered:", owner.thread_.run.sales)) {}
 
    private:
     void handle_connect() override;
@@ -40,6 +43,7 @@ class CheckoutClients {
     void handle_disconnect(Outcome /*outcome*/) override {}
 
     CheckoutClients& owner_;
+    ChannelTable channels_;
   };
   // A min-heap by `rank`.
   struct RankedRecord {

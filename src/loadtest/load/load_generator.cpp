@@ -188,10 +188,13 @@ class LoadRun {
   }
 
   RunClock select_start() {
+    history_.start_time =
+        plan_.start_time.value_or(read_wall_time() + (kStartDelay + plan_.preparation_time) / 1us);
+    if (plan_.prepare_start) {
+      plan_.prepare_start(history_.start_time);
+    }
     const TimePoint now = std::chrono::steady_clock::now();
-    const WallTime wall_time = std::chrono::system_clock::now().time_since_epoch() / 1us;
-    history_.start_time = plan_.start_time.value_or(wall_time + kStartDelay / 1us);
-    const Duration delay = (history_.start_time - wall_time) * 1us;
+    const Duration delay = (history_.start_time - read_wall_time()) * 1us;
     if (delay < 0s) {
       throw std::runtime_error(fmt::format(
           "the start time passed {:.1f} s before this generator was ready", -delay / 1.0s));

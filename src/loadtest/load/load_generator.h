@@ -23,6 +23,9 @@ struct LoadPlan {
   std::uint32_t generator_count = 1;
   // By default, the run starts as soon as the connections are established.
   std::optional<WallTime> start_time;
+  // If set, runs once the start time is known, and gets preparation_time for that.
+  std::function<void(WallTime start_time)> prepare_start;
+  Duration preparation_time{};
 };
 
 inline constexpr std::uint32_t kMaxGeneratorCount = 1000;

@@ -179,6 +179,9 @@ class ReportBuilder {
       if (record.action != HoldRecord::Action::kOfferEvent && !record.is_retried) {
         latencies.push_back(get_latency(record));
       }
+      if (is_transient(record.outcome)) {
+        ++outcome_counts_.at(static_cast<std::size_t>(record.outcome));
+      }
     });
     report_.checkout = summarize_latencies(std::move(latencies));
   }
@@ -283,6 +286,10 @@ LatencySummary summarize_latencies(std::vector<RunTime> latencies) {
 
 LoadReport create_load_report(const History& history) {
   return ReportBuilder(history).build_report();
+}
+
+std::uint64_t count_failed_claims(const LoadReport& report) {
+  return report.granted.failed_count + report.sold_out.failed_count;
 }
 
 std::vector<TimelineRow> create_timeline(const History& history) {

@@ -53,7 +53,8 @@ struct LoadReport {
   double goodput = 0;
   std::uint64_t attempt_count = 0;
   std::uint64_t retry_count = 0;
-  // Attempts and reads that received neither a seat nor sold_out, by outcome.
+  // By outcome: the attempts and reads that received neither a seat nor sold_out, and the attempts
+  // of checkouts that were refused or unanswered.
   std::map<std::string, std::uint64_t> errors;
   std::vector<FaultReport> faults;
   OverloadReport overload;
@@ -67,6 +68,8 @@ struct LoadReport {
 };
 
 [[nodiscard]] LoadReport create_load_report(const History& history);
+// Counts the claims whose last attempt was refused or unanswered.
+[[nodiscard]] std::uint64_t count_failed_claims(const LoadReport& report);
 
 // The claims that were scheduled in one interval of the run.
 struct TimelineRow {

@@ -5,14 +5,12 @@
 #include <algorithm>
 #include <random>
 
-#include "admin/client/concurrent_tasks.h"
 #include "admin/client/ledger_export.h"
+#include "loadtest/load/load_sales.h"
 #include "loadtest/load/traffic_model.h"
 
 namespace tallytree {
 namespace {
-
-constexpr std::size_t kMaxConcurrentCreationCount = 32;
 
 std::uint64_t select_run_id(const LoadSetupOptions& options) {
   if (options.start_time) {
@@ -61,26 +59,12 @@ std::vector<GatewayTarget> select_gateways(const ClusterConfig& cluster, double 
   return gateways;
 }
 
-// Every generator sends the same idempotent requests.
-std::vector<HistorySale> create_sales(const ClusterClient& client, const SaleOptions& options,
-                                      std::uint64_t run_id) {
-  // Without them the request is also valid for release 0.1.0, which benchmarks compare with.
-  std::string later_settings = options.hold_seconds == 0 && options.waitlist_capacity == 0
-                                   ? ""
-                                   : fmt::format(R"(,"hold_seconds":{},"waitlist_capacity":{})",
-                                                 options.hold_seconds, options.waitlist_capacity);
-  if (options.first_seat != 1) {
-    later_settings += fmt::format(R"(,"first_seat":{})", options.first_seat);
+std::vector<HistorySale> list_sales(const SaleOptions& options, std::uint64_t run_id) {
+  std::vector<HistorySale> sales;
+  for (const SeatCount capacity : list_capacities(options)) {
+    sales.push_back({fmt::format("load-{:08x}-{}", run_id >> 32U, sales.size()), capacity,
+                     options.hold_seconds});
   }
-  std::vector<HistorySale> sales(options.count);
-  run_concurrently(sales.size(), kMaxConcurrentCreationCount, [&](std::size_t index) {
-    sales[index] = {fmt::format("load-{:08x}-{}", run_id >> 32U, index), options.capacity,
-                    options.hold_seconds};
-    client.call_api({.method = "PUT",
-                     .target = format_sale_path(sales[index].name),
-                     .body = fmt::format(R"({{"capacity":{},"max_quantity":{}{}}})",
-                                         options.capacity, options.max_quantity, later_settings)});
-  });
   return sales;
 }
 
@@ -110,7 +94,14 @@ LoadPlan prepare_load(const ClusterClient& client, const std::string& token,
       .generator_count = options.generator_count,
       .start_time = options.start_time};
   if (plan.has_own_sales) {
-    plan.sales = create_sales(client, scenario.sales, plan.run_id);
+    plan.sales = list_sales(scenario.sales, plan.run_id);
+    const TimePoint began_at = std::chrono::steady_clock::now();
+    create_sales(client, scenario, plan);
+    if (!plan.start_time && scenario.sales.opening_count > 1) {
+      plan.preparation_time = 2 * (std::chrono::steady_clock::now() - began_at);
+      plan.prepare_start =
+          std::bind_front(schedule_openings, std::cref(client), std::cref(scenario), plan.sales);
+    }
   } else {
     const boost::json::value reading = client.call_api({.target = format_sale_path(options.sale)});
     plan.sales = {{options.sale, reading.at("capacity").to_number<SeatCount>()}};

@@ -23,7 +23,7 @@ struct LoadSetupOptions {
 };
 
 // Selects this generator's gateways and creates the sales. `token` is used for the claims and
-// reads. Throws std::runtime_error.
+// reads. `client` and `scenario` must outlive the result. Throws std::runtime_error.
 [[nodiscard]] LoadPlan prepare_load(const ClusterClient& client, const std::string& token,
                                     const Scenario& scenario, const LoadSetupOptions& options);
 

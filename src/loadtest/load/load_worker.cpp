@@ -50,7 +50,7 @@ LoadWorker::LoadWorker(RunContext& run, const std::vector<ConnectionAssignment>&
       claims_(estimate_request_count(scenario_, assignments,
                                      get_claims_per_request(scenario_.traffic))),
       reads_(estimate_request_count(scenario_, assignments, scenario_.traffic.read_fraction)),
-      channels_(create_channel_table(run.sales)),
+      channels_(create_channel_table("soldout:", run.sales)),
       send_timer_(thread_.loop, [this] { send_due_requests(); }),
       check_timer_(thread_.loop, [this] { run_periodic_checks(); }),
       end_time_(to_run_time(get_duration(scenario_.phases))) {
@@ -258,8 +258,7 @@ void LoadWorker::send_record(std::vector<Sender<Record>>& senders, Sender<Record
 void LoadWorker::send_arrival(Sender<ClaimRecord>& sender, RunTime scheduled_at, RunTime now) {
   const TrafficOptions& traffic = scenario_.traffic;
   const GatewayTarget& gateway = sender.connection->get_gateway();
-  ClaimRecord claim = traffic_.draw_claim(random_);
-  claim.scheduled_at = scheduled_at;
+  ClaimRecord claim = traffic_.draw_claim(random_, scheduled_at);
   if (random_.draw_boolean(traffic.double_click_fraction)) {
     repeat_claim(claim, random_.draw_below(to_run_time(traffic.double_click_delay)), gateway.index);
   }
@@ -271,10 +270,10 @@ void LoadWorker::send_arrival(Sender<ClaimRecord>& sender, RunTime scheduled_at,
 }
 
 void LoadWorker::send_arrival(Sender<ReadRecord>& sender, RunTime scheduled_at, RunTime now) {
-  send_record(
-      read_senders_, sender,
-      reads_.append(
-          {.scheduled_at = scheduled_at, .sent_at = now, .sale = traffic_.draw_sale(random_)}));
+  send_record(read_senders_, sender,
+              reads_.append({.scheduled_at = scheduled_at,
+                             .sent_at = now,
+                             .sale = traffic_.draw_sale(random_, scheduled_at)}));
 }
 
 void LoadWorker::send_claim(Sender<ClaimRecord>& sender, const ClaimRecord& claim, RunTime now) {

@@ -30,6 +30,10 @@ struct GatewayTarget {
   return static_cast<RunTime>(std::max(duration, Duration::zero()) / 1us);
 }
 
+[[nodiscard]] inline WallTime read_wall_time() {
+  return std::chrono::system_clock::now().time_since_epoch() / 1us;
+}
+
 // Converts between the steady clock and RunTime. Every time before `start` is 0.
 struct RunClock {
   TimePoint start = kNever;

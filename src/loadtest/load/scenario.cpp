@@ -81,14 +81,18 @@ void read_cluster(const TomlReader& table, Scenario& scenario) {
 
 void read_sales(const TomlReader& table, SaleOptions& sales) {
   table.check_keys({"count", "capacity", "skew", "max_quantity", "hold_seconds",
-                    "waitlist_capacity", "first_seat"});
-  read_integer(table, "count", 1, 1000, sales.count);
+                    "waitlist_capacity", "first_seat", "capacity_ratio", "openings",
+                    "opening_interval_ms"});
+  read_integer(table, "count", 1, kMaxLiveSaleCount, sales.count);
   sales.capacity = static_cast<SeatCount>(table.get_integer("capacity", 1, kMaxCapacity));
   read_number(table, "skew", 4, sales.skew);
   read_integer(table, "max_quantity", 1, 16, sales.max_quantity);
   read_integer(table, "hold_seconds", 0, kMaxHoldSeconds, sales.hold_seconds);
   read_integer(table, "waitlist_capacity", 0, kMaxWaitlistCapacity, sales.waitlist_capacity);
   read_integer(table, "first_seat", 1, kMaxCapacity, sales.first_seat);
+  sales.capacity_ratio = table.get_number("capacity_ratio", 1, 1e6, sales.capacity_ratio);
+  read_integer(table, "openings", 1, sales.count, sales.opening_count);
+  read_milliseconds(table, "opening_interval_ms", 1, 1000 * kMaxSeconds, sales.opening_interval);
 }
 
 void read_checkout(const TomlReader& table, CheckoutOptions& checkout) {
@@ -243,6 +247,10 @@ Scenario read_scenario(const TomlReader& root) {
   };
   read_table("cluster", read_cluster, scenario);
   read_table("sales", read_sales, scenario.sales);
+  if (get_opening_time(scenario, scenario.sales.opening_count - 1) >
+      get_duration(scenario.phases)) {
+    root.throw_error("sales", "the last of sales.openings is after the end of the last phase");
+  }
   read_table("checkout", read_checkout, scenario.checkout);
   read_table("traffic", read_traffic, scenario.traffic);
   read_table("retry", read_retry, scenario.retry);
@@ -278,6 +286,14 @@ Duration get_duration(const std::vector<LoadPhase>& phases) {
     seconds += phase.seconds;
   }
   return std::chrono::round<Duration>(seconds * 1.0s);
+}
+
+Duration get_opening_time(const Scenario& scenario, std::uint32_t group) {
+  const auto first_load = std::ranges::find_if(scenario.phases, [](const LoadPhase& phase) {
+    return phase.start_rate + phase.end_rate > 0;
+  });
+  return get_duration({scenario.phases.begin(), first_load}) +
+         group * scenario.sales.opening_interval;
 }
 
 double count_requests(const std::vector<LoadPhase>& phases) {

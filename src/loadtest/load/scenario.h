@@ -27,6 +27,7 @@ struct LoadPhase {
 
 struct SaleOptions {
   std::uint32_t count = 1;
+  // The mean of the sales' capacities.
   SeatCount capacity = 0;
   double skew = 1;
   Quantity max_quantity = 1;
@@ -34,6 +35,11 @@ struct SaleOptions {
   SeatCount waitlist_capacity = 0;
   // Histories and checks number the seats from 1 all the same.
   SeatCount first_seat = 1;
+  // The largest capacity divided by the smallest.
+  double capacity_ratio = 1;
+  // Sale i belongs to group i % opening_count. The groups open one opening_interval apart.
+  std::uint32_t opening_count = 1;
+  Duration opening_interval = 1s;
 };
 
 // What the holder of a hold or an offer does. The rest confirm.
@@ -133,6 +139,8 @@ struct Scenario {
                                      const std::vector<std::string>& overrides = {});
 
 [[nodiscard]] Duration get_duration(const std::vector<LoadPhase>& phases);
+// Returns the time at which the requests for the sales of opening group `group` begin.
+[[nodiscard]] Duration get_opening_time(const Scenario& scenario, std::uint32_t group);
 // Returns the expected number of claims and reads, without retries and repeated keys.
 [[nodiscard]] double count_requests(const std::vector<LoadPhase>& phases);
 [[nodiscard]] double get_peak_rate(const std::vector<LoadPhase>& phases);

@@ -11,23 +11,25 @@ namespace tallytree {
 
 // Returns `count` descending weights that sum to 1; rank r, from 1, is proportional to r^-skew.
 [[nodiscard]] std::vector<double> create_zipf_weights(std::size_t count, double skew);
+// Returns each sale's capacity. They are log-uniform, and unrelated to the sales' popularity.
+[[nodiscard]] std::vector<SeatCount> list_capacities(const SaleOptions& options);
 
 // Draws the sale, key and quantity of each request of one thread.
 class TrafficModel {
  public:
-  TrafficModel(const Scenario& scenario, std::uint16_t key_source)
-      : traffic_(scenario.traffic),
-        sales_(scenario.sales),
-        sale_distribution_(create_zipf_weights(sales_.count, sales_.skew)),
-        key_source_(key_source) {}
+  TrafficModel(const Scenario& scenario, std::uint16_t key_source);
 
-  [[nodiscard]] SaleIndex draw_sale(FastRandom& random) const {
-    return sales_.count == 1 ? 0 : sale_distribution_(random);
+  // Returns one of the sales that have opened by `time`.
+  [[nodiscard]] SaleIndex draw_sale(FastRandom& random, RunTime time) const {
+    if (sales_.count == 1) {
+      return 0;
+    }
+    const std::size_t group = groups_.size() == 1 ? 0 : draw_group(random, time);
+    return static_cast<SaleIndex>(group + groups_.size() * groups_[group].members(random));
   }
 
-  [[nodiscard]] ClaimRecord draw_claim(FastRandom& random) {
-    ClaimRecord claim;
-    claim.sale = draw_sale(random);
+  [[nodiscard]] ClaimRecord draw_claim(FastRandom& random, RunTime time) {
+    ClaimRecord claim{.scheduled_at = time, .sale = draw_sale(random, time)};
     if (random.draw_boolean(traffic_.hot_key_fraction)) {
       claim.key_source = kHotKeySource;
       claim.key_index =
@@ -44,9 +46,19 @@ class TrafficModel {
   }
 
  private:
+  // The sales that open together.
+  struct OpeningGroup {
+    RunTime opening_time = 0;
+    // Of this group and the earlier ones.
+    double cumulative_weight = 0;
+    boost::random::discrete_distribution<SaleIndex> members;
+  };
+
+  [[nodiscard]] std::size_t draw_group(FastRandom& random, RunTime time) const;
+
   TrafficOptions traffic_;
   SaleOptions sales_;
-  boost::random::discrete_distribution<SaleIndex> sale_distribution_;
+  std::vector<OpeningGroup> groups_;
   std::uint16_t key_source_;
   std::uint32_t next_key_index_ = 0;
 };

@@ -83,6 +83,12 @@ TEST(ScenarioTest, RejectsKeysOfAnotherFaultAction) {
               HasSubstr("unknown key 'threads'"));
 }
 
+TEST(ScenarioTest, RejectsOpeningAfterLastPhase) {
+  EXPECT_EQ(get_error(kMinimalText, {"sales.count=10000", "sales.openings=3"}), "no error");
+  EXPECT_THAT(get_error(kMinimalText, {"sales.count=10000", "sales.openings=4"}),
+              HasSubstr("after the end of the last phase"));
+}
+
 TEST(ScenarioTest, RejectsInvalidOverrides) {
   for (const char* assignment : {"rate=1", "sales.count", "phase.rate=1", "phase.2.rate=1"}) {
     EXPECT_THAT(get_error(kMinimalText, {assignment}), HasSubstr("expected table.key=value"));

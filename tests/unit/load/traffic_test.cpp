@@ -1,8 +1,9 @@
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include <set>
-
 #include <array>
+#include <numeric>
+#include <set>
 
 #include "loadtest/load/record_log.h"
 #include "loadtest/load/request_encoder.h"
@@ -38,7 +39,7 @@ TEST(TrafficModelTest, GivesEachKeyOneSaleAndOneQuantity) {
   std::uint32_t new_key_count = 0;
   double first_sale_count = 0;
   for (int index = 0; index < 100'000; ++index) {
-    const ClaimRecord claim = model.draw_claim(random);
+    const ClaimRecord claim = model.draw_claim(random, 0);
     first_sale_count += claim.sale == 0 ? 1 : 0;
     ASSERT_EQ(claim.quantity, 1 + claim.key_index % 3);
     if (claim.key_source == kHotKeySource) {
@@ -49,6 +50,35 @@ TEST(TrafficModelTest, GivesEachKeyOneSaleAndOneQuantity) {
   }
   EXPECT_NEAR(new_key_count, 75'000, 1000);
   EXPECT_NEAR(first_sale_count, 66'667, 1000);
+}
+
+TEST(TrafficModelTest, DividesRateAmongOpenSales) {
+  Scenario scenario;
+  scenario.sales = {.count = 5, .skew = 1, .opening_count = 3, .opening_interval = 1s};
+  scenario.phases = {{2, 0, 0}, {9, 1, 1}};
+  const TrafficModel model(scenario, 7);
+  FastRandom random(1);
+  const auto draw_shares = [&](RunTime time) {
+    std::vector<double> shares(5);
+    for (int index = 0; index < 100'000; ++index) {
+      shares.at(model.draw_sale(random, time)) += 1e-5;
+    }
+    return shares;
+  };
+  const auto are_near = [](const std::vector<double>& expected_shares) {
+    return testing::Pointwise(testing::DoubleNear(0.01), expected_shares);
+  };
+  EXPECT_THAT(draw_shares(2'999'999), are_near({0.8, 0, 0, 0.2, 0}));
+  EXPECT_THAT(draw_shares(3'000'000), are_near({0.513, 0.256, 0, 0.128, 0.103}));
+  EXPECT_THAT(draw_shares(9'000'000), are_near(create_zipf_weights(5, 1)));
+}
+
+TEST(TrafficModelTest, SpreadsCapacitiesAroundTheirMean) {
+  EXPECT_THAT(list_capacities({.count = 3, .capacity = 7}), testing::ElementsAre(7, 7, 7));
+  const auto capacities = list_capacities({.count = 1000, .capacity = 2000, .capacity_ratio = 15});
+  const auto [smallest, largest] = std::ranges::minmax(capacities);
+  EXPECT_NEAR(static_cast<double>(largest) / smallest, 15, 0.1);
+  EXPECT_NEAR(std::reduce(capacities.begin(), capacities.end()), 2'000'000, 100);
 }
 
 TEST(RequestEncoderTest, InsertsKeyIntoTemplate) {

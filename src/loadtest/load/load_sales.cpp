@@ -1,0 +1,101 @@
+#include "loadtest/load/load_sales.h"
+
+#include <boost/json/serialize.hpp>
+#include <unordered_set>
+
+#include "admin/client/ledger_export.h"
+#include "server/api/timestamp.h"
+
+namespace tallytree {
+namespace {
+
+// A sale opens this long before its first request, which would otherwise race with the opening's
+// commit and with the difference between the clocks.
+constexpr Duration kOpeningMargin = 100ms;
+// 2200-01-01.
+constexpr WallTime kDistantStartTime = 7'258'118'400'000'000;
+
+HttpRequest create_sale_request(const Scenario& scenario, const std::vector<HistorySale>& sales,
+                                std::size_t index, WallTime start_time) {
+  const SaleOptions& options = scenario.sales;
+  boost::json::object settings = {{"capacity", sales[index].capacity},
+                                  {"max_quantity", options.max_quantity},
+                                  {"hold_seconds", options.hold_seconds},
+                                  {"waitlist_capacity", options.waitlist_capacity},
+                                  {"first_seat", options.first_seat}};
+  if (const auto group = static_cast<std::uint32_t>(index % options.opening_count); group != 0) {
+    settings["opens_at"] =
+        format_timestamp(start_time + (get_opening_time(scenario, group) - kOpeningMargin) / 1us);
+  }
+  return {.method = "PUT",
+          .target = format_sale_path(sales[index].name),
+          .body = boost::json::serialize(settings)};
+}
+
+void call_all(const ClusterClient& client, const std::vector<HttpRequest>& requests) {
+  const std::vector<HttpResponse> responses = client.send_to_gateways(requests);
+  for (std::size_t index = 0; index < requests.size(); ++index) {
+    check_success(requests[index], responses[index]);
+  }
+}
+
+std::unordered_set<std::string> list_sale_names(const ClusterClient& client) {
+  std::unordered_set<std::string> names;
+  const boost::json::value document = client.call_api({.target = "/v1/sales"});
+  for (const boost::json::value& sale : document.at("sales").as_array()) {
+    names.emplace(sale.at("sale").as_string());
+  }
+  return names;
+}
+
+}  // namespace
+
+void create_sales(const ClusterClient& client, const Scenario& scenario, const LoadPlan& plan) {
+  const auto create_selected = [&](const auto& is_selected) {
+    std::vector<HttpRequest> requests;
+    for (std::size_t index = 0; index < plan.sales.size(); ++index) {
+      if (is_selected(index)) {
+        requests.push_back(create_sale_request(scenario, plan.sales, index,
+                                               plan.start_time.value_or(kDistantStartTime)));
+      }
+    }
+    call_all(client, requests);
+  };
+  create_selected(
+      [&](std::size_t index) { return index % plan.generator_count == plan.generator_index; });
+  if (plan.generator_count > 1) {
+    // Another generator can be late or absent. The requests are idempotent.
+    const std::unordered_set<std::string> names = list_sale_names(client);
+    create_selected([&](std::size_t index) { return !names.contains(plan.sales[index].name); });
+  }
+}
+
+void schedule_openings(const ClusterClient& client, const Scenario& scenario,
+                       const std::vector<HistorySale>& sales, WallTime start_time) {
+  std::vector<HttpRequest> requests;
+  for (std::size_t index = 0; index < sales.size(); ++index) {
+    if (index % scenario.sales.opening_count != 0) {
+      requests.push_back(create_sale_request(scenario, sales, index, start_time));
+    }
+  }
+  call_all(client, requests);
+}
+
+void delete_sales(const ClusterClient& client, const History& history) {
+  if (!history.has_own_sales) {
+    throw ConfigError("--delete-sales deletes only the sales that a run has created");
+  }
+  const std::unordered_set<std::string> names = list_sale_names(client);
+  std::vector<HttpRequest> closes;
+  std::vector<HttpRequest> deletions;
+  for (const HistorySale& sale : history.sales) {
+    if (names.contains(sale.name)) {
+      closes.push_back({.method = "POST", .target = format_sale_path(sale.name) + "/close"});
+      deletions.push_back({.method = "DELETE", .target = format_sale_path(sale.name)});
+    }
+  }
+  call_all(client, closes);
+  call_all(client, deletions);
+}
+
+}  // namespace tallytree
