@@ -2,6 +2,7 @@ package tallytree
 
 import (
 	"context"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -34,7 +35,8 @@ func newGatewayPool(lifetime context.Context, config Config) (*gatewayPool, erro
 	if len(config.Gateways) == 0 || !isValidName(token, len(token), isPrintable) {
 		return nil, newArgumentError("Config needs Gateways and a printable ASCII Token")
 	}
-	pool := &gatewayPool{lifetime: lifetime, transport: newTransport(config.TLS),
+	dialer := &hostDialer{dialer: net.Dialer{Timeout: attemptTimeout}}
+	pool := &gatewayPool{lifetime: lifetime, transport: newTransport(config.TLS, rotateAddresses(dialer.dialHost)),
 		authorization: "Bearer " + token, nextIndex: int(drawRandom(int64(len(config.Gateways))))}
 	pool.instances.monitors = map[instanceKey]*instanceMonitor{}
 	for _, address := range config.Gateways {

@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -69,12 +68,11 @@ func isCertificateError(err error) bool {
 		errors.As(err, &x509.CertificateInvalidError{})
 }
 
-func newTransport(config *tls.Config) *http.Transport {
-	dialer := &hostDialer{dialer: net.Dialer{Timeout: attemptTimeout}}
+func newTransport(config *tls.Config, dial dialFunction) *http.Transport {
+	dial = waitForDescriptors(dial)
 	return &http.Transport{
-		DialContext:         waitForDescriptors(rotateAddresses(dialer.dialHost)),
-		TLSClientConfig:     config.Clone(),
-		TLSHandshakeTimeout: attemptTimeout,
+		DialContext:         bindToRequest(dial),
+		DialTLSContext:      bindToRequest(addHandshake(dial, config)),
 		MaxIdleConnsPerHost: 1024,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
@@ -88,7 +86,7 @@ func (p *gatewayPool) openResponse(ctx context.Context, target *gateway, request
 
 func (p *gatewayPool) openResponseWith(ctx context.Context, transport *http.Transport, url string,
 	request request) (*http.Response, error) {
-	message, err := http.NewRequestWithContext(ctx, request.method, url+request.path,
+	message, err := http.NewRequestWithContext(attachRequestContext(ctx), request.method, url+request.path,
 		bytes.NewReader(request.body))
 	if err != nil {
 		return nil, err
