@@ -38,13 +38,17 @@ def install_go_driver(directory):
 def install_typescript_driver(directory):
     """Follows docs/clients.md, and returns the driver's command. Needs tools/build_clients."""
     source = directory / "source"
-    shutil.copytree(CLIENTS / "typescript", source,
-                    ignore=shutil.ignore_patterns("node_modules", "dist"))
-    (source / "node_modules").symlink_to(CLIENTS / "typescript/node_modules")
-    run_script("npm pack --pack-destination .. && cp dist/test/driver.js ../driver.mjs", source)
+    # With the copy of node_modules, `npm install` needs no registry.
+    shutil.copytree(CLIENTS / "typescript", source, symlinks=True,
+                    ignore=lambda parent, _: ["dist"] * (parent == str(CLIENTS / "typescript")))
+    run_script("export NODE_ENV=production; npm install --no-audit --no-fund --ignore-scripts\n"
+               "npm pack --pack-destination ..; cp dist/test/driver.js ../driver.cjs", source)
     shutil.rmtree(source)
     run_script("npm init --yes && npm install --no-audit --no-fund ./tallytree-*.tgz", directory)
-    return ["node", directory / "driver.mjs"]
+    # Node.js before 20.19 cannot require() an ES module. The examples cover `import`.
+    option = "--no-experimental-require-module"
+    has_option = option in subprocess.check_output(["node", "--help"], text=True)
+    return ["node", *[option] * has_option, directory / "driver.cjs"]
 
 
 def normalize_fields(message):

@@ -60,14 +60,15 @@ function createClient(line: string): Client {
 }
 
 let client: Client | undefined;
-for await (const line of createInterface(process.stdin)) {
-  if (client) {
-    const command = JSON.parse(line) as Command;
-    void runCommand(client, command)
-      .catch(describeError)
-      .then((message) => writeMessage(command.id, message));
-  } else {
-    client = createClient(line);
-  }
-}
-client?.close();
+createInterface(process.stdin)
+  .on("line", (line) => {
+    if (client) {
+      const command = JSON.parse(line) as Command;
+      void runCommand(client, command)
+        .catch(describeError)
+        .then((message) => writeMessage(command.id, message));
+    } else {
+      client = createClient(line);
+    }
+  })
+  .on("close", () => client?.close());
