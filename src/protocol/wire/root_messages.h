@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/wire/packed_list.h"
 #include "protocol/wire/raft_types.h"
 #include "protocol/wire/requests.h"
 #include "protocol/wire/timing.h"
@@ -68,13 +69,19 @@ struct Join {
 };
 
 // A request for a block. Both lengths are cumulative and committed, so a report is idempotent.
-struct Report {
+struct LedgerReport {
   SaleId sale_id = 0;
   LedgerIndex ledger_length = 0;
   // The root may forget the blocks below this index.
   LedgerIndex logged_block_length = 0;
   // Of the keys below ledger_length.
   std::uint32_t key_checksum = 0;
+};
+
+// One per flush of the shard leader.
+struct Report {
+  // A packed list of LedgerReports.
+  ByteView ledgers;
 };
 
 // Echoed by the root after a ReadIndex, behind every directory change that precedes it.
@@ -124,7 +131,8 @@ struct MemoryReport {
 // Everything in it is committed. The numbers of one session ascend.
 struct ChangeReport {
   std::uint64_t number = 0;
-  std::vector<LedgerChange> changes;
+  // A packed list of LedgerChanges.
+  ByteView changes;
 };
 
 // The sender has still led its shard after the JoinReply.
@@ -158,6 +166,12 @@ struct JoinReply {
   std::vector<LedgerChange> changes;
 };
 
+// One shard's blocks of one cut.
+struct BlockSet {
+  // A packed list of SaleBlocks.
+  ByteView blocks;
+};
+
 // The root has committed the session's ChangeReports up to this one.
 struct ChangeAcknowledgement {
   std::uint64_t number = 0;
@@ -182,7 +196,7 @@ struct SessionEnd {
   raft::Term shard_term = 0;
 };
 
-using RootMessage = std::variant<JoinReply, SaleBlock, Barrier, SettleRequest, RootTick,
+using RootMessage = std::variant<JoinReply, BlockSet, Barrier, SettleRequest, RootTick,
                                  AssignmentRun, SessionEnd, ChangeAcknowledgement>;
 
 }  // namespace tallytree

@@ -72,7 +72,8 @@ TEST_F(ChangeReporterTest, DelaysEachAnswerUntilTheRootHasEveryEarlierChange) {
   send_answer(Status::kNoSeat);
   void_key({1, 4});
   send_answer(Status::kOk);
-  EXPECT_THAT(take_report().value().changes, ElementsAre(FieldsAre(kSaleId, EntryId{1, 4})));
+  EXPECT_THAT(unpack_list<LedgerChange>(take_report().value().changes),
+              ElementsAre(FieldsAre(kSaleId, EntryId{1, 4})));
   send_answer(Status::kVoided);
   void_key({1, 5});
   send_answer(Status::kVoided);
@@ -96,7 +97,8 @@ TEST_F(ChangeReporterTest, DelaysAnswersAgainAfterALateAcknowledgement) {
   EXPECT_FALSE(take_report());
   reporter.handle_acknowledgement({1});
   send_answer(Status::kVoided);
-  EXPECT_THAT(take_report().value().changes, ElementsAre(FieldsAre(kSaleId, EntryId{1, 5})));
+  EXPECT_THAT(unpack_list<LedgerChange>(take_report().value().changes),
+              ElementsAre(FieldsAre(kSaleId, EntryId{1, 5})));
   EXPECT_THAT(take_statuses(), IsEmpty());
 }
 
@@ -129,7 +131,8 @@ TEST_F(ChangeReporterTest, FindsALostChangeBehindLaterOnesInASnapshot) {
 // A replica that has loaded that change from an earlier release's snapshot would lack its entry.
 TEST_F(ChangeReporterTest, ReportsTrackChangesInsteadOfAnEarlierChange) {
   EXPECT_THAT(reporter.handle_join_reply({}, state.get_ledgers()), IsEmpty());
-  EXPECT_THAT(take_report().value().changes, ElementsAre(FieldsAre(kSaleId, EntryId{1, 3})));
+  EXPECT_THAT(unpack_list<LedgerChange>(take_report().value().changes),
+              ElementsAre(FieldsAre(kSaleId, EntryId{1, 3})));
 }
 
 TEST_F(ChangeReporterTest, BoundsTheSizeOfDelayedAnswers) {

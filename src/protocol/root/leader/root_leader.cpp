@@ -89,7 +89,7 @@ void RootLeader::handle_shard_messages(std::uint8_t shard, LinkKey link, ByteVie
     } else if (defers_reports && (std::holds_alternative<Report>(message) ||
                                   std::holds_alternative<ReturnReport>(message))) {
       deferred_reports_.push_back(
-          {shard, link, message, context_.replica.request_read(), now + kMaxScheduleWait});
+          {shard, link, encode(message), context_.replica.request_read(), now + kMaxScheduleWait});
     } else {
       handle_session_message(shard, link, message);
     }
@@ -97,6 +97,7 @@ void RootLeader::handle_shard_messages(std::uint8_t shard, LinkKey link, ByteVie
 }
 
 TimePoint RootLeader::flush(TimePoint now) {
+  send_blocks();
   confirmed_actions_.release_confirmed([](const auto& action) { action(); });
   loss_detector_.check_watermark(context_.combiners.get_watermark(), now);
   propose_detected_loss();
@@ -135,7 +136,7 @@ TimePoint RootLeader::flush(TimePoint now) {
 
 void RootLeader::handle_block(std::uint8_t shard, const SaleBlock& block) {
   if (withheld_blocks_.empty()) {
-    sessions_.send_message(shard, block);
+    append_encoded(unsent_blocks_.at(shard), block);
   } else {
     withheld_blocks_.emplace_back(shard, block);
   }
@@ -238,7 +239,9 @@ void RootLeader::answer_with_version(const Origin& origin, const CommandResult& 
 void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
                                         const ShardMessage& message) {
   if (const auto* report = std::get_if<Report>(&message)) {
-    record_report({shard, *report});
+    visit_packed_list<LedgerReport>(report->ledgers, [&](const LedgerReport& ledger) {
+      record_report({shard, ledger});
+    });
   } else if (const auto* reply = std::get_if<SettleReply>(&message)) {
     settlements_.handle_reply(shard, *reply);
   } else if (const auto* receipts = std::get_if<ReceiptCount>(&message)) {
@@ -254,7 +257,7 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
   } else if (const auto* changes = std::get_if<ChangeReport>(&message)) {
     needs_empty_cut_ = needs_empty_cut_ || !changes->changes.empty();
     propose_empty_cut();
-    const RootCommand command = ChangeCommand{shard, changes->changes};
+    const RootCommand command = ChangeCommand{shard, unpack_list<LedgerChange>(changes->changes)};
     proposed_changes_.push_back(
         {context_.replica.propose_command(encode(command)), shard, changes->number});
   } else if (std::holds_alternative<JoinConfirmation>(message)) {
@@ -301,7 +304,7 @@ TimePoint RootLeader::release_deferred_reports(TimePoint now) {
     next_schedule_proposal_time_ = now;
     // A shard repeats its reports in a new session.
     if (sessions_.has_session(report.shard, report.link)) {
-      handle_session_message(report.shard, report.link, report.message);
+      handle_session_message(report.shard, report.link, decode<ShardMessage>(report.message));
     }
   }
   return kNever;
@@ -359,6 +362,15 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
   settlements_.resend_requests(shard);
 }
 
+void RootLeader::send_blocks() {
+  for (std::uint8_t shard = 0; shard < kMaxShardCount; ++shard) {
+    if (Bytes& blocks = unsent_blocks_.at(shard); !blocks.empty()) {
+      sessions_.send_message(shard, BlockSet{blocks});
+      blocks.clear();
+    }
+  }
+}
+
 void RootLeader::acknowledge_changes() {
   for (; !proposed_changes_.empty() &&
          proposed_changes_.front().index <= context_.replica.get_applied_index();
@@ -391,9 +403,10 @@ void RootLeader::release_withheld_blocks() {
     if (loss_detector_.has_lost_commits()) {
       stop_finished_sale(block.sale_id);
     } else if (!lost_sales_.contains(block.sale_id)) {
-      sessions_.send_message(shard, block);
+      append_encoded(unsent_blocks_.at(shard), block);
     }
   }
+  send_blocks();
 }
 
 void RootLeader::stop_finished_sale(SaleId sale_id) {

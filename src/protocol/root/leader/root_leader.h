@@ -59,7 +59,8 @@ class RootLeader final : private RootObserver {
   struct DeferredReport {
     std::uint8_t shard = 0;
     LinkKey link;
-    ShardMessage message;
+    // The encoded ShardMessage.
+    Bytes message;
     // Its confirmation brings a majority's clock readings from after the arrival.
     raft::ReadNumber read_number = 0;
     // Ends the wait for the other clocks, whose replicas may be down.
@@ -97,6 +98,7 @@ class RootLeader final : private RootObserver {
   [[nodiscard]] TimePoint release_deferred_reports(TimePoint now);
   void record_report(const ShardReport& report);
   void complete_join(std::uint8_t shard, LinkKey link, const Join& join);
+  void send_blocks();
   void acknowledge_changes();
   void propose_detected_loss();
   // Precondition: the LossDetector is not checking.
@@ -131,6 +133,8 @@ class RootLeader final : private RootObserver {
   // The next cut's reports in order of arrival, and the index of each by sale and shard.
   std::vector<ShardReport> reports_;
   boost::unordered_flat_map<std::pair<SaleId, std::uint8_t>, std::size_t> report_indexes_;
+  // By shard: the packed SaleBlocks of the next BlockSet.
+  std::array<Bytes, kMaxShardCount> unsent_blocks_;
   std::deque<DeferredReport> deferred_reports_;
   std::deque<ProposedChanges> proposed_changes_;
   // The blocks that shards lack while the log is not verified, each with its shard. A restored disk

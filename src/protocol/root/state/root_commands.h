@@ -15,7 +15,7 @@ namespace tallytree {
 
 struct ShardReport {
   std::uint8_t shard = 0;
-  Report report;
+  LedgerReport report;
 };
 
 // Gives each report a block, in the order listed, until the sale's seats run out.

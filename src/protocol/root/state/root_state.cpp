@@ -456,7 +456,7 @@ void RootState::prefetch_sales(std::span<const ShardReport> reports) const {
 }
 
 void RootState::serve_report(const ShardReport& shard_report, WallTime time) {
-  const Report& report = shard_report.report;
+  const LedgerReport& report = shard_report.report;
   const auto entry = data_.allocations.find(report.sale_id);
   if (entry == data_.allocations.end() || shard_report.shard >= entry->second.shards.size()) {
     return;
@@ -492,7 +492,7 @@ void RootState::serve_report(const ShardReport& shard_report, WallTime time) {
 
 void RootState::add_block(Allocation::ShardPrefix& prefix, const ShardReport& shard_report,
                           const Block& block) {
-  const Report& report = shard_report.report;
+  const LedgerReport& report = shard_report.report;
   TALLYTREE_ASSERT(block.range.count > 0 && block.range.first_index == prefix.allocated_length &&
                    block.range.get_end() <= report.ledger_length);
   prefix.retained_blocks.push_back(block);

@@ -62,14 +62,14 @@ std::optional<ChangeReport> ChangeReporter::take_report(
     return std::nullopt;
   }
   pending_reports_.push_back({next_report_number_, now + kChangeReportTimeout});
-  ChangeReport report{next_report_number_++};
+  report_changes_.clear();
   for (const SaleId sale_id : std::exchange(changed_sales_, {})) {
     if (const Ledger* ledger = find_ledger(sale_id);
         ledger != nullptr && ledger->changes.has_entries()) {
-      report.changes.push_back({sale_id, ledger->changes.last_entries.back()});
+      append_encoded(report_changes_, LedgerChange{sale_id, ledger->changes.last_entries.back()});
     }
   }
-  return report;
+  return ChangeReport{next_report_number_++, report_changes_};
 }
 
 TimePoint ChangeReporter::check_timeout(TimePoint now) {

@@ -63,6 +63,8 @@ class ChangeReporter {
   Downlink& combiners_;
   // Those of the report with next_report_number_.
   std::set<SaleId> changed_sales_;
+  // ChangeReport::changes of the last take_report.
+  Bytes report_changes_;
   std::uint64_t next_report_number_ = 1;
   // A new session acknowledges no report of an earlier one, so its first may be empty.
   bool needs_report_ = false;

@@ -63,14 +63,17 @@ void ShardLeader::handle_root_messages(ByteView messages) {
     }
   };
   for (Decoder decoder(messages); !decoder.is_empty();) {
-    boost::container::static_vector<RootMessage, kPrefetchCount> batch;
+    std::visit(handle_message, decoder.read<RootMessage>());
+  }
+}
+
+void ShardLeader::handle_root_message(const BlockSet& set) {
+  for (Decoder decoder(set.blocks); !decoder.is_empty();) {
+    boost::container::static_vector<SaleBlock, kPrefetchCount> batch;
+    boost::container::static_vector<const SaleServer*, kPrefetchCount> sales;
     while (!decoder.is_empty() && batch.size() < batch.capacity()) {
       decoder.read_into(batch.emplace_back());
-    }
-    boost::container::static_vector<const SaleServer*, kPrefetchCount> sales;
-    for (const RootMessage& message : batch) {
-      const auto* block = std::get_if<SaleBlock>(&message);
-      if (const auto* entry = block == nullptr ? nullptr : sales_.find_entry(block->sale_id)) {
+      if (const auto* entry = sales_.find_entry(batch.back().sale_id)) {
         entry->prefetch_for_block();
         sales.push_back(entry->server.get());
       }
@@ -78,8 +81,8 @@ void ShardLeader::handle_root_messages(ByteView messages) {
     for (const SaleServer* sale : sales) {
       sale->prefetch_for_block();
     }
-    for (const RootMessage& message : batch) {
-      std::visit(handle_message, message);
+    for (const SaleBlock& block : batch) {
+      handle_root_message(block);
     }
   }
 }
@@ -95,14 +98,18 @@ TimePoint ShardLeader::flush() {
     }
   });
   requests_.release_confirmed_reads();
-  const bool has_reports = sales_.drain_scheduled_reports([this](SaleServer& sale) {
+  Bytes reports;
+  const bool has_reports = sales_.drain_scheduled_reports([&](SaleServer& sale) {
     const Ledger& ledger = sale.get_ledger();
     if (!sale.is_suspect()) {
-      root_.send_message(Report{sale.get_id(), ledger.keys.get_length(), ledger.logged_block_length,
-                                ledger.keys.get_checksum()});
+      append_encoded(reports, LedgerReport{sale.get_id(), ledger.keys.get_length(),
+                                           ledger.logged_block_length, ledger.keys.get_checksum()});
       requests_.release_postponed_claims(sale);
     }
   });
+  if (!reports.empty()) {
+    root_.send_message(Report{reports});
+  }
   if (context_.now >= next_expiry_time_) {
     next_expiry_time_ = context_.now + kClaimExpiryInterval;
     sales_.expire_claims();

@@ -57,6 +57,7 @@ class ShardLeader {
  private:
   void handle_root_message(const JoinReply& reply);
   void handle_root_message(const SessionEnd& end) { is_replaced_ |= end.shard_term > get_term(); }
+  void handle_root_message(const BlockSet& set);
   void handle_root_message(const SaleBlock& block);
   void handle_root_message(const Barrier& barrier);
   void handle_root_message(const SettleRequest& request) { settlements_.handle_request(request); }
