@@ -1,0 +1,108 @@
+#include "gateway_clients.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <iterator>
+#include <utility>
+
+namespace tallytree::bench {
+
+GatewayClients::GatewayClients(VirtualHost& host, ClientState& state, const TimePoint& now)
+    : host_(host), gateway_(dynamic_cast<Gateway&>(host.get_node())), state_(state), now_(now) {
+  gateway_.set_client_handler(*this);
+}
+
+void GatewayClients::create_sale(const std::string& name, const SaleSettings& settings) {
+  gateway_.submit_operation(0, CreateSale{name, settings}, now_);
+  host_.request_step();
+}
+
+void GatewayClients::queue_claim(ClaimId claim) { queue_request({claim}); }
+
+void GatewayClients::queue_checkouts() {
+  for (; !checkouts_.empty() && checkouts_.front().send_time <= now_; checkouts_.pop_front()) {
+    queue_request(checkouts_.front());
+  }
+}
+
+void GatewayClients::queue_retries() {
+  for (ClaimId claim : std::exchange(retries_, {})) {
+    claim.outcome = Outcome::kKeep;
+    queue_claim(claim);
+  }
+}
+
+void GatewayClients::queue_request(const KeyRequest& request) {
+  requests_.push_back(request);
+  fmt::format_to(std::back_inserter(keys_), "{:0{}}", request.claim.key_number, state_.key_size);
+}
+
+void GatewayClients::write_requests(bool is_deferrable) {
+  if ((!requests_.empty() || !reads_.empty()) && !(is_deferrable && gateway_.can_defer_clients())) {
+    host_.request_step();
+  }
+}
+
+void GatewayClients::run_step() {
+  host_.run_step([this] { submit_requests(); });
+}
+
+void GatewayClients::submit_requests() {
+  std::string_view keys = keys_;
+  for (const KeyRequest& request : requests_) {
+    const BatchElement element{.key = keys.substr(0, state_.key_size),
+                               .quantity = request.claim.quantity,
+                               .expires_at = request.expires_at};
+    keys.remove_prefix(state_.key_size);
+    gateway_.submit_batch(
+        std::bit_cast<RequestToken>(request.claim),
+        {request.action, state_.sale_names[request.claim.sale_index], {&element, 1}}, now_);
+  }
+  for (const std::size_t sale_index : reads_) {
+    gateway_.submit_operation(0, ReadSale{state_.sale_names[sale_index]}, now_);
+  }
+  requests_.clear();
+  keys_.clear();
+  reads_.clear();
+}
+
+void GatewayClients::complete_claim(RequestToken token, const ClaimResult& result) {
+  if (result.status != Status::kGranted) {
+    return;
+  }
+  const auto claim = std::bit_cast<ClaimId>(token);
+  gateway_.report_delivery(result.delivery, claim.outcome != Outcome::kDisconnect);
+  if (claim.outcome == Outcome::kDisconnect) {
+    return retries_.push_back(claim);
+  }
+  ++state_.completed.claims;
+  const TimePoint send_time = now_ + state_.checkout_delay;
+  if (claim.outcome == Outcome::kConfirm) {
+    const WallTime expires_at = compute_expiry_time(result.granted_at, result.hold_seconds).value();
+    checkouts_.push_back({claim, KeyAction::kConfirm, expires_at, send_time});
+  } else if (claim.outcome == Outcome::kRelease) {
+    checkouts_.push_back({claim, KeyAction::kRelease, 0, send_time});
+  }
+}
+
+// Like the client protocols, this creates no ClaimState.
+void GatewayClients::complete_confirmations(RequestToken /*token*/, ElementMask elements,
+                                            const ClaimResult& /*result*/) {
+  state_.completed.confirmations += std::popcount(elements);
+}
+
+void GatewayClients::complete_operation(RequestToken /*token*/, const OperationResult& result) {
+  if (const auto* state = std::get_if<ClaimState>(&result.value)) {
+    state_.completed.confirmations += state->status == HoldStatus::kConfirmed ? 1 : 0;
+    state_.completed.releases += state->status == HoldStatus::kReleased ? 1 : 0;
+  } else if (const auto* reading = std::get_if<SaleReading>(&result.value)) {
+    ++state_.completed.reads;
+    for (const HoldStatus status :
+         {HoldStatus::kConfirmed, HoldStatus::kReleased, HoldStatus::kExpired}) {
+      state_.read_holds[status] += reading->holds[status];
+    }
+  }
+}
+
+}  // namespace tallytree::bench
