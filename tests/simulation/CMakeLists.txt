@@ -32,6 +32,11 @@ if(NOT TALLYTREE_SANITIZERS)
   # Only 7% of the seeds above lose data, and about 1 in 700 of those makes a shard's keys diverge.
   add_test(NAME simulation.loss COMMAND cluster_simulation --mode loss --count 4000 --jobs 4)
   set_tests_properties(simulation.loss simulation.overload PROPERTIES PROCESSORS 4)
+  add_test(NAME simulation.many_sales
+           COMMAND cluster_simulation --mode many_sales --count 100 --jobs 4 --require
+                   many_sales.successor fault.deletion_partition claim.waitlisted claim.expired
+                   claim.data_loss mode.mixed mode.single mode.cut mode.none)
+  set_tests_properties(simulation.many_sales PROPERTIES PROCESSORS 4)
   add_test(NAME simulation.excess COMMAND cluster_simulation --mode excess --count 12 --jobs 4)
   add_test(NAME simulation.recovery
            COMMAND cluster_simulation --mode recovery --count 24 --jobs 4 --require

@@ -25,6 +25,9 @@ struct StartedClaim {
   Quantity quantity = 1;
 };
 
+// Returns nullptr if `operation` names no sale.
+[[nodiscard]] const std::string* find_sale_name(const Operation& operation);
+
 // Checks every completion against the product's promises, at the moment it happens. It sees
 // requests where they enter and leave a gateway, which is the tightest interval a client can see.
 // After a data loss it checks only seats, refusals, voids and `granted`. Every method throws

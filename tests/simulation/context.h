@@ -36,7 +36,9 @@ struct Statistics {
 struct Context {
   Context(std::uint64_t seed, std::optional<Mode> mode, std::optional<std::uint32_t> replica_count,
           TraceLevel level)
-      : random(seed), scenario(draw_scenario(random, mode, replica_count)), trace_level(level) {}
+      : random(seed),
+        scenario(draw_scenario(seed, random, mode, replica_count)),
+        trace_level(level) {}
 
   [[nodiscard]] TrueTime get_time() const { return scheduler.get_time(); }
   // A shard's disks are then the only record of a confirmation, void or return that a client saw.

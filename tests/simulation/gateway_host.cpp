@@ -86,14 +86,8 @@ void remove_offset(OperationResult& result, SeatCount offset, bool is_waitlist) 
 }
 
 SeatCount get_seat_offset(const Checker& checker, const Operation& operation) {
-  return std::visit(
-      [&checker](const auto& request) -> SeatCount {
-        if constexpr (requires { request.sale; }) {
-          return checker.get_sales().at(request.sale).settings.first_seat - 1;
-        }
-        return 0;
-      },
-      operation);
+  const std::string* sale = find_sale_name(operation);
+  return sale == nullptr ? 0 : checker.get_sales().at(*sale).settings.first_seat - 1;
 }
 
 }  // namespace

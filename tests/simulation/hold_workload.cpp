@@ -25,11 +25,11 @@ void Workload::add_hold_requests(const std::vector<Claim>& claims) {
   for (int count = random_.draw_element({0, 3, 10}); count > 0; --count) {
     const auto statuses = static_cast<HoldStatusMask>(
         random_.draw_chance(50) ? kEveryHoldStatus : random_.draw_integer(1, kEveryHoldStatus));
-    schedule_operation(draw_time() + random_.draw_skewed_duration(1s),
-                       ListSeats{.sale = sale,
-                                 .limit = random_.draw_element<SeatCount>({2, 1000}),
-                                 .statuses = statuses,
-                                 .is_waitlist = random_.draw_chance(40)});
+    add_listing(draw_time() + random_.draw_skewed_duration(1s),
+                ListSeats{.sale = sale,
+                          .limit = random_.draw_element<SeatCount>({2, 1000}),
+                          .statuses = statuses,
+                          .is_waitlist = random_.draw_chance(40)});
     schedule_operation(draw_time() + random_.draw_skewed_duration(1s), ReadSale{sale}, 1);
   }
 }

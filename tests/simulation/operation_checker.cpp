@@ -48,6 +48,17 @@ const Value& get_value(const OperationResult& result, std::string_view operation
 
 }  // namespace
 
+const std::string* find_sale_name(const Operation& operation) {
+  return std::visit(
+      [](const auto& request) -> const std::string* {
+        if constexpr (requires { request.sale; }) {
+          return &request.sale;
+        }
+        return nullptr;
+      },
+      operation);
+}
+
 Step Checker::begin_operation(const Operation& operation) {
   ++step_;
   if (const auto* create = std::get_if<CreateSale>(&operation)) {
@@ -135,7 +146,8 @@ void Checker::check_void_after_loss(const SaleHistory& sale, KeyHistory& key, St
 
 void Checker::check_hold_result(const Operation& operation, Step start,
                                 const OperationResult& result) {
-  if (!context_.scenario.has_holds) {
+  const std::string* sale = find_sale_name(operation);
+  if (sale == nullptr || !has_holds(sales_.at(*sale).settings)) {
     return;
   }
   if (const auto* change = std::get_if<ChangeHold>(&operation)) {

@@ -8,6 +8,9 @@ namespace tallytree::simulation {
 namespace {
 
 constexpr std::size_t kMaxParentCount = 3;
+// The seeds that detect the mutations are lower, and keep their few sales.
+constexpr std::uint64_t kFirstManySalesSeed = 5001;
+constexpr std::uint64_t kManySalesSeedPeriod = 20;
 
 Mode draw_mode(Random& random) {
   const int permille = random.draw_integer(0, 999);
@@ -131,6 +134,7 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
     case Mode::kMixedFaults:
     case Mode::kOverload:
     case Mode::kDataLoss:
+    case Mode::kManySales:
       break;
   }
   const int percent = random.draw_element({15, 40, 80});
@@ -147,7 +151,7 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
 
 }  // namespace
 
-Scenario draw_scenario(Random& random, std::optional<Mode> mode,
+Scenario draw_scenario(std::uint64_t seed, Random& random, std::optional<Mode> mode,
                        std::optional<std::uint32_t> replica_count) {
   // Drawn from a copy, like the tuning.
   Random size_random(~Random(random).draw_bits());
@@ -158,6 +162,11 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode,
   const GroupSizes sizes = {draw_size(), draw_size()};
   Scenario scenario;
   scenario.mode = mode.value_or(draw_mode(random));
+  if (mode == Mode::kManySales) {
+    scenario.mode = random.draw_element({Mode::kMixedFaults, Mode::kMixedFaults, Mode::kMixedFaults,
+                                         Mode::kMixedFaults, Mode::kDataLoss, Mode::kDataLoss,
+                                         Mode::kSingleFault, Mode::kPartialCut, Mode::kNoFaults});
+  }
   if (scenario.is_open_loop()) {
     draw_open_loop_plan(random, scenario);
     if (scenario.has_host_faults()) {
@@ -243,6 +252,12 @@ Scenario draw_scenario(Random& random, std::optional<Mode> mode,
   if (mode == Mode::kOverload && filter_random.draw_chance(50)) {
     scenario.cpu_costs.shard_claim = 20us;
   }
+  scenario.has_many_sales = mode == Mode::kManySales || (!is_large && seed >= kFirstManySalesSeed &&
+                                                         seed % kManySalesSeedPeriod == 0);
+  if (scenario.has_many_sales) {
+    scenario.sale_count = random.draw_element({10, 10, 20, 20, 40, 70, 150, 300});
+    scenario.has_holds = random.draw_chance(70);
+  }
   return scenario;
 }
 
@@ -264,13 +279,13 @@ std::string format_scenario(const Scenario& scenario) {
     fault_names.push_back(kFaultNames.at(static_cast<std::size_t>(kind)));
   }
   return fmt::format(
-      "mode {}, {} root replicas, {} shards of {}, "
+      "mode {}, {} sales, {} root replicas, {} shards of {}, "
       "{} combiners, {} gateways, {} routing, network latency {}, sync latency "
       "{}, send buffer {} B, retained log {} B, duration {}, faults [{}]",
-      kModeNames.at(static_cast<std::size_t>(scenario.mode)), scenario.nodes[0].group_sizes.root,
-      scenario.nodes[0].shard_count, scenario.nodes[0].group_sizes.shard,
-      count_nodes(Role::kCombiner), count_nodes(Role::kGateway),
-      scenario.nodes[0].routing == Routing::kTree ? "tree" : "pyramid",
+      kModeNames.at(static_cast<std::size_t>(scenario.mode)), scenario.sale_count,
+      scenario.nodes[0].group_sizes.root, scenario.nodes[0].shard_count,
+      scenario.nodes[0].group_sizes.shard, count_nodes(Role::kCombiner),
+      count_nodes(Role::kGateway), scenario.nodes[0].routing == Routing::kTree ? "tree" : "pyramid",
       scenario.max_network_latency, scenario.max_sync_latency, scenario.send_buffer_size,
       scenario.replica_config.retained_log_size, scenario.duration, fmt::join(fault_names, " "));
 }

@@ -30,6 +30,8 @@ enum class Mode : std::uint8_t {
   kOverload,
   // One group loses two or three disks at once. Sales may stop, but not give wrong seats.
   kDataLoss,
+  // Selects one of the modes above that have few claims, with Scenario::has_many_sales.
+  kManySales,
   // The open-loop modes test flow control under a CPU cost; see OpenLoopPlan. No seed selects them.
   // An offered load of up to ten times the capacity.
   kExcessLoad,
@@ -67,11 +69,11 @@ enum class Mode : std::uint8_t {
   kHiddenPath,
 };
 inline constexpr auto kModeNames = std::to_array<std::string_view>(
-    {"mixed",      "single",       "cut",          "none",          "peak",
-     "overload",   "loss",         "excess",       "recovery",      "crossed",
-     "slow_disks", "slow_leader",  "lost_gateway", "low_bandwidth", "latency_step",
-     "zones",      "shared_cores", "balancing",    "no_path",       "machines",
-     "expiry",     "host_cuts",    "cyclic_cuts",  "slow_host",     "hidden_path"});
+    {"mixed",       "single",       "cut",           "none",         "peak",      "overload",
+     "loss",        "many_sales",   "excess",        "recovery",     "crossed",   "slow_disks",
+     "slow_leader", "lost_gateway", "low_bandwidth", "latency_step", "zones",     "shared_cores",
+     "balancing",   "no_path",      "machines",      "expiry",       "host_cuts", "cyclic_cuts",
+     "slow_host",   "hidden_path"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,
@@ -172,13 +174,15 @@ struct Scenario {
   bool has_voids = false;
   // Enables opens_at, pause, resume, close and delete.
   bool has_sale_control = false;
-  // Every sale has hold_seconds or a waitlist.
+  // Every sale, or with has_many_sales most of them, has hold_seconds or a waitlist.
   bool has_holds = false;
+  // Tens to hundreds of sales, of which some are replaced by others throughout the run.
+  bool has_many_sales = false;
 };
 
 // Draws the mode too, unless `mode` is set. Groups have `replica_count` replicas; by default three
 // if `mode` is set, and otherwise three or five.
-[[nodiscard]] Scenario draw_scenario(Random& random, std::optional<Mode> mode,
+[[nodiscard]] Scenario draw_scenario(std::uint64_t seed, Random& random, std::optional<Mode> mode,
                                      std::optional<std::uint32_t> replica_count);
 // Returns a time in the phase with faults, usually soon after one of the burst times.
 [[nodiscard]] Duration draw_busy_time(Random& random, const Scenario& scenario);

@@ -9,7 +9,6 @@ namespace {
 constexpr int kPeakKeyCount = 24'000;
 constexpr int kOverloadKeyCount = 160'000;
 constexpr Duration kLateClaimDuration = 2s;
-constexpr const char* kActor = "operator";
 
 bool is_outcome_unknown(Status status) {
   return status == Status::kUnavailable || status == Status::kOverloaded;
@@ -26,22 +25,30 @@ Workload::Workload(Context& context, Cluster& cluster, Scheduler::Action handle_
       handle_deletion_(std::move(handle_deletion)) {}
 
 void Workload::start_clients() {
-  checkout_end_time_ = context_.get_time() + context_.scenario.duration + kLateClaimDuration;
-  for (int index = 0; index < context_.scenario.sale_count; ++index) {
-    add_sale(fmt::format("sale{}", index));
+  const Scenario& scenario = context_.scenario;
+  client_end_time_ = context_.get_time() + scenario.duration;
+  checkout_end_time_ = client_end_time_ + kLateClaimDuration;
+  if (scenario.has_many_sales) {
+    add_many_sales();
+  } else {
+    for (int index = 0; index < scenario.sale_count; ++index) {
+      add_sale({fmt::format("sale{}", index), 0, scenario.has_holds, scenario.has_sale_control});
+    }
   }
   schedule_operation(draw_time(), ListSales{});
 }
 
-void Workload::add_sale(const std::string& sale) {
+void Workload::add_sale(const SalePlan& plan) {
+  const std::string& sale = plan.name;
   const Scenario& scenario = context_.scenario;
   const bool is_large = scenario.mode == Mode::kPeakLoad || scenario.mode == Mode::kOverload;
   const int total_key_count = scenario.mode == Mode::kPeakLoad ? kPeakKeyCount : kOverloadKeyCount;
   SaleSettings settings;
   settings.max_quantity = random_.draw_element<Quantity>({1, 1, 2, 5});
 
-  std::vector<Claim> claims(is_large ? total_key_count / scenario.sale_count
-                                     : random_.draw_element({4, 20, 50}));
+  std::vector<Claim> claims(plan.key_count > 0 ? plan.key_count
+                            : is_large         ? total_key_count / scenario.sale_count
+                                               : random_.draw_element({4, 20, 50}));
   SeatCount demand = 0;
   for (std::size_t index = 0; index < claims.size(); ++index) {
     const auto quantity = static_cast<Quantity>(random_.draw_integer(1, settings.max_quantity));
@@ -56,21 +63,22 @@ void Workload::add_sale(const std::string& sale) {
     settings.capacity = std::max(settings.capacity, demand / 2);
   }
   settings.first_seat = random_.draw_element<SeatCount>({1, 1, 2, 1'000'000'000});
-  if (scenario.has_holds) {
+  if (plan.has_holds) {
     draw_hold_settings(settings, demand);
     // The numbers of the last seat and of the first position are then consecutive.
-    if (!scenario.has_sale_control && settings.first_seat > 2) {
+    if (!plan.has_control && settings.first_seat > 2) {
       settings.first_seat = kMaxCapacity - settings.capacity + 1;
     }
   }
-  if (scenario.has_sale_control && random_.draw_chance(40)) {
+  if (plan.has_control && random_.draw_chance(40)) {
     settings.opens_at = get_true_wall_time(context_.get_time() + draw_time());
   }
   context_.trace_event("{} has capacity {}, max_quantity {} and demand {}", sale, settings.capacity,
                        settings.max_quantity, demand);
   cluster_.get_checker().add_sale(sale, settings);
 
-  const Duration create_time = random_.draw_skewed_duration(is_large ? 1ms : scenario.duration / 2);
+  const Duration create_time =
+      random_.draw_skewed_duration(is_large || short_lifetime_ ? 1ms : scenario.duration / 2);
   schedule_operation(create_time, CreateSale{sale, settings, kActor});
   if (settings.opens_at && random_.draw_chance(50)) {
     settings.opens_at = get_true_wall_time(context_.get_time() + draw_time());
@@ -78,10 +86,10 @@ void Workload::add_sale(const std::string& sale) {
   schedule_operation(draw_time(), CreateSale{sale, settings, kActor});
   add_claims(claims, settings.max_quantity);
   add_queries(claims);
-  if (scenario.has_holds) {
+  if (plan.has_holds) {
     add_hold_requests(claims);
   }
-  if (scenario.has_sale_control) {
+  if (plan.has_control) {
     add_sale_control(sale);
     add_edits(sale, settings);
   }
@@ -178,9 +186,15 @@ void Workload::add_queries(const std::vector<Claim>& claims) {
   for (int count = random_.draw_element({0, 0, 4}); count > 0; --count) {
     const auto after = random_.draw_element<SeatCount>({0, 0, 1, 7});
     const auto limit = random_.draw_element<SeatCount>({1, 5, 1000});
-    schedule_operation(draw_time(), ListSeats{sale, after, limit, random_.draw_chance(30)});
+    add_listing(draw_time(), ListSeats{sale, after, limit, random_.draw_chance(30)});
   }
   schedule_operation(draw_time(), ResolveSale{sale});
+}
+
+void Workload::add_listing(Duration delay, const ListSeats& request) {
+  if (draw_sale_sample(kListedSaleCount)) {
+    schedule_operation(delay, request);
+  }
 }
 
 void Workload::add_sale_control(const std::string& sale) {
@@ -200,7 +214,9 @@ void Workload::add_sale_control(const std::string& sale) {
       schedule_operation(time, ControlSale{sale, SaleAction::kClose, kActor});
       time += random_.draw_duration(0ns, 300ms);
     }
-    context_.scheduler.schedule_after(time, handle_deletion_);
+    if (draw_sale_sample(kFaultSaleCount)) {
+      context_.scheduler.schedule_after(time, handle_deletion_);
+    }
     schedule_operation(time, ControlSale{sale, SaleAction::kDelete, kActor});
   }
 }
@@ -241,7 +257,8 @@ void Workload::submit_attempt(const Client& client, GatewayHost* gateway) {
   gateway->submit_claim(client.claim, [this, &client](std::optional<Status> status) {
     finish_attempt(client, status);
   });
-  if (had_unclaimed_seats && sale.requested_count >= sale.settings.capacity) {
+  if (had_unclaimed_seats && sale.requested_count >= sale.settings.capacity &&
+      draw_sale_sample(kFaultSaleCount)) {
     handle_last_claim_();
     // These meet the transfer of the winners' filters, and the faults that follow the last claim.
     add_late_claims(sale, context_.scenario.late_claim_count);
@@ -308,6 +325,9 @@ void Workload::submit_operation(const Operation& operation, int repeat_count) {
     --unfinished_count_;
     --unfinished_operation_count_;
     const auto* control = std::get_if<ControlSale>(&operation);
+    if (control != nullptr && !is_outcome_unknown(result.status)) {
+      continue_short_sale(*control, result.status);
+    }
     if (is_outcome_unknown(result.status)) {
       schedule_operation(draw_backoff(), operation, repeat_count);
     } else if (control != nullptr && control->action == SaleAction::kDelete &&

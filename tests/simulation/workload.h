@@ -37,10 +37,26 @@ class Workload {
     Claim claim;
   };
 
-  void add_sale(const std::string& sale);
+  struct SalePlan {
+    std::string name;
+    // 0 selects a number that suits the mode.
+    int key_count = 0;
+    bool has_holds = false;
+    bool has_control = false;
+  };
+
+  static constexpr const char* kActor = "operator";
+  // The number of sales whose last claim or deletion causes a fault.
+  static constexpr std::size_t kFaultSaleCount = 3;
+  // The number of sales whose seats are listed during the faults. A gateway collects only a few
+  // pages at a time, so those of hundreds of sales would miss their deadline without a fault.
+  static constexpr std::size_t kListedSaleCount = 20;
+
+  void add_sale(const SalePlan& plan);
   void add_claims(const std::vector<Claim>& claims, Quantity max_quantity);
   void add_queries(const std::vector<Claim>& claims);
   void add_edits(const std::string& sale, SaleSettings settings);
+  void add_listing(Duration delay, const ListSeats& request);
   void add_sale_control(const std::string& sale);
   void add_requests_after_deletion(const std::string& sale);
 
@@ -50,6 +66,16 @@ class Workload {
   // Follows a reply with a seat or a position.
   void start_checkout(const SaleHistory& sale, const std::string& key);
   void continue_checkout(const LookUpKey& lookup, const ClaimState& state);
+
+  // In many_sales_workload.cpp.
+  void add_many_sales();
+  void add_short_sale();
+  // Follows a final reply. Deletes a closed short-lived sale, and adds its successor.
+  void continue_short_sale(const ControlSale& request, Status status);
+  // Sends one request to each of many sales at the same time, so that they share log entries.
+  void add_fan_out(int number);
+  // Returns true for about `sample_size` of many sales, and for each of a few.
+  [[nodiscard]] bool draw_sale_sample(std::size_t sample_size);
 
   void schedule_claim(Duration delay, const Claim& claim);
   void schedule_attempt(Duration delay, const Client& client);
@@ -66,7 +92,10 @@ class Workload {
   void submit_batch(const std::vector<Submitter>& requests);
 
   [[nodiscard]] GatewayHost* draw_gateway();
-  [[nodiscard]] Duration draw_time() { return draw_busy_time(random_, context_.scenario); }
+  [[nodiscard]] Duration draw_time() {
+    return short_lifetime_ ? random_.draw_duration(0ns, *short_lifetime_)
+                           : draw_busy_time(random_, context_.scenario);
+  }
   [[nodiscard]] Duration draw_backoff() { return 1ms + random_.draw_skewed_duration(1s); }
 
   Context& context_;
@@ -76,7 +105,12 @@ class Workload {
   Scheduler::Action handle_deletion_;
   // Callbacks refer to these, and so fit in a std::function without an allocation.
   std::deque<Client> clients_;
+  TrueTime client_end_time_{};
   TrueTime checkout_end_time_{};
+  // Set while add_sale schedules the requests of a short-lived sale.
+  std::optional<Duration> short_lifetime_;
+  // By name, whether the short-lived sale has a successor.
+  std::map<std::string, bool> short_sales_;
   std::map<std::pair<std::string, KeyAction>, std::vector<Submitter>> open_batches_;
   std::size_t unfinished_count_ = 0;
   std::size_t unfinished_operation_count_ = 0;
