@@ -70,6 +70,8 @@ struct AssignmentRun {
   std::uint64_t logged_return_count = 0;
   std::uint64_t first_assignment = 0;
   std::vector<Assignment> assignments;
+  // The root's time after these assignments, and not after the sale's close.
+  WallTime time = 0;
 };
 
 // What the root has logged of one shard's streams. A shard with less has lost commits.

@@ -87,6 +87,9 @@ struct Report {
 // Echoed by the root after a ReadIndex, behind every directory change that precedes it.
 struct Barrier {
   std::uint64_t number = 0;
+  // Set in the echo while the root compares its log with the other nodes' state. It then withholds
+  // blocks, and serves neither subscriptions nor admin requests.
+  bool is_root_checking = false;
 };
 
 // Describes the seats in a prefix of one ledger.

@@ -249,7 +249,8 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
   } else if (const auto* barrier = std::get_if<Barrier>(&message)) {
     confirmed_actions_.add_item([this, shard, link, echo = *barrier] {
       if (sessions_.has_session(shard, link)) {
-        sessions_.send_message(shard, echo);
+        sessions_.send_message(
+            shard, Barrier{echo.number, loss_detector_.is_checking() || !withheld_blocks_.empty()});
       }
     });
   } else if (const auto* returns = std::get_if<ReturnReport>(&message)) {

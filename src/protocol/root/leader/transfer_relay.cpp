@@ -77,6 +77,7 @@ TimePoint TransferRelay::flush(TimePoint now) {
       unpublished_sales_.get_deadline() == kNever) {
     return kNever;
   }
+  time_ = replica_.get_clock().estimate_time(now);
   if (!command_.reports.empty()) {
     replica_.propose_command(encode(RootCommand(std::exchange(command_, {}))));
     report_indexes_.clear();
@@ -121,9 +122,9 @@ void TransferRelay::send_run(SaleId sale_id, std::uint8_t shard,
   const auto find_assignment = [&](std::uint64_t index) {
     return streams.retained_assignments.begin() + static_cast<std::ptrdiff_t>(index - logged_count);
   };
-  sessions_.send_message(shard,
-                         AssignmentRun{sale_id, streams.returns.length, begin,
-                                       std::vector(find_assignment(begin), find_assignment(end))});
+  sessions_.send_message(
+      shard, AssignmentRun{sale_id, streams.returns.length, begin,
+                           std::vector(find_assignment(begin), find_assignment(end)), time_});
   sent = {streams.returns.length, end};
 }
 

@@ -52,6 +52,8 @@ class TransferRelay {
   ShardSessions& sessions_;
   // Of each shard's assignments.
   std::vector<SessionWindow> windows_;
+  // Of the current flush.
+  WallTime time_ = 0;
   TransferCommand command_;
   // The index of each stream's last report in command_.
   std::map<std::pair<SaleId, std::uint8_t>, std::size_t> report_indexes_;
