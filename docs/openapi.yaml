@@ -579,6 +579,10 @@ paths:
                       properties:
                         age_ms: {type: integer, format: int64}
                         durations_us: {type: array, items: {type: integer, format: int64}}
+                        sale: {type: string}
+                        seat: {type: integer}
+                        started_at_us: {type: integer, format: int64, description: Since the Unix epoch.}
+                        reply_order_us: {type: [integer, "null"], description: From the answer until its reply was written; null until then.}
         default: {$ref: "#/components/responses/Problem"}
 
   /metrics:

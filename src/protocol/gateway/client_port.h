@@ -31,6 +31,8 @@ struct Delivery {
   Quantity quantity = 0;
   std::uint8_t shard = 0;
   std::uint8_t claim_count = 1;
+  // From ClaimTracer::finish_claim.
+  std::uint16_t trace_number = 0;
 };
 
 // The fields from `quantity` to `delivery` are set if status is kGranted. With kWaitlisted, `seat`

@@ -226,7 +226,7 @@ void Gateway::submit_members(Origin origin, MemberMask members, const SaleRecord
   if (batch.action == KeyAction::kClaim) {
     visit_bits(members, [&](unsigned /*index*/) { origin.is_traced |= tracer_.sample_claim(); });
     if (origin.is_traced) {
-      tracer_.start_claim(origin, uplink_.get_next_trace_id(origin.lane));
+      tracer_.start_claim(origin, uplink_.get_next_trace_id(origin.lane), batch.sale);
     }
     submit_set([id = record.id, opening_count = record.opening_count](const BatchElement& element) {
       return ClaimRequest{id, element.quantity, element.key, opening_count};
@@ -274,6 +274,9 @@ void Gateway::submit_operation(RequestToken token, Operation operation, TimePoin
 
 void Gateway::report_delivery(const Delivery& delivery, bool is_written) {
   receipts_.add_delivery(delivery, is_written);
+  if (delivery.trace_number != 0 && is_written) {
+    tracer_.record_write(delivery.trace_number);
+  }
 }
 
 const SaleRecord* Gateway::find_sale(std::string_view name) const {
@@ -284,7 +287,7 @@ void Gateway::handle_answer(const Origin& origin, ByteView request, const Answer
   const GroupIndex group = get_lane_group(origin.lane);
   const LinkKey source = get_request_source(origin);
   if (origin.is_traced) {
-    tracer_.finish_claim(origin, false, tasks_.get_time());
+    tracer_.finish_claim(origin, 0, tasks_.get_time());
   }
   if (source == kClaimSource) {
     resubmit_claim(tasks_, origin.sequence, get_claim_start_time(origin, tasks_.get_time()), group,
@@ -308,7 +311,8 @@ void Gateway::handle_answer_set(const Origin& origin, MemberMask members, const 
   ClaimResult result = create_claim_result(group, answer);
   if (get_request_source(origin) == kClaimSource) {
     if (origin.is_traced && members % 2 != 0) {
-      tracer_.finish_claim(origin, answer.status == Status::kGranted, tasks_.get_time());
+      result.delivery.trace_number = tracer_.finish_claim(
+          origin, answer.status == Status::kGranted ? result.seat : 0, tasks_.get_time());
     }
     if (answer.status == Status::kOverloaded) {
       result.retry_after_ms = static_cast<std::uint16_t>(uplink_.estimate_wait(origin.lane) / 1ms);

@@ -1,6 +1,7 @@
 #include "protocol/tree/claim_tracer.h"
 
 #include <algorithm>
+#include <limits>
 #include <numeric>
 
 namespace tallytree {
@@ -8,6 +9,9 @@ namespace {
 
 // Bounds the work per frame. Further claims are not traced.
 constexpr std::size_t kMaxSpanCount = 256;
+constexpr Duration kExpiryCheckInterval = 100ms;
+// The numbers of logged traces go from 1 to this value, and then repeat.
+constexpr std::uint64_t kMaxTraceNumber = std::numeric_limits<std::uint16_t>::max();
 
 struct RoleStages {
   // Until the frame to the parent; its round trip; from then until the frame to the child.
@@ -32,8 +36,8 @@ std::uint32_t& get_duration(StageDurations& durations, ClaimStage stage) {
   return durations.at(static_cast<std::size_t>(stage));
 }
 
-bool is_same_request(const Origin& left, const Origin& right) {
-  return left.link == right.link && left.lane == right.lane && left.sequence == right.sequence;
+std::uint32_t clamp_duration(WallTime duration_us) {
+  return static_cast<std::uint32_t>(std::clamp<WallTime>(duration_us, 0, kRequestTimeout / 1us));
 }
 
 void check_trace_count(std::size_t count) {
@@ -44,57 +48,69 @@ void check_trace_count(std::size_t count) {
 
 }  // namespace
 
-void ClaimTracer::start_claim(const Origin& origin, TraceId id) {
+void ClaimTracer::start_claim(const Origin& origin, TraceId id, std::string_view sale) {
   const WallTime time = environment_.get_wall_time();
-  add_span(spans_, {origin, State::kQueued, id, 0, time, time});
+  add_span(spans_, {origin.link, origin.lane, origin.sequence},
+           {State::kQueued, id, 0, time, time, {}, std::string(sale)});
 }
 
-void ClaimTracer::finish_claim(const Origin& origin, bool is_granted, TimePoint now) {
-  const auto span = std::ranges::find_if(
-      spans_, [&origin](const Span& other) { return is_same_request(other.origin, origin); });
-  if (span == spans_.end()) {
+std::uint16_t ClaimTracer::finish_claim(const Origin& origin, SeatCount seat, TimePoint now) {
+  const auto entry = spans_.extract({origin.link, origin.lane, origin.sequence});
+  if (entry.empty() || seat == 0 || entry.mapped().state != State::kAnswered) {
+    return 0;
+  }
+  Span& span = entry.mapped();
+  end_stage(span, ClaimStage::kGatewayLink, State::kAnswered);
+  if (log_.recent_traces.size() == TraceLog::kMaxRecentCount) {
+    log_.recent_traces.pop_front();
+  }
+  log_.recent_traces.push_back({now, span.durations, std::move(span.sale), seat, span.start_time});
+  std::ranges::transform(log_.total_durations_us, span.durations, log_.total_durations_us.begin(),
+                         std::plus());
+  return static_cast<std::uint16_t>(1 + log_.total_count++ % kMaxTraceNumber);
+}
+
+void ClaimTracer::record_write(std::uint16_t trace_number) {
+  const std::uint64_t later_count = (log_.total_count - trace_number) % kMaxTraceNumber;
+  if (later_count >= log_.recent_traces.size()) {
     return;
   }
-  if (is_granted && span->state == State::kAnswered) {
-    end_stage(*span, ClaimStage::kGatewayLink, State::kAnswered);
-    if (log_.recent_traces.size() == TraceLog::kMaxRecentCount) {
-      log_.recent_traces.pop_front();
-    }
-    log_.recent_traces.push_back({now, span->durations});
-    ++log_.total_count;
-    std::ranges::transform(log_.total_durations_us, span->durations,
-                           log_.total_durations_us.begin(), std::plus());
+  TraceLog::Trace& trace = log_.recent_traces[log_.recent_traces.size() - 1 - later_count];
+  if (!trace.reply_order_us) {
+    trace.reply_order_us = clamp_duration(
+        environment_.get_wall_time() -
+        std::reduce(trace.durations.begin(), trace.durations.end(), trace.started_at));
   }
-  spans_.erase(span);
 }
 
 void ClaimTracer::receive_ids(LinkKey link, ByteView ids) {
+  const WallTime time = ids.empty() ? 0 : environment_.get_wall_time();
   std::size_t count = 0;
   for (Decoder decoder(ids); !decoder.is_empty(); check_trace_count(++count)) {
     const auto id = decoder.read<TraceId>();
-    const WallTime time = environment_.get_wall_time();
-    add_span(role_ == Role::kRoot ? spans_ : announced_spans_,
-             {.origin = {.link = link, .lane = id.lane, .sequence = id.sequence},
-              .start_time = time,
-              .stage_time = time});
+    add_span(role_ == Role::kRoot ? spans_ : announced_spans_, {link, id.lane, id.sequence},
+             {.start_time = time, .stage_time = time});
   }
 }
 
 ByteView ClaimTracer::take_replies(LinkKey link) {
   buffer_.clear();
-  std::erase_if(spans_, [&](Span& span) {
-    if (span.origin.link != link || span.state != State::kAnswered) {
-      return false;
+  for (auto entry = spans_.lower_bound({link, 0, 0});
+       entry != spans_.end() && std::get<0>(entry->first) == link;) {
+    auto& [key, span] = *entry;
+    if (span.state != State::kAnswered) {
+      ++entry;
+      continue;
     }
     end_stage(span, get_role_stages(role_).answer, State::kAnswered);
-    append_encoded(buffer_, TraceReply{{span.origin.lane, span.origin.sequence}, span.durations});
-    return true;
-  });
+    append_encoded(buffer_, TraceReply{{std::get<1>(key), std::get<2>(key)}, span.durations});
+    entry = spans_.erase(entry);
+  }
   return buffer_;
 }
 
 void ClaimTracer::record_proposal(raft::LogIndex last_index) {
-  for (Span& span : spans_) {
+  for (auto& [key, span] : spans_) {
     if (span.state == State::kStarted) {
       span.log_index = last_index;
       end_stage(span, role_ == Role::kRoot ? ClaimStage::kRootCommit : ClaimStage::kShardQueue,
@@ -107,7 +123,7 @@ void ClaimTracer::record_proposal(raft::LogIndex last_index) {
 }
 
 void ClaimTracer::record_commit(raft::LogIndex applied_index) {
-  for (Span& span : spans_) {
+  for (auto& [key, span] : spans_) {
     if ((span.state != State::kProposed && span.state != State::kBlockProposed) ||
         span.log_index > applied_index) {
       continue;
@@ -130,7 +146,7 @@ void ClaimTracer::discard_traces() {
 
 ByteView ClaimTracer::list_unsent_ids(GroupMask groups, LaneTable& lanes) {
   buffer_.clear();
-  for (Span& span : spans_) {
+  for (auto& [key, span] : spans_) {
     if ((groups & get_group_bit(get_lane_group(span.id.lane))) == 0) {
       continue;
     }
@@ -151,54 +167,59 @@ ByteView ClaimTracer::list_unsent_ids(GroupMask groups, LaneTable& lanes) {
 void ClaimTracer::receive_replies(ByteView replies) {
   if (role_ == Role::kGateway) {
     // The previous frame returned these traces without the answers that they describe.
-    std::erase_if(spans_, [](const Span& span) { return span.state == State::kAnswered; });
+    std::erase_if(spans_, [](const auto& entry) { return entry.second.state == State::kAnswered; });
   }
   std::size_t count = 0;
   for (Decoder decoder(replies); !decoder.is_empty(); check_trace_count(++count)) {
     const auto reply = decoder.read<TraceReply>();
-    const auto span = std::ranges::find_if(spans_, [&reply](const Span& other) {
-      return other.state == State::kSent && other.id == reply.id;
+    const auto entry = std::ranges::find_if(spans_, [&reply](const auto& other) {
+      return other.second.state == State::kSent && other.second.id == reply.id;
     });
-    if (span != spans_.end()) {
-      span->stage_time += std::reduce(reply.durations.begin(), reply.durations.end(), WallTime{0});
-      end_stage(*span, get_role_stages(role_).link,
+    if (entry != spans_.end()) {
+      Span& span = entry->second;
+      span.stage_time += std::reduce(reply.durations.begin(), reply.durations.end(), WallTime{0});
+      end_stage(span, get_role_stages(role_).link,
                 role_ == Role::kShard ? State::kBlockReceived : State::kAnswered);
-      std::ranges::transform(span->durations, reply.durations, span->durations.begin(),
-                             std::plus());
+      std::ranges::transform(span.durations, reply.durations, span.durations.begin(), std::plus());
     }
   }
 }
 
-void ClaimTracer::add_span(std::vector<Span>& spans, const Span& span) {
-  // A child repeats an id until it has sent the request.
-  std::erase_if(spans, [&span](const Span& other) {
-    return is_same_request(span.origin, other.origin) ||
-           std::abs(span.start_time - other.start_time) > kRequestTimeout / 1us;
-  });
-  if (spans.size() < kMaxSpanCount) {
-    spans.push_back(span);
+void ClaimTracer::add_span(SpanMap& spans, const SpanKey& key, Span span) {
+  const WallTime time = span.start_time;
+  if (std::abs(time - expiry_check_time_) >= kExpiryCheckInterval / 1us) {
+    expiry_check_time_ = time;
+    const auto is_expired = [time](const auto& entry) {
+      return std::abs(time - entry.second.start_time) > kRequestTimeout / 1us;
+    };
+    std::erase_if(announced_spans_, is_expired);
+    std::erase_if(spans_, is_expired);
+  }
+  if (spans.size() < kMaxSpanCount || spans.contains(key)) {
+    spans.insert_or_assign(key, std::move(span));
   }
 }
 
 void ClaimTracer::start_spans(const ReceivedRun& run, SequenceNumber first_sequence) {
-  std::erase_if(announced_spans_, [&](Span& span) {
-    const SequenceNumber offset = span.origin.sequence - run.origin.sequence;
-    if (span.origin.link != run.origin.link || span.origin.lane != run.origin.lane ||
-        offset >= run.count) {
-      return false;
-    }
-    span.id = {run.origin.lane, first_sequence + offset};
+  const Origin& origin = run.origin;
+  const SpanKey end_key = {origin.link, origin.lane, origin.sequence + run.count};
+  for (auto entry = announced_spans_.lower_bound({origin.link, origin.lane, origin.sequence});
+       entry != announced_spans_.end() && entry->first < end_key;) {
+    auto started = announced_spans_.extract(entry++);
+    Span& span = started.mapped();
+    span.id = {origin.lane, first_sequence + std::get<2>(started.key()) - origin.sequence};
     span.state = role_ == Role::kCombiner ? State::kQueued : State::kStarted;
-    add_span(spans_, span);
-    return true;
-  });
+    spans_.erase(started.key());
+    if (spans_.size() < kMaxSpanCount) {
+      spans_.insert(std::move(started));
+    }
+  }
 }
 
 void ClaimTracer::end_stage(Span& span, ClaimStage stage, State next_state) const {
   // The `now` of a call is that of its whole batch of events, and would hide the CPU time.
   const WallTime time = environment_.get_wall_time();
-  get_duration(span.durations, stage) += static_cast<std::uint32_t>(
-      std::clamp<WallTime>(time - span.stage_time, 0, kRequestTimeout / 1us));
+  get_duration(span.durations, stage) += clamp_duration(time - span.stage_time);
   span.stage_time = time;
   span.state = next_state;
 }

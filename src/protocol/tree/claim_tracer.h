@@ -1,6 +1,8 @@
 #pragma once
 
-#include <vector>
+#include <map>
+#include <string>
+#include <tuple>
 
 #include "protocol/tree/lane_table.h"
 #include "protocol/wire/claim_trace.h"
@@ -28,9 +30,12 @@ class ClaimTracer {
     return countdown_ == kSamplingPeriod;
   }
   // `id` is that of the next request of a lane.
-  void start_claim(const Origin& origin, TraceId id);
-  // Logs the trace if the claim was granted by the frame that returned the trace.
-  void finish_claim(const Origin& origin, bool is_granted, TimePoint now);
+  void start_claim(const Origin& origin, TraceId id, std::string_view sale);
+  // `seat` is 0 unless the claim was granted. If the frame with that grant has also returned the
+  // trace, logs it and returns a number for record_write. Otherwise returns 0.
+  std::uint16_t finish_claim(const Origin& origin, SeatCount seat, TimePoint now);
+  // The reply of the claim with this number, which is not 0, is written.
+  void record_write(std::uint16_t trace_number);
   [[nodiscard]] const TraceLog& get_log() const { return log_; }
 
   // Towards the children.
@@ -76,7 +81,6 @@ class ClaimTracer {
 
   // One claim's time at this node.
   struct Span {
-    Origin origin;
     State state = State::kStarted;
     // Towards the parent.
     TraceId id;
@@ -85,9 +89,15 @@ class ClaimTracer {
     // The start of the current stage.
     WallTime stage_time = 0;
     StageDurations durations{};
+    // Only at a gateway.
+    std::string sale;
   };
+  // By the link, lane and sequence number of the request's Origin.
+  using SpanKey = std::tuple<LinkKey, LaneIndex, SequenceNumber>;
+  using SpanMap = std::map<SpanKey, Span>;
 
-  void add_span(std::vector<Span>& spans, const Span& span);
+  // Replaces a span with the same key, because a child repeats an id until it has sent the request.
+  void add_span(SpanMap& spans, const SpanKey& key, Span span);
   void start_spans(const ReceivedRun& run, SequenceNumber first_sequence);
   // Adds the time since the start of the current stage to `stage`, and starts the next.
   void end_stage(Span& span, ClaimStage stage, State next_state) const;
@@ -96,9 +106,11 @@ class ClaimTracer {
   const Environment& environment_;
   std::uint32_t countdown_;
   SequenceNumber next_root_sequence_ = 0;
-  // Those whose request has not started, and the others. Both are in order of arrival.
-  std::vector<Span> announced_spans_;
-  std::vector<Span> spans_;
+  // Those whose request has not started, and the others.
+  SpanMap announced_spans_;
+  SpanMap spans_;
+  // When add_span last removed the expired spans.
+  WallTime expiry_check_time_ = 0;
   Bytes buffer_;
   TraceLog log_;
 };

@@ -5,6 +5,8 @@
 #include <array>
 #include <cstdint>
 #include <deque>
+#include <optional>
+#include <string>
 #include <string_view>
 
 #include "base/time.h"
@@ -58,6 +60,12 @@ struct TraceLog {
   struct Trace {
     TimePoint end_time;
     StageDurations durations{};
+    // With these, a client finds its own record of the claim.
+    std::string sale;
+    SeatCount seat = 0;
+    WallTime started_at = 0;
+    // From the answer's arrival until the reply was written, once it has been.
+    std::optional<std::uint32_t> reply_order_us;
   };
 
   // Oldest first.

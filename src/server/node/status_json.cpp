@@ -104,9 +104,13 @@ std::string format_traces_json(const TraceLog& log, TimePoint now) {
       fmt::format(R"({{"stages":["{}"],"traces":[)", fmt::join(kClaimStageNames, R"(",")"));
   const char* separator = "";
   for (const TraceLog::Trace& trace : log.recent_traces) {
-    fmt::format_to(std::back_inserter(text), R"({}{{"age_ms":{},"durations_us":[{}]}})",
-                   std::exchange(separator, ","), (now - trace.end_time) / 1ms,
-                   fmt::join(trace.durations, ","));
+    fmt::format_to(
+        std::back_inserter(text),
+        R"({}{{"age_ms":{},"durations_us":[{}],"sale":"{}","seat":{},"started_at_us":{},)"
+        R"("reply_order_us":{}}})",
+        std::exchange(separator, ","), (now - trace.end_time) / 1ms,
+        fmt::join(trace.durations, ","), trace.sale, trace.seat, trace.started_at,
+        trace.reply_order_us ? std::to_string(*trace.reply_order_us) : "null");
   }
   return text + "]}\n";
 }

@@ -38,7 +38,7 @@ class ClaimTracerTest : public testing::Test {
   // Sends the claim with sequence number 5 at the gateway and 102 at the combiner, and returns the
   // combiner's replies. Each step takes another power of two.
   Bytes trace_claim() {
-    gateway.tracer.start_claim(kClaim, {kLane, 5});
+    gateway.tracer.start_claim(kClaim, {kLane, 5}, "sale");
     Bytes bytes = pass_time(1, [&] { return gateway.list_ids(); });
     pass_time(2, [&] { combiner.tracer.receive_ids(kChildLink, bytes); });
     combiner.tracer.start_run({.origin = {.link = kChildLink, .lane = kLane}, .count = 3}, 50);
@@ -86,29 +86,54 @@ class ClaimTracerTest : public testing::Test {
 TEST_F(ClaimTracerTest, AttributesEachDurationToItsStageDespiteClockOffsets) {
   const Bytes replies = trace_claim();
   pass_time(16'384, [&] { gateway.tracer.receive_replies(replies); });
-  gateway.tracer.finish_claim(kClaim, true, {});
+  gateway.tracer.finish_claim(kClaim, 41, {});
   ASSERT_EQ(gateway.tracer.get_log().total_count, 1);
   EXPECT_THAT(gateway.tracer.get_log().recent_traces.front().durations,
               ElementsAre(1, 2 + 16'384, 4, 8 + 4096, 16, 32, 64, 128 + 1024, 256, 512,
                           32'768 + 2048, 8192));
 }
 
+TEST_F(ClaimTracerTest, MeasuresEachReplysWaitUntilItsFirstWrite) {
+  std::vector<std::uint16_t> numbers;
+  for (const SeatCount seat : {41U, 42U}) {
+    gateway.tracer.receive_replies(trace_claim());
+    numbers.push_back(gateway.tracer.finish_claim(kClaim, seat, {}));
+  }
+  const auto& traces = gateway.tracer.get_log().recent_traces;
+  pass_time(300, [&] { gateway.tracer.record_write(numbers[1]); });
+  EXPECT_EQ(traces[0].reply_order_us, std::nullopt);
+  pass_time(20, [&] { gateway.tracer.record_write(numbers[1]); });
+  gateway.tracer.record_write(numbers[0]);
+  EXPECT_EQ(traces[0].reply_order_us, traces[1].started_at - traces[0].started_at + 320);
+  EXPECT_EQ(traces[1].reply_order_us, 300);
+  EXPECT_EQ(std::pair(traces[1].sale, traces[1].seat), std::pair(std::string("sale"), 42U));
+}
+
+TEST_F(ClaimTracerTest, ReplacesExpiredSpansOfAFullTable) {
+  for (SequenceNumber sequence = 0; sequence < 300; ++sequence) {
+    combiner.tracer.receive_ids(kChildLink + 1, encode(TraceId{kLane, sequence}));
+  }
+  true_time += kRequestTimeout / 1us;
+  gateway.tracer.receive_replies(trace_claim());
+  EXPECT_NE(gateway.tracer.finish_claim(kClaim, 41, {}), 0);
+}
+
 TEST_F(ClaimTracerTest, DiscardsTheTraceOfARefusedClaim) {
   gateway.tracer.receive_replies(trace_claim());
-  gateway.tracer.finish_claim(kClaim, false, {});
+  gateway.tracer.finish_claim(kClaim, 0, {});
   EXPECT_EQ(gateway.tracer.get_log().total_count, 0);
 }
 
 TEST_F(ClaimTracerTest, DiscardsATraceThatReturnsBeforeItsAnswer) {
   gateway.tracer.receive_replies(trace_claim());
   gateway.tracer.receive_replies({});
-  gateway.tracer.finish_claim(kClaim, true, {});
+  gateway.tracer.finish_claim(kClaim, 41, {});
   EXPECT_EQ(gateway.tracer.get_log().total_count, 0);
 }
 
 TEST_F(ClaimTracerTest, RepeatsAnIdOnlyWhileItsRequestIsUnsent) {
   RequestLane& lane = gateway.lanes.get_or_create_lane(kLane);
-  gateway.tracer.start_claim(kClaim, {kLane, lane.get_next_sequence()});
+  gateway.tracer.start_claim(kClaim, {kLane, lane.get_next_sequence()}, "sale");
   lane.submit_request(kClaim, encode(Request(ClaimRequest{1, 1, "key"})), TimePoint(1s), {});
   const Bytes ids = encode(TraceId{kLane, 0});
   EXPECT_EQ(gateway.list_ids(), ids);
