@@ -370,6 +370,90 @@ paths:
         "200": {$ref: "#/components/responses/Batch"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/batch/claim:
+    post:
+      operationId: claimInSales
+      summary: Claims seats for each key in its own sale. Needs the client or admin role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [sales, keys]
+              properties:
+                sales: {$ref: "#/components/schemas/SaleNames"}
+                keys: {$ref: "#/components/schemas/Keys"}
+                quantities:
+                  description: One for each key. By default, all are 1.
+                  type: array
+                  items: {$ref: "#/components/schemas/Quantity"}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batch/confirm:
+    post:
+      operationId: confirmInSales
+      summary: Confirms each key's hold or offer in its own sale. Needs the client or admin role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [sales, keys, expires_at]
+              properties:
+                sales: {$ref: "#/components/schemas/SaleNames"}
+                keys: {$ref: "#/components/schemas/Keys"}
+                expires_at:
+                  description: For each key, that of its hold or offer.
+                  type: array
+                  items: {type: string, format: date-time}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batch/release:
+    post:
+      operationId: releaseInSales
+      summary: Releases each key's seats or position in its own sale. Needs the client or admin role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [sales, keys]
+              properties:
+                sales: {$ref: "#/components/schemas/SaleNames"}
+                keys: {$ref: "#/components/schemas/Keys"}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/batch/lookup:
+    post:
+      operationId: lookUpInSales
+      summary: Looks up each key in its own sale. Needs the client, auditor or admin role.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [sales, keys]
+              properties:
+                sales: {$ref: "#/components/schemas/SaleNames"}
+                keys: {$ref: "#/components/schemas/Keys"}
+      responses:
+        "200": {$ref: "#/components/responses/Batch"}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/sales/{sale}/seats:
     parameters: [{$ref: "#/components/parameters/sale"}]
     get:
@@ -662,9 +746,9 @@ components:
         application/json:
           schema:
             type: object
-            required: [sale, results, outcomes]
+            required: [results, outcomes]
             properties:
-              sale: {$ref: "#/components/schemas/SaleName"}
+              sale: {$ref: "#/components/schemas/SaleName", description: Present if the path names the sale.}
               results:
                 description: For each key, an index into outcomes, and after a success its first seat or position.
                 type: array
@@ -695,6 +779,7 @@ components:
   schemas:
     SaleName: {type: string, pattern: "^[A-Za-z0-9._:-]{1,64}$", not: {enum: [".", ".."]}}
     Key: {type: string, pattern: "^[ -~]{1,255}$", not: {enum: [".", ".."]}}
+    SaleNames: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/SaleName"}, description: One for each key.}
     Keys: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}
     Outcome:
       description: The fields of the single request's reply, without sale, seat and position.

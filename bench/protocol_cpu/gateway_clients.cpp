@@ -51,13 +51,13 @@ void GatewayClients::run_step() {
 void GatewayClients::submit_requests() {
   std::string_view keys = keys_;
   for (const KeyRequest& request : requests_) {
-    const BatchElement element{.key = keys.substr(0, state_.key_size),
+    const BatchElement element{.sale = state_.sale_names[request.claim.sale_index],
+                               .key = keys.substr(0, state_.key_size),
                                .quantity = request.claim.quantity,
                                .expires_at = request.expires_at};
     keys.remove_prefix(state_.key_size);
-    gateway_.submit_batch(
-        std::bit_cast<RequestToken>(request.claim),
-        {request.action, state_.sale_names[request.claim.sale_index], {&element, 1}}, now_);
+    gateway_.submit_batch(std::bit_cast<RequestToken>(request.claim),
+                          {request.action, {&element, 1}}, now_);
   }
   for (const std::size_t sale_index : reads_) {
     gateway_.submit_operation(0, ReadSale{state_.sale_names[sale_index]}, now_);

@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "protocol/tree/message_budget.h"
+#include "protocol/wire/packed_list.h"
 
 namespace tallytree::experiments {
 namespace {
@@ -65,7 +66,9 @@ void OwnerNode::handle_run(const ReceivedRun& run, TimePoint /*now*/) {
 bool OwnerNode::is_own_term(raft::Term term) const { return leader_ && leader_->term == term; }
 
 void OwnerNode::handle_applied_answer(const Answer& answer) {
-  get_combiners().send_answer(leader_->origins.front(), answer);
+  if (const std::optional<Origin>& origin = leader_->origins.front()) {
+    get_combiners().send_answer(*origin, answer);
+  }
   leader_->origins.pop_front();
 }
 
@@ -97,17 +100,22 @@ void OwnerNode::serve_request(const Origin& origin, const ClaimRequest& claim) {
   leader_->origins.push_back(origin);
 }
 
-void OwnerNode::serve_request(const Origin& origin, const WrittenReceipt& receipt) {
-  if (find_sale(origin, receipt.sale_id) == nullptr) {
-    return;
+void OwnerNode::serve_request(const Origin& origin, const ReceiptBatch& batch) {
+  const std::vector<WrittenReceipt> receipts = unpack_list<WrittenReceipt>(batch.receipts);
+  if (receipts.empty()) {
+    throw DecodeError("receipt batch is empty");
   }
-  // Only a deposed leader can lack these indexes; the gateway then tries again.
-  if (std::uint64_t{receipt.range.first_index.get_value()} + receipt.range.count >
-      state_.get_ledger(receipt.sale_id).get_allocated_length().get_value()) {
-    get_combiners().send_answer(origin, {Status::kUnavailable});
-    return;
+  for (const WrittenReceipt& receipt : receipts) {
+    if (find_sale(origin, receipt.sale_id) == nullptr) {
+      return;
+    }
+    // Only a deposed leader can lack these indexes; the gateway then tries again.
+    if (std::uint64_t{receipt.range.first_index.get_value()} + receipt.range.count >
+        state_.get_ledger(receipt.sale_id).get_allocated_length().get_value()) {
+      return get_combiners().send_answer(origin, {Status::kUnavailable});
+    }
+    append_operation(&receipt == &receipts.back() ? std::optional(origin) : std::nullopt, receipt);
   }
-  append_operation(origin, receipt);
 }
 
 // The seats stay unconfirmed: the owner declares no gaps.
@@ -165,7 +173,7 @@ void OwnerNode::answer_after_read(const Origin& origin, std::function<Bytes()> c
 }
 
 template <class Operation>
-void OwnerNode::append_operation(const Origin& origin, const Operation& operation) {
+void OwnerNode::append_operation(const std::optional<Origin>& origin, const Operation& operation) {
   append_counted_claims();
   append_alternative<OwnerOperation>(leader_->operations, operation);
   leader_->origins.push_back(origin);

@@ -37,7 +37,8 @@ class OwnerNode final : private boost::base_from_member<OwnerState, 0>,
     bool has_urgent_operation = false;
     TimePoint proposal_deadline = kNever;
     // One for each answer that the proposed operations will give.
-    std::deque<Origin> origins;
+    // Of a ReceiptBatch, only the last receipt has an origin.
+    std::deque<std::optional<Origin>> origins;
   };
 
   void change_leadership(std::optional<raft::Term> term, TimePoint now) override;
@@ -48,7 +49,7 @@ class OwnerNode final : private boost::base_from_member<OwnerState, 0>,
   void handle_applied_answer(const Answer& answer) override;
 
   void serve_request(const Origin& origin, const ClaimRequest& claim);
-  void serve_request(const Origin& origin, const WrittenReceipt& receipt);
+  void serve_request(const Origin& origin, const ReceiptBatch& batch);
   void serve_request(const Origin& origin, const UndeliveredReceipt& receipt);
   void serve_request(const Origin& origin, const CreateRequest& request);
   void serve_request(const Origin& origin, const SyncRequest& request);
@@ -64,7 +65,7 @@ class OwnerNode final : private boost::base_from_member<OwnerState, 0>,
   [[nodiscard]] const SaleRecord* find_sale(const Origin& origin, SaleId sale_id);
   void answer_after_read(const Origin& origin, std::function<Bytes()> create_body);
   template <class Operation>
-  void append_operation(const Origin& origin, const Operation& operation);
+  void append_operation(const std::optional<Origin>& origin, const Operation& operation);
   void append_counted_claims();
   [[nodiscard]] TimePoint propose_entry(TimePoint now);
 

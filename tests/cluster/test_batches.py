@@ -9,9 +9,13 @@ from local_cluster import wait_until
 
 
 def send_batch(cluster, sale, action, keys, **fields):
-    """Returns each key's outcome, with its seat or position as first_number."""
-    response = cluster.send_request("POST", f"/v1/sales/{sale}/batch/{action}",
-                                    {"keys": keys, **fields}, token="client")
+    """Returns each key's outcome, with its seat or position as first_number.
+
+    If `sale` is None, the field `sales` names one for each key.
+    """
+    prefix = "/v1" if sale is None else f"/v1/sales/{sale}"
+    response = cluster.send_request("POST", f"{prefix}/batch/{action}", {"keys": keys, **fields},
+                                    token="client")
     assert response.status == 200, response.body
     assert len(response.body["results"]) == len(keys)
     return [{**response.body["outcomes"][index], "first_number": number[0] if number else None}
@@ -51,6 +55,39 @@ def test_batch_with_duplicate_keys_sells_out_in_the_middle(shared_cluster):
 def test_every_key_of_a_batch_for_an_unknown_sale_is_refused(shared_cluster, action):
     outcomes = retry_batch(shared_cluster, "no-such-sale", action, ["a", "b", "a"])
     assert [outcome["code"] for outcome in outcomes] == ["unknown_sale"] * 3
+
+
+def test_largest_batch_of_several_sales_matches_their_ledgers(shared_cluster):
+    names = [shared_cluster.create_sale(capacity) for capacity in (100, 250, 1000)]
+    sales = [[*names, "no-such-sale"][index % 4] for index in range(1000)]
+    keys = [f"key-{index // 4}" for index in range(1000)]
+    outcomes = retry_batch(shared_cluster, None, "claim", keys, sales=sales)
+    seats = {sale: shared_cluster.export_seats(sale) for sale in names}
+    assert [len(seats[sale]) for sale in names] == [100, 250, 250]
+    assert [(outcome["code"], outcome["first_number"]) for outcome in outcomes] == [
+        ("unknown_sale", None) if sale not in seats else
+        ("granted" if key in seats[sale] else "sold_out", seats[sale].get(key))
+        for sale, key in zip(sales, keys)]
+
+
+def test_batches_mix_sales_with_and_without_holds(shared_cluster):
+    held = shared_cluster.create_sale(5, max_quantity=2, hold_seconds=3600, waitlist_capacity=0)
+    plain = shared_cluster.create_sale(5)
+    connection = connect_redis(shared_cluster)
+    [_, quantity, expires_at], plain_grant, refusal = retry_command(
+        connection, "SALES.MCLAIM", held, "a", 2, plain, "a", 1, plain, "b", 2)
+    assert (quantity, plain_grant, refusal[:3]) == (2, [1, 1], "ERR")
+    batch = {"keys": ["a", "a"], "sales": [held, plain]}
+    confirmations = retry_batch(shared_cluster, None, "confirm", **batch,
+                                expires_at=[expires_at] * 2)
+    assert [outcome["code"] for outcome in confirmations] == ["ok", "no_holds"]
+    lookups = retry_batch(shared_cluster, None, "lookup", **batch)
+    assert [(outcome.get("status"), outcome["quantity"]) for outcome in lookups] == [
+        ("confirmed", 2), (None, 1)]
+    assert retry_command(connection, "SALES.MLOOKUP", held, "a", plain, "a") == [
+        connection.execute_command("SALE.LOOKUP", sale, "a") for sale in (held, plain)]
+    releases = retry_command(connection, "SALES.MRELEASE", held, "a", plain, "a")
+    assert [reply.split()[0] for reply in releases] == ["CONFIRMED", "ERR"]
 
 
 def test_http_batches_confirm_release_and_look_up(shared_cluster):

@@ -88,6 +88,10 @@ def test_every_documented_response_occurs_and_matches_its_schema(shared_cluster)
     for operation_id in ("claimBatch", "releaseBatch", "lookUpBatch"):
         call(operation_id, "holds", body=keys)
     call("confirmBatch", "holds", body={**keys, "expires_at": [hold["expires_at"]] * 3})
+    elements = {**keys, "sales": ["holds", "missing", "holds"]}
+    for operation_id in ("claimInSales", "releaseInSales", "lookUpInSales"):
+        call(operation_id, body=elements)
+    call("confirmInSales", body={**elements, "expires_at": [hold["expires_at"]] * 3})
     call("createSale", "batch", body={"capacity": 1, "hold_seconds": 3600, "waitlist_capacity": 1})
     call("claimBatch", "batch", body={**keys, "quantities": [1, 1, 1]})
 

@@ -148,19 +148,20 @@ void ScriptedNode::submit_request(std::uint8_t request_index) {
   using Batch = std::pair<KeyAction, std::vector<BatchElement>>;
   static const std::array<std::variant<Batch, Operation>, kClientRequestCount> kRequests = {
       CreateSale{"s", {.capacity = 6, .max_quantity = 2}, "admin"},
-      Batch{KeyAction::kClaim, {{"a"}}}, Batch{KeyAction::kClaim, {{"b", 2}}},
-      Batch{KeyAction::kClaim, {{"a"}, {"a", 2}, {"f", 3}}}, ReadSale{"s"},
-      ControlSale{"s", SaleAction::kPause, "admin"}, ControlSale{"s", SaleAction::kResume, "admin"},
-      Batch{KeyAction::kLookUp, {{"a"}, {"b"}, {"f"}}}, VoidKey{"s", "b", "admin"},
+      Batch{KeyAction::kClaim, {{"s", "a"}}}, Batch{KeyAction::kClaim, {{"s", "b", 2}}},
+      Batch{KeyAction::kClaim, {{"s", "a"}, {"s", "a", 2}, {"s", "f", 3}, {"unknown", "a"}}},
+      ReadSale{"s"}, ControlSale{"s", SaleAction::kPause, "admin"},
+      ControlSale{"s", SaleAction::kResume, "admin"},
+      Batch{KeyAction::kLookUp, {{"s", "a"}, {"s", "b"}, {"s", "f"}}}, VoidKey{"s", "b", "admin"},
       // The sale sells out in this batch.
-      Batch{KeyAction::kClaim, {{"c", 2}, {"d", 2}, {"e", 2}}},
-      Batch{KeyAction::kConfirm, {{"a"}, {"c"}}}, Batch{KeyAction::kClaim, {{"e", 1}}},
-      ListSeats{"s", 0, 10, false}, ListSales{}, ResolveSale{"unknown"},
-      ControlSale{"s", SaleAction::kDelete, "admin"}};
+      Batch{KeyAction::kClaim, {{"s", "c", 2}, {"s", "d", 2}, {"s", "e", 2}}},
+      Batch{KeyAction::kConfirm, {{"s", "a"}, {"s", "c"}}},
+      Batch{KeyAction::kClaim, {{"s", "e", 1}}}, ListSeats{"s", 0, 10, false}, ListSales{},
+      ResolveSale{"unknown"}, ControlSale{"s", SaleAction::kDelete, "admin"}};
   const RequestToken token = is_completed_.size();
   if (const auto* batch = std::get_if<Batch>(&kRequests[request_index])) {
     is_completed_.resize(token + batch->second.size());
-    gateway->submit_batch(token, {batch->first, "s", batch->second}, now_);
+    gateway->submit_batch(token, {batch->first, batch->second}, now_);
   } else {
     is_completed_.push_back(false);
     gateway->submit_operation(token, std::get<Operation>(kRequests[request_index]), now_);

@@ -154,17 +154,17 @@ void GatewayHost::submit_claim(const Claim& claim, ClaimCallback callback,
       Request{get_active_time(), checker_.begin_claim(claim), std::move(callback),
               open_batch_ ? open_batch_->connection : std::move(connection)});
   add_input_cost(get_context().scenario.cpu_costs.gateway_claim);
-  submit_element(KeyAction::kClaim, claim.sale, {claim.key, claim.quantity});
+  submit_element(KeyAction::kClaim, {claim.sale, claim.key, claim.quantity});
   request_flush();
 }
 
-void GatewayHost::submit_element(KeyAction action, std::string_view sale, BatchElement element) {
+void GatewayHost::submit_element(KeyAction action, BatchElement element) {
   if (!open_batch_) {
-    port_->submit_batch(last_token_, {action, sale, {&element, 1}}, get_local_time());
+    port_->submit_batch(last_token_, {action, {&element, 1}}, get_local_time());
     return;
   }
   open_batch_->action = action;
-  open_batch_->sale = sale;
+  element.sale = *open_batch_->sales.emplace(element.sale).first;
   element.key = open_batch_->keys.emplace_back(element.key);
   open_batch_->elements.push_back(element);
 }
@@ -176,6 +176,9 @@ void GatewayHost::submit_as_batch(const std::function<void()>& submit_requests) 
   submit_requests();
   if (std::set(batch.keys.begin(), batch.keys.end()).size() < batch.keys.size()) {
     context.statistics.record_event("batch.duplicate");
+  }
+  if (batch.sales.size() > 1) {
+    context.statistics.record_event("batch.many_sales");
   }
   if (batch.keys.size() > kMaxRequestRunCount) {
     context.statistics.record_event("batch.large");
@@ -193,7 +196,7 @@ void GatewayHost::submit_as_batch(const std::function<void()>& submit_requests) 
                   expire_requests(first_token, last_token);
                 });
   }
-  port_->submit_batch(first_token, {batch.action, batch.sale, batch.elements}, get_local_time());
+  port_->submit_batch(first_token, {batch.action, batch.elements}, get_local_time());
   open_batch_.reset();
   request_flush();
 }
@@ -225,10 +228,10 @@ void GatewayHost::submit_operation(const Operation& operation, OperationCallback
                   checker_.begin_operation(operation), operation, std::move(callback),
                   find_changed_sale(operation) == nullptr ? 0 : get_context().sum_terms()})});
   if (const auto* lookup = std::get_if<LookUpKey>(&operation)) {
-    submit_element(KeyAction::kLookUp, lookup->sale, {lookup->key});
+    submit_element(KeyAction::kLookUp, {lookup->sale, lookup->key});
   } else if (const auto* change = std::get_if<ChangeHold>(&operation)) {
-    submit_element(get_key_action(*change), change->sale,
-                   {.key = change->key, .expires_at = change->expires_at});
+    submit_element(get_key_action(*change),
+                   {.sale = change->sale, .key = change->key, .expires_at = change->expires_at});
   } else if (const auto* page = std::get_if<ListSeats>(&operation);
              page != nullptr && page->after > 0 && !page->is_waitlist) {
     ListSeats request = *page;

@@ -91,8 +91,8 @@ class GatewayHost : public NodeHost, public ClientHandler {
   };
   struct OpenBatch {
     KeyAction action = KeyAction::kClaim;
-    std::string sale;
     // The elements refer to these.
+    std::set<std::string, std::less<>> sales;
     std::deque<std::string> keys;
     std::vector<BatchElement> elements;
     std::shared_ptr<ClientConnection> connection = std::make_shared<ClientConnection>();
@@ -116,7 +116,7 @@ class GatewayHost : public NodeHost, public ClientHandler {
   // Returns the index in pending_requests_. Throws Violation if the request has completed.
   [[nodiscard]] std::size_t get_request_index(RequestToken token) const;
   [[nodiscard]] Request take_request(RequestToken token, Status status);
-  void submit_element(KeyAction action, std::string_view sale, BatchElement element);
+  void submit_element(KeyAction action, BatchElement element);
   // Answers the pending ones of these requests with kUnavailable, like the timeout of a batch.
   void expire_requests(RequestToken first_token, RequestToken last_token);
   void finish_write(RequestToken token, const Delivery& delivery);

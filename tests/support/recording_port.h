@@ -27,8 +27,8 @@ struct RecordingPort : ClientPort {
 
   // Records an element that is not a claim as its equivalent operation.
   void submit_batch(RequestToken token, const KeyBatch& batch, TimePoint /*now*/) override {
-    const std::string sale(batch.sale);
     for (const BatchElement& element : batch.elements) {
+      const std::string sale(element.sale);
       const std::string key(element.key);
       if (batch.action == KeyAction::kClaim) {
         claims.push_back({token++, sale, key, element.quantity});

@@ -72,6 +72,7 @@ inline constexpr std::size_t kMaxBatchSize = 1000;
 enum class KeyAction : std::uint8_t { kClaim, kConfirm, kRelease, kLookUp };
 
 struct BatchElement {
+  std::string_view sale;
   std::string_view key;
   // With kClaim.
   Quantity quantity = 1;
@@ -79,10 +80,9 @@ struct BatchElement {
   WallTime expires_at = 0;
 };
 
-// 1 to kMaxBatchSize independent requests. A single request is a batch of one.
+// 1 to kMaxBatchSize independent requests for any sales. A single request is a batch of one.
 struct KeyBatch {
   KeyAction action = KeyAction::kClaim;
-  std::string_view sale;
   std::span<const BatchElement> elements;
   // Whether the client used a batch request, and not the form for a single key. Only a single
   // request waits for a shard with an outage.
@@ -218,8 +218,8 @@ class ClientPort {
                             TimePoint start_time) = 0;
   void submit_claim(RequestToken token, std::string_view sale, std::string_view key,
                     Quantity quantity, TimePoint start_time) {
-    const BatchElement element{key, quantity};
-    submit_batch(token, {KeyAction::kClaim, sale, {&element, 1}}, start_time);
+    const BatchElement element{sale, key, quantity};
+    submit_batch(token, {KeyAction::kClaim, {&element, 1}}, start_time);
   }
   // Returns true if a claim for `quantity` seats of `sale` would get kOverloaded whatever its key.
   // Then `claim_count` such claims count as received and refused, and the caller answers them.

@@ -5,11 +5,30 @@
 #include <bit>
 #include <functional>
 
+#include "protocol/gateway/element_groups.h"
 #include "protocol/gateway/lane_selection.h"
 #include "protocol/gateway/request_source.h"
 #include "protocol/wire/key_hasher.h"
 
 namespace tallytree {
+namespace {
+
+// Sets records[N] to the record of elements[N].sale. Returns the elements that have one.
+ElementMask find_records(const SaleDirectory& directory, std::span<const BatchElement> elements,
+                         std::span<const SaleRecord*> records) {
+  ElementMask known_elements = 0;
+  for (unsigned index = 0; index < elements.size(); ++index) {
+    const std::string_view sale = elements[index].sale;
+    // The elements of a batch for one sale share the name's address.
+    const bool is_repeated = index > 0 && sale.data() == elements[index - 1].sale.data() &&
+                             sale.size() == elements[index - 1].sale.size();
+    records[index] = is_repeated ? records[index - 1] : directory.find_by_name(sale);
+    known_elements |= records[index] != nullptr ? create_mask(index, 1) : 0;
+  }
+  return known_elements;
+}
+
+}  // namespace
 
 Gateway::Gateway(const TreeConfig& config, Environment& environment,
                  const FilterLimits& filter_limits)
@@ -52,7 +71,6 @@ void Gateway::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
 }
 
 TimePoint Gateway::flush(TimePoint now) {
-  route_buffered_claims();
   tasks_.advance_time(now);
   if (!is_draining_) {
     filters_.flush(now);
@@ -78,7 +96,7 @@ void Gateway::update_evidence(TimePoint now) {
 void Gateway::begin_drain(TimePoint /*now*/) { is_draining_ = true; }
 
 bool Gateway::is_drained() const {
-  return is_draining_ && buffered_claims_.is_empty() && tasks_.is_idle() && receipts_.is_empty() &&
+  return is_draining_ && tasks_.is_idle() && receipts_.is_empty() &&
          uplink_.count_pending_requests() == 0;
 }
 
@@ -93,16 +111,12 @@ NodeStatus Gateway::get_status() const {
 }
 
 void Gateway::submit_batch(RequestToken first_token, const KeyBatch& batch, TimePoint start_time) {
-  const std::size_t claim_count = batch.action == KeyAction::kClaim ? batch.elements.size() : 0;
-  claims_received_ += claim_count;
-  const BatchElement& first = batch.elements.front();
-  // A buffered claim is routed as a single request.
-  if (claim_count != 1 || (batch.is_list && outages_.get_failed_groups() != 0) ||
-      !buffered_claims_.try_add_claim(
-          {first_token, batch.sale, first.key, first.quantity, start_time})) {
-    route_batch(first_token, batch, start_time);
-  } else if (buffered_claims_.is_full()) {
-    route_buffered_claims();
+  claims_received_ += batch.action == KeyAction::kClaim ? batch.elements.size() : 0;
+  for (std::size_t offset = 0; offset < batch.elements.size(); offset += kMaxRequestRunCount) {
+    const std::size_t count = std::min(kMaxRequestRunCount, batch.elements.size() - offset);
+    route_elements(first_token + offset,
+                   {batch.action, batch.elements.subspan(offset, count), batch.is_list},
+                   start_time);
   }
 }
 
@@ -121,85 +135,63 @@ bool Gateway::try_refuse_claim(std::string_view sale, Quantity quantity, std::si
   return true;
 }
 
-void Gateway::route_buffered_claims() {
-  buffered_claims_.drain_claims(uplink_.get_directory(), [this](const ClientClaim& claim) {
-    const BatchElement element{claim.key, claim.quantity};
-    route_batch(claim.token, {KeyAction::kClaim, claim.sale, {&element, 1}}, claim.arrival_time);
+void Gateway::route_elements(RequestToken token, const KeyBatch& batch, TimePoint start_time) {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): find_records sets the used ones.
+  std::array<const SaleRecord*, kMaxRequestRunCount> records;
+  const ElementMask known_elements = find_records(uplink_.get_directory(), batch.elements, records);
+  if (const ElementMask unknown_elements = create_mask(0, batch.elements.size()) ^ known_elements) {
+    start_unresolved_batch(tasks_, token, unknown_elements, start_time, batch);
+  }
+  boost::container::static_vector<HashedKey, kMaxRequestRunCount> keys;
+  visit_bits(known_elements, [&](unsigned index) {
+    keys.push_back({&records[index]->hash_key, batch.elements[index].key});
   });
-}
+  hash_claim_keys({keys.data(), keys.size()});
 
-void Gateway::route_batch(RequestToken token, const KeyBatch& batch, TimePoint start_time) {
-  const SaleRecord* record = find_sale(batch.sale);
-  if (record == nullptr) {
-    start_unresolved_batch(tasks_, token, start_time, batch);
-    return;
-  }
-  if (record->state == SaleState::kDeleted && batch.action != KeyAction::kClaim) {
-    for (std::size_t index = 0; index < batch.elements.size(); ++index) {
-      client_handler_->complete_operation(token + index, {Status::kUnknownSale});
-    }
-    return;
-  }
+  const bool is_claim = batch.action == KeyAction::kClaim;
   // A shard with an outage would delay the other shards' results for the batch's whole timeout.
   // Batches of one key would take all of a client's connections.
   const GroupMask skipped_groups = batch.is_list ? outages_.get_failed_groups() : 0;
-  for (std::size_t offset = 0; offset < batch.elements.size(); offset += kMaxRequestRunCount) {
-    const std::size_t count = std::min(kMaxRequestRunCount, batch.elements.size() - offset);
-    route_elements(token + offset, *record,
-                   {batch.action, batch.sale, batch.elements.subspan(offset, count)},
-                   skipped_groups, start_time);
+  ElementGroups<Status> refusals;
+  ElementGroups<LaneIndex> lanes;
+  const HashedKey* next_key = keys.data();
+  visit_bits(known_elements, [&](unsigned index) {
+    const SaleRecord& record = *records[index];
+    const std::uint64_t key_hash = next_key++->key_hash;
+    const GroupIndex group = get_shard_group(select_shard(key_hash, record.shard_count));
+    if (record.state == SaleState::kDeleted) {
+      refusals.add_element(Status::kUnknownSale, index);
+    } else if (const auto refusal =
+                   is_claim ? find_local_refusal(record, batch.elements[index].quantity, key_hash)
+                            : std::nullopt) {
+      refusals.add_element(*refusal, index);
+    } else if ((skipped_groups & get_group_bit(group)) != 0) {
+      refusals.add_element(Status::kUnavailable, index);
+    } else {
+      lanes.add_element(select_key_lane(group, batch.action, &record), index);
+    }
+  });
+  for (const auto& [status, elements] : refusals.get_groups()) {
+    refuse_elements(token, elements, batch.action, status);
+  }
+  for (const auto& [lane, members] : lanes.get_groups()) {
+    const unsigned first = std::countr_zero(members);
+    const Origin origin{
+        .link = create_claim_link(start_time) + (is_claim ? kClaimSource : kOperationSource),
+        .lane = lane,
+        .sequence = token + first};
+    submit_members(origin, members >> first, std::span(records).subspan(first),
+                   {batch.action, batch.elements.subspan(first)}, start_time);
   }
 }
 
-void Gateway::route_elements(RequestToken token, const SaleRecord& record, const KeyBatch& batch,
-                             GroupMask skipped_groups, TimePoint start_time) {
-  boost::container::static_vector<HashedKey, kMaxRequestRunCount> keys;
-  for (const BatchElement& element : batch.elements) {
-    keys.push_back({&record.hash_key, element.key});
+void Gateway::refuse_elements(RequestToken token, ElementMask elements, KeyAction action,
+                              Status status) {
+  if (action == KeyAction::kClaim) {
+    return client_handler_->complete_claims(token, elements, {.status = status});
   }
-  hash_claim_keys({keys.data(), keys.size()});
-  const bool is_claim = batch.action == KeyAction::kClaim;
-  boost::container::static_vector<MemberMask, kMaxShardCount> members(record.shard_count);
-  ElementMask refused_elements = 0;
-  Status refused_status = Status::kUnavailable;
-  const auto complete_refused = [&] {
-    if (refused_elements != 0) {
-      client_handler_->complete_claims(token, std::exchange(refused_elements, 0),
-                                       {.status = refused_status});
-    }
-  };
-  std::uint64_t used_shards = 0;
-  for (unsigned index = 0; index < keys.size(); ++index) {
-    const std::uint64_t key_hash = keys[index].key_hash;
-    if (const auto refusal =
-            is_claim ? find_local_refusal(record, batch.elements[index].quantity, key_hash)
-                     : std::nullopt) {
-      if (*refusal != refused_status) {
-        complete_refused();
-      }
-      refused_status = *refusal;
-      refused_elements |= create_mask(index, 1);
-    } else {
-      const std::uint8_t shard = select_shard(key_hash, record.shard_count);
-      members[shard] |= create_mask(index, 1);
-      used_shards |= create_mask(shard, 1);
-    }
-  }
-  complete_refused();
-  visit_bits(used_shards, [&](unsigned shard) {
-    const unsigned first = std::countr_zero(members[shard]);
-    const GroupIndex group = get_shard_group(static_cast<std::uint8_t>(shard));
-    const Origin origin{
-        .link = create_claim_link(start_time) + (is_claim ? kClaimSource : kOperationSource),
-        .lane = select_key_lane(group, batch.action, &record),
-        .sequence = token + first};
-    if ((skipped_groups & get_group_bit(group)) != 0) {
-      handle_answer_set(origin, members[shard] >> first, {Status::kUnavailable});
-    } else {
-      submit_members(origin, members[shard] >> first, record,
-                     {batch.action, batch.sale, batch.elements.subspan(first)}, start_time);
-    }
-  });
+  visit_bits(elements,
+             [&](unsigned index) { client_handler_->complete_operation(token + index, {status}); });
 }
 
 std::optional<Status> Gateway::find_local_refusal(const SaleRecord& record, Quantity quantity,
@@ -216,11 +208,13 @@ std::optional<Status> Gateway::find_local_refusal(const SaleRecord& record, Quan
              : std::nullopt;
 }
 
-void Gateway::submit_members(Origin origin, MemberMask members, const SaleRecord& record,
-                             const KeyBatch& batch, TimePoint start_time) {
+void Gateway::submit_members(Origin origin, MemberMask members,
+                             std::span<const SaleRecord* const> records, const KeyBatch& batch,
+                             TimePoint start_time) {
   const auto submit_set = [&](const auto& create_request) {
     uplink_.submit_set(
-        origin, members, [&](unsigned index) { return create_request(batch.elements[index]); },
+        origin, members,
+        [&](unsigned index) { return create_request(*records[index], batch.elements[index]); },
         start_time);
   };
   if (batch.action == KeyAction::kClaim) {
@@ -228,21 +222,22 @@ void Gateway::submit_members(Origin origin, MemberMask members, const SaleRecord
     if (origin.is_traced) {
       tracer_.start_claim(origin, uplink_.get_next_trace_id(origin.lane), batch.sale);
     }
-    submit_set([id = record.id, opening_count = record.opening_count](const BatchElement& element) {
-      return ClaimRequest{id, element.quantity, element.key, opening_count};
+    submit_set([](const SaleRecord& record, const BatchElement& element) {
+      return ClaimRequest{record.id, element.quantity, element.key, record.opening_count};
     });
   } else if (batch.action == KeyAction::kLookUp) {
-    submit_set([&](const BatchElement& element) { return LookupRequest{record.id, element.key}; });
+    submit_set([](const SaleRecord& record, const BatchElement& element) {
+      return LookupRequest{record.id, element.key};
+    });
   } else {
-    submit_set(
-        [id = record.id, action = get_hold_action(batch.action)](const BatchElement& element) {
-          return HoldRequest{id, action, element.key, element.expires_at};
-        });
+    const HoldAction action = get_hold_action(batch.action);
+    submit_set([action](const SaleRecord& record, const BatchElement& element) {
+      return HoldRequest{record.id, action, element.key, element.expires_at};
+    });
   }
 }
 
 void Gateway::submit_operation(RequestToken token, Operation operation, TimePoint start_time) {
-  route_buffered_claims();
   tasks_.advance_time(start_time);
   // Reads can be as frequent as claims, and one of a known sale has a single step.
   const auto* read = std::get_if<ReadSale>(&operation);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "protocol/filter/filter_fetcher.h"
-#include "protocol/gateway/claim_buffer.h"
 #include "protocol/gateway/client_port.h"
 #include "protocol/gateway/operations.h"
 #include "protocol/gateway/receipt_queue.h"
@@ -57,18 +56,17 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
  private:
   // Sets the GatewayEvidence of the next frames.
   void update_evidence(TimePoint now);
-  void route_batch(RequestToken token, const KeyBatch& batch, TimePoint start_time);
-  // Adds one set of requests to the lane of each shard, or answers kUnavailable for those in
-  // `skipped_groups`. Precondition: `batch` has at most kMaxRequestRunCount elements.
-  void route_elements(RequestToken token, const SaleRecord& record, const KeyBatch& batch,
-                      GroupMask skipped_groups, TimePoint start_time);
+  // Adds one set of requests to each lane that the elements select, or answers them here.
+  // Precondition: `batch` has at most kMaxRequestRunCount elements.
+  void route_elements(RequestToken token, const KeyBatch& batch, TimePoint start_time);
   // Returns the status of a claim that needs no shard.
   [[nodiscard]] std::optional<Status> find_local_refusal(const SaleRecord& record,
                                                          Quantity quantity, std::uint64_t key_hash);
-  // Bit N of `members` selects batch.elements[N], and bit 0 is set.
-  void submit_members(Origin origin, MemberMask members, const SaleRecord& record,
+  // Bit N of `members` selects batch.elements[N] and records[N], and bit 0 is set.
+  void submit_members(Origin origin, MemberMask members, std::span<const SaleRecord* const> records,
                       const KeyBatch& batch, TimePoint start_time);
-  void route_buffered_claims();
+  // Completes the `elements` of a batch with `status`.
+  void refuse_elements(RequestToken token, ElementMask elements, KeyAction action, Status status);
   void handle_answer(const Origin& origin, ByteView request, const Answer& answer) override;
   void handle_answer_set(const Origin& origin, MemberMask members, const Answer& answer) override;
   void handle_unmatched_grant(GroupIndex group, const Grant& grant) override;
@@ -97,7 +95,6 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   bool is_draining_ = false;
   TimePoint throttle_time_ = TimePoint::min();
   std::uint64_t claims_received_ = 0;
-  ClaimBuffer buffered_claims_;
 };
 
 }  // namespace tallytree

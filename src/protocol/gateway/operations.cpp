@@ -10,14 +10,21 @@ namespace {
 
 using RecordStep = std::function<void(const SaleRecord&)>;
 
+// Returns the status of a request of `task` for a sale that does not exist. `record` may be
+// nullptr.
+std::optional<Status> find_absence_status(const Task& task, const SaleRecord* record) {
+  if (record == nullptr) {
+    return task.is_directory_incomplete ? Status::kDataLoss : Status::kUnknownSale;
+  }
+  return record->state == SaleState::kDeleted ? std::optional(Status::kUnknownSale) : std::nullopt;
+}
+
 // Calls `step` with this gateway's record of the sale, or finishes with kUnknownSale.
 void use_record(TaskRunner& runner, const TaskPointer& task, const std::string& sale,
                 const RecordStep& step) {
   const SaleRecord* record = runner.get_directory().find_by_name(sale);
-  if (record == nullptr && task->is_directory_incomplete) {
-    runner.finish_task(*task, {Status::kDataLoss});
-  } else if (record == nullptr || record->state == SaleState::kDeleted) {
-    runner.finish_task(*task, {Status::kUnknownSale});
+  if (const auto status = find_absence_status(*task, record)) {
+    runner.finish_task(*task, {*status});
   } else {
     step(*record);
   }
@@ -331,27 +338,25 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ListSeats&
   });
 }
 
-// Precondition: the directory has a record of `sale`.
+// `record` is that of element.sale, which is not deleted.
 void start_element(TaskRunner& runner, RequestToken token, TimePoint start_time, KeyAction action,
-                   const std::string& sale, const BatchElement& element) {
+                   const SaleRecord& record, const BatchElement& element) {
   const std::string key(element.key);
   if (action == KeyAction::kLookUp) {
-    return start_operation(runner, token, start_time, LookUpKey{sale, key});
+    return start_operation(runner, token, start_time, LookUpKey{record.name, key});
   }
   if (action != KeyAction::kClaim) {
-    return start_operation(runner, token, start_time,
-                           ChangeHold{sale, key, get_hold_action(action), element.expires_at});
+    return start_operation(
+        runner, token, start_time,
+        ChangeHold{record.name, key, get_hold_action(action), element.expires_at});
   }
-  const Quantity quantity = element.quantity;
   const TaskPointer task = runner.start_task(token, true, start_time);
-  use_record(runner, task, sale, [&runner, task, key, quantity](const SaleRecord& record) {
-    if (const auto refusal = find_claim_refusal(record, quantity)) {
-      runner.finish_task(*task, {*refusal});
-    } else {
-      send_claim(runner, task, select_key_group(record, key),
-                 {record.id, quantity, key, record.opening_count});
-    }
-  });
+  if (const auto refusal = find_claim_refusal(record, element.quantity)) {
+    runner.finish_task(*task, {*refusal});
+  } else {
+    send_claim(runner, task, select_key_group(record, key),
+               {record.id, element.quantity, key, record.opening_count});
+  }
 }
 
 }  // namespace
@@ -362,24 +367,26 @@ void start_operation(TaskRunner& runner, RequestToken token, TimePoint start_tim
   std::visit([&](const auto& alternative) { run_operation(runner, task, alternative); }, operation);
 }
 
-void start_unresolved_batch(TaskRunner& runner, RequestToken first_token, TimePoint start_time,
-                            const KeyBatch& batch) {
+void start_unresolved_batch(TaskRunner& runner, RequestToken first_token, ElementMask elements,
+                            TimePoint start_time, const KeyBatch& batch) {
   const TaskPointer task =
       runner.start_task(first_token, batch.action == KeyAction::kClaim, start_time);
-  task->element_count = batch.elements.size();
-  const auto elements = std::make_shared<Bytes>();
-  for (const BatchElement& element : batch.elements) {
-    append_encoded(*elements, element);
-  }
-  use_current_record(runner, task, std::string(batch.sale),
-                     [&runner, task, elements, action = batch.action](const SaleRecord& record) {
-                       runner.dismiss_task(*task);
-                       RequestToken token = task->token;
-                       for (Decoder decoder(*elements); !decoder.is_empty(); ++token) {
-                         start_element(runner, token, task->start_time, action, record.name,
-                                       decoder.read<BatchElement>());
-                       }
-                     });
+  task->elements = elements;
+  const auto copies = std::make_shared<Bytes>();
+  visit_bits(elements, [&](unsigned index) { append_encoded(*copies, batch.elements[index]); });
+  runner.synchronize_directory(task, [&runner, task, copies, action = batch.action] {
+    runner.dismiss_task(*task);
+    Decoder decoder(*copies);
+    visit_bits(task->elements, [&](unsigned index) {
+      const auto element = decoder.read<BatchElement>();
+      const SaleRecord* record = runner.get_directory().find_by_name(element.sale);
+      if (const auto status = find_absence_status(*task, record)) {
+        runner.complete_element(*task, index, {*status});
+      } else {
+        start_element(runner, task->token + index, task->start_time, action, *record, element);
+      }
+    });
+  });
 }
 
 void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time, GroupIndex group,

@@ -9,9 +9,9 @@ namespace tallytree {
 
 void start_operation(TaskRunner& runner, RequestToken token, TimePoint start_time,
                      const Operation& operation);
-// Starts a batch whose sale this gateway does not know yet.
-void start_unresolved_batch(TaskRunner& runner, RequestToken first_token, TimePoint start_time,
-                            const KeyBatch& batch);
+// Starts those `elements` of `batch` whose sales this gateway does not know yet.
+void start_unresolved_batch(TaskRunner& runner, RequestToken first_token, ElementMask elements,
+                            TimePoint start_time, const KeyBatch& batch);
 
 // Continues a claim that `group` has answered with kVersionConflict.
 void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time, GroupIndex group,

@@ -73,22 +73,19 @@ void ReceiptQueue::flush(TimePoint now) {
   undelivered_.clear();
 }
 
-// The receipts of one sale merge into a few ranges. Those of many sales are about one per claim.
 void ReceiptQueue::submit_written(LaneIndex lane, std::span<const WrittenReceipt> receipts,
                                   TimePoint now) {
-  if (std::all_of(receipts.begin(), receipts.end(), [receipts](const WrittenReceipt& receipt) {
-        return receipt.sale_id == receipts.front().sale_id;
-      })) {
-    for (const WrittenReceipt& receipt : receipts) {
-      submit_request(lane, receipt, now);
-    }
-    return;
-  }
   while (!receipts.empty()) {
-    const std::size_t count = std::min(receipts.size(), kMaxBatchCount);
-    batch_.clear();
+    std::size_t count = 0;
+    SeatCount seat_count = 0;
+    do {
+      seat_count += receipts[count++].range.count;
+    } while (count < std::min(receipts.size(), kMaxBatchCount) &&
+             seat_count + receipts[count].range.count <= kMaxReceiptSeatCount);
+    batch_.resize(count * sizeof(WrittenReceipt));
+    char* output = batch_.data();
     for (const WrittenReceipt& receipt : receipts.first(count)) {
-      append_encoded(batch_, receipt);
+      output = write_encoded(output, receipt);
     }
     submit_request(lane, ReceiptBatch{batch_}, now);
     receipts = receipts.subspan(count);

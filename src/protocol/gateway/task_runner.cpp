@@ -33,14 +33,17 @@ void TaskRunner::finish_task(Task& task, const OperationResult& result) {
   dismiss_task(task);
   const OperationResult& outcome =
       task.fallback_result && is_transient(result.status) ? *task.fallback_result : result;
-  for (RequestToken token = task.token; token != task.token + task.element_count; ++token) {
-    if (!task.is_claim) {
-      client_handler_->complete_operation(token, outcome);
-    } else if (const auto* claim = std::get_if<ClaimResult>(&result.value)) {
-      client_handler_->complete_claim(token, *claim);
-    } else {
-      client_handler_->complete_claim(token, {.status = result.status});
-    }
+  visit_bits(task.elements, [&](unsigned index) { complete_element(task, index, outcome); });
+}
+
+void TaskRunner::complete_element(const Task& task, unsigned index, const OperationResult& result) {
+  const RequestToken token = task.token + index;
+  if (!task.is_claim) {
+    client_handler_->complete_operation(token, result);
+  } else if (const auto* claim = std::get_if<ClaimResult>(&result.value)) {
+    client_handler_->complete_claim(token, *claim);
+  } else {
+    client_handler_->complete_claim(token, {.status = result.status});
   }
 }
 
@@ -112,7 +115,7 @@ void TaskRunner::flush() {
     const auto [task, step] = std::move(directory_steps_.begin()->second);
     directory_steps_.erase(directory_steps_.begin());
     if (!task->is_finished) {
-      count += task->element_count;
+      count += std::popcount(task->elements);
       step();
     }
   }

@@ -21,8 +21,8 @@ struct Task {
   bool is_finished = false;
   // Set by synchronize_directory if the root may have lost the record of a sale.
   bool is_directory_incomplete = false;
-  // The elements of a batch share a task until their sale is known, and then have the next tokens.
-  std::size_t element_count = 1;
+  // The elements of a batch share a task until their sales are known. Relative to `token`.
+  ElementMask elements = 1;
   // What reserve_page_size has given to this task.
   std::uint32_t page_size = 0;
   // If set, it is the result instead of kUnavailable or kOverloaded.
@@ -54,6 +54,8 @@ class TaskRunner {
   // The task expires kRequestTimeout after `start_time`, less Uplink::get_reply_margin.
   [[nodiscard]] TaskPointer start_task(RequestToken token, bool is_claim, TimePoint start_time);
   void finish_task(Task& task, const OperationResult& result);
+  // Completes one of task.elements. Precondition: `task` is finished or dismissed.
+  void complete_element(const Task& task, unsigned index, const OperationResult& result);
   // Finishes `task` without a completion, because other tasks take over its tokens.
   void dismiss_task(Task& task);
 

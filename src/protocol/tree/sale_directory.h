@@ -10,7 +10,6 @@
 #include <string_view>
 
 #include "base/node_id.h"
-#include "base/prefetch.h"
 #include "protocol/tree/tombstone_list.h"
 #include "protocol/wire/frames.h"
 
@@ -40,17 +39,6 @@ class SaleDirectory {
   // For a compacted sale whose id or name is kept, both return a record that has only its state.
   [[nodiscard]] const SaleRecord* find_by_id(SaleId id) const;
   [[nodiscard]] const SaleRecord* find_by_name(std::string_view name) const;
-  [[nodiscard]] static std::size_t hash_name(std::string_view name) {
-    return std::hash<std::string_view>()(name);
-  }
-  // Prefetches what find_by_name and the routing of a claim read. Nothing depends on the loads of
-  // one call, so those of consecutive calls overlap.
-  void prefetch_sale(std::size_t name_hash) const {
-    if (const auto position = by_name_.find(name_hash); position != by_name_.end()) {
-      prefetch_address(position->first.data());
-      prefetch_members(position->second->id, position->second->opening_count);
-    }
-  }
   // Returns the records that are not compacted, in the order of their last change.
   [[nodiscard]] const std::map<std::uint64_t, const SaleRecord*>& get_records() const {
     return by_version_;
@@ -83,18 +71,6 @@ class SaleDirectory {
   [[nodiscard]] DirectoryUpdate create_update(std::uint64_t& cursor) const;
 
  private:
-  // A lookup by a hash alone finds the first candidate, which nearly always is that name.
-  struct NameHash {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    std::size_t operator()(std::string_view name) const { return hash_name(name); }
-    std::size_t operator()(std::size_t name_hash) const { return name_hash; }
-  };
-  struct NameEquality {
-    using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    bool operator()(std::string_view left, std::string_view right) const { return left == right; }
-    bool operator()(std::size_t /*name_hash*/, std::string_view /*name*/) const { return true; }
-  };
-
   [[nodiscard]] bool keeps_deleted_ids() const {
     return role_ == Role::kRoot || role_ == Role::kShard;
   }
@@ -104,7 +80,7 @@ class SaleDirectory {
 
   Role role_;
   boost::unordered_flat_map<SaleId, std::unique_ptr<SaleRecord>> by_id_;
-  boost::unordered_flat_map<std::string_view, const SaleRecord*, NameHash, NameEquality> by_name_;
+  boost::unordered_flat_map<std::string_view, const SaleRecord*> by_name_;
   std::map<std::uint64_t, const SaleRecord*> by_version_;
   std::uint64_t version_ = 0;
   std::size_t live_count_ = 0;

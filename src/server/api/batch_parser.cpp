@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
 #include <boost/json/basic_parser_impl.hpp>
 #include <cmath>
 #include <forward_list>
@@ -29,18 +31,20 @@ class BatchHandler {
   static constexpr std::size_t max_key_size = SIZE_MAX;
   // NOLINTEND(readability-identifier-naming)
 
-  BatchHandler(KeyAction action, ByteView body, std::vector<BatchElement>& elements)
-      : action_(action), body_(body), elements_(elements) {}
+  BatchHandler(KeyAction action, std::string_view sale, ByteView body,
+               std::vector<BatchElement>& elements)
+      : action_(action), sale_(sale), body_(body), elements_(elements) {}
 
   bool on_object_begin(error_code& /*error*/) const { return check_shape(count_ == nullptr); }
   bool on_key(Text text, std::size_t /*size*/, error_code& /*error*/) {
     const std::string_view name = finish_string(text);
-    if (name != "keys" && (name.empty() || name != get_value_name())) {
+    const auto* match = std::ranges::find(field_names_, name);
+    if (name.empty() || match == field_names_.end()) {
       throw InvalidRequest(fmt::format("unknown field \"{}\"", name.substr(0, 64)));
     }
-    std::optional<std::size_t>& count = name == "keys" ? key_count_ : value_count_;
-    check_shape(!count);
-    count_ = &count.emplace(0);
+    field_ = static_cast<Field>(match - field_names_.begin());
+    check_shape(!counts_[field_]);
+    count_ = &counts_[field_].emplace(0);
     return true;
   }
   bool on_array_begin(error_code& /*error*/) {
@@ -52,7 +56,11 @@ class BatchHandler {
   }
   bool on_string(Text text, std::size_t /*size*/, error_code& /*error*/) {
     BatchElement& element = get_next_element();
-    if (is_in_keys()) {
+    if (field_ == kSales) {
+      element.sale = finish_string(text);
+      return check_condition(is_valid_sale_name(element.sale), kInvalidSaleName);
+    }
+    if (field_ == kKeys) {
       element.key = finish_string(text);
       return check_condition(is_valid_key(element.key), kInvalidKey);
     }
@@ -68,7 +76,8 @@ class BatchHandler {
   // As in JSON Schema, 2.0 is an integer.
   bool on_double(double number, Text /*text*/, error_code& /*error*/) {
     BatchElement& element = get_next_element();
-    check_condition(!is_in_keys(), kInvalidKey);
+    check_condition(field_ != kKeys, kInvalidKey);
+    check_condition(field_ != kSales, kInvalidSaleName);
     check_condition(action_ == KeyAction::kClaim, kInvalidExpiresAt);
     check_condition(number >= 1 && number <= kMaxQuantity && number == std::floor(number),
                     kInvalidQuantity);
@@ -76,10 +85,14 @@ class BatchHandler {
     return true;
   }
   bool on_document_end(error_code& /*error*/) const {
-    check_condition(key_count_ > 0U, kInvalidBatchSize);
-    if ((value_count_ || action_ == KeyAction::kConfirm) && value_count_ != key_count_) {
-      throw InvalidRequest(fmt::format("{} must have one element per key", get_value_name()));
-    }
+    check_condition(counts_[kKeys] > 0U, kInvalidBatchSize);
+    const auto check_count = [this](Field field, bool is_required) {
+      if ((counts_[field] || is_required) && counts_[field] != counts_[kKeys]) {
+        throw InvalidRequest(fmt::format("{} must have one element per key", field_names_[field]));
+      }
+    };
+    check_count(kSales, sale_.empty());
+    check_count(kValues, action_ == KeyAction::kConfirm);
     return true;
   }
 
@@ -106,6 +119,8 @@ class BatchHandler {
   static bool on_comment(Text /*text*/, error_code& /*error*/) { return true; }
 
  private:
+  enum Field : std::uint8_t { kKeys, kSales, kValues, kFieldCount };
+
   static bool check_condition(bool condition, std::string_view detail) {
     if (!condition) {
       throw InvalidRequest(detail);
@@ -121,13 +136,13 @@ class BatchHandler {
            : action_ == KeyAction::kConfirm ? "expires_at"
                                             : "";
   }
-  [[nodiscard]] bool is_in_keys() const { return key_count_ && count_ == &*key_count_; }
 
   BatchElement& get_next_element() {
     check_shape(is_in_array_);
     const std::size_t index = (*count_)++;
     check_condition(index < kMaxBatchSize, kInvalidBatchSize);
-    return index < elements_.size() ? elements_[index] : elements_.emplace_back();
+    return index < elements_.size() ? elements_[index]
+                                    : elements_.emplace_back(BatchElement{sale_});
   }
 
   // Only a string with an escape sequence is copied.
@@ -146,11 +161,15 @@ class BatchHandler {
   }
 
   KeyAction action_;
+  std::string_view sale_;
   ByteView body_;
   std::vector<BatchElement>& elements_;
+  // By Field. Empty for a field that this request does not have.
+  std::array<std::string_view, kFieldCount> field_names_{"keys", sale_.empty() ? "sales" : "",
+                                                         get_value_name()};
   // The elements so far of each field that has begun.
-  std::optional<std::size_t> key_count_;
-  std::optional<std::size_t> value_count_;
+  std::array<std::optional<std::size_t>, kFieldCount> counts_;
+  Field field_ = kKeys;
   // That of the current field. Null before the first one.
   std::size_t* count_ = nullptr;
   bool is_in_array_ = false;
@@ -162,10 +181,11 @@ class BatchHandler {
 
 }  // namespace
 
-std::span<const BatchElement> parse_batch_body(KeyAction action, ByteView body) {
+std::span<const BatchElement> parse_batch_body(KeyAction action, std::string_view sale,
+                                               ByteView body) {
   thread_local std::vector<BatchElement> elements;
   elements.clear();
-  json::basic_parser<BatchHandler> parser(json::parse_options(), action, body, elements);
+  json::basic_parser<BatchHandler> parser(json::parse_options(), action, sale, body, elements);
   error_code error;
   if (parser.write_some(false, body.data(), body.size(), error) != body.size() && !error) {
     error = json::error::extra_data;

@@ -7,8 +7,10 @@
 
 namespace tallytree {
 
-// Parses the JSON body of a batch request. The result refers to `body`, and is valid until this
-// thread's next call. Throws InvalidRequest.
-[[nodiscard]] std::span<const BatchElement> parse_batch_body(KeyAction action, ByteView body);
+// Parses the JSON body of a batch request. If `sale` is empty, the body names one for each key. The
+// result refers to `sale` and `body`, and is valid until this thread's next call. Throws
+// InvalidRequest.
+[[nodiscard]] std::span<const BatchElement> parse_batch_body(KeyAction action,
+                                                             std::string_view sale, ByteView body);
 
 }  // namespace tallytree

@@ -63,7 +63,7 @@ void append_single_response(const BatchResults& results, Bytes& output) {
   thread_local Bytes body;
   body.clear();
   visit_success(results.get_action(), result, 0, [&results](const KeyResult& element) {
-    write_claim(results.get_sale(), element, JsonDocumentWriter(body));
+    write_claim(results.get_sale_names().read<ByteView>(), element, JsonDocumentWriter(body));
   });
   body.push_back('\n');
   append_json_response(
@@ -146,7 +146,11 @@ void append_outcome(const KeyResult& result, KeyAction action, Bytes& output) {
 void append_batch_response(const BatchResults& results, Bytes& output) {
   OutcomeTable table(results.get_results().size());
   TextBuffer<kMaxBatchSize * sizeof("[999,4294967295],") + 2 * kMaxSaleNameSize> buffer;
-  buffer << R"({"sale":")" << results.get_sale() << R"(","results":[)";
+  buffer << "{";
+  if (Decoder names = results.get_sale_names(); !names.is_empty()) {
+    buffer << R"("sale":")" << names.read<ByteView>() << R"(",)";
+  }
+  buffer << R"("results":[)";
   const std::span<const KeyResult> stored = results.get_results();
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): set at each result's first element.
   std::array<std::uint16_t, kMaxBatchSize> outcome_indexes;
@@ -175,13 +179,13 @@ void append_batch_response(const BatchResults& results, Bytes& output) {
 
 }  // namespace
 
-BatchEncoding create_http_encoding(http::ResponseStyle style, bool is_list) {
+BatchEncoding create_http_encoding(http::ResponseStyle style, bool is_list, bool has_sale_name) {
   return {.append_reply = is_list ? append_batch_response : append_single_response,
           .style = static_cast<std::uint8_t>(
               static_cast<unsigned>(style.persistence) |
               (static_cast<unsigned>(style.precondition) << kPreconditionShift) |
               (style.is_head ? kHeadFlag : 0U)),
-          .has_sale_name = true,
+          .sale_names = has_sale_name ? SaleNames::kFirst : SaleNames::kNone,
           .is_list = is_list};
 }
 

@@ -46,24 +46,16 @@ OperationEncoder create_sale_encoder(const Request& request) {
   });
 }
 
-void submit_element(KeyAction action, std::string_view sale, const BatchElement& element,
-                    const Request& request, Connection& connection) {
-  connection.submit_batch({action, sale, {&element, 1}},
-                          create_http_encoding(request.style, false));
-}
-
-template <KeyAction kAction>
-void submit_batch(const Request& request, Connection& connection) {
-  connection.submit_batch(
-      {kAction, get_sale_name(request), parse_batch_body(kAction, request.body)},
-      create_http_encoding(request.style, true));
+void submit_element(KeyAction action, const BatchElement& element, const Request& request,
+                    Connection& connection) {
+  connection.submit_batch({action, {&element, 1}}, create_http_encoding(request.style, false));
 }
 
 void claim_seats(const Request& request, Connection& connection) {
   static thread_local std::string key_buffer;
   const std::string_view sale = get_sale_name(request);
   const std::string_view key = get_idempotency_key(request, key_buffer);
-  submit_element(KeyAction::kClaim, sale, {key, parse_claim_body(request.body)}, request,
+  submit_element(KeyAction::kClaim, {sale, key, parse_claim_body(request.body)}, request,
                  connection);
 }
 
@@ -162,13 +154,13 @@ void list_sales(const Request& request, Connection& connection) {
 template <KeyAction kAction>
 void submit_path_key(const Request& request, Connection& connection) {
   const std::string_view sale = get_sale_name(request);
-  BatchElement element{get_path_key(request)};
+  BatchElement element{sale, get_path_key(request)};
   if constexpr (kAction == KeyAction::kConfirm) {
     element.expires_at = parse_confirmation_body(request.body);
   } else if constexpr (kAction == KeyAction::kRelease) {
     check_empty_body(request.body);
   }
-  submit_element(kAction, sale, element, request, connection);
+  submit_element(kAction, element, request, connection);
 }
 
 template <bool kIsKeyInPath>
@@ -222,6 +214,22 @@ void add_route(http::Server& server, Method method, std::string_view pattern, Ac
       });
 }
 
+// Adds the batch route of `action` for one sale, and the one for any sales.
+void add_batch_routes(http::Server& server, std::string_view name, KeyAction action,
+                      Access access) {
+  for (const bool is_sale_in_path : {true, false}) {
+    const std::string pattern =
+        fmt::format("/v1/{}batch/{}", is_sale_in_path ? "sales/{sale}/" : "", name);
+    server.allow_large_bodies(pattern);
+    add_route(server, Method::kPost, pattern, access,
+              [action, is_sale_in_path](const Request& request, Connection& connection) {
+                const std::string_view sale = is_sale_in_path ? get_sale_name(request) : "";
+                connection.submit_batch({action, parse_batch_body(action, sale, request.body)},
+                                        create_http_encoding(request.style, true, is_sale_in_path));
+              });
+  }
+}
+
 }  // namespace
 
 void add_sale_routes(http::Server& server, ClientServer& clients, EventHub& events) {
@@ -237,15 +245,10 @@ void add_sale_routes(http::Server& server, ClientServer& clients, EventHub& even
             submit_path_key<KeyAction::kConfirm>);
   add_route(server, Method::kPost, "/v1/sales/{sale}/claims/{key}/release", Access::kClient,
             submit_path_key<KeyAction::kRelease>);
-  server.allow_large_bodies("/v1/sales/{sale}/batch/{action}");
-  add_route(server, Method::kPost, "/v1/sales/{sale}/batch/claim", Access::kClient,
-            submit_batch<KeyAction::kClaim>);
-  add_route(server, Method::kPost, "/v1/sales/{sale}/batch/confirm", Access::kClient,
-            submit_batch<KeyAction::kConfirm>);
-  add_route(server, Method::kPost, "/v1/sales/{sale}/batch/release", Access::kClient,
-            submit_batch<KeyAction::kRelease>);
-  add_route(server, Method::kPost, "/v1/sales/{sale}/batch/lookup", Access::kLookup,
-            submit_batch<KeyAction::kLookUp>);
+  add_batch_routes(server, "claim", KeyAction::kClaim, Access::kClient);
+  add_batch_routes(server, "confirm", KeyAction::kConfirm, Access::kClient);
+  add_batch_routes(server, "release", KeyAction::kRelease, Access::kClient);
+  add_batch_routes(server, "lookup", KeyAction::kLookUp, Access::kLookup);
   add_route(server, Method::kGet, "/v1/sales", Access::kMonitor, list_sales);
   add_route(server, Method::kGet, "/v1/sales/{sale}/version", Access::kAdmin, read_version);
   add_route(server, Method::kPut, "/v1/sales/{sale}", Access::kAdmin, create_sale);

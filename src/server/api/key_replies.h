@@ -7,7 +7,9 @@
 
 namespace tallytree {
 
-[[nodiscard]] BatchEncoding create_http_encoding(http::ResponseStyle style, bool is_list);
+// The reply names the sale if the request's path does.
+[[nodiscard]] BatchEncoding create_http_encoding(http::ResponseStyle style, bool is_list,
+                                                 bool has_sale_name = true);
 
 // What a success is in RESP: an integer, an array or a map.
 enum class RespShape : std::uint8_t { kSeat, kSeatRange, kDocument };

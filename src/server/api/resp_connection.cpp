@@ -25,19 +25,24 @@ struct RespConnection::Command {
 const RespConnection::Command* RespConnection::find_command(std::string_view name) {
   using Self = RespConnection;
   using enum KeyAction;
+  using enum KeyList;
   constexpr std::size_t kAny = resp::kMaxArgumentCount;
   static constexpr auto kCommands = std::to_array<Command>({
-      {"sale.claim", 3, 3, Access::kClient, &Self::submit_keys<kClaim, false, false>},
-      {"sale.claimn", 4, 4, Access::kClient, &Self::submit_keys<kClaim, true, false>},
-      {"sale.mclaim", 3, kAny, Access::kClient, &Self::submit_keys<kClaim, false, true>},
-      {"sale.mclaimn", 4, kAny, Access::kClient, &Self::submit_keys<kClaim, true, true>},
+      {"sale.claim", 3, 3, Access::kClient, &Self::submit_keys<kClaim, false, kOneKey>},
+      {"sale.claimn", 4, 4, Access::kClient, &Self::submit_keys<kClaim, true, kOneKey>},
+      {"sale.mclaim", 3, kAny, Access::kClient, &Self::submit_keys<kClaim, false, kOneSale>},
+      {"sale.mclaimn", 4, kAny, Access::kClient, &Self::submit_keys<kClaim, true, kOneSale>},
       {"sale.get", 2, 2, Access::kAnyToken, &Self::read_sale},
-      {"sale.lookup", 3, 3, Access::kLookup, &Self::submit_keys<kLookUp, false, false>},
-      {"sale.confirm", 4, 4, Access::kClient, &Self::submit_keys<kConfirm, true, false>},
-      {"sale.release", 3, 3, Access::kClient, &Self::submit_keys<kRelease, false, false>},
-      {"sale.mlookup", 3, kAny, Access::kLookup, &Self::submit_keys<kLookUp, false, true>},
-      {"sale.mconfirm", 4, kAny, Access::kClient, &Self::submit_keys<kConfirm, true, true>},
-      {"sale.mrelease", 3, kAny, Access::kClient, &Self::submit_keys<kRelease, false, true>},
+      {"sale.lookup", 3, 3, Access::kLookup, &Self::submit_keys<kLookUp, false, kOneKey>},
+      {"sale.confirm", 4, 4, Access::kClient, &Self::submit_keys<kConfirm, true, kOneKey>},
+      {"sale.release", 3, 3, Access::kClient, &Self::submit_keys<kRelease, false, kOneKey>},
+      {"sale.mlookup", 3, kAny, Access::kLookup, &Self::submit_keys<kLookUp, false, kOneSale>},
+      {"sale.mconfirm", 4, kAny, Access::kClient, &Self::submit_keys<kConfirm, true, kOneSale>},
+      {"sale.mrelease", 3, kAny, Access::kClient, &Self::submit_keys<kRelease, false, kOneSale>},
+      {"sales.mclaim", 4, kAny, Access::kClient, &Self::submit_keys<kClaim, true, kManySales>},
+      {"sales.mlookup", 3, kAny, Access::kLookup, &Self::submit_keys<kLookUp, false, kManySales>},
+      {"sales.mconfirm", 4, kAny, Access::kClient, &Self::submit_keys<kConfirm, true, kManySales>},
+      {"sales.mrelease", 3, kAny, Access::kClient, &Self::submit_keys<kRelease, false, kManySales>},
       {"sale.void", 3, 3, Access::kClient, &Self::void_key},
       {"sale.create", 3, 15, Access::kAdmin, &Self::create_sale},
       {"sale.edit", 4, 16, Access::kAdmin, &Self::edit_sale},

@@ -28,6 +28,8 @@ class RespConnection final : public ClientConnection {
 
  private:
   struct Command;
+  // The arguments of a key command: `sale key`, `sale key key ...` or `sale key sale key ...`.
+  enum class KeyList : std::uint8_t { kOneKey, kOneSale, kManySales };
 
   ParseProgress parse_request(ByteView input) override;
   std::size_t release_parser_memory() override { return parser_.release_memory(); }
@@ -68,14 +70,14 @@ class RespConnection final : public ClientConnection {
   // Adds the options from `first_index` on to `edit`. Returns false after replying with an error.
   bool parse_sale_options(std::size_t first_index, SaleEdit& edit);
   bool check_sale_name(std::string_view name);
-  // The arguments after the sale are keys. With kHasValue, a quantity or a time follows each.
-  template <KeyAction kAction, bool kHasValue, bool kIsList>
+  // With kHasValue, a quantity or a time follows each key.
+  template <KeyAction kAction, bool kHasValue, KeyList kList>
   void submit_keys() {
-    submit_key_command(kAction, kHasValue, kIsList);
+    submit_key_command(kAction, kHasValue, kList);
   }
   // Consumes and refuses the next commands that equal the current one, `claim`, but for the key.
   void refuse_similar_claims(const KeyBatch& claim, const BatchEncoding& encoding);
-  void submit_key_command(KeyAction action, bool has_value, bool is_list);
+  void submit_key_command(KeyAction action, bool has_value, KeyList list);
   void void_key();
   void subscribe_channels();
   // Returns the reply of SUBSCRIBE.

@@ -25,26 +25,30 @@ std::string_view parse_value(KeyAction action, std::string_view text, BatchEleme
 
 }  // namespace
 
-void RespConnection::submit_key_command(KeyAction action, bool has_value, bool is_list) {
-  const std::size_t stride = has_value ? 2 : 1;
+void RespConnection::submit_key_command(KeyAction action, bool has_value, KeyList list) {
+  const bool has_many_sales = list == KeyList::kManySales;
+  // The index of the first element's first argument, and the number of arguments of an element.
+  const std::size_t first_index = has_many_sales ? 1 : 2;
+  const std::size_t stride = 1 + (has_many_sales ? 1 : 0) + (has_value ? 1 : 0);
   const std::size_t argument_count = get_argument_count();
-  if (argument_count > 2 + stride * kMaxBatchSize) {
+  if (argument_count > first_index + stride * kMaxBatchSize) {
     return add_error("ERR", kInvalidBatchSize);
   }
-  if (has_value && argument_count % 2 != 0) {
-    return add_error("ERR", "wrong number of arguments: the last key has no quantity or time");
-  }
-  if (!check_sale_name(get_argument(1))) {
-    return;
-  }
   boost::container::static_vector<BatchElement, kMaxBatchSize> elements;
-  for (std::size_t index = 2; index < argument_count; index += stride) {
+  for (std::size_t index = first_index; index < argument_count;) {
+    if (index + stride > argument_count) {
+      return add_error("ERR",
+                       "wrong number of arguments: the last element has no key, quantity or time");
+    }
     BatchElement& element = elements.emplace_back();
-    element.key = get_argument(index);
+    element.sale = get_argument(has_many_sales ? index++ : 1);
+    if ((has_many_sales || elements.size() == 1) && !check_sale_name(element.sale)) {
+      return;
+    }
+    element.key = get_argument(index++);
     const std::string_view error = !is_valid_key(element.key) ? kInvalidKey
-                                   : has_value
-                                       ? parse_value(action, get_argument(index + 1), element)
-                                       : "";
+                                   : has_value ? parse_value(action, get_argument(index++), element)
+                                               : "";
     if (!error.empty()) {
       return add_error("ERR", error);
     }
@@ -52,8 +56,8 @@ void RespConnection::submit_key_command(KeyAction action, bool has_value, bool i
   const RespShape shape = action != KeyAction::kClaim ? RespShape::kDocument
                           : has_value                 ? RespShape::kSeatRange
                                                       : RespShape::kSeat;
-  const KeyBatch batch{action, get_argument(1), {elements.data(), elements.size()}};
-  const BatchEncoding encoding = create_resp_encoding(shape, version_, is_list);
+  const KeyBatch batch{action, {elements.data(), elements.size()}};
+  const BatchEncoding encoding = create_resp_encoding(shape, version_, list != KeyList::kOneKey);
   if (!submit_batch(batch, encoding)) {
     refuse_similar_claims(batch, encoding);
   }

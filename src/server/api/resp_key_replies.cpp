@@ -39,12 +39,14 @@ void append_reply(const BatchResults& results, Bytes& output) {
   if (encoding.is_list) {
     writer.add_array_header(results.size());
   }
+  Decoder sale_names = results.get_sale_names();
   results.visit_elements([&, stored = results.get_results()](std::size_t index, unsigned rank) {
     const KeyResult& result = stored[index];
     const Status status = result.claim.status;
+    const ByteView sale = kShape == RespShape::kDocument ? sale_names.read<ByteView>() : "";
     if (kShape == RespShape::kDocument && result.is_success()) {
       visit_success(results.get_action(), result, rank, [&](const KeyResult& element) {
-        write_claim(results.get_sale(), element, RespDocumentWriter(output, version));
+        write_claim(sale, element, RespDocumentWriter(output, version));
       });
     } else if (kShape == RespShape::kSeat && status == Status::kGranted) {
       writer.add_integer(result.claim.select_element(rank).seat);
@@ -67,7 +69,7 @@ BatchEncoding create_resp_encoding(RespShape shape, resp::Version version, bool 
                           : shape == RespShape::kSeatRange ? append_reply<RespShape::kSeatRange>
                                                            : append_reply<RespShape::kDocument>,
           .style = static_cast<std::uint8_t>(version),
-          .has_sale_name = shape == RespShape::kDocument,
+          .sale_names = shape == RespShape::kDocument ? SaleNames::kAll : SaleNames::kNone,
           .is_list = is_list};
 }
 

@@ -76,13 +76,15 @@ void Server::add_async_route(Method method, std::string_view pattern, Access acc
 }
 
 void Server::allow_large_bodies(std::string_view pattern) {
-  large_body_literals_ = split_pattern(pattern);
-  TALLYTREE_ASSERT(large_body_literals_.size() <= decoded_parameters_.size() + 1);
+  large_body_patterns_.push_back(split_pattern(pattern));
+  TALLYTREE_ASSERT(large_body_patterns_.back().size() <= decoded_parameters_.size() + 1);
 }
 
 bool Server::allows_large_body(std::string_view path) const {
   Request request{.path = path};
-  return !large_body_literals_.empty() && match_path(large_body_literals_, request);
+  return std::ranges::any_of(large_body_patterns_, [&request](const auto& literals) {
+    return match_path(literals, request);
+  });
 }
 
 std::uint16_t Server::listen(const net::Endpoint& endpoint, const net::TlsContext* tls,

@@ -31,7 +31,7 @@ class Server {
   void add_route(Method method, std::string_view pattern, Access access, Handler handler);
   void add_async_route(Method method, std::string_view pattern, Access access,
                        AsyncHandler handler);
-  // Sets the one pattern whose requests may have bodies up to kMaxLargeBodySize.
+  // Adds a pattern whose requests may have bodies up to kMaxLargeBodySize.
   void allow_large_bodies(std::string_view pattern);
   [[nodiscard]] bool allows_large_body(std::string_view path) const;
   // See ClientServer::listen.
@@ -58,7 +58,8 @@ class Server {
   ClientServer& clients_;
   const TokenStore& tokens_;
   std::vector<Route> routes_;
-  std::vector<std::string> large_body_literals_;
+  // The literals of each pattern.
+  std::vector<std::vector<std::string>> large_body_patterns_;
   std::array<std::string, 2> decoded_parameters_;
   HeartbeatBudget heartbeat_budget_;
   std::string instance_header_;

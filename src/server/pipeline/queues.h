@@ -42,11 +42,14 @@ class ByteQueue {
     bytes_.append(bytes);
   }
 
-  // Removes the first string. The result is valid until the next non-take call.
-  ByteView take_string() {
-    const std::size_t size = static_cast<unsigned char>(bytes_[offset_]);
-    offset_ += 1 + size;
-    return {bytes_.data() + offset_ - size, size};
+  // Removes the first `count` strings, and returns them with their length prefixes. The result is
+  // valid until the next call of another method.
+  ByteView take_strings(std::size_t count) {
+    const std::size_t begin_offset = offset_;
+    for (; count > 0; --count) {
+      offset_ += 1 + static_cast<unsigned char>(bytes_[offset_]);
+    }
+    return {bytes_.data() + begin_offset, offset_ - begin_offset};
   }
 
   // Frees the capacity that an earlier burst left behind.

@@ -12,6 +12,11 @@ namespace {
 constexpr std::size_t kMaxUncountedSeatCount = 16;
 constexpr std::ptrdiff_t kPrefetchedReplyCount = 4;
 
+std::size_t count_sale_names(const ReplyQueue::Reply& reply) {
+  const SaleNames names = reply.encoding.sale_names;
+  return names == SaleNames::kAll ? reply.element_count : names == SaleNames::kFirst ? 1 : 0;
+}
+
 }  // namespace
 
 ReplyQueue::Reply& ReplyQueue::add_reply(std::size_t element_count, bool is_pending) {
@@ -36,14 +41,14 @@ ReplyId ReplyQueue::add_batch(const KeyBatch& batch, const BatchEncoding& encodi
   reply.encoding = encoding;
   reply.arrival_time = now;
   reply.action = batch.action;
-  // The dispatcher or the port keeps a copy of each key.
+  // The dispatcher or the port keeps a copy of each key, and may keep one of each name.
   std::size_t key_size = 0;
   for (const BatchElement& element : batch.elements) {
-    key_size += element.key.size() + sizeof(LockId);
+    key_size += element.sale.size() + element.key.size() + sizeof(LockId);
   }
   charge_request(reply, key_size);
-  if (encoding.has_sale_name) {
-    sale_names_.append_string(batch.sale);
+  for (const BatchElement& element : batch.elements.first(count_sale_names(reply))) {
+    sale_names_.append_string(element.sale);
   }
   return get_next_id() - 1;
 }
@@ -130,8 +135,7 @@ void ReplyQueue::encode_head(Bytes& output) {
     output.append(repeated_bytes_);
   } else if (reply.is_batch()) {
     const std::size_t begin_index = output.size();
-    reply.encoding.append_reply(
-        {reply, reply.encoding.has_sale_name ? sale_names_.take_string() : ByteView()}, output);
+    reply.encoding.append_reply({reply, sale_names_.take_strings(count_sale_names(reply))}, output);
     if (reply.repeat_count != 0) {
       repeated_bytes_.assign(output, begin_index);
     }

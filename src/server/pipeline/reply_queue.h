@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "protocol/gateway/client_port.h"
+#include "protocol/wire/codec.h"
 #include "server/pipeline/lock_table.h"
 #include "server/pipeline/queues.h"
 
@@ -38,13 +39,15 @@ struct KeyResult {
 
 class BatchResults;
 
+// The elements of a batch whose sale its reply names.
+enum class SaleNames : std::uint8_t { kNone, kFirst, kAll };
+
 // How to encode a batch's reply once it is at the head of the queue.
 struct BatchEncoding {
   void (*append_reply)(const BatchResults& results, Bytes& output) = nullptr;
   // Defined by the protocol.
   std::uint8_t style = 0;
-  // If false, BatchResults::sale is empty.
-  bool has_sale_name = false;
+  SaleNames sale_names = SaleNames::kNone;
   // Whether the client used a batch request, and not the form for a single key.
   bool is_list = false;
 
@@ -93,7 +96,8 @@ class ReplyQueue {
     LockMode sale_mode = LockMode::kRead;
     std::optional<LockMode> key_mode;
     std::uint16_t blocker_count = 0;
-    LockId sale_lock = 0;
+    // Unset for a batch of several sales.
+    std::optional<LockId> sale_lock;
 
     // Those of a single element.
     LockId key_lock = 0;
@@ -208,8 +212,8 @@ class ReplyQueue {
 // The complete batch at the head of a ReplyQueue.
 class BatchResults {
  public:
-  BatchResults(const ReplyQueue::Reply& reply, std::string_view sale)
-      : reply_(reply), sale_(sale) {}
+  BatchResults(const ReplyQueue::Reply& reply, ByteView sale_names)
+      : reply_(reply), sale_names_(sale_names) {}
 
   [[nodiscard]] std::size_t size() const { return reply_.element_count; }
   [[nodiscard]] std::span<const KeyResult> get_results() const { return reply_.get_results(); }
@@ -234,13 +238,14 @@ class BatchResults {
       visit(source.result_index, source.rank);
     }
   }
-  [[nodiscard]] std::string_view get_sale() const { return sale_; }
+  // Returns a decoder of one ByteView for each of BatchEncoding::sale_names.
+  [[nodiscard]] Decoder get_sale_names() const { return Decoder(sale_names_); }
   [[nodiscard]] const BatchEncoding& get_encoding() const { return reply_.encoding; }
   [[nodiscard]] KeyAction get_action() const { return reply_.action; }
 
  private:
   const ReplyQueue::Reply& reply_;
-  std::string_view sale_;
+  ByteView sale_names_;
 };
 
 }  // namespace tallytree

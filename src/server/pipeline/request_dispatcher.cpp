@@ -37,11 +37,11 @@ void RequestDispatcher::submit_batch(const KeyBatch& batch, const BatchEncoding&
   context_.in_flight_count += batch.elements.size();
   if (order_.admit_batch(id, batch)) {
     context_.port->submit_batch(create_token(replies_.get_reply(id)),
-                                {batch.action, batch.sale, batch.elements, encoding.is_list}, now);
+                                {batch.action, batch.elements, encoding.is_list}, now);
     return;
   }
-  Bytes copy = encode(batch.sale, batch.elements.front());
-  for (const BatchElement& element : batch.elements.subspan(1)) {
+  Bytes copy;
+  for (const BatchElement& element : batch.elements) {
     append_encoded(copy, element);
   }
   defer_request(id, std::move(copy));
@@ -50,7 +50,8 @@ void RequestDispatcher::submit_batch(const KeyBatch& batch, const BatchEncoding&
 bool RequestDispatcher::try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding,
                                            std::uint32_t count) {
   if (batch.action != KeyAction::kClaim || !replies_.ends_with_refusal(encoding) ||
-      !context_.port->try_refuse_claim(batch.sale, batch.elements.front().quantity, count)) {
+      !context_.port->try_refuse_claim(batch.elements.front().sale, batch.elements.front().quantity,
+                                       count)) {
     return false;
   }
   replies_.repeat_last_refusal(count);
@@ -94,14 +95,13 @@ void RequestDispatcher::start_ready_requests() {
       continue;
     }
     Decoder decoder(std::get<Bytes>(request));
-    const auto sale = decoder.read<ByteView>();
     boost::container::small_vector<BatchElement, 1> elements;
     while (!decoder.is_empty()) {
       elements.push_back(decoder.read<BatchElement>());
     }
     context_.port->submit_batch(
         create_token(*reply),
-        {reply->action, sale, {elements.data(), elements.size()}, reply->encoding.is_list},
+        {reply->action, {elements.data(), elements.size()}, reply->encoding.is_list},
         reply->arrival_time);
   }
 }

@@ -10,14 +10,24 @@ namespace {
 constexpr std::array kKeyLockModes = {LockMode::kClaim, LockMode::kConfirm, LockMode::kRelease,
                                       LockMode::kRead};
 
+// The batches of several sales share this lock in one mode, and the changes of any sale in another.
+constexpr LockId kEverySaleLock = 0;
+
 }  // namespace
 
 bool RequestOrder::admit_batch(ReplyId id, const KeyBatch& batch) {
   ReplyQueue::Reply& reply = replies_.get_reply(id);
-  reply.sale_lock = hash_sale_lock(batch.sale);
   reply.key_mode = kKeyLockModes.at(static_cast<std::size_t>(batch.action));
+  std::string_view sale = batch.elements.front().sale;
+  LockId sale_lock = hash_sale_lock(sale);
+  reply.sale_lock = sale_lock;
   std::ranges::transform(batch.elements, reply.get_key_locks().begin(),
-                         [sale_lock = reply.sale_lock](const BatchElement& element) {
+                         [&](const BatchElement& element) {
+                           if (element.sale != sale) {
+                             sale = element.sale;
+                             sale_lock = hash_sale_lock(sale);
+                             reply.sale_lock.reset();
+                           }
                            return hash_key_lock(sale_lock, element.key);
                          });
   has_delayed_batch_ = has_delayed_batch_ || !barrier_ids_.empty();
@@ -38,7 +48,7 @@ bool RequestOrder::admit_operation(ReplyId id, const Operation& operation) {
         }
         if constexpr (requires { request.key; }) {
           reply.key_mode = LockMode::kExclusive;
-          reply.key_lock = hash_key_lock(reply.sale_lock, request.key);
+          reply.key_lock = hash_key_lock(*reply.sale_lock, request.key);
         } else if constexpr (requires { request.actor; }) {
           reply.sale_mode = LockMode::kExclusive;
         }
@@ -69,18 +79,32 @@ void RequestOrder::lock_request(ReplyId id) {
   }
 }
 
+template <class Visitor>
+void RequestOrder::visit_locks(ReplyQueue::Reply& reply, const Visitor& visit) {
+  if (reply.sale_lock) {
+    visit(*reply.sale_lock, reply.sale_mode);
+  } else if (reply.is_batch()) {
+    visit(kEverySaleLock, LockMode::kClaim);
+  }
+  if (reply.sale_mode == LockMode::kExclusive) {
+    visit(kEverySaleLock, LockMode::kRead);
+  }
+  if (const auto mode = reply.key_mode) {
+    for (const LockId lock : reply.get_key_locks()) {
+      visit(lock, *mode);
+    }
+  }
+}
+
 void RequestOrder::acquire_locks(ReplyId id) {
   ReplyQueue::Reply* reply = replies_.find_pending(id);
   if (reply == nullptr) {
     return;
   }
   reply->has_locks = true;
-  reply->blocker_count += locks_.acquire_lock(reply->sale_lock, reply->sale_mode, id) ? 0 : 1;
-  if (const auto mode = reply->key_mode) {
-    for (const LockId lock : reply->get_key_locks()) {
-      reply->blocker_count += locks_.acquire_lock(lock, *mode, id) ? 0 : 1;
-    }
-  }
+  visit_locks(*reply, [&](LockId lock, LockMode mode) {
+    reply->blocker_count += locks_.acquire_lock(lock, mode, id) ? 0 : 1;
+  });
 }
 
 void RequestOrder::finish_request(ReplyId id) {
@@ -89,10 +113,8 @@ void RequestOrder::finish_request(ReplyId id) {
     used_mode_count_ -= --*count == 0 ? 1 : 0;
   }
   if (reply.has_locks) {
-    locks_.release_lock(reply.sale_lock, next_owners_);
-    for (const LockId lock : reply.key_mode ? reply.get_key_locks() : std::span<LockId>()) {
-      locks_.release_lock(lock, next_owners_);
-    }
+    visit_locks(
+        reply, [this](LockId lock, LockMode /*mode*/) { locks_.release_lock(lock, next_owners_); });
     for (const ReplyId owner : next_owners_) {
       remove_blocker(owner);
     }

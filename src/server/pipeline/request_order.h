@@ -13,7 +13,8 @@ namespace tallytree {
 // changes its outcome or misses its effect (RFC 9112, section 9.3.2). Not thread-safe.
 //
 // - Different actions on one key run in order.
-// - A creation, edit or control of a sale runs in order with every request that names the sale.
+// - A creation, edit or control of a sale runs in order with every request that names the sale,
+//   and with every batch of several sales.
 // - A claim waits for the earlier Operations. Otherwise its reply would wait for a read's reply,
 //   and that read for the claim's delivery report.
 class RequestOrder {
@@ -45,6 +46,9 @@ class RequestOrder {
   void lock_request(ReplyId id);
   // Returns nullptr for a request that conflicts only with an exclusive one.
   [[nodiscard]] std::size_t* find_mode_count(const ReplyQueue::Reply& reply);
+  // Calls visit(lock, mode) for each lock of `reply`.
+  template <class Visitor>
+  static void visit_locks(ReplyQueue::Reply& reply, const Visitor& visit);
   void acquire_locks(ReplyId id);
   void remove_blocker(ReplyId id);
 

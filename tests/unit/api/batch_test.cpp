@@ -15,6 +15,10 @@ Bytes encode_batch(std::string_view action, std::string_view body) {
                         body);
 }
 
+Bytes encode_many_sales_batch(std::string_view action, std::string_view body) {
+  return encode_request(fmt::format("POST /v1/batch/{}", action), kClientToken, "", body);
+}
+
 Bytes format_keys(std::size_t count, std::size_t key_size) {
   return fmt::format(R"({{"keys":["{}"]}})",
                      fmt::join(std::vector(count, Bytes(key_size, 'k')), R"(",")"));
@@ -36,6 +40,62 @@ TEST_F(BatchTest, HttpReplyKeepsTheOrderOfKeysAndSharesOutcomes) {
                R"({"code":"sold_out"},{"code":"overloaded","retry_after_ms":50}]})"
                "\n"));
   EXPECT_EQ(port.reports, (Reports{{13, true}, {11, true}}));
+}
+
+TEST_F(BatchTest, HttpBatchNamesASaleForEachKeyAndSharesOutcomesBetweenSales) {
+  TestClient client = connect_http();
+  client.send_bytes(encode_many_sales_batch(
+      "claim", R"({"keys":["a","a","b"],"sales":["x","\u0079","z"],"quantities":[2,1,2]})"));
+  grant_claim(2, 7);
+  refuse_claim(1, Status::kUnknownSale);
+  grant_claim(0, 11);
+  EXPECT_EQ(port.claims[0].sale + port.claims[1].sale + port.claims[2].sale, "xyz");
+  EXPECT_THAT(
+      client.receive_until("}\n"),
+      EndsWith("\r\n"
+               R"({"results":[[0,11],[1],[0,7]],"outcomes":[)"
+               R"({"code":"granted","quantity":2,"granted_at":"2027-01-15T08:00:00.000123Z"},)"
+               R"({"code":"unknown_sale"}]})"
+               "\n"));
+}
+
+TEST_F(BatchTest, RespDocumentsNameTheSalesOfTheirElements) {
+  TestClient client = connect_resp();
+  client.send_bytes("SALES.MLOOKUP x a y b z c\nSALE.LOOKUP w d\n");
+  const OperationResult seat{Status::kGranted, ClaimResult{Status::kGranted, 1, 5}};
+  complete_operation(3, seat);
+  complete_operation(2, seat);
+  complete_operation(1, {Status::kUnknownSale});
+  complete_operation(0, seat);
+  EXPECT_THAT(client.receive_until("\nw\r\n"),
+              MatchesRegex("[*]3\r\n.*\nx\r\n.*NOSALE.*\nz\r\n.*\nw\r\n"));
+}
+
+TEST_F(BatchTest, MalformedBatchOfSeveralSalesSubmitsNoElement) {
+  TestClient client = connect_http();
+  for (const Bytes& request :
+       {encode_many_sales_batch("claim", R"({"keys":["a"]})"),
+        encode_many_sales_batch("claim", R"({"sales":["x"]})"),
+        encode_many_sales_batch("claim", R"({"keys":["a"],"sales":"x"})"),
+        encode_many_sales_batch("claim", R"({"keys":["a"],"sales":[1]})"),
+        encode_many_sales_batch("claim", R"({"keys":["a"],"sales":["x","y"]})"),
+        encode_many_sales_batch("lookup", R"({"keys":["a","b"],"sales":["x"]})"),
+        encode_many_sales_batch("release", R"({"keys":["a","b"],"sales":["x","y/z"]})"),
+        encode_many_sales_batch("confirm", R"({"keys":["a"],"sales":["x"]})"),
+        encode_batch("claim", R"({"keys":["a"],"sales":["x"]})")}) {
+    client.send_bytes(request);
+    EXPECT_THAT(client.receive_until("}\n"), StartsWith("HTTP/1.1 400")) << request;
+  }
+  TestClient resp_client = connect_resp();
+  for (const Bytes& command : std::vector<Bytes>{
+           "SALES.MCLAIM x a", "SALES.MCLAIM x a 1 y b", "SALES.MCLAIM x a 1 y/z b 1",
+           "SALES.MRELEASE x a y", "SALES.MCONFIRM x a now",
+           fmt::format("SALES.MLOOKUP {}",
+                       fmt::join(std::vector<Bytes>(kMaxBatchSize + 1, "x a"), " "))}) {
+    resp_client.send_bytes(command + "\n");
+    EXPECT_THAT(resp_client.receive_until("\n"), StartsWith("-ERR ")) << command;
+  }
+  EXPECT_TRUE(port.claims.empty() && port.operations.empty());
 }
 
 TEST_F(BatchTest, ResultsOfSeveralElementsAreInterleavedInKeyOrder) {

@@ -11,7 +11,9 @@ class ReceiptQueueTest : public testing::Test, public CpuEnvironment, public Upl
  public:
   void handle_answer(const Origin& /*origin*/, ByteView request,
                      const Answer& /*answer*/) override {
-    ranges.push_back(std::get<WrittenReceipt>(decode<Request>(request)).range);
+    // These receipts are too large to share a request.
+    const auto batch = std::get<ReceiptBatch>(decode<Request>(request));
+    ranges.push_back(decode<WrittenReceipt>(batch.receipts).range);
   }
 
   Uplink uplink{{.id = {Role::kGateway, 0, 0}}, *this, *this};

@@ -62,13 +62,13 @@ TEST_F(TaskRunnerTest, StartingTasksOutOfOrderIsNotQuadratic) {
 }
 
 TEST_F(TaskRunnerTest, ResumesWaitingBatchesOverSeveralFlushes) {
-  constexpr std::size_t kBatchSize = 1000;
-  constexpr std::size_t kBatchCount = 100;
+  constexpr std::size_t kBatchSize = kMaxRequestRunCount;
+  constexpr std::size_t kBatchCount = 1600;
   const Bytes version = encode(runner.get_directory().get_version());
   std::size_t resumed_count = 0;
   for (std::size_t index = 0; index < kBatchCount; ++index) {
     const TaskPointer task = runner.start_task(index * kBatchSize, true, now);
-    task->element_count = kBatchSize;
+    task->elements = create_mask(0, kBatchSize);
     runner.wait_for_directory(task, {.body = version}, [&, task, index] {
       EXPECT_EQ(resumed_count++, index);
       runner.dismiss_task(*task);

@@ -196,10 +196,10 @@ class TestCluster : private ClientHandler {
     keys.reserve(count);
     elements.reserve(count);
     for (int index = 0; index < count; ++index) {
-      elements.push_back({keys.emplace_back(std::to_string(first_key + index)), quantity});
+      elements.push_back({sale, keys.emplace_back(std::to_string(first_key + index)), quantity});
     }
-    get_gateway().submit_batch(std::exchange(next_token_, next_token_ + count),
-                               {action, sale, elements}, now_);
+    get_gateway().submit_batch(std::exchange(next_token_, next_token_ + count), {action, elements},
+                               now_);
     const std::size_t previous_count = failure_count_;
     wait_for_results();
     EXPECT_EQ(failure_count_, previous_count);
@@ -207,8 +207,8 @@ class TestCluster : private ClientHandler {
 
   // Sends one key, whose client has got kUnavailable before the shard answers.
   void run_expired_request(KeyAction action, std::string_view sale, std::string_view key) {
-    const BatchElement element{key, 1};
-    get_gateway().submit_batch(next_token_++, {action, sale, {&element, 1}}, now_);
+    const BatchElement element{sale, key, 1};
+    get_gateway().submit_batch(next_token_++, {action, {&element, 1}}, now_);
     run_for(1ms);
     expired_token_ = next_token_ - 1;
     wait_for_results();

@@ -8,10 +8,12 @@ namespace tallytree {
 namespace {
 
 ReplyId add_claim(ReplyQueue& queue, std::string_view sale) {
-  constexpr BatchEncoding kEncoding{
-      [](const BatchResults& results, Bytes& output) { output += results.get_sale(); }, 0, true};
-  const BatchElement element{"key"};
-  return queue.add_batch({KeyAction::kClaim, sale, {&element, 1}}, kEncoding, {});
+  constexpr BatchEncoding kEncoding{[](const BatchResults& results, Bytes& output) {
+                                      output += results.get_sale_names().read<ByteView>();
+                                    },
+                                    0, SaleNames::kFirst};
+  const BatchElement element{sale, "key"};
+  return queue.add_batch({KeyAction::kClaim, {&element, 1}}, kEncoding, {});
 }
 
 void complete_claim(ReplyQueue& queue, ReplyId id) { queue.add_result(queue.get_reply(id), {}, 1); }

@@ -12,16 +12,24 @@ using testing::IsEmpty;
 
 class RequestOrderTest : public testing::Test {
  public:
-  ReplyId add_batch(KeyAction action, const std::vector<BatchElement>& elements,
+  ReplyId add_batch(KeyAction action, const std::vector<std::string_view>& keys,
                     std::string_view sale = "show") {
-    const KeyBatch batch{action, sale, elements};
+    std::vector<BatchElement> elements;
+    elements.reserve(keys.size());
+    for (const std::string_view key : keys) {
+      elements.push_back({sale, key});
+    }
+    return add_elements(action, elements);
+  }
+  ReplyId add_elements(KeyAction action, const std::vector<BatchElement>& elements) {
+    const KeyBatch batch{action, elements};
     const ReplyId id = replies.add_batch(batch, {}, {});
     if (order.admit_batch(id, batch)) {
       started_ids.push_back(id);
     }
     return id;
   }
-  ReplyId add_claim(std::string_view key = "fan") { return add_batch(KeyAction::kClaim, {{key}}); }
+  ReplyId add_claim(std::string_view key = "fan") { return add_batch(KeyAction::kClaim, {key}); }
   ReplyId add_operation(const Operation& operation) {
     const ReplyId id = replies.add_operation([](const OperationResult&) { return Bytes(); }, {});
     if (order.admit_operation(id, operation)) {
@@ -72,10 +80,30 @@ TEST_F(RequestOrderTest, DefersACloseButNoReadBehindAClaim) {
   EXPECT_THAT(take_started_ids(), ElementsAre(close));
 }
 
+TEST_F(RequestOrderTest, OrdersABatchOfSeveralSalesWithTheChangesOfItsLastSale) {
+  const ReplyId claims = add_elements(KeyAction::kClaim, {{"show", "a"}, {"tour", "b"}});
+  const ReplyId close = add_operation(ControlSale{"tour", SaleAction::kClose});
+  const ReplyId lookups = add_elements(KeyAction::kLookUp, {{"show", "c"}, {"tour", "d"}});
+  EXPECT_THAT(take_started_ids(), ElementsAre(claims));
+  complete_request(claims);
+  EXPECT_THAT(take_started_ids(), ElementsAre(close));
+  complete_request(close);
+  EXPECT_THAT(take_started_ids(), ElementsAre(lookups));
+}
+
+TEST_F(RequestOrderTest, OrdersEachKeyOfABatchWithinItsOwnSale) {
+  const ReplyId claims = add_elements(KeyAction::kClaim, {{"show", "a"}, {"tour", "b"}});
+  const ReplyId release = add_batch(KeyAction::kRelease, {"b"}, "tour");
+  const ReplyId other_release = add_batch(KeyAction::kRelease, {"b"}, "show");
+  EXPECT_THAT(take_started_ids(), ElementsAre(claims, other_release));
+  complete_request(claims);
+  EXPECT_THAT(take_started_ids(), ElementsAre(release));
+}
+
 TEST_F(RequestOrderTest, DefersALookupBehindAVoidOfItsKeyOnly) {
   const ReplyId voiding = add_operation(VoidKey{"show", "fan"});
-  const ReplyId lookup = add_batch(KeyAction::kLookUp, {{"fan"}});
-  const ReplyId other_lookup = add_batch(KeyAction::kLookUp, {{"fan"}}, "tour");
+  const ReplyId lookup = add_batch(KeyAction::kLookUp, {"fan"});
+  const ReplyId other_lookup = add_batch(KeyAction::kLookUp, {"fan"}, "tour");
   const ReplyId other_voiding = add_operation(VoidKey{"show", "guest"});
   EXPECT_THAT(take_started_ids(), ElementsAre(voiding, other_lookup, other_voiding));
   complete_request(voiding);
@@ -95,10 +123,10 @@ TEST_F(RequestOrderTest, DefersAClaimUntilEveryEarlierOperationIsComplete) {
 }
 
 TEST_F(RequestOrderTest, DefersAReleaseBehindConfirmationsThatStartedWithoutLocks) {
-  const ReplyId first = add_batch(KeyAction::kConfirm, {{"a"}, {"b"}});
-  const ReplyId second = add_batch(KeyAction::kConfirm, {{"b"}});
+  const ReplyId first = add_batch(KeyAction::kConfirm, {"a", "b"});
+  const ReplyId second = add_batch(KeyAction::kConfirm, {"b"});
   EXPECT_FALSE(replies.get_reply(second).has_locks);
-  const ReplyId release = add_batch(KeyAction::kRelease, {{"b"}});
+  const ReplyId release = add_batch(KeyAction::kRelease, {"b"});
   complete_request(second);
   EXPECT_THAT(take_started_ids(), ElementsAre(first, second));
   complete_request(first);
@@ -107,9 +135,9 @@ TEST_F(RequestOrderTest, DefersAReleaseBehindConfirmationsThatStartedWithoutLock
 
 TEST_F(RequestOrderTest, ADeferredRequestDelaysNoOtherKey) {
   const ReplyId slow_claim = add_claim("slow");
-  add_batch(KeyAction::kRelease, {{"slow"}});
-  const ReplyId claims = add_batch(KeyAction::kClaim, {{"a"}, {"b"}, {"a"}});
-  const ReplyId releases = add_batch(KeyAction::kRelease, {{"a"}, {"c"}, {"a"}});
+  add_batch(KeyAction::kRelease, {"slow"});
+  const ReplyId claims = add_batch(KeyAction::kClaim, {"a", "b", "a"});
+  const ReplyId releases = add_batch(KeyAction::kRelease, {"a", "c", "a"});
   const ReplyId last_claim = add_claim("c");
   EXPECT_THAT(take_started_ids(), ElementsAre(slow_claim, claims));
   complete_request(claims);
