@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <deque>
 #include <vector>
 
@@ -14,8 +15,10 @@ template <typename Record>
 class BatchQueue {
  public:
   // `record` must keep its address until it completes.
-  void add_record(Record& record) { unsent_.push_back(&record); }
-  [[nodiscard]] bool has_unsent_records() const { return !unsent_.empty(); }
+  void add_record(Record& record) { unsent_.at(get_action_index(record)).push_back(&record); }
+  [[nodiscard]] bool has_unsent_records() const {
+    return !std::ranges::all_of(unsent_, std::ranges::empty);
+  }
   // Returns nullptr if no batch is in flight.
   [[nodiscard]] const Record* find_oldest_record() const {
     return batches_.empty() ? nullptr : batches_.front().front();
@@ -23,17 +26,15 @@ class BatchQueue {
 
   // Encodes the added records as the fewest batches that generator.batch_size allows.
   void send_batches(const RunContext& run, Bytes& output) {
-    if (!std::is_sorted(unsent_.begin(), unsent_.end(), is_in_earlier_group)) {
-      std::stable_sort(unsent_.begin(), unsent_.end(), is_in_earlier_group);
-    }
     const std::ptrdiff_t max_size = run.scenario.generator.batch_size;
-    for (auto begin = unsent_.begin(); begin != unsent_.end();) {
-      const auto end = std::upper_bound(begin, begin + std::min(max_size, unsent_.end() - begin),
-                                        *begin, is_in_earlier_group);
-      run.encoder.append_batch(batches_.emplace_back(begin, end), output);
-      begin = end;
+    for (std::vector<Record*>& records : unsent_) {
+      for (auto begin = records.begin(); begin != records.end();) {
+        const auto end = begin + std::min(max_size, records.end() - begin);
+        run.encoder.append_batch(batches_.emplace_back(begin, end), output);
+        begin = end;
+      }
+      records.clear();
     }
-    unsent_.clear();
   }
 
   // Removes the complete replies from `input`, and calls complete(record, text) for each element.
@@ -65,15 +66,18 @@ class BatchQueue {
   }
 
  private:
-  static bool is_in_earlier_group(const Record* left, const Record* right) {
+  // Lookups, confirmations and releases each have their own batches.
+  static constexpr std::size_t kActionCount = std::is_same_v<Record, HoldRecord> ? 3 : 1;
+
+  static std::size_t get_action_index(const Record& record) {
     if constexpr (std::is_same_v<Record, HoldRecord>) {
-      return std::pair(left->sale, left->action) < std::pair(right->sale, right->action);
+      return static_cast<std::size_t>(record.action);
     } else {
-      return left->sale < right->sale;
+      return 0;
     }
   }
 
-  std::vector<Record*> unsent_;
+  std::array<std::vector<Record*>, kActionCount> unsent_;
   std::deque<std::vector<Record*>> batches_;
   BatchReplyParser<Record> parser_;
 };

@@ -32,10 +32,9 @@ Bytes encode_http_claim(const std::string& headers, const std::string& sale, con
       body);
 }
 
-void begin_resp_batch(std::string_view command, std::string_view sale, std::size_t argument_count,
-                      Bytes& output) {
-  fmt::format_to(std::back_inserter(output), "*{}\r\n${}\r\n{}\r\n${}\r\n{}\r\n",
-                 argument_count + 2, command.size(), command, sale.size(), sale);
+// Returns `text` as an argument of a command, or as an element of a JSON array with its comma.
+Bytes encode_batch_string(bool is_resp, std::string_view text) {
+  return is_resp ? encode_bulk_string(text) : fmt::format(R"("{}",)", text);
 }
 
 // The spaces reserve the digits of Content-Length, so that the body is written in place.
@@ -45,11 +44,6 @@ constexpr std::string_view kBatchHeaderEnd = "      \r\n\r\n";
 void end_json_array(std::string_view suffix, Bytes& output) {
   output.back() = ']';
   output += suffix;
-}
-
-void end_http_batch(std::size_t body_index, Bytes& output) {
-  end_json_array("}", output);
-  fmt::format_to(&output[body_index - kBatchHeaderEnd.size()], "{:>6}", output.size() - body_index);
 }
 
 }  // namespace
@@ -66,7 +60,9 @@ RequestEncoder::RequestEncoder(ClientProtocol protocol, const std::string& token
                                std::uint64_t run_id, const std::vector<HistorySale>& sales,
                                const SaleOptions& options, std::size_t max_key_size)
     : is_resp_(protocol == ClientProtocol::kResp),
-      has_quantities_(options.max_quantity > 1 || (is_resp_ && options.hold_seconds != 0)),
+      has_sale_per_key_(sales.size() > 1),
+      has_quantities_(options.max_quantity > 1 ||
+                      (is_resp_ && (has_sale_per_key_ || options.hold_seconds != 0))),
       headers_(fmt::format("Host: tallytree\r\nAuthorization: Bearer {}\r\n", token)),
       sales_(sales),
       max_quantity_(options.max_quantity),
@@ -76,7 +72,7 @@ RequestEncoder::RequestEncoder(ClientProtocol protocol, const std::string& token
     keys[index].append((max_key_size - kKeyTextSize) * index / (kKeySizeCount - 1), kKeyPadding);
   }
   for (const std::string& key : keys) {
-    const Bytes text = is_resp_ ? encode_bulk_string(key) : fmt::format(R"("{}",)", key);
+    const Bytes text = encode_batch_string(is_resp_, key);
     batch_keys_.push_back({text, text.size() - text.rfind(key)});
   }
   for (std::size_t quantity = 1; quantity <= max_quantity_; ++quantity) {
@@ -92,6 +88,7 @@ RequestEncoder::RequestEncoder(ClientProtocol protocol, const std::string& token
         claims_.push_back({text, text.size() - text.rfind(key)});
       }
     }
+    batch_sales_.push_back(encode_batch_string(is_resp_, sale.name));
     reads_.push_back(is_resp_
                          ? encode_resp_command({"SALE.GET", sale.name})
                          : fmt::format("GET /v1/sales/{} HTTP/1.1\r\n{}\r\n", sale.name, headers_));
@@ -114,62 +111,75 @@ void RequestEncoder::append_request(const HoldRecord& record, Bytes& output) con
 }
 
 void RequestEncoder::append_batch(std::span<ClaimRecord* const> claims, Bytes& output) const {
-  const SaleIndex sale = claims.front()->sale;
-  if (is_resp_) {
-    begin_resp_batch(has_quantities_ ? "SALE.MCLAIMN" : "SALE.MCLAIM", sales_[sale].name,
-                     claims.size() * (has_quantities_ ? 2 : 1), output);
-    for (const ClaimRecord* claim : claims) {
-      append_batch_key(get_key_id(*claim), output);
-      if (has_quantities_) {
-        output += batch_quantities_[claim->quantity - 1];
-      }
-    }
-    return;
-  }
-  const std::size_t body_index = begin_http_batch(sale, "claim", output);
-  for (const ClaimRecord* claim : claims) {
-    append_batch_key(get_key_id(*claim), output);
-  }
-  if (has_quantities_) {
-    end_json_array(R"(,"quantities":[)", output);
-    for (const ClaimRecord* claim : claims) {
-      output += batch_quantities_[claim->quantity - 1];
-    }
-  }
-  end_http_batch(body_index, output);
+  const BatchFormat format{"claim", has_quantities_ && !has_sale_per_key_ ? "MCLAIMN" : "MCLAIM",
+                           has_quantities_ ? R"(,"quantities":[)" : ""};
+  append_batch(format, claims, output);
 }
 
 void RequestEncoder::append_batch(std::span<HoldRecord* const> records, Bytes& output) const {
   // By HoldRecord::Action.
-  constexpr auto kCommands =
-      std::to_array<ByteView>({"SALE.MLOOKUP", "SALE.MCONFIRM", "SALE.MRELEASE"});
-  constexpr auto kActions = std::to_array<ByteView>({"lookup", "confirm", "release"});
-  const HoldRecord& first = *records.front();
-  const auto action_index = static_cast<std::size_t>(first.action);
-  const bool has_times = first.action == HoldRecord::Action::kConfirm;
-  if (is_resp_) {
-    begin_resp_batch(kCommands.at(action_index), sales_[first.sale].name,
-                     records.size() * (has_times ? 2 : 1), output);
-    for (const HoldRecord* record : records) {
-      append_batch_key({record->key_index, record->key_source}, output);
-      if (has_times) {
-        static_assert(kTimestampSize == 27);
-        output.append("$27\r\n").append(format_timestamp(record->expires_at)).append("\r\n");
-      }
+  constexpr auto kFormats =
+      std::to_array<BatchFormat>({{"lookup", "MLOOKUP", ""},
+                                  {"confirm", "MCONFIRM", R"(,"expires_at":[)"},
+                                  {"release", "MRELEASE", ""}});
+  append_batch(kFormats.at(static_cast<std::size_t>(records.front()->action)), records, output);
+}
+
+template <typename Record>
+void RequestEncoder::append_batch(const BatchFormat& format, std::span<Record* const> records,
+                                  Bytes& output) const {
+  is_resp_ ? append_resp_batch(format, records, output)
+           : append_http_batch(format, records, output);
+}
+
+template <typename Record>
+void RequestEncoder::append_resp_batch(const BatchFormat& format, std::span<Record* const> records,
+                                       Bytes& output) const {
+  const bool has_arguments = !format.argument_array_start.empty();
+  const std::size_t sale_count = has_sale_per_key_ ? records.size() : 1;
+  fmt::format_to(std::back_inserter(output), "*{}\r\n",
+                 1 + sale_count + records.size() * (has_arguments ? 2 : 1));
+  output += encode_bulk_string(
+      fmt::format("{}.{}", has_sale_per_key_ ? "SALES" : "SALE", format.resp_command));
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    const Record& record = *records[index];
+    if (index < sale_count) {
+      output += batch_sales_[record.sale];
     }
-    return;
+    append_batch_key({record.key_index, record.key_source}, output);
+    if (has_arguments) {
+      append_batch_argument(record, output);
+    }
   }
-  const std::size_t body_index = begin_http_batch(first.sale, kActions.at(action_index), output);
-  for (const HoldRecord* record : records) {
+}
+
+template <typename Record>
+void RequestEncoder::append_http_batch(const BatchFormat& format, std::span<Record* const> records,
+                                       Bytes& output) const {
+  fmt::format_to(std::back_inserter(output),
+                 "POST /v1{}/batch/{} HTTP/1.1\r\n{}Content-Type: application/json\r\n"
+                 "Content-Length: {}",
+                 has_sale_per_key_ ? "" : "/sales/" + sales_.front().name, format.http_action,
+                 headers_, kBatchHeaderEnd);
+  const std::size_t body_index = output.size();
+  output += R"({"keys":[)";
+  for (const Record* record : records) {
     append_batch_key({record->key_index, record->key_source}, output);
   }
-  if (has_times) {
-    end_json_array(R"(,"expires_at":[)", output);
-    for (const HoldRecord* record : records) {
-      output.append("\"").append(format_timestamp(record->expires_at)).append("\",");
+  if (has_sale_per_key_) {
+    end_json_array(R"(,"sales":[)", output);
+    for (const Record* record : records) {
+      output += batch_sales_[record->sale];
     }
   }
-  end_http_batch(body_index, output);
+  if (!format.argument_array_start.empty()) {
+    end_json_array(format.argument_array_start, output);
+    for (const Record* record : records) {
+      append_batch_argument(*record, output);
+    }
+  }
+  end_json_array("}", output);
+  fmt::format_to(&output[body_index - kBatchHeaderEnd.size()], "{:>6}", output.size() - body_index);
 }
 
 void RequestEncoder::append_batch_key(KeyId key, Bytes& output) const {
@@ -178,15 +188,15 @@ void RequestEncoder::append_batch_key(KeyId key, Bytes& output) const {
   replace_key_id(output.data() + output.size() - element.key_suffix_size, key);
 }
 
-std::size_t RequestEncoder::begin_http_batch(SaleIndex sale, std::string_view action,
-                                             Bytes& output) const {
-  fmt::format_to(std::back_inserter(output),
-                 "POST /v1/sales/{}/batch/{} HTTP/1.1\r\n{}Content-Type: application/json\r\n"
-                 "Content-Length: {}",
-                 sales_[sale].name, action, headers_, kBatchHeaderEnd);
-  const std::size_t body_index = output.size();
-  output += R"({"keys":[)";
-  return body_index;
+void RequestEncoder::append_batch_argument(const ClaimRecord& claim, Bytes& output) const {
+  output += batch_quantities_[claim.quantity - 1];
+}
+
+void RequestEncoder::append_batch_argument(const HoldRecord& record, Bytes& output) const {
+  static_assert(kTimestampSize == 27);
+  output.append(is_resp_ ? "$27\r\n" : "\"")
+      .append(format_timestamp(record.expires_at))
+      .append(is_resp_ ? "\r\n" : "\",");
 }
 
 }  // namespace tallytree

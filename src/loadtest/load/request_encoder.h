@@ -32,7 +32,7 @@ class RequestEncoder {
   void append_request(const ReadRecord& read, Bytes& output) const { output += reads_[read.sale]; }
   // Always uses RESP.
   void append_request(const HoldRecord& record, Bytes& output) const;
-  // These append one batch request. The records share their sale and their action.
+  // These append one batch request. The records share their action.
   void append_batch(std::span<ClaimRecord* const> claims, Bytes& output) const;
   void append_batch(std::span<HoldRecord* const> records, Bytes& output) const;
 
@@ -43,22 +43,42 @@ class RequestEncoder {
     std::size_t key_suffix_size = 0;
   };
 
+  struct BatchFormat {
+    std::string_view http_action;
+    // Without the prefix "SALE." or "SALES.".
+    std::string_view resp_command;
+    // Starts the JSON array of the quantities or times. Empty if the keys have no such argument.
+    std::string_view argument_array_start;
+  };
+
   // A multiplicative hash, so that consecutive keys have unrelated sizes.
   [[nodiscard]] std::size_t select_key_size(std::uint32_t key_index) const {
     return (std::uint64_t{key_index * 0x9E3779B9U} * key_size_count_) >> 32U;
   }
 
-  // Appends the key as an argument of a command, or as an element of a JSON array with its comma.
+  template <typename Record>
+  void append_batch(const BatchFormat& format, std::span<Record* const> records,
+                    Bytes& output) const;
+  template <typename Record>
+  void append_resp_batch(const BatchFormat& format, std::span<Record* const> records,
+                         Bytes& output) const;
+  template <typename Record>
+  void append_http_batch(const BatchFormat& format, std::span<Record* const> records,
+                         Bytes& output) const;
+  // These append an argument of a command, or an element of a JSON array with its comma.
   void append_batch_key(KeyId key, Bytes& output) const;
-  // Appends a request up to its first key, and returns the index at which its body starts.
-  std::size_t begin_http_batch(SaleIndex sale, std::string_view action, Bytes& output) const;
+  void append_batch_argument(const ClaimRecord& claim, Bytes& output) const;
+  void append_batch_argument(const HoldRecord& record, Bytes& output) const;
 
   bool is_resp_;
+  // False with only one sale, whose batches name it once.
+  bool has_sale_per_key_;
   // Whether a batch of claims lists their quantities.
   bool has_quantities_;
   std::string headers_;
   std::vector<ClaimTemplate> batch_keys_;  // By key size.
   std::vector<Bytes> batch_quantities_;    // By quantity - 1.
+  std::vector<Bytes> batch_sales_;         // By sale.
   std::vector<HistorySale> sales_;
   std::vector<std::string> keys_;  // By key size.
   std::size_t max_quantity_;

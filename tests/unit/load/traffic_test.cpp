@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
@@ -103,6 +104,30 @@ TEST(RequestEncoderTest, VariesKeySizesUpToMaximum) {
     sizes.insert(key.size());
   }
   EXPECT_EQ(sizes, (std::set<std::size_t>{36, 49, 62, 75, 88, 101, 114, 128}));
+}
+
+Bytes encode_claim_batch(ClientProtocol protocol, const std::vector<HistorySale>& sales) {
+  ClaimRecord first{.key_index = 1, .sale = static_cast<SaleIndex>(sales.size() - 1)};
+  ClaimRecord second{.key_index = 2};
+  Bytes output;
+  RequestEncoder(protocol, "token", 1, sales, {}).append_batch(std::array{&first, &second}, output);
+  return output;
+}
+
+TEST(RequestEncoderTest, BatchNamesASalePerKeyUnlessThereIsOnlyOne) {
+  const std::string first = format_key(1, {1, 0});
+  const std::string second = format_key(1, {2, 0});
+  EXPECT_EQ(encode_claim_batch(ClientProtocol::kResp, {{"a", 1}, {"b", 1}}),
+            encode_resp_command({"SALES.MCLAIM", "b", first, "1", "a", second, "1"}));
+  EXPECT_EQ(encode_claim_batch(ClientProtocol::kResp, {{"a", 1}}),
+            encode_resp_command({"SALE.MCLAIM", "a", first, second}));
+  const std::string keys = fmt::format(R"({{"keys":["{}","{}"])", first, second);
+  EXPECT_THAT(encode_claim_batch(ClientProtocol::kHttp, {{"a", 1}, {"b", 1}}),
+              testing::AllOf(testing::StartsWith("POST /v1/batch/claim "),
+                             testing::EndsWith(keys + R"(,"sales":["b","a"]})")));
+  EXPECT_THAT(encode_claim_batch(ClientProtocol::kHttp, {{"a", 1}}),
+              testing::AllOf(testing::StartsWith("POST /v1/sales/a/batch/claim "),
+                             testing::EndsWith(keys + "}")));
 }
 
 TEST(RetryDelayTest, HonoursRetryAfterUnlessIgnored) {
