@@ -220,7 +220,7 @@ void Gateway::submit_members(Origin origin, MemberMask members,
   if (batch.action == KeyAction::kClaim) {
     visit_bits(members, [&](unsigned /*index*/) { origin.is_traced |= tracer_.sample_claim(); });
     if (origin.is_traced) {
-      tracer_.start_claim(origin, uplink_.get_next_trace_id(origin.lane), batch.sale);
+      tracer_.start_claim(origin, uplink_.get_next_trace_id(origin.lane), records.front()->name);
     }
     submit_set([](const SaleRecord& record, const BatchElement& element) {
       return ClaimRequest{record.id, element.quantity, element.key, record.opening_count};
