@@ -641,6 +641,28 @@ paths:
                   peak_messages_per_second: {type: integer, format: int64}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/usage:
+    get:
+      operationId: getUsage
+      summary: Returns this node's clock and the time counters of its event loop and machine. Needs any token.
+      responses:
+        "200":
+          description: monitoring.md describes each field.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [clock_us, handling_us, loop_running_us, loop_runnable_us, bytes_sent, sync_us, machine_ticks]
+                properties:
+                  clock_us: {type: integer, format: int64}
+                  handling_us: {type: integer, format: int64}
+                  loop_running_us: {type: integer, format: int64}
+                  loop_runnable_us: {type: integer, format: int64}
+                  bytes_sent: {type: integer, format: int64}
+                  sync_us: {type: integer, format: int64}
+                  machine_ticks: {type: object, additionalProperties: {type: integer, format: int64}}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/traces:
     get:
       operationId: listTraces

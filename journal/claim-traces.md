@@ -34,7 +34,20 @@ moved a leader's CPU time into the following stage.
 That benchmark has no sockets, TLS or client protocols. In a profile of `gateways-100`, the kernel alone took half of the samples,
 and all clock readings of the nodes, for any purpose, 0.4%.
 
-## What it does not see
+## The time outside the nodes
 
-The time between a client's write and the gateway's read, which includes the gateway's deferral of its clients. The report shows it
-only within `client`, a difference of two percentiles. `SO_TIMESTAMP` could measure it and was not tried.
+The report first showed that time as `client`, the difference between the generator's percentile and the traces'. It was 7 to 17 ms of the on-sale's
+median and 155 ms of the tour's, and could be negative.
+
+| Option | Result |
+|-|-|
+| A histogram of each further wait | Again, percentiles do not add up |
+| Derive the wait behind earlier replies from the generator's records | A client sees when a reply arrives, not when it was ready |
+| `SO_TIMESTAMPING` on the client sockets | Costs every read, and sees neither the generator nor the reply |
+| A trace names a hash of its key | Any token reads traces, and a short key can be guessed from its hash |
+| A trace names its sale and seat, and ends at the reply's write; the generator matches it with its own record | Chosen |
+
+The stages of a matched claim add up to its latency exactly. In a tour at 100,000/s on six shared cores, the bands' totals were 45.0 and 229.0 ms, beside percentiles of 45.1 and 230.3.
+Waiting behind an earlier reply was the largest stage near the p99 there, with 65 ms.
+
+Spans were in vectors that every new span scanned, which took 6 to 8% of a leader with a backlog. They are now in an ordered map, and expire ten times a second.

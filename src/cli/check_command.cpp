@@ -2,14 +2,18 @@
 
 #include <cmath>
 #include <memory>
+#include <thread>
 
+#include "admin/client/concurrent_tasks.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
 #include "cli/load_options.h"
 #include "loadtest/check/checker.h"
+#include "loadtest/check/clock_alignment.h"
 #include "loadtest/check/history_file.h"
 #include "loadtest/check/ledger_fetch.h"
 #include "loadtest/load/load_sales.h"
+#include "loadtest/load/time_report.h"
 
 namespace tallytree {
 namespace {
@@ -25,14 +29,29 @@ struct CheckOptions {
   bool deletes_sales = false;
 };
 
-History read_histories(const CheckOptions& options) {
-  if (options.history_paths.size() > 1 && options.clock_uncertainty_ms == kUnspecified) {
-    throw ConfigError(
-        "several histories require --clock-uncertainty-ms; use 0 if one machine recorded them all");
+ClockAlignment align_histories(std::vector<History>& histories, const CheckOptions& options) {
+  if (options.clock_uncertainty_ms != kUnspecified) {
+    return {.uncertainty = static_cast<RunTime>(std::ceil(options.clock_uncertainty_ms * 1000))};
   }
-  History history = read_history(options.history_paths.front());
-  for (std::size_t index = 1; index < options.history_paths.size(); ++index) {
-    merge_history(history, read_history(options.history_paths[index]));
+  const std::optional<ClockAlignment> alignment =
+      histories.size() == 1 ? ClockAlignment() : align_clocks(histories);
+  if (!alignment) {
+    throw ConfigError(
+        "no replica of the root has answered every generator, so their clock offsets are unknown; "
+        "pass --clock-uncertainty-ms, which is 0 if one machine recorded all histories");
+  }
+  return *alignment;
+}
+
+std::pair<History, ClockAlignment> read_histories(const CheckOptions& options) {
+  std::vector<History> histories(options.history_paths.size());
+  run_concurrently(
+      histories.size(), std::max(std::thread::hardware_concurrency(), 1U),
+      [&](std::size_t index) { histories[index] = read_history(options.history_paths[index]); });
+  const ClockAlignment clocks = align_histories(histories, options);
+  History history = std::move(histories.front());
+  for (std::size_t index = 1; index < histories.size(); ++index) {
+    merge_history(history, std::move(histories[index]));
   }
   for (const std::string& node : options.failed_gateways) {
     const std::optional<NodeId> id = parse_node_id(node);
@@ -41,19 +60,28 @@ History read_histories(const CheckOptions& options) {
     }
     history.declared_failed_gateways.push_back(id->index);
   }
-  return history;
+  return {std::move(history), clocks};
 }
 
 int run_check(const CheckOptions& options) {
-  const History history = read_histories(options);
+  const auto [history, clocks] = read_histories(options);
   const ClusterClient client = create_client(options.connection);
-  const auto clock_uncertainty =
-      static_cast<RunTime>(std::ceil(std::max(0.0, options.clock_uncertainty_ms) * 1000));
-  const CheckResult result =
-      check_history(history, fetch_ledgers(client, history), clock_uncertainty);
+  // The report comes first, because it needs no running cluster.
   const LoadReport report = create_load_report(history);
-  fmt::print("{}{}", format_load_report(report), format_check_result(result));
+  const TimeReport time = create_time_report(history, client.get_cluster(), report.granted);
+  fmt::print("{}{}", format_time_report(time), format_load_report(report));
+  if (history.generators.size() > 1) {
+    fmt::print("clocks       corrected offsets of up to {:.1f} ms; uncertainty {:.1f} ms\n",
+               clocks.max_offset / 1e3, clocks.uncertainty / 1e3);
+  }
+  static_cast<void>(std::fflush(stdout));
+  const CheckResult result =
+      check_history(history, fetch_ledgers(client, history), clocks.uncertainty);
+  fmt::print("{}", format_check_result(result));
   boost::json::object fields = convert_to_json(report);
+  add_to_json(time, fields);
+  fields["clock_offset_ms"] = clocks.max_offset / 1e3;
+  fields["clock_uncertainty_ms"] = clocks.uncertainty / 1e3;
   fields["check"] = convert_to_json(result);
   write_report_files(options.files, std::move(fields), history);
   if (options.deletes_sales && count_violations(result) == 0) {
@@ -72,8 +100,9 @@ void add_check_command(Command& program) {
       .set_required();
   add_connection_options(command, options->connection);
   command
-      .add_option("--clock-uncertainty-ms", options->clock_uncertainty_ms,
-                  "The largest difference between the generators' clocks")
+      .add_option(
+          "--clock-uncertainty-ms", options->clock_uncertainty_ms,
+          "The largest difference between the generators' clocks; by default it is measured")
       .set_range(0, 60'000);
   command.add_option("--failed-gateways", options->failed_gateways,
                      "Gateways that were killed, paused or cut off, and so owe no alarm");

@@ -11,7 +11,8 @@
 #include "loadtest/check/ledger_fetch.h"
 #include "loadtest/load/load_sales.h"
 #include "loadtest/load/load_setup.h"
-#include "loadtest/load/trace_report.h"
+#include "loadtest/load/time_report.h"
+#include "loadtest/load/trace_fetch.h"
 
 namespace tallytree {
 namespace {
@@ -42,15 +43,6 @@ History run_with_progress(const Scenario& scenario, const LoadPlan& plan) {
                        }});
 }
 
-std::vector<NodeId> list_gateway_ids(const LoadPlan& plan) {
-  std::vector<NodeId> ids;
-  ids.reserve(plan.gateways.size());
-  for (const GatewayTarget& gateway : plan.gateways) {
-    ids.push_back({Role::kGateway, 0, gateway.index});
-  }
-  return ids;
-}
-
 int run_load(LoadOptions options) {
   const Scenario scenario = load_scenario(options.scenario.path, options.scenario.overrides);
   const bool needs_admin = options.setup.sale.empty() || options.is_check_enabled;
@@ -63,18 +55,18 @@ int run_load(LoadOptions options) {
   }
   const std::string token = read_command_token(options.connection, client.get_cluster(), "client");
   const LoadPlan plan = prepare_load(client, token, scenario, options.setup);
-  const TimePoint start_time = std::chrono::steady_clock::now();
-  const History history = run_with_progress(scenario, plan);
+  History history = run_with_progress(scenario, plan);
+  fetch_traces(client, scenario, plan, history);
   if (!options.history_path.empty()) {
     write_history(options.history_path, history);
   }
 
   const LoadReport report = create_load_report(history);
-  const TraceReport trace = fetch_trace_report(client, list_gateway_ids(plan), start_time);
-  fmt::print("{}{}{}", format_trace_table(trace, report.granted), format_load_report(report),
-             format_trace_line(trace, report.granted));
+  const TimeReport time = create_time_report(history, client.get_cluster(), report.granted);
+  fmt::print("{}{}{}", format_time_report(time), format_load_report(report),
+             format_trace_line(time));
   boost::json::object fields = convert_to_json(report);
-  fields["trace"] = convert_to_json(trace);
+  add_to_json(time, fields);
   int exit_code = report.is_valid ? 0 : kInvalidRunExitCode;
   if (options.is_check_enabled) {
     const CheckResult result = check_history(history, fetch_ledgers(client, history), 0);

@@ -19,6 +19,7 @@ ROUTES = [
     ("GET", "/v1/sales/{}/events", ANY_ROLE),
     ("GET", "/v1/status", ANY_ROLE),
     ("GET", "/v1/traces", ANY_ROLE),
+    ("GET", "/v1/usage", ANY_ROLE),
     ("GET", "/metrics", ANY_ROLE),
     ("GET", "/v1/sales", {"monitor", "auditor", "admin"}),
     ("PUT", "/v1/sales/{}", {"admin"}),

@@ -83,7 +83,10 @@ def test_load_reports_the_stages_of_its_own_claims(shared_cluster, scenario_path
         assert 0 < report["trace"]["count"] <= report["attempt_count"] / 256 + 3
     means = {name: stage["p50_ms"] for name, stage in report["trace"]["stages"].items()}
     assert all(means[name] > 0 for name in ("gateway_link", "shard_commit", "root_commit"))
-    assert sum(means.values()) < report["granted"]["max_ms"]
+    assert sum(means.values()) <= report["granted"]["max_ms"] + 0.001
+    assert report["limit"]["shard_round_trip"]["each_ms"] > 0
+    assert report["event_loops"]["shard"]["count"] == 6
+    assert 0 < report["event_loops"]["shard"]["busiest"] <= 100
     assert all(f" {name} " in result.stdout.splitlines()[-1] for name in means)
 
 
@@ -138,11 +141,13 @@ def test_check_merges_histories_of_two_generators(shared_cluster, scenario_path,
 
     with ThreadPoolExecutor() as executor:
         list(executor.map(run_generator, range(2)))
-    assert "--clock-uncertainty-ms" in shared_cluster.run_command(
-        "check", *paths, check=False).stderr
     exit_code, report = check_histories(shared_cluster, tmp_path, *paths,
                                         "--clock-uncertainty-ms", 1)
     assert (exit_code, report["check"]["is_history_complete"]) == (0, True)
+    exit_code, report = check_histories(shared_cluster, tmp_path, *paths)
+    assert (exit_code, report["check"]["is_history_complete"]) == (0, True)
+    # Both generators have the same clock.
+    assert report["clock_offset_ms"] <= report["clock_uncertainty_ms"] > 0
     assert report["offered_rate"] == pytest.approx(2100, rel=0.2)
     assert report["alarm_delay"]["count"] == (18 if options else 9)
     exit_code, report = check_histories(shared_cluster, tmp_path, paths[1])

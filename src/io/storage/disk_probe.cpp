@@ -87,6 +87,7 @@ void DiskProbe::probe_until_stopped(const std::stop_token& stop_token,
       // Overwriting the same block needs no commit of the file system's journal.
       file->write_at(0, block);
       file->sync_data();
+      sync_time_ = std::chrono::steady_clock::now() - start_time;
     } catch (const StorageError& error) {
       if (!std::exchange(has_logged_error, true)) {
         spdlog::warn("cannot probe the disk: {}", error.what());

@@ -23,6 +23,8 @@ class DiskProbe {
   // Returns true if no write has completed promptly for longer than a request may last, or if one
   // has recently failed.
   [[nodiscard]] bool is_stalled(TimePoint now) const;
+  // Returns the time of the last write with its sync, or 0 before the first.
+  [[nodiscard]] Duration get_sync_time() const { return sync_time_; }
 
  private:
   void probe_until_stopped(const std::stop_token& stop_token,
@@ -31,6 +33,7 @@ class DiskProbe {
   // kNever between two writes, unless the first was slow.
   std::atomic<TimePoint> write_start_time_ = kNever;
   std::atomic<TimePoint> failure_end_time_;
+  std::atomic<Duration> sync_time_{};
   std::jthread thread_;
 };
 

@@ -11,10 +11,10 @@
 
 #include "admin/plan/shape.h"
 #include "loadtest/benchmark/fault_injector.h"
-#include "loadtest/benchmark/process_files.h"
 #include "loadtest/benchmark/temporary_cluster.h"
 #include "loadtest/check/run_check.h"
 #include "loadtest/load/load_setup.h"
+#include "loadtest/load/trace_fetch.h"
 #include "server/auth/token_file.h"
 
 namespace tallytree {
@@ -65,10 +65,10 @@ LoadResult run_load_with_faults(const Scenario& scenario, LocalCluster& cluster,
   std::vector<FaultRecord> faults(scenario.faults.size());
   std::list<BackgroundTask> tasks;
   LoadResult result;
-  MachineCpuTime start_cpu_time;
+  metrics::MachineTicks start_ticks;
   const auto start_tasks = [&](RunClock clock) {
     result.clock = clock;
-    start_cpu_time = read_machine_cpu_time();
+    start_ticks = metrics::read_machine_ticks();
     tasks.emplace_back([&](const BackgroundTask::SleepFunction& sleep_until) {
       monitor.sample_periodically(select_polled_nodes(cluster.get_config(), plan.gateways),
                                   sleep_until);
@@ -89,14 +89,14 @@ LoadResult run_load_with_faults(const Scenario& scenario, LocalCluster& cluster,
   cores.confine_generator(cluster.get_config());
   result.history = generate_load(scenario, plan, {start_tasks, show_progress});
   cores.confine_this_thread({});
-  const MachineCpuTime end_cpu_time = read_machine_cpu_time();
-  result.steal_percent =
-      100.0 * static_cast<double>(end_cpu_time.steal_ticks - start_cpu_time.steal_ticks) /
-      static_cast<double>(end_cpu_time.total_ticks - start_cpu_time.total_ticks);
+  const metrics::MachineTicks end_ticks = metrics::read_machine_ticks();
+  result.steal_percent = 100.0 * static_cast<double>(end_ticks.steal - start_ticks.steal) /
+                         static_cast<double>(end_ticks.get_total() - start_ticks.get_total());
   for (BackgroundTask& task : tasks) {
     task.stop_and_join();
   }
   result.history.faults = std::move(faults);
+  fetch_traces(cluster.get_client(), scenario, plan, result.history);
   return result;
 }
 
@@ -236,12 +236,11 @@ BenchmarkResult run_benchmark(const Scenario& scenario, const BenchmarkOptions& 
   monitor.sample_peaks(list_nodes(cluster.get_config()));
   BenchmarkResult result{
       .load = create_load_report(history),
-      .trace = fetch_trace_report(
-          cluster.get_client(), list_nodes(cluster.get_config(), Role::kGateway), load.clock.start),
       .roles = monitor.get_usage(),
       .election_count = monitor.count_elections(),
       .late_tree_percent = compute_late_tree_percent(load, cluster.get_config(), monitor),
       .steal_percent = load.steal_percent};
+  result.time = create_time_report(history, cluster.get_config(), result.load.granted);
   fmt::print(stderr, "Checking the history against the ledger\n");
   try {
     result.check = check_run(cluster.get_client(), history);
@@ -253,7 +252,7 @@ BenchmarkResult run_benchmark(const Scenario& scenario, const BenchmarkOptions& 
   result.unexpected_exits = cluster.get_supervisor().take_exit_reports();
 
   boost::json::object report = convert_to_json(result.load);
-  report["trace"] = convert_to_json(result.trace);
+  add_to_json(result.time, report);
   report["check"] = convert_to_json(result.check);
   report["roles"] = boost::json::value_from(result.roles);
   report["election_count"] = result.election_count;
@@ -271,10 +270,9 @@ bool is_correct(const BenchmarkResult& result) {
 
 std::string format_benchmark_result(const BenchmarkResult& result) {
   std::string text = fmt::format("\n{}\n{}{}{}{}", format_roles(result.roles),
-                                 format_trace_table(result.trace, result.load.granted),
-                                 format_load_report(result.load), format_cluster_figures(result),
-                                 format_check_result(result.check));
-  text += format_trace_line(result.trace, result.load.granted);
+                                 format_time_report(result.time), format_load_report(result.load),
+                                 format_cluster_figures(result), format_check_result(result.check));
+  text += format_trace_line(result.time);
   for (const std::string& exit_report : result.unexpected_exits) {
     text += fmt::format("FAILED       {}\n", exit_report);
   }

@@ -11,7 +11,7 @@
 #include "loadtest/load/load_report.h"
 #include "loadtest/load/report_format.h"
 #include "loadtest/load/scenario.h"
-#include "loadtest/load/trace_report.h"
+#include "loadtest/load/time_report.h"
 
 namespace tallytree {
 
@@ -23,7 +23,7 @@ struct BenchmarkOptions {
 
 struct BenchmarkResult {
   LoadReport load;
-  TraceReport trace;
+  TimeReport time;
   CheckResult check;
   std::vector<RoleUsage> roles;
   std::uint64_t election_count = 0;

@@ -59,6 +59,12 @@ void merge_history(History& target, History source) {
   }
   append_elements(target.generators, source.generators);
   append_elements(target.faults, source.faults);
+  if (target.stage_names.empty()) {
+    target.stage_names = source.stage_names;
+  }
+  if (target.stage_names == source.stage_names) {
+    append_elements(target.traces, source.traces);
+  }
   append_elements(target.claims, source.claims);
   append_elements(target.reads, source.reads);
   append_elements(target.subscriptions, source.subscriptions);

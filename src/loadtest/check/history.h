@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/metrics/usage_sample.h"
 #include "base/time.h"
 #include "protocol/wire/sale.h"
 
@@ -163,6 +164,26 @@ struct HistorySale {
   friend bool operator==(const HistorySale&, const HistorySale&) = default;
 };
 
+// One reply of a node to GET /v1/usage. The times are as RunTime, but negative before the start.
+struct UsageRecord {
+  std::int64_t sent_at = 0;
+  std::int64_t received_at = 0;
+  metrics::UsageSample sample;
+};
+
+struct NodeUsage {
+  std::string node;
+  // In order of time.
+  std::vector<UsageRecord> records;
+};
+
+// A granted claim that its gateway has traced.
+struct TraceRecord {
+  GatewayIndex gateway = 0;
+  // By History::stage_names. Their sum is the claim's latency.
+  std::vector<RunTime> durations;
+};
+
 // Describes one generator process.
 struct GeneratorRecord {
   std::uint32_t index = 0;
@@ -172,6 +193,7 @@ struct GeneratorRecord {
   std::uint64_t write_count = 0;
   // The longest time for which a thread that had work did not poll its connections.
   RunTime max_poll_delay = 0;
+  std::vector<NodeUsage> usage;
 };
 
 // Segments keep record addresses stable while recording, and merge without copying.
@@ -203,6 +225,8 @@ struct History {
   std::vector<HistorySale> sales;
   std::vector<GeneratorRecord> generators;
   std::vector<FaultRecord> faults;
+  std::vector<std::string> stage_names;
+  std::vector<TraceRecord> traces;
   // Gateways that failed for a reason other than `faults`. Not stored in a history file.
   std::vector<GatewayIndex> declared_failed_gateways;
 

@@ -13,13 +13,17 @@ namespace tallytree {
 
 BOOST_DESCRIBE_STRUCT(FaultRecord, (), (action, node, began_at, ended_at))
 BOOST_DESCRIBE_STRUCT(HistorySale, (), (name, capacity, hold_seconds))
+BOOST_DESCRIBE_STRUCT(UsageRecord, (), (sent_at, received_at, sample))
+BOOST_DESCRIBE_STRUCT(NodeUsage, (), (node, records))
+BOOST_DESCRIBE_STRUCT(TraceRecord, (), (gateway, durations))
 BOOST_DESCRIBE_STRUCT(GeneratorRecord, (),
                       (index, thread_count, cpu_seconds, peak_core_count, write_count,
-                       max_poll_delay))
+                       max_poll_delay, usage))
 // The JSON header. The records follow it in binary form.
 BOOST_DESCRIBE_STRUCT(History, (),
                       (run_id, start_time, duration, peak_began_at, peak_ended_at, flush_interval,
-                       max_schedule_lag, generator_count, has_own_sales, sales, generators, faults))
+                       max_schedule_lag, generator_count, has_own_sales, sales, generators, faults,
+                       stage_names, traces))
 
 namespace {
 
@@ -100,7 +104,18 @@ History parse_history(std::istream& file, std::uintmax_t file_size) {
   for (boost::json::value& sale : fields.at("sales").as_array()) {
     sale.as_object().emplace("hold_seconds", 0);
   }
+  for (boost::json::value& generator : fields.at("generators").as_array()) {
+    generator.as_object().emplace("usage", boost::json::array());
+  }
+  fields.as_object().emplace("stage_names", boost::json::array());
+  fields.as_object().emplace("traces", boost::json::array());
   auto history = boost::json::value_to<History>(fields);
+  for (const TraceRecord& trace : history.traces) {
+    if (trace.durations.size() != history.stage_names.size()) {
+      throw std::runtime_error(fmt::format("a trace has {} durations for {} stages",
+                                           trace.durations.size(), history.stage_names.size()));
+    }
+  }
   if (history.sales.empty()) {
     throw std::runtime_error("the history is empty, because its run did not finish");
   }

@@ -1,3 +1,3 @@
 find_package(tomlplusplus REQUIRED)
-add_tallytree_library(load tallytree_check tallytree_net)
+add_tallytree_library(load tallytree_check tallytree_net tallytree_plan)
 target_link_libraries(tallytree_load PRIVATE tomlplusplus::tomlplusplus)

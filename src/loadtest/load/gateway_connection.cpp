@@ -19,10 +19,10 @@ void open_stream(std::optional<net::Stream>& stream, ThreadContext& thread,
   options.endpoint = is_resp ? gateway.resp_endpoint : gateway.http_endpoint;
   options.tls_name = gateway.tls_name;
   options.urgency = net::Urgency::kDeferrable;
-  if (gateway.tls && !thread.tls) {
-    thread.tls.emplace(*gateway.tls);
-  }
-  stream.emplace(thread.loop, options, gateway.tls ? &thread.tls.value() : nullptr, handler);
+  const net::TlsContext* tls =
+      gateway.tls ? &thread.tls_contexts.try_emplace(gateway.tls.get(), *gateway.tls).first->second
+                  : nullptr;
+  stream.emplace(thread.loop, options, tls, handler);
   if (is_resp) {
     stream->get_output() += encode_resp_command({"AUTH", thread.run.token});
   }

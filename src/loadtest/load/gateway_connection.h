@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -13,8 +14,8 @@ struct ThreadContext {
   RunContext& run;
   RunClock clock;
   net::EventLoop loop;
-  // Created by the first connection that uses TLS.
-  std::optional<net::TlsContext> tls;
+  // Each is created by the first connection that uses it.
+  std::map<const net::TlsConfig*, net::TlsContext> tls_contexts;
 };
 
 // Opens a stream to `gateway` and, for RESP, appends the AUTH command. Sets the endpoint and the

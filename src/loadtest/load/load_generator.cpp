@@ -11,6 +11,7 @@
 
 #include "base/cpu_affinity.h"
 #include "loadtest/load/load_worker.h"
+#include "loadtest/load/usage_poller.h"
 
 namespace tallytree {
 namespace {
@@ -159,6 +160,7 @@ class LoadRun {
     WorkerTasks(context_, workers_.size(), [this](std::size_t index) {
       connect_worker(index);
     }).wait_until(kNever);
+    UsagePoller poller(context_, plan_.polled_nodes);
     const RunClock clock = select_start();
     context_.busy_thread_count = workers_.size();
     WorkerTasks tasks(context_, workers_.size(), [this, clock](std::size_t index) {
@@ -169,6 +171,7 @@ class LoadRun {
       observer_.handle_start(clock);
     }
     monitor_workers(tasks, clock);
+    history_.generators.back().usage = poller.finish_polling(clock);
     for (const std::unique_ptr<LoadWorker>& worker : workers_) {
       worker->move_records_to(history_);
     }

@@ -19,6 +19,7 @@ struct LoadPlan {
   std::vector<HistorySale> sales;
   bool has_own_sales = true;
   std::vector<GatewayTarget> gateways;
+  std::vector<PolledNode> polled_nodes;
   std::uint32_t generator_index = 0;
   std::uint32_t generator_count = 1;
   // By default, the run starts as soon as the connections are established.

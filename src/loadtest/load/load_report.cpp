@@ -5,46 +5,13 @@
 #include <numeric>
 #include <utility>
 
+#include "loadtest/load/request_times.h"
+
 namespace tallytree {
 namespace {
 
 constexpr RunTime kTimelineInterval = 10'000;
 constexpr std::size_t kIntervalsPerSecond = kRunTimePerSecond / kTimelineInterval;
-
-double to_milliseconds(RunTime time) {
-  return time == kNoTime ? std::numeric_limits<double>::infinity() : time / 1000.0;
-}
-
-template <typename Record>
-RunTime get_latency(const Record& record) {
-  return is_answer(record.outcome) ? record.completed_at - record.scheduled_at : kNoTime;
-}
-
-// Visits the last attempt of each request whose client waited for an answer.
-template <typename Visitor>
-void visit_requests(const History& history, Visitor visit) {
-  visit_records(history.claims, [&](const ClaimRecord& claim) {
-    if (claim.is_retried == 0 && claim.outcome != Outcome::kAbandoned) {
-      visit(claim);
-    }
-  });
-}
-
-// Returns, by sale, the first time at which a client knew that every seat was granted.
-std::vector<RunTime> find_sell_out_times(const History& history) {
-  std::vector<RunTime> times(history.sales.size(), kNoTime);
-  visit_records(history.claims, [&](const ClaimRecord& claim) {
-    if (claim.outcome == Outcome::kSoldOut || claim.outcome == Outcome::kWaitlisted ||
-        (claim.outcome == Outcome::kGranted &&
-         claim.seat + claim.granted_quantity > history.sales[claim.sale].capacity)) {
-      times[claim.sale] = std::min(times[claim.sale], claim.completed_at);
-    }
-  });
-  visit_records(history.subscriptions, [&](const SubscriptionRecord& subscription) {
-    times[subscription.sale] = std::min(times[subscription.sale], subscription.alarm_at);
-  });
-  return times;
-}
 
 // Returns the backlog at the end of each timeline interval, without the claims of failed gateways.
 std::vector<std::int64_t> compute_backlog(const History& history) {
@@ -138,7 +105,6 @@ class ReportBuilder {
     }
   }
 
-  // A failed claim counts with the granted ones if it was scheduled while seats remained.
   void add_claims() {
     std::vector<RunTime> granted;
     std::vector<RunTime> waitlisted;
@@ -146,12 +112,9 @@ class ReportBuilder {
     RunTime stall = 0;
     visit_requests(history_, [&](const ClaimRecord& claim) {
       count_request(claim);
-      const bool is_granted = is_answer(claim.outcome)
-                                  ? claim.outcome == Outcome::kGranted
-                                  : claim.scheduled_at < sell_out_times_[claim.sale];
-      (is_granted                              ? granted
-       : claim.outcome == Outcome::kWaitlisted ? waitlisted
-                                               : sold_out)
+      (counts_as_granted(claim, sell_out_times_) ? granted
+       : claim.outcome == Outcome::kWaitlisted   ? waitlisted
+                                                 : sold_out)
           .push_back(get_latency(claim));
       if (!is_failed_gateway_[claim.first_gateway]) {
         stall = std::max(stall, get_latency(claim));
@@ -216,11 +179,9 @@ class ReportBuilder {
   void add_alarms() {
     std::vector<RunTime> delays;
     visit_records(history_.subscriptions, [&](const SubscriptionRecord& subscription) {
-      const RunTime due_at =
-          std::max(sell_out_times_[subscription.sale], subscription.subscribed_at);
-      if (!is_failed_gateway_[subscription.gateway] && due_at <= subscription.ended_at) {
-        delays.push_back(subscription.alarm_at == kNoTime ? kNoTime
-                                                          : subscription.alarm_at - due_at);
+      const std::optional<RunTime> delay = find_alarm_delay(subscription, sell_out_times_);
+      if (delay && !is_failed_gateway_[subscription.gateway]) {
+        delays.push_back(*delay);
       }
     });
     report_.alarm_delay = summarize_latencies(std::move(delays));

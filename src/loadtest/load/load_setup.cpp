@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 #include <random>
 
 #include "admin/client/ledger_export.h"
@@ -12,12 +13,79 @@
 namespace tallytree {
 namespace {
 
+// Polling hundreds of gateways of one machine would disturb the run.
+constexpr std::size_t kMaxPolledGatewayCount = 32;
+
 std::uint64_t select_run_id(const LoadSetupOptions& options) {
   if (options.start_time) {
     return FastRandom(static_cast<std::uint64_t>(*options.start_time))();
   }
   std::random_device device;
   return std::uniform_int_distribution<std::uint64_t>()(device);
+}
+
+// Nodes that trust the same certificates share one TlsConfig.
+class TargetFactory {
+ public:
+  explicit TargetFactory(const ClusterConfig& cluster) : cluster_(cluster) {}
+
+  GatewayTarget create_target(const NodeConfig& node) {
+    const HttpEndpoint endpoint = get_http_endpoint(cluster_, node);
+    auto& tls = tls_configs_[endpoint.ca_file];
+    if (!tls) {
+      tls = std::make_shared<net::TlsConfig>(
+          net::TlsConfig{.role = net::TlsRole::kClient, .ca_file = endpoint.ca_file});
+    }
+    return {.index = node.id.index,
+            .resp_endpoint = {node.host, node.resp_port},
+            .http_endpoint = {node.host, node.http_port},
+            .tls = endpoint.uses_tls ? tls : nullptr,
+            .tls_name = endpoint.tls_name};
+  }
+
+ private:
+  const ClusterConfig& cluster_;
+  std::map<std::filesystem::path, std::shared_ptr<const net::TlsConfig>> tls_configs_;
+};
+
+// Also applies with uses_all_gateways. `index` counts the cluster's gateways.
+bool is_own_gateway(const NodeConfig& node, std::size_t index, const LoadSetupOptions& options) {
+  return options.host.empty() ? index % options.generator_count == options.generator_index
+                              : node.host == options.host;
+}
+
+// Every generator polls the root's replicas, for their clocks. A node that shares a host with a
+// gateway is polled by that gateway's generator, so that its round trip is a local one.
+std::vector<PolledNode> select_polled_nodes(const ClusterConfig& cluster,
+                                            std::vector<GatewayTarget> gateways,
+                                            const LoadSetupOptions& options) {
+  std::map<std::string, bool> is_own_host;
+  std::size_t index = 0;
+  for (const NodeId id : list_nodes(cluster, Role::kGateway)) {
+    const NodeConfig& node = get_node_config(cluster, id);
+    is_own_host.emplace(node.host, is_own_gateway(node, index++, options));
+  }
+  std::vector<PolledNode> nodes;
+  TargetFactory targets(cluster);
+  for (const NodeConfig& node : cluster.nodes) {
+    const auto host = is_own_host.find(node.host);
+    const bool is_own = host != is_own_host.end()
+                            ? host->second
+                            : index++ % options.generator_count == options.generator_index;
+    if (node.id.role == Role::kRoot || (is_own && node.id.role != Role::kGateway)) {
+      // A client of gateways with certificates of their own need not have the cluster's CA.
+      GatewayTarget target = targets.create_target(node);
+      if (!target.tls || std::filesystem::exists(target.tls->ca_file)) {
+        nodes.push_back({node.id, std::move(target)});
+      }
+    }
+  }
+  std::ranges::sort(gateways, std::greater(), &GatewayTarget::share);
+  gateways.resize(std::min(gateways.size(), kMaxPolledGatewayCount));
+  for (const GatewayTarget& gateway : gateways) {
+    nodes.push_back({{Role::kGateway, 0, gateway.index}, gateway});
+  }
+  return nodes;
 }
 
 std::vector<GatewayTarget> select_gateways(const ClusterConfig& cluster, double skew,
@@ -27,28 +95,13 @@ std::vector<GatewayTarget> select_gateways(const ClusterConfig& cluster, double 
   // The seed is fixed, so all generators and all runs agree on the busy gateways.
   std::shuffle(shares.begin(), shares.end(), FastRandom(1));
   std::vector<GatewayTarget> gateways;
-  std::shared_ptr<const net::TlsConfig> tls;
+  TargetFactory targets(cluster);
   for (std::size_t index = 0; index < ids.size(); ++index) {
     const NodeConfig& node = get_node_config(cluster, ids[index]);
-    const bool is_selected = options.host.empty()
-                                 ? index % options.generator_count == options.generator_index
-                                 : node.host == options.host;
-    if (options.uses_all_gateways) {
-      shares[index] /= options.generator_count;
-    } else if (!is_selected) {
-      continue;
+    if (options.uses_all_gateways || is_own_gateway(node, index, options)) {
+      gateways.emplace_back(targets.create_target(node)).share =
+          shares[index] / (options.uses_all_gateways ? options.generator_count : 1);
     }
-    const HttpEndpoint endpoint = get_http_endpoint(cluster, node);
-    if (endpoint.uses_tls && !tls) {
-      tls = std::make_shared<net::TlsConfig>(
-          net::TlsConfig{.role = net::TlsRole::kClient, .ca_file = endpoint.ca_file});
-    }
-    gateways.push_back({.index = node.id.index,
-                        .resp_endpoint = {node.host, node.resp_port},
-                        .http_endpoint = {node.host, node.http_port},
-                        .tls = endpoint.uses_tls ? tls : nullptr,
-                        .tls_name = endpoint.tls_name,
-                        .share = shares[index]});
   }
   if (gateways.empty()) {
     throw ConfigError(options.host.empty()
@@ -93,6 +146,7 @@ LoadPlan prepare_load(const ClusterClient& client, const std::string& token,
       .generator_index = options.generator_index,
       .generator_count = options.generator_count,
       .start_time = options.start_time};
+  plan.polled_nodes = select_polled_nodes(client.get_cluster(), plan.gateways, options);
   if (plan.has_own_sales) {
     plan.sales = list_sales(scenario.sales, plan.run_id);
     const TimePoint began_at = std::chrono::steady_clock::now();

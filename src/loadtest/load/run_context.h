@@ -18,12 +18,18 @@ struct GatewayTarget {
   GatewayIndex index = 0;
   net::Endpoint resp_endpoint;
   net::Endpoint http_endpoint;
-  // Null for plain TCP. The same for every gateway that has it.
+  // Null for plain TCP.
   std::shared_ptr<const net::TlsConfig> tls;
   // The name that the certificate must be valid for; the host if empty.
   std::string tls_name;
   // This gateway's fraction of the scenario's rate.
   double share = 0;
+};
+
+// A node of any role whose usage a generator samples. `target` has no index and no share.
+struct PolledNode {
+  NodeId id;
+  GatewayTarget target;
 };
 
 [[nodiscard]] inline RunTime to_run_time(Duration duration) {

@@ -1,39 +1,22 @@
-// Where the time of a run's granted claims went, from the gateways' sampled traces.
+// Where the time of a run's granted claims went, from their sampled traces.
 #pragma once
 
-#include <boost/json/object.hpp>
-#include <span>
-#include <string>
 #include <vector>
 
-#include "admin/client/cluster_client.h"
 #include "loadtest/load/load_report.h"
-#include "protocol/wire/claim_trace.h"
+#include "loadtest/load/report_table.h"
 
 namespace tallytree {
 
-// Mean milliseconds by ClaimStage.
-using StageMeans = std::array<double, kClaimStageCount>;
+// Traces in ascending order of their latency.
+using SortedTraces = std::vector<const TraceRecord*>;
 
-struct TraceReport {
-  std::size_t trace_count = 0;
-  // Of the traces whose totals lie between p45 and p55, and between p98.5 and p99.5.
-  StageMeans p50{};
-  StageMeans p99{};
-};
-
-[[nodiscard]] TraceReport summarize_traces(std::vector<StageDurations> traces);
-// Summarizes the traces that `gateways` have completed since `start_time`. Omits a gateway that
-// does not return its traces.
-[[nodiscard]] TraceReport fetch_trace_report(const ClusterClient& client,
-                                             std::span<const NodeId> gateways,
-                                             TimePoint start_time);
-
-// Both return an empty string if there are no traces. `granted` is the generator's measurement.
-[[nodiscard]] std::string format_trace_table(const TraceReport& report,
-                                             const LatencySummary& granted);
-[[nodiscard]] std::string format_trace_line(const TraceReport& report,
-                                            const LatencySummary& granted);
-[[nodiscard]] boost::json::object convert_to_json(const TraceReport& report);
+[[nodiscard]] SortedTraces sort_traces(const History& history);
+// Returns the mean milliseconds of each stage, over the `fraction` of `traces`, and at least one,
+// whose ranks are nearest to that of `latency_ms`. Precondition: `traces` is not empty.
+[[nodiscard]] std::vector<double> compute_stage_means(const SortedTraces& traces, double latency_ms,
+                                                      double fraction);
+// Has one row per stage, near the p50 and near the p99 of `granted`.
+[[nodiscard]] ReportTable create_stage_table(const History& history, const LatencySummary& granted);
 
 }  // namespace tallytree

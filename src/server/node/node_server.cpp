@@ -238,6 +238,8 @@ void NodeServer::add_operational_routes() {
   }
   add_route("/v1/status", Access::kAnyToken,
             [this] { return create_json_response(200, format_status_json(create_snapshot())); });
+  add_route("/v1/usage", Access::kAnyToken,
+            [this] { return create_json_response(200, format_usage_json(sample_usage())); });
   if (const TraceLog* log = node_->get_trace_log()) {
     add_route("/v1/traces", Access::kAnyToken, [this, log] {
       return create_json_response(200, format_traces_json(*log, loop_.get_now()));
@@ -249,6 +251,20 @@ void NodeServer::add_operational_routes() {
     return http::Response{.content_type = metrics::kContentType,
                           .body = format_metrics_text(snapshot)};
   });
+}
+
+metrics::UsageSample NodeServer::sample_usage() {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  const CpuUsage loop = transport_.read_cpu_usage();
+  metrics::UsageSample sample{
+      .clock_us = start_time.time_since_epoch() / 1us,
+      .loop_running_us = loop.running_time / 1us,
+      .loop_runnable_us = loop.waiting_time / 1us,
+      .bytes_sent = transport_.get_traffic().get_sent().frame_sizes.get_sum(),
+      .sync_us = disk_probe_ ? disk_probe_->get_sync_time() / 1us : 0,
+      .machine_ticks = metrics::read_machine_ticks()};
+  sample.handling_us = (std::chrono::steady_clock::now() - start_time) / 1us;
+  return sample;
 }
 
 bool NodeServer::is_ready() const {

@@ -59,6 +59,7 @@ class NodeServer {
   void create_gateway();
   void create_replica(const ClusterConfig& cluster);
   void add_operational_routes();
+  [[nodiscard]] metrics::UsageSample sample_usage();
   // Listens on the ports that the host's gateways share while this one can serve.
   void update_shared_ports();
   // Ends the connections of the shared ports once another gateway has served those for a while

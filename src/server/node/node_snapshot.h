@@ -8,6 +8,7 @@
 
 #include "base/metrics/histogram.h"
 #include "base/metrics/process_usage.h"
+#include "base/metrics/usage_sample.h"
 #include "io/net/peer_transport.h"
 #include "protocol/wire/claim_trace.h"
 #include "protocol/wire/protocol_node.h"
@@ -72,6 +73,8 @@ struct NodeSnapshot {
 
 // Returns the body of GET /v1/status.
 [[nodiscard]] std::string format_status_json(const NodeSnapshot& snapshot);
+// Returns the body of GET /v1/usage.
+[[nodiscard]] std::string format_usage_json(const metrics::UsageSample& sample);
 // Returns the body of GET /v1/traces.
 [[nodiscard]] std::string format_traces_json(const TraceLog& log, TimePoint now);
 // Returns the body of GET /metrics; docs/monitoring.md lists the metrics.

@@ -99,6 +99,10 @@ std::string format_status_json(const NodeSnapshot& snapshot) {
   return boost::json::serialize(fields) + "\n";
 }
 
+std::string format_usage_json(const metrics::UsageSample& sample) {
+  return boost::json::serialize(boost::json::value_from(sample)) + "\n";
+}
+
 std::string format_traces_json(const TraceLog& log, TimePoint now) {
   std::string text =
       fmt::format(R"({{"stages":["{}"],"traces":[)", fmt::join(kClaimStageNames, R"(",")"));
