@@ -15,6 +15,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [routing-and-levels](routing-and-levels.md) | A tree with one level of combiners, not a pyramid | Yes; a measured timeout replaced hedging |
 | [reads-and-the-alarm](reads-and-the-alarm.md) | Reads and the alarm wait for receipts | Yes |
 | [faster-reads](faster-reads.md) | A read ends by the count of receipts | Yes |
+| [one-barrier-for-all-reads](one-barrier-for-all-reads.md) | One barrier serves the reads of all sales, and shards report only changes | Yes |
 | [winners-filter](winners-filter.md) | Gateways answer sold-out from a filter of the winners | Yes, with a ribbon filter |
 | [filter-transfer](filter-transfer.md) | A ribbon filter, fetched once per host | Yes; its pacing now follows the sale's claims |
 | [stale-answers](stale-answers.md) | No reply rests on a stale copy of the directory | Yes |

@@ -6,6 +6,7 @@
 
 #include "protocol/wire/packed_list.h"
 #include "protocol/wire/raft_types.h"
+#include "protocol/wire/read_messages.h"
 #include "protocol/wire/requests.h"
 #include "protocol/wire/timing.h"
 
@@ -92,35 +93,6 @@ struct Barrier {
   bool is_root_checking = false;
 };
 
-// Describes the seats in a prefix of one ledger.
-struct PrefixCounts {
-  SeatCount granted = 0;
-  SeatCount gaps = 0;
-  SeatCount unconfirmed = 0;
-  // The seats of the whole ledger that were served in the last kDeliveryTimeout, and kMaxReadWait.
-  SeatCount recent = 0;
-  SeatCount recent_in_read_wait = 0;
-  // 0 in a sale with holds, whose HoldCounts have the voids.
-  SeatCount voided = 0;
-};
-
-// Follows a ReadIndex that started after the SettleRequest arrived. Unless `is_settled`, a seat of
-// the prefix is still on its way to a client, and another reply follows.
-struct SettleReply {
-  SaleId sale_id = 0;
-  std::uint64_t settle_id = 0;
-  PrefixCounts counts;
-  bool is_settled = false;
-  std::optional<HoldCounts> holds;
-};
-
-// The seats of the whole ledger that are known to be acknowledged. Sent for kDeliveryTimeout after
-// a SettleRequest, whenever it changes.
-struct ReceiptCount {
-  SaleId sale_id = 0;
-  SeatCount count = 0;
-};
-
 // The shard's ledger is shorter than the root has served.
 struct LossReport {
   SaleId sale_id = 0;
@@ -143,8 +115,9 @@ struct JoinConfirmation {
   std::uint64_t join_id = 0;
 };
 
-using ShardMessage = std::variant<Join, Report, Barrier, SettleReply, LossReport, ReceiptCount,
-                                  ReturnReport, MemoryReport, ChangeReport, JoinConfirmation>;
+using ShardMessage = std::variant<Join, Report, Barrier, LossReport, ReturnReport, MemoryReport,
+                                  ChangeReport, JoinConfirmation, PrefixReport, LateGapReport,
+                                  DeliveryReport, DeliveryBarrierReply>;
 
 // From the root.
 
@@ -180,26 +153,13 @@ struct ChangeAcknowledgement {
   std::uint64_t number = 0;
 };
 
-// Asks for the delivery counts of a ledger prefix. For a paused sale, `is_draining` extends the
-// prefix to every key that the shard has logged.
-struct SettleRequest {
-  std::uint64_t settle_id = 0;
-  // The sale's requests with lower ids need no further reply.
-  std::uint64_t first_open_id = 0;
-  AllocatedLength prefix;
-  bool is_draining = false;
-  // A client may get a count that includes the unconfirmed seats, so none may become a gap later.
-  bool is_final = false;
-  std::optional<OfferPrefix> offers;
-};
-
 // Tells a shard leader that the leader of `shard_term` has replaced its session. Its own group can
 // no longer tell it so if both other replicas have since got old disks.
 struct SessionEnd {
   raft::Term shard_term = 0;
 };
 
-using RootMessage = std::variant<JoinReply, BlockSet, Barrier, SettleRequest, RootTick,
-                                 AssignmentRun, SessionEnd, ChangeAcknowledgement>;
+using RootMessage = std::variant<JoinReply, BlockSet, Barrier, PrefixRequest, DeliveryBarrier,
+                                 RootTick, AssignmentRun, SessionEnd, ChangeAcknowledgement>;
 
 }  // namespace tallytree

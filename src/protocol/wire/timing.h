@@ -33,18 +33,18 @@ inline constexpr Duration kMaxRefusalDelay = kTargetDelay;
 
 // Reads.
 
-// How often a shard without reports checks the deliveries for which a read waits.
-inline constexpr Duration kSettleCheckInterval = 1ms;
+// The least time between two frames of a shard that carry only counts for reads.
+inline constexpr Duration kDeliveryReportInterval = 1ms;
 // The age up to which a read of a moving sale may reuse a count of the unconfirmed seats.
 inline constexpr Duration kUnconfirmedCountLifetime = kDeliveryTimeout / 10;
-// How often the root settles a sale again while a read or the alarm waits for late receipts.
-inline constexpr Duration kSettlePollInterval = kDeliveryTimeout / 5;
+// How often the root takes another snapshot of a sale while a read or the alarm waits.
+inline constexpr Duration kReadPollInterval = kDeliveryTimeout / 5;
 // A read stops waiting for receipts this long before its deadline. That leaves time for a failover,
 // or for a claim that is pipelined behind the read.
 inline constexpr Duration kReadAnswerMargin = kMinRemainingTime + kTargetDelay;
 inline constexpr Duration kMaxReadWait = kRequestTimeout - kReadAnswerMargin;
 // This long before that, it has the shards prevent its unconfirmed seats from becoming gaps.
-inline constexpr Duration kFinalSettleTime = kDeliveryTimeout / 2;
+inline constexpr Duration kFinalCountTime = kDeliveryTimeout / 2;
 
 // The alarm.
 

@@ -64,15 +64,27 @@ TEST_F(LateReceiptTest, ReadOfAPausedSaleWaitsForALateReceipt) {
   cluster.run_operation(ControlSale{"sale", SaleAction::kPause});
   start_waiting_read(600ms);
   cluster.report_last_delivery(true);
-  EXPECT_EQ(wait_for_count(kSettlePollInterval + kTolerance), 1);
+  EXPECT_EQ(wait_for_count(kReadPollInterval + kTolerance), 1);
 }
 
 TEST_F(LateReceiptTest, ReadAfterTheAlarmExcludesALateGap) {
   start_sale(1, 1);
   cluster.run_for(1s);
-  start_waiting_read(kMaxReadWait - kFinalSettleTime - kTolerance);
+  start_waiting_read(kMaxReadWait - kFinalCountTime - kTolerance);
   cluster.report_last_delivery(false);
-  EXPECT_EQ(wait_for_count(kSettlePollInterval + 2 * kTolerance), 0);
+  EXPECT_EQ(wait_for_count(kReadPollInterval + 2 * kTolerance), 0);
+}
+
+TEST_F(LateReceiptTest, ReadEndsWhileEverySeatBecomesAGap) {
+  start_sale(1000, 1);
+  start_waiting_read(kTolerance);
+  // A later seat is in transit at every moment.
+  for (int index = 0; index < 3; ++index) {
+    cluster.start_claim("sale", std::to_string(key_count++));
+    cluster.run_for(kTolerance);
+    cluster.report_first_delivery(false);
+  }
+  EXPECT_EQ(wait_for_count(kTolerance), 0);
 }
 
 TEST_F(LateReceiptTest, ReadWithoutAReceiptEndsBeforeItsDeadlineAndItsCountNeverFalls) {
@@ -188,7 +200,7 @@ TEST_F(LateReceiptTest, AlarmWaitsWhileReceiptsArrive) {
     EXPECT_FALSE(has_alarm_fired());
     cluster.report_last_delivery(true);
   }
-  cluster.run_for(kSettlePollInterval + kTolerance);
+  cluster.run_for(kReadPollInterval + kTolerance);
   EXPECT_TRUE(has_alarm_fired());
 }
 

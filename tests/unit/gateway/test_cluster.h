@@ -225,6 +225,11 @@ class TestCluster : private ClientHandler {
     get_gateway().report_delivery(deliveries_.back(), is_written);
     deliveries_.pop_back();
   }
+  // Reports the earliest one.
+  void report_first_delivery(bool is_written) {
+    get_gateway().report_delivery(deliveries_.front(), is_written);
+    deliveries_.erase(deliveries_.begin());
+  }
   // Covers every sale and every process of the gateway.
   [[nodiscard]] bool has_seen_alarm() const { return has_seen_alarm_; }
   [[nodiscard]] TimePoint get_time() const { return now_; }

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "protocol/shard/leader/commit_handler.h"
-#include "protocol/shard/leader/settlement_server.h"
+#include "protocol/shard/leader/delivery_barrier_server.h"
 #include "protocol/shard/state/hold_queries.h"
 #include "unit/base/heap_growth.h"
 #include "unit/raft/scripted_replica.h"
@@ -177,7 +177,7 @@ TEST_F(RequestServerTest, LogsReceiptsAsMasksAndAnswersThemOnceApplied) {
   EXPECT_THAT(committed_indexes, ElementsAre(0, 62, 63, 64, 65, 69));
 }
 
-TEST_F(RequestServerTest, DrainingSettlementWaitsForABlockThatTheRootWithholds) {
+TEST_F(RequestServerTest, DrainingPrefixWaitsForABlockThatTheRootWithholds) {
   const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
   server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
   apply_entry(propose_entry({}));
@@ -186,18 +186,21 @@ TEST_F(RequestServerTest, DrainingSettlementWaitsForABlockThatTheRootWithholds) 
   ASSERT_TRUE(session.accept_join_reply({.join_id = session.get_join_id()}));
   Bytes& messages = uplink.get_outgoing_messages();
   messages.clear();
-  SettlementServer settlements(context, sales, *node.replica, session, holds);
+  DeliveryBarrierServer barriers(context, sales, *node.replica, session, holds);
   const raft::ReadNumber read_number = node.replica->request_read();
-  settlements.handle_request({.settle_id = 1, .prefix = {kSaleId, 1}, .is_draining = true});
+  barriers.handle_request({.sale_id = kSaleId, .prefix = {.length = 1, .is_draining = true}});
+  barriers.handle_barrier({1, {{.active_mask = 1, .started_mask = 1}}});
   node.run_step();
   node.receive_reply(1, {.read_number = read_number});
-  (void)settlements.flush(true);
-  EXPECT_THAT(messages, IsEmpty());
+  const auto take_report = [&] {
+    (void)barriers.flush(true);
+    return std::get<PrefixReport>(Decoder(std::exchange(messages, {})).read<ShardMessage>());
+  };
+  EXPECT_EQ(take_report().pending_barrier, 1);
 
   ASSERT_TRUE(sales.find_sale(kSaleId)->handle_block({.range = {0, 1}, .first_seat = 1}));
   apply_entry(propose_entry({}));
-  (void)settlements.flush(true);
-  EXPECT_EQ(std::get<SettleReply>(Decoder(messages).read<ShardMessage>()).counts.granted, 1);
+  EXPECT_THAT(take_report(), FieldsAre(kSaleId, 1, PrefixTotals{.granted = 1}, kNoBarrier));
 }
 
 TEST_F(RequestServerTest, SealedSaleDeniesNoSeatBeforeItsLastBlock) {

@@ -37,7 +37,7 @@ RootLeader::RootLeader(const Context& context, raft::Term term)
     : context_(context),
       term_(term),
       sessions_(context.shards),
-      settlements_(context.state, sessions_, context.combiners),
+      barriers_(context.state, sessions_, context.combiners),
       loss_detector_(context.state, context.replica, context.shard_count,
                      context.process_start_time),
       reads_(context.replica),
@@ -62,7 +62,7 @@ void RootLeader::handle_request(const Origin& origin, ByteView request, TimePoin
   if (const auto* read = std::get_if<ReadRequest>(&decoded)) {
     const TimePoint answer_time =
         std::min(deadline - kReadAnswerMargin, read->is_urgent ? now + kDeliveryTimeout : kNever);
-    reads_.add_item({*read, {origin, answer_time}});
+    reads_.add_item({read->sale_id, {origin, answer_time, read->is_urgent}});
   } else if (std::holds_alternative<SyncRequest>(decoded)) {
     sync_requests_.add_item(origin);
   } else if (const auto* creation = std::get_if<CreateRequest>(&decoded)) {
@@ -103,20 +103,19 @@ TimePoint RootLeader::flush(TimePoint now) {
   propose_detected_loss();
   publish_tick();
   acknowledge_changes();
-  settlements_.refuse_obsolete_reads();
   if (repeated_pause_count_ == 0) {
     start_reads(now);
   }
   answer_closes();
   start_alarms(now);
-  for (const SaleId sale_id : settlements_.flush(now)) {
+  for (const SaleId sale_id : barriers_.flush(now)) {
     propose_command(AlarmCommand{sale_id});
   }
   while (!queued_commands_.empty() && queued_commands_.front().deadline <= now) {
     queued_commands_.pop_front();
   }
   if (loss_detector_.is_checking()) {
-    return std::min(settlements_.get_deadline(), loss_detector_.get_deadline());
+    return std::min(barriers_.get_deadline(), loss_detector_.get_deadline());
   }
   release_withheld_blocks();
   propose_empty_cut();
@@ -130,7 +129,7 @@ TimePoint RootLeader::flush(TimePoint now) {
   const TimePoint schedule_deadline = propose_schedule(now);
   propose_cut(now);
   propose_admin_commands(now);
-  return std::min({settlements_.get_deadline(), report_deadline, schedule_deadline,
+  return std::min({barriers_.get_deadline(), report_deadline, schedule_deadline,
                    transfers_.flush(now), propose_tick(now)});
 }
 
@@ -242,10 +241,14 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
     visit_packed_list<LedgerReport>(report->ledgers, [&](const LedgerReport& ledger) {
       record_report({shard, ledger});
     });
-  } else if (const auto* reply = std::get_if<SettleReply>(&message)) {
-    settlements_.handle_reply(shard, *reply);
-  } else if (const auto* receipts = std::get_if<ReceiptCount>(&message)) {
-    settlements_.handle_receipt_count(shard, *receipts);
+  } else if (const auto* prefix = std::get_if<PrefixReport>(&message)) {
+    barriers_.handle_report(shard, *prefix);
+  } else if (const auto* deliveries = std::get_if<DeliveryReport>(&message)) {
+    barriers_.handle_report(shard, *deliveries);
+  } else if (const auto* gaps = std::get_if<LateGapReport>(&message)) {
+    barriers_.handle_report(shard, *gaps);
+  } else if (const auto* reply = std::get_if<DeliveryBarrierReply>(&message)) {
+    barriers_.handle_reply(shard, *reply);
   } else if (const auto* barrier = std::get_if<Barrier>(&message)) {
     confirmed_actions_.add_item([this, shard, link, echo = *barrier] {
       if (sessions_.has_session(shard, link)) {
@@ -360,7 +363,7 @@ void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& joi
   transfers_.restart_streams(shard, reply);
   sessions_.send_message(shard, reply);
   sessions_.send_message(shard, context_.state.get_tick());
-  settlements_.resend_requests(shard);
+  barriers_.restart_session(shard);
 }
 
 void RootLeader::send_blocks() {
@@ -384,7 +387,7 @@ void RootLeader::acknowledge_changes() {
 void RootLeader::propose_detected_loss() {
   if (const auto command = loss_detector_.take_command()) {
     propose_command(*command);
-    settlements_.declare_lost_commits();
+    barriers_.declare_lost_commits();
   }
   // Only after that command does a change get a version that every child accepts.
   for (const SaleId sale_id : loss_detector_.take_contradicted_sales()) {
@@ -420,12 +423,8 @@ void RootLeader::stop_finished_sale(SaleId sale_id) {
 }
 
 void RootLeader::start_reads(TimePoint now) {
-  std::map<ReadRequest, std::vector<Settlements::Reader>> readers_by_request;
   reads_.release_confirmed(
-      [&](const auto& read) { readers_by_request[read.first].push_back(read.second); });
-  for (auto& [request, readers] : readers_by_request) {
-    settlements_.start_read(request, std::move(readers), now);
-  }
+      [&](const auto& read) { barriers_.start_read(read.first, read.second, now); });
 }
 
 // The waits are measured from the last grant, so neither a slow commit nor a failover adds to them.
@@ -437,12 +436,12 @@ void RootLeader::start_alarms(TimePoint now) {
   };
   // No winner has a reply before the commit, however long that took.
   for (const SaleId sale_id : std::exchange(sealed_sales_, {})) {
-    settlements_.start_alarm(sale_id,
-                             std::max(kMaxAlarmWait - get_grant_age(sale_id), kTargetDelay), now);
+    barriers_.start_alarm(sale_id, std::max(kMaxAlarmWait - get_grant_age(sale_id), kTargetDelay),
+                          now);
   }
   // The previous leader's clock may have been ahead, and another failover may follow.
   for (const SaleId sale_id : std::exchange(inherited_alarms_, {})) {
-    settlements_.start_alarm(sale_id, kDeliveryTimeout - get_grant_age(sale_id), now);
+    barriers_.start_alarm(sale_id, kDeliveryTimeout - get_grant_age(sale_id), now);
   }
 }
 

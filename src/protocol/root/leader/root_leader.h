@@ -6,8 +6,8 @@
 #include <functional>
 #include <set>
 
+#include "protocol/root/leader/delivery_barriers.h"
 #include "protocol/root/leader/loss_detector.h"
-#include "protocol/root/leader/settlements.h"
 #include "protocol/root/leader/transfer_relay.h"
 
 namespace tallytree {
@@ -126,7 +126,7 @@ class RootLeader final : private RootObserver {
   Context context_;
   raft::Term term_;
   ShardSessions sessions_;
-  Settlements settlements_;
+  DeliveryBarriers barriers_;
   LossDetector loss_detector_;
   TransferRelay transfers_{context_.state, context_.replica, sessions_,
                            context_.environment.get_size_limits().session_item_count};
@@ -148,7 +148,7 @@ class RootLeader final : private RootObserver {
   std::vector<SaleId> sealed_sales_;
   // The sales whose alarm was pending at the start of this term.
   std::vector<SaleId> inherited_alarms_;
-  ReadQueue<std::pair<ReadRequest, Settlements::Reader>> reads_;
+  ReadQueue<std::pair<SaleId, DeliveryBarriers::Reader>> reads_;
   ReadQueue<Origin> sync_requests_;
   ReadQueue<std::function<void()>> confirmed_actions_;
   std::deque<AdminCommand> queued_commands_;

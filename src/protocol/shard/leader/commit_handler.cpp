@@ -64,11 +64,14 @@ void CommitHandler::handle_applied_operation(const ShardOperation& operation) {
     handle_applied_receipts(1);
     return;
   }
+  SaleServer* sale = sales_.find_sale(get_sale_id(operation));
+  if (sale != nullptr && !std::holds_alternative<SaleBlock>(operation)) {
+    sale->mark_counts_changed();
+  }
   if (const auto* hold = std::get_if<HoldOperation>(&operation)) {
     holds_.handle_applied_operation(*hold);
     return;
   }
-  SaleServer* sale = sales_.find_sale(get_sale_id(operation));
   if (sale != nullptr && sale->get_ledger().holds) {
     holds_.handle_change(sale->get_record().id);
   }

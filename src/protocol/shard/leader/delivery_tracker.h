@@ -11,6 +11,16 @@
 
 namespace tallytree {
 
+// Describes the seats in a prefix of one ledger.
+struct PrefixCounts {
+  SeatCount granted = 0;
+  SeatCount gaps = 0;
+  SeatCount unconfirmed = 0;
+  // See DeliveryCounts. Both describe the whole ledger.
+  SeatCount recent = 0;
+  SeatCount recent_in_read_wait = 0;
+};
+
 // A leader's knowledge of which seats of one sale are on their way to clients.
 //
 // A seat may become a gap only if this leader knows every delivery of it, which requires that its

@@ -210,6 +210,7 @@ bool SaleServer::handle_receipt(const WrittenReceipt& receipt) {
     return false;
   }
   deliveries_.record_written(receipt.range);
+  mark_counts_changed();
   context_.receipts.add_receipt(receipt);
   return true;
 }

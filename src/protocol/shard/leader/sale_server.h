@@ -54,6 +54,8 @@ struct LeaderContext {
   WindowedMinimum root_latency{kMaxQueueDelay};
   // Temporary storage for encoding one request.
   Bytes request_buffer;
+  // See SaleServer::watch_counts.
+  std::vector<SaleId> changed_sale_ids;
 };
 
 // Takes the claims of one sale through a shard leader: into the log, then to their block.
@@ -76,7 +78,19 @@ class SaleServer {
   }
   // The ledger contradicts the root: either this leader is deposed, or the shard has lost data.
   [[nodiscard]] bool is_suspect() const { return is_suspect_; }
-  void mark_suspect() { is_suspect_ = true; }
+  void mark_suspect() {
+    is_suspect_ = true;
+    mark_counts_changed();
+  }
+  // Makes the next mark_counts_changed add this sale to LeaderContext::changed_sale_ids.
+  void watch_counts() { are_counts_watched_ = true; }
+  // Must follow each receipt, gap, revocation, void and change of a HoldStatus.
+  void mark_counts_changed() {
+    if (are_counts_watched_) {
+      are_counts_watched_ = false;
+      context_.changed_sale_ids.push_back(id_);
+    }
+  }
   [[nodiscard]] bool is_report_scheduled() const { return is_report_scheduled_; }
   void set_report_scheduled(bool is_scheduled) { is_report_scheduled_ = is_scheduled; }
 
@@ -193,6 +207,7 @@ class SaleServer {
   Ledger& ledger_;
   bool is_suspect_ = false;
   bool is_report_scheduled_ = false;
+  bool are_counts_watched_ = false;
   // True from the first postponed claim until the last one has been handled. A logged duplicate
   // would then occupy one of the last seats for a whole commit, so every key is looked up first.
   bool has_postponed_claims_ = false;

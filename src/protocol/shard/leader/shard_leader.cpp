@@ -119,10 +119,10 @@ TimePoint ShardLeader::flush() {
     context_.entries.append_urgent(SeenDirectory{logged_directory_version_});
   }
   const TimePoint change_deadline = report_changes();
-  const TimePoint settle_deadline = settlements_.flush(has_reports);
+  const TimePoint read_deadline = barriers_.flush(has_reports);
   const TimePoint hold_deadline = holds_.flush();
   root_.flush(state_, context_.now);
-  return std::min({change_deadline, settle_deadline, hold_deadline, filters_.flush(),
+  return std::min({change_deadline, read_deadline, hold_deadline, filters_.flush(),
                    context_.receipts.flush(context_.entries, context_.now),
                    context_.entries.flush(replica_, context_.now)});
 }
@@ -133,7 +133,7 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
   }
   is_serving_ = true;
   root_.send_message(MemoryReport{context_.is_memory_full});
-  settlements_.discard_requests();
+  barriers_.restart_session();
   for (const ReportedKeys& reported : reply.reported_keys) {
     SaleServer* sale = sales_.find_sale(reported.sale_id);
     if (sale != nullptr && sale->get_ledger().keys.compute_prefix_checksum(

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "protocol/shard/leader/commit_handler.h"
+#include "protocol/shard/leader/delivery_barrier_server.h"
 #include "protocol/shard/leader/request_server.h"
-#include "protocol/shard/leader/settlement_server.h"
 #include "protocol/shard/state/ledger_memory.h"
 
 namespace tallytree {
@@ -60,7 +60,8 @@ class ShardLeader {
   void handle_root_message(const BlockSet& set);
   void handle_root_message(const SaleBlock& block);
   void handle_root_message(const Barrier& barrier);
-  void handle_root_message(const SettleRequest& request) { settlements_.handle_request(request); }
+  void handle_root_message(const PrefixRequest& request) { barriers_.handle_request(request); }
+  void handle_root_message(const DeliveryBarrier& barrier) { barriers_.handle_barrier(barrier); }
   void handle_root_message(const RootTick& tick) { context_.entries.set_root_tick(tick); }
   void handle_root_message(const AssignmentRun& run);
   void handle_root_message(const ChangeAcknowledgement& acknowledgement) {
@@ -84,7 +85,7 @@ class ShardLeader {
   ReadQueue<SaleId> suspect_sales_;
   // Sent once this replica is known to have led after the JoinReply.
   ReadQueue<JoinConfirmation> join_confirmations_{replica_};
-  SettlementServer settlements_{context_, sales_, replica_, root_, holds_};
+  DeliveryBarrierServer barriers_{context_, sales_, replica_, root_, holds_};
   TimePoint next_expiry_time_;
   std::uint64_t logged_directory_version_ = state_.get_directory_version();
 };

@@ -1,0 +1,37 @@
+# One barrier for the reads of all sales
+
+## Problem
+
+Each batch of a sale's reads started a *settlement*: a request to every shard, and one or two replies from each. Both sides also walked every watched sale in each flush.
+With 1,000 sales nearly every read had its own settlement, so a cluster served 250,000 reads a second with 8 shards, and 40,000 with 32.
+
+## Design
+
+The rule of [faster-reads.md](faster-reads.md) stays: a read returns V, the seats of the prefixes at its start less their gaps, once the receipts R reach V. What changes is who sends what.
+
+- The root keeps each shard's last counts of a sale, and their sums. A read copies the sums into a *snapshot*, which the reports up to its barrier correct.
+- A barrier has a number and three bits per sale that is being read. A shard keeps the set of its changed sales in the same form, so finding its work takes one AND per 64 sales.
+- The root sends a prefix only to a shard whose length has changed, and a shard reports only counts that have changed. It echoes the barrier after one ReadIndex.
+- A sale that the shard cannot count yet, for example while its block is being logged, is reported as pending. It delays no other sale.
+- A change of a sale costs the claims' path the test of one flag, which only a read sets.
+
+No seat is waited for by name any more. Three sums decide a read:
+
+| Condition | Meaning | Action |
+|-|-|-|
+| R >= V | Exact | Answer |
+| R + unconfirmed >= V | Nothing that the count lacks is in transit | Wait for later receipts if any are expected, and otherwise ask for the third sum |
+| permanent >= V | That many seats can never become gaps | Answer with `unconfirmed`; no later V is smaller |
+
+`permanent` is cached like the others, so the reads of a finished sale with unconfirmed seats also need no message of their own. Before, each needed two settlements.
+
+## Options
+
+| Option | Why not |
+|-|-|
+| Keep the settlements, but skip the shards with nothing in transit | A seat is asked about by every read during its 20 ms in transit. With 1 million claims a second, that is most of 32 shards for each read |
+| Subscribe to a sale, and report every change | Up to three reports per claim, although the main job has one read per 100 claims |
+| List the sales in the barrier | A lookup in every shard for each read |
+| Send the barrier through the shard's log | Gives the prefixes for free, but an idle shard then syncs for each read |
+| Delay the echo until every sale is counted | One paused, suspect or withheld sale would stop all reads |
+| Find gaps only by later snapshots | If every client leaves, each snapshot has new seats in transit, and none is ever exact. A shard therefore reports the late gaps of a prefix |
