@@ -30,6 +30,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [restart-rule-model](restart-rule-model.md) | A model of the restart rule | Yes |
 | [incarnations](incarnations.md) | Incarnations exclude a cloned replica | Yes |
 | [root-ticks](root-ticks.md) | Ticks detect a restored root | Yes |
+| [majority-loss](majority-loss.md) | Replicas that know that they have lost their logs stop the sales | Yes |
 | [verified-logs](verified-logs.md) | A root election need not wait for every shard | Yes |
 | [five-replicas](five-replicas.md) | A group has three or five replicas, fixed at `init` | Yes |
 | [group-clock](group-clock.md) | A quorum of clocks decides the time | Yes |

@@ -37,6 +37,12 @@ if(NOT TALLYTREE_SANITIZERS)
                    many_sales.successor fault.deletion_partition claim.waitlisted claim.expired
                    claim.data_loss mode.mixed mode.single mode.cut mode.none)
   set_tests_properties(simulation.many_sales PROPERTIES PROCESSORS 4)
+  foreach(replica_count 3 5)
+    add_test(NAME simulation.majority_loss_${replica_count}
+             COMMAND cluster_simulation --mode majority_loss --replicas ${replica_count} --count 100
+                     --require majority_loss.root majority_loss.shard majority_loss.all
+                     majority_loss.minority)
+  endforeach()
   add_test(NAME simulation.excess COMMAND cluster_simulation --mode excess --count 12 --jobs 4)
   add_test(NAME simulation.recovery
            COMMAND cluster_simulation --mode recovery --count 24 --jobs 4 --require

@@ -28,6 +28,9 @@ class FinalAudit {
   // In diverged_root.cpp. Checks in a new sale that a restored root issues no seat twice through a
   // cut that it never committed. Needs two shards, and leaves the cluster damaged.
   void check_diverged_root();
+  // In majority_loss.cpp. Checks that a new sale stops if most replicas of a group know that they
+  // have lost their logs, and continues if fewer do. Leaves the cluster damaged.
+  void check_majority_loss();
   // In hold_audit.cpp. Closes a new sale at about the time of a partial offer.
   void check_close_during_partial_offer();
   // In hold_audit.cpp. Checks in a new sale that a return which a new session repeats before the
@@ -78,6 +81,9 @@ class FinalAudit {
   void check_holds(const SaleHistory& sale);
   // Also for a sale without holds.
   void check_unsold_seats(const SaleHistory& sale);
+
+  // In majority_loss.cpp.
+  [[nodiscard]] Status submit_new_claim(const SaleRecord& sale, const std::string& key);
 
   // In clock_faults.cpp.
   void check_clock_jump(const SaleRecord& sale);

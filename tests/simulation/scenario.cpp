@@ -123,6 +123,7 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
     case Mode::kCyclicCuts:
     case Mode::kSlowHost:
     case Mode::kHiddenPath:
+    case Mode::kMajorityLoss:
       return {};
     case Mode::kSingleFault:
     case Mode::kPeakLoad:

@@ -32,6 +32,8 @@ enum class Mode : std::uint8_t {
   kDataLoss,
   // Selects one of the modes above that have few claims, with Scenario::has_many_sales.
   kManySales,
+  // Only FinalAudit::check_majority_loss. No seed selects it.
+  kMajorityLoss,
   // The open-loop modes test flow control under a CPU cost; see OpenLoopPlan. No seed selects them.
   // An offered load of up to ten times the capacity.
   kExcessLoad,
@@ -69,11 +71,11 @@ enum class Mode : std::uint8_t {
   kHiddenPath,
 };
 inline constexpr auto kModeNames = std::to_array<std::string_view>(
-    {"mixed",       "single",       "cut",           "none",         "peak",      "overload",
-     "loss",        "many_sales",   "excess",        "recovery",     "crossed",   "slow_disks",
-     "slow_leader", "lost_gateway", "low_bandwidth", "latency_step", "zones",     "shared_cores",
-     "balancing",   "no_path",      "machines",      "expiry",       "host_cuts", "cyclic_cuts",
-     "slow_host",   "hidden_path"});
+    {"mixed",        "single",      "cut",           "none",          "peak",         "overload",
+     "loss",         "many_sales",  "majority_loss", "excess",        "recovery",     "crossed",
+     "slow_disks",   "slow_leader", "lost_gateway",  "low_bandwidth", "latency_step", "zones",
+     "shared_cores", "balancing",   "no_path",       "machines",      "expiry",       "host_cuts",
+     "cyclic_cuts",  "slow_host",   "hidden_path"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,

@@ -38,6 +38,9 @@ class Simulation {
     if (context_.scenario.has_host_faults()) {
       return run_host_cuts(context_, cluster_);
     }
+    if (context_.scenario.mode == Mode::kMajorityLoss) {
+      return audit_.check_majority_loss();
+    }
     if (context_.scenario.mode == Mode::kNoFaults) {
       check_first_terms(cluster_.sum_terms() + count_shards_without_root(),
                         context_.get_time() + raft::kMaxElectionTimeout);

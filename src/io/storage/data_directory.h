@@ -22,6 +22,10 @@ class DataDirectory {
   [[nodiscard]] std::filesystem::path get_segment_path(SegmentNumber segment_number) const;
   [[nodiscard]] std::filesystem::path get_identity_path() const { return get_path() / "identity"; }
   [[nodiscard]] std::filesystem::path get_snapshot_path() const { return get_path() / "snapshot"; }
+  // Exists from the removal of damaged data until a hard state with is_log_incomplete is durable.
+  [[nodiscard]] std::filesystem::path get_loss_mark_path() const {
+    return get_path() / "incomplete";
+  }
   // The chain before the first record of the log and of a snapshot. It depends on the identity, so
   // another node's records are invalid here.
   [[nodiscard]] RecordChain get_initial_chain() const { return initial_chain_; }

@@ -52,8 +52,8 @@ struct SnapshotHeader {
 };
 
 // The fields that format 1 stores, in order. Format 2 appends hard_state.incarnations, so a payload
-// that ends after these fields is of format 1. Format 5 appends hard_state.reserved_term, unless it
-// is 0.
+// that ends after these fields is of format 1. Later formats append reserved_term, and then
+// is_log_incomplete with majority_losses; a payload omits a suffix of those that has only zeros.
 template <class T>
 [[nodiscard]] auto tie_format_1_fields(T& value) {
   auto& state = value.hard_state;
@@ -72,13 +72,18 @@ void append_payload(Bytes& output, const T& value) {
   std::apply([&](const auto&... fields) { append_encoded(output, fields...); },
              tie_format_1_fields(value));
   const GroupIncarnations& incarnations = value.hard_state.incarnations;
-  const bool has_reserved_term = value.hard_state.reserved_term > 0;
+  const bool has_losses = value.hard_state.is_log_incomplete ||
+                          value.hard_state.majority_losses != raft::MajorityLosses{};
+  const bool has_reserved_term = has_losses || value.hard_state.reserved_term > 0;
   const std::size_t count = has_reserved_term ? kMaxReplicaCount : infer_group_size(incarnations);
   for (std::size_t index = 0; index < count; ++index) {
     append_encoded(output, incarnations.at(index));
   }
   if (has_reserved_term) {
     append_encoded(output, value.hard_state.reserved_term);
+  }
+  if (has_losses) {
+    append_encoded(output, value.hard_state.is_log_incomplete, value.hard_state.majority_losses);
   }
 }
 
@@ -102,6 +107,10 @@ template <class T>
   }
   if (!decoder.is_empty()) {
     decoder.read_into(value.hard_state.reserved_term);
+  }
+  if (!decoder.is_empty()) {
+    decoder.read_into(value.hard_state.is_log_incomplete);
+    decoder.read_into(value.hard_state.majority_losses);
   }
   if (!decoder.is_empty() || (incarnation_count > 0 && !is_valid_group_size(incarnation_count))) {
     throw DecodeError("payload does not end with 0, 3 or 5 incarnations");

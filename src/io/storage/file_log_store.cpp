@@ -20,6 +20,7 @@ void FileLogStore::Implementation::replay_log(raft::LogVisitor& visitor) {
       [this](raft::LogVisitor& queue) {
         RecoveredStore store = recover_store(directory_, queue);
         log_ = std::move(store.log);
+        has_loss_mark_ = store.has_loss_mark;
         live_files_ = {.snapshot_size = store.snapshot_size, .log_start = store.log_start};
         stored_size_ = store.snapshot_size + log_.get_total_size();
       },

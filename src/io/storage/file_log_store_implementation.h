@@ -115,6 +115,7 @@ class FileLogStore::Implementation {
   raft::WriteNumber submitted_write_ = 0;
   // Used only by the writer thread.
   raft::WriteNumber taken_write_ = 0;
+  bool has_loss_mark_ = false;
   Bytes payload_;
   RecordEncoder encoder_;
 

@@ -121,6 +121,20 @@ bool RecordReader::is_remainder_unused() {
   return true;
 }
 
+bool RecordReader::find_synced_record() {
+  const std::uint64_t last_number = chain_.record_number;
+  for (std::uint64_t offset = offset_; offset + kBlockSize < file_size_; offset += kBlockSize) {
+    RecordHeader header;
+    std::memcpy(&header, read_window(offset).data(), sizeof(header));
+    offset_ = offset + get_record_size(header.payload_size);
+    chain_ = {header.record_number, header.checksum};
+    if (header.record_number > last_number && verify_record()) {
+      return true;
+    }
+  }
+  return false;
+}
+
 ByteView RecordReader::read_window(std::uint64_t offset) {
   if (offset < window_offset_ || offset >= window_offset_ + window_size_) {
     window_offset_ = offset / kBlockSize * kBlockSize;

@@ -50,6 +50,9 @@ class RecordReader {
   [[nodiscard]] bool verify_record();
   // Returns whether every byte from the offset on is zero.
   [[nodiscard]] bool is_remainder_unused();
+  // Returns whether some record from the offset on has a valid successor, which proves that it was
+  // synced. Leaves the offset and the chain unspecified.
+  [[nodiscard]] bool find_synced_record();
 
   [[nodiscard]] std::uint64_t get_offset() const { return offset_; }
   [[nodiscard]] RecordChain get_chain() const { return chain_; }

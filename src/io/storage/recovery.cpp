@@ -2,10 +2,19 @@
 
 #include <spdlog/spdlog.h>
 
+#include <optional>
+#include <utility>
+#include <vector>
+
 #include "io/storage/snapshot_file.h"
 
 namespace tallytree::storage {
 namespace {
+
+void create_loss_mark(const DataDirectory& directory) {
+  File::create_empty(directory.get_loss_mark_path()).sync_all();
+  directory.sync_entries();
+}
 
 // Returns the header, or that of an empty store if there is no valid snapshot.
 SnapshotHeader replay_snapshot(const DataDirectory& directory, raft::LogVisitor& visitor,
@@ -20,6 +29,7 @@ SnapshotHeader replay_snapshot(const DataDirectory& directory, raft::LogVisitor&
   if (!header) {
     spdlog::warn("{} is truncated or corrupted; removing it and continuing from an earlier state",
                  path.string());
+    create_loss_mark(directory);
     remove_file(path);
     return empty_header;
   }
@@ -57,6 +67,18 @@ bool replay_segment(RecordReader& reader, SegmentNumber segment_number, LogSumma
   }
 }
 
+// Removes the segment if `valid_size` is nullopt.
+void truncate_segment(const std::filesystem::path& path, std::optional<std::uint64_t> valid_size) {
+  if (!valid_size) {
+    return remove_file(path);
+  }
+  const File file = File::open_for_writing(path);
+  if (file.get_size() > *valid_size) {
+    file.truncate_to(*valid_size);
+  }
+  file.sync_data();
+}
+
 }  // namespace
 
 RecoveredStore recover_store(const DataDirectory& directory, raft::LogVisitor& visitor) {
@@ -68,6 +90,8 @@ RecoveredStore recover_store(const DataDirectory& directory, raft::LogVisitor& v
   const LogPosition log_start = log.get_end();
 
   bool has_log_ended = false;
+  std::size_t damaged_segment_count = 0;
+  std::vector<std::pair<std::filesystem::path, std::optional<std::uint64_t>>> valid_sizes;
   for (const SegmentNumber segment_number : directory.list_segments()) {
     const auto path = directory.get_segment_path(segment_number);
     const LogPosition start = log.get_end();
@@ -86,22 +110,27 @@ RecoveredStore recover_store(const DataDirectory& directory, raft::LogVisitor& v
           "{}: discarding the data from offset {}, which is torn, corrupted or follows a missing "
           "record; the log is valid up to index {}",
           path.string(), valid_size, log.get_last_index());
+      // Each record is synced before the next is written, so a crash tears only one.
+      if (++damaged_segment_count > 1 || reader.find_synced_record()) {
+        create_loss_mark(directory);
+      }
     }
-    if (has_log_ended) {
-      remove_file(path);
-      continue;
-    }
-    const File file = File::open_for_writing(path);
-    if (file.get_size() > valid_size) {
-      file.truncate_to(valid_size);
-    }
-    file.sync_data();
+    valid_sizes.emplace_back(path, has_log_ended ? std::nullopt : std::optional(valid_size));
+  }
+  for (const auto& [path, valid_size] : valid_sizes) {
+    truncate_segment(path, valid_size);
   }
   directory.sync_entries();
+  const bool has_loss_mark = is_file_present(directory.get_loss_mark_path());
+  if (has_loss_mark) {
+    raft::HardState hard_state = log.get_hard_state();
+    hard_state.is_log_incomplete = true;
+    visitor.visit_write({.hard_state = hard_state, .commit_index = log.get_commit_index()});
+  }
   spdlog::info("{}: recovered term {}, snapshot index {}, commit index {}, last index {}",
                directory.get_path().string(), log.get_hard_state().term, log.get_snapshot_index(),
                log.get_commit_index(), log.get_last_index());
-  return {std::move(log), snapshot_size, log_start};
+  return {std::move(log), snapshot_size, log_start, has_loss_mark};
 }
 
 }  // namespace tallytree::storage

@@ -3,8 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-
-#include "base/invariant.h"
+#include <utility>
 
 namespace tallytree::raft {
 
@@ -18,7 +17,7 @@ Incarnation IncarnationTable::get_highest(PeerIndex peer) const {
 
 GroupIncarnations IncarnationTable::get_advertised() const {
   GroupIncarnations incarnations = get_stored();
-  incarnations.at(context_.config.id.index) = own_;
+  incarnations.at(context_.config.id.index) = get_own();
   return incarnations;
 }
 
@@ -31,13 +30,19 @@ void IncarnationTable::merge_incarnations(const GroupIncarnations& incarnations)
   for (std::size_t index = 0; index < merged.size(); ++index) {
     merged.at(index) = std::max(merged.at(index), incarnations.at(index));
   }
+  const std::size_t own_index = context_.config.id.index;
+  if (!own_.is_set() && merged.at(own_index) != get_stored().at(own_index)) {
+    context_.writer.set_log_incomplete(true);
+  }
   if (merged != get_stored()) {
     context_.writer.set_incarnations(merged);
   }
 }
 
 void IncarnationTable::choose_own() {
-  TALLYTREE_ASSERT(!own_.is_set());
+  if (own_.is_set()) {
+    return;
+  }
   const std::size_t own_index = context_.config.id.index;
   // A process that ended may have taken a number that no peer remembers, and that a restored disk
   // or a delayed frame reveals later. Starting at the wall time keeps such a number from fencing
@@ -46,8 +51,15 @@ void IncarnationTable::choose_own() {
       std::clamp<WallTime>(context_.environment.get_wall_time(), 0, kMaxCounter / 2));
   own_ = {std::max(get_stored().at(own_index).number + 1, wall_time),
           context_.environment.generate_random()};
-  merge_incarnations(get_advertised());
+  GroupIncarnations incarnations{};
+  incarnations.at(own_index) = own_;
+  merge_incarnations(incarnations);
   spdlog::info("{}: incarnation {}", format_node_id(context_.config.id), own_.number);
+}
+
+bool IncarnationTable::poll_own_durability() {
+  return own_.is_set() && context_.writer.is_hard_state_durable() &&
+         !std::exchange(is_own_durable_, true);
 }
 
 }  // namespace tallytree::raft

@@ -11,8 +11,9 @@ class IncarnationTable {
  public:
   explicit IncarnationTable(const Context& context) : context_(context) {}
 
-  // Unset until choose_own.
-  [[nodiscard]] Incarnation get_own() const { return own_; }
+  // Unset until the result of choose_own is durable. A peer that knows a higher incarnation of this
+  // id than the disk therefore proves that the disk is old.
+  [[nodiscard]] Incarnation get_own() const { return is_own_durable_ ? own_ : Incarnation(); }
   [[nodiscard]] Incarnation get_highest(PeerIndex peer) const;
   // Returns the value of Frame::incarnations for this process's frames.
   [[nodiscard]] GroupIncarnations get_advertised() const;
@@ -21,14 +22,17 @@ class IncarnationTable {
 
   // Raises each stored incarnation to the one in `incarnations`.
   void merge_incarnations(const GroupIncarnations& incarnations);
-  // Takes an incarnation above every one seen of this id. Called once.
+  // Takes an incarnation above every one seen of this id. Later calls have no effect.
   void choose_own();
+  // Returns true once, when get_own becomes set.
+  [[nodiscard]] bool poll_own_durability();
 
  private:
   [[nodiscard]] const GroupIncarnations& get_stored() const;
 
   const Context& context_;
   Incarnation own_;
+  bool is_own_durable_ = false;
 };
 
 }  // namespace tallytree::raft

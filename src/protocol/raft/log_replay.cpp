@@ -46,10 +46,14 @@ class ReplayVisitor final : public LogVisitor {
   [[nodiscard]] HardState get_hard_state() const {
     // A damaged store can yield a snapshot without the hard state that preceded it.
     const Term last_term = log_.get_last().term;
-    return hard_state_.term >= last_term
-               ? hard_state_
-               : HardState{last_term, std::nullopt, hard_state_.incarnations,
-                           hard_state_.reserved_term};
+    HardState state = hard_state_;
+    if (state.term < last_term) {
+      state.term = last_term;
+      state.voted_for.reset();
+    }
+    // A replica that has recovered on this disk has stored its incarnation, or in format 1 a term.
+    state.is_log_incomplete |= state.term == 0 && state.incarnations == GroupIncarnations{};
+    return state;
   }
 
  private:

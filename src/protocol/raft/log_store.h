@@ -14,6 +14,16 @@ namespace tallytree::raft {
 // Numbers the writes that one process submits, from 1.
 using WriteNumber = std::uint64_t;
 
+// A majority loss is a time at which most replicas of a group had an incomplete log, so that a
+// commit may be on no disk. Every replica stores the highest counts that it has seen.
+struct MajorityLosses {
+  std::uint64_t detected_count = 0;
+  // See Replica::resolve_majority_loss.
+  std::uint64_t resolved_count = 0;
+
+  friend bool operator==(const MajorityLosses&, const MajorityLosses&) = default;
+};
+
 struct HardState {
   Term term = 0;
   // The replica that received this replica's vote in `term`.
@@ -22,6 +32,10 @@ struct HardState {
   GroupIncarnations incarnations{};
   // The highest term that a recovering replica has announced before it entered that term.
   Term reserved_term = 0;
+  // The log may lack entries that this id has acknowledged: the disk was empty, damaged or provably
+  // old, and the replica has not caught up since.
+  bool is_log_incomplete = false;
+  MajorityLosses majority_losses;
 };
 
 struct LogEntry {
@@ -81,7 +95,8 @@ class LogStore {
 
   // Called once, first. Everything that it passes to `visitor` is durable when it returns. A torn
   // or corrupted store yields an earlier valid state, possibly the empty one; the restart rule
-  // treats that like an old disk.
+  // treats that like an old disk. If the store can prove that it has lost a durable write, the last
+  // hard state has is_log_incomplete.
   virtual void replay_log(LogVisitor& visitor) = 0;
   // Writes become durable in the order of submission.
   virtual WriteNumber submit_write(LogWrite write) = 0;

@@ -33,6 +33,21 @@ void LogWriter::raise_reserved_term(Term term) {
   }
 }
 
+void LogWriter::set_log_incomplete(bool is_incomplete) {
+  if (std::exchange(hard_state_.is_log_incomplete, is_incomplete) != is_incomplete) {
+    next_write_.hard_state = hard_state_;
+  }
+}
+
+void LogWriter::merge_majority_losses(const MajorityLosses& losses) {
+  MajorityLosses& stored = hard_state_.majority_losses;
+  const MajorityLosses merged = {std::max(stored.detected_count, losses.detected_count),
+                                 std::max(stored.resolved_count, losses.resolved_count)};
+  if (std::exchange(stored, merged) != merged) {
+    next_write_.hard_state = hard_state_;
+  }
+}
+
 void LogWriter::append_entry(LogEntry entry) {
   if (entry.index <= submitted_index_) {
     submitted_index_ = entry.index - 1;

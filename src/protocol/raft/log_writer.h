@@ -27,6 +27,9 @@ class LogWriter {
   void set_incarnations(const GroupIncarnations& incarnations);
   // Ignores a `term` at or below HardState::reserved_term.
   void raise_reserved_term(Term term);
+  void set_log_incomplete(bool is_incomplete);
+  // Raises each stored count to the one in `losses`.
+  void merge_majority_losses(const MajorityLosses& losses);
   // As Log::append_entry.
   void append_entry(LogEntry entry);
   // Replaces the log. The state machine has already loaded `snapshot`.

@@ -52,6 +52,9 @@ Frame decode_frame(ByteView bytes) {
   }
   check_field(infer_group_size(frame.incarnations) <= frame.replica_count,
               "frame has an incarnation of a replica beyond its replica_count");
+  check_field(frame.majority_losses.resolved_count <= frame.majority_losses.detected_count &&
+                  frame.majority_losses.detected_count < kMaxCounter,
+              "detected_count is below resolved_count, or 2^62 or more");
   if (frame.recovery_query) {
     check_reserved_term(frame.recovery_query->reserved_term, frame);
   }

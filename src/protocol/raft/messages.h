@@ -49,6 +49,8 @@ struct RecoveryAnswer {
   bool is_recovering = false;
   // HardState::reserved_term of the sender.
   Term reserved_term = 0;
+  // HardState::is_log_incomplete of the sender.
+  bool is_log_incomplete = false;
 };
 
 struct VoteRequest {
@@ -171,12 +173,13 @@ struct Frame {
   std::optional<Append> append;
   std::optional<AppendReply> append_reply;
   std::optional<Resignation> resignation;
-  // At the sender's index its own incarnation, which is unset until it has chosen one. At the
+  // At the sender's index its own incarnation, which is unset until it has stored one. At the
   // others, the highest that it has seen.
   GroupIncarnations incarnations{};
   ClockStamp clock;
   // The size of the sender's group.
   std::uint8_t replica_count = kDefaultReplicaCount;
+  MajorityLosses majority_losses;
 };
 
 // Throws DecodeError if `bytes` is not a frame or its fields contradict one another.

@@ -50,6 +50,7 @@ bool Recovery::handle_answer(PeerIndex peer, Term term, const GroupIncarnations&
   peers_[peer].answer_incarnations = incarnations;
   peers_[peer].answer = answer.last;
   peers_[peer].is_recovering = answer.is_recovering;
+  peers_[peer].is_log_incomplete = answer.is_log_incomplete;
   highest_answer_term_ = std::max(highest_answer_term_, term);
   context_.writer.raise_reserved_term(answer.reserved_term);
   PeerVector<LogPosition> answers;
@@ -58,14 +59,14 @@ bool Recovery::handle_answer(PeerIndex peer, Term term, const GroupIncarnations&
       answers.push_back(*other.answer);
     }
   }
-  // A majority without this replica has a member of every quorum that its earlier process was in.
-  if (answers.size() <
-      (is_bootstrap_requested_ ? peers_.size() : get_majority_size(context_.config))) {
+  if (!has_enough_answers(answers.size())) {
     return false;
   }
   nonce_.reset();
   if (!incarnations_.get_own().is_set()) {
     incarnations_.choose_own();
+    query_time_ = kNever;
+    return false;
   }
   if (!are_answers_current()) {
     // The next query carries the merged incarnations to all peers, so their answers agree.
@@ -76,9 +77,47 @@ bool Recovery::handle_answer(PeerIndex peer, Term term, const GroupIncarnations&
     reserve_term();
     return false;
   }
+  // In term 0 no replica has a log, so only a bootstrap can create a leader.
+  if (count_complete_logs() < get_majority_size(context_.config) && choose_term() > 0) {
+    if (query_term_ == 0) {
+      // Some answers may precede the bootstrap, when every log is incomplete at first.
+      query_time_ = kImmediately;
+      return false;
+    }
+    record_majority_loss();
+  }
   const auto [lowest_answer, highest_answer] = std::ranges::minmax(answers);
   set_floor(lowest_answer, highest_answer);
   return finish_bootstrap(highest_answer);
+}
+
+std::size_t Recovery::count_complete_logs() const {
+  const auto is_complete = [](const Peer& peer) { return peer.answer && !peer.is_log_incomplete; };
+  return std::ranges::count_if(peers_, is_complete) +
+         (context_.writer.get_hard_state().is_log_incomplete ? 0 : 1);
+}
+
+// A majority without this replica has a member of every quorum that its earlier process was in. If
+// too many of these logs are incomplete, a silent peer can have the only copy of a commit.
+bool Recovery::has_enough_answers(std::size_t answer_count) const {
+  const std::size_t majority_size = get_majority_size(context_.config);
+  return answer_count == peers_.size() ||
+         (answer_count >= majority_size && !is_bootstrap_requested_ &&
+          (count_complete_logs() >= majority_size || !incarnations_.get_own().is_set()));
+}
+
+// The count is stored no later than the end of is_log_incomplete, and precedes every vote and
+// acknowledgement of this process. See model/majority_loss.pml.
+void Recovery::record_majority_loss() {
+  if (loss_incarnations_ == incarnations_.get_advertised()) {
+    return;
+  }
+  loss_incarnations_ = incarnations_.get_advertised();
+  context_.writer.merge_majority_losses(
+      {context_.writer.get_hard_state().majority_losses.detected_count + 1});
+  spdlog::critical("{}: only {} of {} replicas have kept their logs, so commits may be lost",
+                   format_node_id(context_.config.id), count_complete_logs(),
+                   context_.config.replica_count);
 }
 
 // Each answer's peer must have stored this incarnation, and so refuse this id's older processes. No
@@ -132,9 +171,13 @@ void Recovery::set_floor(LogPosition lowest_answer, LogPosition highest_answer) 
 
 bool Recovery::finish_bootstrap(LogPosition best_answer) {
   const bool is_group_empty = best_answer.index == 0 && context_.log.get_last_index() == 0;
-  if (!std::exchange(is_bootstrap_requested_, false) || !is_group_empty) {
+  is_bootstrap_requested_ = is_bootstrap_requested_ && is_group_empty;
+  // Replicas that have not yet recovered from their first start would look like lost disks.
+  if (!is_bootstrap_requested_ || !is_ready_ ||
+      count_complete_logs() < context_.config.replica_count) {
     return false;
   }
+  is_bootstrap_requested_ = false;
   if (context_.writer.get_term() < kFirstPosition.term) {
     context_.writer.set_hard_state({.term = kFirstPosition.term});
   }
@@ -144,12 +187,20 @@ bool Recovery::finish_bootstrap(LogPosition best_answer) {
 }
 
 void Recovery::advance_state(TimePoint now) {
-  // Readiness means that the group survives the loss of another disk, which needs the term too.
-  if (!is_ready_ && floor_ && context_.writer.get_durable_position() >= lowest_floor_ &&
-      context_.writer.is_hard_state_durable()) {
-    is_ready_ = true;
-    spdlog::info("{}: ready at index {}", format_node_id(context_.config.id),
-                 context_.writer.get_durable_index());
+  if (incarnations_.poll_own_durability()) {
+    // Answers that predate the incarnation do not count.
+    nonce_.reset();
+    query_time_ = kImmediately;
+  }
+  if (!is_ready_ && floor_ && context_.writer.get_durable_position() >= lowest_floor_) {
+    context_.writer.set_log_incomplete(false);
+    // Readiness means that the group survives the loss of another disk, which needs the term too.
+    if (context_.writer.is_hard_state_durable()) {
+      is_ready_ = true;
+      query_time_ = kImmediately;
+      spdlog::info("{}: ready at index {}", format_node_id(context_.config.id),
+                   context_.writer.get_durable_index());
+    }
   }
   if (now < get_poll_time()) {
     return;
@@ -158,12 +209,13 @@ void Recovery::advance_state(TimePoint now) {
   // An incomplete query keeps its nonce, so it completes at any round-trip time.
   if (!nonce_) {
     nonce_ = context_.environment.generate_random();
+    query_term_ = choose_term();
     for (Peer& peer : peers_) {
       peer.answer.reset();
     }
   }
   for (Peer& peer : peers_) {
-    peer.is_query_due = !peer.answer;
+    peer.is_query_due = !peer.answer || peer.is_log_incomplete;
   }
 }
 
@@ -193,8 +245,9 @@ void Recovery::fill_frame(PeerIndex peer, Frame& frame) {
           can_answer(peer) ? std::exchange(peers_[peer].nonce_to_echo, {}) : std::nullopt) {
     // Includes unsynced entries: a leader may yet commit them with an acknowledgement that the
     // peer sent before it lost its disk.
-    frame.recovery_answer = {*nonce, context_.log.get_last(), !has_floor(),
-                             context_.writer.get_hard_state().reserved_term};
+    const HardState& state = context_.writer.get_hard_state();
+    frame.recovery_answer = {*nonce, context_.log.get_last(), !has_floor(), state.reserved_term,
+                             state.is_log_incomplete};
   }
 }
 

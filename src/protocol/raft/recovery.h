@@ -8,9 +8,9 @@
 
 namespace tallytree::raft {
 
-// The recovery queries and the vote floor of the restart rule (docs/replication.md), and the
-// creation of the group, which uses the same query to learn that all peers are empty. The first
-// set of answers only tells this process which incarnation to choose.
+// The recovery queries and the vote floor of the restart rule (docs/replication.md). The same
+// query detects a majority loss, and tells the creator of the group that all peers are empty. The
+// first set of answers only tells this process which incarnation to choose.
 class Recovery {
  public:
   // `incarnations` must outlive this object.
@@ -43,12 +43,17 @@ class Recovery {
     std::optional<LogPosition> answer;           // To the query with nonce_.
     std::optional<std::uint64_t> nonce_to_echo;  // Of the peer's own query.
     GroupIncarnations answer_incarnations{};
-    bool is_recovering = false;  // As of `answer`.
+    bool is_recovering = false;      // As of `answer`.
+    bool is_log_incomplete = false;  // As of `answer`.
     bool has_querier_incarnation = false;
   };
 
   [[nodiscard]] bool needs_answers() const { return !is_ready_ || is_bootstrap_requested_; }
+  // Counts this replica, and the peers that have answered.
+  [[nodiscard]] std::size_t count_complete_logs() const;
+  [[nodiscard]] bool has_enough_answers(std::size_t answer_count) const;
   [[nodiscard]] bool are_answers_current() const;
+  void record_majority_loss();
   [[nodiscard]] bool can_answer(PeerIndex peer) const;
   [[nodiscard]] bool can_query(PeerIndex peer) const;
   // Returns the term up to which an earlier process with this id may have voted.
@@ -65,6 +70,7 @@ class Recovery {
   PeerVector<Peer> peers_;
   std::optional<std::uint64_t> nonce_;  // Set until enough peers have answered it.
   TimePoint query_time_ = kImmediately;
+  Term query_term_ = 0;  // The highest known term when nonce_ was drawn.
   Term highest_answer_term_ = 0;
   Term own_reservation_ = 0;
   std::optional<LogPosition> floor_;
@@ -72,6 +78,8 @@ class Recovery {
   // readiness is measured against the lowest one.
   LogPosition lowest_floor_;
   LogPosition lowest_answer_;
+  // Those of the last majority loss that this process has detected. Each loss starts a new process.
+  GroupIncarnations loss_incarnations_{};
   bool is_ready_ = false;
   bool is_bootstrap_requested_ = false;
 };

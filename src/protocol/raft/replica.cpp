@@ -97,7 +97,13 @@ void Replica::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
     return;
   }
   clock_.handle_stamp(*index, decoded_frame.clock, decoded_frame.append.has_value(), now);
+  const std::uint64_t loss_count = writer_.get_hard_state().majority_losses.detected_count;
+  writer_.merge_majority_losses(decoded_frame.majority_losses);
   handle_recovery_messages(*index, decoded_frame, now);
+  if (std::holds_alternative<Leader>(role_) &&
+      writer_.get_hard_state().majority_losses.detected_count != loss_count) {
+    resign_leadership(std::nullopt, "most replicas have lost their logs", now);
+  }
   if (!sender.is_set() || std::holds_alternative<Recovering>(role_)) {
     return;
   }
@@ -213,6 +219,17 @@ void Replica::set_log_verified(bool is_verified) {
   if (is_verified != is_log_verified()) {
     verification_id_ = is_verified ? context_.environment.generate_random() | 1U : 0;
   }
+}
+
+bool Replica::has_majority_loss() const {
+  const MajorityLosses& losses = writer_.get_hard_state().majority_losses;
+  return losses.detected_count > losses.resolved_count;
+}
+
+void Replica::resolve_majority_loss() {
+  TALLYTREE_ASSERT(get_leader_term());
+  writer_.merge_majority_losses(
+      {.resolved_count = writer_.get_hard_state().majority_losses.detected_count});
 }
 
 void Replica::handle_election_messages(PeerIndex peer, const Frame& frame, TimePoint now) {
@@ -416,7 +433,8 @@ void Replica::send_frame(PeerIndex peer, TimePoint now) {
   Frame frame = {.term = writer_.get_term(),
                  .resignation = std::exchange(link.resignation, std::nullopt),
                  .incarnations = incarnations_.get_advertised(),
-                 .replica_count = static_cast<std::uint8_t>(config_.replica_count)};
+                 .replica_count = static_cast<std::uint8_t>(config_.replica_count),
+                 .majority_losses = writer_.get_hard_state().majority_losses};
   recovery_.fill_frame(peer, frame);
   election_.fill_frame(peer, frame, now);
   if (frame.vote_grant) {

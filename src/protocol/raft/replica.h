@@ -68,6 +68,13 @@ class Replica {
   // verification, and have not restarted since. Precondition: get_leader_term().
   [[nodiscard]] bool is_log_verified() const { return verification_id_ != 0; }
 
+  // Returns true if the group has had a majority loss that no leader has resolved. Does not become
+  // true while get_leader_term() is unchanged.
+  [[nodiscard]] bool has_majority_loss() const;
+  // Records that everything has durably stopped for which a lost commit matters. A later leader may
+  // have to repeat that. Precondition: get_leader_term().
+  void resolve_majority_loss();
+
   [[nodiscard]] std::size_t get_peer_count() const { return raft::get_peer_count(config_); }
   [[nodiscard]] std::optional<PeerIndex> find_peer(NodeId id) const;
   [[nodiscard]] LogIndex get_last_index() const { return log_.get_last_index(); }

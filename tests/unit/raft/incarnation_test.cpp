@@ -32,6 +32,7 @@ TEST(RaftIncarnationChoice, ExceedsBothAnswersAndIgnoresAClockThatIsBehind) {
   node.answer_query(1, 0, {});
   node.incarnations[0] = {5, 0};
   node.answer_query(2, 0, {});
+  node.complete_writes();
 
   EXPECT_EQ(node.replica->get_incarnation(make_replica_id(0)).number, 8);
   EXPECT_EQ(node.get_status().state, RaftState::kRecovering);

@@ -250,12 +250,15 @@ TEST(RaftFrame, HeartbeatMatchesTheDocumentedBytes) {
   const Frame frame = {.term = 2,
                        .append = Append{.sequence = 7, .commit_index = 5, .previous = {2, 5}},
                        .incarnations = {{{1, 2}, {3, 4}, {5, 6}}},
-                       .clock = {.wall_time = 9, .send_time_us = 3, .echoed_time_us = 1}};
+                       .clock = {.wall_time = 9, .send_time_us = 3, .echoed_time_us = 1},
+                       .majority_losses = {8, 6}};
   const Bytes expected =
       encode(Term{2}) + Bytes("\0\0\0\0\1", 5) +
       encode(SequenceNumber{7}, ReadNumber{0}, LogIndex{5}, Term{2}, LogIndex{5}) +
       Bytes(13, '\0') + encode(std::array<std::uint64_t, 10>{1, 2, 3, 4, 5, 6}) +
-      encode(WallTime{9}, std::int64_t{0}, std::int64_t{3}, true, std::int64_t{1}, std::uint8_t{3});
+      encode(WallTime{9}, std::int64_t{0}, std::int64_t{3}, true, std::int64_t{1},
+             std::uint8_t{3}) +
+      encode(std::uint64_t{8}, std::uint64_t{6});
   EXPECT_EQ(encode(frame), expected);
 }
 

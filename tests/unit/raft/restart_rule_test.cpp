@@ -103,8 +103,13 @@ TEST(RaftRestartRule, IsReadyWhenTheDurableLogReachesTheFloor) {
   EXPECT_FALSE(node.get_status().is_initialized);
 
   node.complete_writes();
-  EXPECT_TRUE(node.get_status().is_ready);
   EXPECT_TRUE(node.get_status().is_initialized);
+  // The disk was empty, and still has is_log_incomplete.
+  EXPECT_FALSE(node.get_status().is_ready);
+
+  node.complete_writes();
+  EXPECT_TRUE(node.get_status().is_ready);
+  EXPECT_FALSE(node.store.get_disk().hard_state.is_log_incomplete);
 }
 
 TEST(RaftRestartRule, RepeatedQueryReplacesTheFloor) {

@@ -152,6 +152,8 @@ void TestGroup::cut_power(ReplicaIndex index, std::size_t kept_write_count) {
 
 void TestGroup::record_disk_loss(ReplicaIndex index) {
   is_disk_lost_.at(index) = true;
+  has_lost_majority_ |=
+      std::cmp_greater_equal(std::ranges::count(is_disk_lost_, true), get_majority_size(config_));
   // The next process need not hear the candidate, which instead learns to drop the vote.
   if (get_size() == kMaxReplicaCount) {
     checker_.forget_votes(index);
@@ -380,6 +382,9 @@ void TestGroup::check_replica(ReplicaIndex index) {
   const ReplicaStatus status = get_status(index);
   if (status.state == RaftState::kLeader) {
     checker_.check_leader(status.term, process.id);
+  }
+  if (process.replica->has_majority_loss() && !has_lost_majority_) {
+    throw PropertyViolation("progress: a replica reports a majority loss without one");
   }
   if (status.is_ready && index != kOriginalSlot) {
     is_disk_lost_.at(index) = false;

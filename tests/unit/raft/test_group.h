@@ -144,6 +144,7 @@ class TestGroup {
   std::array<std::unique_ptr<Node>, kMaxReplicaCount + 1> nodes_;
   ReplicaIndex cloned_index_ = 0;
   std::array<bool, kMaxReplicaCount> is_disk_lost_{};
+  bool has_lost_majority_ = false;
   SafetyChecker checker_;
   std::uint64_t process_count_ = 0;
   std::size_t confirmed_read_count_ = 0;

@@ -86,6 +86,33 @@ TEST_F(LogDamageTest, CorruptionKeepsOnlyTheEarlierRecordsAndNamesTheFile) {
   }
 }
 
+TEST_F(LogDamageTest, LogIsIncompleteUnlessACrashCanHaveTornTheRecord) {
+  for (std::size_t record_index = 0; record_index < kRecordCount; ++record_index) {
+    DirectoryImage image = intact_image;
+    image.at(get_segment_name(record_index)).at(get_record_offset(record_index) + 20) ^= 1;
+    replay_image(image);
+    EXPECT_EQ(model.hard_state.is_log_incomplete, record_index + 1 < kRecordCount) << record_index;
+  }
+}
+
+TEST_F(LogDamageTest, LogStaysIncompleteUntilAWriteClearsTheFlag) {
+  DirectoryImage image = intact_image;
+  image.erase(get_segment_name(2));
+  replay_image(image);
+  reopen_store();
+  raft::HardState state = model.hard_state;
+  ASSERT_TRUE(state.is_log_incomplete);
+
+  state.majority_losses = {3, 2};
+  for (const bool is_incomplete : {true, false}) {
+    state.is_log_incomplete = is_incomplete;
+    write_durably({.hard_state = state});
+    reopen_store();
+    EXPECT_EQ(model.hard_state.is_log_incomplete, is_incomplete);
+    EXPECT_EQ(model.hard_state.majority_losses, state.majority_losses);
+  }
+}
+
 TEST_F(LogDamageTest, ZeroedRecordIsNotSkipped) {
   for (std::size_t record_index = 0; record_index + 1 < kRecordCount; ++record_index) {
     DirectoryImage image = intact_image;
@@ -155,6 +182,7 @@ TEST_F(LogDamageTest, DamagedSnapshotFallsBackToTheLogBeforeItsInstallation) {
       image.at("snapshot").at(offset) ^= 1;
       ASSERT_EQ(replay_image(image), states.back()) << offset;
       ASSERT_THAT(take_log_output(), HasSubstr("snapshot is truncated or corrupted"));
+      ASSERT_TRUE(model.hard_state.is_log_incomplete);
       image = installed_image;
       image.at("snapshot").resize(offset);
       ASSERT_EQ(replay_image(image), states.back()) << offset;

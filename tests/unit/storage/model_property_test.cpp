@@ -190,6 +190,7 @@ TEST(StorePropertyTest, PowerLossKeepsEveryAcknowledgedWriteAndNoPartialOne) {
         harness.restore_image(image);
         const std::string state = harness.reopen_store();
         RC_ASSERT(std::count(step.allowed_states.begin(), step.allowed_states.end(), state) > 0);
+        RC_ASSERT(!harness.model.hard_state.is_log_incomplete);
       }
     }
   }));

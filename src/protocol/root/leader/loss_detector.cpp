@@ -25,6 +25,9 @@ LossDetector::LossDetector(const RootState& state, raft::Replica& replica, std::
   if (replica.is_log_verified()) {
     unchecked_shards_ = 0;
   }
+  if (replica.has_majority_loss() && !has_lost_commits_) {
+    record_loss("most of its replicas have lost their logs", state.get_directory().get_version());
+  }
 }
 
 void LossDetector::check_join(std::uint8_t shard, const Join& join) {
@@ -37,7 +40,7 @@ void LossDetector::check_join(std::uint8_t shard, const Join& join) {
       // A sale's id is the directory version of its creation.
       seen_version = std::max(seen_version, served.sale_id.get_value());
     }
-    record_loss(fmt::format("shard {}", shard), seen_version);
+    record_loss(fmt::format("shard {} has seen them", shard), seen_version);
   }
   // If both leaders have changed, only a combiner or a gateway may remember the last blocks.
   if ((unchecked_shards_ & get_group_bit(shard)) != 0 &&
@@ -56,7 +59,7 @@ void LossDetector::check_watermark(const Watermark& watermark, TimePoint now) {
   suspect_watermarks_.release_confirmed([this](const Watermark& suspect) {
     is_confirming_watermark_ = false;
     if (suspect.is_ahead_of(state_.get_watermark())) {
-      record_loss("a combiner or gateway", suspect.directory_version);
+      record_loss("a combiner or gateway has seen them", suspect.directory_version);
     }
   });
   if (!has_lost_commits_ && !is_confirming_watermark_ &&
@@ -111,11 +114,10 @@ bool LossDetector::may_lack_block(std::uint8_t shard, const AllocatedLength& inh
          state_.get_directory().find_by_id(inherited.sale_id)->state < SaleState::kSealed;
 }
 
-void LossDetector::record_loss(std::string_view observer, std::uint64_t seen_version) {
+void LossDetector::record_loss(std::string_view evidence, std::uint64_t seen_version) {
   spdlog::critical(
-      "the root has lost commits that {} has seen; stopping every unfinished sale and refusing new "
-      "ones",
-      observer);
+      "the root has lost commits: {}; stopping every unfinished sale and refusing new ones",
+      evidence);
   has_lost_commits_ = true;
   command_ = command_.value_or(FailDirectoryCommand{seen_version});
 }

@@ -9,8 +9,8 @@
 
 namespace tallytree {
 
-// Compares a root leader's state with what other nodes have seen. Only they can know that the root
-// has lost commits, which takes the loss of two or more of its disks. A leader whose log is already
+// Compares a root leader's state with what other nodes have seen. Unless Raft has detected a
+// majority loss, only they can know that the root has lost commits. A leader whose log is already
 // verified (raft::Replica::is_log_verified) compares too, but waits for no shard.
 class LossDetector {
  public:
@@ -47,7 +47,7 @@ class LossDetector {
   [[nodiscard]] std::vector<SaleId> list_contradicted_sales(std::uint8_t shard,
                                                             const Join& join) const;
   [[nodiscard]] bool may_lack_block(std::uint8_t shard, const AllocatedLength& inherited) const;
-  void record_loss(std::string_view observer, std::uint64_t seen_version);
+  void record_loss(std::string_view evidence, std::uint64_t seen_version);
 
   const RootState& state_;
   raft::Replica& replica_;

@@ -97,6 +97,7 @@ TimePoint ShardLeader::flush() {
       root_.send_message(confirmation);
     }
   });
+  resolve_majority_loss();
   requests_.release_confirmed_reads();
   Bytes reports;
   const bool has_reports = sales_.drain_scheduled_reports([&](SaleServer& sale) {
@@ -134,6 +135,7 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
   is_serving_ = true;
   root_.send_message(MemoryReport{context_.is_memory_full});
   barriers_.restart_session();
+  suspect_unfinished_sales();
   for (const ReportedKeys& reported : reply.reported_keys) {
     SaleServer* sale = sales_.find_sale(reported.sale_id);
     if (sale != nullptr && sale->get_ledger().keys.compute_prefix_checksum(
@@ -216,6 +218,31 @@ void ShardLeader::suspect_loss(SaleServer& sale) {
   sale.mark_suspect();
   // Only a leader that a quorum still accepts after learning the root's length has lost data.
   suspect_sales_.add_item(sale.get_record().id);
+}
+
+void ShardLeader::suspect_unfinished_sales() {
+  if (!replica_.has_majority_loss()) {
+    return;
+  }
+  stopping_sales_.emplace();
+  for (const auto& [version, record] : directory_.get_records()) {
+    if (SaleServer* sale = is_unfinished(*record) ? sales_.find_sale(record->id) : nullptr) {
+      suspect_loss(*sale);
+      stopping_sales_->push_back(record->id);
+    }
+  }
+}
+
+void ShardLeader::resolve_majority_loss() {
+  for (; stopping_sales_ && !stopping_sales_->empty(); stopping_sales_->pop_back()) {
+    const SaleRecord* record = directory_.find_by_id(stopping_sales_->back());
+    if (record != nullptr && is_unfinished(*record)) {
+      return;
+    }
+  }
+  if (std::exchange(stopping_sales_, std::nullopt)) {
+    replica_.resolve_majority_loss();
+  }
 }
 
 }  // namespace tallytree

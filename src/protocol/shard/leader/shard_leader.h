@@ -68,6 +68,9 @@ class ShardLeader {
     context_.changes.handle_acknowledgement(acknowledgement);
   }
   void suspect_loss(SaleServer& sale);
+  // After a majority loss, any unfinished sale may lack a commit that the root has not seen.
+  void suspect_unfinished_sales();
+  void resolve_majority_loss();
   [[nodiscard]] TimePoint report_changes();
 
   raft::Replica& replica_;
@@ -83,6 +86,8 @@ class ShardLeader {
   RequestServer requests_{{context_, sales_, directory_, replica_, root_, filters_, holds_}};
   CommitHandler commits_{context_, sales_, holds_};
   ReadQueue<SaleId> suspect_sales_;
+  // The sales that must stop before the majority loss is resolved.
+  std::optional<std::vector<SaleId>> stopping_sales_;
   // Sent once this replica is known to have led after the JoinReply.
   ReadQueue<JoinConfirmation> join_confirmations_{replica_};
   DeliveryBarrierServer barriers_{context_, sales_, replica_, root_, holds_};
