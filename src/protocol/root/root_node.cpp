@@ -56,8 +56,8 @@ std::vector<SaleSummary> RootNode::list_sale_summaries(std::size_t max_count) co
 void RootNode::change_leadership(std::optional<raft::Term> term, TimePoint /*now*/) {
   leader_.reset();
   if (term) {
-    leader_.emplace(RootLeader::Context{environment_, get_replica(), state_, get_combiners(),
-                                        shards_, shard_count_, start_time_},
+    leader_.emplace(RootLeaderContext{environment_, get_replica(), state_, get_combiners(), shards_,
+                                      shard_count_, start_time_},
                     *term);
   }
 }

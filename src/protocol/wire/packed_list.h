@@ -16,6 +16,15 @@ inline void visit_packed_list(ByteView list, Visit visit) {
   }
 }
 
+template <class Range>
+[[nodiscard]] Bytes pack_list(const Range& elements) {
+  Bytes list;
+  for (const auto& element : elements) {
+    append_encoded(list, element);
+  }
+  return list;
+}
+
 template <class Element>
 [[nodiscard]] std::vector<Element> unpack_list(ByteView list) {
   std::vector<Element> elements;

@@ -4,12 +4,25 @@
 
 #include <bit>
 
+#include "protocol/storage/convert_fields.h"
+#include "protocol/storage/legacy/root_commands.h"
+
 namespace tallytree {
 namespace {
 
+using root_format::AlarmCommand;
+using root_format::ControlCommand;
+using root_format::CreateCommand;
+using root_format::EditCommand;
+using root_format::ScheduleCommand;
+using root_format::TickCommand;
 using testing::_;
 using testing::ElementsAre;
 using testing::FieldsAre;
+namespace format1 = root_format::format1;
+namespace format2 = root_format::format2;
+namespace format3 = root_format::format3;
+namespace format5 = root_format::format5;
 
 class RootStateTest : public testing::Test, public RootObserver {
  public:
@@ -20,27 +33,38 @@ class RootStateTest : public testing::Test, public RootObserver {
     blocks.emplace_back(shard, block.block.first_seat, block.block.range.count);
     last_grant_time = block.block.granted_at;
   }
-  void handle_seal(SaleId /*sale_id*/) override {}
   void handle_command_result(const CommandResult& result) override {
     status = result.status;
     conflict = result.conflict.value_or(SaleConflict());
   }
 
-  Status apply(const RootCommand& command) {
-    state.apply_entry({++index, 1, share_bytes(encode(command))});
+  Status apply_entry(Bytes entry) {
+    state.apply_entry({++index, 1, share_bytes(std::move(entry))});
     return status;
+  }
+  Status apply(const root_format::Command& command) {
+    return apply_entry(root_format::encode_command(command));
+  }
+  Status apply(const root_format::LegacyCommand& command) { return apply_entry(encode(command)); }
+  void apply_report(std::uint8_t shard, const root_format::Report& report, WallTime time = 0) {
+    apply(root_format::CutCommand{time, encode(root_format::CutSection{shard, encode(report)})});
+  }
+  void apply_changes(std::uint8_t shard, const std::vector<LedgerChange>& changes) {
+    apply(
+        root_format::CutCommand{0, encode(root_format::CutSection{shard, {}, pack_list(changes)})});
   }
   // Each request has its own.
   [[nodiscard]] HashKey create_hash_key() const {
     return std::bit_cast<HashKey>(std::array<std::uint64_t, 2>{1, index.get_value()});
   }
-  Status create_sale(const std::string& name, SaleSettings settings, std::uint64_t version = 0) {
+  Status create_sale(const std::string& name, root_format::Settings settings,
+                     std::uint64_t version = 0) {
     return apply(CreateCommand{0, name, settings, version, create_hash_key(), 2});
   }
   Status control_sale(SaleAction action, std::uint64_t version) {
     return apply(ControlCommand{0, get_sale().id, action, version});
   }
-  Status edit_sale(const SaleEdit& edit, WallTime time = 0) {
+  Status edit_sale(const root_format::Edit& edit, WallTime time = 0) {
     return apply(EditCommand{time, get_sale().id, edit, get_sale().version});
   }
   void load_snapshot(const std::vector<SharedBytes>& pieces) {
@@ -51,7 +75,7 @@ class RootStateTest : public testing::Test, public RootObserver {
     loader->finish_loading();
   }
   void report_length(std::uint8_t shard, LedgerIndex length) {
-    apply(CutCommand{0, {{shard, {get_sale().id, length}}}});
+    apply_report(shard, {get_sale().id, length});
   }
   [[nodiscard]] const SaleRecord& get_sale(const std::string& name = "tour") const {
     return *state.get_directory().find_by_name(name);
@@ -82,15 +106,15 @@ TEST_F(RootStateTest, KeepsTheLatestChangeOfEachLedgerUntilItsSaleIsDeleted) {
   create_sale("tour", {.capacity = 1, .hold_seconds = 9, .waitlist_capacity = 2});
   report_length(0, 2);
   const SaleId sale_id = get_sale().id;
-  apply(ChangeCommand{1, {{sale_id, {2, 8}}, {sale_id + 1, {2, 8}}}});
-  apply(ChangeCommand{1, {{sale_id, {1, 5}}}});
-  apply(ChangeCommand{2, {{sale_id, {3, 9}}}});
+  apply_changes(1, {{sale_id, {2, 8}}, {sale_id + 1, {2, 8}}});
+  apply_changes(1, {{sale_id, {1, 5}}});
+  apply_changes(2, {{sale_id, {3, 9}}});
   load_snapshot(state.create_snapshot());
   EXPECT_THAT(state.list_changes(0), ElementsAre());
   EXPECT_THAT(state.list_changes(1), ElementsAre(FieldsAre(sale_id, EntryId{2, 8})));
   EXPECT_THAT(state.list_changes(2), ElementsAre());
   EXPECT_NE(state.find_transfers(sale_id), nullptr);
-  apply(AlarmCommand{sale_id});
+  apply(AlarmCommand{{sale_id}});
   control_sale(SaleAction::kClose, get_sale().version);
   ASSERT_EQ(control_sale(SaleAction::kDelete, get_sale().version), Status::kOk);
   EXPECT_THAT(state.list_changes(1), ElementsAre());
@@ -111,10 +135,10 @@ TEST_F(RootStateTest, KeepsAPauseAcrossTheLastSeatAndGivesLoggedKeysTheirPositio
 
 TEST_F(RootStateTest, ReplaysAPauseOfFormat2ByItsOwnRules) {
   create_sale("tour", {.capacity = 1, .hold_seconds = 9, .waitlist_capacity = 2});
-  apply(format2::ControlCommand{0, get_sale().id, SaleAction::kPause, get_sale().version});
+  apply(format2::ControlCommand{{0, get_sale().id, SaleAction::kPause, get_sale().version}});
   report_length(0, 1);
   EXPECT_EQ(
-      apply(format2::ControlCommand{0, get_sale().id, SaleAction::kPause, get_sale().version}),
+      apply(format2::ControlCommand{{0, get_sale().id, SaleAction::kPause, get_sale().version}}),
       Status::kInvalidState);
   EXPECT_FALSE(is_paused(get_sale()));
 }
@@ -137,7 +161,7 @@ TEST_F(RootStateTest, RemembersHoldSecondsOnlyForBlocksThatAreNotLogged) {
   report_length(1, 1);
   for (SeatCount count = 1; count < 50; ++count) {
     edit_sale({.hold_seconds = count + 1});
-    apply(CutCommand{0, {{0, {get_sale().id, LedgerIndex(count), LedgerIndex(count - 1)}}}});
+    apply_report(0, {get_sale().id, LedgerIndex(count), LedgerIndex(count - 1)});
   }
   EXPECT_EQ(get_sale().former_holds.size(), 2);
   EXPECT_EQ(get_block_hold_seconds(get_sale(), 101), 1);
@@ -147,7 +171,9 @@ TEST_F(RootStateTest, RemembersHoldSecondsOnlyForBlocksThatAreNotLogged) {
 TEST_F(RootStateTest, EstimatesTheSnapshotSizeOfReturnedSeats) {
   constexpr SeatCount kSeatCount = 100'000;
   create_sale("tour", {.capacity = kSeatCount, .waitlist_capacity = kSeatCount});
-  apply(TransferCommand{{{0, {get_sale().id, 0, 0, std::vector<SeatNumber>(kSeatCount, 1)}}}});
+  const Bytes returns = pack_list(std::vector<SeatNumber>(kSeatCount, 1));
+  apply(root_format::TransferCommand{
+      0, encode(root_format::ReturnRun{0, get_sale().id, 0, 0, returns})});
   std::uint64_t size = 0;
   for (const SharedBytes& piece : state.create_snapshot()) {
     size += piece.view.size();
@@ -159,10 +185,10 @@ TEST_F(RootStateTest, EstimatesTheSnapshotSizeOfReturnedSeats) {
 TEST_F(RootStateTest, RaisesTheAlarmOnlyAfterTheSeal) {
   create_sale("tour", {2});
   report_length(0, 1);
-  apply(AlarmCommand{get_sale().id});
+  apply(AlarmCommand{{get_sale().id}});
   EXPECT_FALSE(get_sale().has_alarm_fired);
   report_length(1, 1);
-  apply(AlarmCommand{get_sale().id});
+  apply(AlarmCommand{{get_sale().id}});
   EXPECT_TRUE(get_sale().has_alarm_fired);
 }
 
@@ -198,7 +224,8 @@ TEST_F(RootStateTest, RefusesADelayedCopyAfterARequestThatChangedNothing) {
 }
 
 TEST_F(RootStateTest, KeepsTheVersionForACommandOfFormat3ThatChangesNothing) {
-  const CreateCommand creation{.name = "tour", .settings = {2}, .shard_count = 1, .id_offset = 700};
+  const format5::CreateCommand creation{
+      .name = "tour", .settings = {2}, .shard_count = 1, .id_offset = 700};
   apply(format3::CreateCommand{creation});
   const SaleId id = get_sale().id;
   EXPECT_EQ(apply(format3::CreateCommand{creation}), Status::kOk);
@@ -283,7 +310,7 @@ TEST_F(RootStateTest, CountsTicksOpeningsAndDeletions) {
   control_sale(SaleAction::kResume, get_sale().version);
   EXPECT_EQ(state.get_tick().count, 3);
   report_length(0, 2);
-  apply(AlarmCommand{get_sale().id});
+  apply(AlarmCommand{{get_sale().id}});
   EXPECT_FALSE(state.has_open_sale());
   control_sale(SaleAction::kDelete, get_sale().version);
   EXPECT_EQ(state.get_tick().count, 4);
@@ -314,7 +341,7 @@ TEST_F(RootStateTest, ReplaysTheTimesOfFormat1AndDoesNotContinueThem) {
   EXPECT_EQ(last_grant_time, 9001);
   // Replicas whose format 1 snapshots cover different cuts must have the same count.
   EXPECT_EQ(state.get_watermark().cut_count, 0);
-  apply(CutCommand{200, {{0, {get_sale().id, 3}}}});
+  apply_report(0, {get_sale().id, 3}, 200);
   EXPECT_EQ(last_grant_time, 200);
 }
 
@@ -328,7 +355,7 @@ TEST_F(RootStateTest, ReplaysTheRepeatedCreationsOfFormat1) {
 
 TEST_F(RootStateTest, KeepsEverySettingAcrossASnapshot) {
   const SaleSettings settings{10, 2, 50, 70, 600, 5};
-  create_sale("tour", settings);
+  create_sale("tour", convert_fields<root_format::Settings>(settings));
   load_snapshot(state.create_snapshot());
   EXPECT_EQ(get_sale().settings, settings);
   EXPECT_EQ(state.get_next_scheduled_time(), 50);

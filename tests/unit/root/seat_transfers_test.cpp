@@ -22,7 +22,8 @@ class SeatTransfersTest : public testing::Test {
   }
 
   void add_report(std::uint8_t shard, const ReturnReport& report) {
-    transfers.add_report(shard, report);
+    transfers.add_returns({shard, report.sale_id, report.logged_assignment_count,
+                           report.first_return, pack_list(report.returns)});
     transfers.assign_seats(kPositionCount, kStreamWindow);
   }
 
@@ -49,7 +50,7 @@ TEST_F(SeatTransfersTest, ContinuesAnAssignmentWhenTheShardHasLoggedItsWindow) {
   EXPECT_THAT(transfers.shards[0].retained_assignments,
               ElementsAre(FieldsAre(10, 1, 50), FieldsAre(11, 2, 51)));
   EXPECT_EQ(transfers.count_unused_positions(kPositionCount), kPositionCount - 5);
-  transfers.add_report(0, {.logged_assignment_count = 2, .returns = {kPositionBase + 3}});
+  transfers.add_returns({.logged_assignment_count = 2, .returns = encode(kPositionBase + 3)});
   transfers.assign_seats(kPositionCount, 2);
   EXPECT_THAT(transfers.shards[0].retained_assignments,
               ElementsAre(FieldsAre(13, 4, 52), FieldsAre(14, 5, 53)));

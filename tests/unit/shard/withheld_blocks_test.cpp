@@ -18,12 +18,15 @@ class WithheldBlocksTest : public testing::Test, public DownlinkHandler, public 
     node.recover_unchanged();
     node.establish_leader();
     state.apply_entry({1, 1,
-                       share_bytes(encode(RootCommand(CreateCommand{
-                           .name = "sale", .settings = {.capacity = 10}, .shard_count = 1})))});
+                       share_bytes(root_format::encode_command(root_format::CreateCommand{
+                           .name = "sale", .settings = {.capacity = 10}, .shard_count = 1}))});
     sale_id = state.get_directory().find_by_name("sale")->id;
     for (const SeatCount length : {1U, 2U}) {
-      const RootCommand cut = CutCommand{0, {{0, {sale_id, LedgerIndex(length)}}}};
-      state.apply_entry({raft::LogIndex(1 + length), 1, share_bytes(encode(cut))});
+      const Bytes section =
+          encode(root_format::CutSection{0, encode(LedgerReport{sale_id, LedgerIndex(length)})});
+      state.apply_entry(
+          {raft::LogIndex(1 + length), 1,
+           share_bytes(root_format::encode_command(root_format::CutCommand{0, section}))});
     }
     shards.handle_connect({Role::kShard, 0, 0});
   }

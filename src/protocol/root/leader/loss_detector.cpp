@@ -71,7 +71,7 @@ void LossDetector::check_watermark(const Watermark& watermark, TimePoint now) {
   replica_.set_log_verified((replica_.is_log_verified() || !is_checking()) && !has_lost_commits_);
 }
 
-std::optional<FailDirectoryCommand> LossDetector::take_command() {
+std::optional<root_format::FailDirectoryCommand> LossDetector::take_command() {
   return std::exchange(command_, std::nullopt);
 }
 
@@ -119,7 +119,7 @@ void LossDetector::record_loss(std::string_view evidence, std::uint64_t seen_ver
       "the root has lost commits: {}; stopping every unfinished sale and refusing new ones",
       evidence);
   has_lost_commits_ = true;
-  command_ = command_.value_or(FailDirectoryCommand{seen_version});
+  command_ = command_.value_or(root_format::FailDirectoryCommand{seen_version});
 }
 
 }  // namespace tallytree

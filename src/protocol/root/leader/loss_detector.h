@@ -26,7 +26,7 @@ class LossDetector {
   // `watermark` is that of the combiners.
   void check_watermark(const Watermark& watermark, TimePoint now);
   // Returns the command that records a newly detected loss, once.
-  [[nodiscard]] std::optional<FailDirectoryCommand> take_command();
+  [[nodiscard]] std::optional<root_format::FailDirectoryCommand> take_command();
   // Returns the sales of which a shard has more seats or offers than this root, once. Even a
   // finished one must stop, since it has ended with commits that differ from the lost ones.
   [[nodiscard]] std::vector<SaleId> take_contradicted_sales() {
@@ -58,7 +58,7 @@ class LossDetector {
   ReadQueue<Watermark> suspect_watermarks_;
   bool is_confirming_watermark_ = false;
   bool has_lost_commits_;
-  std::optional<FailDirectoryCommand> command_;
+  std::optional<root_format::FailDirectoryCommand> command_;
   std::vector<SaleId> contradicted_sales_;
 };
 

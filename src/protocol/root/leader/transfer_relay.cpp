@@ -15,9 +15,9 @@ void erase_sale(StreamMap& streams, SaleId sale_id) {
 
 void TransferRelay::restart_streams(std::uint8_t shard, JoinReply& reply) {
   windows_.at(shard).restart_session();
-  for (const auto& [sale_id, transfers] : state_.get_transfers()) {
-    if (shard < transfers.shards.size()) {
-      const SeatTransfers::ShardStreams& streams = transfers.shards[shard];
+  for (const auto& [sale_id, allocation] : state_.get_allocations()) {
+    if (allocation.transfers && shard < allocation.shards.size()) {
+      const SeatTransfers::ShardStreams& streams = allocation.transfers->shards[shard];
       reply.streams.push_back({sale_id, streams.returns, streams.get_logged_assignment_count()});
       sent_lengths_.erase({sale_id, shard});
       handle_change(sale_id);
@@ -50,7 +50,7 @@ void TransferRelay::handle_report(std::uint8_t shard, const ReturnReport& report
 void TransferRelay::queue_report(std::uint8_t shard, const ReturnReport& report) {
   const auto [entry, is_new] = report_indexes_.try_emplace({report.sale_id, shard});
   if (!is_new) {
-    ReturnReport& queued = command_.reports[entry->second].report;
+    ReturnReport& queued = reports_[entry->second].second;
     if (const std::uint64_t end = queued.first_return + queued.returns.size();
         report.first_return <= end) {
       const auto returns = report.list_returns_after(end);
@@ -60,8 +60,8 @@ void TransferRelay::queue_report(std::uint8_t shard, const ReturnReport& report)
       return;
     }
   }
-  entry->second = command_.reports.size();
-  command_.reports.push_back({shard, report});
+  entry->second = reports_.size();
+  reports_.emplace_back(shard, report);
 }
 
 const SeatTransfers* TransferRelay::find_active_transfers(SaleId sale_id) const {
@@ -73,13 +73,18 @@ const SeatTransfers* TransferRelay::find_active_transfers(SaleId sale_id) const 
 }
 
 TimePoint TransferRelay::flush(TimePoint now) {
-  if (command_.reports.empty() && changed_sales_.empty() &&
-      unpublished_sales_.get_deadline() == kNever) {
+  if (reports_.empty() && changed_sales_.empty() && unpublished_sales_.get_deadline() == kNever) {
     return kNever;
   }
-  time_ = replica_.get_clock().estimate_time(now);
-  if (!command_.reports.empty()) {
-    replica_.propose_command(encode(RootCommand(std::exchange(command_, {}))));
+  time_ = context_.replica.get_clock().estimate_time(now);
+  if (!reports_.empty()) {
+    Bytes runs;
+    for (const auto& [shard, report] : std::exchange(reports_, {})) {
+      append_encoded(runs,
+                     root_format::ReturnRun{shard, report.sale_id, report.logged_assignment_count,
+                                            report.first_return, pack_list(report.returns)});
+    }
+    context_.propose_command(root_format::TransferCommand{time_, runs});
     report_indexes_.clear();
   }
   for (const SaleId sale_id : std::exchange(changed_sales_, {})) {
@@ -102,7 +107,7 @@ TimePoint TransferRelay::flush(TimePoint now) {
   }
   for (std::uint8_t shard = 0; shard < kMaxShardCount; ++shard) {
     while (const auto sale_id = windows_[shard].find_ready_stream()) {
-      send_run(*sale_id, shard, state_.get_transfers().at(*sale_id).shards[shard]);
+      send_run(*sale_id, shard, state_.find_transfers(*sale_id)->shards[shard]);
     }
   }
   return publish_offers(now);
@@ -130,7 +135,7 @@ void TransferRelay::send_run(SaleId sale_id, std::uint8_t shard,
 
 TimePoint TransferRelay::publish_offers(TimePoint now) {
   for (const SaleId sale_id : unpublished_sales_.take_due_sales(now)) {
-    replica_.propose_command(encode(RootCommand(PublishOffersCommand{sale_id})));
+    context_.propose_command(root_format::PublishOffersCommand{{sale_id}});
   }
   return unpublished_sales_.get_deadline();
 }

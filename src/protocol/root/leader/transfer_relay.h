@@ -5,10 +5,9 @@
 #include <set>
 #include <vector>
 
-#include "protocol/raft/replica.h"
+#include "protocol/root/leader/leader_context.h"
 #include "protocol/root/leader/publication_queue.h"
 #include "protocol/root/leader/shard_sessions.h"
-#include "protocol/root/state/root_state.h"
 #include "protocol/tree/session_window.h"
 
 namespace tallytree {
@@ -18,12 +17,11 @@ namespace tallytree {
 class TransferRelay {
  public:
   // The references must outlive this object.
-  TransferRelay(const RootState& state, raft::Replica& replica, ShardSessions& sessions,
-                std::uint64_t session_item_count)
-      : state_(state),
-        replica_(replica),
+  TransferRelay(const RootLeaderContext& context, ShardSessions& sessions)
+      : context_(context),
         sessions_(sessions),
-        windows_(kMaxShardCount, SessionWindow(session_item_count)) {}
+        windows_(kMaxShardCount,
+                 SessionWindow(context.environment.get_size_limits().session_item_count)) {}
 
   // Restarts the streams of a shard whose session starts with `reply`.
   void restart_streams(std::uint8_t shard, JoinReply& reply);
@@ -39,7 +37,7 @@ class TransferRelay {
     std::uint64_t assignment_count = 0;
   };
 
-  // Merges `report` into the stream's last one in command_ if possible, so that the command stays
+  // Merges `report` into the stream's last one in reports_ if possible, so that the command stays
   // bounded while it waits and sessions repeat their returns.
   void queue_report(std::uint8_t shard, const ReturnReport& report);
   // Returns nullptr for a deleted or failed sale, whose shards acknowledge no assignments.
@@ -47,15 +45,15 @@ class TransferRelay {
   void send_run(SaleId sale_id, std::uint8_t shard, const SeatTransfers::ShardStreams& streams);
   [[nodiscard]] TimePoint publish_offers(TimePoint now);
 
-  const RootState& state_;
-  raft::Replica& replica_;
+  const RootLeaderContext& context_;
+  const RootState& state_ = context_.state;
   ShardSessions& sessions_;
   // Of each shard's assignments.
   std::vector<SessionWindow> windows_;
   // Of the current flush.
   WallTime time_ = 0;
-  TransferCommand command_;
-  // The index of each stream's last report in command_.
+  std::vector<std::pair<std::uint8_t, ReturnReport>> reports_;
+  // The index of each stream's last report in reports_.
   std::map<std::pair<SaleId, std::uint8_t>, std::size_t> report_indexes_;
   std::set<SaleId> changed_sales_;
   std::map<std::pair<SaleId, std::uint8_t>, SentLengths> sent_lengths_;

@@ -108,7 +108,7 @@ std::optional<SaleConflict> find_edit_conflict(const SaleRecord& record,
   return std::nullopt;
 }
 
-bool is_refused_by_format2(const SaleRecord& record, const SaleSettings& settings) {
+bool is_edit_of_running_holds(const SaleRecord& record, const SaleSettings& settings) {
   const SaleSettings& current = record.settings;
   return record.state != SaleState::kScheduled &&
          (settings.hold_seconds != current.hold_seconds ||

@@ -12,8 +12,8 @@ namespace tallytree {
 [[nodiscard]] std::optional<SaleConflict> find_edit_conflict(const SaleRecord& record,
                                                              const SaleSettings& settings,
                                                              WallTime time);
-// Returns whether disk format 2 refused this change, which find_edit_conflict may allow.
-[[nodiscard]] bool is_refused_by_format2(const SaleRecord& record, const SaleSettings& settings);
+// Returns whether this change needs EditCommand::can_edit_holds.
+[[nodiscard]] bool is_edit_of_running_holds(const SaleRecord& record, const SaleSettings& settings);
 // The same as find_edit_conflict for a repeated creation, which edits only a scheduled sale: a name
 // that is reused by mistake must not put more seats on sale. It removes no setting, because an
 // omitted field has its default value in `settings`.

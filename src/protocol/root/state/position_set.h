@@ -10,8 +10,7 @@
 
 namespace tallytree {
 
-// A bitmap of waitlist positions, which leave it in ascending order. Stored in the root's
-// snapshots.
+// A bitmap of waitlist positions, which leave it in ascending order.
 struct PositionSet {
   static constexpr SeatCount kWordBits = 64;
 

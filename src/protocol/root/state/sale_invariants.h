@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/root/state/root_state.h"
+#include "protocol/root/state/allocation.h"
 
 namespace tallytree {
 

@@ -23,13 +23,18 @@ SeatNumber SeatTransfers::add_positions(std::uint8_t shard, IndexRange range) {
   return kPositionBase + position_count - range.count + 1;
 }
 
-void SeatTransfers::add_report(std::uint8_t shard, const ReturnReport& report) {
-  ShardStreams& streams = shards.at(shard);
+void SeatTransfers::add_returns(const root_format::ReturnRun& run) {
+  ShardStreams& streams = shards.at(run.shard);
   while (!streams.retained_assignments.empty() &&
-         streams.get_logged_assignment_count() < report.logged_assignment_count) {
+         streams.get_logged_assignment_count() < run.logged_assignment_count) {
     streams.retained_assignments.pop_front();
   }
-  for (const SeatNumber number : report.list_returns_after(streams.returns.length)) {
+  std::uint64_t index = run.first_return;
+  for (Decoder decoder(run.returns); !decoder.is_empty(); ++index) {
+    const auto number = decoder.read<SeatNumber>();
+    if (index != streams.returns.length) {
+      continue;
+    }
     streams.returns.append_item(number.get_value());
     if (!is_position_number(number)) {
       queue_seats(number, 1);

@@ -4,12 +4,13 @@
 #include <vector>
 
 #include "protocol/root/state/position_set.h"
+#include "protocol/storage/root_commands.h"
 #include "protocol/wire/root_messages.h"
 
 namespace tallytree {
 
 // The root's replicated state of one sale with holds: a queue of returned seats and a queue of
-// waitlist positions, whose heads it pairs. Stored in the root's snapshots.
+// waitlist positions, whose heads it pairs.
 struct SeatTransfers {
   struct ShardStreams {
     StreamPrefix returns;
@@ -36,8 +37,8 @@ struct SeatTransfers {
 
   // Gives the next positions to `range`. Returns the number of the first.
   SeatNumber add_positions(std::uint8_t shard, IndexRange range);
-  // Ignores the returns that it has, and a report that does not continue them.
-  void add_report(std::uint8_t shard, const ReturnReport& report);
+  // Ignores the returns that it has, and a run that does not continue them.
+  void add_returns(const root_format::ReturnRun& run);
   void queue_seats(SeatNumber first_seat, SeatCount count);
   // Gives each unassigned seat to the first position that has none and is not vacated, until the
   // shard of that position has `max_retained_count` assignments that it has not logged. Discards

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <bitset>
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "protocol/replica/read_queue.h"
+#include "protocol/root/leader/leader_context.h"
+
+namespace tallytree {
+
+// Turns the requests that create, edit and control sales into commands, answers them, and writes
+// the audit log. It also confirms a gateway's directory for a SyncRequest.
+class AdminServer {
+ public:
+  // `context` must outlive this object.
+  explicit AdminServer(const RootLeaderContext& context);
+
+  // Throws DecodeError if `request` is invalid or of another kind.
+  void handle_request(const Origin& origin, const Request& request, TimePoint now);
+  void handle_command_result(const CommandResult& result);
+  // While this is set for any group, new sales are refused.
+  void set_memory_full(GroupIndex group, bool is_full) { full_groups_[group] = is_full; }
+  // Returns the number of shards that sales have used in this term.
+  [[nodiscard]] std::uint8_t get_used_shard_count() const { return used_shard_count_; }
+  // Returns false until every paused sale with holds has its paused_at, which reads report.
+  [[nodiscard]] bool has_pause_times() const {
+    return !needs_pause_times_ && pause_times_index_ <= context_.replica.get_applied_index();
+  }
+
+  // Answers the closes whose alarm has fired, and drops the requests that have timed out.
+  void flush_answers(TimePoint now);
+
+  // The next three need a verified log.
+  void answer_sync_requests(Status status);
+  // Must precede this term's cuts, schedule and admin commands, which could end such a pause.
+  void propose_pause_times(TimePoint now);
+  void propose_commands(TimePoint now);
+
+ private:
+  struct PendingCommand {
+    Origin origin;
+    root_format::Command command;
+    // Describes the command in the audit log.
+    std::string description;
+    TimePoint deadline;
+    // Its confirmation brings a clock reading of a follower from after the request.
+    raft::ReadNumber read_number = 0;
+  };
+
+  void queue_creation(const Origin& origin, const CreateRequest& request, TimePoint now);
+  void queue_control(const Origin& origin, const ControlRequest& request, TimePoint now);
+  void queue_edit(const Origin& origin, const EditRequest& request, TimePoint now);
+  // `details` are the audit log's fields between the action and the token.
+  void queue_command(const Origin& origin, root_format::Command command, std::string_view action,
+                     std::string_view details, ByteView actor, TimePoint now);
+  [[nodiscard]] std::string_view get_sale_name(SaleId sale_id) const;
+  void answer_with_version(const Origin& origin, const CommandResult& result);
+  [[nodiscard]] bool exceeds_memory_budget(const root_format::Command& command) const;
+
+  const RootLeaderContext& context_;
+  ReadQueue<Origin> sync_requests_{context_.replica};
+  std::deque<PendingCommand> queued_commands_;
+  std::deque<PendingCommand> proposed_commands_;
+  // The applied closes of sales whose alarm is pending. Until then, such a sale reads as open and
+  // cannot be deleted.
+  std::vector<std::pair<SaleId, Origin>> unanswered_closes_;
+  std::uint8_t used_shard_count_ = 0;
+  bool needs_pause_times_ = false;
+  // Of this term's TimestampPausesCommand.
+  raft::LogIndex pause_times_index_ = 0;
+  // By GroupIndex: the groups with a replica at its memory budget.
+  std::bitset<kMaxShardCount + 1> full_groups_;
+};
+
+}  // namespace tallytree

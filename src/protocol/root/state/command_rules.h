@@ -1,0 +1,50 @@
+// The effect of each log command on RootData.
+#pragma once
+
+#include "protocol/root/state/root_data.h"
+#include "protocol/root/state/root_observer.h"
+#include "protocol/storage/root_commands.h"
+
+namespace tallytree {
+
+// The application of one log entry.
+struct RootUpdate {
+  [[nodiscard]] const SaleDirectory& get_directory() const { return data.catalog.get_directory(); }
+  [[nodiscard]] std::uint64_t get_next_version() const;
+  // Gives `record` the next version and stores it.
+  void store_change(SaleRecord record) const;
+  // The same with a new state. `time` is that of a close.
+  void change_state(SaleRecord record, SaleState state, WallTime time = 0) const;
+
+  RootData& data;
+  raft::LogIndex entry_index;
+  RootObserver& observer;
+};
+
+// lifecycle_rules.cpp
+void apply_command(const RootUpdate& update, const root_format::ScheduleCommand& command);
+void apply_command(const RootUpdate& update, const root_format::AlarmCommand& command);
+void apply_command(const RootUpdate& update, const root_format::FailSaleCommand& command);
+void apply_command(const RootUpdate& update, const root_format::FailDirectoryCommand& command);
+void apply_command(const RootUpdate& update, const root_format::TickCommand& command);
+
+// cut_rules.cpp
+void apply_command(const RootUpdate& update, const root_format::CutCommand& command);
+
+// transfer_rules.cpp
+void apply_command(const RootUpdate& update, const root_format::TransferCommand& command);
+void apply_command(const RootUpdate& update, const root_format::PublishOffersCommand& command);
+// Gives the sale's unassigned seats to its open positions.
+void assign_seats(const RootUpdate& update, const SaleRecord& record, SeatTransfers& transfers);
+
+// admin_rules.cpp
+void apply_command(const RootUpdate& update, const root_format::CreateCommand& command);
+void apply_command(const RootUpdate& update, const root_format::EditCommand& command);
+void apply_command(const RootUpdate& update, const root_format::ControlCommand& command);
+void apply_command(const RootUpdate& update, const root_format::TimestampPausesCommand& command);
+// Returns whether a TimestampPausesCommand changes `record`.
+[[nodiscard]] inline bool lacks_pause_time(const SaleRecord& record) {
+  return record.state == SaleState::kPaused && has_holds(record.settings) && !record.paused_at;
+}
+
+}  // namespace tallytree

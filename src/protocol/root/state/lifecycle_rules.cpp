@@ -1,0 +1,93 @@
+// A sale's changes of state, and the commands that cause them without a request.
+#include <algorithm>
+#include <utility>
+
+#include "protocol/root/state/command_rules.h"
+#include "protocol/root/state/sale_invariants.h"
+
+namespace tallytree {
+
+std::uint64_t RootUpdate::get_next_version() const {
+  return std::max(entry_index.get_value(), get_directory().get_version() + 1);
+}
+
+void RootUpdate::store_change(SaleRecord record) const {
+  record.control_version = record.version = get_next_version();
+  data.state_versions.erase(record.id);
+  if (const SaleRecord* previous = get_directory().find_by_id(record.id)) {
+    assert_valid_change(*previous, record);
+  }
+  if (record.state != SaleState::kDeleted) {
+    assert_valid_allocation(record, data.allocations.at(record.id));
+  }
+  data.catalog.store_record(std::move(record));
+}
+
+void RootUpdate::change_state(SaleRecord record, SaleState state, WallTime time) const {
+  if (!is_sealed(state)) {
+    record.final_lengths.clear();
+  } else if (!is_sealed(record.state)) {
+    for (const Allocation::ShardPrefix& prefix : data.allocations.at(record.id).shards) {
+      record.final_lengths.push_back(prefix.allocated_length);
+    }
+    record.sealed_at = record.has_granted_last_seat ? record.sealed_at : time;
+  }
+  if (state == SaleState::kDeleted) {
+    data.allocations.erase(record.id);
+  }
+  if (state == SaleState::kDeleted || state == SaleState::kFailed) {
+    observer.handle_transfer_change(record.id);
+  }
+  // No TickCommand need precede a sale's first keys, or the deletion of the ledgers that Join
+  // lists.
+  if (state == SaleState::kOpen || state == SaleState::kDeleted) {
+    ++data.tick.count;
+  }
+  const bool is_continuing = record.has_granted_last_seat && record.state == SaleState::kOpen;
+  record.opening_count += state == SaleState::kOpen && !is_continuing ? 1 : 0;
+  record.state = state;
+  store_change(std::move(record));
+}
+
+void apply_command(const RootUpdate& update, const root_format::ScheduleCommand& command) {
+  while (has_time_passed(update.data.catalog.get_next_scheduled_time(), command.time)) {
+    const SaleRecord& record = update.data.catalog.get_next_scheduled_sale();
+    const bool is_closing = has_time_passed(record.settings.closes_at, command.time);
+    update.change_state(record, is_closing ? SaleState::kClosed : SaleState::kOpen, command.time);
+  }
+}
+
+void apply_command(const RootUpdate& update, const root_format::AlarmCommand& command) {
+  for (const SaleId sale_id : command.sale_ids) {
+    const SaleRecord* record = update.get_directory().find_by_id(sale_id);
+    if (record != nullptr && is_alarm_pending(*record)) {
+      SaleRecord fired = *record;
+      fired.has_alarm_fired = true;
+      fired.state = record->state == SaleState::kSealed ? SaleState::kSoldOut : record->state;
+      update.store_change(std::move(fired));
+    }
+  }
+}
+
+void apply_command(const RootUpdate& update, const root_format::FailSaleCommand& command) {
+  const SaleRecord* record = update.get_directory().find_by_id(command.sale_id);
+  if (record != nullptr && record->state < SaleState::kDeleted) {
+    update.change_state(*record, SaleState::kFailed);
+  }
+}
+
+void apply_command(const RootUpdate& update, const root_format::FailDirectoryCommand& command) {
+  if (std::exchange(update.data.has_lost_commits, true)) {
+    return;
+  }
+  update.data.catalog.advance_version(command.seen_version + SaleDirectory::kLostVersionMargin);
+  for (SaleRecord& record : update.data.catalog.list_records(is_unfinished)) {
+    update.change_state(std::move(record), SaleState::kFailed);
+  }
+}
+
+void apply_command(const RootUpdate& update, const root_format::TickCommand& /*command*/) {
+  ++update.data.tick.count;
+}
+
+}  // namespace tallytree

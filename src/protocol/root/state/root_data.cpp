@@ -1,0 +1,104 @@
+#include "protocol/root/state/root_data.h"
+
+#include <utility>
+
+#include "protocol/storage/convert_fields.h"
+#include "protocol/storage/root_snapshot.h"
+
+namespace tallytree {
+namespace {
+
+constexpr std::uint64_t kEstimatedRecordSize = 256;
+// With one retained block and a change.
+constexpr std::uint64_t kEstimatedPrefixSize = 50;
+
+root_format::Sale create_stored_sale(const RootData& data, const SaleRecord& record) {
+  root_format::Sale sale{convert_fields<root_format::Record>(record)};
+  if (const auto entry = data.state_versions.find(record.id); entry != data.state_versions.end()) {
+    sale.state_version = entry->second;
+  }
+  if (const auto entry = data.allocations.find(record.id); entry != data.allocations.end()) {
+    const Allocation& allocation = entry->second;
+    sale.allocation = {allocation.granted,
+                       convert_fields<std::vector<root_format::ShardPrefix>>(allocation.shards)};
+    sale.last_changes = convert_fields<std::vector<root_format::EntryId>>(allocation.last_changes);
+    if (allocation.transfers) {
+      sale.transfers = convert_fields<root_format::SeatTransfers>(*allocation.transfers);
+    }
+  }
+  return sale;
+}
+
+void load_sale(RootData& data, const root_format::Sale& sale) {
+  auto record = convert_fields<SaleRecord>(sale.record);
+  if (sale.state_version) {
+    data.state_versions[record.id] = *sale.state_version;
+  }
+  if (sale.allocation) {
+    Allocation& allocation = data.allocations[record.id];
+    allocation.granted = sale.allocation->granted;
+    allocation.shards = convert_fields<decltype(allocation.shards)>(sale.allocation->shards);
+    allocation.last_changes = convert_fields<std::vector<EntryId>>(sale.last_changes);
+    if (sale.transfers) {
+      allocation.transfers =
+          std::make_unique<SeatTransfers>(convert_fields<SeatTransfers>(*sale.transfers));
+    }
+  }
+  data.catalog.store_record(std::move(record));
+}
+
+class Loader final : public raft::SnapshotLoader {
+ public:
+  explicit Loader(RootData& destination) : destination_(destination) {}
+
+  void add_piece(ByteView piece) override {
+    if (reader_) {
+      reader_->read_piece(piece, [this](const root_format::Sale& sale) { load_sale(data_, sale); });
+      return;
+    }
+    auto [header, reader] = root_format::open_snapshot(piece);
+    reader_ = std::move(reader);
+    data_.catalog.advance_version(header.directory_version);
+    data_.increasing_time = header.increasing_time;
+    data_.has_lost_commits = header.has_lost_commits;
+    data_.tick.count = header.tick_count;
+    data_.cut_count = header.cut_count;
+    data_.limits_assignments = header.limits_assignments;
+  }
+
+  void finish_loading() override { destination_ = std::move(data_); }
+
+ private:
+  RootData& destination_;
+  RootData data_;
+  std::unique_ptr<root_format::SaleReader> reader_;
+};
+
+}  // namespace
+
+std::vector<SharedBytes> RootData::create_snapshot() const {
+  root_format::SnapshotWriter writer({.directory_version = catalog.get_directory().get_version(),
+                                      .increasing_time = increasing_time,
+                                      .has_lost_commits = has_lost_commits,
+                                      .tick_count = tick.count,
+                                      .cut_count = cut_count,
+                                      .limits_assignments = limits_assignments});
+  catalog.get_directory().visit_records(
+      [&](const SaleRecord& record) { writer.append_sale(create_stored_sale(*this, record)); });
+  return writer.take_pieces();
+}
+
+std::uint64_t RootData::estimate_snapshot_size() const {
+  std::uint64_t size = catalog.get_directory().get_name_count() * kEstimatedRecordSize;
+  for (const auto& [sale_id, allocation] : allocations) {
+    size += allocation.shards.size() * kEstimatedPrefixSize +
+            (allocation.transfers ? allocation.transfers->estimate_size() : 0);
+  }
+  return size;
+}
+
+std::unique_ptr<raft::SnapshotLoader> RootData::create_loader() {
+  return std::make_unique<Loader>(*this);
+}
+
+}  // namespace tallytree

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/wire/root_messages.h"
+
+namespace tallytree {
+
+struct CommandResult {
+  Status status = Status::kOk;
+  // Set if status is kSaleExists or kInvalidState.
+  std::optional<SaleConflict> conflict;
+};
+
+// Told about the entries of the leader's own term. Its methods must not call the Replica.
+class RootObserver {
+ public:
+  virtual ~RootObserver() = default;
+
+  [[nodiscard]] virtual raft::Term get_term() const { return 0; }
+  virtual void handle_block(std::uint8_t /*shard*/, const SaleBlock& /*block*/) {}
+  // Called at the sale's last seat.
+  virtual void handle_seal(SaleId /*sale_id*/) {}
+  // Called when the sale's SeatTransfers have changed or are erased.
+  virtual void handle_transfer_change(SaleId /*sale_id*/) {}
+  // Called once for each CreateCommand, EditCommand and ControlCommand.
+  virtual void handle_command_result(const CommandResult& /*result*/) {}
+};
+
+}  // namespace tallytree
