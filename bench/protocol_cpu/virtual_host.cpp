@@ -20,8 +20,13 @@ Duration read_thread_cpu_time() {
 
 }  // namespace
 
-VirtualHost::VirtualHost(const TreeConfig& config, const TimePoint& now, std::uint64_t seed)
+VirtualHost::VirtualHost(const TreeConfig& config, const TimePoint& now, std::uint64_t seed,
+                         const NodeFactory& create_node)
     : config_(config), now_(now), random_(seed) {
+  if (create_node) {
+    node_ = create_node(config, *this);
+    return;
+  }
   const raft::ReplicaConfig replica_config{.id = config.id};
   switch (config.id.role) {
     case Role::kRoot:

@@ -16,8 +16,11 @@ namespace tallytree::bench {
 // Runs one ProtocolNode on virtual time without faults, and measures its CPU time. Not thread-safe.
 class VirtualHost final : public Environment {
  public:
-  // `now` must outlive this object.
-  VirtualHost(const TreeConfig& config, const TimePoint& now, std::uint64_t seed);
+  using NodeFactory = std::function<std::unique_ptr<ProtocolNode>(const TreeConfig&, Environment&)>;
+
+  // `now` must outlive this object. Without `create_node`, it runs the node of config.id's role.
+  VirtualHost(const TreeConfig& config, const TimePoint& now, std::uint64_t seed,
+              const NodeFactory& create_node = {});
 
   [[nodiscard]] const TreeConfig& get_config() const { return config_; }
   [[nodiscard]] ProtocolNode& get_node() { return *node_; }
