@@ -17,11 +17,22 @@ inline void visit_packed_list(ByteView list, Visit visit) {
 }
 
 template <class Range>
+inline void extend_packed_list(Bytes& list, const Range& elements) {
+  std::size_t size = 0;
+  for (const auto& element : elements) {
+    size += get_encoded_size(element);
+  }
+  list.resize(list.size() + size);
+  char* output = list.data() + list.size() - size;
+  for (const auto& element : elements) {
+    output = write_encoded(output, element);
+  }
+}
+
+template <class Range>
 [[nodiscard]] Bytes pack_list(const Range& elements) {
   Bytes list;
-  for (const auto& element : elements) {
-    append_encoded(list, element);
-  }
+  extend_packed_list(list, elements);
   return list;
 }
 
