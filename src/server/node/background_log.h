@@ -5,15 +5,11 @@
 #include <filesystem>
 #include <memory>
 
-namespace spdlog::details {
-class thread_pool;  // NOLINT(readability-identifier-naming)
-}  // namespace spdlog::details
-
 namespace tallytree {
 
-// While it exists, spdlog's default logger writes to standard error from another thread. If the
-// reader stalls, the oldest queued messages are discarded and counted, so logging never blocks the
-// caller.
+// While it exists, spdlog's default logger writes to standard error from another thread. Logging
+// never blocks the caller, so if the reader stalls for more than 16 MiB of messages, the oldest are
+// discarded and counted.
 class BackgroundLog {
  public:
   // Unless `log_path` is empty, redirects standard output and standard error to that file for good.
@@ -26,8 +22,10 @@ class BackgroundLog {
   ~BackgroundLog();
 
  private:
+  class Queue;
+
   std::shared_ptr<spdlog::logger> previous_logger_;
-  std::shared_ptr<spdlog::details::thread_pool> writer_;
+  std::shared_ptr<Queue> queue_;
 };
 
 }  // namespace tallytree

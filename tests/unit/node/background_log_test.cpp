@@ -1,5 +1,6 @@
 #include "server/node/background_log.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
@@ -30,30 +31,43 @@ TEST(BackgroundLogDeathTest, NeitherLoggingNorDestructionWaitsForStalledReader) 
   EXPECT_EXIT(log_to_unread_pipe(), testing::ExitedWithCode(0), "");
 }
 
-// Exits with 0 if the written and the discarded messages add up.
-void count_messages_after_stall() {
-  constexpr int kMessageCount = 10'000;
+// Logs to a pipe with the file status `flags`, and reads it only afterwards. Exits with 0 if the
+// written and the discarded messages add up, and `expects_discards` says whether any is discarded.
+void count_messages_after_stall(int message_count, int flags, bool expects_discards) {
   std::array<int, 2> pipe_ends{};
-  if (pipe(pipe_ends.data()) != 0 || dup2(pipe_ends[1], STDERR_FILENO) < 0) {
+  if (pipe2(pipe_ends.data(), flags) != 0 || dup2(pipe_ends[1], STDERR_FILENO) < 0) {
     _exit(1);
   }
   alarm(60);
   const BackgroundLog log;
-  for (int index = 1; index < kMessageCount; ++index) {
+  for (int index = 1; index < message_count; ++index) {
     spdlog::info("{:200}", index);
   }
   spdlog::info("last message");
   std::ifstream reader("/proc/self/fd/" + std::to_string(pipe_ends[0]));
-  int count = 1;
+  int written_count = 1;
+  int discarded_count = 0;
   for (std::string line; std::getline(reader, line) && !line.ends_with("last message");) {
-    const std::size_t index = line.find("discarded ");
-    count += index == std::string::npos ? 1 : std::stoi(line.substr(line.find(' ', index)));
+    if (const std::size_t index = line.find("discarded "); index == std::string::npos) {
+      ++written_count;
+    } else {
+      discarded_count += std::stoi(line.substr(line.find(' ', index)));
+    }
   }
-  _exit(count == kMessageCount ? 0 : 1);
+  const bool is_complete = written_count + discarded_count == message_count;
+  _exit(is_complete && (discarded_count > 0) == expects_discards ? 0 : 1);
 }
 
 TEST(BackgroundLogDeathTest, ReportsTheNumberOfDiscardedMessages) {
-  EXPECT_EXIT(count_messages_after_stall(), testing::ExitedWithCode(0), "");
+  EXPECT_EXIT(count_messages_after_stall(100'000, 0, true), testing::ExitedWithCode(0), "");
+}
+
+TEST(BackgroundLogDeathTest, KeepsABurstThatTheReaderTakesLater) {
+  EXPECT_EXIT(count_messages_after_stall(50'000, 0, false), testing::ExitedWithCode(0), "");
+}
+
+TEST(BackgroundLogDeathTest, WaitsForANonBlockingPipe) {
+  EXPECT_EXIT(count_messages_after_stall(1000, O_NONBLOCK, false), testing::ExitedWithCode(0), "");
 }
 
 TEST(BackgroundLogDeathTest, DestructionWritesQueuedMessages) {
