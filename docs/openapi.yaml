@@ -275,6 +275,10 @@ paths:
         - name: prefix
           in: query
           schema: {type: string, pattern: "^[A-Za-z0-9._:-]{0,64}$", default: ""}
+        - name: Last-Event-ID
+          in: header
+          description: The feed's last `id`. The stream then starts with the last events of the sales deleted since.
+          schema: {type: string}
       responses:
         "200":
           description: >-

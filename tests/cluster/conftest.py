@@ -1,12 +1,20 @@
 """Fixtures that provide real clusters. local_cluster.Cluster has the operations."""
 
+import os
 import shutil
 import subprocess
 from contextlib import ExitStack, contextmanager
 
 import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
 
 from local_cluster import REPOSITORY, Cluster
+
+BROWSER_ARGUMENTS = [
+    "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
+    "--disable-background-networking", "--disable-component-update", "--window-size=1440,1000",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -61,3 +69,13 @@ def shared_cluster(tmp_path_factory):
     with manage_cluster(tmp_path_factory.mktemp("cluster")) as new_cluster:
         new_cluster.start_cluster()
         yield new_cluster
+
+
+@pytest.fixture
+def browser():
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    for argument in BROWSER_ARGUMENTS + (["--no-sandbox"] if os.geteuid() == 0 else []):
+        options.add_argument(argument)
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        yield driver

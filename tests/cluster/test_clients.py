@@ -78,7 +78,8 @@ def test_curl(shared_cluster):
         assert events.stdout.readline() == ": state open\n"
         claim = run_program(*curl, "-X", "POST", "-H", "Idempotency-Key: a", f"{url}/claims")
         assert json.loads(claim.stdout)["seat"] == 1
-        assert events.stdout.readline() + events.stdout.readline() == "\nevent: sold_out\n"
+        assert "".join(events.stdout.readline() for _ in range(4)) == (
+            "\nid: 1\n\nevent: sold_out\n")
 
 
 @pytest.mark.parametrize("options", [[], ["-3"]], ids=["resp2", "resp3"])

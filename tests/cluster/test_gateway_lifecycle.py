@@ -42,7 +42,7 @@ def test_rolling_restart_behind_nginx_fails_no_request(plan_cluster, tmp_path):
         for node_id in ("gateway-0", "gateway-1", "gateway-0"):
             cluster.restart_node(node_id)
         # Raises IncompleteRead without the last chunk.
-        assert stream.response.read().replace(b":\n\n", b"") == b": state open\n\n"
+        assert stream.response.read().replace(b":\n\n", b"") == b": state open\n\nid: 1\n\n"
     reading = read_sale(cluster, load.sale)
     assert (reading["count"], reading["unconfirmed"]) == (len(load.seats), 0)
 

@@ -68,5 +68,5 @@ def test_sigterm_ends_an_idle_stream_with_the_last_chunk(cluster):
     time.sleep(1.2)
     cluster.stop_node("gateway-0")
     # Raises IncompleteRead without the last chunk.
-    assert stream.response.read() == b": state open\n\n"
+    assert stream.response.read() == b": state open\n\nid: 1\n\n"
     assert "did not drain" not in cluster.get_log_path("gateway-0").read_text()

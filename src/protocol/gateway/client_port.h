@@ -233,7 +233,7 @@ class ClientPort {
   virtual void report_delivery(const Delivery& delivery, bool is_written) = 0;
   // Returns this gateway's copy of the record, which may be stale, or nullptr.
   [[nodiscard]] virtual const SaleRecord* find_sale(std::string_view name) const = 0;
-  // Calls `visit` with this gateway's copy of each sale that is not deleted.
+  // Calls `visit` with this gateway's copy of each sale, and of those deleted last.
   virtual void visit_sales(const std::function<void(const SaleRecord&)>& /*visit*/) const {}
   // Returns this gateway's table, which may be stale, or nullptr if that is not synchronized.
   [[nodiscard]] virtual const GrantTable* find_grants() const { return nullptr; }

@@ -43,9 +43,7 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   [[nodiscard]] const SaleRecord* find_sale(std::string_view name) const override;
   void visit_sales(const std::function<void(const SaleRecord&)>& visit) const override {
     for (const auto& [version, record] : uplink_.get_directory().get_records()) {
-      if (record->state != SaleState::kDeleted) {
-        visit(*record);
-      }
+      visit(*record);
     }
   }
   [[nodiscard]] const GrantTable* find_grants() const override {

@@ -28,8 +28,9 @@ EventHub::Subscription EventHub::add_subscription(std::string_view sale,
   return {this, [hub = shared_from_this(), entry](void*) { hub->subscribers_.erase(entry); }};
 }
 
-EventHub::Feed EventHub::add_feed(std::string_view prefix, http::Connection& connection) {
-  return {new LiveFeed::Handle(live_feed_.add_subscriber(prefix, connection)),
+EventHub::Feed EventHub::add_feed(std::string_view prefix, std::uint64_t last_event_id,
+                                  http::Connection& connection) {
+  return {new LiveFeed::Handle(live_feed_.add_subscriber(prefix, last_event_id, connection)),
           [hub = shared_from_this()](const LiveFeed::Handle* handle) {
             hub->live_feed_.remove_subscriber(*handle);
             delete handle;

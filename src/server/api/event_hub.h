@@ -44,7 +44,8 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
   [[nodiscard]] Subscription add_subscription(std::string_view sale, ClientConnection& connection,
                                               Callback callback, Topic topic = Topic::kAlarm);
   // See LiveFeed::add_subscriber and LiveFeed::confirm_subscriber.
-  [[nodiscard]] Feed add_feed(std::string_view prefix, http::Connection& connection);
+  [[nodiscard]] Feed add_feed(std::string_view prefix, std::uint64_t last_event_id,
+                              http::Connection& connection);
   [[nodiscard]] bool confirm_feed(const Feed& feed);
   [[nodiscard]] bool has_feeds() const { return live_feed_.has_subscribers(); }
   void update_feeds() { ordering_task_.schedule(); }

@@ -10,6 +10,11 @@
 namespace tallytree {
 namespace {
 
+// With an id, an EventSource sends Last-Event-ID when it reconnects.
+constexpr ByteView kStreamId = "id: 1\n\n";
+// It also reconnects after `deleted`. Without an id it then gets 404, and stops.
+constexpr ByteView kEmptyStreamId = "id:\n\n";
+
 // Turns the versions of one sale's record into events.
 class SaleWatcher {
  public:
@@ -29,6 +34,9 @@ class SaleWatcher {
     }
     if (offers_.take_new_offers(record) && record.state != SaleState::kDeleted) {
       text += format_offered_event(record.name, record.id, record.offered_position);
+    }
+    if (record.state == SaleState::kDeleted && !text.empty()) {
+      text += kEmptyStreamId;
     }
     return text;
   }
@@ -86,8 +94,9 @@ Bytes begin_stream(const SaleRecord& record, const StreamOptions& options,
     return *std::move(response);
   }
   SaleWatcher watcher(record);
-  const Bytes first_events = fmt::format(
-      ": state {}\n\n{}", format_sale_state(get_seat_state(record)), watcher.format_events(record));
+  const Bytes first_events =
+      fmt::format(": state {}\n\n{}{}", format_sale_state(get_seat_state(record)), kStreamId,
+                  watcher.format_events(record));
   EventHub::Subscription subscription = events.add_subscription(
       record.name, connection,
       [watcher, &connection](const SaleRecord& change) mutable {
@@ -129,7 +138,7 @@ void serve_event_stream(const http::Request& request, http::Connection& connecti
                                        &events](const OperationResult& result) {
         const SaleRecord* local_record = port.find_sale(name);
         // The sale may have sold out and been deleted while the client had no stream.
-        if (options.headers.is_reconnection && local_record != nullptr &&
+        if (options.headers.last_event_id && local_record != nullptr &&
             local_record->state == SaleState::kDeleted) {
           return begin_stream(*local_record, options, connection, events);
         }
@@ -153,7 +162,8 @@ void serve_live_feed(const http::Request& request, http::Connection& connection,
   // The feed exists before the operation, so that the subscription to the grants travels with it.
   connection.submit_exclusive_operation(
       ResolveSale{},
-      [feed = events.add_feed(parse_feed_prefix(request), connection),
+      [feed = events.add_feed(parse_feed_prefix(request),
+                              request.stream_headers.last_event_id.value_or(0), connection),
        options = StreamOptions{request.style, request.is_http_1_0, request.stream_headers},
        &connection, &events](const OperationResult& result) {
         if (!is_directory_confirmed(result)) {

@@ -1,17 +1,18 @@
 #include "server/api/live_feed.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <numeric>
 #include <utility>
 
 #include "protocol/tree/grant_table.h"
+#include "protocol/tree/sale_directory.h"
 #include "server/api/http_replies.h"
 #include "server/pipeline/text.h"
 
 namespace tallytree {
 namespace {
-
-constexpr ByteView kSynchronizedEvent = "event: synchronized\ndata: {}\n\n";
 
 // `entries` are pairs in ascending order of their first member, a sale name. Returns the first and
 // the end iterator of those whose name starts with `prefix`.
@@ -81,14 +82,23 @@ void LiveFeed::Sale::append_event(std::string_view name, std::optional<SaleState
   output.append(buffer.get_text());
 }
 
+void LiveFeed::Sale::append_state_events(std::string_view name, Bytes& output) const {
+  const SaleState state = watcher.get_announced_state();
+  if (has_alarm_fired && state != SaleState::kSoldOut) {
+    append_event(name, SaleState::kSoldOut, output);
+  }
+  append_event(name, state, output);
+}
+
 void LiveFeed::Sale::append_offered_event(std::string_view name, Bytes& output) const {
   if (offered_position != 0) {
     output += format_offered_event(name, id, offered_position);
   }
 }
 
-LiveFeed::Handle LiveFeed::add_subscriber(std::string_view prefix, http::Connection& connection) {
-  return subscribers_.insert(subscribers_.end(), {std::string(prefix), &connection});
+LiveFeed::Handle LiveFeed::add_subscriber(std::string_view prefix, std::uint64_t last_event_id,
+                                          http::Connection& connection) {
+  return subscribers_.insert(subscribers_.end(), {std::string(prefix), last_event_id, &connection});
 }
 
 bool LiveFeed::confirm_subscriber(Handle subscriber, const ClientPort& port) {
@@ -130,6 +140,7 @@ bool LiveFeed::write_events(const GrantTable* grants) {
   if (grants != nullptr) {
     apply_grants(*grants);
   }
+  const std::uint64_t previous_event_id = event_id_;
   EventBatch changes;
   if (apply_changes(changes)) {
     reassign_weights();
@@ -142,8 +153,10 @@ bool LiveFeed::write_events(const GrantTable* grants) {
   for (Subscriber& subscriber : subscribers_) {
     Bytes text = select_events(subscriber, changes, new_counts);
     if (subscriber.phase == Phase::kAwaitingSnapshot && grants != nullptr) {
-      text = format_snapshot(subscriber.prefix);
+      text = format_snapshot(subscriber);
       subscriber.phase = Phase::kCurrent;
+    } else if (event_id_ != previous_event_id && !text.empty()) {
+      text += fmt::format("id: {}\n\n", event_id_);
     }
     if (!text.empty()) {
       subscriber.connection->add_reply(subscriber.connection->encode_events(text));
@@ -156,11 +169,16 @@ bool LiveFeed::write_events(const GrantTable* grants) {
 
 void LiveFeed::load_sales(const ClientPort& port) {
   SaleMap::sequence_type sales;
-  port.visit_sales([&sales](const SaleRecord& record) {
-    Sale& sale = sales.emplace_back(record.name, Sale()).second;
+  port.visit_sales([this, &sales](const SaleRecord& record) {
+    Sale sale;
     sale.watcher.list_new_states(record);
     (void)sale.watcher.take_pause_change(record);
     sale.update_record(record);
+    if (record.state == SaleState::kDeleted) {
+      retain_deletion(record, sale);
+    } else {
+      sales.emplace_back(record.name, sale);
+    }
   });
   sales_.adopt_sequence(std::move(sales));
 }
@@ -185,11 +203,21 @@ bool LiveFeed::apply_changes(EventBatch& events) {
           record.name, sale.id, sale.watcher.get_announced_state(), sale.watcher.is_holds_paused());
     }
     if (record.state == SaleState::kDeleted) {
+      retain_deletion(record, sale);
       sales_.erase(entry);
     }
     has_other_sales = has_other_sales || is_new || record.state == SaleState::kDeleted;
   }
   return has_other_sales;
+}
+
+void LiveFeed::retain_deletion(const SaleRecord& record, const Sale& sale) {
+  event_id_ = std::max(event_id_, record.version + 1);
+  deletions_.insert(std::ranges::upper_bound(deletions_, record.version, {}, &Deletion::version),
+                    {record.version, record.name, sale});
+  if (deletions_.size() > SaleDirectory::kRetainedDeletionCount) {
+    deletions_.pop_front();
+  }
 }
 
 void LiveFeed::apply_grants(const GrantTable& grants) {
@@ -234,21 +262,23 @@ Bytes LiveFeed::select_events(Subscriber& subscriber, const EventBatch& changes,
   return text;
 }
 
-Bytes LiveFeed::format_snapshot(std::string_view prefix) const {
+Bytes LiveFeed::format_snapshot(const Subscriber& subscriber) const {
   Bytes text;
-  for (auto [entry, end] = find_prefix_range(sales_, prefix); entry != end; ++entry) {
-    const auto& [name, sale] = *entry;
-    const SaleState state = sale.watcher.get_announced_state();
-    if (sale.has_alarm_fired && state != SaleState::kSoldOut) {
-      sale.append_event(name, SaleState::kSoldOut, text);
+  for (const auto& [version, name, sale] : deletions_) {
+    if (subscriber.last_event_id != 0 && version >= subscriber.last_event_id &&
+        name.starts_with(subscriber.prefix)) {
+      sale.append_state_events(name, text);
     }
-    sale.append_event(name, state, text);
+  }
+  for (auto [entry, end] = find_prefix_range(sales_, subscriber.prefix); entry != end; ++entry) {
+    const auto& [name, sale] = *entry;
+    sale.append_state_events(name, text);
     if (sale.watcher.is_holds_paused()) {
-      text += format_pause_event(name, sale.id, state, true);
+      text += format_pause_event(name, sale.id, sale.watcher.get_announced_state(), true);
     }
     sale.append_offered_event(name, text);
   }
-  return text.append(kSynchronizedEvent);
+  return text.append(fmt::format("event: synchronized\ndata: {{}}\nid: {}\n\n", event_id_));
 }
 
 bool LiveFeed::assign_weight(Subscriber& subscriber) {

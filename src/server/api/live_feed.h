@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <deque>
 #include <list>
 #include <string>
 #include <vector>
@@ -13,7 +14,8 @@ namespace tallytree {
 
 // Writes the states, remaining seats and offered positions of all sales with a name prefix to event
 // streams. An event is formatted once, and a subscriber gets one slice of the events in name order.
-// Holds no sale while it has no subscriber. Not thread-safe.
+// An event id is a directory version: the subscriber has every deletion below it. Holds no sale
+// while it has no subscriber. Not thread-safe.
 class LiveFeed {
  public:
   // Bounds the output of one update. A subscriber's weight is its number of sales, and at least 1.
@@ -22,14 +24,17 @@ class LiveFeed {
   enum class Phase : std::uint8_t { kUnconfirmed, kAwaitingSnapshot, kCurrent, kLagging, kEnded };
   struct Subscriber {
     std::string prefix;
+    std::uint64_t last_event_id = 0;
     http::Connection* connection = nullptr;
     Phase phase = Phase::kUnconfirmed;
     std::size_t weight = 0;
   };
   using Handle = std::list<Subscriber>::iterator;
 
-  // The subscriber gets nothing before confirm_subscriber. `connection` must outlive it.
-  [[nodiscard]] Handle add_subscriber(std::string_view prefix, http::Connection& connection);
+  // The subscriber gets nothing before confirm_subscriber. `connection` must outlive it. Unless
+  // `last_event_id` is 0, its snapshot starts with the retained deletions that it has missed.
+  [[nodiscard]] Handle add_subscriber(std::string_view prefix, std::uint64_t last_event_id,
+                                      http::Connection& connection);
   // The root must just have confirmed the sales of `port`. Returns false, and leaves
   // the subscriber unconfirmed, if it would exceed kMaxTotalWeight.
   [[nodiscard]] bool confirm_subscriber(Handle subscriber, const ClientPort& port);
@@ -51,6 +56,8 @@ class LiveFeed {
     // Appends the event named after `new_state`, or the event `remaining` for nullopt.
     void append_event(std::string_view name, std::optional<SaleState> new_state,
                       Bytes& output) const;
+    // Appends the alarm, if that has fired, and the current state.
+    void append_state_events(std::string_view name, Bytes& output) const;
     // Appends nothing before the sale's first offer.
     void append_offered_event(std::string_view name, Bytes& output) const;
     [[nodiscard]] SeatCount get_remaining() const { return capacity - std::min(granted, capacity); }
@@ -67,17 +74,23 @@ class LiveFeed {
     bool has_new_offers = false;
   };
   using SaleMap = boost::container::flat_map<std::string, Sale, std::less<>>;
+  struct Deletion {
+    std::uint64_t version = 0;
+    std::string name;
+    Sale sale;
+  };
   class EventBatch;
 
   void load_sales(const ClientPort& port);
   // Returns true if a sale was added or removed.
   bool apply_changes(EventBatch& events);
+  void retain_deletion(const SaleRecord& record, const Sale& sale);
   void apply_grants(const GrantTable& grants);
   [[nodiscard]] EventBatch format_new_counts();
   // Returns the events for `subscriber`, and advances its phase.
   [[nodiscard]] Bytes select_events(Subscriber& subscriber, const EventBatch& changes,
                                     const EventBatch& new_counts) const;
-  [[nodiscard]] Bytes format_snapshot(std::string_view prefix) const;
+  [[nodiscard]] Bytes format_snapshot(const Subscriber& subscriber) const;
   // Returns false, and sets the weight to 0, if it would exceed kMaxTotalWeight.
   bool assign_weight(Subscriber& subscriber);
   void reassign_weights();
@@ -89,6 +102,10 @@ class LiveFeed {
   // True from the first confirmation until the last subscriber is removed.
   bool has_sales_ = false;
   SaleMap sales_;
+  // The same deletions as the gateway's directory retains.
+  std::deque<Deletion> deletions_;
+  // Exceeds the version of every deletion so far.
+  std::uint64_t event_id_ = 1;
   std::vector<SaleRecord> queued_changes_;
 };
 

@@ -31,8 +31,8 @@ struct StreamHeaders {
   std::optional<Duration> heartbeat_interval;
   // Prefer: handling=strict. The client takes a refusal rather than a longer interval.
   bool is_interval_required = false;
-  // Last-Event-ID is present.
-  bool is_reconnection = false;
+  // Set if Last-Event-ID is present, to 0 unless its value is a number.
+  std::optional<std::uint64_t> last_event_id;
 };
 
 // The views are valid only during the handler's call.

@@ -226,7 +226,8 @@ class MessageParser final : public beast::http::basic_parser<true> {
       stream_headers_.is_interval_required = equals_ignoring_case(value, "handling=strict");
       kind.reset();
     } else if (equals_ignoring_case(name, "last-event-id")) {
-      stream_headers_.is_reconnection = true;
+      stream_headers_.last_event_id = parse_unsigned(value, 0, UINT64_MAX).value_or(0);
+      kind.reset();
     }
     // An ignored field without a value stays a literal.
     if (kind && (kind != VariableKind::kIgnored || !value.empty()) &&

@@ -210,7 +210,7 @@ TEST_F(HttpApiTest, AnswersEarlierRequestsBeforeClosingOnMalformedOne) {
 TEST_F(HttpApiTest, StreamsEachVisibleChangeOnce) {
   change_sale(SaleState::kScheduled);
   TestClient client = open_confirmed_event_stream();
-  client.receive_until(": state scheduled\n\n\r\n");
+  client.receive_until(": state scheduled\n\nid: 1\n\n\r\n");
   for (const SaleState state : {SaleState::kScheduled, SaleState::kOpen, SaleState::kSealed,
                                 SaleState::kSoldOut, SaleState::kSoldOut, SaleState::kDeleted}) {
     change_sale(state);
@@ -220,14 +220,15 @@ TEST_F(HttpApiTest, StreamsEachVisibleChangeOnce) {
       "3e\r\nevent: open\ndata: {\"sale\":\"show\",\"sale_id\":7,\"state\":\"open\"}\n\n\r\n"
       "46\r\nevent: sold_out\ndata: "
       "{\"sale\":\"show\",\"sale_id\":7,\"state\":\"sold_out\"}\n\n\r\n"
-      "44\r\nevent: deleted\ndata: {\"sale\":\"show\",\"sale_id\":7,\"state\":\"deleted\"}\n\n\r\n"
+      "49\r\nevent: deleted\ndata: {\"sale\":\"show\",\"sale_id\":7,\"state\":\"deleted\"}\n\n"
+      "id:\n\n\r\n"
       "0\r\n\r\n");
 }
 
 TEST_F(HttpApiTest, PauseOfHoldsShowsNoCloseBeforeTheAlarm) {
   change_sale(SaleState::kOpen);
   TestClient client = open_confirmed_event_stream();
-  client.receive_until(": state open\n\n\r\n");
+  client.receive_until(": state open\n\nid: 1\n\n\r\n");
   port.sales["show"].has_granted_last_seat = true;
   port.sales["show"].paused_at = 1;
   change_sale(SaleState::kClosed);
@@ -238,7 +239,7 @@ TEST_F(HttpApiTest, PauseOfHoldsShowsNoCloseBeforeTheAlarm) {
 TEST_F(HttpApiTest, PausedSaleDoesNotOpenBetweenItsLastSeatAndTheAlarm) {
   change_sale(SaleState::kPaused);
   TestClient client = open_confirmed_event_stream();
-  client.receive_until(": state paused\n\n\r\n");
+  client.receive_until(": state paused\n\nid: 1\n\n\r\n");
   port.sales["show"].has_granted_last_seat = true;
   port.sales["show"].paused_at = 1;
   change_sale(SaleState::kSealed);
@@ -252,7 +253,7 @@ TEST_F(HttpApiTest, PausedSaleDoesNotOpenBetweenItsLastSeatAndTheAlarm) {
 TEST_F(HttpApiTest, AnnouncesAlarmWhoseStateWasSkipped) {
   change_sale(SaleState::kOpen);
   TestClient client = open_confirmed_event_stream();
-  EXPECT_THAT(client.receive_until(": state open\n\n\r\n"), Not(HasSubstr("event:")));
+  EXPECT_THAT(client.receive_until(": state open\n\nid: 1\n\n\r\n"), Not(HasSubstr("event:")));
   port.sales["show"].has_alarm_fired = true;
   change_sale(SaleState::kDeleted);
   EXPECT_THAT(client.receive_until("event: deleted"), HasSubstr("event: sold_out\n"));
@@ -276,7 +277,7 @@ TEST_F(HttpApiTest, ResolvesUnknownSaleBeforeStreaming) {
 TEST_F(HttpApiTest, RevocationEndsEventStreamAndRefusesRequests) {
   change_sale(SaleState::kOpen);
   TestClient stream = open_confirmed_event_stream();
-  stream.receive_until(": state open\n\n\r\n");
+  stream.receive_until(": state open\n\nid: 1\n\n\r\n");
   TestClient client = connect_http();
   client.send_bytes(encode_http_claim("a"));
   grant_claim(0, 11);
@@ -293,7 +294,7 @@ TEST_F(HttpApiTest, RevocationEndsEventStreamAndRefusesRequests) {
 TEST_F(HttpApiTest, ReleasesEventStreamOfClosedClient) {
   change_sale(SaleState::kOpen);
   TestClient client = open_confirmed_event_stream();
-  client.receive_until(": state open\n\n\r\n");
+  client.receive_until(": state open\n\nid: 1\n\n\r\n");
   client.close();
   wait_until([&] { return server->clients.get_connection_count() == 0; });
   change_sale(SaleState::kSoldOut);

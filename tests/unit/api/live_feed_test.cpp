@@ -11,7 +11,7 @@ using testing::EndsWith;
 using testing::HasSubstr;
 using testing::Not;
 
-constexpr ByteView kSynchronized = "event: synchronized\ndata: {}\n\n";
+constexpr ByteView kSynchronized = "event: synchronized\ndata: {}\nid: 1\n\n";
 // Under a sanitizer, the updates that a slow client leaves unread can outlast stall_timeout.
 constexpr ClientLimits kSlowClientLimits{.stall_timeout = 1h};
 
@@ -47,20 +47,20 @@ class LiveFeedTest : public ApiTest {
     server->service.handle_grant_update();
   }
   // HTTP/1.0 has no chunks.
-  TestClient request_feed(std::string_view prefix) {
+  TestClient request_feed(std::string_view prefix, std::string_view headers = "") {
     TestClient client = connect_http();
     client.send_bytes(
-        fmt::format("GET /v1/events?prefix={} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", prefix,
-                    kClientToken));
+        fmt::format("GET /v1/events?prefix={} HTTP/1.0\r\nAuthorization: Bearer {}\r\n{}\r\n",
+                    prefix, kClientToken, headers));
     wait_until([&] {
       return !port.operations.empty() &&
              std::holds_alternative<ResolveSale>(port.operations.back().operation);
     });
     return client;
   }
-  TestClient open_feed(std::string_view prefix) {
+  TestClient open_feed(std::string_view prefix, std::string_view headers = "") {
     port.operations.clear();
-    TestClient client = request_feed(prefix);
+    TestClient client = request_feed(prefix, headers);
     for (const auto& [version, record] : directory.get_records()) {
       port.sales[record->name] = *record;
     }
@@ -135,6 +135,36 @@ TEST_F(LiveFeedTest, AlarmThatArrivesWithTheDeletionHasItsCounts) {
   client.receive_until(kSynchronized);
   store_sale("brief", SaleState::kDeleted);
   EXPECT_THAT(client.receive_until("event: deleted\n"),
+              HasSubstr(format_event("sold_out", "brief", 1, "sold_out", 0)));
+}
+
+TEST_F(LiveFeedTest, ReconnectionGetsTheAlarmsOfTheSalesDeletedSinceItsLastId) {
+  set_granted(0);
+  store_sale("tour:seen", SaleState::kDeleted);
+  store_sale("tour:missed", SaleState::kDeleted);
+  store_sale("other", SaleState::kDeleted);
+  const auto read_snapshot = [this](std::string_view headers) {
+    TestClient client = open_feed("tour", headers);
+    client.receive_until("\r\n\r\n");
+    return client.receive_until("event: synchronized\ndata: {}\nid: 4\n\n");
+  };
+  EXPECT_THAT(read_snapshot("Last-Event-ID: 2\r\n"),
+              testing::StartsWith(format_event("sold_out", "tour:missed", 2, "sold_out", 0) +
+                                  "event: deleted\ndata: {\"sale\":\"tour:missed\",\"sale_id\":2,"
+                                  "\"state\":\"deleted\"}\n\nevent: synchronized\n"));
+  for (const char* headers :
+       {"Last-Event-ID: 4\r\n", "Last-Event-ID: 0\r\n", "Last-Event-ID: x\r\n", ""}) {
+    EXPECT_THAT(read_snapshot(headers), testing::StartsWith("event: synchronized\n")) << headers;
+  }
+}
+
+TEST_F(LiveFeedTest, DeletionAdvancesTheIdAndIsRetainedForAReconnection) {
+  set_granted(0);
+  TestClient client = open_feed("");
+  client.receive_until(kSynchronized);
+  store_sale("brief", SaleState::kDeleted);
+  EXPECT_THAT(client.receive_until("id: 2\n\n"), HasSubstr("event: deleted\n"));
+  EXPECT_THAT(open_feed("", "Last-Event-ID: 1\r\n").receive_until("id: 2\n\n"),
               HasSubstr(format_event("sold_out", "brief", 1, "sold_out", 0)));
 }
 
