@@ -2,29 +2,21 @@
 
 import http.client
 import json
-import os
 import re
 import shutil
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from urllib.parse import urlsplit
 
 import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.select import Select
 
 from api_clients import connect_redis, format_future_time
-from known_issues import expect_failure
 from local_cluster import BINARY, wait_until
-
-BROWSER_ARGUMENTS = [
-    "--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
-    "--disable-background-networking", "--disable-component-update", "--window-size=1440,1000",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"]
 
 
 @contextmanager
@@ -44,16 +36,6 @@ def run_dashboard(cluster, *arguments):
 def dashboard(cluster):
     with run_dashboard(cluster) as process:
         yield process
-
-
-@pytest.fixture
-def browser():
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    for argument in BROWSER_ARGUMENTS + (["--no-sandbox"] if os.geteuid() == 0 else []):
-        options.add_argument(argument)
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        yield driver
 
 
 def list_texts(browser, selector):
@@ -495,7 +477,6 @@ def test_sales_of_a_previous_cluster_hide_no_alarm(cluster, dashboard, browser):
     wait_until(lambda: list_alarm_names(browser) == ["other", "second"], "both alarms are shown")
 
 
-@expect_failure("the dashboard never learns the name of such a sale", is_strict=False)
 def test_sale_that_exists_only_between_two_polls_raises_an_alarm(cluster, dashboard, browser):
     last_sale = cluster.create_sale(1)
     sign_in(browser, cluster, dashboard)
@@ -530,3 +511,53 @@ def test_page_without_a_reading_does_not_show_added_seats_as_granted(cluster, br
         sign_in(browser, cluster, dashboard)
         wait_for_text(browser, ".sale", "of 4 granted")
         assert "4 of 4 granted" not in list_texts(browser, ".sale")[0]
+
+
+def test_alarm_is_raised_although_many_deletions_follow_it(cluster, dashboard, browser):
+    sale = cluster.create_sale(1)
+    names = [f"other-{index}" for index in range(300)]
+    create_sales(cluster, names)
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, "#sales-note", "301 open")
+    dashboard.send_signal(signal.SIGSTOP)
+    claim_and_delete_sale(cluster, sale)
+
+    def delete_sale(name):
+        for method, action in ("POST", "/close"), ("DELETE", ""):
+            assert cluster.send_with_retries(method, f"/v1/sales/{name}{action}").status < 300
+
+    with ThreadPoolExecutor(50) as executor:
+        list(executor.map(delete_sale, names))
+    dashboard.send_signal(signal.SIGCONT)
+    wait_until(lambda: list_alarm_names(browser) == [sale], "the alarm is shown")
+
+
+def test_alarm_of_a_sale_that_exists_only_while_the_feed_is_lost_is_raised(cluster, dashboard,
+                                                                           browser):
+    cluster.create_sale(1)
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, "#sales-note", "1 open")
+    dashboard.send_signal(signal.SIGSTOP)
+    gateways = cluster.list_nodes("gateway")
+    cluster.kill_nodes(*gateways)
+    cluster.start_nodes(*gateways)
+    cluster.wait_until_ready(*gateways)
+    sale = cluster.create_sale(1)
+    claim_and_delete_sale(cluster, sale)
+    dashboard.send_signal(signal.SIGCONT)
+    wait_until(lambda: list_alarm_names(browser) == [sale], "the alarm is shown")
+
+
+def test_percentage_is_exact_and_a_paused_sold_out_sale_counts_as_paused(cluster, dashboard,
+                                                                         browser):
+    cluster.claim_seats(cluster.create_sale(100), [f"key-{index}" for index in range(29)])
+    sale = cluster.create_sale(1, hold_seconds=600, waitlist_capacity=0)
+    cluster.claim_seat(sale, "a")
+    cluster.run_command("sale", "pause", sale)
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, ".sale", "29 of 100 granted")
+    assert "29%" in "".join(list_texts(browser, ".sale.open"))
+    wait_for_text(browser, "#sales-note", "1 sold out")
+    assert "1 open, 1 paused, 1 sold out" in list_texts(browser, "#sales-note")[0]
+    Select(browser.find_element(By.ID, "sale-state")).select_by_value("paused")
+    assert list_texts(browser, ".name") == [sale]

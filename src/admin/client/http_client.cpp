@@ -51,8 +51,8 @@ Request create_request(const HttpCall& call, const std::string& token) {
   if (call.request.sale_version) {
     request.set("Sale-Version", std::to_string(*call.request.sale_version));
   }
-  if (call.request.is_reconnection) {
-    request.set("Last-Event-ID", "0");
+  for (const auto& [name, value] : call.request.headers) {
+    request.set(name, value);
   }
   if (!call.request.body.empty()) {
     request.set(http::field::content_type, "application/json");
@@ -65,8 +65,9 @@ Request create_request(const HttpCall& call, const std::string& token) {
 }
 
 template <typename Stream>
-asio::awaitable<HttpResponse> exchange_messages(Stream& stream, const Request& request,
-                                                Duration timeout, bool& was_sent) {
+asio::awaitable<HttpResponse> exchange_messages(
+    Stream& stream, const Request& request, const std::function<bool(std::string&)>& consume_stream,
+    Duration timeout, bool& was_sent) {
   was_sent = true;
   // NOLINTNEXTLINE(clang-analyzer-core.NullDereference): the analyzer misreads coroutine frames.
   co_await http::async_write(stream, request, use_awaitable);
@@ -75,9 +76,16 @@ asio::awaitable<HttpResponse> exchange_messages(Stream& stream, const Request& r
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxBodySize);
   co_await http::async_read_header(stream, buffer, parser, use_awaitable);
+  const bool is_stream = consume_stream && parser.get().result() == http::status::ok;
+  if (is_stream) {
+    parser.body_limit(boost::none);
+  }
   while (!parser.is_done()) {
     beast::get_lowest_layer(stream).expires_after(timeout);
     co_await http::async_read_some(stream, buffer, parser, use_awaitable);
+    if (is_stream && !consume_stream(parser.get().body())) {
+      break;
+    }
   }
   co_return HttpResponse{parser.get().result_int(), std::move(parser.get().body()),
                          std::chrono::steady_clock::now()};
@@ -143,13 +151,15 @@ struct HttpClient::State {
     stream.expires_after(timeout);
     co_await stream.async_connect(addresses, use_awaitable);
     if (!endpoint.uses_tls) {
-      co_return co_await exchange_messages(stream, request, timeout, was_sent);
+      co_return co_await exchange_messages(stream, request, call.request.consume_stream, timeout,
+                                           was_sent);
     }
     stream.socket().set_option(asio::ip::tcp::no_delay(true));
     asio::ssl::stream<beast::tcp_stream&> tls_stream(stream, get_tls_context(endpoint.ca_file));
     expect_server_name(tls_stream.native_handle(), endpoint);
     co_await tls_stream.async_handshake(asio::ssl::stream_base::client, use_awaitable);
-    co_return co_await exchange_messages(tls_stream, request, timeout, was_sent);
+    co_return co_await exchange_messages(tls_stream, request, call.request.consume_stream, timeout,
+                                         was_sent);
   }
 
   // Runs calls on this thread, taking their indexes from the shared `next_index`.

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -30,8 +31,10 @@ struct HttpRequest {
   std::string body;
   // Sent as the Sale-Version header.
   std::optional<std::uint64_t> sale_version;
-  // Sends Last-Event-ID, with which the event stream of a deleted sale has its alarm and ends.
-  bool is_reconnection = false;
+  std::vector<std::pair<std::string, std::string>> headers;
+  // If set, receives the body of a 200 response whenever that has grown, and erases what it has
+  // used. It returns false to end the response.
+  std::function<bool(std::string& body)> consume_stream;
 };
 
 struct HttpResponse {

@@ -13,6 +13,7 @@ namespace tallytree {
 namespace {
 
 constexpr Duration kTokenReloadInterval = 1s;
+constexpr Duration kFeedRetryDelay = 200ms;
 constexpr const char* kSecurityHeaders =
     "Content-Security-Policy: default-src 'self'; img-src data:; form-action 'none'; "
     "frame-ancestors 'none'\r\n"
@@ -57,13 +58,14 @@ DashboardServer::DashboardServer(DashboardOptions options)
       [this](const auto& request) { return create_overview_response(request.query); });
   server_.add_route(http::Method::kGet, "/v1/sales", Access::kMonitor,
                     [this](const auto&) { return create_list_response(); });
-  server_.add_route(http::Method::kGet, "/v1/deleted-sales", Access::kMonitor, [this](const auto&) {
-    return http::Response{.body = sales_.get_deleted_list(), .extra_headers = kSecurityHeaders};
+  server_.add_route(http::Method::kGet, "/v1/alarms", Access::kMonitor, [this](const auto&) {
+    return http::Response{.body = alarms_.format_alarms(), .extra_headers = kSecurityHeaders};
   });
   port_ = server_.listen(options_.endpoint, tls_ ? &*tls_ : nullptr);
   reload_timer_.set_timeout(kTokenReloadInterval);
   node_thread_ = std::jthread([this](const std::stop_token& token) { poll_nodes(token); });
   sale_thread_ = std::jthread([this](const std::stop_token& token) { poll_sales(token); });
+  alarm_thread_ = std::jthread([this](const std::stop_token& token) { follow_alarms(token); });
 }
 
 void DashboardServer::poll_nodes(const std::stop_token& stop_token) {
@@ -89,6 +91,18 @@ void DashboardServer::poll_sales(const std::stop_token& stop_token) {
   }
 }
 
+void DashboardServer::follow_alarms(const std::stop_token& stop_token) {
+  while (!stop_token.stop_requested()) {
+    try {
+      const NodeId gateway = nodes_.list_ready_gateways().front();
+      alarms_.follow_feed(options_.create_client(), gateway, stop_token);
+    } catch (const std::exception& error) {
+      alarms_.record_error(error.what());
+    }
+    std::this_thread::sleep_for(kFeedRetryDelay);
+  }
+}
+
 void DashboardServer::reload_tokens() {
   try {
     tokens_.reload_tokens();
@@ -108,6 +122,7 @@ http::Response DashboardServer::create_overview_response(std::string_view query)
     const TimePoint now = std::chrono::steady_clock::now();
     boost::json::object overview = nodes_.describe_nodes(now);
     sales_.describe_sales(*names, now, overview);
+    alarms_.describe_alarms(overview);
     return {.body = serialize(overview), .extra_headers = kSecurityHeaders};
   } catch (const std::runtime_error& error) {
     return http::create_problem_response({503, "unavailable", error.what()});

@@ -6,6 +6,7 @@
 #include <string>
 #include <thread>
 
+#include "admin/dashboard/alarm_feed.h"
 #include "admin/dashboard/node_poller.h"
 #include "admin/dashboard/sale_poller.h"
 #include "io/net/event_loop.h"
@@ -23,9 +24,9 @@ struct DashboardOptions {
   std::function<ClusterClient()> create_client;
 };
 
-// Serves the page, and the latest poll at /v1/overview, /v1/sales and /v1/deleted-sales to monitor
-// and admin tokens. One thread polls the nodes and one the sales, however many browsers are open.
-// Not thread-safe.
+// Serves the page, and /v1/overview, /v1/sales and /v1/alarms to monitor and admin tokens. One
+// thread polls the nodes, one the sales, and one follows the live feed, however many browsers are
+// open. Not thread-safe.
 class DashboardServer {
  public:
   // Listens on options.endpoint. Throws ConfigError, TokenError or net::NetworkError.
@@ -38,6 +39,7 @@ class DashboardServer {
  private:
   void poll_nodes(const std::stop_token& stop_token);
   void poll_sales(const std::stop_token& stop_token);
+  void follow_alarms(const std::stop_token& stop_token);
   void reload_tokens();
   [[nodiscard]] http::Response create_overview_response(std::string_view query);
   [[nodiscard]] http::Response create_list_response() const;
@@ -52,8 +54,10 @@ class DashboardServer {
   std::uint16_t port_ = 0;
   NodePoller nodes_;
   SalePoller sales_;
+  AlarmFeed alarms_;
   std::jthread node_thread_;
   std::jthread sale_thread_;
+  std::jthread alarm_thread_;
 };
 
 }  // namespace tallytree

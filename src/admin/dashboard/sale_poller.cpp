@@ -1,12 +1,11 @@
 #include "admin/dashboard/sale_poller.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <boost/json/parse.hpp>
 #include <thread>
 
 #include "admin/client/ledger_export.h"
+#include "admin/dashboard/gateway_failure.h"
 #include "protocol/wire/sale.h"
 
 namespace tallytree {
@@ -18,15 +17,6 @@ constexpr std::size_t kMaxReadCount = 2 * SalePoller::kMaxRequestedSaleCount;
 constexpr Duration kWatchDuration = 10s;
 constexpr Duration kMinPollInterval = 200ms;
 constexpr Duration kReadTimeout = 3s;
-
-// Returns the cause without the request and the status code, for display.
-std::string describe_cause(NodeId gateway, const HttpResponse& response) {
-  if (get_problem_field(response, "code") == "unavailable") {
-    return "the root or a shard did not answer";
-  }
-  const std::string detail = get_problem_field(response, "detail");
-  return detail.empty() ? fmt::format("{} did not answer", format_node_id(gateway)) : detail;
-}
 
 // A sold-out sale with holds has `hold_seconds`, and continues until it is closed.
 bool is_finished(const boost::json::object& sale) {
@@ -59,7 +49,6 @@ void SalePoller::poll_sales(const ClusterClient& client, std::span<const NodeId>
   if (is_due) {
     next_poll_time_ = now + interval_;
     fetch_list(client, gateways.front());
-    read_deleted_sales(client, gateways.front());
   }
 }
 
@@ -78,11 +67,6 @@ void SalePoller::wait_for_poll(const std::stop_token& stop_token) {
 std::string SalePoller::get_list() const {
   const std::lock_guard lock(mutex_);
   return list_;
-}
-
-std::string SalePoller::get_deleted_list() const {
-  const std::lock_guard lock(mutex_);
-  return deleted_sales_.format_list();
 }
 
 std::vector<std::string> SalePoller::get_default_names() const {
@@ -119,8 +103,8 @@ void SalePoller::describe_sales(std::span<const std::string> names, TimePoint no
   }
   overview["sales"] = std::move(readings);
   overview["sale_count"] = sale_count_;
-  overview["sales_version"] = list_version_;
-  if (list_version_ != 0) {
+  overview["sales_version"] = list_version_.get_value();
+  if (!list_.empty()) {
     overview["sales_age_ms"] = (now - list_time_) / 1ms;
   }
   if (!error_.empty()) {
@@ -162,9 +146,10 @@ void SalePoller::read_sales(const ClusterClient& client, std::span<const NodeId>
   const std::lock_guard lock(mutex_);
   for (std::size_t index = 0; index < names.size(); ++index) {
     WatchedSale& sale = watched_sales_.at(names[index]);
-    sale.error = is_success(responses[index])
-                     ? ""
-                     : describe_cause(gateways[index % gateways.size()], responses[index]);
+    sale.error =
+        is_success(responses[index])
+            ? ""
+            : describe_gateway_failure(gateways[index % gateways.size()], responses[index]);
     if (sale.error.empty()) {
       sale.reading = boost::json::parse(responses[index].body).as_object();
       sale.read_time = responses[index].received_at;
@@ -176,7 +161,7 @@ void SalePoller::fetch_list(const ClusterClient& client, NodeId gateway) {
   const HttpRequest request{.target = "/v1/sales"};
   HttpResponse response = client.send_to_nodes({&gateway, 1}, request, kReadTimeout).front();
   if (!is_success(response)) {
-    throw std::runtime_error(describe_cause(gateway, response));
+    throw std::runtime_error(describe_gateway_failure(gateway, response));
   }
   const std::lock_guard lock(mutex_);
   if (response.body != list_) {
@@ -185,39 +170,10 @@ void SalePoller::fetch_list(const ClusterClient& client, NodeId gateway) {
     default_names_ = select_default_names(sales);
     sale_count_ = sales.size();
     list_ = std::move(response.body);
-    deleted_sales_.replace_list(sales);
-    increase_list_version();
+    list_version_.record_change();
   }
   list_time_ = response.received_at;
   error_.clear();
-}
-
-// `gateway` has served the list, so it knows of the deletions.
-void SalePoller::read_deleted_sales(const ClusterClient& client, NodeId gateway) {
-  std::unique_lock lock(mutex_);
-  const std::vector<std::string> names = deleted_sales_.list_unread_names();
-  lock.unlock();
-  std::vector<NodeRequest> requests;
-  requests.reserve(names.size());
-  for (const std::string& name : names) {
-    requests.push_back(
-        {gateway, {.target = format_sale_path(name) + "/events", .is_reconnection = true}});
-  }
-  const std::vector<HttpResponse> responses = client.send_requests(requests, kReadTimeout);
-  lock.lock();
-  bool has_changed = false;
-  for (std::size_t index = 0; index < names.size(); ++index) {
-    has_changed = deleted_sales_.record_events(names[index], responses[index]) || has_changed;
-  }
-  if (has_changed) {
-    increase_list_version();
-  }
-}
-
-void SalePoller::increase_list_version() {
-  // A time, so that a restarted dashboard repeats no version.
-  list_version_ = std::max<std::uint64_t>(
-      list_version_ + 1, std::chrono::system_clock::now().time_since_epoch() / 1ms);
 }
 
 }  // namespace tallytree

@@ -8,7 +8,7 @@
 #include <span>
 
 #include "admin/client/cluster_client.h"
-#include "admin/dashboard/deleted_sales.h"
+#include "admin/dashboard/document_version.h"
 
 namespace tallytree {
 
@@ -21,7 +21,7 @@ class SalePoller {
   explicit SalePoller(Duration interval) : interval_(interval) {}
 
   // Reads the sales that have no reading yet. Once per interval, reads the others too, the least
-  // recently read first and a limited number in all, and renews the list and the deleted sales.
+  // recently read first and a limited number in all, and renews the list.
   // Throws std::runtime_error if the list is unavailable. `gateways` is not empty.
   void poll_sales(const ClusterClient& client, std::span<const NodeId> gateways);
   void record_error(std::string error);
@@ -30,15 +30,12 @@ class SalePoller {
 
   // Returns the body of the last successful GET /v1/sales, or an empty string.
   [[nodiscard]] std::string get_list() const;
-  // Returns DeletedSales::format_list(). A sale enters it at the moment at which it leaves the
-  // list.
-  [[nodiscard]] std::string get_deleted_list() const;
   // Returns up to kMaxRequestedSaleCount names: the unfinished and then the newest first.
   [[nodiscard]] std::vector<std::string> get_default_names() const;
   // Includes `names` in the next polls, and adds these fields to `overview`:
   //   sales          the last read of each, with `age_ms`, and `error` if a later one has failed
   //   sale_count     the length of the list
-  //   sales_version  changes with the list and the deleted sales; 0 before the first
+  //   sales_version  changes with the list; 0 before the first
   //   sales_age_ms   the age of the list
   //   sales_error    why the last poll failed, if it did
   void describe_sales(std::span<const std::string> names, TimePoint now,
@@ -58,9 +55,6 @@ class SalePoller {
   void read_sales(const ClusterClient& client, std::span<const NodeId> gateways,
                   const std::vector<std::string>& names);
   void fetch_list(const ClusterClient& client, NodeId gateway);
-  void read_deleted_sales(const ClusterClient& client, NodeId gateway);
-  // Requires `mutex_`.
-  void increase_list_version();
 
   const Duration interval_;
   TimePoint next_poll_time_;
@@ -70,8 +64,7 @@ class SalePoller {
   bool has_new_sale_ = false;
   std::map<std::string, WatchedSale, std::less<>> watched_sales_;
   std::string list_;
-  DeletedSales deleted_sales_;
-  std::uint64_t list_version_ = 0;
+  DocumentVersion list_version_;
   TimePoint list_time_;
   std::size_t sale_count_ = 0;
   std::vector<std::string> default_names_;

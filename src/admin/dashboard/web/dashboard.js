@@ -1,8 +1,6 @@
 // Signs in, polls the dashboard's server and renders the page.
 
-import {
-  dismissAlarms, hasAlarms, listUnreadSales, recordAlarms, recordClosedSales, renderAlarms,
-} from "./alarms.js";
+import { dismissAlarms, hasAlarms, recordAlarms, renderAlarms } from "./alarms.js";
 import { formatDuration, getElement, getInput, setText } from "./elements.js";
 import { renderHealth } from "./health.js";
 import { SaleView } from "./sales.js";
@@ -20,6 +18,8 @@ import { addTreeListeners, renderTree } from "./tree.js";
  * @property {number} sales_version
  * @property {number} [sales_age_ms]
  * @property {string} [sales_error]
+ * @property {number} alarms_version
+ * @property {string} [alarms_error]
  */
 
 const REFRESH_INTERVAL_MS = 1000;
@@ -103,21 +103,21 @@ async function watchCluster(token) {
   sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
   getElement("login").hidden = true;
   getElement("sign-out").hidden = false;
-  for (let salesVersion = 0; ; ) {
+  for (let salesVersion = 0, alarmsVersion = 0; ; ) {
     try {
-      const names = [...saleView.listVisibleSales().map(({ sale }) => sale), ...listUnreadSales()];
+      const names = saleView.listVisibleSales().map(({ sale }) => sale);
       /** @type {Overview} */
       const overview = await fetchDocument(`v1/overview?sales=${names.join()}`, token);
       latest = { overview, receiveTime: Date.now() };
-      if (overview.sales_version !== 0 && overview.sales_version !== salesVersion) {
-        const { sales } = await fetchDocument("v1/sales", token);
-        // In this order, a sale that is deleted meanwhile is in at least one of the lists.
-        const { sales: deletedSales } = await fetchDocument("v1/deleted-sales", token);
-        saleView.replaceSales(sales);
-        recordAlarms([...sales, ...deletedSales]);
+      if (overview.alarms_version !== 0 && overview.alarms_version !== alarmsVersion) {
+        recordAlarms((await fetchDocument("v1/alarms", token)).alarms);
+        alarmsVersion = overview.alarms_version;
+      }
+      // The first list of alarms raises none, so no sale may be shown as open before it.
+      if (alarmsVersion !== 0 && overview.sales_version !== 0 && overview.sales_version !== salesVersion) {
+        saleView.replaceSales((await fetchDocument("v1/sales", token)).sales);
         salesVersion = overview.sales_version;
       }
-      recordClosedSales(overview.sales);
       showError("");
     } catch (error) {
       showError(`Not updating: ${error instanceof Error ? error.message : error}`);

@@ -83,7 +83,7 @@ function listOutages({ nodes, sales_error: salesError }) {
 
 /** @param {Overview} overview */
 export function renderHealth(overview) {
-  const { nodes, problems, warnings, sales_error: salesError } = overview;
+  const { nodes, problems, warnings, sales_error: salesError, alarms_error: alarmsError } = overview;
   const refusedCount = nodes.filter((node) => node.token_refused).length;
   const readyCount = nodes.filter((node) => node.ready).length;
   setText(
@@ -109,5 +109,6 @@ export function renderHealth(overview) {
     );
   renderList("problems", problems);
   const salesWarnings = salesError ? [`the list of sales is not updating: ${salesError}`] : [];
-  renderList("warnings", [...salesWarnings, ...warnings, ...restarts]);
+  const alarmWarnings = alarmsError ? [`the alarms are not updating: ${alarmsError}`] : [];
+  renderList("warnings", [...salesWarnings, ...alarmWarnings, ...warnings, ...restarts]);
 }

@@ -64,6 +64,15 @@ function continuesAfterSellOut(sale) {
 }
 
 /**
+ * A sale that is paused after its last seat or its close has that state too.
+ * @param {Sale} sale
+ * @param {string} state
+ */
+function hasState(sale, state) {
+  return sale.state === state || (state === "paused" && Boolean(sale.paused_at));
+}
+
+/**
  * @param {Reading} reading
  * @param {number} age
  */
@@ -93,12 +102,11 @@ function createCard(sale, reading, elapsedTime) {
   const capacity = reading?.remaining === 0 ? (reading.granted ?? 0) : sale.capacity;
   const granted =
     sale.state === "sold_out" && !continuesAfterSellOut(sale) ? capacity : reading?.granted;
-  const fraction = (granted ?? 0) / capacity;
   const additions = reading?.added ? `, ${formatCount(reading.added)} added` : "";
   const bar = createBar(
     "div",
     `${formatCount(granted)} of ${formatCount(capacity)} granted${additions}`,
-    granted === undefined ? "" : `${Math.floor(100 * fraction)}%`,
+    granted === undefined ? "" : `${Math.floor((100 * granted) / capacity)}%`,
   );
   const figures =
     reading?.age_ms === undefined
@@ -115,7 +123,7 @@ function createCard(sale, reading, elapsedTime) {
       createElement("span", "name", sale.sale),
       createElement("span", "state", ALARM_LABELS[sale.state] ?? sale.state),
     ),
-    setFraction(bar, fraction),
+    setFraction(bar, (granted ?? 0) / capacity),
     ...figures,
   );
   card.classList.toggle("unfinished", isUnfinished);
@@ -223,7 +231,7 @@ export class SaleView {
       `${formatCount(firstIndex + 1)}–${formatCount(firstIndex + cardCount)} ` +
       `of ${formatCount(this.#matches.length)}`;
     const totals = Object.keys(STATE_RANKS).flatMap((state) => {
-      const count = [...(this.#sales?.values() ?? [])].filter((sale) => sale.state === state).length;
+      const count = [...(this.#sales?.values() ?? [])].filter((sale) => hasState(sale, state)).length;
       return count > 0 ? `${formatCount(count)} ${state.replace("_", " ")}` : [];
     });
     return `${cardCount > 0 ? range : "no match"} · in all: ${totals.join(", ")}`;
@@ -262,8 +270,8 @@ export class SaleView {
  */
 function findRank(sale) {
   const name = getInput("sale-name").value.trim();
-  if (!sale.sale.toLowerCase().includes(name.toLowerCase()) ||
-      !["", sale.state].includes(getInput("sale-state").value)) {
+  const state = getInput("sale-state").value;
+  if (!sale.sale.toLowerCase().includes(name.toLowerCase()) || (state !== "" && !hasState(sale, state))) {
     return Infinity;
   }
   return sale.sale === name ? -1 : STATE_RANKS[continuesAfterSellOut(sale) ? "open" : sale.state];
