@@ -1,13 +1,16 @@
 """Gateways stop, restart, join and leave during a sale."""
 
+import os
+import re
 import shutil
 import signal
+import socket
 import time
 
 import pytest
 import redis
 
-from api_clients import EventStream, read_sale
+from api_clients import EventStream, encode_http_claim, read_sale, receive_until_closed
 from claim_load import ClaimLoad
 from local_cluster import BASE_PORT, generate_loopback_address, run_tallytree, wait_until
 from proxies import is_listening, run_nginx_example
@@ -29,6 +32,34 @@ def test_sigterm_fails_readiness_and_serves_until_the_drain_period_ends(plan_clu
     cluster.stop_node("gateway-0")
     assert stream.read_event() is None
     assert read_sale(cluster, sale, "gateway-1")["unconfirmed"] == 0
+
+
+@pytest.mark.parametrize("port, signal_number", [(BASE_PORT, signal.SIGINT),
+                                                 (5080, signal.SIGTERM)])
+def test_unprivileged_gateway_resets_no_handshake_when_it_stops(plan_cluster, port, signal_number):
+    cluster = plan_cluster("--client-port", 5080, "--combiners", 0, gateways=2, shards=1)
+    if os.geteuid() == 0:
+        cluster.command_prefix = ["setpriv", "--bounding-set=-all", "--inh-caps=-all"]
+    cluster.start_cluster()
+    sale = cluster.create_sale(100)
+    wait_until(lambda: is_listening((cluster.host, port)), "the port is open")
+    wait_until(lambda: cluster.send_request("GET", "/v1/status", address=(cluster.host, port))
+               .body["id"] == "gateway-0", "gateway-0 serves the port")
+    connections = [socket.socket() for _ in range(20)]
+    for connection in connections:
+        # The last packet of the handshake then waits up to 200 ms for the request.
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_QUICKACK, 0)
+        connection.connect((cluster.host, port))
+    process = cluster.processes.pop("gateway-0")
+    process.send_signal(signal_number)
+    wait_until(lambda: re.search("not ready; serving|draining",
+                                 cluster.get_log_path("gateway-0").read_text()), "it is stopping")
+    for index, connection in enumerate(connections):
+        connection.sendall(encode_http_claim(cluster, sale, index, "Connection: close\r\n"))
+    for connection in connections:
+        with connection:
+            assert receive_until_closed(connection).startswith(b"HTTP/1.1 200")
+    assert process.wait() == 0
 
 
 def test_rolling_restart_behind_nginx_fails_no_request(plan_cluster, tmp_path):

@@ -1,12 +1,11 @@
 #include "io/net/listener.h"
 
 #include <fmt/format.h>
-#include <linux/filter.h>
-#include <netinet/tcp.h>
+#include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
-#include <array>
-#include <cstddef>
+#include <algorithm>
+#include <climits>
 
 #include "io/net/address.h"
 #include "io/net/system_call.h"
@@ -19,6 +18,10 @@ constexpr int kBacklogSize = 65535;
 // Bounds the length of an iteration. The next one accepts the rest, without a wait.
 constexpr int kMaxAcceptCount = 32;
 constexpr Duration kExhaustionDelay = 100ms;
+// Exceeds a round trip between any two regions.
+constexpr Duration kHandshakeTimeout = 500ms;
+// The kernel can be processing a SYN on another core during close_after_handshakes.
+constexpr Duration kFirstHandshakeCheckDelay = 1ms;
 
 // Accepted sockets inherit TCP_NODELAY from the returned socket.
 Socket create_listening_socket(const Endpoint& endpoint, PortSharing sharing) {
@@ -53,7 +56,8 @@ Listener::Listener(EventLoop& loop, const Endpoint& endpoint, AcceptCallback cal
       socket_(create_listening_socket(endpoint, sharing)),
       callback_(std::move(callback)),
       watcher_(loop, [this](std::uint32_t /*events*/) { accept_connections(); }),
-      resume_timer_(loop, [this] { watcher_.watch(socket_.get_descriptor(), EPOLLIN); }) {
+      resume_timer_(loop, [this] { watcher_.watch(socket_.get_descriptor(), EPOLLIN); }),
+      close_timer_(loop, [this] { check_handshakes(); }) {
   watcher_.watch(socket_.get_descriptor(), EPOLLIN);
 }
 
@@ -61,23 +65,41 @@ std::uint16_t Listener::get_port() const {
   return SocketAddress::get_local(socket_).get_endpoint().port;
 }
 
-void Listener::accept_backlog() {
+// No SYN matches a socket that is bound to a missing interface, but a handshake in progress keeps
+// the interface with which it started. Unlike a socket filter, this needs no capability.
+void Listener::close_after_handshakes() {
+  constexpr int kMissingInterfaceIndex = INT_MAX;
+  if (setsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_BINDTOIFINDEX, &kMissingInterfaceIndex,
+                 sizeof(kMissingInterfaceIndex)) != 0) {
+    const std::string cause = describe_error(errno);
+    spdlog::warn("closing port {} can reset new connections: SO_BINDTOIFINDEX failed: {}",
+                 get_port(), cause);
+  }
+  close_start_time_ = loop_.update_now();
+  close_timer_.set_timeout(kFirstHandshakeCheckDelay);
+}
+
+// On a shared port, the other processes keep starting handshakes, so only the first list counts.
+void Listener::check_handshakes() {
+  const std::optional<HandshakeSet> handshakes = list_pending_handshakes(get_port());
+  if (!awaited_handshakes_) {
+    awaited_handshakes_ = handshakes;
+  }
+  const bool has_pending_handshake =
+      !handshakes || std::ranges::any_of(*awaited_handshakes_, [&](std::uint64_t cookie) {
+        return handshakes->contains(cookie);
+      });
+  if (const Duration elapsed_time = loop_.get_now() - close_start_time_;
+      has_pending_handshake && elapsed_time < kHandshakeTimeout) {
+    close_timer_.set_timeout(std::min(elapsed_time, kHandshakeTimeout - elapsed_time));
+    return;
+  }
   for (int count = 0; count < kBacklogSize && accept_connections();) {
     count += kMaxAcceptCount;
   }
-}
-
-void Listener::drop_new_connections() {
-  // A TCP socket's filter sees the TCP header at offset 0, and returns the size to keep.
-  std::array<sock_filter, 4> instructions = {{
-      {.code = BPF_LD | BPF_B | BPF_ABS, .k = offsetof(tcphdr, th_flags)},
-      {.code = BPF_JMP | BPF_JSET | BPF_K, .jt = 0, .jf = 1, .k = TH_SYN},
-      {.code = BPF_RET | BPF_K, .k = 0},
-      {.code = BPF_RET | BPF_K, .k = UINT32_MAX},
-  }};
-  const sock_fprog program{.len = instructions.size(), .filter = instructions.data()};
-  // After a failure, the close only resets a few more handshakes.
-  setsockopt(socket_.get_descriptor(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program));
+  watcher_.stop();
+  resume_timer_.set_deadline(kNever);
+  socket_.close();
 }
 
 bool Listener::accept_connections() {

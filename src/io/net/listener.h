@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "io/net/event_loop.h"
+#include "io/net/pending_handshakes.h"
 #include "io/net/socket.h"
 
 namespace tallytree::net {
@@ -27,21 +28,26 @@ class Listener {
            PortSharing sharing = PortSharing::kExclusive);
 
   [[nodiscard]] std::uint16_t get_port() const;
-  // Accepts the waiting connections, which the destructor would reset.
-  void accept_backlog();
-  // Drops every further SYN, so that the handshakes in progress can complete before the listener is
-  // destroyed. A client learns of the close only when it repeats its SYN.
-  void drop_new_connections();
+  // Starts no further TCP handshake, accepts the connections of those in progress, and then closes
+  // the socket. The destructor would reset them, and their clients may have sent a request. Until
+  // then, a SYN is refused, or on a shared port may be dropped.
+  void close_after_handshakes();
+  [[nodiscard]] bool is_open() const { return socket_.is_open(); }
 
  private:
   // Returns true if more connections may be waiting.
   bool accept_connections();
+  void check_handshakes();
 
   EventLoop& loop_;
   Socket socket_;
   AcceptCallback callback_;
   Watcher watcher_;
   Timer resume_timer_;
+  // These serve close_after_handshakes.
+  Timer close_timer_;
+  TimePoint close_start_time_;
+  std::optional<HandshakeSet> awaited_handshakes_;
 };
 
 }  // namespace tallytree::net

@@ -19,9 +19,6 @@ namespace {
 
 // For each step of a drain. Exceeds the 2 s within which every request completes.
 constexpr Duration kDrainStepTimeout = 3s;
-// For the TCP handshakes that are in progress at the end of the drain period. Closing a listener
-// resets them, and their clients have then already sent a request.
-constexpr Duration kLastHandshakeDuration = 100ms;
 
 constexpr Duration kSharedPortCheckInterval = 50ms;
 // A gateway that is unready only for a failover keeps its share of the connections.
@@ -328,11 +325,6 @@ void NodeServer::begin_drain_period() {
   state_ = State::kInDrainPeriod;
   clients_.close_shared_listeners();
   drain_period_timer_.set_timeout(settings_.drain_period);
-}
-
-void NodeServer::end_drain_period() {
-  clients_.drop_new_connections();
-  last_handshake_timer_.set_timeout(kLastHandshakeDuration);
 }
 
 void NodeServer::begin_drain() {

@@ -65,7 +65,6 @@ class NodeServer {
   // Ends the connections of the shared ports once another gateway has served those for a while
   // without this one. Redis clients would otherwise retry here for as long as it is cut off.
   void release_shared_connections();
-  void end_drain_period();
   void advance_drain();
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] const net::TlsContext* get_client_tls() const;
@@ -119,8 +118,7 @@ class NodeServer {
   std::optional<SharedPortLock> shared_port_lock_;
   net::Timer shared_port_timer_{loop_, [this] { update_shared_ports(); }};
   net::Timer drain_timer_;
-  net::Timer drain_period_timer_{loop_, [this] { end_drain_period(); }};
-  net::Timer last_handshake_timer_{loop_, [this] { begin_drain(); }};
+  net::Timer drain_period_timer_{loop_, [this] { begin_drain(); }};
 };
 
 }  // namespace tallytree

@@ -17,13 +17,6 @@ constexpr std::size_t kMinReleasedSize = std::size_t{8} << 20U;
 constexpr std::size_t kRetainedHeapSize = std::size_t{2} << 20U;
 constexpr Duration kDrainCheckInterval = 100ms;
 
-void close_listeners(std::vector<std::unique_ptr<net::Listener>>& listeners) {
-  while (!listeners.empty()) {
-    listeners.back()->accept_backlog();
-    listeners.pop_back();
-  }
-}
-
 }  // namespace
 
 ClientServer::ClientServer(net::EventLoop& loop, const ClientLimits& limits)
@@ -51,6 +44,13 @@ void ClientServer::close_listener(std::uint16_t port) {
   std::erase_if(listeners_, [port](const auto& listener) { return listener->get_port() == port; });
 }
 
+void ClientServer::close_listeners(std::vector<std::unique_ptr<net::Listener>>& listeners) {
+  std::erase_if(closing_listeners_, [](const auto& listener) { return !listener->is_open(); });
+  for (auto& listener : std::exchange(listeners, {})) {
+    closing_listeners_.emplace_back(std::move(listener))->close_after_handshakes();
+  }
+}
+
 void ClientServer::close_shared_listeners() { close_listeners(shared_listeners_); }
 
 void ClientServer::drain_shared_connections() {
@@ -72,6 +72,9 @@ void ClientServer::accept_connection(net::Socket socket, const net::TlsContext* 
   } while (connections_.contains(last_connection_id_));
   connections_.emplace(last_connection_id_,
                        factory({*this, last_connection_id_, std::move(socket), tls, sharing}));
+  if (is_draining_) {
+    connections_.at(last_connection_id_)->begin_drain();
+  }
   if (timeout_timer_.get_deadline() == kNever) {
     timeout_timer_.set_timeout(context_.limits.timeout_check_interval);
   }
@@ -136,13 +139,8 @@ void ClientServer::complete_operation(RequestToken token, const OperationResult&
   }
 }
 
-void ClientServer::drop_new_connections() {
-  for (const auto& listener : listeners_) {
-    listener->drop_new_connections();
-  }
-}
-
 void ClientServer::begin_drain() {
+  is_draining_ = true;
   close_listeners(shared_listeners_);
   close_listeners(listeners_);
   context_.limits.timeout_check_interval = kDrainCheckInterval;
@@ -152,7 +150,10 @@ void ClientServer::begin_drain() {
   }
 }
 
-bool ClientServer::is_drained() const { return listeners_.empty() && connections_.empty(); }
+bool ClientServer::is_drained() const {
+  return listeners_.empty() && connections_.empty() &&
+         std::ranges::none_of(closing_listeners_, &net::Listener::is_open);
+}
 
 void ClientServer::close_revoked_connections() {
   for (const auto& entry : connections_) {

@@ -52,8 +52,6 @@ class ClientServer {
   void close_shared_listeners();
   // Ends the connections that the shared ports have accepted, as begin_drain does.
   void drain_shared_connections();
-  // See net::Listener::drop_new_connections. Precedes begin_drain by at least one round trip.
-  void drop_new_connections();
   // Closes the listeners, stops reading requests, and closes each connection after its replies. An
   // HTTP connection without a pending reply first serves one more request, unless it stays idle.
   void begin_drain();
@@ -95,6 +93,7 @@ class ClientServer {
   void accept_connection(net::Socket socket, const net::TlsContext* tls, net::PortSharing sharing,
                          const ConnectionFactory& factory);
   [[nodiscard]] ClientConnection* find_connection(RequestToken token) const;
+  void close_listeners(std::vector<std::unique_ptr<net::Listener>>& listeners);
   void check_connections();
   // Returns an estimate for all connections, including their idle state.
   [[nodiscard]] std::size_t get_memory_size() const;
@@ -113,6 +112,9 @@ class ClientServer {
   ConnectionId last_connection_id_ = 0;
   std::vector<std::unique_ptr<net::Listener>> listeners_;
   std::vector<std::unique_ptr<net::Listener>> shared_listeners_;
+  // After their close_after_handshakes.
+  std::vector<std::unique_ptr<net::Listener>> closing_listeners_;
+  bool is_draining_ = false;
   boost::unordered_flat_map<ConnectionId, std::unique_ptr<ClientConnection>> connections_;
   // The last result of find_connection, because one connection's claims come in runs.
   mutable ClientConnection* last_connection_ = nullptr;

@@ -1,7 +1,8 @@
 // A drain loses no HTTP request that a proxy may already have sent.
-#include <poll.h>
+#include <netinet/tcp.h>
 
 #include "api_fixture.h"
+#include "io/net/system_call.h"
 
 namespace tallytree {
 namespace {
@@ -50,19 +51,28 @@ TEST_F(DrainTest, ClosesAConnectionThatStaysIdle) {
   wait_until([&] { return server->clients.is_drained(); });
 }
 
-TEST_F(DrainTest, CompletesNoNewHandshakeBeforeTheListenerCloses) {
+TEST_F(DrainTest, CompletesAHandshakeInProgressAndRefusesANewOne) {
   start_server({.drain_idle_timeout = 1h});
-  TestClient client = connect_http();
-  server->clients.drop_new_connections();
-  const net::Socket late_client(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   const sockaddr_in address{AF_INET, htons(server->http_port), {htonl(INADDR_LOOPBACK)}};
-  ASSERT_EQ(connect(late_client.get_descriptor(), reinterpret_cast<const sockaddr*>(&address),
-                    sizeof(address)),
-            -1);
-  pollfd entry{.fd = late_client.get_descriptor(), .events = POLLOUT};
-  EXPECT_EQ(poll(&entry, 1, 50), 0);
+  const auto connect_socket = [&address](const net::Socket& client) {
+    return connect(client.get_descriptor(), reinterpret_cast<const sockaddr*>(&address),
+                   sizeof(address)) == 0
+               ? 0
+               : errno;
+  };
+  const net::Socket client(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  // The last packet of the handshake then waits up to 200 ms for the request.
+  net::set_socket_option(client, IPPROTO_TCP, TCP_QUICKACK, 0);
+  ASSERT_EQ(connect_socket(client), 0);
   server->clients.begin_drain();
-  expect_last_claim_served(client, 0);
+  EXPECT_EQ(connect_socket(net::Socket(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0))),
+            ECONNREFUSED);
+  const TimePoint send_time = std::chrono::steady_clock::now() + 20ms;
+  wait_until([&] { return std::chrono::steady_clock::now() >= send_time; });
+  EXPECT_FALSE(server->clients.is_drained());
+  const Bytes request = encode_http_claim("last");
+  ASSERT_EQ(send(client.get_descriptor(), request.data(), request.size(), 0), std::ssize(request));
+  wait_for_claims(1);
 }
 
 }  // namespace
