@@ -42,9 +42,13 @@ std::optional<std::uint64_t> read_field(const std::filesystem::path& path, std::
 
 }  // namespace
 
+// Above memory.high the kernel throttles a process, which for a replica is as bad as being killed.
 std::uint64_t MemoryLimits::Cgroup::read_limit() const {
-  return read_number(directory / (is_version_2 ? "memory.max" : "memory.limit_in_bytes"))
-      .value_or(UINT64_MAX);
+  const auto read_file = [this](const char* name) {
+    return read_number(directory / name).value_or(UINT64_MAX);
+  };
+  return is_version_2 ? std::min(read_file("memory.max"), read_file("memory.high"))
+                      : read_file("memory.limit_in_bytes");
 }
 
 std::uint64_t MemoryLimits::Cgroup::read_used_size() const {

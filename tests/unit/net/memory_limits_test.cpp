@@ -54,6 +54,17 @@ TEST_F(MemoryLimitsTest, SubtractsTheReservationsOfPeersThatShareTheLimit) {
   EXPECT_EQ(create_limits().read_memory(0, kPeers).available_size, 210'000);
 }
 
+TEST_F(MemoryLimitsTest, UsesTheThrottlingLimitOfTheCgroupOrAnAncestor) {
+  write_file("proc/self/cgroup", "0::/slice/node\n");
+  write_file("sys/fs/cgroup/slice/node/memory.max", "500000\n");
+  write_file("sys/fs/cgroup/slice/node/memory.high", "400000\n");
+  write_file("sys/fs/cgroup/slice/node/memory.current", "100000\n");
+  write_file("sys/fs/cgroup/slice/memory.high", "max\n");
+  EXPECT_EQ(create_limits().read_memory(0).available_size, 300'000);
+  write_file("sys/fs/cgroup/slice/memory.high", "200000\n");
+  EXPECT_EQ(create_limits().read_lowest_limit(), 200'000);
+}
+
 TEST_F(MemoryLimitsTest, ReadsCgroupVersion1) {
   write_file("proc/self/cgroup", "5:cpu:/other\n4:memory:/node\n0::/\n");
   write_file("sys/fs/cgroup/memory/node/memory.limit_in_bytes", "500000\n");
