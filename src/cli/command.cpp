@@ -13,6 +13,7 @@
 #include <type_traits>
 #include <vector>
 
+#include "admin/supervisor/init_process.h"
 #include "base/version.h"
 
 namespace tallytree {
@@ -171,6 +172,7 @@ int run_command_line(int argc, const char* const* argv,
   CLI::App app("A distributed exact ticket counter", "tallytree");
   try {
     reserve_standard_descriptors();
+    fork_if_init_process();
     app.set_version_flag("--version", fmt::format("tallytree {}", get_version()));
     app.failure_message(describe_usage_error);
     Command program(app);

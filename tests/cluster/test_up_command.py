@@ -25,12 +25,12 @@ IN_NEW_NAMESPACE = ["unshare", "--map-root-user", "--net", "sh", "-ec",
 
 
 class UpProcess:
-    def __init__(self, directory, arguments, prefix):
+    def __init__(self, directory, arguments, prefix, binary):
         self.directory = directory
         self.log_path = directory.parent / f"up-{os.urandom(4).hex()}.log"
         with self.log_path.open("w") as log:
             self.process = subprocess.Popen(
-                [*prefix, "setpriv", "--pdeathsig", "KILL", BINARY, "up", "--dir", directory,
+                [*prefix, "setpriv", "--pdeathsig", "KILL", binary, "up", "--dir", directory,
                  *map(str, arguments)], stdout=log, stderr=log)
 
     def read_output(self):
@@ -65,8 +65,8 @@ def directory(tmp_path):
 def start_up(directory):
     processes = []
 
-    def start_process(*arguments, directory=directory, prefix=()):
-        processes.append(UpProcess(directory, arguments, prefix))
+    def start_process(*arguments, directory=directory, prefix=(), binary=BINARY):
+        processes.append(UpProcess(directory, arguments, prefix, binary))
         return processes[-1]
 
     yield start_process
@@ -100,6 +100,30 @@ def test_printed_commands_claim_a_seat_that_survives_a_restart(up, start_up):
     assert (up.directory / "logs").stat().st_mode & 0o777 == 0o700
 
     assert start_up().wait_until_started().run_printed_commands() == grant
+
+
+@pytest.mark.parametrize("form", ["absolute", "relative", "search path"])
+def test_restarted_node_runs_the_release_that_a_symbolic_link_names_now(start_up, tmp_path, form):
+    link = tmp_path / "current"
+    for release in "old", "new":
+        (tmp_path / release).mkdir()
+        shutil.copy(BINARY, tmp_path / release / "tallytree")
+    link.symlink_to("old")
+    prefix, binary = {"absolute": ((), link / "tallytree"),
+                      "relative": (("env", f"--chdir={link}", f"PWD={link}"), "./tallytree"),
+                      "search path": (("env", f"PATH={link}:/usr/bin"), "tallytree")}[form]
+    up = start_up("--gateways", 1, "--hosts", generate_loopback_address(), "--base-port", BASE_PORT,
+                  prefix=prefix, binary=binary).wait_until_started()
+    link.unlink()
+    link.symlink_to("new")
+    old_pid = up.read_pids()["gateway-0"]
+    os.kill(old_pid, signal.SIGKILL)
+    wait_until(lambda: "gateway-0 was terminated" in up.read_output(), "it is reported")
+    wait_until((up.directory / "pids/gateway-0.pid").exists, "it has restarted")
+    executable = os.readlink(f"/proc/{up.read_pids()['gateway-0']}/exe")
+    for release in "old", "new":
+        shutil.rmtree(tmp_path / release)
+    assert executable == str(tmp_path / "new/tallytree")
 
 
 def test_crashed_node_is_restarted(up):

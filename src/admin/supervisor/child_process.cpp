@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sched.h>
+#include <sys/auxv.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <fstream>
+#include <memory>
 #include <system_error>
 #include <tuple>
 
@@ -78,6 +80,19 @@ std::string read_last_line(const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+std::filesystem::path find_executable_path() {
+  // Unlike getcwd, this keeps the symbolic links of $PWD.
+  const std::unique_ptr<char, decltype(&std::free)> directory(get_current_dir_name(), std::free);
+  // NOLINTNEXTLINE(performance-no-int-to-ptr)
+  const auto* started_path = reinterpret_cast<const char*>(getauxval(AT_EXECFN));
+  const auto path = std::filesystem::path(directory ? directory.get() : "") / started_path;
+  // They differ if the program was started through a descriptor.
+  std::error_code error;
+  return std::filesystem::equivalent(path, "/proc/self/exe", error)
+             ? path
+             : std::filesystem::read_symlink("/proc/self/exe");
+}
 
 pid_t spawn_child(std::vector<std::string> arguments, const std::filesystem::path& log_path,
                   const CorePlacement& placement) {

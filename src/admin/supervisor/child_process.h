@@ -10,6 +10,10 @@
 
 namespace tallytree {
 
+// Returns the absolute path by which this program was started. Its symbolic links are not resolved,
+// so it names the new release once one of them is switched.
+[[nodiscard]] std::filesystem::path find_executable_path();
+
 // Runs the program arguments[0] in a new process group, with its output appended to `log_path`.
 // The child starts with SIGHUP blocked, and receives SIGKILL when the calling thread exits. That
 // thread must have all signals blocked. Throws std::system_error; a failed exec exits with 127.

@@ -67,7 +67,7 @@ class Supervisor::Implementation {
  public:
   explicit Implementation(SupervisorOptions options)
       : options_(std::move(options)),
-        executable_(fs::read_symlink("/proc/self/exe")),
+        executable_(find_executable_path()),
         lock_file_(lock_directory(options_.directory)),
         thread_([this] { run_loop(); }) {}
   Implementation(const Implementation&) = delete;

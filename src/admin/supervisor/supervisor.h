@@ -31,7 +31,7 @@ struct SupervisorOptions {
   bool places_nodes = true;
 };
 
-// Runs `tallytree node` child processes of the current executable. The children receive SIGKILL if
+// Runs `tallytree node` child processes of find_executable_path(). The children receive SIGKILL if
 // this process dies. Thread-safe.
 class Supervisor {
  public:
