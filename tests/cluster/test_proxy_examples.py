@@ -40,9 +40,10 @@ class ScriptedHandler(BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         behavior = self.path.rsplit("/", 1)[1]
         if self.path == "/readyz/gateway":
-            self.send_response(200)
+            self.server.check_count += 1
+            self.send_response(503 if self.server.is_draining else 200)
             self.end_headers()
-            self.wfile.write(b'{"ready":true}')
+            self.wfile.write(b"is draining" if self.server.is_draining else b'{"ready":true}')
             return
         self.server.requests.append((self.command, body))
         if behavior == "crash":
@@ -57,6 +58,7 @@ class ScriptedHandler(BaseHTTPRequestHandler):
             self.end_headers()
         if "/silence" in self.path:
             drop_all_packets(self.connection)
+            self.server.is_silent = True
         if behavior in ("pause", "silence") or (behavior, self.server.status) == ("events", 200):
             self.server.is_stopped.wait()
 
@@ -70,6 +72,9 @@ class ScriptedGateway(ThreadingHTTPServer):
         super().__init__((host, port), ScriptedHandler)
         self.address: Address = (host, self.server_port)
         self.status = 200
+        self.is_draining = False
+        self.is_silent = False
+        self.check_count = 0
         self.is_budget_spent = False
         self.heartbeat_intervals: list[str | None] = []
         self.requests: list[tuple[str, bytes]] = []
@@ -197,6 +202,27 @@ def test_haproxy_ends_the_connection_of_a_silent_host(deployment: Deployment) ->
           socket.create_connection(deployment.resp_address, timeout=15) as connection):
         connection.sendall(b"GET /silence HTTP/1.0\r\n\r\n")
         assert connection.makefile("rb").read().startswith(b"HTTP/1.0 200")
+
+
+@pytest.mark.parametrize("is_draining", [False, True])
+@pytest.mark.parametrize("is_resp", [False, True])
+def test_haproxy_ends_a_request_that_a_silent_host_does_not_acknowledge(
+        deployment: Deployment, is_resp: bool, is_draining: bool) -> None:
+    """The kernel sends no keepalive while data is unacknowledged."""
+    for gateway in deployment.gateways:
+        gateway.is_draining = is_draining
+    address = deployment.resp_address if is_resp else deployment.http_address
+    with deployment.run_haproxy():
+        if is_draining:
+            wait_until(lambda: min(gateway.check_count for gateway in deployment.gateways) > 12,
+                       "each backend has checked each gateway three times")
+        with socket.create_connection(address, timeout=15) as connection:
+            connection.sendall(b"POST /silence/pause HTTP/1.1\r\nHost: a\r\n"
+                               b"Transfer-Encoding: chunked\r\n\r\n")
+            wait_until(lambda: any(gateway.is_silent for gateway in deployment.gateways),
+                       "the host is silent")
+            connection.sendall(b"1\r\na\r\n")
+            assert connection.recv(12) == b""
 
 
 @pytest.mark.parametrize("is_budget_spent", [False, pytest.param(True, marks=pytest.mark.xfail(
