@@ -11,7 +11,7 @@ import pytest
 
 from api_clients import read_sale
 from data_fixture import (create_format_2_sales, create_sales, force_snapshots, list_replicas,
-                          read_state, retry_claim, wait_for_receipts)
+                          read_state, remove_pacing_key, retry_claim, wait_for_receipts)
 from local_cluster import BINARY, Cluster, generate_loopback_address, run_tallytree, wait_until
 
 OLD_BINARY = str(Path(os.environ["TALLYTREE_OLD_BINARY"]).resolve())
@@ -23,6 +23,7 @@ def old_cluster(plan_cluster):
     # On one host a follower would trail, which makes force_snapshots slow.
     hosts = ",".join(generate_loopback_address() for _ in range(3))
     cluster = plan_cluster("--root-hosts", hosts, "--shard-hosts", hosts, binary=OLD_BINARY)
+    cluster.config_path.write_text(remove_pacing_key(cluster.config_path.read_text()))
     cluster.start_cluster()
     return cluster
 

@@ -101,6 +101,11 @@ def create_gap(cluster, sale, key):
     wait_until(lambda: read_sale(cluster, sale)["gaps"] > gap_count, "the seat is a gap")
 
 
+def remove_pacing_key(config_text: str) -> str:
+    """The changelog's upgrade step for a cluster.toml of 0.1.0."""
+    return re.sub(r"(?m)^pacing\b.*\n", "", config_text)
+
+
 def create_sales(cluster, phase):
     """Creates the sale PHASE-STATE for each state, and returns claims whose retries must match."""
     claims = []

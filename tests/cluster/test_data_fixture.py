@@ -9,7 +9,8 @@ import pytest
 
 from api_clients import get_error, read_sale, receive_until_closed
 from data_fixture import (confirm_key, load_fixture, look_up_key, read_cluster_id, read_incarnation,
-                          read_state, retry_claim, send_admin_request, wait_for_status)
+                          read_state, remove_pacing_key, retry_claim, send_admin_request,
+                          wait_for_status)
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS, generate_loopback_address, wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY / "tests" / "fixtures"
@@ -17,7 +18,7 @@ FIXTURE_DIRECTORY = REPOSITORY / "tests" / "fixtures"
 
 def load_configuration(cluster, path):
     """Gives the cluster this cluster.toml, with a loopback address in place of each host."""
-    text = path.read_text()
+    text = remove_pacing_key(path.read_text())
     for host in {node["host"] for node in tomllib.loads(text)["node"]}:
         text = text.replace(host, generate_loopback_address())
     cluster.config_path.write_text(text)

@@ -223,12 +223,10 @@ std::set<NodeId> read_removed_gateways(const TomlReader& document, const Cluster
 
 ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   const TomlReader document = TomlReader::parse_file(path);
-  // Files of version 0.1.0 have `pacing`, which has no effect.
   document.check_keys({"cluster_id", "secrets_directory", "plaintext_clients", "tls_on_loopback",
-                       "routing", "pacing", "hedge_delay_ms", "commit_interval_us",
-                       "client_certificate_file", "client_key_file", "client_tls_name",
-                       "client_ca_file", "memory_budget_mib", "client_port", "drain_period_ms",
-                       "removed_gateways", "node"});
+                       "routing", "hedge_delay_ms", "commit_interval_us", "client_certificate_file",
+                       "client_key_file", "client_tls_name", "client_ca_file", "memory_budget_mib",
+                       "client_port", "drain_period_ms", "removed_gateways", "node"});
   const auto read_path = [&](std::string_view key, const char* default_value) {
     const std::string text = document.get_string(key, default_value);
     std::filesystem::path result = std::filesystem::absolute(path).parent_path();

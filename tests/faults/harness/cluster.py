@@ -70,8 +70,6 @@ class Cluster:
                     "--shard-replicas", shape.shard_replica_count,
                     "--hosts", ",".join(hosts), "--out", directory)
         config_path = directory / "cluster.toml"
-        # A file of version 0.1.0 has this key, which must be accepted and have no effect.
-        config_path.write_text(f'pacing = "rounds"\n{config_path.read_text()}')
         self.deployment = Deployment(config_path)
         self.nodes = self.deployment.nodes
         assert len({node.host for node in self.nodes}) == node_count, "nodes share an address"

@@ -92,6 +92,7 @@ TEST_F(ClusterConfigTest, ErrorNamesFileLineAndCause) {
       {"\"test\"", "\"test", ":1: Error while parsing"},
       {"\"test\"", "\"\"", ":1: 'cluster_id' must have 1 to 64 bytes"},
       {"cluster_id", "clusterid", ":1: unknown key 'clusterid'"},
+      {"node =", "pacing = 'intervals'\nnode =", ":2: unknown key 'pacing'"},
       {"node =", "routing = 'ring'\nnode =", ":2: 'routing' must be 'tree' or 'pyramid'"},
       {"node =", "plaintext_clients = 1\nnode =", ":2: 'plaintext_clients' must be true or false"},
       {"node =", "client_key_file = 'a'\nnode =", ":2: 'client_certificate_file' and"},
