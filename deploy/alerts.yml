@@ -1,7 +1,9 @@
 # Prometheus alert rules for one cluster, scraped as the job "tallytree". docs/monitoring.md gives
-# the scrape configuration. Each alert's description is its remedy.
+# the scrape configuration. Each alert's description is its remedy. Each group sets its interval,
+# because at the default of 1m an outage must last two minutes to outlast a `for` of 15s.
 groups:
   - name: tallytree-nodes
+    interval: 5s
     rules:
       - alert: TallytreeNodeDown
         expr: up{job="tallytree"} == 0
@@ -81,6 +83,7 @@ groups:
           description: "`tallytree status` names the settings. Restart the nodes one at a time."
 
   - name: tallytree-replication
+    interval: 5s
     rules:
       - alert: TallytreeGroupWithoutLeader
         # The range keeps a group visible after all of its replicas have stopped answering.
@@ -150,6 +153,7 @@ groups:
           description: "Check the replicas' disk latency, CPU and network."
 
   - name: tallytree-sales
+    interval: 5s
     rules:
       - alert: TallytreeDataLoss
         expr: |
@@ -160,6 +164,28 @@ groups:
         annotations:
           summary: "A Raft group lost committed data, so sales have stopped or cannot be created."
           description: "A group lost more than one disk. Export the stopped sales; see 'Data loss' in docs/operations.md."
+      - alert: TallytreeSaleCountHigh
+        expr: max(tallytree_sales / on (instance) tallytree_sales_limit) >= 0.7
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has {{ $value | humanizePercentage }} of the sales that it can hold."
+          description: "Export and delete finished sales."
+      - alert: TallytreeSaleNameCountHigh
+        expr: max(tallytree_sale_names / tallytree_sale_names_limit) >= 0.7
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has created {{ $value | humanizePercentage }} of the sales that it ever can."
+          description: "A deletion frees no name. Plan a new cluster for later sales."
+      - alert: TallytreeSaleLimitReached
+        expr: |
+          count(
+            tallytree_sales >= on (instance) tallytree_sales_limit
+              or tallytree_sale_names >= tallytree_sale_names_limit
+          ) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The cluster is at its limit of sales or of sale names, so no sale can be created."
+          description: "Export and delete finished sales. At the limit of names, plan a new cluster."
       - alert: TallytreeClaimsFailing
         expr: |
           sum(rate(tallytree_claims_total{outcome=~"overloaded|unavailable"}[1m]))
@@ -169,12 +195,13 @@ groups:
           summary: "More than 1% of claims end as overloaded or unavailable."
           description: "Find the first role with a high tallytree_pending_claims, from the shards down."
       - alert: TallytreeClaimLatencyHigh
+        # Counts at a bucket's bound. histogram_quantile would interpolate, and fire from 132 ms on.
         expr: |
-          histogram_quantile(0.99, sum by (le) (rate(tallytree_claim_duration_seconds_bucket[1m])))
-            > 0.25
+          sum(rate(tallytree_claim_duration_seconds_bucket{le="0.262144"}[1m]))
+            / sum(rate(tallytree_claim_duration_seconds_bucket{le="+Inf"}[1m])) < 0.99
         labels: {severity: warning}
         annotations:
-          summary: "The 99th percentile of claim latency exceeds 250 ms."
+          summary: "The 99th percentile of claim latency exceeds 262 ms."
           description: "Find the first role with a high tallytree_pending_claims, from the shards down."
       - alert: TallytreeAlarmLate
         expr: |

@@ -1,6 +1,6 @@
 # Run with `promtool test rules deploy/alerts_test.yml`. Each case lists every alert that fires.
 rule_files: [alerts.yml]
-evaluation_interval: 15s
+evaluation_interval: 5s
 tests:
   - name: a healthy cluster at peak raises nothing
     interval: 15s
@@ -132,6 +132,55 @@ tests:
         eval_time: 10m
         exp_samples:
           - {labels: '{alertname="TallytreeNodeRestarting",instance="a"}', value: 1}
+
+  - name: claims of 135 ms raise nothing
+    interval: 5s
+    input_series:
+      - {series: 'tallytree_claim_duration_seconds_bucket{le="0.131072"}', values: 0x30}
+      - {series: 'tallytree_claim_duration_seconds_bucket{le="0.262144"}', values: 0+100x30}
+      - {series: 'tallytree_claim_duration_seconds_bucket{le="+Inf"}', values: 0+100x30}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 2m, exp_samples: []}
+
+  - name: 25 s without a leader
+    interval: 5s
+    input_series:
+      - {series: 'tallytree_raft_term{instance="a",group="root"}', values: 1x30}
+      - {series: 'tallytree_raft_state{instance="a",group="root",state="leader"}', values: 1x12 0x4 1x12}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 80s
+        exp_samples:
+          - {labels: '{alertname="TallytreeGroupWithoutLeader"}', value: 1}
+
+  - name: limits on sales and names
+    interval: 1m
+    input_series:
+      - {series: 'tallytree_sales{instance="a"}', values: 6999 7000 10000 1 1}
+      - {series: 'tallytree_sales{instance="gateway"}', values: 6999 7000 10000 1 1}
+      - {series: 'tallytree_sales_limit{instance="a",group="root"}', values: 10000x4}
+      - {series: 'tallytree_sale_names{instance="a",group="root"}', values: 699999x2 700000 1000000}
+      - {series: 'tallytree_sale_names_limit{instance="a",group="root"}', values: 1000000x4}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 0m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="TallytreeSaleCountHigh"}', value: 1}
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="TallytreeSaleCountHigh"}', value: 1}
+          - {labels: '{alertname="TallytreeSaleLimitReached"}', value: 1}
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="TallytreeSaleNameCountHigh"}', value: 1}
+      - expr: count by (alertname) (ALERTS)
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="TallytreeSaleNameCountHigh"}', value: 1}
+          - {labels: '{alertname="TallytreeSaleLimitReached"}', value: 1}
 
   - name: sale alerts
     interval: 15s

@@ -4,7 +4,8 @@ import re
 import signal
 from pathlib import Path
 
-from local_cluster import Cluster, run_tallytree, wait_until
+from known_issues import start_small_cluster
+from local_cluster import REPOSITORY, Cluster, run_tallytree, wait_until
 
 
 def get_metrics(cluster, node_id):
@@ -54,6 +55,31 @@ def test_sale_metrics_are_bounded_and_prefer_open_sales(shared_cluster):
     cluster.run_command("sale", "delete", sale)
     wait_until(lambda: get_sale_samples(cluster, "tallytree_sale_state").keys()
                == set(scheduled_sales[-100:]), "the deleted sale is not reported")
+
+
+def test_idle_sales_do_not_displace_a_busy_one_and_names_outlast_deletions(plan_cluster):
+    cluster = start_small_cluster(plan_cluster)
+    busy_sale = cluster.create_sale(10)
+    idle_sales = [cluster.create_sale(5) for _ in range(102)]
+    cluster.claim_seats(busy_sale, ["a", "b", "c"])
+    for action in "close", "delete":
+        cluster.run_command("sale", action, idle_sales[0])
+    wait_until(lambda: get_sale_samples(cluster, "tallytree_sale_granted_seats")
+               == {busy_sale: 3} | dict.fromkeys(idle_sales[-99:], 0), "the busy sale is reported")
+    wait_until(lambda: "\ntallytree_sales 102\n" in get_metrics(cluster, "root-0"), "it is deleted")
+    assert 'tallytree_sale_names{group="root"} 103\n' in get_metrics(cluster, "root-0")
+    assert cluster.run_json_command("status")["nodes"][0]["sale_name_count"] == 103
+
+
+def test_alerts_name_exported_bucket_bounds_and_are_evaluated_at_each_scrape(shared_cluster):
+    rules = (REPOSITORY / "deploy/alerts.yml").read_text()
+    buckets = re.findall(r"\w+_bucket{.*?}", rules)
+    metrics = get_metrics(shared_cluster, "gateway-0")
+    assert buckets and [bucket for bucket in buckets if bucket not in metrics] == []
+    # promtool evaluates every group at the interval of the test file.
+    interval = re.search(r"evaluation_interval: (.*)",
+                         (REPOSITORY / "deploy/alerts_test.yml").read_text())[1]
+    assert set(re.findall(r"- name: .*\n +(.*)", rules)) == {f"interval: {interval}"}
 
 
 def test_reload_keeps_the_heap_reserve(shared_cluster):

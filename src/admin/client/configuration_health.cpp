@@ -7,11 +7,13 @@
 #include <chrono>
 #include <map>
 
+#include "protocol/wire/sale.h"
+
 namespace tallytree {
 namespace {
 
 // Both are the same as in deploy/alerts.yml.
-constexpr std::uint64_t kMemoryWarningPercent = 70;
+constexpr std::uint64_t kLimitWarningPercent = 70;
 constexpr std::chrono::days kExpiryWarningTime{14};
 
 // By the node's clock. Returns the maximum if the node did not answer.
@@ -65,6 +67,26 @@ void check_initialization(std::span<const NodeReport> reports, std::vector<std::
   }
 }
 
+// Even at a limit this is only a warning: the existing sales are served, and a failing `status`
+// would block a rolling restart.
+void check_sale_limits(std::span<const NodeReport> reports, std::vector<std::string>& warnings) {
+  const auto check_limit = [&](std::uint64_t NodeReport::*field, std::uint64_t limit,
+                               const char* subject, const char* remedy) {
+    std::uint64_t count = 0;
+    for (const NodeReport& report : reports) {
+      count = std::max(count, report.id.role == Role::kRoot ? report.*field : 0);
+    }
+    if (100 * count >= kLimitWarningPercent * limit) {
+      warnings.push_back(fmt::format("the cluster has {} of at most {} {}{}; {}", count, limit,
+                                     subject, count >= limit ? ", so no sale can be created" : "",
+                                     remedy));
+    }
+  };
+  check_limit(&NodeReport::sale_count, kMaxLiveSaleCount, "sales", "delete finished sales");
+  check_limit(&NodeReport::sale_name_count, kMaxSaleNameCount, "sale names",
+              "a deletion frees none, so plan a new cluster");
+}
+
 }  // namespace
 
 std::vector<std::string> list_configuration_problems(const NodeReport& report) {
@@ -80,6 +102,7 @@ std::vector<std::string> list_warnings(std::span<const NodeReport> reports) {
   std::vector<std::string> warnings;
   check_versions(reports, warnings);
   check_initialization(reports, warnings);
+  check_sale_limits(reports, warnings);
   for (const NodeReport& report : reports) {
     const std::chrono::seconds validity = get_remaining_validity(report);
     if (validity > 0s && validity < kExpiryWarningTime) {
@@ -88,7 +111,7 @@ std::vector<std::string> list_warnings(std::span<const NodeReport> reports) {
                                      validity % 24h / 1h));
     }
     if (report.used_memory_size < report.memory_budget &&
-        100 * report.used_memory_size >= kMemoryWarningPercent * report.memory_budget) {
+        100 * report.used_memory_size >= kLimitWarningPercent * report.memory_budget) {
       warnings.push_back(fmt::format("{} uses {} MiB of its memory budget of {} MiB",
                                      format_node_id(report.id), report.used_memory_size >> 20U,
                                      report.memory_budget >> 20U));

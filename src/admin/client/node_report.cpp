@@ -63,6 +63,7 @@ NodeReport parse_report(const ClusterConfig& cluster, NodeId id, const HttpRespo
           .term = convert_counter(fields["term"]),
           .healthy_replica_count = convert_counter(fields["healthy_replicas"]),
           .sale_count = convert_counter(fields["sale_count"]),
+          .sale_name_count = convert_counter(fields["sale_name_count"]),
           .failed_sale_count = convert_counter(fields["failed_sale_count"]),
           .removed_gateway_count = convert_counter(fields["removed_gateway_count"]),
           .used_memory_size = convert_counter(fields["memory_used_bytes"]),

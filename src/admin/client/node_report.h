@@ -35,6 +35,7 @@ struct NodeReport {
   std::uint64_t term = 0;
   std::uint64_t healthy_replica_count = 0;
   std::uint64_t sale_count = 0;
+  std::uint64_t sale_name_count = 0;
   std::uint64_t failed_sale_count = 0;
   std::uint64_t removed_gateway_count = 0;
   // Both are 0 unless the node is a replica.

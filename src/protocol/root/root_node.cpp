@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/root/sale_summaries.h"
 #include "protocol/tree/message_budget.h"
 
 namespace tallytree {
@@ -45,12 +44,25 @@ void RootNode::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
 NodeStatus RootNode::get_status() const {
   NodeStatus status = ReplicaNode::get_status();
   status.sale_count = state_.get_directory().get_live_count();
+  status.sale_name_count = state_.get_directory().get_name_count();
   status.failed_sale_count = state_.get_failed_sale_count();
   return status;
 }
 
-std::vector<SaleSummary> RootNode::list_sale_summaries(std::size_t max_count) const {
-  return summarize_sales(state_, max_count);
+void RootNode::visit_sale_summaries(const SaleVisitor& visit) const {
+  const auto& records = state_.get_directory().get_records();
+  for (auto entry = records.rbegin(); entry != records.rend(); ++entry) {
+    if (const SaleRecord& record = *entry->second; record.state != SaleState::kDeleted) {
+      visit({.id = record.id.get_value(),
+             .name = record.name,
+             .state = format_sale_state(get_seat_state(record)),
+             .is_in_progress = record.state == SaleState::kOpen ||
+                               record.state == SaleState::kPaused ||
+                               record.state == SaleState::kSealed,
+             .capacity = record.settings.capacity,
+             .granted_count = state_.get_allocations().at(record.id).granted});
+    }
+  }
 }
 
 void RootNode::change_leadership(std::optional<raft::Term> term, TimePoint /*now*/) {

@@ -21,7 +21,7 @@ class RootNode final : private boost::base_from_member<RootState>, public Replic
   void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
   [[nodiscard]] NodeStatus get_status() const override;
   [[nodiscard]] bool has_lost_commits() const override { return state_.has_lost_commits(); }
-  [[nodiscard]] std::vector<SaleSummary> list_sale_summaries(std::size_t max_count) const override;
+  void visit_sale_summaries(const SaleVisitor& visit) const override;
 
  private:
   void change_leadership(std::optional<raft::Term> term, TimePoint now) override;

@@ -100,6 +100,8 @@ struct NodeStatus {
   std::uint64_t sale_count = 0;
   // On a root replica: the sales in state kFailed.
   std::uint64_t failed_sale_count = 0;
+  // On a root replica: the sales ever created.
+  std::uint64_t sale_name_count = 0;
   // This node or a child has a Watermark that a new root would take for proof of lost commits.
   bool has_watermark = false;
   // On a gateway: some Raft group has been unreachable for longer than a failover takes.
@@ -115,12 +117,16 @@ struct NodeStatus {
 struct TraceLog;
 
 struct SaleSummary {
+  std::uint64_t id = 0;
   std::string name;
   // A result of format_sale_state.
   std::string_view state;
+  // The sale is open or paused.
+  bool is_in_progress = false;
   std::uint64_t capacity = 0;
   std::uint64_t granted_count = 0;
 };
+using SaleVisitor = std::function<void(const SaleSummary&)>;
 
 // A sans-IO node. `now` never decreases between calls. After every batch of input events, and at
 // the time that the last flush returned, the driver calls flush.
@@ -162,11 +168,8 @@ class ProtocolNode {
   }
   // Returns nullptr unless this node is a gateway.
   [[nodiscard]] virtual const TraceLog* get_trace_log() const { return nullptr; }
-  // On a root replica, returns up to `max_count` sales as of its last applied entry.
-  [[nodiscard]] virtual std::vector<SaleSummary> list_sale_summaries(
-      std::size_t /*max_count*/) const {
-    return {};
-  }
+  // On a root replica, visits each sale as of its last applied entry, the last changed first.
+  virtual void visit_sale_summaries(const SaleVisitor& /*visit*/) const {}
 };
 
 }  // namespace tallytree

@@ -4,6 +4,7 @@
 
 #include "base/metrics/exposition.h"
 #include "base/version.h"
+#include "protocol/wire/sale.h"
 #include "server/node/node_snapshot.h"
 
 namespace tallytree {
@@ -169,6 +170,12 @@ void add_replica_metrics(const NodeSnapshot& snapshot, const ReplicaStatus& repl
               snapshot.has_lost_commits ? 1 : 0);
     add_gauge("tallytree_failed_sales", "Sales that stopped with data_loss and are not deleted.",
               snapshot.status.failed_sale_count);
+    add_gauge("tallytree_sales_limit", "The number of sales at which a creation is refused.",
+              kMaxLiveSaleCount);
+    add_gauge("tallytree_sale_names", "Sales ever created, the deleted ones included.",
+              snapshot.status.sale_name_count);
+    add_gauge("tallytree_sale_names_limit", "The number of names at which a creation is refused.",
+              kMaxSaleNameCount);
   }
   if (snapshot.id.role == Role::kShard) {
     add_gauge("tallytree_stored_keys", "Keys in this shard's ledgers.",

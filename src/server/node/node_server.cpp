@@ -244,7 +244,8 @@ void NodeServer::add_operational_routes() {
   }
   add_route("/metrics", Access::kAnyToken, [this] {
     NodeSnapshot snapshot = create_snapshot();
-    snapshot.sales = node_->list_sale_summaries(kMaxSaleMetricCount);
+    snapshot.sales = sale_ranking_.select_sales(
+        [this](const SaleVisitor& visit) { node_->visit_sale_summaries(visit); }, loop_.get_now());
     return http::Response{.content_type = metrics::kContentType,
                           .body = format_metrics_text(snapshot)};
   });

@@ -19,6 +19,7 @@
 #include "server/node/node_snapshot.h"
 #include "server/node/restart_settings.h"
 #include "server/node/run_node.h"
+#include "server/node/sale_ranking.h"
 #include "server/node/shared_port_lock.h"
 #include "server/node/wakeup_monitor.h"
 #include "server/pipeline/client_server.h"
@@ -104,6 +105,7 @@ class NodeServer {
   std::optional<MemoryMonitor> memory_monitor_;
   std::optional<WakeupMonitor> wakeup_monitor_;
   std::unique_ptr<ProtocolNode> node_;
+  SaleRanking sale_ranking_;
   ClientServer clients_;
   http::Server http_server_;
   // Both only on a gateway.

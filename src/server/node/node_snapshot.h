@@ -18,9 +18,6 @@
 
 namespace tallytree {
 
-// Bounds the number of sales that have time series of their own.
-inline constexpr std::size_t kMaxSaleMetricCount = 100;
-
 // Everything that a node reports about itself at one time.
 struct NodeSnapshot {
   NodeId id;

@@ -78,6 +78,7 @@ std::string format_status_json(const NodeSnapshot& snapshot) {
       {"filtered_claims", status.filtered_claim_count},
       {"filter_bytes", status.filter_memory_size},
       {"sale_count", status.sale_count},
+      {"sale_name_count", status.sale_name_count},
       {"failed_sale_count", status.failed_sale_count},
       {"has_seen_root_commits", status.has_watermark},
       {"stored_key_count", status.stored_key_count},

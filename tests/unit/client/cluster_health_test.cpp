@@ -152,6 +152,19 @@ TEST_F(ClusterHealthTest, WarnsOfDifferentVersions) {
                                                   "0.2.0, root-2 runs an older release"));
 }
 
+TEST_F(ClusterHealthTest, WarnsBeforeTheLimitsOnSalesAndNames) {
+  reports[1].sale_count = 6999;
+  reports[1].sale_name_count = 699'999;
+  EXPECT_THAT(list_warnings(reports), IsEmpty());
+  reports[1].sale_count = 7000;
+  reports[1].sale_name_count = 1'000'000;
+  EXPECT_THAT(list_warnings(reports),
+              ElementsAre("the cluster has 7000 of at most 10000 sales; delete finished sales",
+                          "the cluster has 1000000 of at most 1000000 sale names, so no sale can "
+                          "be created; a deletion frees none, so plan a new cluster"));
+  EXPECT_THAT(list_problems(reports), IsEmpty());
+}
+
 TEST_F(ClusterHealthTest, AdvisesInitOnlyIfEveryReplicaIsKnownToBeEmpty) {
   reports[0].is_initialized = reports[1].is_initialized = false;
   EXPECT_THAT(list_warnings(reports), IsEmpty());
