@@ -31,23 +31,25 @@ class ImmediatePort : public ClientPort {
         sets_.emplace_back(first_token + offset, elements);
         continue;
       }
-      refusal_handler->complete_claims(first_token + offset, elements,
-                                       {.status = Status::kOverloaded, .retry_after_ms = 350});
+      refusal_handler->complete_claims(first_token + offset, elements, refusals_);
       written_count += std::popcount(elements);
     }
   }
   void submit_operation(RequestToken, Operation, TimePoint) override { TALLYTREE_ASSERT(false); }
-  void report_delivery(const Delivery& delivery, bool is_written) override {
-    written_count += is_written ? delivery.claim_count : 0;
+  void report_delivery(const Delivery&, bool is_written) override {
+    written_count += is_written ? 1 : 0;
   }
   [[nodiscard]] const SaleRecord* find_sale(std::string_view) const override { return nullptr; }
 
   void grant_claims(ClientHandler& handler) {
     result_.granted_at += 1000;
     for (const auto& [token, elements] : sets_) {
-      result_.delivery.claim_count = static_cast<std::uint8_t>(std::popcount(elements));
-      handler.complete_claims(token, elements, result_);
-      result_.seat += result_.delivery.claim_count;
+      grants_.clear();
+      visit_bits(elements, [this](unsigned /*index*/) {
+        grants_.push_back(result_);
+        ++result_.seat;
+      });
+      handler.complete_claims(token, elements, grants_);
     }
     sets_.clear();
   }
@@ -58,6 +60,9 @@ class ImmediatePort : public ClientPort {
 
  private:
   std::vector<std::pair<RequestToken, ElementMask>> sets_;
+  std::vector<ClaimResult> grants_;
+  std::vector<ClaimResult> refusals_{kMaxRequestRunCount,
+                                     {.status = Status::kOverloaded, .retry_after_ms = 350}};
   ClaimResult result_{Status::kGranted, 1, 1'000'000, 1'800'000'000'000'000};
 };
 

@@ -88,7 +88,7 @@ void GatewayClients::complete_claim(RequestToken token, const ClaimResult& resul
 
 // Like the client protocols, this creates no ClaimState.
 void GatewayClients::complete_confirmations(RequestToken /*token*/, ElementMask elements,
-                                            const ClaimResult& /*result*/) {
+                                            std::span<const ClaimResult> /*results*/) {
   state_.completed.confirmations += std::popcount(elements);
 }
 

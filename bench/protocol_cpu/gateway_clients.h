@@ -61,7 +61,7 @@ class GatewayClients final : public ClientHandler {
 
   void complete_claim(RequestToken token, const ClaimResult& result) override;
   void complete_confirmations(RequestToken token, ElementMask elements,
-                              const ClaimResult& result) override;
+                              std::span<const ClaimResult> results) override;
   void complete_operation(RequestToken token, const OperationResult& result) override;
   void handle_sale_change(const SaleRecord& /*record*/) override {}
 

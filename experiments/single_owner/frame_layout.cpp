@@ -33,12 +33,8 @@ void split_answers(ByteView frame, const FrameFilter::Send& send) {
   while (!decoder.is_empty()) {
     const auto run = decoder.read<AnswerRun>();
     for (std::uint32_t offset = 0; offset < run.count; ++offset) {
-      AnswerRun single = run;
-      single.first_sequence += offset;
-      single.count = 1;
-      if (run.answer.grant) {
-        single.answer.grant = run.answer.grant->advance_by(offset);
-      }
+      const AnswerRun single{run.lane, run.first_sequence + offset, 1,
+                             run.answer.select_request(offset)};
       output.clear();
       append_encoded(output, header, single);
       send(output);

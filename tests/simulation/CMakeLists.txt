@@ -12,6 +12,7 @@ target_link_libraries(cluster_simulation PRIVATE tallytree_combiner tallytree_ga
 # The rare paths that the fixed seeds must execute.
 set(required_events
     batch.duplicate batch.sold_out_in_part batch.failed_in_part batch.client_left batch.large
+    batch.many_sales
     batch.expired control.without_counts fault.wrong_leader_clock fault.diverged_root
     claim.closed claim.data_loss claim.key_reused claim.not_open claim.sold_out claim.unavailable
     claim.voided clone.original_fenced delete.ok disk.snapshot_installed disk.unsynced_writes_lost drain.completed

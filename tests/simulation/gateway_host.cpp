@@ -371,9 +371,9 @@ void GatewayHost::complete_claim(RequestToken token, const ClaimResult& result) 
 }
 
 void GatewayHost::complete_claims(RequestToken token, ElementMask elements,
-                                  const ClaimResult& result) {
+                                  std::span<const ClaimResult> results) {
   const std::uint64_t previous_count = filtered_claim_count_;
-  ClientHandler::complete_claims(token, elements, result);
+  ClientHandler::complete_claims(token, elements, results);
   require(filtered_claim_count_ == previous_count ||
               get_status().filtered_claim_count == filtered_claim_count_,
           "{} counts a filtered claim that it has not answered", get_id());

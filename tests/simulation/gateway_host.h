@@ -73,7 +73,7 @@ class GatewayHost : public NodeHost, public ClientHandler {
 
   void complete_claim(RequestToken token, const ClaimResult& result) override;
   void complete_claims(RequestToken token, ElementMask elements,
-                       const ClaimResult& result) override;
+                       std::span<const ClaimResult> results) override;
   [[nodiscard]] bool is_claim_awaited(RequestToken token) const override;
   void complete_operation(RequestToken token, const OperationResult& result) override;
   void handle_sale_change(const SaleRecord& record) override;

@@ -241,7 +241,7 @@ void Workload::schedule_claim(Duration delay, const Claim& claim) {
 void Workload::schedule_attempt(Duration delay, const Client& client) {
   ++unfinished_count_;
   context_.scheduler.schedule_after(delay, [this, &client] {
-    submit_key_request(client.claim.sale, KeyAction::kClaim,
+    submit_key_request(KeyAction::kClaim,
                        [this, &client](GatewayHost* gateway) { submit_attempt(client, gateway); });
   });
 }
@@ -284,13 +284,13 @@ void Workload::finish_attempt(const Client& client, std::optional<Status> status
   }
 }
 
-void Workload::submit_key_request(const std::string& sale, KeyAction action, Submitter submit) {
+void Workload::submit_key_request(KeyAction action, Submitter submit) {
   const Duration max_delay = context_.scenario.max_batch_delay;
   if (max_delay == 0ns) {
     submit(draw_gateway());
     return;
   }
-  const auto [entry, is_new] = open_batches_.try_emplace({sale, action});
+  const auto [entry, is_new] = open_batches_.try_emplace(action);
   std::vector<Submitter>& requests = entry->second;
   requests.push_back(std::move(submit));
   if (requests.size() == kMaxBatchSize) {
@@ -347,10 +347,10 @@ void Workload::submit_operation(const Operation& operation, int repeat_count) {
       handle_reply({Status::kUnavailable});
     }
   };
-  if (const auto* lookup = std::get_if<LookUpKey>(&operation)) {
-    submit_key_request(lookup->sale, KeyAction::kLookUp, submit);
+  if (std::holds_alternative<LookUpKey>(operation)) {
+    submit_key_request(KeyAction::kLookUp, submit);
   } else if (const auto* change = std::get_if<ChangeHold>(&operation)) {
-    submit_key_request(change->sale, get_key_action(*change), submit);
+    submit_key_request(get_key_action(*change), submit);
   } else {
     submit(draw_gateway());
   }

@@ -88,7 +88,7 @@ class Workload {
   // Submits a request to a gateway, or fails it if that is null.
   using Submitter = std::function<void(GatewayHost*)>;
   // Calls `submit` at once, or with the other requests of its batch.
-  void submit_key_request(const std::string& sale, KeyAction action, Submitter submit);
+  void submit_key_request(KeyAction action, Submitter submit);
   void submit_batch(const std::vector<Submitter>& requests);
 
   [[nodiscard]] GatewayHost* draw_gateway();
@@ -111,7 +111,7 @@ class Workload {
   std::optional<Duration> short_lifetime_;
   // By name, whether the short-lived sale has a successor.
   std::map<std::string, bool> short_sales_;
-  std::map<std::pair<std::string, KeyAction>, std::vector<Submitter>> open_batches_;
+  std::map<KeyAction, std::vector<Submitter>> open_batches_;
   std::size_t unfinished_count_ = 0;
   std::size_t unfinished_operation_count_ = 0;
 };

@@ -27,6 +27,7 @@ struct RecordingPort : ClientPort {
 
   // Records an element that is not a claim as its equivalent operation.
   void submit_batch(RequestToken token, const KeyBatch& batch, TimePoint /*now*/) override {
+    batch_sizes.push_back(batch.elements.size());
     for (const BatchElement& element : batch.elements) {
       const std::string sale(element.sale);
       const std::string key(element.key);
@@ -65,6 +66,7 @@ struct RecordingPort : ClientPort {
     return grants.is_synchronized() ? &grants : nullptr;
   }
 
+  std::vector<std::size_t> batch_sizes;
   std::vector<Claim> claims;
   std::vector<SubmittedOperation> operations;
   Reports reports;

@@ -127,8 +127,8 @@ void Combiner::handle_answer_run(const Origin& origin, std::uint32_t count, cons
     downlink_.send_answer(origin, answer, count);
     return;
   }
-  for (std::uint32_t offset = 0; answer.grant && offset < count; ++offset) {
-    handle_unmatched_grant(get_lane_group(origin.lane), answer.grant->advance_by(offset));
+  for (std::uint32_t offset = 0; answer.has_grants() && offset < count; ++offset) {
+    handle_unmatched_grant(get_lane_group(origin.lane), answer.get_grant(offset));
   }
 }
 

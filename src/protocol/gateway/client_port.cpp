@@ -14,18 +14,16 @@ ClaimState create_confirmed_state(const ClaimResult& grant) {
 }
 
 void ClientHandler::complete_claims(RequestToken token, ElementMask elements,
-                                    const ClaimResult& result) {
+                                    std::span<const ClaimResult> results) {
   unsigned rank = 0;
-  visit_bits(elements,
-             [&](unsigned index) { complete_claim(token + index, result.select_element(rank++)); });
+  visit_bits(elements, [&](unsigned index) { complete_claim(token + index, results[rank++]); });
 }
 
 void ClientHandler::complete_confirmations(RequestToken token, ElementMask elements,
-                                           const ClaimResult& result) {
+                                           std::span<const ClaimResult> results) {
   unsigned rank = 0;
   visit_bits(elements, [&](unsigned index) {
-    complete_operation(token + index,
-                       {Status::kOk, create_confirmed_state(result.select_element(rank++))});
+    complete_operation(token + index, {Status::kOk, create_confirmed_state(results[rank++])});
   });
 }
 

@@ -23,14 +23,13 @@ using RequestToken = std::uint64_t;
 // Selects elements of one batch: bit N is the one whose token is N after a given token.
 using ElementMask = std::uint64_t;
 
-// Identifies the seats of `claim_count` claims in one reply. Opaque to the client protocols.
+// Identifies the seats of one claim in one reply. Opaque to the client protocols.
 struct Delivery {
   SaleId sale_id = 0;
   std::uint64_t delivery_id = 0;
   LedgerIndex first_index = 0;
   Quantity quantity = 0;
   std::uint8_t shard = 0;
-  std::uint8_t claim_count = 1;
   // From ClaimTracer::finish_claim.
   std::uint16_t trace_number = 0;
 };
@@ -47,15 +46,6 @@ struct ClaimResult {
   std::uint16_t retry_after_ms = 0;
   // Unless 0, the seats expire this long after granted_at.
   std::uint32_t hold_seconds = 0;
-
-  // Returns the result of the Nth element alone, if this is the result of several.
-  [[nodiscard]] ClaimResult select_element(unsigned rank) const {
-    ClaimResult result = *this;
-    result.seat += rank * quantity;
-    result.delivery.first_index += rank * quantity;
-    result.delivery.claim_count = 1;
-    return result;
-  }
 };
 
 // Returns the state of a first grant that is confirmed.
@@ -80,7 +70,8 @@ struct BatchElement {
   WallTime expires_at = 0;
 };
 
-// 1 to kMaxBatchSize independent requests for any sales. A single request is a batch of one.
+// 1 to kMaxBatchSize independent requests of one connection, for any sales: a batch request, or
+// consecutive single requests.
 struct KeyBatch {
   KeyAction action = KeyAction::kClaim;
   std::span<const BatchElement> elements;
@@ -184,11 +175,13 @@ class ClientHandler {
 
   // A kGranted result obliges the handler to call report_delivery exactly once.
   virtual void complete_claim(RequestToken token, const ClaimResult& result) = 0;
-  // These two complete several elements, of which the Nth gets result.select_element(N). By default
-  // they call complete_claim, and complete_operation with create_confirmed_state, for each.
-  virtual void complete_claims(RequestToken token, ElementMask elements, const ClaimResult& result);
+  // These two complete several elements, of which the Nth gets results[N]. By default they call
+  // complete_claim, and complete_operation with create_confirmed_state, for each.
+  virtual void complete_claims(RequestToken token, ElementMask elements,
+                               std::span<const ClaimResult> results);
+  // Each result is a confirmed first grant, and has the status kGranted.
   virtual void complete_confirmations(RequestToken token, ElementMask elements,
-                                      const ClaimResult& result);
+                                      std::span<const ClaimResult> results);
   // Returns false if the client of a pending element of a batch has left, or has been answered with
   // kUnavailable. A claim is then not sent, unless it already was, and no element takes a further
   // step. Each still completes.

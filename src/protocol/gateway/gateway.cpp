@@ -5,13 +5,14 @@
 #include <bit>
 #include <functional>
 
-#include "protocol/gateway/element_groups.h"
 #include "protocol/gateway/lane_selection.h"
 #include "protocol/gateway/request_source.h"
 #include "protocol/wire/key_hasher.h"
 
 namespace tallytree {
 namespace {
+
+using ResultList = boost::container::static_vector<ClaimResult, kMaxRequestRunCount>;
 
 // Sets records[N] to the record of elements[N].sale. Returns the elements that have one.
 ElementMask find_records(const SaleDirectory& directory, std::span<const BatchElement> elements,
@@ -152,29 +153,34 @@ void Gateway::route_elements(RequestToken token, const KeyBatch& batch, TimePoin
   // A shard with an outage would delay the other shards' results for the batch's whole timeout.
   // Batches of one key would take all of a client's connections.
   const GroupMask skipped_groups = batch.is_list ? outages_.get_failed_groups() : 0;
-  ElementGroups<Status> refusals;
-  ElementGroups<LaneIndex> lanes;
+  ResultList refusals;
+  ElementMask refused_elements = 0;
+  const auto refuse_element = [&](Status status, unsigned index) {
+    refusals.push_back({.status = status});
+    refused_elements |= create_mask(index, 1);
+  };
+  LaneMembers lanes;
   const HashedKey* next_key = keys.data();
   visit_bits(known_elements, [&](unsigned index) {
     const SaleRecord& record = *records[index];
     const std::uint64_t key_hash = next_key++->key_hash;
     const GroupIndex group = get_shard_group(select_shard(key_hash, record.shard_count));
     if (record.state == SaleState::kDeleted) {
-      refusals.add_element(Status::kUnknownSale, index);
+      refuse_element(Status::kUnknownSale, index);
     } else if (const auto refusal =
                    is_claim ? find_local_refusal(record, batch.elements[index].quantity, key_hash)
                             : std::nullopt) {
-      refusals.add_element(*refusal, index);
+      refuse_element(*refusal, index);
     } else if ((skipped_groups & get_group_bit(group)) != 0) {
-      refusals.add_element(Status::kUnavailable, index);
+      refuse_element(Status::kUnavailable, index);
     } else {
       lanes.add_element(select_key_lane(group, batch.action, &record), index);
     }
   });
-  for (const auto& [status, elements] : refusals.get_groups()) {
-    refuse_elements(token, elements, batch.action, status);
+  if (refused_elements != 0) {
+    refuse_elements(token, refused_elements, batch.action, {refusals.data(), refusals.size()});
   }
-  for (const auto& [lane, members] : lanes.get_groups()) {
+  for (const auto& [lane, members] : lanes.get_lanes()) {
     const unsigned first = std::countr_zero(members);
     const Origin origin{
         .link = create_claim_link(start_time) + (is_claim ? kClaimSource : kOperationSource),
@@ -186,12 +192,14 @@ void Gateway::route_elements(RequestToken token, const KeyBatch& batch, TimePoin
 }
 
 void Gateway::refuse_elements(RequestToken token, ElementMask elements, KeyAction action,
-                              Status status) {
+                              std::span<const ClaimResult> refusals) {
   if (action == KeyAction::kClaim) {
-    return client_handler_->complete_claims(token, elements, {.status = status});
+    return client_handler_->complete_claims(token, elements, refusals);
   }
-  visit_bits(elements,
-             [&](unsigned index) { client_handler_->complete_operation(token + index, {status}); });
+  unsigned rank = 0;
+  visit_bits(elements, [&](unsigned index) {
+    client_handler_->complete_operation(token + index, {refusals[rank++].status});
+  });
 }
 
 std::optional<Status> Gateway::find_local_refusal(const SaleRecord& record, Quantity quantity,
@@ -302,29 +310,54 @@ void Gateway::handle_answer(const Origin& origin, ByteView request, const Answer
 }
 
 void Gateway::handle_answer_set(const Origin& origin, MemberMask members, const Answer& answer) {
-  const GroupIndex group = get_lane_group(origin.lane);
-  ClaimResult result = create_claim_result(group, answer);
-  if (get_request_source(origin) == kClaimSource) {
-    if (origin.is_traced && members % 2 != 0) {
-      result.delivery.trace_number = tracer_.finish_claim(
-          origin, answer.status == Status::kGranted ? result.seat : 0, tasks_.get_time());
+  if (get_request_source(origin) != kClaimSource) {
+    return complete_key_requests(origin, members, answer);
+  }
+  const unsigned count = std::popcount(members);
+  ResultList results;
+  if (answer.has_grants()) {
+    for (unsigned rank = 0; rank < count; ++rank) {
+      results.push_back(
+          create_grant_result(get_lane_group(origin.lane), answer.status, answer.get_grant(rank)));
     }
-    if (answer.status == Status::kOverloaded) {
-      result.retry_after_ms = static_cast<std::uint16_t>(uplink_.estimate_wait(origin.lane) / 1ms);
-    }
-    result.delivery.claim_count = static_cast<std::uint8_t>(std::popcount(members));
-    client_handler_->complete_claims(origin.sequence, members, result);
-  } else if (is_confirmation(result)) {
-    client_handler_->complete_confirmations(origin.sequence, members, result);
   } else {
-    OperationResult element_result = create_key_result(group, answer);
-    unsigned rank = 0;
-    visit_bits(members, [&](unsigned index) {
-      if (answer.grant) {
-        element_result.value = result.select_element(rank++);
-      }
-      client_handler_->complete_operation(origin.sequence + index, element_result);
+    const Duration wait =
+        answer.status == Status::kOverloaded ? uplink_.estimate_wait(origin.lane) : Duration();
+    results.assign(
+        count, {.status = answer.status, .retry_after_ms = static_cast<std::uint16_t>(wait / 1ms)});
+  }
+  if (origin.is_traced && members % 2 != 0) {
+    ClaimResult& first = results.front();
+    first.delivery.trace_number = tracer_.finish_claim(
+        origin, answer.status == Status::kGranted ? first.seat : 0, tasks_.get_time());
+  }
+  client_handler_->complete_claims(origin.sequence, members, {results.data(), results.size()});
+}
+
+void Gateway::complete_key_requests(const Origin& origin, MemberMask members,
+                                    const Answer& answer) {
+  const GroupIndex group = get_lane_group(origin.lane);
+  if (!answer.has_grants()) {
+    const OperationResult result = create_key_result(group, answer);
+    return visit_bits(members, [&](unsigned index) {
+      client_handler_->complete_operation(origin.sequence + index, result);
     });
+  }
+  ResultList confirmations;
+  MemberMask confirmed_members = 0;
+  unsigned rank = 0;
+  visit_bits(members, [&](unsigned index) {
+    const ClaimResult result = create_grant_result(group, answer.status, answer.get_grant(rank++));
+    if (is_confirmation(result)) {
+      confirmations.emplace_back(result).status = Status::kGranted;
+      confirmed_members |= create_mask(index, 1);
+    } else {
+      client_handler_->complete_operation(origin.sequence + index, {answer.status, result});
+    }
+  });
+  if (confirmed_members != 0) {
+    client_handler_->complete_confirmations(origin.sequence, confirmed_members,
+                                            {confirmations.data(), confirmations.size()});
   }
 }
 
@@ -373,7 +406,7 @@ void Gateway::fail_pending_claims(GroupMask groups) {
 }
 
 void Gateway::handle_unmatched_grant(GroupIndex group, const Grant& grant) {
-  receipts_.add_delivery(create_claim_result(group, {Status::kGranted, grant}).delivery, false);
+  receipts_.add_delivery(create_grant_result(group, Status::kGranted, grant).delivery, false);
 }
 
 bool Gateway::is_abandoned(const Origin& origin) const {

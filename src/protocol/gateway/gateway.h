@@ -63,8 +63,11 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   // Bit N of `members` selects batch.elements[N] and records[N], and bit 0 is set.
   void submit_members(Origin origin, MemberMask members, std::span<const SaleRecord* const> records,
                       const KeyBatch& batch, TimePoint start_time);
-  // Completes the `elements` of a batch with `status`.
-  void refuse_elements(RequestToken token, ElementMask elements, KeyAction action, Status status);
+  // The Nth of `elements` gets the status of refusals[N].
+  void refuse_elements(RequestToken token, ElementMask elements, KeyAction action,
+                       std::span<const ClaimResult> refusals);
+  // Completes the members of a set of lookups, confirmations or releases.
+  void complete_key_requests(const Origin& origin, MemberMask members, const Answer& answer);
   void handle_answer(const Origin& origin, ByteView request, const Answer& answer) override;
   void handle_answer_set(const Origin& origin, MemberMask members, const Answer& answer) override;
   void handle_unmatched_grant(GroupIndex group, const Grant& grant) override;

@@ -1,6 +1,9 @@
 // Decides which lane of its group a client's request takes.
 #pragma once
 
+#include <array>
+#include <boost/container/static_vector.hpp>
+
 #include "protocol/gateway/client_port.h"
 #include "protocol/tree/sale_directory.h"
 
@@ -25,5 +28,30 @@ namespace tallytree {
   return change != nullptr && change->action == HoldAction::kConfirm ? get_confirmation_lane(group)
                                                                      : get_request_lane(group);
 }
+
+// Partitions up to kMaxRequestRunCount elements of a batch by lane, in constant time per element.
+class LaneMembers {
+ public:
+  struct Lane {
+    LaneIndex index = 0;
+    ElementMask elements = 0;
+  };
+
+  void add_element(LaneIndex lane, unsigned element_index) {
+    std::uint8_t& number = lane_numbers_[lane];
+    if (number == 0) {
+      lanes_.push_back({lane});
+      number = static_cast<std::uint8_t>(lanes_.size());
+    }
+    lanes_[number - 1].elements |= create_mask(element_index, 1);
+  }
+  // In the order of their first elements.
+  [[nodiscard]] const auto& get_lanes() const { return lanes_; }
+
+ private:
+  // By LaneIndex: the index in lanes_ plus 1, or 0 for a lane without elements.
+  std::array<std::uint8_t, kLaneCount> lane_numbers_{};
+  boost::container::static_vector<Lane, kMaxRequestRunCount> lanes_;
+};
 
 }  // namespace tallytree

@@ -446,18 +446,8 @@ OperationResult create_read_result(const Answer& answer) {
 }
 
 ClaimResult create_claim_result(GroupIndex group, const Answer& answer) {
-  if (!answer.grant) {
-    return {.status = answer.status};
-  }
-  const Grant& grant = *answer.grant;
-  const bool is_position = is_position_number(grant.first_seat);
-  return {.status = is_position ? Status::kWaitlisted : answer.status,
-          .quantity = grant.quantity,
-          .seat = is_position ? grant.first_seat - kPositionBase : grant.first_seat.get_value(),
-          .granted_at = grant.granted_at,
-          .delivery = {grant.sale_id, grant.delivery_id, grant.first_index, grant.quantity,
-                       static_cast<std::uint8_t>(group - get_shard_group(0))},
-          .hold_seconds = grant.hold_seconds};
+  return answer.grant ? create_grant_result(group, answer.status, *answer.grant)
+                      : ClaimResult{.status = answer.status};
 }
 
 }  // namespace tallytree

@@ -30,7 +30,19 @@ void resubmit_release(TaskRunner& runner, RequestToken token, TimePoint start_ti
 // These two return kUnavailable for a malformed answer.
 [[nodiscard]] OperationResult create_key_result(GroupIndex group, const Answer& answer);
 [[nodiscard]] OperationResult create_read_result(const Answer& answer);
-// `group` is the shard group that sent `answer`.
+// `group` is the shard group that sent `grant` with `status`.
+[[nodiscard]] inline ClaimResult create_grant_result(GroupIndex group, Status status,
+                                                     const Grant& grant) {
+  const bool is_position = is_position_number(grant.first_seat);
+  return {.status = is_position ? Status::kWaitlisted : status,
+          .quantity = grant.quantity,
+          .seat = is_position ? grant.first_seat - kPositionBase : grant.first_seat.get_value(),
+          .granted_at = grant.granted_at,
+          .delivery = {grant.sale_id, grant.delivery_id, grant.first_index, grant.quantity,
+                       static_cast<std::uint8_t>(group - get_shard_group(0))},
+          .hold_seconds = grant.hold_seconds};
+}
+// Precondition: `answer` has no list of grants.
 [[nodiscard]] ClaimResult create_claim_result(GroupIndex group, const Answer& answer);
 // `result` is that of a HoldRequest. Returns true if it is a confirmed first grant.
 [[nodiscard]] inline bool is_confirmation(const ClaimResult& result) {

@@ -25,15 +25,12 @@ void ReceiptQueue::add_delivery(const Delivery& delivery, bool is_written) {
     return;
   }
   has_queued_receipts_ = true;
+  const IndexRange range{delivery.first_index, delivery.quantity};
   if (!is_written) {
-    for (SeatCount rank = 0; rank < delivery.claim_count; ++rank) {
-      const IndexRange range{delivery.first_index + rank * delivery.quantity, delivery.quantity};
-      undelivered_.emplace_back(get_lane(delivery.shard),
-                                UndeliveredReceipt{delivery.sale_id, range, delivery.delivery_id});
-    }
+    undelivered_.emplace_back(get_lane(delivery.shard),
+                              UndeliveredReceipt{delivery.sale_id, range, delivery.delivery_id});
     return;
   }
-  const IndexRange range{delivery.first_index, SeatCount{delivery.quantity} * delivery.claim_count};
   if (delivery.shard >= written_.size()) {
     written_.resize(delivery.shard + std::size_t{1});
   }

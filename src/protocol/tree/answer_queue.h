@@ -1,8 +1,10 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <deque>
 #include <optional>
+#include <vector>
 
 #include "protocol/tree/origin.h"
 
@@ -12,7 +14,8 @@ namespace tallytree {
 [[nodiscard]] bool can_extend_run(const AnswerRun& run, const Origin& origin, std::uint32_t count,
                                   const Answer& answer);
 
-// The unsent answers for one child, merged into AnswerRuns and divided into frames.
+// The unsent answers for one child, merged into AnswerRuns and divided into frames. The grants of
+// one block share one Grant, and those of consecutive short blocks share one list.
 class AnswerQueue {
  public:
   // Answers `count` consecutive requests from `origin` on, like an AnswerRun.
@@ -20,19 +23,34 @@ class AnswerQueue {
   // Appends the answers of one frame to `frame`, and removes them.
   void take_frame(Bytes& frame);
 
-  [[nodiscard]] bool is_empty() const { return !open_run_ && runs_.empty() && !has_full_frame(); }
+  [[nodiscard]] bool is_empty() const {
+    return !open_run_ && listed_grants_.empty() && runs_.empty() && !has_full_frame();
+  }
   [[nodiscard]] bool has_full_frame() const { return !full_frames_.empty(); }
-  // In bytes, without the run that can still grow.
+  // In bytes, without the run and the list that can still grow.
   [[nodiscard]] std::size_t get_size() const { return full_frame_size_ + runs_.size(); }
 
  private:
-  void close_run();
+  using EncodedGrant = std::array<char, kEncodedGrantSize>;
 
-  // In this order: encoded runs that fill a frame each, other encoded runs, and the run that can
-  // still grow.
+  // Returns true if the next element of listed_grants_ can be for `sequence`.
+  [[nodiscard]] bool can_extend_list(LaneIndex lane, SequenceNumber sequence, Status status) const;
+  // Closes the open list, and starts another, unless can_extend_list.
+  void prepare_list(LaneIndex lane, SequenceNumber sequence, Status status);
+  // `is_continued` says that the next answer is for the next request, and has grants.
+  // Precondition: open_run_ is set.
+  void close_run(bool is_continued);
+  void close_list();
+  void append_run(const AnswerRun& run);
+
+  // In this order: encoded runs that fill a frame each, other encoded runs, and the list and the
+  // run that can still grow.
   std::deque<Bytes> full_frames_;
   std::size_t full_frame_size_ = 0;
   Bytes runs_;
+  // The lane, first sequence number and status of listed_grants_.
+  AnswerRun open_list_;
+  std::vector<EncodedGrant> listed_grants_;
   std::optional<AnswerRun> open_run_;
 };
 

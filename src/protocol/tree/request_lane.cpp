@@ -39,13 +39,6 @@ std::uint16_t get_remaining_ms(TimePoint deadline, TimePoint now) {
       std::chrono::ceil<std::chrono::milliseconds>(deadline - now).count());
 }
 
-Answer advance_answer(Answer answer, std::uint32_t offset) {
-  if (answer.grant) {
-    answer.grant = answer.grant->advance_by(offset);
-  }
-  return answer;
-}
-
 // Returns what `answer` to one copy says about a request that was sent more than once.
 Answer adapt_resent_answer(LaneIndex lane, const Answer& answer) {
   switch (answer.status) {
@@ -244,8 +237,8 @@ void RequestLane::complete_run(const AnswerRun& run, ParentIndex parent) {
 }
 
 void RequestLane::report_unmatched(const AnswerRun& run, std::uint32_t begin, std::uint32_t end) {
-  for (std::uint32_t offset = begin; run.answer.grant && offset < end; ++offset) {
-    handler_->handle_unmatched_grant(get_lane_group(index_), run.answer.grant->advance_by(offset));
+  for (std::uint32_t offset = begin; run.answer.has_grants() && offset < end; ++offset) {
+    handler_->handle_unmatched_grant(get_lane_group(index_), run.answer.get_grant(offset));
   }
 }
 
@@ -365,18 +358,18 @@ void RequestLane::complete_slot(std::size_t position, std::uint64_t mask, const 
   slot.parent = slot.unanswered == mask ? kAnswered : slot.parent;
   if (slot.members != 0) {
     visit_ranges(mask, [&](unsigned first, unsigned range_count) {
-      complete_members(position, first, range_count, advance_answer(answer, grant_offset + first));
+      complete_members(position, first, range_count, answer.advance_by(grant_offset + first));
     });
     return;
   }
   slot.unanswered &= ~mask;
   if (!slot.is_run) {
-    complete_request(position, advance_answer(answer, grant_offset));
+    complete_request(position, answer.select_request(grant_offset));
     return;
   }
   visit_ranges(mask, [&, origin = slot.origin](unsigned first, unsigned range_count) {
     handler_->handle_answer_run(origin.advance_by(first), range_count,
-                                advance_answer(answer, grant_offset + first));
+                                answer.advance_by(grant_offset + first));
   });
 }
 
@@ -422,7 +415,8 @@ void RequestLane::complete_members(std::size_t position, unsigned first, unsigne
   for (unsigned offset = first; offset < first + count; ++offset) {
     const Origin origin = get_origin(slots_[position], offset);
     take_members(offset, 1);
-    handler_->handle_answer(origin, get_request(position, offset), answer);
+    handler_->handle_answer(origin, get_request(position, offset),
+                            answer.select_request(offset - first));
   }
 }
 

@@ -20,12 +20,13 @@ class AnswerHandler {
  public:
   virtual ~AnswerHandler() = default;
 
-  // Answers a request of submit_request. `request` is valid until the handler submits another one.
+  // Answers a request of submit_request, never with Answer::grants. `request` is valid until the
+  // handler submits another one.
   virtual void handle_answer(const Origin& origin, ByteView request, const Answer& answer) = 0;
   // Answers `count` consecutive requests of submit_run, like an AnswerRun.
   virtual void handle_answer_run(const Origin& /*origin*/, std::uint32_t /*count*/,
                                  const Answer& /*answer*/) {}
-  // Answers requests of submit_set; the Nth of `members` gets the grant advanced by N. An answer
+  // Answers requests of submit_set; the Nth of `members` gets the grant at offset N. An answer
   // with kVersionConflict goes to handle_answer instead, because its request must be sent again.
   virtual void handle_answer_set(const Origin& /*origin*/, MemberMask /*members*/,
                                  const Answer& /*answer*/) {}

@@ -84,6 +84,11 @@ void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
         run.answer.status > Status::kUnavailable) {
       throw DecodeError("answer has an invalid lane, count or status");
     }
+    if (const Answer& answer = run.answer;
+        !answer.grants.empty() && (answer.grants.size() != run.count * kEncodedGrantSize ||
+                                   answer.grant || !answer.body.empty())) {
+      throw DecodeError("answer has a list of grants with another length, a grant or a body");
+    }
     if (!is_receipt_lane(run.lane)) {
       sender_.record_answers(now);
     }

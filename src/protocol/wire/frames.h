@@ -175,8 +175,7 @@ struct DownHeader {
   ByteView traces;
 };
 
-// Answers `count` consecutive requests. With a grant, this is a block of numbers: the request at
-// offset N gets grant.advance_by(N).
+// Answers `count` consecutive requests.
 struct AnswerRun {
   LaneIndex lane = 0;
   SequenceNumber first_sequence = 0;

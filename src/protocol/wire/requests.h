@@ -228,10 +228,33 @@ struct Grant {
   }
 };
 
+inline constexpr std::size_t kEncodedGrantSize = 38;
+
+// The answer to one request, or to several consecutive ones. It has at most one of `grant` and
+// `grants`.
 struct Answer {
   Status status = Status::kUnavailable;
+  // The request at offset N gets grant->advance_by(N).
   std::optional<Grant> grant;
   ByteView body;
+  // A packed list with one Grant for each request, so that a combiner splits it by its size alone.
+  ByteView grants;
+
+  [[nodiscard]] bool has_grants() const { return grant || !grants.empty(); }
+  // Returns the grant of the request at `offset`. Precondition: has_grants.
+  [[nodiscard]] Grant get_grant(std::uint32_t offset) const {
+    return grant ? grant->advance_by(offset)
+                 : Decoder(grants.substr(offset * kEncodedGrantSize)).read<Grant>();
+  }
+  // Returns the answer to the requests from `offset` on.
+  [[nodiscard]] Answer advance_by(std::uint32_t offset) const {
+    return {status, grant ? std::optional(grant->advance_by(offset)) : std::nullopt, body,
+            grants.empty() ? grants : grants.substr(offset * kEncodedGrantSize)};
+  }
+  // Returns the answer to the request at `offset` alone, which has no `grants`.
+  [[nodiscard]] Answer select_request(std::uint32_t offset) const {
+    return {status, has_grants() ? std::optional(get_grant(offset)) : std::nullopt, body};
+  }
 };
 
 }  // namespace tallytree

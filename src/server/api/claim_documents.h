@@ -21,16 +21,15 @@ namespace tallytree {
   return has_position(result) ? result.state->position : result.state->seats.front().get_value();
 }
 
-// Calls visit(element) with the success `result` narrowed to its Nth element. A confirmation that
-// is stored as its grant gets its ClaimState.
+// Calls visit(success) with `result`. A confirmation that is stored as its grant gets its
+// ClaimState.
 template <class Visitor>
-void visit_success(KeyAction action, const KeyResult& result, unsigned rank, const Visitor& visit) {
-  KeyResult element{result.claim.select_element(rank), result.state};
-  std::optional<ClaimState> state;
-  if (action == KeyAction::kConfirm && result.state == nullptr) {
-    element.state = &state.emplace(create_confirmed_state(element.claim));
+void visit_success(KeyAction action, const KeyResult& result, const Visitor& visit) {
+  if (action != KeyAction::kConfirm || result.state != nullptr) {
+    return visit(result);
   }
-  visit(element);
+  const ClaimState state = create_confirmed_state(result.claim);
+  visit(KeyResult{result.claim, &state});
 }
 
 // Writes the fields of a success that different keys can have in common.

@@ -32,7 +32,7 @@ std::uint16_t GatewayService::listen_resp(const net::Endpoint& endpoint, const n
 }
 
 void GatewayService::complete_claim(RequestToken token, const ClaimResult& result) {
-  clients_.complete_claims(token, 1, result);
+  clients_.complete_claims(token, 1, {&result, 1});
 }
 
 void GatewayService::complete_operation(RequestToken token, const OperationResult& result) {

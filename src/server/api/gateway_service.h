@@ -27,12 +27,12 @@ class GatewayService : public ClientHandler {
 
   void complete_claim(RequestToken token, const ClaimResult& result) override;
   void complete_claims(RequestToken token, ElementMask elements,
-                       const ClaimResult& result) override {
-    clients_.complete_claims(token, elements, result);
+                       std::span<const ClaimResult> results) override {
+    clients_.complete_claims(token, elements, results);
   }
   void complete_confirmations(RequestToken token, ElementMask elements,
-                              const ClaimResult& result) override {
-    clients_.complete_confirmations(token, elements, result);
+                              std::span<const ClaimResult> results) override {
+    clients_.complete_confirmations(token, elements, results);
   }
   [[nodiscard]] bool is_claim_awaited(RequestToken token) const override {
     return clients_.is_claim_awaited(token);

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <array>
 #include <boost/container/static_vector.hpp>
 #include <tuple>
 
@@ -46,7 +45,7 @@ void append_json_response(int status, unsigned style, ByteView body, Bytes& outp
 }
 
 void append_single_response(const BatchResults& results, Bytes& output) {
-  const KeyResult& result = results.get_results().front();
+  const KeyResult& result = results[0];
   const unsigned style = results.get_encoding().style;
   if (!result.is_success()) {
     thread_local ClaimErrorCache errors(encode_error_end);
@@ -62,7 +61,7 @@ void append_single_response(const BatchResults& results, Bytes& output) {
   }
   thread_local Bytes body;
   body.clear();
-  visit_success(results.get_action(), result, 0, [&results](const KeyResult& element) {
+  visit_success(results.get_action(), result, [&results](const KeyResult& element) {
     write_claim(results.get_sale_names().read<ByteView>(), element, JsonDocumentWriter(body));
   });
   body.push_back('\n');
@@ -138,33 +137,27 @@ void append_outcome(const KeyResult& result, KeyAction action, Bytes& output) {
     output.append(errors.get_encoding(result.claim).text);
     return;
   }
-  visit_success(action, result, 0, [&](const KeyResult& element) {
+  visit_success(action, result, [&](const KeyResult& element) {
     append_success(element, action == KeyAction::kClaim, output);
   });
 }
 
 void append_batch_response(const BatchResults& results, Bytes& output) {
-  OutcomeTable table(results.get_results().size());
+  OutcomeTable table(results.size());
   TextBuffer<kMaxBatchSize * sizeof("[999,4294967295],") + 2 * kMaxSaleNameSize> buffer;
   buffer << "{";
   if (Decoder names = results.get_sale_names(); !names.is_empty()) {
     buffer << R"("sale":")" << names.read<ByteView>() << R"(",)";
   }
   buffer << R"("results":[)";
-  const std::span<const KeyResult> stored = results.get_results();
-  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): set at each result's first element.
-  std::array<std::uint16_t, kMaxBatchSize> outcome_indexes;
-  results.visit_elements([&](std::size_t index, unsigned rank) {
-    const KeyResult& result = stored[index];
-    if (rank == 0) {
-      outcome_indexes[index] = table.add_result(result);
-    }
-    buffer << "[" << outcome_indexes[index];
+  for (ElementId index = 0; index < results.size(); ++index) {
+    const KeyResult& result = results[index];
+    buffer << "[" << table.add_result(result);
     if (result.is_success()) {
-      buffer << "," << get_first_number(result) + rank * result.claim.quantity;
+      buffer << "," << get_first_number(result);
     }
     buffer << "],";
-  });
+  }
   thread_local Bytes body;
   body.assign(buffer.get_text()).back() = ']';
   body.append(R"(,"outcomes":[)");

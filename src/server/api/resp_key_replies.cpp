@@ -40,26 +40,26 @@ void append_reply(const BatchResults& results, Bytes& output) {
     writer.add_array_header(results.size());
   }
   Decoder sale_names = results.get_sale_names();
-  results.visit_elements([&, stored = results.get_results()](std::size_t index, unsigned rank) {
-    const KeyResult& result = stored[index];
+  for (ElementId index = 0; index < results.size(); ++index) {
+    const KeyResult& result = results[index];
     const Status status = result.claim.status;
     const ByteView sale = kShape == RespShape::kDocument ? sale_names.read<ByteView>() : "";
     if (kShape == RespShape::kDocument && result.is_success()) {
-      visit_success(results.get_action(), result, rank, [&](const KeyResult& element) {
+      visit_success(results.get_action(), result, [&](const KeyResult& element) {
         write_claim(sale, element, RespDocumentWriter(output, version));
       });
     } else if (kShape == RespShape::kSeat && status == Status::kGranted) {
-      writer.add_integer(result.claim.select_element(rank).seat);
+      writer.add_integer(result.claim.seat);
     } else if (status == Status::kGranted) {
-      write_seat_range(result.claim.select_element(rank), writer);
+      write_seat_range(result.claim, writer);
     } else if (kShape != RespShape::kDocument && status == Status::kSoldOut) {
       kShape == RespShape::kSeat ? writer.add_null() : writer.add_null_array();
     } else if (encoding.is_list) {
-      write_error_element(result.claim.select_element(rank), writer);
+      write_error_element(result.claim, writer);
     } else {
-      append_error(result.claim.select_element(rank), output);
+      append_error(result.claim, output);
     }
-  });
+  }
 }
 
 }  // namespace

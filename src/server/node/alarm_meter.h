@@ -20,12 +20,12 @@ class AlarmMeter final : public ClientHandler {
     handler_.complete_claim(token, result);
   }
   void complete_claims(RequestToken token, ElementMask elements,
-                       const ClaimResult& result) override {
-    handler_.complete_claims(token, elements, result);
+                       std::span<const ClaimResult> results) override {
+    handler_.complete_claims(token, elements, results);
   }
   void complete_confirmations(RequestToken token, ElementMask elements,
-                              const ClaimResult& result) override {
-    handler_.complete_confirmations(token, elements, result);
+                              std::span<const ClaimResult> results) override {
+    handler_.complete_confirmations(token, elements, results);
   }
   [[nodiscard]] bool is_claim_awaited(RequestToken token) const override {
     return handler_.is_claim_awaited(token);

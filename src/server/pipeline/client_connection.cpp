@@ -83,6 +83,7 @@ void ClientConnection::handle_input() {
       server_.parse_budget_.charge_request(charged_time - start_time, parse_waiter_);
     }
   }
+  dispatcher_.flush_requests();
   if (is_paused_ || is_finishing_) {
     activity_.record_input_pause();
   }

@@ -8,6 +8,7 @@
 #include "io/net/event_loop.h"
 #include "protocol/gateway/client_port.h"
 #include "server/pipeline/client_limits.h"
+#include "server/pipeline/request_merger.h"
 
 namespace tallytree {
 
@@ -38,6 +39,8 @@ struct ClientContext {
   // kMaxQueueDelay after a connection last stopped reading during an overload. By then the requests
   // for which it waits have their replies.
   TimePoint throttle_end_time;
+  // Empty except while a connection submits requests.
+  RequestMerger merger;
 };
 
 }  // namespace tallytree

@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
-#include <bit>
 
 #include "server/pipeline/client_connection.h"
 
@@ -106,25 +105,31 @@ ClientConnection* ClientServer::find_connection(RequestToken token) const {
 }
 
 void ClientServer::complete_claims(RequestToken token, ElementMask elements,
-                                   const ClaimResult& result) {
+                                   std::span<const ClaimResult> results) {
   ClientConnection* connection = find_connection(token);
-  if (connection != nullptr && connection->dispatcher_.complete_elements(token, elements, result)) {
-    if (result.status == Status::kOverloaded) {
-      context_.overload_end_time = context_.loop.get_now() + kRequestTimeout;
-      connection->charge_refusals(std::popcount(elements));
+  const ElementMask pending_elements =
+      connection == nullptr ? 0
+                            : connection->dispatcher_.complete_elements(token, elements, results);
+  std::int64_t refusal_count = 0;
+  unsigned rank = 0;
+  visit_bits(elements, [&](unsigned index) {
+    const ClaimResult& result = results[rank++];
+    if ((pending_elements & create_mask(index, 1)) != 0) {
+      refusal_count += result.status == Status::kOverloaded ? 1 : 0;
+    } else if (result.status == Status::kGranted) {
+      context_.port->report_delivery(result.delivery, false);
     }
-    return;
-  }
-  if (result.status == Status::kGranted) {
-    context_.port->report_delivery(result.delivery, false);
+  });
+  if (connection != nullptr && refusal_count != 0) {
+    context_.overload_end_time = context_.loop.get_now() + kRequestTimeout;
+    connection->charge_refusals(refusal_count);
   }
 }
 
 void ClientServer::complete_confirmations(RequestToken token, ElementMask elements,
-                                          ClaimResult result) {
+                                          std::span<const ClaimResult> results) {
   if (ClientConnection* connection = find_connection(token)) {
-    result.status = Status::kGranted;
-    connection->dispatcher_.complete_elements(token, elements, result);
+    connection->dispatcher_.complete_elements(token, elements, results);
   }
 }
 

@@ -72,8 +72,10 @@ class ClientServer {
   // On a gateway, set before the first request. `port` must outlive the event loop's last run.
   void set_port(ClientPort& port) { context_.port = &port; }
   [[nodiscard]] ClientPort& get_port() const { return *context_.port; }
-  void complete_claims(RequestToken token, ElementMask elements, const ClaimResult& result);
-  void complete_confirmations(RequestToken token, ElementMask elements, ClaimResult result);
+  void complete_claims(RequestToken token, ElementMask elements,
+                       std::span<const ClaimResult> results);
+  void complete_confirmations(RequestToken token, ElementMask elements,
+                              std::span<const ClaimResult> results);
   // Precondition: the port has not completed the claim.
   [[nodiscard]] bool is_claim_awaited(RequestToken token) const;
   void complete_operation(RequestToken token, const OperationResult& result);

@@ -2,8 +2,11 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <boost/circular_buffer.hpp>
+#include <cstdint>
 #include <utility>
+#include <vector>
 
 #include "base/bytes.h"
 
@@ -20,8 +23,6 @@ class RingQueue : public boost::circular_buffer<T> {
     return this->back();
   }
 
-  T& append_default() { return append(T()); }
-
   // Frees the capacity that an earlier burst left behind.
   void release_memory() {
     const std::size_t capacity = std::max<std::size_t>(16, 2 * this->size());
@@ -29,6 +30,64 @@ class RingQueue : public boost::circular_buffer<T> {
       this->set_capacity(capacity);
     }
   }
+};
+
+// Numbers its items consecutively. The numbers wrap around.
+template <class T>
+class NumberedQueue {
+ public:
+  using Id = std::uint32_t;
+
+  [[nodiscard]] bool is_empty() const { return count_ == 0; }
+  [[nodiscard]] Id get_count() const { return count_; }
+  [[nodiscard]] Id get_first_id() const { return first_id_; }
+  [[nodiscard]] Id get_next_id() const { return first_id_ + count_; }
+  [[nodiscard]] bool contains(Id id) const { return id - first_id_ < count_; }
+  // Precondition: contains(id).
+  [[nodiscard]] T& operator[](Id id) { return items_[id & mask_]; }
+  [[nodiscard]] const T& operator[](Id id) const { return items_[id & mask_]; }
+
+  // Invalidates references to items. The new items keep the values of removed ones.
+  void append_items(Id count) {
+    if (count_ + count > items_.size()) {
+      set_capacity(count_ + count);
+    }
+    count_ += count;
+  }
+  // Removes the first `count` items without destroying them.
+  void remove_items(Id count) {
+    first_id_ += count;
+    count_ -= count;
+  }
+  // Removes and destroys every item. Their numbers are not reused.
+  void clear() {
+    remove_items(count_);
+    items_ = std::vector<T>();
+  }
+  // Frees the capacity that an earlier burst left behind.
+  void release_memory() {
+    const Id capacity = std::max<Id>(16, 2 * count_);
+    if (items_.size() > 2 * std::size_t{capacity}) {
+      set_capacity(capacity);
+    }
+  }
+
+ private:
+  [[gnu::noinline]] void set_capacity(Id min_capacity) {
+    const Id mask = std::bit_ceil(min_capacity) - 1;
+    std::vector<T> items(std::size_t{mask} + 1);
+    for (Id id = first_id_; id != get_next_id(); ++id) {
+      items[id & mask] = std::move((*this)[id]);
+    }
+    items_ = std::move(items);
+    mask_ = mask;
+  }
+
+  // Empty, or mask_ + 1 items.
+  std::vector<T> items_;
+  Id mask_ = 0;
+  Id first_id_ = 0;
+  Id count_ = 0;
 };
 
 class ByteQueue {

@@ -1,16 +1,12 @@
 #include "server/pipeline/reply_queue.h"
 
-#include <algorithm>
-
 #include "base/invariant.h"
-#include "base/prefetch.h"
 
 namespace tallytree {
 namespace {
 
 // The limits on elements bound the memory of shorter lists.
 constexpr std::size_t kMaxUncountedSeatCount = 16;
-constexpr std::ptrdiff_t kPrefetchedReplyCount = 4;
 
 std::size_t count_sale_names(const ReplyQueue::Reply& reply) {
   const SaleNames names = reply.encoding.sale_names;
@@ -20,18 +16,20 @@ std::size_t count_sale_names(const ReplyQueue::Reply& reply) {
 }  // namespace
 
 ReplyQueue::Reply& ReplyQueue::add_reply(std::size_t element_count, bool is_pending) {
-  Reply& reply = replies_.append_default();
-  reply.first_element_id = first_element_id_ + static_cast<ElementId>(element_count_);
-  reply.element_count = static_cast<std::uint16_t>(element_count);
+  const ReplyId id = replies_.get_next_id();
+  replies_.append_items(1);
+  Reply& reply = replies_[id];
+  reply = {.first_element_id = elements_.get_next_id(),
+           .element_count = static_cast<std::uint16_t>(element_count)};
   reply.pending_count = is_pending ? reply.element_count : 0;
   pending_count_ += reply.pending_count;
-  element_count_ += element_count;
-  charge_request(reply, sizeof(Reply));
-  if (element_count > 1) {
-    reply.overflow = std::make_unique<Overflow>();
-    reply.overflow->key_locks.resize(element_count);
-    reply.overflow->results.reserve(std::min<std::size_t>(element_count, 64));
+  elements_.append_items(reply.element_count);
+  for (ElementId index = 0; index < element_count; ++index) {
+    Element& element = elements_[reply.first_element_id + index];
+    element.reply_id = id;
+    element.is_pending = is_pending;
   }
+  charge_request(reply, sizeof(Reply) + element_count * sizeof(Element));
   return reply;
 }
 
@@ -44,7 +42,7 @@ ReplyId ReplyQueue::add_batch(const KeyBatch& batch, const BatchEncoding& encodi
   // The dispatcher or the port keeps a copy of each key, and may keep one of each name.
   std::size_t key_size = 0;
   for (const BatchElement& element : batch.elements) {
-    key_size += element.sale.size() + element.key.size() + sizeof(LockId);
+    key_size += element.sale.size() + element.key.size();
   }
   charge_request(reply, key_size);
   for (const BatchElement& element : batch.elements.first(count_sale_names(reply))) {
@@ -66,63 +64,27 @@ void ReplyQueue::add_text(Bytes bytes) {
 }
 
 bool ReplyQueue::ends_with_refusal(const BatchEncoding& encoding) const {
-  if (replies_.empty()) {
+  if (replies_.is_empty()) {
     return false;
   }
-  const Reply& last = replies_.back();
-  return last.result.claim.status == Status::kOverloaded && last.is_claim() && !encoding.is_list &&
-         last.encoding == encoding;
-}
-
-std::optional<ReplyId> ReplyQueue::find_pending_reply(ElementId id) const {
-  if (!contains_element(id)) {
-    return std::nullopt;
-  }
-  // Exact while every reply has one element.
-  const ElementId offset = id - first_element_id_;
-  auto reply = replies_.begin() +
-               static_cast<std::ptrdiff_t>(std::min<std::size_t>(offset, replies_.size() - 1));
-  const auto starts_by_offset = [this, offset](const Reply& other) {
-    return other.first_element_id - first_element_id_ <= offset;
-  };
-  if (!starts_by_offset(*reply)) {
-    reply = std::partition_point(replies_.begin(), reply, starts_by_offset) - 1;
-  }
-  // A gateway wakes with a cold cache, and the next answers are for the replies that follow.
-  for (auto next = reply + 1; next != replies_.end() && next - reply <= kPrefetchedReplyCount;
-       ++next) {
-    prefetch_object(*next);
-  }
-  return reply->pending_count == 0
-             ? std::nullopt
-             : std::optional(first_id_ + static_cast<ReplyId>(reply - replies_.begin()));
-}
-
-void ReplyQueue::add_result(Reply& reply, const KeyResult& result, std::uint16_t count) {
-  TALLYTREE_ASSERT(count <= reply.pending_count &&
-                   result.first_index + std::bit_width(result.elements) <= reply.element_count);
-  (reply.element_count > 1 ? reply.overflow->results.emplace_back() : reply.result) = result;
-  reply.has_success = reply.has_success || result.is_success();
-  reply.pending_count -= count;
-  pending_count_ -= count;
+  const Reply& last = replies_[get_next_id() - 1];
+  return last.pending_count == 0 && last.is_claim() &&
+         elements_[last.first_element_id].result.claim.status == Status::kOverloaded &&
+         !encoding.is_list && last.encoding == encoding;
 }
 
 const ClaimState& ReplyQueue::store_state(Reply& reply, const ClaimState& state) {
-  if (reply.overflow == nullptr) {
-    reply.overflow = std::make_unique<Overflow>();
-  }
   if (state.seats.size() > kMaxUncountedSeatCount) {
-    reply.overflow->text_size += state.seats.size() * sizeof(SeatNumber);
+    reply.state_size += static_cast<std::uint32_t>(state.seats.size() * sizeof(SeatNumber));
     text_size_ += state.seats.size() * sizeof(SeatNumber);
   }
-  return reply.overflow->states.emplace_front(state);
+  return reply.states.emplace_front(state);
 }
 
 void ReplyQueue::complete_operation(ReplyId id, const OperationResult& result) {
   Reply* reply = find_pending(id);
   TALLYTREE_ASSERT(reply != nullptr && !reply->is_batch());
-  reply->pending_count = 0;
-  --pending_count_;
+  set_result(*reply, elements_[reply->first_element_id], {});
   // The encoder may add replies, which moves `reply` but not `text`.
   Text& text = *reply->text;
   text.bytes = text.encoder(result);
@@ -130,12 +92,13 @@ void ReplyQueue::complete_operation(ReplyId id, const OperationResult& result) {
 }
 
 void ReplyQueue::encode_head(Bytes& output) {
-  const Reply& reply = replies_.front();
+  const Reply& reply = get_head();
   if (!repeated_bytes_.empty()) {
     output.append(repeated_bytes_);
   } else if (reply.is_batch()) {
     const std::size_t begin_index = output.size();
-    reply.encoding.append_reply({reply, sale_names_.take_strings(count_sale_names(reply))}, output);
+    reply.encoding.append_reply(
+        {reply, elements_, sale_names_.take_strings(count_sale_names(reply))}, output);
     if (reply.repeat_count != 0) {
       repeated_bytes_.assign(output, begin_index);
     }
@@ -146,7 +109,7 @@ void ReplyQueue::encode_head(Bytes& output) {
 }
 
 std::size_t ReplyQueue::remove_head() {
-  Reply& reply = replies_.front();
+  Reply& reply = replies_[get_first_id()];
   if (reply.repeat_count != 0) {
     --reply.repeat_count;
     --repeat_count_;
@@ -154,12 +117,12 @@ std::size_t ReplyQueue::remove_head() {
   }
   repeated_bytes_.clear();
   const ElementId count = reply.element_count;
-  text_size_ -= reply.overflow ? reply.overflow->text_size : 0;
+  text_size_ -= reply.state_size;
   request_size_ -= reply.request_size;
-  element_count_ -= count;
-  first_element_id_ += count;
-  replies_.pop_front();
-  ++first_id_;
+  reply.text.reset();
+  reply.states.clear();
+  elements_.remove_items(count);
+  replies_.remove_items(1);
   return count;
 }
 
@@ -167,7 +130,7 @@ std::size_t ReplyQueue::take_repetitions(Bytes& output, std::size_t max_size) {
   if (repeated_bytes_.empty()) {
     return 0;
   }
-  std::uint32_t& remaining_count = replies_.front().repeat_count;
+  std::uint32_t& remaining_count = replies_[get_first_id()].repeat_count;
   std::uint32_t count = 0;
   for (; count < remaining_count && output.size() < max_size; ++count) {
     output.append(repeated_bytes_);
@@ -178,8 +141,8 @@ std::size_t ReplyQueue::take_repetitions(Bytes& output, std::size_t max_size) {
 }
 
 bool ReplyQueue::has_claims() const {
-  for (std::size_t index = 0; index < replies_.size(); ++index) {
-    if (replies_[index].is_claim()) {
+  for (ReplyId id = get_first_id(); id != get_next_id(); ++id) {
+    if (replies_[id].is_claim()) {
       return true;
     }
   }
@@ -187,15 +150,17 @@ bool ReplyQueue::has_claims() const {
 }
 
 void ReplyQueue::clear() {
-  const ReplyId next_id = get_next_id();
-  const ElementId next_element_id = first_element_id_ + static_cast<ElementId>(element_count_);
-  *this = ReplyQueue();
-  first_id_ = next_id;
-  first_element_id_ = next_element_id;
+  replies_.clear();
+  elements_.clear();
+  ReplyQueue empty_queue;
+  empty_queue.replies_ = std::move(replies_);
+  empty_queue.elements_ = std::move(elements_);
+  *this = std::move(empty_queue);
 }
 
 void ReplyQueue::release_memory() {
   replies_.release_memory();
+  elements_.release_memory();
   sale_names_.release_memory();
   repeated_bytes_.shrink_to_fit();
 }

@@ -1,14 +1,11 @@
 #pragma once
 
-#include <array>
 #include <cstdint>
 #include <forward_list>
 #include <functional>
 #include <memory>
 #include <optional>
-#include <span>
 #include <string_view>
-#include <vector>
 
 #include "protocol/gateway/client_port.h"
 #include "protocol/wire/codec.h"
@@ -21,15 +18,12 @@ namespace tallytree {
 using ReplyId = std::uint32_t;
 using ElementId = std::uint32_t;
 
-// The outcome of one or more elements of a batch.
+// The outcome of one element of a batch.
 struct KeyResult {
   // For another action than kClaim, `delivery` is not reported.
   ClaimResult claim;
   // Not null if claim.status is kOk.
   const ClaimState* state = nullptr;
-  // Bit N selects the element first_index + N.
-  ElementMask elements = 1;
-  std::uint16_t first_index = 0;
 
   [[nodiscard]] bool is_success() const {
     return claim.status == Status::kGranted || claim.status == Status::kWaitlisted ||
@@ -66,19 +60,19 @@ class ReplyQueue {
     OperationEncoder encoder;
     Bytes bytes;
   };
-  // What does not fit into a Reply.
-  struct Overflow {
-    // These two are empty for a single element.
-    std::vector<KeyResult> results;
-    std::vector<LockId> key_locks;
-    std::forward_list<ClaimState> states;
-    // This reply's part of get_text_size.
-    std::size_t text_size = 0;
+  struct Element {
+    // Set once the element of a batch is no longer pending.
+    KeyResult result;
+    // For RequestOrder.
+    LockId key_lock = 0;
+    ReplyId reply_id = 0;
+    bool is_pending = false;
   };
   struct Reply {
     // Null for a batch, which uses `encoding` and `action`.
     std::unique_ptr<Text> text;
-    std::unique_ptr<Overflow> overflow;
+    // The results of its elements refer to these.
+    std::forward_list<ClaimState> states;
     BatchEncoding encoding;
     TimePoint arrival_time;
     ElementId first_element_id = 0;
@@ -88,6 +82,8 @@ class ReplyQueue {
     std::uint32_t repeat_count = 0;
     // This reply's part of get_request_size.
     std::uint32_t request_size = 0;
+    // The part of get_text_size for `states`.
+    std::uint32_t state_size = 0;
     KeyAction action = KeyAction::kLookUp;
     bool has_success = false;
 
@@ -99,21 +95,10 @@ class ReplyQueue {
     // Unset for a batch of several sales.
     std::optional<LockId> sale_lock;
 
-    // Those of a single element.
-    LockId key_lock = 0;
-    KeyResult result;
-
     [[nodiscard]] bool is_batch() const { return text == nullptr; }
     [[nodiscard]] bool is_claim() const { return action == KeyAction::kClaim; }
     // Includes waitlist positions.
     [[nodiscard]] bool has_seats() const { return is_claim() && has_success; }
-    // In the order of completion.
-    [[nodiscard]] std::span<const KeyResult> get_results() const {
-      return element_count > 1 ? overflow->results : std::span(&result, pending_count == 0 ? 1 : 0);
-    }
-    [[nodiscard]] std::span<LockId> get_key_locks() {
-      return element_count > 1 ? overflow->key_locks : std::span(&key_lock, 1);
-    }
   };
 
   ReplyId add_batch(const KeyBatch& batch, const BatchEncoding& encoding, TimePoint now);
@@ -124,36 +109,44 @@ class ReplyQueue {
   // Answers `count` more requests with the last reply's bytes. That needs no memory and no id, and
   // each counts as one element. Precondition: ends_with_refusal.
   void repeat_last_refusal(std::uint32_t count) {
-    replies_.back().repeat_count += count;
+    replies_[get_next_id() - 1].repeat_count += count;
     repeat_count_ += count;
   }
   // If the first reply has left and its repetitions remain, moves all but the last of them to
   // `output`, while that is shorter than `max_size`. Returns their number.
   std::size_t take_repetitions(Bytes& output, std::size_t max_size);
 
-  [[nodiscard]] bool contains(ReplyId id) const { return id - first_id_ < replies_.size(); }
+  [[nodiscard]] bool contains(ReplyId id) const { return replies_.contains(id); }
   // Precondition: `id` is in the queue.
-  [[nodiscard]] Reply& get_reply(ReplyId id) { return replies_[id - first_id_]; }
+  [[nodiscard]] Reply& get_reply(ReplyId id) { return replies_[id]; }
   // Returns nullptr if `id` is complete or removed.
   [[nodiscard]] Reply* find_pending(ReplyId id) {
     return contains(id) && get_reply(id).pending_count != 0 ? &get_reply(id) : nullptr;
   }
-  [[nodiscard]] bool contains_element(ElementId id) const {
-    return id - first_element_id_ < element_count_;
+  [[nodiscard]] bool contains_element(ElementId id) const { return elements_.contains(id); }
+  // Precondition: `id` is in the queue.
+  [[nodiscard]] Element& get_element(ElementId id) { return elements_[id]; }
+  // Returns nullptr if `id` is complete or removed.
+  [[nodiscard]] Element* find_pending_element(ElementId id) {
+    return contains_element(id) && elements_[id].is_pending ? &elements_[id] : nullptr;
   }
-  // Returns the reply of an element, or nullopt if that reply is complete or removed.
-  [[nodiscard]] std::optional<ReplyId> find_pending_reply(ElementId id) const;
-  // Precondition: `reply` is a batch, and the `count` elements of `result` are pending.
-  void add_result(Reply& reply, const KeyResult& result, std::uint16_t count);
+  // Precondition: `element` is pending, and belongs to `reply`.
+  void set_result(Reply& reply, Element& element, const KeyResult& result) {
+    element.result = result;
+    element.is_pending = false;
+    reply.has_success = reply.has_success || result.is_success();
+    --reply.pending_count;
+    --pending_count_;
+  }
   // Returns a copy that lives as long as `reply`.
   [[nodiscard]] const ClaimState& store_state(Reply& reply, const ClaimState& state);
   // Precondition: `id` is a pending operation.
   void complete_operation(ReplyId id, const OperationResult& result);
 
   [[nodiscard]] bool is_head_complete() const {
-    return !replies_.empty() && replies_.front().pending_count == 0;
+    return !replies_.is_empty() && get_head().pending_count == 0;
   }
-  [[nodiscard]] const Reply& get_head() const { return replies_.front(); }
+  [[nodiscard]] const Reply& get_head() const { return replies_[get_first_id()]; }
   // Appends the first reply to `output`. Precondition: is_head_complete. remove_head must follow.
   void encode_head(Bytes& output);
   // Returns the reply's number of elements.
@@ -161,21 +154,19 @@ class ReplyQueue {
   // Calls visit(delivery) for each grant of `reply`.
   template <class Visitor>
   void visit_deliveries(const Reply& reply, const Visitor& visit) {
-    for (const KeyResult& result :
-         reply.has_seats() ? reply.get_results() : std::span<const KeyResult>()) {
-      if (result.claim.status == Status::kGranted) {
-        visit(result.claim.delivery);
+    for (ElementId index = 0; reply.has_seats() && index < reply.element_count; ++index) {
+      const Element& element = elements_[reply.first_element_id + index];
+      if (!element.is_pending && element.result.claim.status == Status::kGranted) {
+        visit(element.result.claim.delivery);
       }
     }
   }
 
-  [[nodiscard]] ReplyId get_first_id() const { return first_id_; }
-  [[nodiscard]] ReplyId get_next_id() const {
-    return first_id_ + static_cast<ReplyId>(replies_.size());
-  }
-  [[nodiscard]] ElementId get_first_element_id() const { return first_element_id_; }
+  [[nodiscard]] ReplyId get_first_id() const { return replies_.get_first_id(); }
+  [[nodiscard]] ReplyId get_next_id() const { return replies_.get_next_id(); }
+  [[nodiscard]] ElementId get_first_element_id() const { return elements_.get_first_id(); }
   // These two count elements.
-  [[nodiscard]] std::size_t get_count() const { return element_count_ + repeat_count_; }
+  [[nodiscard]] std::size_t get_count() const { return elements_.get_count() + repeat_count_; }
   [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
   // Returns the total size of the encoded replies and of long lists of seats. Batches are encoded
   // only when they leave.
@@ -195,11 +186,9 @@ class ReplyQueue {
  private:
   Reply& add_reply(std::size_t element_count, bool is_pending);
 
-  RingQueue<Reply> replies_;
-  ReplyId first_id_ = 0;
-  ElementId first_element_id_ = 0;
+  NumberedQueue<Reply> replies_;
+  NumberedQueue<Element> elements_;
   ByteQueue sale_names_;
-  std::size_t element_count_ = 0;
   std::size_t pending_count_ = 0;
   std::size_t text_size_ = 0;
   std::size_t request_size_ = 0;
@@ -212,31 +201,13 @@ class ReplyQueue {
 // The complete batch at the head of a ReplyQueue.
 class BatchResults {
  public:
-  BatchResults(const ReplyQueue::Reply& reply, ByteView sale_names)
-      : reply_(reply), sale_names_(sale_names) {}
+  BatchResults(const ReplyQueue::Reply& reply, const NumberedQueue<ReplyQueue::Element>& elements,
+               ByteView sale_names)
+      : reply_(reply), elements_(elements), sale_names_(sale_names) {}
 
-  [[nodiscard]] std::size_t size() const { return reply_.element_count; }
-  [[nodiscard]] std::span<const KeyResult> get_results() const { return reply_.get_results(); }
-  // Calls visit(result_index, rank) for each element in order. It is the Nth of that result.
-  template <class Visitor>
-  void visit_elements(const Visitor& visit) const {
-    struct Source {
-      std::uint16_t result_index;
-      std::uint16_t rank;
-    };
-    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): the results cover size() elements.
-    std::array<Source, kMaxBatchSize> sources;
-    std::uint16_t result_index = 0;
-    for (const KeyResult& result : get_results()) {
-      std::uint16_t rank = 0;
-      visit_bits(result.elements, [&](unsigned index) {
-        sources[result.first_index + index] = {result_index, rank++};
-      });
-      ++result_index;
-    }
-    for (const Source& source : std::span(sources).first(size())) {
-      visit(source.result_index, source.rank);
-    }
+  [[nodiscard]] ElementId size() const { return reply_.element_count; }
+  [[nodiscard]] const KeyResult& operator[](ElementId index) const {
+    return elements_[reply_.first_element_id + index].result;
   }
   // Returns a decoder of one ByteView for each of BatchEncoding::sale_names.
   [[nodiscard]] Decoder get_sale_names() const { return Decoder(sale_names_); }
@@ -245,6 +216,7 @@ class BatchResults {
 
  private:
   const ReplyQueue::Reply& reply_;
+  const NumberedQueue<ReplyQueue::Element>& elements_;
   ByteView sale_names_;
 };
 

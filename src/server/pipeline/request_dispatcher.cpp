@@ -1,7 +1,6 @@
 #include "server/pipeline/request_dispatcher.h"
 
 #include <algorithm>
-#include <bitset>
 #include <boost/container/small_vector.hpp>
 
 #include "protocol/wire/codec.h"
@@ -36,15 +35,29 @@ void RequestDispatcher::submit_batch(const KeyBatch& batch, const BatchEncoding&
   const ReplyId id = replies_.add_batch(batch, encoding, now);
   context_.in_flight_count += batch.elements.size();
   if (order_.admit_batch(id, batch)) {
-    context_.port->submit_batch(create_token(replies_.get_reply(id)),
-                                {batch.action, batch.elements, encoding.is_list}, now);
-    return;
+    return start_batch(replies_.get_reply(id), batch);
   }
   Bytes copy;
   for (const BatchElement& element : batch.elements) {
     append_encoded(copy, element);
   }
   defer_request(id, std::move(copy));
+}
+
+void RequestDispatcher::start_batch(const ReplyQueue::Reply& reply, const KeyBatch& batch) {
+  if (reply.encoding.is_list) {
+    flush_requests();
+    context_.port->submit_batch(create_token(reply), {batch.action, batch.elements, true},
+                                reply.arrival_time);
+  } else {
+    context_.merger.add_request(*context_.port, create_token(reply), batch.action,
+                                batch.elements.front(), reply.arrival_time);
+  }
+}
+
+void RequestDispatcher::start_operation(const ReplyQueue::Reply& reply, Operation operation) {
+  flush_requests();
+  context_.port->submit_operation(create_token(reply), std::move(operation), reply.arrival_time);
 }
 
 bool RequestDispatcher::try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding,
@@ -67,8 +80,7 @@ void RequestDispatcher::submit_operation(Operation operation, OperationEncoder e
   ++context_.in_flight_count;
   replies_.charge_request(replies_.get_reply(id), sizeof(Operation) + sizeof(ReplyQueue::Text));
   if (order_.admit_operation(id, operation)) {
-    context_.port->submit_operation(create_token(replies_.get_reply(id)), std::move(operation),
-                                    now);
+    start_operation(replies_.get_reply(id), std::move(operation));
   } else {
     defer_request(id, std::make_unique<Operation>(std::move(operation)));
   }
@@ -90,8 +102,7 @@ void RequestDispatcher::start_ready_requests() {
       continue;
     }
     if (const auto* operation = std::get_if<std::unique_ptr<Operation>>(&request)) {
-      context_.port->submit_operation(create_token(*reply), std::move(**operation),
-                                      reply->arrival_time);
+      start_operation(*reply, std::move(**operation));
       continue;
     }
     Decoder decoder(std::get<Bytes>(request));
@@ -99,62 +110,66 @@ void RequestDispatcher::start_ready_requests() {
     while (!decoder.is_empty()) {
       elements.push_back(decoder.read<BatchElement>());
     }
-    context_.port->submit_batch(
-        create_token(*reply),
-        {reply->action, {elements.data(), elements.size()}, reply->encoding.is_list},
-        reply->arrival_time);
+    start_batch(*reply, {reply->action, {elements.data(), elements.size()}});
   }
+  flush_requests();
 }
 
-bool RequestDispatcher::complete_elements(RequestToken token, ElementMask elements,
-                                          const ClaimResult& result) {
-  const ElementId element_id = get_element_id(token);
-  const auto id = replies_.find_pending_reply(element_id);
-  if (id) {
-    add_result(*id, {.claim = result,
-                     .elements = elements,
-                     .first_index = get_element_index(replies_.get_reply(*id), element_id)});
-  }
-  return id.has_value();
+ElementMask RequestDispatcher::complete_elements(RequestToken token, ElementMask elements,
+                                                 std::span<const ClaimResult> results) {
+  ElementMask pending_elements = elements;
+  unsigned rank = 0;
+  visit_bits(elements, [&](unsigned index) {
+    const ClaimResult& result = results[rank++];
+    if (ReplyQueue::Element* element =
+            replies_.find_pending_element(get_element_id(token + index))) {
+      set_result(*element, {result});
+    } else {
+      pending_elements ^= create_mask(index, 1);
+    }
+  });
+  return pending_elements;
 }
 
 void RequestDispatcher::complete_operation(RequestToken token, const OperationResult& result) {
-  const ElementId element_id = get_element_id(token);
-  const auto id = replies_.find_pending_reply(element_id);
-  if (!id) {
+  ReplyQueue::Element* element = replies_.find_pending_element(get_element_id(token));
+  if (element == nullptr) {
     return;
   }
-  ReplyQueue::Reply& reply = replies_.get_reply(*id);
+  const ReplyId id = element->reply_id;
+  ReplyQueue::Reply& reply = replies_.get_reply(id);
   if (!reply.is_batch()) {
-    replies_.complete_operation(*id, result);
-    order_.finish_request(*id);
+    replies_.complete_operation(id, result);
+    order_.finish_request(id);
     reply_task_.schedule();
     return;
   }
-  KeyResult key_result{.claim = {result.status},
-                       .first_index = get_element_index(reply, element_id)};
+  KeyResult key_result{.claim = {result.status}};
   if (const auto* claim = std::get_if<ClaimResult>(&result.value)) {
     key_result.claim = *claim;
   } else if (const auto* state = std::get_if<ClaimState>(&result.value)) {
     key_result.state = &replies_.store_state(reply, *state);
   }
-  add_result(*id, key_result);
+  set_result(*element, key_result);
 }
 
-void RequestDispatcher::add_result(ReplyId id, const KeyResult& result) {
-  ReplyQueue::Reply& reply = replies_.get_reply(id);
+inline void RequestDispatcher::set_result(ReplyQueue::Element& element, const KeyResult& result) {
+  ReplyQueue::Reply& reply = replies_.get_reply(element.reply_id);
   if (reply.encoding.is_list && !reply.has_success && result.is_success()) {
-    add_deadline(batch_deadlines_, id, context_.limits.batch_timeout - kMinExpiryInterval);
+    add_deadline(batch_deadlines_, element.reply_id,
+                 context_.limits.batch_timeout - kMinExpiryInterval);
   }
-  const auto count = static_cast<std::uint16_t>(std::popcount(result.elements));
-  replies_.add_result(reply, result, count);
+  replies_.set_result(reply, element, result);
   if (reply.is_claim()) {
-    context_.statistics.claim_counts[static_cast<std::size_t>(result.claim.status)] += count;
+    ++context_.statistics.claim_counts[static_cast<std::size_t>(result.claim.status)];
   }
-  if (reply.pending_count != 0) {
-    return;
+  if (reply.pending_count == 0) {
+    finish_batch(element.reply_id);
   }
-  if (reply.is_claim()) {
+}
+
+void RequestDispatcher::finish_batch(ReplyId id) {
+  if (const ReplyQueue::Reply& reply = replies_.get_reply(id); reply.is_claim()) {
     context_.statistics.claim_latency.record_duration(context_.loop.get_now() - reply.arrival_time,
                                                       reply.element_count);
   }
@@ -213,17 +228,10 @@ void RequestDispatcher::expire_request(ReplyId id) {
     return;
   }
   has_expired_request_ = true;
-  std::bitset<kMaxBatchSize> is_complete;
-  for (const KeyResult& result : reply->get_results()) {
-    visit_bits(result.elements,
-               [&](unsigned index) { is_complete.set(result.first_index + index); });
-  }
   const RequestToken first_token = create_token(*reply);
   const std::size_t element_count = reply->element_count;
   for (std::size_t index = 0; index < element_count; ++index) {
-    if (!is_complete[index]) {
-      complete_operation(first_token + index, {Status::kUnavailable});
-    }
+    complete_operation(first_token + index, {Status::kUnavailable});
   }
 }
 

@@ -26,7 +26,13 @@ class RequestDispatcher {
 
   // For a request that needs no ClientPort.
   void add_complete_reply(Bytes reply);
+  // A single request may wait for flush_requests, which must follow in the same callback.
   void submit_batch(const KeyBatch& batch, const BatchEncoding& encoding);
+  void flush_requests() {
+    if (!context_.merger.is_empty()) {
+      context_.merger.flush(*context_.port);
+    }
+  }
   // Returns true if `batch` is a single claim and now has the same kOverloaded as the previous
   // request, without a lock, a route or a queued reply of its own. Retries can outnumber the grants
   // many times, and at full cost their refusals would take the CPU time that ends the overload.
@@ -43,11 +49,12 @@ class RequestDispatcher {
   // or has expired here, so this rarely needs the cache miss of reading it.
   [[nodiscard]] bool is_claim_awaited(RequestToken token) const {
     const ElementId id = get_element_id(token);
-    return has_expired_request_ ? replies_.find_pending_reply(id).has_value()
+    return has_expired_request_ ? replies_.find_pending_element(id) != nullptr
                                 : replies_.contains_element(id);
   }
-  // Returns false if the batch is no longer pending. A confirmation's status is kGranted.
-  bool complete_elements(RequestToken token, ElementMask elements, const ClaimResult& result);
+  // The Nth of `elements` gets results[N]. Returns the elements that were pending.
+  ElementMask complete_elements(RequestToken token, ElementMask elements,
+                                std::span<const ClaimResult> results);
   // Has no effect if the request is no longer pending.
   void complete_operation(RequestToken token, const OperationResult& result);
 
@@ -74,12 +81,12 @@ class RequestDispatcher {
   using DeferredRequest = std::variant<Bytes, std::unique_ptr<Operation>>;
 
   void defer_request(ReplyId id, DeferredRequest request);
-  // Precondition: `id` is a batch, and the elements of `result` are pending.
-  void add_result(ReplyId id, const KeyResult& result);
-  [[nodiscard]] static std::uint16_t get_element_index(const ReplyQueue::Reply& reply,
-                                                       ElementId id) {
-    return static_cast<std::uint16_t>(id - reply.first_element_id);
-  }
+  // `batch` is that of `reply`.
+  void start_batch(const ReplyQueue::Reply& reply, const KeyBatch& batch);
+  void start_operation(const ReplyQueue::Reply& reply, Operation operation);
+  // Precondition: `element` is pending, and belongs to a batch.
+  void set_result(ReplyQueue::Element& element, const KeyResult& result);
+  void finish_batch(ReplyId id);
   void add_deadline(RingQueue<Deadline>& deadlines, ReplyId id, Duration timeout);
   void check_deadlines();
   void expire_request(ReplyId id);

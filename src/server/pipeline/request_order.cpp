@@ -1,6 +1,5 @@
 #include "server/pipeline/request_order.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace tallytree {
@@ -21,15 +20,15 @@ bool RequestOrder::admit_batch(ReplyId id, const KeyBatch& batch) {
   std::string_view sale = batch.elements.front().sale;
   LockId sale_lock = hash_sale_lock(sale);
   reply.sale_lock = sale_lock;
-  std::ranges::transform(batch.elements, reply.get_key_locks().begin(),
-                         [&](const BatchElement& element) {
-                           if (element.sale != sale) {
-                             sale = element.sale;
-                             sale_lock = hash_sale_lock(sale);
-                             reply.sale_lock.reset();
-                           }
-                           return hash_key_lock(sale_lock, element.key);
-                         });
+  ElementId element_id = reply.first_element_id;
+  for (const BatchElement& element : batch.elements) {
+    if (element.sale.data() != sale.data() || element.sale.size() != sale.size()) {
+      sale = element.sale;
+      sale_lock = hash_sale_lock(sale);
+      reply.sale_lock = reply.sale_lock == sale_lock ? reply.sale_lock : std::nullopt;
+    }
+    replies_.get_element(element_id++).key_lock = hash_key_lock(sale_lock, element.key);
+  }
   has_delayed_batch_ = has_delayed_batch_ || !barrier_ids_.empty();
   if (batch.action == KeyAction::kClaim && !barrier_ids_.empty()) {
     barrier_ids_.append(id);
@@ -48,7 +47,8 @@ bool RequestOrder::admit_operation(ReplyId id, const Operation& operation) {
         }
         if constexpr (requires { request.key; }) {
           reply.key_mode = LockMode::kExclusive;
-          reply.key_lock = hash_key_lock(*reply.sale_lock, request.key);
+          replies_.get_element(reply.first_element_id).key_lock =
+              hash_key_lock(*reply.sale_lock, request.key);
         } else if constexpr (requires { request.actor; }) {
           reply.sale_mode = LockMode::kExclusive;
         }
@@ -80,7 +80,7 @@ void RequestOrder::lock_request(ReplyId id) {
 }
 
 template <class Visitor>
-void RequestOrder::visit_locks(ReplyQueue::Reply& reply, const Visitor& visit) {
+void RequestOrder::visit_locks(const ReplyQueue::Reply& reply, const Visitor& visit) {
   if (reply.sale_lock) {
     visit(*reply.sale_lock, reply.sale_mode);
   } else if (reply.is_batch()) {
@@ -90,8 +90,8 @@ void RequestOrder::visit_locks(ReplyQueue::Reply& reply, const Visitor& visit) {
     visit(kEverySaleLock, LockMode::kRead);
   }
   if (const auto mode = reply.key_mode) {
-    for (const LockId lock : reply.get_key_locks()) {
-      visit(lock, *mode);
+    for (ElementId index = 0; index < reply.element_count; ++index) {
+      visit(replies_.get_element(reply.first_element_id + index).key_lock, *mode);
     }
   }
 }

@@ -48,7 +48,7 @@ class RequestOrder {
   [[nodiscard]] std::size_t* find_mode_count(const ReplyQueue::Reply& reply);
   // Calls visit(lock, mode) for each lock of `reply`.
   template <class Visitor>
-  static void visit_locks(ReplyQueue::Reply& reply, const Visitor& visit);
+  void visit_locks(const ReplyQueue::Reply& reply, const Visitor& visit);
   void acquire_locks(ReplyId id);
   void remove_blocker(ReplyId id);
 

@@ -19,6 +19,14 @@ Bytes encode_many_sales_batch(std::string_view action, std::string_view body) {
   return encode_request(fmt::format("POST /v1/batch/{}", action), kClientToken, "", body);
 }
 
+ClaimResult create_grant(SeatCount seat, std::uint32_t hold_seconds = 0) {
+  return {.status = Status::kGranted,
+          .quantity = 2,
+          .seat = seat,
+          .delivery = {.delivery_id = seat},
+          .hold_seconds = hold_seconds};
+}
+
 Bytes format_keys(std::size_t count, std::size_t key_size) {
   return fmt::format(R"({{"keys":["{}"]}})",
                      fmt::join(std::vector(count, Bytes(key_size, 'k')), R"(",")"));
@@ -39,7 +47,7 @@ TEST_F(BatchTest, HttpReplyKeepsTheOrderOfKeysAndSharesOutcomes) {
                R"({"code":"granted","quantity":2,"granted_at":"2027-01-15T08:00:00.000123Z"},)"
                R"({"code":"sold_out"},{"code":"overloaded","retry_after_ms":50}]})"
                "\n"));
-  EXPECT_EQ(port.reports, (Reports{{13, true}, {11, true}}));
+  EXPECT_EQ(port.reports, (Reports{{11, true}, {13, true}}));
 }
 
 TEST_F(BatchTest, HttpBatchNamesASaleForEachKeyAndSharesOutcomesBetweenSales) {
@@ -104,16 +112,32 @@ TEST_F(BatchTest, ResultsOfSeveralElementsAreInterleavedInKeyOrder) {
       "SALE.CLAIM show z\nSALE.MCLAIMN show a 2 b 1 c 2 d 1 e 2\nSALE.CLAIM show y\n");
   wait_for_claims(7);
   grant_claim(6, 99);
-  server->service.complete_claims(port.claims[2].token, 0b101, {Status::kWaitlisted, 1, 7});
   server->service.complete_claims(
-      port.claims[1].token, 0b10101,
-      {Status::kGranted, 2, 11, 0, {.delivery_id = 5, .claim_count = 3}});
+      port.claims[2].token, 0b101,
+      std::array{ClaimResult{Status::kWaitlisted, 1, 7}, ClaimResult{Status::kWaitlisted, 1, 8}});
+  server->service.complete_claims(port.claims[1].token, 0b10101,
+                                  std::array{create_grant(11), create_grant(13), create_grant(15)});
   grant_claim(0, 1);
   EXPECT_EQ(client.receive_until(":99\r\n"),
             ":1\r\n*5\r\n*2\r\n:11\r\n:2\r\n$12\r\nWAITLISTED 7\r\n"
             "*2\r\n:13\r\n:2\r\n$12\r\nWAITLISTED 8\r\n"
             "*2\r\n:15\r\n:2\r\n:99\r\n");
-  EXPECT_EQ(port.reports, (Reports{{1, true}, {5, true}, {99, true}}));
+  EXPECT_EQ(port.reports, (Reports{{1, true}, {11, true}, {13, true}, {15, true}, {99, true}}));
+}
+
+TEST_F(BatchTest, PipelinedSingleRequestsShareABatchAndKeepTheirOwnReplies) {
+  TestClient client = connect_resp();
+  client.send_bytes(
+      "SALE.CLAIM x a\nSALE.CLAIM y b\nSALE.CLAIM z c\nSALE.LOOKUP x d\n"
+      "SALE.CLAIM x e\nPING\nSALE.CLAIM x f\n");
+  wait_for_claims(5);
+  EXPECT_THAT(port.batch_sizes, testing::ElementsAre(3, 1, 1, 1));
+  EXPECT_EQ(port.claims[0].key + port.claims[1].sale + port.claims[2].key, "ayc");
+  server->service.complete_claims(port.claims[0].token, 0b101,
+                                  std::array{create_grant(11), create_grant(13)});
+  EXPECT_EQ(client.receive_until("\n"), ":11\r\n");
+  grant_claim(1, 5);
+  EXPECT_EQ(client.receive_until(":13\r\n"), ":5\r\n:13\r\n");
 }
 
 TEST_F(BatchTest, ConfirmationsOfConsecutiveSeatsShareAnOutcome) {
@@ -122,9 +146,8 @@ TEST_F(BatchTest, ConfirmationsOfConsecutiveSeatsShareAnOutcome) {
       "confirm",
       R"({"keys":["a","b"],"expires_at":["1970-01-01T00:01:00Z","1970-01-01T00:01:00Z"]})"));
   wait_for_operations(2);
-  server->service.complete_confirmations(
-      port.operations[0].token, 0b11,
-      {.status = Status::kOk, .quantity = 2, .seat = 11, .hold_seconds = 60});
+  server->service.complete_confirmations(port.operations[0].token, 0b11,
+                                         std::array{create_grant(11, 60), create_grant(13, 60)});
   EXPECT_THAT(client.receive_until("}\n"),
               EndsWith(R"("results":[[0,11],[0,13]],"outcomes":[{"code":"ok","number":"seat",)"
                        R"("quantity":2,"granted_at":"1970-01-01T00:00:00.000000Z",)"

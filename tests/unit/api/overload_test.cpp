@@ -18,7 +18,7 @@ class OverloadTest : public ApiTest {
   void start_overload(TestClient& client, ByteView requests) {
     client.send_bytes(requests);
     wait_for_claims(2);
-    server->service.complete_claims(port.claims[1].token, 1, {.status = Status::kOverloaded});
+    server->service.complete_claim(port.claims[1].token, {.status = Status::kOverloaded});
   }
   TestClient start_resp_overload() {
     TestClient client = connect_resp();

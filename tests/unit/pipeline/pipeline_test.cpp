@@ -16,7 +16,10 @@ ReplyId add_claim(ReplyQueue& queue, std::string_view sale) {
   return queue.add_batch({KeyAction::kClaim, {&element, 1}}, kEncoding, {});
 }
 
-void complete_claim(ReplyQueue& queue, ReplyId id) { queue.add_result(queue.get_reply(id), {}, 1); }
+void complete_claim(ReplyQueue& queue, ReplyId id) {
+  ReplyQueue::Reply& reply = queue.get_reply(id);
+  queue.set_result(reply, queue.get_element(reply.first_element_id), {});
+}
 
 Bytes encode_operation(const OperationResult&) { return "[operation]"; }
 

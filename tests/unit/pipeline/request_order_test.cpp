@@ -39,8 +39,9 @@ class RequestOrderTest : public testing::Test {
   }
   void complete_request(ReplyId id) {
     ReplyQueue::Reply& reply = replies.get_reply(id);
-    replies.add_result(reply, {.elements = create_mask(0, reply.element_count)},
-                       reply.element_count);
+    for (ElementId index = 0; index < reply.element_count; ++index) {
+      replies.set_result(reply, replies.get_element(reply.first_element_id + index), {});
+    }
     order.finish_request(id);
   }
 

@@ -21,7 +21,8 @@ class RequestLaneTest : public testing::Test, public AnswerHandler {
     }
   }
   void handle_answer_run(const Origin& origin, std::uint32_t count, const Answer& answer) override {
-    run_answers.emplace_back(origin.sequence, count, answer.grant ? answer.grant->first_seat : 0);
+    run_answers.emplace_back(origin.sequence, count,
+                             answer.has_grants() ? answer.get_grant(0).first_seat : 0);
   }
   [[nodiscard]] bool is_abandoned(const Origin& origin) const override {
     return origin.sequence == abandoned_origin;
@@ -105,6 +106,21 @@ TEST_F(RequestLaneTest, MatchesSingleAnswersInAnyOrderToRunsOfAnySize) {
     EXPECT_THAT(std::exchange(run_answers, {}), ElementsAre(FieldsAre(sequence, 1, 9)));
   }
   EXPECT_EQ(lane.get_pending_count(), 0);
+}
+
+TEST_F(RequestLaneTest, SplitsAListOfGrantsAmongRunsRequestsAndUnmatchedGrants) {
+  submit_run(100, 3);
+  submit_claims(200, 1);
+  submit_run(300, 2);
+  send_frame(0);
+  Bytes grants;
+  for (const SeatCount seat : {70, 20, 50, 10, 90, 30}) {
+    append_encoded(grants, Grant{.first_seat = SeatNumber(seat), .quantity = 1});
+  }
+  lane.complete_run({2, 1, 6, {.status = Status::kGranted, .grants = grants}}, 0);
+  EXPECT_THAT(run_answers, ElementsAre(FieldsAre(101, 2, 70), FieldsAre(300, 2, 10)));
+  EXPECT_THAT(seats, ElementsAre(Pair(200, 50)));
+  EXPECT_THAT(unmatched_seats, ElementsAre(30));
 }
 
 TEST_F(RequestLaneTest, MergesRequestsIntoOneRunAndSplitsTheBlock) {
