@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/shard/state/ledger_snapshot.h"
+#include "protocol/storage/shard_snapshot.h"
 
 namespace tallytree::experiments {
 namespace {
@@ -31,10 +31,8 @@ class OwnerState::Loader final : public raft::SnapshotLoader {
  public:
   explicit Loader(OwnerState& state)
       : state_(state),
-        ledger_loader_(create_ledger_loader(
-            [&state](LedgerMap ledgers, RootTick /*root_tick*/, SeenDirectory /*directory*/) {
-              state.ledgers_ = std::move(ledgers);
-            })) {}
+        ledger_loader_(
+            create_shard_loader([&state](ShardData data) { state.data_ = std::move(data); })) {}
 
   void add_piece(ByteView piece) override {
     if (sales_) {
@@ -92,14 +90,14 @@ std::vector<SharedBytes> OwnerState::create_snapshot() const {
   for (const auto& [version, record] : directory_.get_records()) {
     sales.push_back({*record, granted_counts_.at(record->id)});
   }
-  std::vector<SharedBytes> pieces = create_ledger_snapshot(ledgers_, {}, {});
+  std::vector<SharedBytes> pieces = create_shard_snapshot(data_);
   pieces.insert(pieces.begin(), share_bytes(encode(sales)));
   return pieces;
 }
 
 std::uint64_t OwnerState::estimate_snapshot_size() const {
   std::uint64_t size = 0;
-  for (const auto& [sale_id, ledger] : ledgers_) {
+  for (const auto& [sale_id, ledger] : data_.ledgers) {
     size += sizeof(SaleSummary) + estimate_ledger_size(*ledger);
   }
   return size;
@@ -115,7 +113,7 @@ void OwnerState::apply_operation(const ClaimRequest& claim) {
     report_answer(find_answer(claim));
     return;
   }
-  Ledger& ledger = *ledgers_.at(claim.sale_id);
+  Ledger& ledger = *data_.ledgers.at(claim.sale_id);
   const auto [key, is_new] =
       ledger.keys.insert_key(hash_claim_key(ledger.hash_key, claim.key), claim.key, claim.quantity);
   if (is_new) {
@@ -142,7 +140,8 @@ void OwnerState::apply_operation(const CountedClaims& claims) {
 }
 
 void OwnerState::apply_operation(const WrittenReceipt& receipt) {
-  ledgers_.at(receipt.sale_id)->deliveries.set_state(receipt.range, DeliveryState::kAcknowledged);
+  data_.ledgers.at(receipt.sale_id)
+      ->deliveries.set_state(receipt.range, DeliveryState::kAcknowledged);
   report_answer({Status::kOk});
 }
 
@@ -152,7 +151,7 @@ void OwnerState::apply_operation(const CreateCommand& command) {
     status = existing->settings == command.settings ? Status::kOk : Status::kSaleExists;
   } else {
     const SaleId sale_id(directory_.get_version() + 1);
-    ledgers_[sale_id] = std::make_unique<Ledger>(command.hash_key);
+    data_.ledgers[sale_id] = std::make_unique<Ledger>(command.hash_key);
     granted_counts_[sale_id] = 0;
     store_record({.id = sale_id,
                   .name = command.name,

@@ -4,7 +4,7 @@
 
 #include "protocol/raft/state_machine.h"
 #include "protocol/root/state/root_commands.h"
-#include "protocol/shard/state/ledger.h"
+#include "protocol/storage/shard_snapshot.h"
 #include "protocol/tree/sale_directory.h"
 
 namespace tallytree::experiments {
@@ -39,7 +39,9 @@ class OwnerState final : public raft::StateMachine {
 
   [[nodiscard]] const SaleDirectory& get_directory() const { return directory_; }
   // Precondition of the next three: the directory has the sale.
-  [[nodiscard]] const Ledger& get_ledger(SaleId sale_id) const { return *ledgers_.at(sale_id); }
+  [[nodiscard]] const Ledger& get_ledger(SaleId sale_id) const {
+    return *data_.ledgers.at(sale_id);
+  }
   [[nodiscard]] SaleReading read_sale(SaleId sale_id) const;
   // Returns the key's grant, or kSoldOut if it has none.
   [[nodiscard]] Answer find_answer(const ClaimRequest& claim) const;
@@ -62,7 +64,7 @@ class OwnerState final : public raft::StateMachine {
   void report_answer(const Answer& answer);
 
   SaleDirectory directory_;
-  LedgerMap ledgers_;
+  ShardData data_;
   boost::unordered_flat_map<SaleId, SeatCount> granted_counts_;
   OwnerObserver* observer_ = nullptr;
   // Describe the entry that is being applied.

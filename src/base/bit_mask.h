@@ -26,4 +26,15 @@ void visit_bits(std::uint64_t mask, Visitor&& visit) {
   return ~std::uint64_t{0} >> (64 - count) << first;
 }
 
+// Calls visit(first, count) for each range of consecutive set bits.
+template <class Visitor>
+void visit_ranges(std::uint64_t mask, Visitor&& visit) {
+  while (mask != 0) {
+    const unsigned first = std::countr_zero(mask);
+    const unsigned count = std::countr_one(mask >> first);
+    mask &= ~create_mask(first, count);
+    visit(first, count);
+  }
+}
+
 }  // namespace tallytree

@@ -140,6 +140,6 @@ def test_peer_with_wire_version_1_is_refused_with_the_cause(plan_cluster):
                              server_hostname=address[0]) as connection:
         connection.sendall(struct.pack("<I", len(hello)) + hello)
         # 0.1.0 reads the version in this reply, and logs the mismatch too.
-        assert struct.unpack_from("<I", receive_until_closed(connection), 4) == (5,)
-    wait_until(lambda: "wire version is 1, expected 5; every node must run the same release"
+        assert struct.unpack_from("<I", receive_until_closed(connection), 4) == (6,)
+    wait_until(lambda: "wire version is 1, expected 6; every node must run the same release"
                in log_path.read_text(), "the combiner logs the cause")

@@ -1,24 +1,15 @@
 #include "simulation/size_checker.h"
 
-#include "protocol/shard/state/hold_commands.h"
-#include "protocol/shard/state/shard_operations.h"
+#include "protocol/storage/shard_log.h"
 #include "protocol/wire/frames.h"
 #include "simulation/formatters.h"
 #include "simulation/violation.h"
 
 namespace tallytree::simulation {
-namespace {
-
-bool is_void_claim(const ShardOperation& operation) {
-  const auto* hold = std::get_if<HoldOperation>(&operation);
-  return hold != nullptr &&
-         std::holds_alternative<VoidClaim>(decode<TimedHoldCommand>(hold->command).command);
-}
-
-}  // namespace
 
 void check_entry_size(Context& context, ByteView entry) {
   const std::size_t max_size = context.scenario.size_limits.entry_size;
+  entry.remove_prefix(std::min(entry.size(), sizeof(kShardEntryMarker)));
   if (entry.size() < max_size) {
     return;
   }
@@ -27,13 +18,13 @@ void check_entry_size(Context& context, ByteView entry) {
   for (Decoder decoder(entry); !decoder.is_empty();) {
     const std::size_t offset = entry.size() - decoder.get_remainder().size();
     const auto operation = decoder.read<ShardOperation>();
-    if (!std::holds_alternative<RootTick>(operation)) {
+    if (!std::holds_alternative<SeenTick>(operation)) {
       require(offset < max_size || needs_continuation,
               "an operation starts at byte {} of a log entry, whose limit is {}", offset, max_size);
-      needs_continuation = is_void_claim(operation);
+      needs_continuation = std::holds_alternative<ReturnVoidedSeats>(operation);
     }
   }
-  require(!needs_continuation, "a log entry ends between a VoidClaim and its TimedVoid");
+  require(!needs_continuation, "a log entry ends between a ReturnVoidedSeats and its AdminVoid");
 }
 
 }  // namespace tallytree::simulation

@@ -66,10 +66,9 @@ NodeStatus ShardNode::get_status() const {
   status.claims_received = claims_received_;
   status.filter_memory_size = leader_ ? leader_->get_filter_memory_size() : 0;
   status.sale_count = state_.get_ledgers().size();
-  for (const auto& [sale_id, ledger] : state_.get_ledgers()) {
-    status.stored_key_count += ledger->keys.get_key_count();
-    status.gap_count += ledger->deliveries.get_gap_count();
-  }
+  const LedgerMemory& memory = state_.measure_memory();
+  status.stored_key_count = memory.key_count;
+  status.gap_count = memory.gap_count;
   return status;
 }
 
@@ -138,10 +137,7 @@ void ShardNode::measure_memory(TimePoint now) {
     return;
   }
   next_measurement_time_ = now + kMeasurementInterval;
-  LedgerMemory memory;
-  for (const auto& [sale_id, ledger] : state_.get_ledgers()) {
-    memory.add_ledger(*ledger);
-  }
+  const LedgerMemory& memory = state_.measure_memory();
   const std::uint64_t headroom = report_memory({memory.stored_size, memory.reserved_size});
   if (leader_) {
     leader_->record_memory(memory, std::min(headroom, get_follower_headroom(get_replica(), now) /

@@ -23,17 +23,6 @@ unsigned count_bits_below(std::uint64_t mask, unsigned index) {
   return std::popcount(mask & ((std::uint64_t{1} << index) - 1));
 }
 
-// Calls visit(first, count) for each range of consecutive set bits.
-template <class Visitor>
-void visit_ranges(std::uint64_t mask, Visitor&& visit) {
-  while (mask != 0) {
-    const unsigned first = std::countr_zero(mask);
-    const unsigned count = std::countr_one(mask >> first);
-    mask &= ~create_mask(first, count);
-    visit(first, count);
-  }
-}
-
 std::uint16_t get_remaining_ms(TimePoint deadline, TimePoint now) {
   return static_cast<std::uint16_t>(
       std::chrono::ceil<std::chrono::milliseconds>(deadline - now).count());

@@ -32,7 +32,7 @@ struct IndexRange {
   [[nodiscard]] LedgerIndex get_end() const { return first_index + count; }
 };
 
-// The gateway wrote these seats to clients. Answered once committed.
+// The gateway wrote these seats to clients.
 struct WrittenReceipt {
   SaleId sale_id = 0;
   IndexRange range;
@@ -192,10 +192,10 @@ struct EditRequest {
   ByteView actor;
 };
 
-using Request = std::variant<ClaimRequest, WrittenReceipt, UndeliveredReceipt, LookupRequest,
-                             VoidRequest, PageRequest, PrepareDeletion, ReadRequest, SyncRequest,
-                             CreateRequest, ControlRequest, ReceiptBatch, FilterRequest,
-                             EditRequest, HoldRequest, ClientVoidRequest>;
+using Request =
+    std::variant<ClaimRequest, UndeliveredReceipt, LookupRequest, VoidRequest, PageRequest,
+                 PrepareDeletion, ReadRequest, SyncRequest, CreateRequest, ControlRequest,
+                 ReceiptBatch, FilterRequest, EditRequest, HoldRequest, ClientVoidRequest>;
 
 inline constexpr std::size_t kMaxRequestSize = 4096;
 

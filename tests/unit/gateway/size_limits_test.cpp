@@ -54,7 +54,7 @@ class SizeLimitsTest : public testing::Test {
 TEST_F(SizeLimitsTest, LogsTheReceiptsOfManySeatsInSmallEntries) {
   constexpr int kBatchCount = 80;
   constexpr SeatCount kGrantedCount = kBatchCount * kMaxBatchSize * kMaxQuantity;
-  static_assert(kGrantedCount > ReceiptMerger::kMaxUnappliedSeatCount);
+  static_assert(kGrantedCount > ReceiptLog::kMaxUnappliedSeatCount);
   cluster.run_operation(CreateSale{"sale", {.capacity = kMaxCapacity, .max_quantity = 1000}});
   for (int index = 0; index < kBatchCount; ++index) {
     cluster.run_batch(KeyAction::kClaim, "sale", index * int{kMaxBatchSize}, kMaxBatchSize);

@@ -22,7 +22,7 @@ class ChangeReporterTest : public testing::Test, public CpuEnvironment, public D
     children.handle_connect(kChildId);
     children.handle_frame(kChildId, encode(UpHeader{.frame_number = 1, .is_active = true}), {});
     apply({1, 1}, CreateLedger{kSaleId});
-    apply({1, 2}, VoidRequest{kSaleId, "untracked"});
+    apply({1, 2}, AdminVoid{kSaleId, "untracked"});
     apply({1, 3}, TrackChanges{kSaleId});
   }
 
@@ -36,10 +36,10 @@ class ChangeReporterTest : public testing::Test, public CpuEnvironment, public D
   }
 
   void apply(const EntryId& entry, const ShardOperation& operation) {
-    state.apply_entry({entry.index, entry.term, share_bytes(encode(operation))});
+    state.apply_entry({entry.index, entry.term, share_bytes(encode_shard_entry(operation))});
   }
   void void_key(const EntryId& entry) {
-    apply(entry, VoidRequest{kSaleId, std::to_string(entry.index.get_value())});
+    apply(entry, AdminVoid{kSaleId, std::to_string(entry.index.get_value())});
     reporter.record_change(kSaleId);
   }
   void send_answer(Status status, ByteView body = {}) {

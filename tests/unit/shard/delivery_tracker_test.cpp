@@ -12,8 +12,7 @@ class DeliveryTrackerTest : public testing::Test {
 
   DeliveryTrackerTest() {
     ledger.keys.insert_key(0, "key", 1);
-    ledger.add_block({kSeat, 1});
-    ledger.logged_block_length = kSeat.get_end();
+    EXPECT_TRUE(ledger.add_block({kSeat, 1}));
     tracker.record_allocated_length(now);
   }
 
@@ -23,6 +22,10 @@ class DeliveryTrackerTest : public testing::Test {
     return reply ? std::to_string(reply->gaps) + "/" + std::to_string(reply->unconfirmed)
                  : "waiting";
   }
+  void apply_receipt(IndexRange range) {
+    ledger.deliveries.set_state(range, DeliveryState::kAcknowledged);
+    tracker.handle_applied_receipt(range);
+  }
   void apply_gap() {
     ledger.deliveries.set_state(kSeat, DeliveryState::kGap);
     tracker.handle_applied_gap(kSeat);
@@ -31,17 +34,18 @@ class DeliveryTrackerTest : public testing::Test {
   TimePoint now{1h};
   Ledger ledger{{}};
   EntryBuilder entries;
-  DeliveryTracker tracker{1, ledger, entries, 1, now};
+  ReceiptLog receipts{entries};
+  DeliveryTracker tracker{1, ledger, entries, receipts, 1, now};
 };
 
 TEST_F(DeliveryTrackerTest, RecoveredTermHasOtherDeliveryIds) {
-  const DeliveryTracker recovered{1, ledger, entries, raft::Term((1ULL << 32U) + 1), now};
+  const DeliveryTracker recovered{1, ledger, entries, receipts, raft::Term((1ULL << 32U) + 1), now};
   EXPECT_NE(recovered.get_original_delivery_id(), tracker.get_original_delivery_id());
 }
 
 TEST_F(DeliveryTrackerTest, WaitsForTheReceipt) {
   EXPECT_EQ(settle(tracker), "waiting");
-  tracker.record_written(kSeat);
+  apply_receipt(kSeat);
   EXPECT_EQ(settle(tracker), "0/0");
 }
 
@@ -58,13 +62,19 @@ TEST_F(DeliveryTrackerTest, CountsOnlyTimedOutSeatsAsUnconfirmedWithoutWaiting) 
   EXPECT_EQ(tracker.count_prefix(1, now - kDeliveryTimeout + kMaxReadWait).recent_in_read_wait, 0);
 }
 
-TEST_F(DeliveryTrackerTest, AsksForReceiptsUntilOneIsCommitted) {
-  tracker.record_written(kSeat);
+TEST_F(DeliveryTrackerTest, AsksForReceiptsUntilOneIsApplied) {
+  ASSERT_TRUE(receipts.append_receipts({}, encode(WrittenReceipt{1, kSeat}), now));
   EXPECT_NE(tracker.begin_redelivery(kSeat, now).value_or(kNoReceiptNeeded), kNoReceiptNeeded);
-  DeliveryMap::visit_masks(kSeat, [this](std::size_t word_index, std::uint64_t mask) {
-    ledger.deliveries.commit_acknowledgements(word_index, mask);
-  });
+  apply_receipt(kSeat);
   EXPECT_EQ(tracker.begin_redelivery(kSeat, now), kNoReceiptNeeded);
+}
+
+TEST_F(DeliveryTrackerTest, SlowCommitOfAReceiptMakesNoSeatUnconfirmed) {
+  ASSERT_TRUE(receipts.append_receipts({}, encode(WrittenReceipt{1, kSeat}), now));
+
+  now += 2 * kDeliveryTimeout;
+  EXPECT_EQ(settle(tracker), "waiting");
+  EXPECT_EQ(tracker.count_prefix(1, now).unconfirmed, 0);
 }
 
 TEST_F(DeliveryTrackerTest, NeverMakesAGapOfACountedSeat) {
@@ -134,7 +144,7 @@ TEST_F(DeliveryTrackerTest, DividesMergedGapsAndRevocationsByKey) {
   constexpr IndexRange kNextSeats = {1, 3};
   constexpr IndexRange kAllSeats = {0, 4};
   ledger.keys.insert_key(0, "next", 3);
-  ledger.add_block({kNextSeats, 2});
+  ASSERT_TRUE(ledger.add_block({kNextSeats, 2}));
   tracker.record_allocated_length(now);
   tracker.record_undelivered(kSeat, tracker.get_original_delivery_id());
   tracker.record_undelivered(kNextSeats, tracker.get_original_delivery_id());
@@ -147,7 +157,7 @@ TEST_F(DeliveryTrackerTest, DividesMergedGapsAndRevocationsByKey) {
   ledger.deliveries.set_state(kAllSeats, DeliveryState::kUnconfirmed);
   EXPECT_EQ(tracker.handle_applied_revocation(0, now).count, 1);
   EXPECT_EQ(tracker.handle_applied_revocation(1, now).count, 3);
-  tracker.record_written(kAllSeats);
+  apply_receipt(kAllSeats);
   const auto reply = tracker.settle_prefix(4, 0, now).value_or(PrefixCounts());
   EXPECT_EQ(std::tuple(reply.granted, reply.gaps, reply.unconfirmed), std::tuple(4U, 0U, 0U));
 }
@@ -156,14 +166,16 @@ class InheritedKeyTest : public DeliveryTrackerTest {
  protected:
   // Returns the tracker of a next term, which logs the block of kSeat.
   DeliveryTracker start_next_term(bool tracks_changes) {
-    ledger.changes.is_enabled = tracks_changes;
-    ledger.logged_block_length = 0;
-    DeliveryTracker successor(1, ledger, entries, 2, now);
-    ledger.logged_block_length = kSeat.get_end();
+    inherited_ledger.changes.is_enabled = tracks_changes;
+    inherited_ledger.keys.insert_key(0, "key", 1);
+    DeliveryTracker successor(1, inherited_ledger, entries, receipts, 2, now);
+    EXPECT_TRUE(inherited_ledger.add_block({kSeat, 1}));
     successor.record_allocated_length(now);
     now += kDeliveryTimeout / 2;
     return successor;
   }
+
+  Ledger inherited_ledger{{}};
 };
 
 TEST_F(InheritedKeyTest, BecomesAGapOnceItsResentClaimIsUndelivered) {
@@ -184,7 +196,7 @@ TEST_F(InheritedKeyTest, StaysUnconfirmedAfterAnUpgrade) {
 }
 
 TEST_F(InheritedKeyTest, StaysUnconfirmedInTheSecondTermAfterAnUpgrade) {
-  ledger.changes.initial_length = kSeat.get_end();
+  inherited_ledger.changes.initial_length = kSeat.get_end();
   DeliveryTracker successor = start_next_term(true);
   successor.abandon_inherited_keys(kSeat);
   now += kDeliveryTimeout;
@@ -192,7 +204,7 @@ TEST_F(InheritedKeyTest, StaysUnconfirmedInTheSecondTermAfterAnUpgrade) {
 }
 
 TEST_F(DeliveryTrackerTest, DeclaresNoGapForASeatOfAnEarlierTerm) {
-  DeliveryTracker successor(1, ledger, entries, 2, now);
+  DeliveryTracker successor(1, ledger, entries, receipts, 2, now);
   successor.record_undelivered(kSeat, successor.get_original_delivery_id());
   successor.record_undelivered(kSeat, successor.begin_redelivery(kSeat, now).value_or(0));
   now += kDeliveryTimeout;

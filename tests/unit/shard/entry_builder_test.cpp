@@ -12,11 +12,6 @@ using testing::ElementsAre;
 
 constexpr SaleId kSaleId = 7;
 
-template <class... Operations>
-Bytes encode_entry(const Operations&... operations) {
-  return encode(ShardOperation(operations)...);
-}
-
 class EntryBuilderTest : public testing::Test {
  protected:
   EntryBuilderTest() {
@@ -69,7 +64,8 @@ TEST_F(EntryBuilderTest, ExtendsNoRangeOfAClosedEntry) {
     entries.append_range(gap);
   }
   EXPECT_THAT(propose_entries(entries),
-              ElementsAre(encode_entry(first), encode_entry(second), encode_entry(third)));
+              ElementsAre(encode_shard_entry(first), encode_shard_entry(second),
+                          encode_shard_entry(third)));
 }
 
 TEST_F(EntryBuilderTest, LogsTheRootTickWithTheFirstUrgentEntry) {
@@ -80,18 +76,18 @@ TEST_F(EntryBuilderTest, LogsTheRootTickWithTheFirstUrgentEntry) {
   entries.append_claim(first, 0);
   entries.append_claim(second, 0);
   EXPECT_THAT(propose_entries(entries),
-              ElementsAre(encode_entry(first, RootTick{5}), encode_entry(second)));
+              ElementsAre(encode_shard_entry(first, SeenTick{5}), encode_shard_entry(second)));
 }
 
 TEST_F(EntryBuilderTest, KeepsAContinuationInItsEntry) {
-  const HoldOperation hold{kSaleId, "command"};
-  const TimedVoid voiding{kSaleId, "key"};
+  const ReturnVoidedSeats hold{kSaleId, "key"};
+  const AdminVoid voiding{kSaleId, "key"};
   EntryBuilder entries(1);
   entries.append_urgent(hold);
   entries.append_continuation(voiding);
   entries.append_urgent(hold);
   EXPECT_THAT(propose_entries(entries),
-              ElementsAre(encode_entry(hold, voiding), encode_entry(hold)));
+              ElementsAre(encode_shard_entry(hold, voiding), encode_shard_entry(hold)));
 }
 
 }  // namespace

@@ -45,10 +45,12 @@ class FilterServerTest : public testing::Test, public DownlinkHandler, public Cp
     }
   }
   void apply_operation(const ShardOperation& operation) {
-    state.apply_entry({1, 1, share_bytes(encode(operation))});
+    state.apply_entry({1, 1, share_bytes(encode_shard_entry(operation))});
   }
-  void set_logged_block_length(LedgerIndex length) {
-    state.create_ledger(kSaleId, kHashKey).logged_block_length = length;
+  void allocate_seats(LedgerIndex length) {
+    const LedgerIndex index = state.find_ledger(kSaleId)->get_allocated_length();
+    apply_operation(
+        AddBlock{kSaleId, {{index, length - index}, SeatNumber(index.get_value() + 1)}});
   }
   void request_chunk() {
     filters.handle_request(*sales.find_sale(kSaleId),
@@ -80,7 +82,7 @@ class FilterServerTest : public testing::Test, public DownlinkHandler, public Cp
 };
 
 TEST_F(FilterServerTest, ServesAFilterOfTheWinners) {
-  set_logged_block_length(kFinalLength);
+  allocate_seats(kFinalLength);
   request_chunk();
   const WinnerFilter filter(kFinalLength,
                             WinnerFilter::verify_chunk(request, take_answer()).value());
@@ -90,23 +92,23 @@ TEST_F(FilterServerTest, ServesAFilterOfTheWinners) {
 }
 
 TEST_F(FilterServerTest, RefusesUntilTheLastBlockIsLogged) {
-  set_logged_block_length(kFinalLength - 1);
+  allocate_seats(kFinalLength - 1);
   request_chunk();
   EXPECT_EQ(take_answer().status, Status::kUnavailable);
 }
 
 TEST_F(FilterServerTest, BuildOverlapsTheCommitOfTheLastBlock) {
   is_deferring_tasks = true;
-  set_logged_block_length(kFinalLength - 1);
+  allocate_seats(kFinalLength - 1);
   request_chunk();
   (void)filters.flush();
   run_deferred_tasks();
-  set_logged_block_length(kFinalLength);
+  allocate_seats(kFinalLength);
   EXPECT_TRUE(WinnerFilter::verify_chunk(request, take_answer()));
 }
 
 TEST_F(FilterServerTest, RefusesALengthThatIsNotFinal) {
-  set_logged_block_length(kFinalLength);
+  allocate_seats(kFinalLength);
   request.final_length = kFinalLength - 1;
   request_chunk();
   EXPECT_EQ(take_answer().status, Status::kUnavailable);
@@ -114,7 +116,7 @@ TEST_F(FilterServerTest, RefusesALengthThatIsNotFinal) {
 
 TEST_F(FilterServerTest, RefusesNoWinnerBeyondTheFinalLengthOfARestoredRoot) {
   apply_operation(LoggedClaim{kSaleId, 1, "c"});
-  apply_operation(SaleBlock{kSaleId, {{0, 3}, 1}});
+  apply_operation(AddBlock{kSaleId, {{0, 3}, 1}});
   SaleServer& sale = *sales.find_sale(kSaleId);
   sale.answer_known_key({.lane = get_request_lane(get_shard_group(0))},
                         sale.get_ledger().find_record("c").value());
@@ -123,20 +125,20 @@ TEST_F(FilterServerTest, RefusesNoWinnerBeyondTheFinalLengthOfARestoredRoot) {
 
 TEST_F(FilterServerTest, RefusesAFinalLengthBelowTheServedOne) {
   apply_operation(LoggedClaim{kSaleId, 1, "c"});
-  apply_operation(SaleBlock{kSaleId, {{0, 3}, 1}});
+  apply_operation(AddBlock{kSaleId, {{0, 3}, 1}});
   request_chunk();
   EXPECT_EQ(take_answer().status, Status::kUnavailable);
 }
 
 TEST_F(FilterServerTest, RefusesASuspectLedger) {
-  set_logged_block_length(kFinalLength);
+  allocate_seats(kFinalLength);
   sales.find_sale(kSaleId)->mark_suspect();
   request_chunk();
   EXPECT_EQ(take_answer().status, Status::kUnavailable);
 }
 
 TEST_F(FilterServerTest, RefusesALedgerThatBecomesSuspectBeforeTheBuild) {
-  set_logged_block_length(kFinalLength);
+  allocate_seats(kFinalLength);
   request_chunk();
   sales.find_sale(kSaleId)->mark_suspect();
   EXPECT_EQ(take_answer().status, Status::kUnavailable);
@@ -144,7 +146,7 @@ TEST_F(FilterServerTest, RefusesALedgerThatBecomesSuspectBeforeTheBuild) {
 
 TEST_F(FilterServerTest, AnswersOnceTheBackgroundTasksHaveRunAndDoesNotPollThem) {
   is_deferring_tasks = true;
-  set_logged_block_length(kFinalLength);
+  allocate_seats(kFinalLength);
   request_chunk();
   EXPECT_EQ(filters.flush(), context.now + kFilterRetentionPeriod);
   EXPECT_FALSE(filters.is_built(kSaleId));
@@ -154,7 +156,7 @@ TEST_F(FilterServerTest, AnswersOnceTheBackgroundTasksHaveRunAndDoesNotPollThem)
 
 TEST_F(FilterServerTest, RefusesALedgerThatBecomesSuspectDuringTheBackgroundTasks) {
   is_deferring_tasks = true;
-  set_logged_block_length(kFinalLength);
+  allocate_seats(kFinalLength);
   request_chunk();
   (void)filters.flush();
   sales.find_sale(kSaleId)->mark_suspect();

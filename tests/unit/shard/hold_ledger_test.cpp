@@ -15,29 +15,28 @@ class HoldLedgerTest : public testing::Test {
  public:
   HoldLedgerTest() {
     apply_operation(CreateLedger{kSaleId});
-    apply_command(EnableHolds{10});
+    apply_operation(EnableHolds{kSaleId, 10});
   }
 
   // Also replaces the state with its snapshot.
   void apply_operation(const ShardOperation& operation) {
-    state.apply_entry({1, 1, share_bytes(encode(operation))});
+    state.apply_entry({1, 1, share_bytes(encode_shard_entry(operation))});
     const auto loader = state.create_loader();
     for (const SharedBytes& piece : state.create_snapshot()) {
       loader->add_piece(piece.view);
     }
     loader->finish_loading();
   }
-  void apply_command(const HoldCommand& command) {
-    apply_operation(HoldOperation{kSaleId, encode(TimedHoldCommand{time, command})});
-  }
+
   void grant_numbers(ByteView key, Quantity quantity, SeatNumber first_number) {
     const LedgerIndex index = get_ledger().keys.get_length();
     apply_operation(LoggedClaim{kSaleId, quantity, key});
-    apply_operation(SaleBlock{kSaleId, {{index, quantity}, first_number, time}});
+    apply_operation(AddBlock{kSaleId, {{index, quantity}, first_number, time}});
   }
   void advance_timers(std::int64_t service_time_us, SeatCount offered_position = 0) {
     time += service_time_us;
-    apply_command(AdvanceTimers{service_time_us, 0, offered_position, 100, true});
+    apply_operation(
+        AdvanceTimers{kSaleId, service_time_us, 0, offered_position, 100, true, time, time});
   }
   [[nodiscard]] const Ledger& get_ledger() const { return *state.get_ledgers().at(kSaleId); }
   [[nodiscard]] ClaimState get_claim(ByteView key) const {
@@ -71,7 +70,7 @@ TEST_F(HoldLedgerTest, NeedsTheWallTimeWhateverTheServiceTime) {
 
 TEST_F(HoldLedgerTest, TimesAnOfferFromTheEventForItsLastPosition) {
   grant_numbers("pair", 2, kPositionBase + 4);
-  apply_command(AssignSeats{0, {{0, 4, 8}, {1, 5, 9}}});
+  apply_operation(AssignSeats{kSaleId, 0, {{0, 4, 8}, {1, 5, 9}}, time});
   advance_timers(kHoldUs, 4);
   advance_timers(kHoldUs, 5);
   advance_timers(kHoldUs - 1, 5);
@@ -82,14 +81,14 @@ TEST_F(HoldLedgerTest, TimesAnOfferFromTheEventForItsLastPosition) {
 
 TEST_F(HoldLedgerTest, OffersAnIncompleteEntryWhatItHasAndVacatesTheRest) {
   grant_numbers("trio", 3, kPositionBase + 4);
-  apply_command(AssignSeats{0, {{0, 4, 8}}});
+  apply_operation(AssignSeats{kSaleId, 0, {{0, 4, 8}}, time});
   advance_timers(0);
   advance_timers(kHoldUs - 1);
   EXPECT_EQ(get_claim("trio").status, kWaiting);
   advance_timers(1);
   EXPECT_THAT(get_claim("trio").seats, testing::ElementsAre(8));
   // This seat was in transit.
-  apply_command(AssignSeats{1, {{1, 5, 9}}});
+  apply_operation(AssignSeats{kSaleId, 1, {{1, 5, 9}}, time});
   std::vector<SeatNumber> numbers;
   for (const ReturnLog& log = get_ledger().holds->get_returns();
        numbers.size() < log.get_length();) {
@@ -101,10 +100,10 @@ TEST_F(HoldLedgerTest, OffersAnIncompleteEntryWhatItHasAndVacatesTheRest) {
 
 TEST_F(HoldLedgerTest, TimesAPartialOfferByTheOfferTime) {
   grant_numbers("pair", 2, kPositionBase + 4);
-  apply_command(AssignSeats{0, {{0, 4, 8}}});
+  apply_operation(AssignSeats{kSaleId, 0, {{0, 4, 8}}, time});
   advance_timers(0);
   const WallTime offer_time = time + 100 * kHoldUs;
-  apply_command(AdvanceTimersWithOfferTime{{kHoldUs, 0, 0, 100, true}, offer_time});
+  apply_operation(AdvanceTimers{kSaleId, kHoldUs, 0, 0, 100, true, time, offer_time});
   EXPECT_EQ(get_claim("pair").expires_at, offer_time + kHoldUs);
 }
 
@@ -112,10 +111,10 @@ TEST_F(HoldLedgerTest, ReportsTheTimersThatOneCommandCouldNotStart) {
   for (SeatNumber seat = 1; seat <= 3; ++seat, ++time) {
     grant_numbers(std::to_string(seat.get_value()), 1, seat);
   }
-  // A snapshot omits the backlog, so the entry bypasses apply_command.
+  // A snapshot omits the backlog, so the entry bypasses apply_operation.
   const auto start_two_timers = [this] {
-    const Bytes command = encode(TimedHoldCommand{time, AdvanceTimers{.max_count = 2}});
-    state.apply_entry({1, 1, share_bytes(encode(ShardOperation(HoldOperation{kSaleId, command})))});
+    state.apply_entry(
+        {1, 1, share_bytes(encode_shard_entry(AdvanceTimers{.sale_id = kSaleId, .max_count = 2}))});
   };
   start_two_timers();
   EXPECT_TRUE(get_ledger().holds->has_timer_backlog());
@@ -127,7 +126,7 @@ TEST_F(HoldLedgerTest, ExpiresALargeBlockInPartsOfWholeKeys) {
   for (int index = 0; index < 70; ++index) {
     apply_operation(LoggedClaim{kSaleId, 1000, std::to_string(index)});
   }
-  apply_operation(SaleBlock{kSaleId, {{0, 70'000}, 1, time}});
+  apply_operation(AddBlock{kSaleId, {{0, 70'000}, 1, time}});
   advance_timers(0);
   for (std::uint64_t count = 1000; count <= 70'000; count += 1000) {
     advance_timers(kHoldUs);
@@ -140,7 +139,7 @@ TEST_F(HoldLedgerTest, ExpiresALargeBlockInPartsOfWholeKeys) {
 TEST_F(HoldLedgerTest, ClientVoidsOnlyUnconfirmedKeysAndALimitedNumberOfUnknownOnes) {
   grant_numbers("paid", 1, 1);
   grant_numbers("held", 1, 2);
-  apply_command(ConfirmClaim{"paid", time + kHoldUs});
+  apply_operation(ConfirmKey{kSaleId, "paid", time + kHoldUs});
   for (const ByteView key : {"unknown", "excess", "paid", "held"}) {
     apply_operation(ClientVoid{kSaleId, key, time, 1});
   }
@@ -155,7 +154,7 @@ TEST_F(HoldLedgerTest, ReplaysAnExpiryOfFormat2ByWallTime) {
   grant_numbers("a", 1, 1);
   time += kHoldUs;
   grant_numbers("b", 1, 2);
-  apply_command(format2::ExpireClaims{});
+  apply_operation(ExpireByWallTime{kSaleId, time});
   EXPECT_EQ(get_claim("a").status, kExpired);
   EXPECT_EQ(get_claim("b").status, kHeld);
 }

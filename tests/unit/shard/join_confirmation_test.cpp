@@ -60,7 +60,7 @@ TEST_F(JoinConfirmationTest, JoinNamesTheKeysWhoseSeatsAnEarlierReleaseMayHaveSh
   for (const ShardOperation& operation :
        std::vector<ShardOperation>{CreateLedger{kSaleId}, LoggedClaim{kSaleId, 1, "old"},
                                    TrackChanges{kSaleId}, LoggedClaim{kSaleId, 1, "new"}}) {
-    state.apply_entry({1, 1, share_bytes(encode(operation))});
+    state.apply_entry({1, 1, share_bytes(encode_shard_entry(operation))});
   }
   ShardLeader leader({*this, *node.replica, state, children, root}, 0, 2, node.now);
   (void)leader.flush();

@@ -20,50 +20,47 @@ class LedgerMemoryTest : public testing::TestWithParam<Quantity> {
  public:
   LedgerMemoryTest() {
     apply_operation(CreateLedger{kSaleId});
-    apply_command(EnableHolds{1});
+    apply_operation(EnableHolds{kSaleId, 1});
     for (SeatCount key = 0; key < kKeyCount; ++key) {
       const SeatCount index = key * quantity;
       apply_operation(LoggedClaim{kSaleId, quantity, std::to_string(key)});
       const SeatNumber number =
           index < seat_count ? SeatNumber(index + 1) : kPositionBase + (index - seat_count + 1);
-      apply_operation(SaleBlock{kSaleId, {{LedgerIndex(index), quantity}, number, ++time}});
+      apply_operation(AddBlock{kSaleId, {{LedgerIndex(index), quantity}, number, ++time}});
     }
   }
 
   void apply_operation(const ShardOperation& operation) {
-    state.apply_entry({1, 1, share_bytes(encode(operation))});
+    state.apply_entry({1, 1, share_bytes(encode_shard_entry(operation))});
   }
-  void apply_command(const HoldCommand& command) {
-    apply_operation(HoldOperation{kSaleId, encode(TimedHoldCommand{++time, command})});
-  }
+
   void expire_holds() {
     for (SeatCount step = 0; step < kKeyCount; ++step, time += kHoldUs) {
-      apply_command(AdvanceTimers{kHoldUs, 0, seat_count, quantity, true});
+      ++time;
+      apply_operation(AdvanceTimers{kSaleId, kHoldUs, 0, seat_count, quantity, true, time, time});
     }
   }
   void offer_seats() {
     for (SeatCount offset = 0; offset < seat_count; ++offset) {
-      apply_command(AssignSeats{
+      apply_operation(AssignSeats{
+          kSaleId,
           offset,
-          {{LedgerIndex(seat_count + offset), offset + 1, SeatNumber(seat_count - offset)}}});
+          {{LedgerIndex(seat_count + offset), offset + 1, SeatNumber(seat_count - offset)}},
+          ++time});
     }
   }
   void void_keys() {
     for (SeatCount key = 0; key < kKeyCount; ++key) {
-      apply_operation(TimedVoid{kSaleId, std::to_string(key), "admin", ++time});
+      apply_operation(AdminVoid{kSaleId, std::to_string(key), "admin", ++time});
     }
   }
   void void_unknown_keys() {
     for (SeatCount key = 0; key < kKeyCount; ++key) {
-      apply_operation(TimedVoid{kSaleId, std::to_string(key) + std::string(250, 'x'), "", key});
+      apply_operation(AdminVoid{kSaleId, std::to_string(key) + std::string(250, 'x'), "", key});
     }
   }
   [[nodiscard]] const Ledger& get_ledger() const { return *state.get_ledgers().at(kSaleId); }
-  [[nodiscard]] LedgerMemory measure_memory() const {
-    LedgerMemory memory;
-    memory.add_ledger(get_ledger());
-    return memory;
-  }
+  [[nodiscard]] LedgerMemory measure_memory() const { return state.measure_memory(); }
 
   Quantity quantity = GetParam();
   SeatCount seat_count = kKeyCount / 2 * quantity;

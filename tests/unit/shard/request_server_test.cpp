@@ -59,13 +59,33 @@ class RequestServerTest : public testing::Test,
     }
     return std::exchange(answers, {});
   }
+  SaleRecord add_second_sale() {
+    return *directory.store_record({.id = kSaleId + 1,
+                                    .version = 2,
+                                    .name = "second",
+                                    .settings = {.capacity = 1000},
+                                    .shard_count = 1});
+  }
+
+  [[nodiscard]] Bytes join_snapshot() const {
+    Bytes snapshot;
+    for (const SharedBytes& piece : state.create_snapshot()) {
+      snapshot += piece.view;
+    }
+    return snapshot;
+  }
+
+  void send_claim(SequenceNumber sequence, SaleId sale_id, ByteView key) {
+    const Bytes request = encode(Request(ClaimRequest{sale_id, 1, key}));
+    server.handle_requests(kClaimOrigin.advance_by(sequence), std::array{ByteView(request)});
+  }
+
   void send_receipt(SequenceNumber sequence, IndexRange range) {
-    const Bytes request = encode(Request(WrittenReceipt{kSaleId, range}));
+    const Bytes request = encode(Request(ReceiptBatch{encode(WrittenReceipt{kSaleId, range})}));
     server.handle_requests(kReceiptOrigin.advance_by(sequence), std::array{ByteView(request)});
   }
   // Returns the entry that is due at `now`, or an empty one.
   Bytes propose_entry(TimePoint now) {
-    (void)context.receipts.flush(context.entries, now);
     (void)context.entries.flush(*node.replica, now);
     node.run_step();
     Bytes entry;
@@ -84,15 +104,17 @@ class RequestServerTest : public testing::Test,
   Downlink children{*this, *this};
   Uplink uplink{{.id = {Role::kShard, 0, 0}, .shard_count = 1}, *this, *this};
   ShardState state;
-  RootSession root{uplink, *this, state, 1, {}};
+  RootSession root{uplink, *this, state, 1};
   LeaderContext context{
       .term = 1, .combiners = children, .unlogged_claims = ReadQueue<UnloggedClaim>(*node.replica)};
   SaleDirectory directory{Role::kShard};
   SaleTable sales{context, directory, state};
   FilterServer filters{context, sales, *this};
   HoldServer holds{context, sales, state, root, *node.replica};
-  CommitHandler commits{context, sales, holds};
-  RequestServer server{{context, sales, directory, *node.replica, root, filters, holds}};
+  HoldRequestServer hold_requests{context, sales, *node.replica};
+  ClaimQueue claims{context, sales};
+  CommitHandler commits{context, sales, claims, holds, hold_requests};
+  RequestServer server{{context, sales, directory, *node.replica, root, filters, hold_requests}};
   TimePoint answer_time;
   std::vector<std::tuple<SequenceNumber, std::uint32_t, Status>> answers;
 };
@@ -115,74 +137,98 @@ TEST_F(RequestServerTest, RefusesOnlyTheInvalidRequestsOfADeferredRun) {
 }
 
 TEST_F(RequestServerTest, PostponedDuplicatesDoNotDelayTheLastSeat) {
-  const auto send_claim = [this](const std::string& key) {
-    const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, key}));
-    server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
-  };
   for (int index = 0; index < 999; ++index) {
-    send_claim(std::to_string(index));
+    send_claim(0, kSaleId, std::to_string(index));
   }
   // The first duplicate is logged in place of the last seat, and the later claims are postponed.
   for (int index = 0; index < 100; ++index) {
-    send_claim(std::to_string(index));
+    send_claim(0, kSaleId, std::to_string(index));
   }
-  send_claim("last");
+  send_claim(0, kSaleId, "last");
   apply_entry(propose_entry({}));
   server.release_postponed_claims(*sales.find_sale(kSaleId));
   apply_entry(propose_entry({}));
   EXPECT_EQ(state.get_ledgers().at(kSaleId)->keys.get_key_count(), 1000);
 }
 
-TEST_F(RequestServerTest, NextTermLogsTheReceiptsThatAnEarlierOneHasNotCommitted) {
-  apply_entry(encode(ShardOperation(LoggedClaim{kSaleId, 1, "a"})), 0);
-  context.entries.mark_due();
-  apply_entry(propose_entry({}));
-  send_receipt(0, {0, 1});
-  context.receipts = {};
-  SaleTable next_sales{context, directory, state};
-  ASSERT_NE(next_sales.find_sale(kSaleId), nullptr);
-  bool is_page_sent = false;
-  context.receipts.run_after_commit([&is_page_sent] { is_page_sent = true; });
-  EXPECT_FALSE(is_page_sent);
-  apply_entry(propose_entry({}));
-  EXPECT_TRUE(is_page_sent);
-  EXPECT_TRUE(state.get_ledgers().at(kSaleId)->deliveries.has_committed_acknowledgement(0));
-}
-
-TEST_F(RequestServerTest, LogsReceiptsAsMasksAndAnswersThemOnceApplied) {
+TEST_F(RequestServerTest, ReceiptsCountAndAreAnsweredOnceApplied) {
   for (int index = 0; index < 70; ++index) {
-    apply_entry(encode(ShardOperation(LoggedClaim{kSaleId, 1, std::to_string(index)})), 0);
+    send_claim(0, kSaleId, std::to_string(index));
   }
-  context.entries.mark_due();
   apply_entry(propose_entry({}));
   send_receipt(0, {62, 4});
   send_receipt(1, {0, 1});
-  send_receipt(2, {69, 1});
-  const DeliveryMap& deliveries = state.get_ledgers().at(kSaleId)->deliveries;
-  EXPECT_EQ(deliveries.count_prefix(LedgerIndex(kMaxCapacity)).acknowledged, 6);
   EXPECT_THAT(propose_entry({}), IsEmpty());
   const Bytes entry = propose_entry(TimePoint(kMaxEntryDeferral));
-  EXPECT_EQ(entry.size(), 2 * encode(ShardOperation(ReceiptMask())).size());
-  send_receipt(3, {1, 1});
+  send_receipt(2, {1, 1});
+  const DeliveryMap& deliveries = state.find_ledger(kSaleId)->deliveries;
+  EXPECT_EQ(deliveries.count_prefix(70).acknowledged, 0);
   EXPECT_THAT(take_answers(), IsEmpty());
 
   apply_entry(entry);
-  EXPECT_THAT(take_answers(), ElementsAre(FieldsAre(0, 3, Status::kOk)));
-  std::vector<SeatCount> committed_indexes;
-  for (SeatCount index = 0; index < 70; ++index) {
-    if (deliveries.has_committed_acknowledgement(LedgerIndex(index))) {
-      committed_indexes.push_back(index);
-    }
+  EXPECT_THAT(take_answers(), ElementsAre(FieldsAre(0, 2, Status::kOk)));
+  EXPECT_EQ(deliveries.count_prefix(70).acknowledged, 5);
+}
+
+TEST_F(RequestServerTest, LeaderChangesNoLedgerBeforeItsEntryIsApplied) {
+  send_claim(0, kSaleId, "a");
+  EXPECT_EQ(state.find_ledger(kSaleId), nullptr);
+  apply_entry(propose_entry({}));
+  const Bytes snapshot = join_snapshot();
+  ASSERT_TRUE(sales.find_sale(kSaleId)->handle_block({.range = {0, 1}, .first_seat = 1}));
+  send_receipt(0, {0, 1});
+  const Bytes entry = propose_entry({});
+  EXPECT_EQ(join_snapshot(), snapshot);
+  apply_entry(entry);
+  EXPECT_NE(join_snapshot(), snapshot);
+}
+
+TEST_F(RequestServerTest, RefusesAProposedBlockWithOtherSeats) {
+  send_claim(0, kSaleId, "a");
+  apply_entry(propose_entry({}));
+  SaleServer& sale = *sales.find_sale(kSaleId);
+  ASSERT_TRUE(sale.handle_block({.range = {0, 1}, .first_seat = 1}));
+  EXPECT_TRUE(sale.handle_block({.range = {0, 1}, .first_seat = 1}));
+  EXPECT_FALSE(sale.handle_block({.range = {0, 1}, .first_seat = 2}));
+}
+
+TEST_F(RequestServerTest, AnswersTheClaimsOfAllSalesInTheirOrder) {
+  add_second_sale();
+  send_claim(0, kSaleId, "a");
+  send_claim(1, kSaleId + 1, "b");
+  send_claim(2, kSaleId, "c");
+  apply_entry(propose_entry({}));
+  ASSERT_TRUE(sales.find_sale(kSaleId + 1)->handle_block({.range = {0, 1}, .first_seat = 1}));
+  ASSERT_TRUE(sales.find_sale(kSaleId)->handle_block({.range = {0, 2}, .first_seat = 1}));
+  apply_entry(propose_entry({}));
+  SequenceNumber next_sequence = 0;
+  for (const auto& [sequence, count, status] : take_answers()) {
+    EXPECT_EQ(std::pair(sequence, status), std::pair(next_sequence, Status::kGranted));
+    next_sequence += count;
   }
-  EXPECT_THAT(committed_indexes, ElementsAre(0, 62, 63, 64, 65, 69));
+  EXPECT_EQ(next_sequence, 3);
+}
+
+TEST_F(RequestServerTest, RefusalOvertakesAClaimThatWaitsForTheRoot) {
+  SaleRecord record = add_second_sale();
+  send_claim(0, kSaleId, "a");
+  send_claim(1, kSaleId + 1, "b");
+  apply_entry(propose_entry({}));
+  ++record.version;
+  record.state = SaleState::kSoldOut;
+  record.final_lengths = {0};
+  directory.store_record(record);
+  context.now += kTargetDelay;
+  claims.answer_overtaking_claims();
+  EXPECT_THAT(take_answers(), ElementsAre(FieldsAre(1, 1, Status::kSoldOut)));
+  EXPECT_EQ(context.waiting_claim_count, 1);
 }
 
 TEST_F(RequestServerTest, DrainingPrefixWaitsForABlockThatTheRootWithholds) {
-  const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
-  server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
+  send_claim(0, kSaleId, "a");
   apply_entry(propose_entry({}));
-  RootSession session(uplink, *this, state, 1, [] { return std::vector<SalePrefix>(); });
-  session.flush(state, {});
+  RootSession session(uplink, *this, state, 1);
+  session.flush(state, sales, {});
   ASSERT_TRUE(session.accept_join_reply({.join_id = session.get_join_id()}));
   Bytes& messages = uplink.get_outgoing_messages();
   messages.clear();
@@ -204,8 +250,7 @@ TEST_F(RequestServerTest, DrainingPrefixWaitsForABlockThatTheRootWithholds) {
 }
 
 TEST_F(RequestServerTest, SealedSaleDeniesNoSeatBeforeItsLastBlock) {
-  const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
-  server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
+  send_claim(0, kSaleId, "a");
   apply_entry(propose_entry({}));
   SaleServer& sale = *sales.find_sale(kSaleId);
   SaleRecord record = sale.get_record();
@@ -223,8 +268,7 @@ TEST_F(RequestServerTest, SealedSaleDeniesNoSeatBeforeItsLastBlock) {
 }
 
 TEST_F(RequestServerTest, LookupOfAStoredKeyWaitsForItsBlock) {
-  const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
-  server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
+  send_claim(0, kSaleId, "a");
   apply_entry(propose_entry({}));
   SaleServer& sale = *sales.find_sale(kSaleId);
   EXPECT_FALSE(sale.has_unlogged_block("other"));
@@ -238,13 +282,12 @@ TEST_F(RequestServerTest, LookupOfAStoredKeyWaitsForItsBlock) {
 }
 
 TEST_F(RequestServerTest, ConfirmationOfAVoidedKeyIsVoidedWhenItsBlockHasJustArrived) {
-  const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
-  server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
+  send_claim(0, kSaleId, "a");
   apply_entry(propose_entry({}));
-  apply_entry(encode(ShardOperation(TimedVoid{kSaleId, "a", "admin", 0})), 0);
+  apply_entry(encode_shard_entry(AdminVoid{kSaleId, "a", "admin", 0}), 0);
   SaleServer& sale = *sales.find_sale(kSaleId);
   ASSERT_TRUE(sale.handle_block({.range = {0, 1}, .first_seat = 1}));
-  holds.answer_probe(sale, kClaimOrigin.advance_by(1), "a", HoldAction::kConfirm);
+  hold_requests.answer_probe(sale, kClaimOrigin.advance_by(1), "a", HoldAction::kConfirm);
   EXPECT_THAT(take_answers(), ElementsAre(FieldsAre(1, 1, Status::kVoided)));
 }
 
@@ -254,11 +297,10 @@ TEST_F(RequestServerTest, ClosedSaleMayOfferUntilItsProposedTimerCommandIsApplie
   ++record.version;
   record.settings.hold_seconds = 1;
   directory.store_record(record);
-  const Bytes request = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
-  server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
+  send_claim(0, kSaleId, "a");
   apply_entry(propose_entry({}));
   const Block block{.range = {0, 1}, .first_seat = 1};
-  holds.prepare_block(sale, block);
+
   ASSERT_TRUE(sale.handle_block(block));
   apply_entry(propose_entry({}));
   (void)holds.flush();
@@ -288,7 +330,7 @@ TEST_F(RequestServerTest, PendingConfirmationsShareTheirAllocations) {
   }
   apply_entry(propose_entry({}));
   const Block block{.range = {0, kKeyCount}, .first_seat = 1};
-  holds.prepare_block(sale, block);
+
   ASSERT_TRUE(sale.handle_block(block));
   apply_entry(propose_entry({}));
 

@@ -13,7 +13,7 @@ class ShardStateTest : public testing::Test {
   ShardStateTest() { apply(CreateLedger{kSaleId, kHashKey}); }
 
   void apply(const ShardOperation& operation) {
-    state.apply_entry({1, 1, share_bytes(encode(operation))});
+    state.apply_entry({1, 1, share_bytes(encode_shard_entry(operation))});
   }
   [[nodiscard]] const Ledger& get_ledger() const { return *state.get_ledgers().at(kSaleId); }
   [[nodiscard]] std::optional<LedgerIndex> find_index(ByteView key) const {
@@ -35,7 +35,7 @@ class ShardStateTest : public testing::Test {
 
 TEST_F(ShardStateTest, PageEndsAtItsScanLimit) {
   apply(LoggedClaim{kSaleId, kMaxQuantity, "key"});
-  apply(SaleBlock{kSaleId, {{0, kMaxQuantity}, 1}});
+  apply(AddBlock{kSaleId, {{0, kMaxQuantity}, 1}});
   const Bytes page = get_ledger().encode_page(
       {.sale_id = kSaleId, .last = SeatNumber(kMaxQuantity), .max_scan_count = 10});
   EXPECT_EQ(decode<PagePart>(page).rows.size(), 10);
@@ -68,7 +68,7 @@ TEST_F(ShardStateTest, HasAnotherChecksumForAnotherOrderOfKeys) {
 }
 
 TEST_F(ShardStateTest, DeduplicatesKeysAndSkipsVoidedOnes) {
-  apply(VoidRequest{kSaleId, "voided"});
+  apply(AdminVoid{kSaleId, "voided"});
   for (const ByteView key : {"a", "voided", "a", "b"}) {
     apply(LoggedClaim{kSaleId, 3, key});
   }
@@ -78,9 +78,9 @@ TEST_F(ShardStateTest, DeduplicatesKeysAndSkipsVoidedOnes) {
 }
 
 TEST_F(ShardStateTest, NextClaimRepeatsTheSaleAndQuantityWithinItsEntry) {
-  Bytes entry;
+  Bytes entry = encode_shard_entry();
   for (const ShardOperation& operation :
-       std::vector<ShardOperation>{LoggedClaim{kSaleId, 3, "a"}, NextClaim{"b"}, RootTick{1},
+       std::vector<ShardOperation>{LoggedClaim{kSaleId, 3, "a"}, NextClaim{"b"}, SeenTick{1},
                                    NextClaim{"c"}, LoggedClaim{kSaleId, 1, "d"}, NextClaim{"e"}}) {
     append_encoded(entry, operation);
   }
@@ -91,12 +91,52 @@ TEST_F(ShardStateTest, NextClaimRepeatsTheSaleAndQuantityWithinItsEntry) {
   EXPECT_EQ(get_ledger().keys.get_length(), 11);
 }
 
+TEST_F(ShardStateTest, IgnoresAReceiptBeyondTheKeysOrWithoutALedger) {
+  apply(LoggedClaim{kSaleId, 2, "a"});
+  apply(AcknowledgeSeats{kSaleId, {1, 2}});
+  apply(AcknowledgeSeats{kSaleId, {1, UINT32_MAX}});
+  apply(AcknowledgeSeats{kSaleId + 1, {0, 1}});
+  EXPECT_EQ(get_ledger().deliveries.count_prefix(2).acknowledged, 0);
+}
+
+TEST_F(ShardStateTest, FindsTheBlockOfEachIndexWhateverTheBlockSizes) {
+  std::vector<SeatNumber> numbers;
+  for (SeatCount block = 0; block < 300; ++block) {
+    const auto quantity = static_cast<Quantity>(block / 50 % 2 == 0 ? 1 : 1 + block % 40);
+    const SeatNumber first_seat(1 + 100 * block);
+    apply(LoggedClaim{kSaleId, quantity, std::to_string(block)});
+    apply(AddBlock{kSaleId, {{LedgerIndex(numbers.size()), quantity}, first_seat}});
+    for (SeatCount offset = 0; offset < quantity; ++offset) {
+      numbers.push_back(first_seat + offset);
+    }
+  }
+  for (std::size_t step = 0; step < numbers.size(); ++step) {
+    const std::size_t index = step * 7919 % numbers.size();
+    ASSERT_EQ(get_ledger().get_number(LedgerIndex(index)), numbers[index]);
+  }
+}
+
+TEST_F(ShardStateTest, KeepsTheTotalsOfItsLedgers) {
+  apply(CreateLedger{kSaleId + 1, kHashKey});
+  apply(LoggedClaim{kSaleId, 2, "a"});
+  EXPECT_EQ(state.measure_memory().key_count, 1);
+  apply(LoggedClaim{kSaleId + 1, 1, "a"});
+  apply(LoggedClaim{kSaleId, 1, "b"});
+  apply(DeclareGap{kSaleId, {0, 2}});
+  EXPECT_EQ(state.measure_memory().key_count, 3);
+  EXPECT_EQ(state.measure_memory().gap_count, 2);
+  apply(LoggedClaim{kSaleId, 1, "c"});
+  apply(DeleteLedger{kSaleId});
+  EXPECT_EQ(state.measure_memory().key_count, 1);
+  EXPECT_EQ(state.estimate_snapshot_size(), estimate_ledger_size(*state.find_ledger(kSaleId + 1)));
+}
+
 TEST_F(ShardStateTest, ListsSeatsAcrossBlocksAndClipsTheLastClaim) {
   apply(LoggedClaim{kSaleId, 2, "a"});
   apply(LoggedClaim{kSaleId, 3, "b"});
-  apply(SaleBlock{kSaleId, {{0, 2}, 1}});
-  apply(SaleBlock{kSaleId, {{2, 2}, 9}});
-  apply(WrittenReceipt{kSaleId, {0, 2}});
+  apply(AddBlock{kSaleId, {{0, 2}, 1}});
+  apply(AddBlock{kSaleId, {{2, 2}, 9}});
+  apply(AcknowledgeSeats{kSaleId, {0, 2}});
   EXPECT_EQ(list_rows(0, 10, false), "1=a 2=a 9=b 10=b ");
   EXPECT_EQ(list_rows(1, 9, false), "2=a 9=b ");
   EXPECT_EQ(list_rows(0, 10, true), "9=b 10=b ");
@@ -108,19 +148,19 @@ TEST_F(ShardStateTest, RestoresASnapshotThatLaterWritesDoNotChange) {
   constexpr SeatCount kKeyCount = 100'000;
   for (SeatCount index = 0; index < kKeyCount; ++index) {
     apply(LoggedClaim{kSaleId, 1, "key-" + std::to_string(index)});
-    apply(SaleBlock{kSaleId, {{LedgerIndex(index), 1}, SeatNumber(index * 2 + 1)}});
+    apply(AddBlock{kSaleId, {{LedgerIndex(index), 1}, SeatNumber(index * 2 + 1)}});
   }
-  apply(WrittenReceipt{kSaleId, {0, kKeyCount - 1}});
+  apply(AcknowledgeSeats{kSaleId, {0, kKeyCount - 1}});
   apply(DeclareGap{kSaleId, {LedgerIndex(kKeyCount - 1), 1}});
-  apply(VoidRequest{kSaleId, "key-5"});
-  apply(TimedVoid{kSaleId, "key-5", "admin", 10});
-  apply(TimedVoid{kSaleId, "key-7", "admin", 20});
-  apply(PrepareDeletion{kSaleId});
-  apply(RootTick{5});
-  apply(RootTick{4});
+  apply(AdminVoid{kSaleId, "key-5"});
+  apply(AdminVoid{kSaleId, "key-5", "admin", 10});
+  apply(AdminVoid{kSaleId, "key-7", "admin", 20});
+  apply(MarkDeletion{kSaleId});
+  apply(SeenTick{5});
+  apply(SeenTick{4});
   apply(SeenDirectory{7});
   const std::vector<SharedBytes> pieces = state.create_snapshot();
-  apply(RootTick{6});
+  apply(SeenTick{6});
   apply(SeenDirectory{8});
   apply(LoggedClaim{kSaleId, 1, "later"});
   apply(DeleteLedger{kSaleId});

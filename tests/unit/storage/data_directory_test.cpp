@@ -118,7 +118,7 @@ TEST_F(StoreTest, WritesTheDocumentedFormat) {
                  .commit_index = 1});
   const DirectoryImage image = read_image();
   EXPECT_EQ(image.at("identity"),
-            "tallytree format 5, cluster \"cluster\", node shard-2-1\n475eacc8\n");
+            "tallytree format 6, cluster \"cluster\", node shard-2-1\n130b600c\n");
   const Bytes& segment = image.at("log-0000000001");
   std::string hex_digits;
   for (const char byte : segment.substr(0, segment.find_last_not_of('\0') + 1)) {
@@ -160,7 +160,7 @@ TEST_F(StoreTest, UpgradesFormat1AndContinuesItsLog) {
   ASSERT_EQ(reopen_store(), model.describe_state());
 
   write_durably(create_append(3, 4, 3));
-  EXPECT_THAT(read_image().at("identity"), HasSubstr("format 5"));
+  EXPECT_THAT(read_image().at("identity"), HasSubstr("format 6"));
   EXPECT_EQ(reopen_store(), model.describe_state());
 }
 

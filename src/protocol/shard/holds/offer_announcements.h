@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <utility>
 
@@ -39,7 +40,7 @@ class OfferAnnouncements {
   }
 
  private:
-  std::map<SaleId, SeatCount> positions_;
+  boost::unordered_flat_map<SaleId, SeatCount> positions_;
   // By the version of the record, then its id.
   std::map<std::pair<std::uint64_t, SaleId>, SeatCount> pending_positions_;
 };

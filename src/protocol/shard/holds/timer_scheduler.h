@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <optional>
 #include <set>
 #include <vector>
@@ -81,7 +81,7 @@ class TimerScheduler {
 
   const ServiceClock& clock_;
   std::size_t running_count_ = 0;
-  std::map<SaleId, Sale> sales_;
+  boost::unordered_flat_map<SaleId, Sale> sales_;
   std::set<std::pair<Duration, SaleId>> due_times_;
 };
 

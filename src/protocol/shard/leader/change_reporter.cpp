@@ -13,18 +13,11 @@ void ChangeReporter::send_answer(const Origin& origin, const Answer& answer, std
     return combiners_.send_answer(origin, {Status::kUnavailable}, count);
   }
   const std::uint64_t report_number = next_report_number_ - (changed_sales_.empty() ? 1 : 0);
-  if (DelayedAnswer* last = answers_.empty() ? nullptr : &answers_.back();
-      last != nullptr && last->report_number == report_number && last->body.empty() &&
-      last->origin.link == origin.link && last->origin.batch == origin.batch &&
-      can_extend_run(last->run, origin, count, answer)) {
-    last->run.count += count;
-    return;
+  answers_.push_back(
+      {report_number, origin, count, answer.status, !answer.body.empty(), answer.grant});
+  if (!answer.body.empty()) {
+    body_size_ += bodies_.emplace_back(answer.body).size();
   }
-  body_size_ += answer.body.size();
-  answers_.push_back({report_number,
-                      origin,
-                      {origin.lane, origin.sequence, count, {answer.status, answer.grant}},
-                      Bytes(answer.body)});
 }
 
 std::vector<SaleId> ChangeReporter::handle_join_reply(const JoinReply& reply,
@@ -40,7 +33,7 @@ std::vector<SaleId> ChangeReporter::handle_join_reply(const JoinReply& reply,
     const auto ledger = ledgers.find(sale_id);
     if (ledger == ledgers.end() || !ledger->second->changes.contains(entry)) {
       contradicted_sales.push_back(sale_id);
-    } else if (ledger->second->changes.last_entries.back() == entry) {
+    } else if (ledger->second->changes.last_entry == entry) {
       changed_sales_.erase(sale_id);
     }
   }
@@ -63,12 +56,13 @@ std::optional<ChangeReport> ChangeReporter::take_report(
   }
   pending_reports_.push_back({next_report_number_, now + kChangeReportTimeout});
   report_changes_.clear();
-  for (const SaleId sale_id : std::exchange(changed_sales_, {})) {
+  for (const SaleId sale_id : changed_sales_) {
     if (const Ledger* ledger = find_ledger(sale_id);
         ledger != nullptr && ledger->changes.has_entries()) {
-      append_encoded(report_changes_, LedgerChange{sale_id, ledger->changes.last_entries.back()});
+      append_encoded(report_changes_, LedgerChange{sale_id, ledger->changes.last_entry});
     }
   }
+  changed_sales_.clear();
   return ChangeReport{next_report_number_++, report_changes_};
 }
 
@@ -88,10 +82,14 @@ std::uint64_t ChangeReporter::release_answers(std::uint64_t report_number) {
   std::uint64_t count = 0;
   for (; !answers_.empty() && answers_.front().report_number <= report_number;
        answers_.pop_front()) {
-    const auto& [number, origin, run, body] = answers_.front();
-    combiners_.send_answer(origin, {run.answer.status, run.answer.grant, body}, run.count);
-    body_size_ -= body.size();
-    count += run.count;
+    const DelayedAnswer& answer = answers_.front();
+    const ByteView body = answer.has_body ? ByteView(bodies_.front()) : ByteView();
+    combiners_.send_answer(answer.origin, {answer.status, answer.grant, body}, answer.count);
+    count += answer.count;
+    if (answer.has_body) {
+      body_size_ -= body.size();
+      bodies_.pop_front();
+    }
   }
   return count;
 }

@@ -1,9 +1,10 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <functional>
 #include <optional>
-#include <set>
+
 #include <vector>
 
 #include "base/block_queue.h"
@@ -52,9 +53,11 @@ class ChangeReporter {
   struct DelayedAnswer {
     std::uint64_t report_number = 0;
     Origin origin;
-    // Without its body.
-    AnswerRun run;
-    Bytes body;
+    std::uint32_t count = 0;
+    Status status = Status::kUnavailable;
+    // The body is the next of bodies_.
+    bool has_body = false;
+    std::optional<Grant> grant;
   };
 
   // Sends the answers that wait for the reports up to `report_number`. Returns their number.
@@ -62,7 +65,7 @@ class ChangeReporter {
 
   Downlink& combiners_;
   // Those of the report with next_report_number_.
-  std::set<SaleId> changed_sales_;
+  boost::unordered_flat_set<SaleId> changed_sales_;
   // ChangeReport::changes of the last take_report.
   Bytes report_changes_;
   std::uint64_t next_report_number_ = 1;
@@ -71,6 +74,7 @@ class ChangeReporter {
   std::deque<PendingReport> pending_reports_;
   bool has_timed_out_ = false;
   BlockQueue<DelayedAnswer> answers_;
+  BlockQueue<Bytes> bodies_;
   std::size_t body_size_ = 0;
   std::uint64_t timeout_count_ = 0;
 };

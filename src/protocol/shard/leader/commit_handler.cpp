@@ -3,39 +3,120 @@
 #include <spdlog/spdlog.h>
 
 namespace tallytree {
+namespace {
 
-void CommitHandler::handle_added_keys(const KeyRun& keys) {
-  context_.waiting_claim_count -= keys.count;
-  SaleServer* sale = sales_.find_sale(keys.sale_id);
-  for (std::uint32_t offset = 0; offset < keys.count;) {
-    const OriginRun origins = context_.entries.pop_origins(keys.count - offset);
-    if (sale != nullptr) {
-      sale->handle_added_keys(origins, keys.first_index + offset * keys.quantity, keys.quantity);
-      sales_.schedule_report(*sale);
-    } else {
-      context_.combiners.send_answer(origins.first, {Status::kUnknownSale}, origins.count);
+template <class Operation, class... Candidates>
+constexpr bool kIsOneOf = (std::is_same_v<Operation, Candidates> || ...);
+
+}  // namespace
+
+void CommitHandler::handle_applied(std::span<const AppliedClaim> claims) {
+  while (!claims.empty()) {
+    const AppliedClaim& claim = claims.front();
+    std::uint32_t count = 1;
+    while (claim.is_new && count < claims.size() && claims[count].sale_id == claim.sale_id &&
+           claims[count].quantity == claim.quantity && claims[count].is_new) {
+      ++count;
     }
-    offset += origins.count;
+    const OriginRun origins = context_.entries.pop_origins(count);
+    claims = claims.subspan(origins.count);
+
+    SaleServer* sale = sales_.find_used_sale(claim.sale_id);
+    if (sale != nullptr) {
+      sale->record_applied_seats(std::uint64_t{origins.count} * claim.quantity);
+      // After a duplicate, the report releases the claims that were postponed for its seats.
+      sales_.schedule_report(*sale);
+    }
+    if (claim.is_new || sale == nullptr) {
+      claims_.push_run(
+          {origins, claim.sale_id, claim.record.first_index, claim.quantity, context_.now});
+    } else {
+      --context_.waiting_claim_count;
+      sale->handle_applied_duplicate(origins.first, claim.quantity, claim.record);
+    }
   }
 }
 
-void CommitHandler::handle_applied_duplicate(const LoggedClaim& claim,
-                                             const std::optional<KeyRecord>& record) {
-  const Origin origin = context_.entries.pop_origin();
-  --context_.waiting_claim_count;
-  if (SaleServer* sale = sales_.find_sale(claim.sale_id)) {
-    sale->handle_applied_duplicate(origin, claim, record);
-    // The report releases the claims that were postponed for this one's seats.
-    sales_.schedule_report(*sale);
-  } else {
-    context_.combiners.send_answer(origin, {Status::kUnknownSale});
+void CommitHandler::handle_applied(std::span<const AppliedOperation<AddBlock>> blocks) {
+  for (const auto& [operation, ledger] : blocks) {
+    if (const SaleTable::Entry* entry = sales_.find_entry(operation.sale_id)) {
+      entry->prefetch_for_block();
+    }
   }
+  for (const auto& [operation, ledger] : blocks) {
+    if (SaleServer* sale = sales_.find_used_sale(operation.sale_id)) {
+      sale->handle_applied_block(operation.block);
+      holds_.handle_applied_block(*sale);
+      // In an open sale, the next report of new keys lets the root forget this block.
+      if (sale->get_record().state != SaleState::kOpen) {
+        sales_.schedule_report(*sale);
+      }
+    }
+  }
+  claims_.answer_first_claims();
 }
 
-void CommitHandler::handle_applied_receipts(std::size_t mask_count) {
-  context_.receipts.pop_origins(mask_count, [this](const OriginRun& origins) {
-    context_.combiners.send_answer(origins.first, {Status::kOk}, origins.count);
+void CommitHandler::handle_applied(std::span<const AppliedOperation<AcknowledgeSeats>> receipts) {
+  for (const auto& [operation, ledger] : receipts) {
+    if (SaleServer* sale = sales_.find_used_sale(operation.sale_id);
+        sale != nullptr && sale->get_ledger().has_keys(operation.range)) {
+      sale->get_deliveries().handle_applied_receipt(operation.range);
+      sale->mark_counts_changed();
+    }
+  }
+  context_.receipts.record_applied(receipts.size(), [this](const Origin& origin) {
+    context_.combiners.send_answer(origin, {Status::kOk});
   });
+}
+
+void CommitHandler::handle_applied(std::span<const AppliedOperation<ConfirmRecord>> confirmations) {
+  for (const auto& [operation, ledger] : confirmations) {
+    if (SaleServer* sale = sales_.find_used_sale(operation.sale_id)) {
+      sale->mark_counts_changed();
+    }
+    hold_requests_.answer_confirmation(operation, ledger);
+  }
+}
+
+void CommitHandler::handle_applied(const AppliedOperation<ShardOperation>& applied) {
+  if (const auto* creation = std::get_if<CreateLedger>(&applied.operation)) {
+    return sales_.handle_created_ledger(creation->sale_id, *applied.ledger);
+  }
+  std::visit(
+      [this](const auto& operation) {
+        handle_operation(operation, sales_.find_used_sale(get_sale_id(operation)));
+      },
+      applied.operation);
+}
+
+template <class Operation>
+void CommitHandler::handle_operation(const Operation& operation, SaleServer* sale) {
+  if constexpr (kIsOneOf<Operation, ConfirmKey, ReleaseKey, ReleaseRecord>) {
+    hold_requests_.answer_change(operation, sale);
+  } else if constexpr (kIsOneOf<Operation, AdvanceTimers, AssignSeats>) {
+    holds_.handle_applied_operation(operation, sale);
+  } else if constexpr (std::is_same_v<Operation, MarkDeletion>) {
+    context_.combiners.send_answer(context_.entries.pop_origin(), {Status::kOk});
+  } else if constexpr (std::is_same_v<Operation, AdminVoid>) {
+    if (sale != nullptr) {
+      spdlog::info("admin action accepted: action=void sale={} token={:?}", sale->get_record().name,
+                   operation.actor);
+    }
+    answer_void(sale, operation.key, operation.time.value_or(0));
+  } else if constexpr (std::is_same_v<Operation, ClientVoid>) {
+    answer_void(sale, operation.key, operation.time);
+  }
+  if (sale == nullptr) {
+    return;
+  }
+  sale->mark_counts_changed();
+  if constexpr (std::is_same_v<Operation, DeclareGap>) {
+    sale->get_deliveries().handle_applied_gap(operation.range);
+  } else if constexpr (std::is_same_v<Operation, RevokeGap>) {
+    sale->handle_applied_revocation(operation.range);
+  } else {
+    holds_.handle_change(*sale);
+  }
 }
 
 void CommitHandler::answer_void(SaleServer* sale, ByteView key, WallTime time) {
@@ -48,53 +129,10 @@ void CommitHandler::answer_void(SaleServer* sale, ByteView key, WallTime time) {
   if (ledger.is_voided(key)) {
     sale->answer_void(origin, key);
   } else if (const auto record = ledger.find_record(key);
-             record && record->first_index >= ledger.logged_block_length) {
+             record && record->first_index >= ledger.get_allocated_length()) {
     sale->repeat_client_void(origin, *record, time);
   } else {
     context_.changes.send_answer(origin, {record ? Status::kConfirmed : Status::kTooManyVoids});
-  }
-}
-
-void CommitHandler::handle_applied_operation(const ShardOperation& operation) {
-  if (std::holds_alternative<PrepareDeletion>(operation)) {
-    context_.combiners.send_answer(context_.entries.pop_origin(), {Status::kOk});
-    return;
-  }
-  if (std::holds_alternative<WrittenReceipt>(operation)) {
-    handle_applied_receipts(1);
-    return;
-  }
-  SaleServer* sale = sales_.find_sale(get_sale_id(operation));
-  if (sale != nullptr && !std::holds_alternative<SaleBlock>(operation)) {
-    sale->mark_counts_changed();
-  }
-  if (const auto* hold = std::get_if<HoldOperation>(&operation)) {
-    holds_.handle_applied_operation(*hold);
-    return;
-  }
-  if (sale != nullptr && sale->get_ledger().holds) {
-    holds_.handle_change(sale->get_record().id);
-  }
-  if (const auto* request = std::get_if<TimedVoid>(&operation)) {
-    if (sale != nullptr) {
-      spdlog::info("admin action accepted: action=void sale={} token={:?}", sale->get_record().name,
-                   request->actor);
-    }
-    answer_void(sale, request->key, request->time);
-  } else if (const auto* client_void = std::get_if<ClientVoid>(&operation)) {
-    answer_void(sale, client_void->key, client_void->time);
-  } else if (sale == nullptr) {
-    return;
-  } else if (const auto* gap = std::get_if<DeclareGap>(&operation)) {
-    sale->get_deliveries().handle_applied_gap(gap->range);
-  } else if (const auto* revocation = std::get_if<RevokeGap>(&operation)) {
-    sale->handle_applied_revocation(revocation->range);
-  } else if (const auto* block = std::get_if<SaleBlock>(&operation)) {
-    sale->handle_logged_block(block->block);
-    // In an open sale, the next report of new keys lets the root forget this block.
-    if (sale->get_record().state != SaleState::kOpen) {
-      sales_.schedule_report(*sale);
-    }
   }
 }
 

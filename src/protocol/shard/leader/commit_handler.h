@@ -1,7 +1,8 @@
 #pragma once
 
+#include "protocol/shard/holds/hold_request_server.h"
 #include "protocol/shard/holds/hold_server.h"
-#include "protocol/shard/leader/sale_table.h"
+#include "protocol/shard/leader/claim_queue.h"
 
 namespace tallytree {
 
@@ -9,32 +10,36 @@ namespace tallytree {
 class CommitHandler final : public ShardObserver {
  public:
   // The references must outlive this object.
-  CommitHandler(LeaderContext& context, SaleTable& sales, HoldServer& holds)
-      : context_(context), sales_(sales), holds_(holds) {}
+  CommitHandler(LeaderContext& context, SaleTable& sales, ClaimQueue& claims, HoldServer& holds,
+                HoldRequestServer& hold_requests)
+      : context_(context),
+        sales_(sales),
+        claims_(claims),
+        holds_(holds),
+        hold_requests_(hold_requests) {}
 
   [[nodiscard]] raft::Term get_term() const override { return context_.term; }
-  void prefetch_sale(SaleId sale_id) const override {
-    if (const SaleTable::Entry* entry = sales_.find_entry(sale_id)) {
-      entry->prefetch_for_applied_claim();
-    }
-  }
   void take_key_hashes(std::span<HashedKey> keys) override {
     context_.entries.pop_key_hashes(keys);
   }
-  void handle_added_keys(const KeyRun& keys) override;
-  void handle_applied_duplicate(const LoggedClaim& claim,
-                                const std::optional<KeyRecord>& record) override;
-  void handle_applied_receipts(std::size_t mask_count) override;
   void handle_ledger_change(SaleId sale_id) override { context_.changes.record_change(sale_id); }
-  void handle_applied_operation(const ShardOperation& operation) override;
+  void handle_applied(std::span<const AppliedClaim> claims) override;
+  void handle_applied(std::span<const AppliedOperation<AddBlock>> blocks) override;
+  void handle_applied(std::span<const AppliedOperation<AcknowledgeSeats>> receipts) override;
+  void handle_applied(std::span<const AppliedOperation<ConfirmRecord>> confirmations) override;
+  void handle_applied(const AppliedOperation<ShardOperation>& applied) override;
 
  private:
-  // `sale` is nullptr if it is deleted.
+  // In both, `sale` is nullptr if it is deleted.
+  template <class Operation>
+  void handle_operation(const Operation& operation, SaleServer* sale);
   void answer_void(SaleServer* sale, ByteView key, WallTime time);
 
   LeaderContext& context_;
   SaleTable& sales_;
+  ClaimQueue& claims_;
   HoldServer& holds_;
+  HoldRequestServer& hold_requests_;
 };
 
 }  // namespace tallytree

@@ -59,6 +59,7 @@ TimePoint DeliveryBarrierServer::flush(bool has_reports) {
   if (last_barrier_.words.empty() && open_barriers_.empty()) {
     return kNever;
   }
+  context_.receipts.request_commit();
   const raft::ReadNumber confirmed_read = replica_.get_confirmed_read();
   // Unless a frame leaves anyway, the reports share that of the next reply.
   if (!has_reports && !open_barriers_.empty() && open_barriers_.front().first > confirmed_read) {
@@ -173,7 +174,7 @@ std::optional<PrefixTotals> DeliveryBarrierServer::count_checkpoint(SaleServer& 
   }
   // What a read, a seat page or the alarm has shown is then durable at both levels, so a root that
   // loses it is detected.
-  if (ledger.logged_block_length < prefix.length ||
+  if (ledger.get_allocated_length() < prefix.length ||
       (ledger.holds &&
        ledger.holds->get_data().assignments.length < prefix.offers.assignment_count)) {
     return std::nullopt;

@@ -18,31 +18,33 @@ std::uint64_t compute_first_delivery_id(raft::Term term) {
 
 }  // namespace
 
-DeliveryTracker::DeliveryTracker(SaleId sale_id, Ledger& ledger, EntryBuilder& entries,
-                                 raft::Term term, TimePoint term_start_time)
-    : sale_id_(sale_id),
-      ledger_(ledger),
-      entries_(entries),
+DeliveryTracker::DeliveryTracker(SaleId sale_id, const Ledger& ledger, EntryBuilder& entries,
+                                 const ReceiptLog& receipts, raft::Term term,
+                                 TimePoint term_start_time)
+    : ledger_(&ledger),
+      receipts_(receipts),
       original_delivery_id_(compute_first_delivery_id(term)),
-      last_delivery_id_(original_delivery_id_),
       term_start_length_(ledger.get_deliverable_length()),
-      inherited_length_(ledger.keys.get_length()) {
+      inherited_length_(ledger.keys.get_length()),
+      sale_id_(sale_id),
+      entries_(entries),
+      last_delivery_id_(original_delivery_id_) {
   // Gateways resend the receipts that the previous leader did not commit.
   record_allocated_length(term_start_time);
 }
 
 void DeliveryTracker::record_allocated_length(TimePoint now) {
-  expire_originals(now);
-  timeouts_.emplace_back(now + kDeliveryTimeout, ledger_.logged_block_length);
+  // Only reads need the expired elements to be removed at once.
+  if (timeouts_.back_free_capacity() == 0) {
+    expire_originals(receipts_.get_applied_time(now));
+  }
+  timeouts_.emplace_back(now + kDeliveryTimeout, ledger_->get_allocated_length());
 }
 
 std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range, TimePoint now) {
-  const DeliveryState state = ledger_.deliveries.get_state(range.first_index);
+  const DeliveryState state = ledger_->deliveries.get_state(range.first_index);
   if (state == DeliveryState::kAcknowledged) {
-    // An uncommitted receipt is lost if both this leader and its gateway fail.
-    return ledger_.deliveries.has_committed_acknowledgement(range.first_index)
-               ? kNoReceiptNeeded
-               : ++last_delivery_id_;
+    return kNoReceiptNeeded;
   }
   Tracking* entry = trackings_.find_value(range.first_index);
   if (entry == nullptr && state == DeliveryState::kGap) {
@@ -74,8 +76,7 @@ std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range,
   return last_delivery_id_;
 }
 
-void DeliveryTracker::record_written(IndexRange range) {
-  ledger_.deliveries.set_state(range, DeliveryState::kAcknowledged);
+void DeliveryTracker::erase_trackings(IndexRange range) {
   trackings_.erase_values(range.first_index, range.get_end(),
                           [](LedgerIndex, const Tracking& tracking) {
                             return !tracking.is_gap_proposed && !tracking.is_revocation_proposed;
@@ -83,7 +84,7 @@ void DeliveryTracker::record_written(IndexRange range) {
 }
 
 void DeliveryTracker::record_undelivered(IndexRange range, std::uint64_t delivery_id) {
-  if (ledger_.deliveries.get_state(range.first_index) != DeliveryState::kUnconfirmed ||
+  if (ledger_->deliveries.get_state(range.first_index) != DeliveryState::kUnconfirmed ||
       delivery_id == kNoReceiptNeeded) {
     return;
   }
@@ -108,12 +109,15 @@ void DeliveryTracker::record_undelivered(IndexRange range, std::uint64_t deliver
 
 void DeliveryTracker::abandon_inherited_keys(IndexRange block_range) {
   const LedgerIndex end = std::min(block_range.get_end(), inherited_length_);
-  KeyStore::Cursor cursor(ledger_.keys);
+  if (end <= block_range.first_index) {
+    return;
+  }
+  KeyStore::Cursor cursor(ledger_->keys);
   for (LedgerIndex index = std::max(block_range.first_index, term_start_length_); index < end;) {
     const KeyRecord& record = cursor.seek_index(index);
     // The previous block can end inside a record.
     if (record.first_index == index) {
-      record_undelivered({index, ledger_.create_grant(sale_id_, record).quantity},
+      record_undelivered({index, ledger_->create_grant(sale_id_, record).quantity},
                          original_delivery_id_);
     }
     index = record.first_index + record.quantity;
@@ -144,15 +148,13 @@ IndexRange DeliveryTracker::handle_applied_revocation(LedgerIndex first_index, T
   return {first_index, tracking->count};
 }
 
-std::optional<PrefixCounts> DeliveryTracker::settle_prefix(LedgerIndex length,
-                                                           std::uint64_t start_revocation_count,
-                                                           TimePoint now) {
-  expire_originals(now);
+bool DeliveryTracker::is_prefix_in_transit(LedgerIndex length, std::uint64_t start_revocation_count,
+                                           TimePoint now) {
   if (settled_length_ < length) {
     settled_length_ = std::min(
-        length, ledger_.deliveries.find_unconfirmed(std::max(settled_length_, timed_out_length_)));
+        length, ledger_->deliveries.find_unconfirmed(std::max(settled_length_, timed_out_length_)));
     if (settled_length_ < length) {
-      return std::nullopt;
+      return true;
     }
   }
   const auto is_blocking = [&](LedgerIndex index, const Tracking& tracking) {
@@ -161,23 +163,32 @@ std::optional<PrefixCounts> DeliveryTracker::settle_prefix(LedgerIndex length,
   };
   if (const Tracking* tracking = trackings_.find_value(last_blocking_index_);
       tracking != nullptr && is_blocking(last_blocking_index_, *tracking)) {
-    return std::nullopt;
+    return true;
   }
   // The highest index tends to block for longest.
-  if (const auto index = trackings_.find_last(length, is_blocking)) {
-    last_blocking_index_ = *index;
+  const auto index = trackings_.find_last(length, is_blocking);
+  last_blocking_index_ = index.value_or(last_blocking_index_);
+  return index.has_value();
+}
+
+std::optional<PrefixCounts> DeliveryTracker::settle_prefix(LedgerIndex length,
+                                                           std::uint64_t start_revocation_count,
+                                                           TimePoint now) {
+  now = receipts_.get_applied_time(now);
+  expire_originals(now);
+  if (is_prefix_in_transit(length, start_revocation_count, now)) {
     return std::nullopt;
   }
   SeatCount revoked_count = 0;
   if (revocation_count_ > start_revocation_count) {
     trackings_.find_last(length, [&](LedgerIndex index, const Tracking& tracking) {
       const bool is_revoked = tracking.revocation_number > start_revocation_count &&
-                              ledger_.deliveries.get_state(index) == DeliveryState::kUnconfirmed;
+                              ledger_->deliveries.get_state(index) == DeliveryState::kUnconfirmed;
       revoked_count += is_revoked ? tracking.count : 0;
       return false;
     });
   }
-  const DeliveryMap::Counts counts = ledger_.deliveries.count_prefix(length);
+  const DeliveryMap::Counts counts = ledger_->deliveries.count_prefix(length);
   const SeatCount gaps = counts.gaps + revoked_count;
   const SeatCount granted = length.get_value();
   return PrefixCounts{granted, gaps, granted - counts.acknowledged - gaps,
@@ -188,25 +199,26 @@ void DeliveryTracker::record_counted_prefix(LedgerIndex length,
                                             std::uint64_t start_revocation_count) {
   counted_length_ = std::max(counted_length_, length);
   trackings_.erase_values(0, length, [&](LedgerIndex index, const Tracking& tracking) {
-    return ledger_.deliveries.get_state(index) == DeliveryState::kUnconfirmed &&
+    return ledger_->deliveries.get_state(index) == DeliveryState::kUnconfirmed &&
            tracking.revocation_number <= start_revocation_count;
   });
 }
 
 PrefixCounts DeliveryTracker::count_prefix(LedgerIndex length, TimePoint now) {
+  now = receipts_.get_applied_time(now);
   expire_originals(now);
   if (now >= next_count_time_) {
     next_count_time_ = now + kUnconfirmedCountLifetime;
     unconfirmed_count_ = count_unconfirmed(now);
   }
-  const SeatCount gaps = ledger_.deliveries.count_prefix(length).gaps;
+  const SeatCount gaps = ledger_->deliveries.count_prefix(length).gaps;
   const SeatCount granted = length.get_value();
   return {granted, gaps, std::min(unconfirmed_count_, granted - gaps),
           count_seats_from(timed_out_length_), count_seats_from(old_length_)};
 }
 
 SeatCount DeliveryTracker::count_unconfirmed(TimePoint now) const {
-  const DeliveryMap::Counts counts = ledger_.deliveries.count_prefix(timed_out_length_);
+  const DeliveryMap::Counts counts = ledger_->deliveries.count_prefix(timed_out_length_);
   SeatCount count = timed_out_length_.get_value() - counts.acknowledged - counts.gaps;
   trackings_.find_last(timed_out_length_, [&](LedgerIndex index, const Tracking& tracking) {
     count -= is_in_transit(index, tracking, now) ? std::min(count, tracking.count) : 0;
@@ -218,7 +230,7 @@ SeatCount DeliveryTracker::count_unconfirmed(TimePoint now) const {
 bool DeliveryTracker::is_in_transit(LedgerIndex index, const Tracking& tracking,
                                     TimePoint now) const {
   return (tracking.is_gap_proposed || now < tracking.expiry_time) &&
-         ledger_.deliveries.get_state(index) == DeliveryState::kUnconfirmed;
+         ledger_->deliveries.get_state(index) == DeliveryState::kUnconfirmed;
 }
 
 bool DeliveryTracker::has_only_original_delivery(LedgerIndex index) const {

@@ -1,12 +1,12 @@
 #pragma once
 
+#include <boost/container/devector.hpp>
 #include <boost/container/small_vector.hpp>
-#include <deque>
 #include <optional>
 
 #include "protocol/raft/log_store.h"
-#include "protocol/shard/leader/entry_builder.h"
 #include "protocol/shard/leader/ledger_index_map.h"
+#include "protocol/shard/leader/receipt_log.h"
 #include "protocol/shard/state/ledger.h"
 
 namespace tallytree {
@@ -28,8 +28,12 @@ struct PrefixCounts {
 // Nearly every seat has one delivery, the original, which needs no memory of its own.
 class DeliveryTracker {
  public:
-  DeliveryTracker(SaleId sale_id, Ledger& ledger, EntryBuilder& entries, raft::Term term,
-                  TimePoint term_start_time);
+  // The references must outlive this object.
+  DeliveryTracker(SaleId sale_id, const Ledger& ledger, EntryBuilder& entries,
+                  const ReceiptLog& receipts, raft::Term term, TimePoint term_start_time);
+
+  // Precondition: both ledgers are empty.
+  void replace_ledger(const Ledger& ledger) { ledger_ = &ledger; }
 
   [[nodiscard]] std::uint64_t get_original_delivery_id() const { return original_delivery_id_; }
   [[nodiscard]] std::uint64_t get_revocation_count() const { return revocation_count_; }
@@ -39,7 +43,6 @@ class DeliveryTracker {
 
   void prefetch_timeouts() const {
     if (!timeouts_.empty()) {
-      prefetch_object(timeouts_.front());
       prefetch_object(timeouts_.back());
     }
   }
@@ -48,7 +51,11 @@ class DeliveryTracker {
   // Returns the id of another delivery of `range`, or nullopt if that must wait until
   // handle_applied_revocation.
   [[nodiscard]] std::optional<std::uint64_t> begin_redelivery(IndexRange range, TimePoint now);
-  void record_written(IndexRange range);
+  void handle_applied_receipt(IndexRange range) {
+    if (!trackings_.is_empty()) {
+      erase_trackings(range);
+    }
+  }
   void record_undelivered(IndexRange range, std::uint64_t delivery_id);
   // Ends the original deliveries of those keys of a newly logged block that an earlier leader has
   // logged, since their original claims never get an answer.
@@ -83,41 +90,48 @@ class DeliveryTracker {
     bool is_revocation_proposed = false;
   };
 
+  void erase_trackings(IndexRange range);
+
+  [[nodiscard]] bool is_prefix_in_transit(LedgerIndex length, std::uint64_t start_revocation_count,
+                                          TimePoint now);
   [[nodiscard]] bool has_only_original_delivery(LedgerIndex index) const;
   [[nodiscard]] bool is_in_transit(LedgerIndex index, const Tracking& tracking,
                                    TimePoint now) const;
   [[nodiscard]] SeatCount count_unconfirmed(TimePoint now) const;
   [[nodiscard]] SeatCount count_seats_from(LedgerIndex index) const {
-    const LedgerIndex seat_length = ledger_.get_allocated_seat_length();
+    const LedgerIndex seat_length = ledger_->get_allocated_seat_length();
     return seat_length - std::min(seat_length, index);
   }
   void expire_originals(TimePoint now);
 
-  SaleId sale_id_;
-  Ledger& ledger_;
-  EntryBuilder& entries_;
+  // In the order of use: a receipt reads the first member, and a block the next few.
+  // By first ledger index.
+  LedgerIndexMap<Tracking> trackings_;
+  const Ledger* ledger_;
+  const ReceiptLog& receipts_;
   std::uint64_t original_delivery_id_;
-  std::uint64_t last_delivery_id_;
+  // Each element gives the time at which the original deliveries below its length time out.
+  boost::container::devector<std::pair<TimePoint, LedgerIndex>> timeouts_;
+
   // Earlier leaders may have delivered the seats below this index.
   LedgerIndex term_start_length_;
   // Earlier leaders have logged the keys below this index.
   LedgerIndex inherited_length_;
+  SaleId sale_id_;
+  EntryBuilder& entries_;
+  std::uint64_t last_delivery_id_;
   // No original delivery below this index is in transit.
   LedgerIndex settled_length_ = 0;
   // A read may have counted the untracked seats below this index.
   LedgerIndex counted_length_ = 0;
-  // The original deliveries below timed_out_length_ have timed out, and each element gives the time
-  // at which those below its length do.
+  // The original deliveries below this index have timed out.
   LedgerIndex timed_out_length_ = 0;
-  std::deque<std::pair<TimePoint, LedgerIndex>> timeouts_;
   // This many elements of timeouts_ have timed out. Each stays until its seats are older than
   // kMaxReadWait, like those below old_length_.
   std::size_t timed_out_count_ = 0;
   LedgerIndex old_length_ = 0;
   std::uint64_t revocation_count_ = 0;
   std::uint64_t proposed_revocation_count_ = 0;
-  // By first ledger index.
-  LedgerIndexMap<Tracking> trackings_;
   // The tracking that last made a settlement wait. Checking it first avoids most scans.
   LedgerIndex last_blocking_index_ = 0;
   // The last result of count_unconfirmed, which scans every tracking.

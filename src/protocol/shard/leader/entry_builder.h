@@ -8,7 +8,7 @@
 #include "base/block_queue.h"
 #include "protocol/raft/replica.h"
 #include "protocol/shard/leader/origin_run.h"
-#include "protocol/shard/state/shard_operations.h"
+#include "protocol/storage/shard_log.h"
 #include "protocol/wire/key_hasher.h"
 #include "protocol/wire/size_limits.h"
 #include "protocol/wire/timing.h"
@@ -31,7 +31,7 @@ class EntryBuilder {
   // Like append_urgent, but `operation` commits together with the previous one.
   template <class Operation>
   void append_continuation(const Operation& operation) {
-    append_alternative<ShardOperation>(entry_, operation);
+    write_operation(operation);
     is_urgent_ = true;
   }
 
@@ -57,35 +57,36 @@ class EntryBuilder {
   template <class Operation>
   void append_range(Operation operation) {
     close_full_entry();
-    if (entry_.size() == range_end_offset_ &&
-        starts_with_operation<Operation>(ByteView(entry_).substr(range_offset_))) {
-      const auto last = decode<Operation>(ByteView(entry_).substr(range_offset_ + 1));
+    if (size_ == range_end_offset_ &&
+        starts_with_operation<Operation>(get_entry().substr(range_offset_))) {
+      const auto last = decode<Operation>(get_entry().substr(range_offset_ + 1));
       if (last.sale_id == operation.sale_id &&
           last.range.get_end() == operation.range.first_index) {
         operation.range = {last.range.first_index, last.range.count + operation.range.count};
-        entry_.resize(range_offset_);
+        size_ = range_offset_;
       }
     }
-    range_offset_ = entry_.size();
+    range_offset_ = size_;
     append_continuation(operation);
-    range_end_offset_ = entry_.size();
+    range_end_offset_ = size_;
   }
 
   // `operation` can wait for an urgent one and share its disk write.
   template <class Operation>
   void append_deferrable(const Operation& operation) {
     close_full_entry();
-    append_alternative<ShardOperation>(entry_, operation);
+    write_operation(operation);
   }
-  // The next flush proposes the entry. Precondition: it has an operation.
-  void mark_due() { deadline_ = TimePoint::min(); }
+  [[nodiscard]] bool is_empty() const { return size_ == sizeof(kShardEntryMarker); }
+  // The next flush proposes the operations that are appended by now.
+  void mark_due() { deadline_ = is_empty() ? deadline_ : TimePoint::min(); }
   [[nodiscard]] bool is_due(TimePoint now) const { return is_urgent_ || now >= deadline_; }
 
   // The next urgent entry includes `tick`, so an idle shard writes nothing.
   void set_root_tick(RootTick tick) { unlogged_tick_ = tick; }
 
   // Operations are applied in the order in which they were appended, so one queue holds the origin
-  // of each claim, void and PrepareDeletion.
+  // of each claim, void and MarkDeletion.
   void push_origin(const Origin& origin) {
     if (origins_.empty() || !origins_.back().try_append({origin})) {
       origins_.push_back({origin});
@@ -103,7 +104,7 @@ class EntryBuilder {
 
   // Proposes the entries if they are due. Returns the time at which they will be otherwise.
   TimePoint flush(raft::Replica& replica, TimePoint now) {
-    if (entry_.empty()) {
+    if (is_empty()) {
       return kNever;
     }
     deadline_ = std::min(deadline_, now + kMaxEntryDeferral);
@@ -120,34 +121,50 @@ class EntryBuilder {
   }
 
  private:
-  // Precondition: an operation follows, so that entry_ is not empty while entries are closed.
+  [[nodiscard]] ByteView get_entry() const { return {buffer_.data(), size_}; }
+
+  template <class Operation>
+  void write_operation(const Operation& operation) {
+    static constexpr std::uint8_t kTag = kVariantTag<ShardOperation, Operation>;
+    static_assert(kTag < std::variant_size_v<ShardOperation>);
+    const std::size_t end = size_ + get_encoded_size(kTag, operation);
+    if (end > buffer_.size()) [[unlikely]] {
+      buffer_.resize(2 * end);
+    }
+    write_encoded(buffer_.data() + std::exchange(size_, end), kTag, operation);
+  }
+
+  // Precondition: an operation follows, so that the open entry is not empty while entries are
+  // closed.
   void close_full_entry() {
-    if (entry_.size() >= max_entry_size_) [[unlikely]] {
-      close_entry();
+    if (size_ - sizeof(kShardEntryMarker) >= max_entry_size_) [[unlikely]] {
       mark_due();
+      close_entry();
     }
   }
 
   void close_entry() {
     if (is_urgent_ && unlogged_tick_) {
-      append_continuation(*unlogged_tick_);
+      append_continuation(SeenTick{unlogged_tick_->count});
       unlogged_tick_.reset();
     }
-    // The copy has no spare capacity, and entry_ keeps its buffer.
-    closed_entries_.push_back(entry_);
-    entry_.clear();
+    closed_entries_.emplace_back(get_entry());
+    size_ = sizeof(kShardEntryMarker);
     last_claim_ = {};
     range_offset_ = 0;
     range_end_offset_ = 0;
   }
 
   std::size_t max_entry_size_ = SizeLimits().entry_size;
-  // They precede entry_.
+  // They precede the open entry.
   std::vector<Bytes> closed_entries_;
-  Bytes entry_;
-  // Without its key. The sale_id is 0 while entry_ has no claim.
+  // The open entry is the first size_ bytes. Resizing a string for each operation would cost more
+  // than encoding it.
+  Bytes buffer_ = encode_shard_entry();
+  std::size_t size_ = buffer_.size();
+  // Without its key. The sale_id is 0 while the open entry has no claim.
   LoggedClaim last_claim_;
-  // The bytes of entry_ that append_range wrote last.
+  // The bytes of the open entry that append_range wrote last.
   std::size_t range_offset_ = 0;
   std::size_t range_end_offset_ = 0;
   bool is_urgent_ = false;

@@ -77,7 +77,7 @@ bool FilterServer::has_final_length(const SaleServer& sale, LedgerIndex final_le
   const SaleRecord& record = sale.get_record();
   return is_sealed(record.state) && record.final_lengths[context_.shard] == final_length &&
          !sale.is_suspect() && sale.get_ledger().keys.get_length() >= final_length &&
-         sale.get_ledger().get_allocated_length() <= final_length;
+         sale.get_proposed_length() <= final_length;
 }
 
 const Ledger* FilterServer::find_final_ledger(SaleId sale_id) const {
@@ -147,7 +147,7 @@ void FilterServer::finish_build(SaleId sale_id) {
   // for that index. Only the result waits for the last block, whose commit overlaps the build.
   if (const auto build = std::exchange(entry.build, nullptr);
       build->is_complete && ledger != nullptr &&
-      ledger->logged_block_length >= entry.final_length) {
+      ledger->get_allocated_length() >= entry.final_length) {
     entry.blocks = std::move(build->blocks);
   }
   for (const auto& [origin, request] : std::exchange(entry.waiters, {})) {

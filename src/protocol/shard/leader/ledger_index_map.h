@@ -15,6 +15,8 @@ namespace tallytree {
 template <class Value>
 class LedgerIndexMap {
  public:
+  [[nodiscard]] bool is_empty() const { return pages_.empty(); }
+
   [[nodiscard]] Value* find_value(LedgerIndex index) {
     const auto page = pages_.find(get_page_start(index));
     if (page == pages_.end()) {

@@ -35,7 +35,7 @@ SaleId get_request_sale_id(const Request& request) {
 bool needs_barrier(const SaleServer& sale, const Origin& origin, const Request& request) {
   const auto* hold = std::get_if<HoldRequest>(&request);
   return std::holds_alternative<LookupRequest>(request) ||
-         (hold != nullptr && HoldServer::needs_barrier(sale, *hold)) ||
+         (hold != nullptr && HoldRequestServer::needs_barrier(sale, *hold)) ||
          (sale.get_ledger().is_deletion_prepared && !is_receipt_lane(origin.lane));
 }
 
@@ -84,12 +84,18 @@ void RequestServer::handle_deferred_requests(Origin origin, std::span<const Byte
 
 std::size_t RequestServer::handle_prefix(const Origin& origin, std::span<const ByteView> requests,
                                          bool is_directory_confirmed) {
+  const ByteView request = requests.front();
+  if (is_request_of_type<ReceiptBatch>(request)) {
+    const ByteView receipts = decode<ReceiptBatch>(request.substr(1)).receipts;
+    if (!context_.receipts.append_receipts(origin, receipts, context_.now)) {
+      context_.combiners.send_answer(origin, {Status::kUnavailable});
+    }
+    return 1;
+  }
   if (!is_directory_confirmed) {
-    if (const std::size_t count = is_request_of_type<ClaimRequest>(requests.front())
+    if (const std::size_t count = is_request_of_type<ClaimRequest>(request)
                                       ? handle_claims(origin, requests)
-                                  : is_request_of_type<HoldRequest>(requests.front())
-                                      ? handle_hold_requests(origin, requests)
-                                      : handle_receipts(origin, requests)) {
+                                      : handle_hold_requests(origin, requests)) {
       return count;
     }
   }
@@ -112,7 +118,7 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
       if (entry == nullptr) {
         break;
       }
-      entry->prefetch_for_new_claim();
+      entry->prefetch_for_claim();
       sale = entry->server.get();
       hash_key = &entry->record->hash_key;
     }
@@ -130,7 +136,7 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
       unlogged_indexes.push_back(index);
     }
   }
-  // Only these need a lookup.
+  // A claim that is not logged is answered from the ledger, so its key needs a lookup now.
   for (const std::size_t index : unlogged_indexes) {
     claims[index].second->get_ledger().keys.prefetch_key(keys[index].key_hash);
   }
@@ -144,49 +150,24 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
 
 std::size_t RequestServer::handle_hold_requests(const Origin& origin,
                                                 std::span<const ByteView> requests) {
-  const auto first = decode<HoldRequest>(requests.front().substr(1));
-  const SaleServer* sale = sales_.find_used_sale(first.sale_id);
-  if (sale == nullptr || !sale->get_ledger().holds || sale->get_ledger().is_deletion_prepared ||
-      sale->is_suspect() || sale->get_record().state == SaleState::kFailed ||
-      first.action > HoldAction::kRelease) {
-    return 0;
-  }
   boost::container::static_vector<HoldRequest, kMaxRequestRunCount> changes;
   for (const ByteView request : requests) {
     if (changes.size() == kMaxRequestRunCount || !is_request_of_type<HoldRequest>(request)) {
       break;
     }
     const auto change = decode<HoldRequest>(request.substr(1));
-    if (change.sale_id != first.sale_id || change.action != first.action ||
-        !is_valid_key(change.key)) {
+    if (!HoldRequestServer::is_valid_request(change)) {
       break;
     }
     changes.push_back(change);
   }
   if (!changes.empty()) {
-    visit_bits(holds_.handle_requests(*sale, origin, {changes.data(), changes.size()}),
+    visit_bits(holds_.handle_requests(origin, {changes.data(), changes.size()}),
                [&](unsigned index) {
                  handle_single_request(origin.advance_by(index), requests[index], false);
                });
   }
   return changes.size();
-}
-
-std::size_t RequestServer::handle_receipts(const Origin& origin,
-                                           std::span<const ByteView> requests) {
-  std::size_t count = 0;
-  for (; count < requests.size() && is_receipt_lane(origin.lane) &&
-         is_request_of_type<WrittenReceipt>(requests[count]);
-       ++count) {
-    const auto receipt = decode<WrittenReceipt>(requests[count].substr(1));
-    SaleServer* sale = sales_.find_used_sale(receipt.sale_id);
-    if (sale == nullptr || sale->get_record().state == SaleState::kFailed ||
-        !sale->handle_receipt(receipt)) {
-      break;
-    }
-    context_.receipts.add_origin(origin.advance_by(count));
-  }
-  return count;
 }
 
 void RequestServer::handle_single_request(const Origin& origin, ByteView request,
@@ -205,11 +186,7 @@ void RequestServer::handle_single_request(const Origin& origin, ByteView request
 void RequestServer::handle_request(const Origin& origin, const DecodedRequest& decoded_request,
                                    bool is_directory_confirmed) {
   const auto& [request, decoded, sale_id, sale, key_hash] = decoded_request;
-  if (const auto* batch = std::get_if<ReceiptBatch>(&decoded)) {
-    if (!handle_receipt_batch(origin, *batch, is_directory_confirmed)) {
-      defer_request(origin, request);
-    }
-  } else if (sale == nullptr) {
+  if (sale == nullptr) {
     if (directory_.find_by_id(sale_id) != nullptr) {
       context_.combiners.send_answer(origin, {Status::kUnknownSale});
     } else if (is_directory_confirmed) {
@@ -218,8 +195,8 @@ void RequestServer::handle_request(const Origin& origin, const DecodedRequest& d
     } else {
       defer_request(origin, request);
     }
-  } else if (const auto* preparation = std::get_if<PrepareDeletion>(&decoded)) {
-    context_.entries.append_urgent(*preparation);
+  } else if (std::holds_alternative<PrepareDeletion>(decoded)) {
+    context_.entries.append_urgent(MarkDeletion{sale_id});
     context_.entries.push_origin(origin);
   } else if (!is_directory_confirmed && needs_barrier(*sale, origin, decoded)) {
     defer_request(origin, request);
@@ -235,41 +212,6 @@ void RequestServer::handle_request(const Origin& origin, const DecodedRequest& d
   }
 }
 
-bool RequestServer::handle_receipt_batch(const Origin& origin, const ReceiptBatch& batch,
-                                         bool is_directory_confirmed) {
-  boost::container::small_vector<const Ledger*, kPrefetchCount> ledgers;
-  for (Decoder decoder(batch.receipts); !decoder.is_empty();) {
-    if (const auto* entry = sales_.find_entry(decoder.read<WrittenReceipt>().sale_id)) {
-      entry->prefetch_for_receipt();
-      ledgers.push_back(entry->ledger);
-    }
-  }
-  for (const Ledger* ledger : ledgers) {
-    ledger->deliveries.prefetch_last_word();
-  }
-  bool has_logged_receipt = false;
-  bool needs_retry = false;
-  for (Decoder decoder(batch.receipts); !decoder.is_empty();) {
-    const auto receipt = decoder.read<WrittenReceipt>();
-    SaleServer* sale = sales_.find_sale(receipt.sale_id);
-    if (sale == nullptr || sale->get_record().state == SaleState::kFailed) {
-      if (!is_directory_confirmed && directory_.find_by_id(receipt.sale_id) == nullptr) {
-        return false;
-      }
-    } else if (sale->handle_receipt(receipt)) {
-      has_logged_receipt = true;
-    } else {
-      needs_retry = true;
-    }
-  }
-  if (has_logged_receipt && !needs_retry) {
-    context_.receipts.add_origin(origin);
-  } else {
-    context_.combiners.send_answer(origin, {needs_retry ? Status::kUnavailable : Status::kOk});
-  }
-  return true;
-}
-
 void RequestServer::defer_request(const Origin& origin, ByteView request) {
   if (!root_.defer_request(origin, request, context_.now)) {
     context_.combiners.send_answer(origin, {Status::kOverloaded});
@@ -279,15 +221,9 @@ void RequestServer::defer_request(const Origin& origin, ByteView request) {
 void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
                                         const Request& request) {
   Downlink& combiners = context_.combiners;
-  if (const auto* written = std::get_if<WrittenReceipt>(&request)) {
-    if (sale.handle_receipt(*written)) {
-      context_.receipts.add_origin(origin);
-    } else {
-      combiners.send_answer(origin, {Status::kUnavailable});
-    }
-  } else if (const auto* undelivered = std::get_if<UndeliveredReceipt>(&request)) {
+  if (const auto* undelivered = std::get_if<UndeliveredReceipt>(&request)) {
     // No later leader could use this receipt, so it need not wait for a commit.
-    if (sale.has_indexes(undelivered->range)) {
+    if (sale.get_ledger().has_keys(undelivered->range)) {
       sale.get_deliveries().record_undelivered(undelivered->range, undelivered->delivery_id);
     }
     combiners.send_answer(origin, {Status::kOk});
@@ -346,15 +282,12 @@ void RequestServer::handle_page_request(const Origin& origin, const PageRequest&
   const auto send_page = [this, origin, request, reservation](const SaleServer& current) {
     // Only the ledger of a stopped sale knows whether its seats were granted with holds.
     if (const Ledger& ledger = current.get_ledger();
-        !ledger.holds && ledger.logged_block_length > 0 && request.statuses != kEveryHoldStatus &&
-        request.statuses != kVoidedStatus) {
+        !ledger.holds && ledger.get_allocated_length() > 0 &&
+        request.statuses != kEveryHoldStatus && request.statuses != kVoidedStatus) {
       return context_.combiners.send_answer(origin, {Status::kNoHolds});
     }
-    // The page shows a receipt from its arrival on, and a failure can lose an uncommitted one.
-    context_.receipts.run_after_commit(
-        [this, origin, reservation, body = current.get_ledger().encode_page(request)] {
-          context_.changes.send_answer(origin, {.status = Status::kOk, .body = body});
-        });
+    const Bytes body = current.get_ledger().encode_page(request);
+    context_.changes.send_answer(origin, {.status = Status::kOk, .body = body});
   };
   answer_after_read(request.sale_id, origin, send_page);
 }

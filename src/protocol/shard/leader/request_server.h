@@ -4,7 +4,7 @@
 #include <memory>
 #include <span>
 
-#include "protocol/shard/holds/hold_server.h"
+#include "protocol/shard/holds/hold_request_server.h"
 #include "protocol/shard/leader/filter_server.h"
 #include "protocol/shard/leader/root_session.h"
 #include "protocol/shard/leader/sale_table.h"
@@ -22,7 +22,7 @@ class RequestServer {
     raft::Replica& replica;
     RootSession& root;
     FilterServer& filters;
-    HoldServer& holds;
+    HoldRequestServer& holds;
   };
 
   explicit RequestServer(const Dependencies& dependencies);
@@ -51,17 +51,14 @@ class RequestServer {
   // throws.
   std::size_t handle_prefix(const Origin& origin, std::span<const ByteView> requests,
                             bool is_directory_confirmed);
-  // Each of the next three handles a prefix of `requests`, and returns its length. That is 0 unless
+  // Each of the next two handles a prefix of `requests`, and returns its length. That is 0 unless
   // the first request is of that kind and needs nothing that only handle_request does.
   std::size_t handle_claims(const Origin& origin, std::span<const ByteView> requests);
   std::size_t handle_hold_requests(const Origin& origin, std::span<const ByteView> requests);
-  std::size_t handle_receipts(const Origin& origin, std::span<const ByteView> requests);
+
   void handle_single_request(const Origin& origin, ByteView request, bool is_directory_confirmed);
   void handle_request(const Origin& origin, const DecodedRequest& decoded,
                       bool is_directory_confirmed);
-  // Returns false, without an answer, if the directory must be confirmed first.
-  bool handle_receipt_batch(const Origin& origin, const ReceiptBatch& batch,
-                            bool is_directory_confirmed);
   void defer_request(const Origin& origin, ByteView request);
   void handle_sale_request(SaleServer& sale, const Origin& origin, const Request& request);
   // Precondition: a ReadIndex that started after the lookup arrived is confirmed.
@@ -77,7 +74,7 @@ class RequestServer {
   raft::Replica& replica_;
   RootSession& root_;
   FilterServer& filters_;
-  HoldServer& holds_;
+  HoldRequestServer& holds_;
   ReadQueue<std::function<void()>> confirmed_actions_;
   std::uint64_t invalid_request_count_ = 0;
   // The sum of max_size over the unanswered PageRequests, which may outlive this object.

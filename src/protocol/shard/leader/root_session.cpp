@@ -11,11 +11,11 @@ constexpr std::size_t kMaxDeferredRequestCount = 500'000;
 }  // namespace
 
 RootSession::RootSession(Uplink& uplink, Environment& environment, const ShardState& state,
-                         raft::Term term, AssignmentLister list_assignments)
+                         raft::Term term)
     : uplink_(uplink),
       environment_(environment),
       term_(term),
-      list_assignments_(std::move(list_assignments)),
+
       return_window_(environment.get_size_limits().session_item_count) {
   for (const auto& [sale_id, ledger] : state.get_ledgers()) {
     if (ledger->get_allocated_length() < ledger->keys.get_length()) {
@@ -53,7 +53,7 @@ std::vector<RootSession::DeferredRequest> RootSession::take_confirmed_requests(
   return requests;
 }
 
-void RootSession::flush(const ShardState& state, TimePoint now) {
+void RootSession::flush(const ShardState& state, const SaleTable& sales, TimePoint now) {
   while (!deferred_requests_.empty() &&
          deferred_requests_.front().start_time + kRequestTimeout <= now) {
     deferred_requests_.pop_front();
@@ -66,13 +66,21 @@ void RootSession::flush(const ShardState& state, TimePoint now) {
               std::max(uplink_.get_directory().get_version(), state.get_directory_version()),
               state.get_root_tick()};
     for (const auto& [sale_id, ledger] : state.get_ledgers()) {
-      join.allocated_lengths.push_back({sale_id, ledger->get_allocated_length()});
-      if (ledger->get_deliverable_length() > ledger->get_allocated_length()) {
+      // What is only proposed can still be committed and shown.
+      const SaleServer* sale = sales.find_used_sale(sale_id);
+      const LedgerIndex length =
+          sale != nullptr ? sale->get_proposed_length() : ledger->get_allocated_length();
+      join.allocated_lengths.push_back({sale_id, length});
+      if (ledger->get_deliverable_length() > length) {
         join.deliverable_lengths.push_back({sale_id, ledger->get_deliverable_length()});
+      }
+      if (sale != nullptr && sale->get_holds().offer_hold_seconds) {
+        join.assignments.push_back({sale_id, sale->get_holds().proposed_assignments});
+      } else if (ledger->holds) {
+        join.assignments.push_back({sale_id, ledger->holds->get_data().assignments});
       }
     }
     join.inherited_lengths = inherited_lengths_;
-    join.assignments = list_assignments_();
     uplink_.get_outgoing_messages().clear();
     append_alternative<ShardMessage>(uplink_.get_outgoing_messages(), join);
   }

@@ -1,9 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 
-#include "protocol/shard/state/shard_state.h"
+#include "protocol/shard/leader/sale_table.h"
 #include "protocol/tree/session_window.h"
 #include "protocol/tree/uplink.h"
 
@@ -20,11 +19,8 @@ class RootSession {
     std::uint64_t barrier_number = 0;
   };
 
-  using AssignmentLister = std::function<std::vector<SalePrefix>()>;
-
-  // `state` is that at the start of `term`. `list_assignments` returns Join::assignments.
-  RootSession(Uplink& uplink, Environment& environment, const ShardState& state, raft::Term term,
-              AssignmentLister list_assignments);
+  // `state` is that at the start of `term`.
+  RootSession(Uplink& uplink, Environment& environment, const ShardState& state, raft::Term term);
 
   // Returns true between a JoinReply and the next change of root leader or connection.
   [[nodiscard]] bool is_established() const {
@@ -58,13 +54,13 @@ class RootSession {
   [[nodiscard]] std::vector<DeferredRequest> take_confirmed_requests(const Barrier& barrier);
 
   // Sends a Join if the session has ended, and a Barrier if a request waits for one.
-  void flush(const ShardState& state, TimePoint now);
+  void flush(const ShardState& state, const SaleTable& sales, TimePoint now);
 
  private:
   Uplink& uplink_;
   Environment& environment_;
   raft::Term term_;
-  AssignmentLister list_assignments_;
+
   SessionWindow return_window_;
   std::vector<AllocatedLength> inherited_lengths_;
   std::optional<std::uint64_t> session_number_;

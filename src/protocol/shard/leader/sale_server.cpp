@@ -12,28 +12,59 @@ namespace {
 constexpr std::size_t kMaxWaitingClaimCount = 1'000'000;
 constexpr LedgerIndex kEndOfLedger(std::numeric_limits<SeatCount>::max());
 
+const Ledger& get_empty_ledger() {
+  static const Ledger kLedger({});
+  return kLedger;
+}
+
+SeatNumber get_last_number(const Block& block) { return block.first_seat + block.range.count - 1; }
+
 }  // namespace
 
-SaleServer::SaleServer(LeaderContext& context, const SaleRecord& record, Ledger& ledger)
+SaleServer::SaleServer(LeaderContext& context, const SaleRecord& record, const Ledger* ledger)
     : context_(context),
-      id_(record.id),
       record_(record),
-      ledger_(ledger),
-      proposed_block_length_(ledger.logged_block_length),
-      deliveries_(record.id, ledger, context.entries, context.term, context.start_time) {
-  context.receipts.add_uncommitted_receipts(record.id, ledger.deliveries);
+      ledger_(ledger != nullptr ? ledger : &get_empty_ledger()),
+      id_(record.id),
+      proposed_length_(ledger_->get_allocated_length()),
+      last_number_(get_last_number(ledger_->last_block)),
+      holds_(*ledger_),
+      deliveries_(record.id, *ledger_, context.entries, context.receipts, context.term,
+                  context.start_time) {
+  if (proposed_length_ < ledger_->keys.get_length()) {
+    mark_busy();
+  }
+}
+
+void SaleServer::handle_created_ledger(const Ledger& ledger) {
+  ledger_ = &ledger;
+  deliveries_.replace_ledger(ledger);
 }
 
 bool SaleServer::is_drained() const {
   return record_.state != SaleState::kPaused ||
-         (proposed_seat_count_ == 0 && ledger_.get_allocated_length() == ledger_.keys.get_length());
+         (proposed_seat_count_ == 0 &&
+          ledger_->get_allocated_length() == ledger_->keys.get_length());
 }
 
 std::uint64_t SaleServer::compute_pending_memory_size() const {
   const LedgerIndex end =
-      is_sealed(record_.state) ? record_.final_lengths[context_.shard] : ledger_.keys.get_length();
-  return (proposed_seat_count_ + (end - std::min(end, ledger_.logged_block_length))) *
+      is_sealed(record_.state) ? record_.final_lengths[context_.shard] : ledger_->keys.get_length();
+  return (proposed_seat_count_ + (end - std::min(end, ledger_->get_allocated_length()))) *
          get_index_memory_size(record_.settings);
+}
+
+bool SaleServer::try_leave_busy_sales() {
+  is_busy_ = compute_pending_memory_size() > 0 || !duplicates_.empty() ||
+             !postponed_claims_.empty() || !revocations_.empty();
+  return !is_busy_;
+}
+
+void SaleServer::mark_busy() {
+  if (!is_busy_) {
+    is_busy_ = true;
+    context_.busy_sales.push_back(id_);
+  }
 }
 
 void SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t key_hash) const {
@@ -45,7 +76,8 @@ void SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t key_has
 
 bool SaleServer::try_log_claim(const Origin& origin, const ClaimRequest& claim,
                                std::uint64_t key_hash) {
-  if (!is_selling() || has_postponed_claims_ || context_.is_memory_full ||
+  if (record_.state != SaleState::kOpen || is_suspect_ || ledger_->is_deletion_prepared ||
+      has_postponed_claims_ || context_.is_memory_full ||
       context_.memory_headroom - get_memory_size(claim) <= context_.lookup_headroom ||
       context_.waiting_claim_count >= context_.max_waiting_claim_count || must_postpone_claims() ||
       predates_opening(claim)) {
@@ -70,6 +102,7 @@ std::int64_t SaleServer::get_memory_size(const ClaimRequest& claim) const {
 
 void SaleServer::log_claim(const Origin& origin, const ClaimRequest& claim,
                            std::uint64_t key_hash) {
+  mark_busy();
   ++context_.waiting_claim_count;
   proposed_seat_count_ += claim.quantity;
   context_.memory_headroom -= get_memory_size(claim);
@@ -78,6 +111,7 @@ void SaleServer::log_claim(const Origin& origin, const ClaimRequest& claim,
 }
 
 void SaleServer::postpone_claim(const Origin& origin, const ClaimRequest& claim) {
+  mark_busy();
   ++context_.waiting_claim_count;
   has_postponed_claims_ = true;
   if (postponed_claims_.empty() || postponed_claims_.back().start_time != context_.now ||
@@ -92,9 +126,9 @@ void SaleServer::postpone_claim(const Origin& origin, const ClaimRequest& claim)
 
 bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
                               std::uint64_t key_hash, bool is_state_confirmed) {
-  if (ledger_.voids.contains(claim.key, key_hash)) {
+  if (ledger_->voids.contains(claim.key, key_hash)) {
     answer_unlogged(origin, Status::kVoided);
-  } else if (const auto known = ledger_.keys.find_key(key_hash, claim.key)) {
+  } else if (const auto known = ledger_->keys.find_key(key_hash, claim.key)) {
     const Status status = known->quantity == claim.quantity ? Status::kGranted : Status::kKeyReused;
     answer_unlogged(origin, find_final_refusal(known->first_index).value_or(status), *known);
   } else if (const auto refusal = find_final_refusal(kEndOfLedger)) {
@@ -118,27 +152,16 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
   return true;
 }
 
-void SaleServer::handle_added_keys(const OriginRun& origins, LedgerIndex first_index,
-                                   Quantity quantity) {
-  proposed_seat_count_ -= std::uint64_t{origins.count} * quantity;
-  context_.waiting_claim_count += origins.count;
-  originals_.push_back({origins, first_index, quantity, context_.now});
-  if (record_.state != SaleState::kOpen) {
-    refuse_originals();
-  }
-}
-
-void SaleServer::handle_applied_duplicate(const Origin& origin, const LoggedClaim& claim,
-                                          const std::optional<KeyRecord>& record) {
-  proposed_seat_count_ -= claim.quantity;
-  if (!record) {
+void SaleServer::handle_applied_duplicate(const Origin& origin, Quantity quantity,
+                                          const KeyRecord& record) {
+  if (record.key.empty()) {
     context_.changes.send_answer(origin, {Status::kVoided});
-  } else if (const auto refusal = find_final_refusal(record->first_index)) {
+  } else if (const auto refusal = find_final_refusal(record.first_index)) {
     context_.combiners.send_answer(origin, {*refusal});
-  } else if (record->quantity != claim.quantity) {
+  } else if (record.quantity != quantity) {
     context_.combiners.send_answer(origin, {Status::kKeyReused});
   } else {
-    answer_known_key(origin, *record);
+    answer_known_key(origin, record);
   }
 }
 
@@ -147,17 +170,17 @@ void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record)
     return;
   }
   auto refusal =
-      ledger_.is_voided(record.key) ? Status::kVoided : find_final_refusal(record.first_index);
-  if (!refusal && ledger_.holds) {
-    refusal = ledger_.holds->find_refusal(record.first_index);
+      ledger_->is_voided(record.key) ? Status::kVoided : find_final_refusal(record.first_index);
+  if (!refusal && ledger_->holds) {
+    refusal = ledger_->holds->find_refusal(record.first_index);
   }
   if (refusal) {
     context_.changes.send_answer(origin, {*refusal});
     return;
   }
   const std::uint64_t revocation_count = deliveries_.get_proposed_revocation_count();
-  if (record.first_index < ledger_.logged_block_length) {
-    Grant grant = ledger_.create_grant(id_, record);
+  if (record.first_index < ledger_->get_allocated_length()) {
+    Grant grant = ledger_->create_grant(id_, record);
     if (const auto delivery_id =
             deliveries_.begin_redelivery({grant.first_index, grant.quantity}, context_.now)) {
       grant.delivery_id = *delivery_id;
@@ -169,21 +192,21 @@ void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record)
     context_.combiners.send_answer(origin, {Status::kOverloaded});
     return;
   }
-  ++context_.waiting_claim_count;
+  Waiter waiter{record, context_.now, WaitingClaim{origin}};
   if (deliveries_.get_proposed_revocation_count() > revocation_count) {
-    revocations_.push_back({origin, record, context_.now});
+    mark_busy();
+    ++context_.waiting_claim_count;
+    revocations_.push_back(std::move(waiter));
   } else {
-    duplicates_.emplace(record.first_index, Waiter{origin, record, context_.now});
+    add_waiter(std::move(waiter));
   }
 }
 
 void SaleServer::answer_void(const Origin& origin, ByteView key) {
-  const auto known = ledger_.keys.find_key(hash_claim_key(record_.hash_key, key), key);
-  if (known && known->first_index >= ledger_.logged_block_length &&
+  const auto known = ledger_->keys.find_key(hash_claim_key(record_.hash_key, key), key);
+  if (known && known->first_index >= ledger_->get_allocated_length() &&
       !find_final_refusal(known->first_index)) {
-    ++context_.waiting_claim_count;
-    duplicates_.emplace(known->first_index, Waiter{origin, *known, context_.now, true});
-    voided_indexes_.insert(known->first_index);
+    add_waiter({*known, context_.now, WaitingVoid{origin}});
   } else {
     context_.changes.send_answer(origin, {Status::kOk, find_grant(key)});
   }
@@ -191,28 +214,12 @@ void SaleServer::answer_void(const Origin& origin, ByteView key) {
 
 void SaleServer::repeat_client_void(const Origin& origin, const KeyRecord& record, WallTime time) {
   const bool is_refused = find_final_refusal(record.first_index).has_value();
-  if (is_refused || record.first_index < proposed_block_length_) {
+  if (is_refused || record.first_index < proposed_length_) {
     context_.entries.append_urgent(ClientVoid{id_, record.key, time, 0, is_refused});
     context_.entries.push_origin(origin);
   } else {
-    ++context_.waiting_claim_count;
-    duplicates_.emplace(record.first_index, Waiter{origin, record, context_.now, true, time});
+    add_waiter({record, context_.now, RepeatedVoid{origin, time}});
   }
-}
-
-bool SaleServer::has_indexes(IndexRange range) const {
-  return range.count > 0 && std::uint64_t{range.first_index.get_value()} + range.count <=
-                                ledger_.keys.get_length().get_value();
-}
-
-bool SaleServer::handle_receipt(const WrittenReceipt& receipt) {
-  if (is_suspect_ || !has_indexes(receipt.range) || context_.receipts.is_full()) {
-    return false;
-  }
-  deliveries_.record_written(receipt.range);
-  mark_counts_changed();
-  context_.receipts.add_receipt(receipt);
-  return true;
 }
 
 void SaleServer::handle_applied_revocation(IndexRange range) {
@@ -226,7 +233,7 @@ void SaleServer::handle_applied_revocation(IndexRange range) {
       revocations_.pop_front();
       --context_.waiting_claim_count;
       if (context_.now < waiter.start_time + kRequestTimeout) {
-        answer_known_key(waiter.origin, waiter.record);
+        resume_waiter(waiter);
       }
     }
     retry_duplicates(index, seats.get_end());
@@ -235,53 +242,59 @@ void SaleServer::handle_applied_revocation(IndexRange range) {
   }
 }
 
-void SaleServer::prefetch_for_block() const {
-  ledger_.prefetch_last_block();
-  deliveries_.prefetch_timeouts();
-  if (!originals_.empty()) {
-    prefetch_object(originals_.front());
-  }
-}
-
 bool SaleServer::handle_block(const Block& block) {
-  // A restored root can have given a served index another seat.
   const LedgerIndex index = block.range.first_index;
-  if ((index < ledger_.get_allocated_length() && ledger_.get_number(index) != block.first_seat) ||
-      !ledger_.add_block(block)) {
+  if (index < proposed_length_) {
+    // A restored root can have given a known index another seat.
+    return block.range.get_end() <= proposed_length_ &&
+           get_proposed_number(index) == block.first_seat;
+  }
+  if (index != proposed_length_ || !ledger_->has_keys(block.range)) {
     return false;
   }
-  if (is_next_block(block)) {
-    proposed_block_length_ = block.range.get_end();
-    context_.entries.append_urgent(SaleBlock{id_, block});
+  if (has_holds(record_.settings)) {
+    holds_.prepare_block(record_, block, context_.entries);
   }
+  proposed_length_ = block.range.get_end();
+  last_number_ = get_last_number(block);
+  proposed_blocks_.push_back(block);
+  context_.entries.append_urgent(AddBlock{id_, block});
   return true;
 }
 
-void SaleServer::handle_logged_block(const Block& block) {
+SeatNumber SaleServer::get_proposed_number(LedgerIndex index) const {
+  if (index < ledger_->get_allocated_length()) {
+    return ledger_->get_number(index);
+  }
+  const Block& block =
+      *std::partition_point(proposed_blocks_.begin(), proposed_blocks_.end(),
+                            [index](const Block& other) { return other.range.get_end() <= index; });
+  return block.first_seat + (index - block.range.first_index);
+}
+
+void SaleServer::handle_applied_block(const Block& block) {
+  proposed_blocks_.erase(proposed_blocks_.begin());
   deliveries_.record_allocated_length(context_.now);
-  // Duplicates go first, so that a dead original does not make a gap of a seat that is awaited.
+  // Duplicates go before the originals, so that a dead original does not make a gap of a seat that
+  // is awaited.
   retry_duplicates(block.range.first_index, block.range.get_end());
   deliveries_.abandon_inherited_keys(block.range);
-  answer_originals();
 }
 
 bool SaleServer::has_unlogged_block(ByteView key) const {
   // Any stored key can have a seat in a block that an unverified root withholds.
-  const auto record = ledger_.logged_block_length < ledger_.keys.get_length()
-                          ? ledger_.find_record(key)
+  const auto record = ledger_->get_allocated_length() < ledger_->keys.get_length()
+                          ? ledger_->find_record(key)
                           : std::nullopt;
-  return record && record->first_index >= ledger_.logged_block_length &&
+  return record && record->first_index >= ledger_->get_allocated_length() &&
          !find_final_refusal(record->first_index);
 }
 
 void SaleServer::defer_until_logged(ByteView key, std::function<void()> resume) {
-  ++context_.waiting_claim_count;
-  duplicates_.emplace(ledger_.find_record(key).value().first_index,
-                      Waiter{.start_time = context_.now, .resume = std::move(resume)});
+  add_waiter({ledger_->find_record(key).value(), context_.now, WaitingLookup{std::move(resume)}});
 }
 
 void SaleServer::handle_state_change() {
-  refuse_originals();
   for (const Waiter& waiter : revocations_) {
     duplicates_.emplace(waiter.record.first_index, waiter);
   }
@@ -314,7 +327,7 @@ void SaleServer::expire_claims() {
 }
 
 Answer SaleServer::look_up_key(ByteView key) const {
-  if (ledger_.is_voided(key)) {
+  if (ledger_->is_voided(key)) {
     return {Status::kVoided};
   }
   if (const auto grant = find_grant(key)) {
@@ -324,22 +337,21 @@ Answer SaleServer::look_up_key(ByteView key) const {
   if (awaits_last_block()) {
     return {Status::kUnavailable};
   }
-  const auto known = ledger_.keys.find_key(hash_claim_key(record_.hash_key, key), key);
+  const auto known = ledger_->keys.find_key(hash_claim_key(record_.hash_key, key), key);
   const bool is_final = find_final_refusal(known ? known->first_index : kEndOfLedger).has_value();
   return {is_final ? Status::kNoSeatFinal : Status::kNoSeat};
 }
 
 std::optional<Grant> SaleServer::find_grant(ByteView key) const {
-  const auto known = ledger_.keys.find_key(hash_claim_key(record_.hash_key, key), key);
-  if (!known || known->first_index >= ledger_.logged_block_length) {
+  const auto known = ledger_->keys.find_key(hash_claim_key(record_.hash_key, key), key);
+  if (!known || known->first_index >= ledger_->get_allocated_length()) {
     return std::nullopt;
   }
-  return ledger_.create_grant(id_, *known);
+  return ledger_->create_grant(id_, *known);
 }
 
 bool SaleServer::awaits_last_block() const {
-  return is_sealed(record_.state) &&
-         ledger_.get_allocated_length() < record_.final_lengths[context_.shard];
+  return is_sealed(record_.state) && proposed_length_ < record_.final_lengths[context_.shard];
 }
 
 bool SaleServer::must_postpone_claims() const {
@@ -347,16 +359,14 @@ bool SaleServer::must_postpone_claims() const {
     // The key may be among the proposed ones, which a paused sale still serves.
     return (record_.state == SaleState::kPaused && proposed_seat_count_ > 0) || awaits_last_block();
   }
-  const SeatNumber last_known_seat =
-      ledger_.last_block.first_seat + ledger_.last_block.range.count - 1;
   const std::uint64_t unallocated_count =
-      proposed_seat_count_ + (ledger_.keys.get_length() - ledger_.get_allocated_length());
+      proposed_seat_count_ + (ledger_->keys.get_length() - proposed_length_);
   const SaleSettings& settings = record_.settings;
   const SeatNumber last_seat =
-      is_position_number(last_known_seat)
+      is_position_number(last_number_)
           ? kPositionBase
           : get_last_seat(settings, settings.capacity - record_.added_count);
-  return std::max(last_known_seat, get_last_seat(settings, 0)).get_value() + unallocated_count >=
+  return std::max(last_number_, get_last_seat(settings, 0)).get_value() + unallocated_count >=
          last_seat.get_value() + settings.waitlist_capacity;
 }
 
@@ -364,9 +374,9 @@ std::optional<Status> SaleServer::find_final_refusal(LedgerIndex index) const {
   if (record_.state >= SaleState::kDeleted) {
     return record_.state == SaleState::kDeleted ? Status::kUnknownSale : Status::kDataLoss;
   }
-  // A restored root can publish a final length below the served one before it stops the sale.
+  // A restored root can publish a final length below the proposed one before it stops the sale.
   if (!is_sealed(record_.state) || index < record_.final_lengths[context_.shard] ||
-      index < ledger_.get_allocated_length() || awaits_last_block()) {
+      index < proposed_length_ || awaits_last_block()) {
     return std::nullopt;
   }
   return record_.state == SaleState::kClosed ? Status::kClosed : Status::kSoldOut;
@@ -380,33 +390,34 @@ void SaleServer::answer_unlogged(const Origin& origin, Status status, const KeyR
   }
 }
 
-void SaleServer::answer_originals() {
-  const LedgerIndex allocated_length = ledger_.logged_block_length;
-  while (!originals_.empty() && originals_.front().first_index < allocated_length) {
-    OriginalRun& run = originals_.front();
-    context_.root_latency.record_sample(context_.now - run.start_time, context_.now);
-    const auto voided = voided_indexes_.lower_bound(run.first_index);
-    const LedgerIndex end_index =
-        voided == voided_indexes_.end() ? allocated_length : std::min(*voided, allocated_length);
-    // A voided key, or one that has only a part of its seats, is answered by itself.
-    const std::uint32_t count = std::clamp<std::uint32_t>(
-        (end_index - run.first_index) / run.quantity, 1, run.origins.count);
-    const OriginalRun prefix{run.origins.take_prefix(count), run.first_index, run.quantity,
-                             run.start_time};
-    run.first_index = run.get_index(count);
-    if (run.origins.count == 0) {
-      originals_.pop_front();
-    }
-    context_.waiting_claim_count -= count;
-    answer_original_run(prefix, end_index == prefix.first_index);
+void SaleServer::answer_originals(OriginalRun& run) {
+  while (run.origins.count > 0 && run.first_index < ledger_->get_allocated_length()) {
+    deliver_originals(run);
   }
-  voided_indexes_.erase(voided_indexes_.begin(), voided_indexes_.lower_bound(allocated_length));
+  if (run.origins.count == 0) {
+    return;
+  }
+  // A suspect sale gets no further block.
+  if (const auto refusal = find_final_refusal(run.first_index); refusal || is_suspect_) {
+    const OriginRun origins = take_originals(run, run.origins.count);
+    context_.combiners.send_answer(origins.first, {refusal.value_or(Status::kUnavailable)},
+                                   origins.count);
+  }
 }
 
-void SaleServer::answer_original_run(const OriginalRun& run, bool is_voided) {
-  const auto& [origin, count] = run.origins;
-  Grant grant = ledger_.create_grant(id_, {run.first_index, run.quantity});
+void SaleServer::deliver_originals(OriginalRun& run) {
+  const LedgerIndex first_index = run.first_index;
+  const Block block = ledger_->find_block(first_index);
+  Grant grant = ledger_->create_grant(id_, {first_index, run.quantity}, block);
   grant.delivery_id = deliveries_.get_original_delivery_id();
+  // A voided key, or one that has only a part of its seats, is answered by itself.
+  const SeatCount seat_count =
+      ledger_->find_voided_index({first_index, block.range.get_end() - first_index}) - first_index;
+  const auto [origin, count] = take_originals(
+      run, run.origins.count == 1
+               ? 1
+               : std::clamp<std::uint32_t>(seat_count / run.quantity, 1, run.origins.count));
+  const bool is_voided = seat_count == 0;
   if (!is_voided && context_.combiners.is_connected(origin.link) &&
       context_.now < run.start_time + kRequestTimeout) {
     context_.combiners.send_answer(origin, {Status::kGranted, grant}, count);
@@ -414,28 +425,32 @@ void SaleServer::answer_original_run(const OriginalRun& run, bool is_voided) {
   }
   context_.changes.send_answer(origin, {is_voided ? Status::kVoided : Status::kUnavailable}, count);
   for (std::uint32_t offset = 0; offset < count; ++offset) {
-    deliveries_.record_undelivered({run.get_index(offset), grant.quantity}, grant.delivery_id);
+    deliveries_.record_undelivered({first_index + offset * run.quantity, grant.quantity},
+                                   grant.delivery_id);
   }
 }
 
-void SaleServer::refuse_originals() {
-  while (!originals_.empty()) {
-    OriginalRun& run = originals_.back();
-    const auto refusal = find_final_refusal(run.get_index(run.origins.count - 1));
-    if (!refusal) {
-      return;
-    }
-    std::uint32_t kept_count = 0;
-    while (!find_final_refusal(run.get_index(kept_count))) {
-      ++kept_count;
-    }
-    OriginRun refused = run.origins;
-    run.origins = refused.take_prefix(kept_count);
-    context_.waiting_claim_count -= refused.count;
-    context_.combiners.send_answer(refused.first, {*refusal}, refused.count);
-    if (kept_count == 0) {
-      originals_.pop_back();
-    }
+OriginRun SaleServer::take_originals(OriginalRun& run, std::uint32_t count) {
+  context_.waiting_claim_count -= count;
+  run.first_index += count * run.quantity;
+  return run.origins.take_prefix(count);
+}
+
+void SaleServer::add_waiter(Waiter waiter) {
+  mark_busy();
+  ++context_.waiting_claim_count;
+  duplicates_.emplace(waiter.record.first_index, std::move(waiter));
+}
+
+void SaleServer::resume_waiter(const Waiter& waiter) {
+  if (const auto* claim = std::get_if<WaitingClaim>(&waiter.request)) {
+    answer_known_key(claim->origin, waiter.record);
+  } else if (const auto* voiding = std::get_if<WaitingVoid>(&waiter.request)) {
+    answer_void(voiding->origin, waiter.record.key);
+  } else if (const auto* repetition = std::get_if<RepeatedVoid>(&waiter.request)) {
+    repeat_client_void(repetition->origin, waiter.record, repetition->time);
+  } else {
+    std::get<WaitingLookup>(waiter.request).resume();
   }
 }
 
@@ -449,15 +464,7 @@ void SaleServer::retry_duplicates(LedgerIndex first_index, LedgerIndex end_index
   duplicates_.erase(begin, end);
   context_.waiting_claim_count -= waiters.size();
   for (const auto& [index, waiter] : waiters) {
-    if (waiter.resume) {
-      waiter.resume();
-    } else if (waiter.client_void_time) {
-      repeat_client_void(waiter.origin, waiter.record, *waiter.client_void_time);
-    } else if (waiter.is_void) {
-      answer_void(waiter.origin, waiter.record.key);
-    } else {
-      answer_known_key(waiter.origin, waiter.record);
-    }
+    resume_waiter(waiter);
   }
 }
 

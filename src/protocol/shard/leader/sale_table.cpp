@@ -2,17 +2,28 @@
 
 namespace tallytree {
 
-void SaleTable::expire_claims() {
-  for (const auto& [sale_id, entry] : entries_) {
-    entry.server->expire_claims();
+void SaleTable::handle_created_ledger(SaleId sale_id, const Ledger& ledger) {
+  if (const auto entry = entries_.find(sale_id); entry != entries_.end()) {
+    entry->second.ledger = &ledger;
+    entry->second.server->handle_created_ledger(ledger);
   }
 }
 
-std::uint64_t SaleTable::compute_pending_memory_size() const {
-  std::uint64_t size = 0;
-  for (const auto& [sale_id, entry] : entries_) {
-    size += entry.server->compute_pending_memory_size();
+void SaleTable::expire_claims() {
+  for (const SaleId sale_id : context_.busy_sales) {
+    if (SaleServer* sale = find_used_sale(sale_id)) {
+      sale->expire_claims();
+    }
   }
+}
+
+std::uint64_t SaleTable::compute_pending_memory_size() {
+  std::uint64_t size = 0;
+  std::erase_if(context_.busy_sales, [this, &size](SaleId sale_id) {
+    SaleServer* sale = find_used_sale(sale_id);
+    size += sale != nullptr ? sale->compute_pending_memory_size() : 0;
+    return sale == nullptr || sale->try_leave_busy_sales();
+  });
   return size;
 }
 
@@ -22,13 +33,16 @@ SaleServer* SaleTable::create_server(SaleId sale_id) {
       context_.shard >= record->shard_count) {
     return nullptr;
   }
+  // A leader of disk formats 1 to 5 can have stored a ledger that the other replicas lack.
   context_.entries.append_deferrable(CreateLedger{sale_id, record->hash_key});
-  Ledger& ledger = state_.create_ledger(sale_id, record->hash_key);
-  if (!ledger.changes.is_enabled) {
+  const Ledger* ledger = state_.find_ledger(sale_id);
+  if (ledger == nullptr || !ledger->changes.is_enabled) {
     context_.entries.append_deferrable(TrackChanges{sale_id});
   }
   Entry& entry = entries_[sale_id];
-  entry = {std::make_unique<SaleServer>(context_, *record, ledger), &ledger, record};
+  entry.server = std::make_unique<SaleServer>(context_, *record, ledger);
+  entry.ledger = &entry.server->get_ledger();
+  entry.record = record;
   return entry.server.get();
 }
 

@@ -17,30 +17,23 @@ class SaleTable {
     const Ledger* ledger = nullptr;
     const SaleRecord* record = nullptr;
 
-    void prefetch_for_new_claim() const {
-      server->prefetch_for_new_claim();
-      ledger->prefetch_for_new_claim();
+    void prefetch_for_claim() const {
+      server->prefetch_for_claim();
+      prefetch_address(ledger);
+      prefetch_address(&ledger->keys);
       prefetch_members(record->settings, record->opening_count);
     }
-    void prefetch_for_applied_claim() const {
-      server->prefetch_for_applied_claim();
-      prefetch_address(&record->state);
-    }
     void prefetch_for_block() const {
-      prefetch_object(*server);
-      ledger->prefetch_for_block();
-      prefetch_address(&record->state);
-    }
-    void prefetch_for_receipt() const {
-      server->prefetch_for_new_claim();
-      prefetch_object(server->get_deliveries());
-      ledger->prefetch_for_receipt();
-      prefetch_address(&record->state);
+      server->prefetch_for_block();
+      prefetch_address(ledger);
+      prefetch_address(&ledger->keys);
+      prefetch_members(record->settings, record->state);
+      prefetch_address(&record->former_holds);
     }
   };
 
   // The references must outlive this object.
-  SaleTable(LeaderContext& context, const SaleDirectory& directory, ShardState& state)
+  SaleTable(LeaderContext& context, const SaleDirectory& directory, const ShardState& state)
       : context_(context), directory_(directory), state_(state) {}
 
   // Returns nullptr if the directory has no such sale in this shard, or it is deleted.
@@ -60,8 +53,11 @@ class SaleTable {
   }
   // Must be called when the sale is deleted.
   void remove_sale(SaleId sale_id) { entries_.erase(sale_id); }
+  void handle_created_ledger(SaleId sale_id, const Ledger& ledger);
+
+  // These two take time in proportion to the busy sales.
   void expire_claims();
-  [[nodiscard]] std::uint64_t compute_pending_memory_size() const;
+  [[nodiscard]] std::uint64_t compute_pending_memory_size();
 
   // The next Report of `sale` differs from its last.
   void schedule_report(SaleServer& sale) {
@@ -89,7 +85,7 @@ class SaleTable {
 
   LeaderContext& context_;
   const SaleDirectory& directory_;
-  ShardState& state_;
+  const ShardState& state_;
   boost::unordered_flat_map<SaleId, Entry> entries_;
   std::vector<SaleId> unreported_sales_;
 };

@@ -22,8 +22,7 @@ ShardLeader::ShardLeader(const Dependencies& dependencies, std::uint8_t shard, r
                dependencies.combiners,
                EntryBuilder(dependencies.environment.get_size_limits().entry_size),
                ReadQueue<UnloggedClaim>(replica_)},
-      root_(dependencies.root, dependencies.environment, state_, term,
-            [this] { return holds_.list_assignments(); }),
+      root_(dependencies.root, dependencies.environment, state_, term),
       sales_(context_, directory_, state_),
       filters_(context_, sales_, dependencies.environment),
       suspect_sales_(replica_) {
@@ -45,12 +44,14 @@ void ShardLeader::record_memory(const LedgerMemory& memory, std::uint64_t headro
 }
 
 void ShardLeader::handle_sale_change(const SaleRecord& record) {
-  if (SaleServer* sale = sales_.find_used_sale(record.id)) {
+  SaleServer* sale = sales_.find_used_sale(record.id);
+  if (sale != nullptr) {
     sale->handle_state_change();
     requests_.release_postponed_claims(*sale);
-    holds_.handle_change(record.id);
+    holds_.handle_change(*sale);
   }
-  if (record.state == SaleState::kDeleted && state_.get_ledgers().contains(record.id)) {
+  if (record.state == SaleState::kDeleted &&
+      (sale != nullptr || state_.find_ledger(record.id) != nullptr)) {
     sales_.remove_sale(record.id);
     context_.entries.append_urgent(DeleteLedger{record.id});
   }
@@ -70,16 +71,11 @@ void ShardLeader::handle_root_messages(ByteView messages) {
 void ShardLeader::handle_root_message(const BlockSet& set) {
   for (Decoder decoder(set.blocks); !decoder.is_empty();) {
     boost::container::static_vector<SaleBlock, kPrefetchCount> batch;
-    boost::container::static_vector<const SaleServer*, kPrefetchCount> sales;
     while (!decoder.is_empty() && batch.size() < batch.capacity()) {
-      decoder.read_into(batch.emplace_back());
+      batch.push_back(decoder.read<SaleBlock>());
       if (const auto* entry = sales_.find_entry(batch.back().sale_id)) {
         entry->prefetch_for_block();
-        sales.push_back(entry->server.get());
       }
-    }
-    for (const SaleServer* sale : sales) {
-      sale->prefetch_for_block();
     }
     for (const SaleBlock& block : batch) {
       handle_root_message(block);
@@ -99,21 +95,26 @@ TimePoint ShardLeader::flush() {
   });
   resolve_majority_loss();
   requests_.release_confirmed_reads();
-  Bytes reports;
+  claims_.answer_first_claims();
+  reports_.clear();
   const bool has_reports = sales_.drain_scheduled_reports([&](SaleServer& sale) {
     const Ledger& ledger = sale.get_ledger();
     if (!sale.is_suspect()) {
-      append_encoded(reports, LedgerReport{sale.get_id(), ledger.keys.get_length(),
-                                           ledger.logged_block_length, ledger.keys.get_checksum()});
-      requests_.release_postponed_claims(sale);
+      append_encoded(reports_,
+                     LedgerReport{sale.get_id(), ledger.keys.get_length(),
+                                  ledger.get_allocated_length(), ledger.keys.get_checksum()});
+      if (sale.has_postponed_claims()) {
+        requests_.release_postponed_claims(sale);
+      }
     }
   });
-  if (!reports.empty()) {
-    root_.send_message(Report{reports});
+  if (!reports_.empty()) {
+    root_.send_message(Report{reports_});
   }
   if (context_.now >= next_expiry_time_) {
     next_expiry_time_ = context_.now + kClaimExpiryInterval;
     sales_.expire_claims();
+    claims_.answer_overtaking_claims();
   }
   if (directory_.get_version() > logged_directory_version_) {
     logged_directory_version_ = directory_.get_version();
@@ -122,9 +123,8 @@ TimePoint ShardLeader::flush() {
   const TimePoint change_deadline = report_changes();
   const TimePoint read_deadline = barriers_.flush(has_reports);
   const TimePoint hold_deadline = holds_.flush();
-  root_.flush(state_, context_.now);
+  root_.flush(state_, sales_, context_.now);
   return std::min({change_deadline, read_deadline, hold_deadline, filters_.flush(),
-                   context_.receipts.flush(context_.entries, context_.now),
                    context_.entries.flush(replica_, context_.now)});
 }
 
@@ -156,7 +156,7 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
   }
   for (const AllocatedLength& served : reply.allocated_lengths) {
     SaleServer* sale = sales_.find_sale(served.sale_id);
-    if (sale != nullptr && sale->get_ledger().get_allocated_length() < served.length) {
+    if (sale != nullptr && sale->get_proposed_length() < served.length) {
       suspect_loss(*sale);
     }
   }
@@ -179,10 +179,10 @@ void ShardLeader::handle_root_message(const SaleBlock& block) {
   if (sale == nullptr || sale->is_suspect()) {
     return;
   }
-  holds_.prepare_block(*sale, block.block);
   if (!sale->handle_block(block.block)) {
     suspect_loss(*sale);
   } else if (is_sealed(sale->get_record().state)) {
+    // The seal takes effect with the last block.
     sale->handle_state_change();
     requests_.release_postponed_claims(*sale);
   }

@@ -83,14 +83,19 @@ class ShardLeader {
   SaleTable sales_;
   FilterServer filters_;
   HoldServer holds_{context_, sales_, state_, root_, replica_};
-  RequestServer requests_{{context_, sales_, directory_, replica_, root_, filters_, holds_}};
-  CommitHandler commits_{context_, sales_, holds_};
+  HoldRequestServer hold_requests_{context_, sales_, replica_};
+  RequestServer requests_{
+      {context_, sales_, directory_, replica_, root_, filters_, hold_requests_}};
+  ClaimQueue claims_{context_, sales_};
+  CommitHandler commits_{context_, sales_, claims_, holds_, hold_requests_};
   ReadQueue<SaleId> suspect_sales_;
   // The sales that must stop before the majority loss is resolved.
   std::optional<std::vector<SaleId>> stopping_sales_;
   // Sent once this replica is known to have led after the JoinReply.
   ReadQueue<JoinConfirmation> join_confirmations_{replica_};
   DeliveryBarrierServer barriers_{context_, sales_, replica_, root_, holds_};
+  // Temporary storage for the LedgerReports of one flush.
+  Bytes reports_;
   TimePoint next_expiry_time_;
   std::uint64_t logged_directory_version_ = state_.get_directory_version();
 };

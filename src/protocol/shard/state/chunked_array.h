@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <utility>
 #include <vector>
 
@@ -17,7 +18,7 @@ class ChunkedArray {
  public:
   ChunkedArray() = default;
   ChunkedArray(ChunkedArray&& other) noexcept
-      : chunks_(std::exchange(other.chunks_, {})), size_(std::exchange(other.size_, 0)) {}
+      : size_(std::exchange(other.size_, 0)), chunks_(std::exchange(other.chunks_, {})) {}
   ChunkedArray& operator=(ChunkedArray&& other) noexcept {
     chunks_ = std::exchange(other.chunks_, {});
     size_ = std::exchange(other.size_, 0);
@@ -31,17 +32,43 @@ class ChunkedArray {
     return read_element<T>(chunks_[index / kChunkLength].get_data(), index % kChunkLength);
   }
   [[nodiscard]] T back() const { return (*this)[size_ - 1]; }
-  void prefetch_back() const {
-    if (size_ > 0) {
-      prefetch_address(chunks_[(size_ - 1) / kChunkLength].get_data() +
-                       (size_ - 1) % kChunkLength * kElementSize<T>);
+  // No effect if `index` is not below the size.
+  void prefetch_element(std::size_t index) const {
+    if (index < size_) {
+      prefetch_address(chunks_[index / kChunkLength].get_data() +
+                       index % kChunkLength * kElementSize<T>);
     }
   }
+  void prefetch_back() const { prefetch_element(size_ - 1); }
   // Returns the index of the first element for which is_before(element) is false, or the size.
   template <class Predicate>
   [[nodiscard]] std::size_t find_partition_point(Predicate&& is_before) const {
     return find_partition_index(size_,
                                 [&](std::size_t index) { return is_before((*this)[index]); });
+  }
+
+  // Like find_partition_point, but takes time in proportion to the logarithm of the result's
+  // distance from `guess`. Precondition: `guess` is below the size.
+  template <class Predicate>
+  [[nodiscard]] std::size_t find_partition_point(std::size_t guess, Predicate&& is_before) const {
+    std::size_t begin = 0;
+    std::size_t end = size_;
+    std::size_t step = 1;
+    if (is_before((*this)[guess])) {
+      for (begin = guess + 1; begin + step <= size_ && is_before((*this)[begin + step - 1]);
+           step *= 2) {
+        begin += step;
+      }
+      end = std::min(size_, begin + step - 1);
+    } else {
+      for (end = guess; end >= step && !is_before((*this)[end - step]); step *= 2) {
+        end -= step;
+      }
+      begin = end >= step ? end - step + 1 : 0;
+    }
+    return begin + find_partition_index(end - begin, [&](std::size_t offset) {
+             return is_before((*this)[begin + offset]);
+           });
   }
 
   void set_element(std::size_t index, const T& value) {
@@ -62,6 +89,19 @@ class ChunkedArray {
     }
     set_element(size_++, value);
   }
+  void append_copies(const T& value, std::size_t count) requires(kElementSize<T> == 1) {
+    while (count > 0) {
+      // This leaves the last chunk writable up to its capacity.
+      push_back(value);
+      const Chunk& chunk = chunks_[(size_ - 1) / kChunkLength];
+      const std::size_t offset = (size_ - 1) % kChunkLength + 1;
+      const std::size_t fill_count = std::min(--count, chunk.capacity - offset);
+      std::fill_n(chunk.get_data() + offset, fill_count, std::bit_cast<char>(value));
+      size_ += fill_count;
+      count -= fill_count;
+    }
+  }
+
   void pop_back() {
     // One empty chunk remains, so that alternating with push_back allocates nothing.
     if (--size_ + 2 * kChunkLength <= chunks_.size() * kChunkLength) {
@@ -100,8 +140,9 @@ class ChunkedArray {
     }
   };
 
-  std::vector<Chunk> chunks_;
   std::size_t size_ = 0;
+  // With many sales most arrays have one chunk, which then needs no further cache miss.
+  boost::container::small_vector<Chunk, 1> chunks_;
 };
 
 }  // namespace tallytree

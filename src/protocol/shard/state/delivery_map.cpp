@@ -23,28 +23,21 @@ DeliveryState DeliveryMap::get_state(LedgerIndex index) const {
   return (word.gaps & bit) != 0 ? DeliveryState::kGap : DeliveryState::kUnconfirmed;
 }
 
-bool DeliveryMap::has_committed_acknowledgement(LedgerIndex index) const {
-  return get_word_index(index) < words_.size() &&
-         ((words_[get_word_index(index)].committed >> get_bit_index(index)) & 1U) != 0;
-}
-
 void DeliveryMap::set_state(IndexRange range, DeliveryState state) {
-  visit_masks(range, [this, state](std::size_t word_index, std::uint64_t mask) {
-    update_word(word_index, mask, state, false);
-  });
-}
-
-void DeliveryMap::update_word(std::size_t word_index, std::uint64_t mask, DeliveryState state,
-                              bool is_committed) {
-  while (words_.size() <= word_index) {
-    words_.push_back({});
+  for (LedgerIndex index = range.first_index; index < range.get_end();) {
+    const std::size_t word_index = get_word_index(index);
+    const SeatCount count = std::min(range.get_end() - index, kWordBits - get_bit_index(index));
+    const std::uint64_t mask = kAllBits >> (kWordBits - count) << get_bit_index(index);
+    index += count;
+    while (words_.size() <= word_index) {
+      words_.push_back({});
+    }
+    const Word word = words_[word_index];
+    const std::uint64_t acknowledged =
+        word.acknowledged | (state == DeliveryState::kAcknowledged ? mask : 0);
+    const std::uint64_t gaps = state == DeliveryState::kGap ? word.gaps | mask : word.gaps & ~mask;
+    replace_word(word_index, {acknowledged, gaps & ~acknowledged});
   }
-  const Word word = words_[word_index];
-  const std::uint64_t acknowledged =
-      word.acknowledged | (state == DeliveryState::kAcknowledged ? mask : 0);
-  const std::uint64_t gaps = state == DeliveryState::kGap ? word.gaps | mask : word.gaps & ~mask;
-  replace_word(word_index,
-               {acknowledged, gaps & ~acknowledged, word.committed | (is_committed ? mask : 0)});
 }
 
 DeliveryMap::Counts DeliveryMap::count_prefix(LedgerIndex end) const {
@@ -80,8 +73,6 @@ LedgerIndex DeliveryMap::find(LedgerIndex begin, bool skips_gaps, std::size_t wo
 
 void DeliveryMap::replace_word(std::size_t word_index, Word value) {
   const Word word = words_[word_index];
-  uncommitted_count_ += value.acknowledged != value.committed ? 1 : 0;
-  uncommitted_count_ -= word.acknowledged != word.committed ? 1 : 0;
   totals_.acknowledged += std::popcount(value.acknowledged) - std::popcount(word.acknowledged);
   totals_.gaps += std::popcount(value.gaps) - std::popcount(word.gaps);
   words_.set_element(word_index, value);

@@ -8,7 +8,7 @@
 
 namespace tallytree {
 
-// The DeliveryState of each ledger index, three bits each. Every index starts as kUnconfirmed, and
+// The DeliveryState of each ledger index, two bits each. Every index starts as kUnconfirmed, and
 // kAcknowledged is final.
 class DeliveryMap {
  public:
@@ -18,33 +18,17 @@ class DeliveryMap {
   struct Word {
     std::uint64_t acknowledged = 0;
     std::uint64_t gaps = 0;
-    // The acknowledgements that are committed; a leader records them earlier.
-    std::uint64_t committed = 0;
   };
   struct Counts {
     SeatCount acknowledged = 0;
     SeatCount gaps = 0;
   };
 
-  // Calls visit(word_index, mask) for each Word that has indexes of `range`.
-  template <class Visitor>
-  static void visit_masks(IndexRange range, Visitor&& visit) {
-    for (LedgerIndex index = range.first_index; index < range.get_end();) {
-      const SeatCount first_bit = index.get_value() % kWordBits;
-      const SeatCount count = std::min(range.get_end() - index, kWordBits - first_bit);
-      visit(index.get_value() / kWordBits, ~std::uint64_t{0} >> (kWordBits - count) << first_bit);
-      index += count;
-    }
+  void prefetch_state(LedgerIndex index) const {
+    words_.prefetch_element(index.get_value() / kWordBits);
   }
-
-  // Nearly every receipt is for a recent index.
-  void prefetch_last_word() const { words_.prefetch_back(); }
   [[nodiscard]] DeliveryState get_state(LedgerIndex index) const;
   void set_state(IndexRange range, DeliveryState state);
-  void commit_acknowledgements(std::size_t word_index, std::uint64_t mask) {
-    update_word(word_index, mask, DeliveryState::kAcknowledged, true);
-  }
-  [[nodiscard]] bool has_committed_acknowledgement(LedgerIndex index) const;
 
   // Returns the counts of the indexes below `end`. Takes time in proportion to the indexes above.
   [[nodiscard]] Counts count_prefix(LedgerIndex end) const;
@@ -60,19 +44,16 @@ class DeliveryMap {
   }
 
   [[nodiscard]] const ChunkedArray<Word>& get_words() const { return words_; }
-  [[nodiscard]] std::size_t get_uncommitted_word_count() const { return uncommitted_count_; }
+
   void append_word(Word word);
 
  private:
   [[nodiscard]] LedgerIndex find(LedgerIndex begin, bool skips_gaps, std::size_t word_count) const;
-  void update_word(std::size_t word_index, std::uint64_t mask, DeliveryState state,
-                   bool is_committed);
+
   void replace_word(std::size_t word_index, Word value);
 
   ChunkedArray<Word> words_;
   Counts totals_;
-  // The words with an acknowledgement that is not committed.
-  std::size_t uncommitted_count_ = 0;
 };
 
 }  // namespace tallytree

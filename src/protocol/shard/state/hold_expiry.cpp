@@ -10,13 +10,13 @@ namespace {
 // Stored log entries depend on these two values.
 // The longest service time before a range whose expires_at has not passed is checked again.
 constexpr std::int64_t kMaxRecheckDelayUs = 250'000;
-// A format2::ExpireClaims starts no further range after this many indexes.
-constexpr SeatCount kFormat2ExpiredCount = 8192;
+// An ExpireByWallTime starts no further range after this many indexes.
+constexpr SeatCount kMaxWallTimeExpiryCount = 8192;
 
-// Returns the service_time_us at which a timer that `command` starts has run for `hold_seconds`.
-std::int64_t compute_end_time(const HoldLedger::Timers& timers, const AdvanceTimers& command,
+// Returns the service_time_us at which a timer that `operation` starts has run for `hold_seconds`.
+std::int64_t compute_end_time(const HoldLedger::Timers& timers, const AdvanceTimers& operation,
                               std::uint32_t hold_seconds) {
-  return timers.service_time_us + command.pending_time_us +
+  return timers.service_time_us + operation.pending_time_us +
          std::chrono::seconds(hold_seconds) / 1us;
 }
 
@@ -47,16 +47,16 @@ std::optional<IndexRange> HoldLedger::find_incomplete_entry() const {
       data_.statuses[end.get_value() - 1] != HoldStatus::kWaiting) {
     return std::nullopt;
   }
-  return get_logged_range(KeyStore::Cursor(ledger_.keys).seek_index(end - 1));
+  return get_allocated_range(KeyStore::Cursor(ledger_.keys).seek_index(end - 1));
 }
 
-void HoldLedger::advance_incomplete_entry(const AdvanceTimers& command, WallTime time) {
-  const auto entry = command.can_offer ? find_incomplete_entry() : std::nullopt;
+void HoldLedger::advance_incomplete_entry(const AdvanceTimers& operation) {
+  const auto entry = operation.can_offer ? find_incomplete_entry() : std::nullopt;
   if (entry && entry->first_index != timers_.incomplete_index) {
     timers_.incomplete_index = entry->first_index;
-    timers_.partial_offer_time_us = compute_end_time(timers_, command, data_.hold_seconds);
+    timers_.partial_offer_time_us = compute_end_time(timers_, operation, data_.hold_seconds);
   } else if (entry && timers_.partial_offer_time_us <= timers_.service_time_us) {
-    offer_entry(*entry, time);
+    offer_entry(*entry, operation.offer_time);
   }
 }
 
@@ -67,13 +67,13 @@ void HoldLedger::add_timer(IndexRange range, WallTime start_time) {
   }
 }
 
-void HoldLedger::apply_change(const AdvanceTimersWithOfferTime& timed_command, WallTime time) {
-  const AdvanceTimers& command = timed_command.advance;
-  timers_.service_time_us += command.service_time_us;
-  advance_incomplete_entry(command, timed_command.offer_time);
-  start_timers(command);
+void HoldLedger::apply_operation(const AdvanceTimers& operation) {
+  const WallTime time = operation.confirmed_time;
+  timers_.service_time_us += operation.service_time_us;
+  advance_incomplete_entry(operation);
+  start_timers(operation);
   for (SeatCount count = 0;
-       count < command.max_count && timers_.running.has_key_up_to(timers_.service_time_us);) {
+       count < operation.max_count && timers_.running.has_key_up_to(timers_.service_time_us);) {
     const auto [deadline_us, range] = timers_.running.pop_item();
     if (const WallTime expires_at = find_expiry_time(ledger_, range.first_index).value_or(0);
         expires_at > time) {
@@ -82,7 +82,7 @@ void HoldLedger::apply_change(const AdvanceTimersWithOfferTime& timed_command, W
       ++count;
       continue;
     }
-    LedgerIndex end = range.first_index + std::min(range.count, command.max_count - count);
+    LedgerIndex end = range.first_index + std::min(range.count, operation.max_count - count);
     if (end < range.get_end()) {
       // A key's seats expire together.
       const KeyRecord record = KeyStore::Cursor(ledger_.keys).seek_index(end - 1);
@@ -96,12 +96,12 @@ void HoldLedger::apply_change(const AdvanceTimersWithOfferTime& timed_command, W
   }
 }
 
-void HoldLedger::start_timers(const AdvanceTimers& command) {
-  const auto start_timer = [this, &command](IndexRange range) {
+void HoldLedger::start_timers(const AdvanceTimers& operation) {
+  const auto start_timer = [this, &operation](IndexRange range) {
     timers_.running.push_range(
-        compute_end_time(timers_, command, ledger_.get_hold_seconds(range.first_index)), range);
+        compute_end_time(timers_, operation, ledger_.get_hold_seconds(range.first_index)), range);
   };
-  for (SeatCount count = 0; count < command.max_count && !data_.new_ranges.is_empty(); ++count) {
+  for (SeatCount count = 0; count < operation.max_count && !data_.new_ranges.is_empty(); ++count) {
     const IndexRange range = data_.new_ranges.pop_item().range;
     if (range.first_index < get_seat_length()) {
       start_timer(range);
@@ -111,15 +111,17 @@ void HoldLedger::start_timers(const AdvanceTimers& command) {
     }
   }
   for (SeatCount count = 0;
-       count < command.max_count && timers_.unannounced.has_key_up_to(command.offered_position);
+       count < operation.max_count && timers_.unannounced.has_key_up_to(operation.offered_position);
        ++count) {
     start_timer(timers_.unannounced.pop_item().range);
   }
-  has_timer_backlog_ = has_unstarted_timers(command.offered_position, false);
+  has_timer_backlog_ = has_unstarted_timers(operation.offered_position, false);
 }
 
-void HoldLedger::apply_change(const format2::ExpireClaims& /*command*/, WallTime time) {
-  for (SeatCount count = 0; count < kFormat2ExpiredCount && data_.new_ranges.has_key_up_to(time);) {
+void HoldLedger::apply_operation(const ExpireByWallTime& operation) {
+  const WallTime time = operation.time;
+  for (SeatCount count = 0;
+       count < kMaxWallTimeExpiryCount && data_.new_ranges.has_key_up_to(time);) {
     const IndexRange range = data_.new_ranges.pop_item().range;
     expire_range(range, time);
     count += range.count;

@@ -10,15 +10,14 @@ namespace tallytree {
 
 HoldLedger::HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog returns,
                        const std::optional<HoldCounts>& counts)
-    : ledger_(ledger),
+    : counts_(counts.value_or(HoldCounts())),
+      ledger_(ledger),
       data_(std::move(data)),
       timers_(std::move(timers)),
-      returns_(std::move(returns)),
-      counts_(counts.value_or(HoldCounts())) {
-  if (get_length() != ledger.logged_block_length ||
-      data_.position_count > get_length().get_value() ||
-      get_length() > ledger.get_allocated_length() || data_.assigned_length > get_length()) {
-    throw DecodeError("the holds of a ledger do not match its logged blocks");
+      returns_(std::move(returns)) {
+  if (get_length() != ledger.get_allocated_length() ||
+      data_.position_count > get_length().get_value() || data_.assigned_length > get_length()) {
+    throw DecodeError("the holds of a ledger do not match its blocks");
   }
   if (ledger.hold_durations.empty()) {
     ledger.set_hold_seconds(0, data_.hold_seconds);
@@ -29,29 +28,24 @@ HoldLedger::HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog retur
   }
 }
 
-void HoldLedger::apply_command(Ledger& ledger, ByteView command) {
-  const auto timed = decode<TimedHoldCommand>(command);
-  if (const auto* enabling = std::get_if<EnableHolds>(&timed.command);
-      enabling != nullptr && !ledger.holds) {
-    ledger.holds = std::make_unique<HoldLedger>(ledger, Data{enabling->hold_seconds}, Timers(),
-                                                ReturnLog(), HoldCounts());
-  }
-  TALLYTREE_ASSERT(ledger.holds != nullptr);
-  std::visit([&](const auto& alternative) { ledger.holds->apply_change(alternative, timed.time); },
-             timed.command);
-}
-
-void HoldLedger::add_logged_blocks() {
-  while (get_length() < ledger_.logged_block_length) {
-    add_block(ledger_.find_block(get_length()));
+void HoldLedger::add_block(const Block& block) {
+  const bool is_waitlist = is_position_number(block.first_seat);
+  TALLYTREE_ASSERT(block.range.first_index == get_length() &&
+                   (is_waitlist || data_.position_count == 0));
+  const HoldStatus status = get_initial_status(block.first_seat, ledger_.has_expiry);
+  data_.statuses.append_copies(status, block.range.count);
+  counts_[status] += block.range.count;
+  if (is_waitlist) {
+    add_positions(block);
+  } else {
+    add_timer(block.range, block.granted_at);
   }
   std::erase_if(data_.pending_voids, [this](const TimedRange& pending) {
-    const IndexRange range = pending.range;
-    if (range.first_index < get_length()) {
-      return_range({range.first_index, std::min(range.count, get_length() - range.first_index)},
-                   HoldStatus::kVoided, pending.time);
+    const bool has_block = pending.range.first_index < get_length();
+    if (has_block) {
+      return_range(get_allocated_range(pending.range), HoldStatus::kVoided, pending.time);
     }
-    return range.first_index < get_length();
+    return has_block;
   });
 }
 
@@ -85,64 +79,58 @@ HoldCounts HoldLedger::count_prefix(LedgerIndex length, SeatCount last_position)
   return counts;
 }
 
-void HoldLedger::apply_change(const SetBlockHold& command, WallTime /*time*/) {
-  ledger_.set_hold_seconds(command.first_index, command.hold_seconds);
+void HoldLedger::apply_operation(const SetBlockHold& operation) {
+  ledger_.set_hold_seconds(operation.first_index, operation.hold_seconds);
 }
 
-void HoldLedger::apply_change(const ConfirmClaim& command, WallTime /*time*/) {
-  const auto record = ledger_.find_record(command.key);
-  if (record && record->first_index < get_length() &&
-      find_expiry_time(ledger_, record->first_index) == command.expires_at) {
-    confirm_record(*record);
-  }
-}
-
-void HoldLedger::confirm_record(const KeyRecord& record) {
-  if (record.first_index >= get_length() ||
-      !is_expirable(data_.statuses[record.first_index.get_value()])) {
+void HoldLedger::apply_operation(const ConfirmRecord& operation) {
+  const LedgerIndex first_index = operation.range.first_index;
+  if (first_index >= get_length() || !is_expirable(data_.statuses[first_index.get_value()])) {
     return;
   }
-  const IndexRange range = get_logged_range(record);
-  for (LedgerIndex index = range.first_index; index < range.get_end(); ++index) {
+  const LedgerIndex end = get_allocated_range(operation.range).get_end();
+  for (LedgerIndex index = first_index; index < end; ++index) {
     if (is_expirable(data_.statuses[index.get_value()])) {
       set_status(index, HoldStatus::kConfirmed);
     }
   }
 }
 
-void HoldLedger::apply_change(const ReleaseClaim& command, WallTime time) {
-  if (const auto record = ledger_.find_record(command.key)) {
-    release_record(*record, time);
+void HoldLedger::apply_operation(const ReleaseRecord& operation) {
+  const LedgerIndex first_index = operation.range.first_index;
+  if (first_index < get_length() &&
+      data_.statuses[first_index.get_value()] != HoldStatus::kConfirmed) {
+    return_range(get_allocated_range(operation.range), HoldStatus::kReleased, operation.time);
   }
 }
 
-void HoldLedger::release_record(const KeyRecord& record, WallTime time) {
-  if (record.first_index < get_length() &&
-      data_.statuses[record.first_index.get_value()] != HoldStatus::kConfirmed) {
-    return_range(get_logged_range(record), HoldStatus::kReleased, time);
+void HoldLedger::apply_operation(const ConfirmKey& operation) {
+  const auto record = ledger_.find_record(operation.key);
+  if (record && record->first_index < get_length() &&
+      find_expiry_time(ledger_, record->first_index) == operation.expires_at) {
+    apply_operation(ConfirmRecord{operation.sale_id, record->get_range()});
   }
 }
 
-void HoldLedger::apply_change(const ChangeRecords& command, WallTime time) {
-  for (const IndexRange& range : command.records) {
-    const KeyRecord record{range.first_index, static_cast<Quantity>(range.count)};
-    command.action == HoldAction::kConfirm ? confirm_record(record) : release_record(record, time);
+void HoldLedger::apply_operation(const ReleaseKey& operation) {
+  if (const auto record = ledger_.find_record(operation.key)) {
+    apply_operation(ReleaseRecord{operation.sale_id, record->get_range(), operation.time});
   }
 }
 
 void HoldLedger::void_claim(ByteView key, WallTime time) {
   const auto record = ledger_.find_record(key);
   if (record && record->first_index < get_length()) {
-    return_range(get_logged_range(*record), HoldStatus::kVoided, time);
+    return_range(get_allocated_range(*record), HoldStatus::kVoided, time);
   } else if (record && !ledger_.is_voided(key)) {
-    data_.pending_voids.push_back({time, {record->first_index, record->quantity}});
+    data_.pending_voids.push_back({time, record->get_range()});
   }
 }
 
-void HoldLedger::apply_change(const AssignSeats& command, WallTime time) {
-  TALLYTREE_ASSERT(command.first_assignment == data_.assignments.length);
+void HoldLedger::apply_operation(const AssignSeats& operation) {
+  TALLYTREE_ASSERT(operation.first_assignment == data_.assignments.length);
   KeyStore::Cursor cursor(ledger_.keys);
-  for (const Assignment& assignment : command.assignments) {
+  for (const Assignment& assignment : operation.assignments) {
     const LedgerIndex index = assignment.index;
     TALLYTREE_ASSERT(index >= std::max(data_.assigned_length, get_seat_length()) &&
                      index < get_length());
@@ -150,41 +138,29 @@ void HoldLedger::apply_change(const AssignSeats& command, WallTime time) {
     data_.assigned_length = index + 1;
     if (data_.statuses[index.get_value()] != HoldStatus::kWaiting) {
       // The entry left while the seat was in transit.
-      returns_.append_return({assignment.seat, index, time});
+      returns_.append_return({assignment.seat, index, operation.time});
       continue;
     }
     data_.pending_seats.emplace(index, assignment.seat);
-    if (const IndexRange entry = get_logged_range(cursor.seek_index(index));
+    if (const IndexRange entry = get_allocated_range(cursor.seek_index(index));
         entry.get_end() == index + 1) {
-      offer_entry(entry, time);
+      offer_entry(entry, operation.time);
     }
   }
 }
 
 // Only the blocks that take the last seat and the last position end inside a record.
-IndexRange HoldLedger::get_logged_range(const KeyRecord& record) const {
-  return {record.first_index,
-          std::min<SeatCount>(record.quantity, get_length() - record.first_index)};
+IndexRange HoldLedger::get_allocated_range(IndexRange range) const {
+  return {range.first_index, std::min(range.count, get_length() - range.first_index)};
 }
 
-void HoldLedger::add_block(const Block& block) {
+void HoldLedger::add_positions(const Block& block) {
   const IndexRange range = block.range;
-  const bool is_waitlist = is_position_number(block.first_seat);
-  TALLYTREE_ASSERT(range.first_index == get_length() && (is_waitlist || data_.position_count == 0));
-  const HoldStatus status = get_initial_status(block.first_seat, ledger_.has_expiry);
-  while (get_length() < range.get_end()) {
-    data_.statuses.push_back(status);
-  }
-  counts_[status] += range.count;
-  if (!is_waitlist) {
-    add_timer(range, block.granted_at);
-    return;
-  }
   data_.position_count += range.count;
   if (block.first_seat == kPositionBase + 1) {
     // The claim that took the last seat gives up the positions that it straddles.
     const IndexRange claim =
-        get_logged_range(KeyStore::Cursor(ledger_.keys).seek_index(range.first_index));
+        get_allocated_range(KeyStore::Cursor(ledger_.keys).seek_index(range.first_index));
     if (claim.first_index < range.first_index) {
       return_range({range.first_index, claim.get_end() - range.first_index}, HoldStatus::kReleased,
                    block.granted_at);

@@ -3,18 +3,17 @@
 #include <map>
 #include <vector>
 
-#include "protocol/shard/state/hold_commands.h"
 #include "protocol/shard/state/key_store.h"
 #include "protocol/shard/state/offer_log.h"
 #include "protocol/shard/state/range_queue.h"
 #include "protocol/shard/state/return_log.h"
-#include "protocol/wire/root_messages.h"
+#include "protocol/storage/shard_log.h"
 
 namespace tallytree {
 
 struct Ledger;
 
-// The HoldStatus of each ledger index that has a logged block, the seats of the waitlist's
+// The HoldStatus of each ledger index that has a block, the seats of the waitlist's
 // positions, and the stream of returns. Changes only when a log entry is applied.
 class HoldLedger {
  public:
@@ -22,25 +21,24 @@ class HoldLedger {
     WallTime time = 0;
     IndexRange range;
   };
-  // Stored in snapshots.
   struct Data {
     // Of the next offer.
     std::uint32_t hold_seconds = 0;
     // By ledger index. The last position_count indexes are positions.
     ChunkedArray<HoldStatus> statuses;
     SeatCount position_count = 0;
+    // The blocks and offers that no AdvanceTimers has seen, by expires_at.
+    RangeQueue new_ranges;
+    // The voided keys that have no block yet.
+    std::vector<TimedRange> pending_voids;
     OfferLog offers;
     // The seats of the positions that are assigned and still waiting.
     std::map<LedgerIndex, SeatNumber> pending_seats;
     StreamPrefix assignments;
     // One past the ledger index of the last assignment.
     LedgerIndex assigned_length = 0;
-    // The blocks and offers that no AdvanceTimers has seen, by expires_at.
-    RangeQueue new_ranges;
-    // The voided keys that have no block yet.
-    std::vector<TimedRange> pending_voids;
   };
-  // Stored in snapshots.
+
   struct Timers {
     // The sum over all AdvanceTimers.
     std::int64_t service_time_us = 0;
@@ -58,14 +56,31 @@ class HoldLedger {
   HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog returns,
              const std::optional<HoldCounts>& counts);
 
-  // Applies the command of a HoldOperation.
-  static void apply_command(Ledger& ledger, ByteView command);
-  // Must be called when the ledger's logged_block_length has grown.
-  void add_logged_blocks();
+  void apply_operation(const EnableHolds& operation) {
+    data_.hold_seconds = operation.hold_seconds;
+  }
+  void apply_operation(const SetBlockHold& operation);
+  // These four have no effect on a key without a block.
+  void apply_operation(const ConfirmRecord& operation);
+  void apply_operation(const ReleaseRecord& operation);
+  void apply_operation(const ConfirmKey& operation);
+  void apply_operation(const ReleaseKey& operation);
+  void apply_operation(const ReturnVoidedSeats& operation) {
+    void_claim(operation.key, operation.time);
+  }
+  void apply_operation(const AdvanceTimers& operation);
+  void apply_operation(const ExpireByWallTime& operation);
+  void apply_operation(const AssignSeats& operation);
+  // Must be called for each block that the ledger has added.
+  void add_block(const Block& block);
   // Must be called before `key` enters the ledger's VoidList.
   void void_claim(ByteView key, WallTime time);
   // Must be called once when the key of `record` enters the ledger's VoidList.
   void count_voided_key(const KeyRecord& record);
+
+  // These two prefetch the members that a change of a status reads, and that a block reads.
+  void prefetch_statuses() const { prefetch_members(counts_, data_.position_count); }
+  void prefetch_new_ranges() const { prefetch_members(counts_, data_.pending_voids); }
 
   [[nodiscard]] const Data& get_data() const { return data_; }
   [[nodiscard]] const Timers& get_timers() const { return timers_; }
@@ -90,35 +105,20 @@ class HoldLedger {
   [[nodiscard]] HoldCounts count_prefix(LedgerIndex length, SeatCount last_position) const;
 
  private:
-  void apply_change(const EnableHolds& command, WallTime /*time*/) {
-    data_.hold_seconds = command.hold_seconds;
+  // Returns the indexes of a key that have a block. Precondition: its first index has one.
+  [[nodiscard]] IndexRange get_allocated_range(IndexRange range) const;
+  [[nodiscard]] IndexRange get_allocated_range(const KeyRecord& record) const {
+    return get_allocated_range(record.get_range());
   }
-  void apply_change(const SetBlockHold& command, WallTime time);
-  void apply_change(const ConfirmClaim& command, WallTime time);
-  void apply_change(const ReleaseClaim& command, WallTime time);
-  void apply_change(const VoidClaim& command, WallTime time) { void_claim(command.key, time); }
-  void apply_change(const format2::ExpireClaims& command, WallTime time);
-  void apply_change(const AdvanceTimers& command, WallTime time) {
-    apply_change(AdvanceTimersWithOfferTime{command, time}, time);
-  }
-  void apply_change(const AdvanceTimersWithOfferTime& timed_command, WallTime time);
-  void apply_change(const AssignSeats& command, WallTime time);
-  void apply_change(const ChangeRecords& command, WallTime time);
-
-  // These two have no effect on a record without a logged block.
-  void confirm_record(const KeyRecord& record);
-  void release_record(const KeyRecord& record, WallTime time);
-
-  [[nodiscard]] IndexRange get_logged_range(const KeyRecord& record) const;
-  void add_block(const Block& block);
+  void add_positions(const Block& block);
   // Returns the indexes of the entry that has only some of its seats, if it can get a partial
   // offer.
   [[nodiscard]] std::optional<IndexRange> find_incomplete_entry() const;
-  void advance_incomplete_entry(const AdvanceTimers& command, WallTime time);
+  void advance_incomplete_entry(const AdvanceTimers& operation);
   // Offers the entry the seats that it has, and vacates its other positions.
   void offer_entry(IndexRange range, WallTime time);
   void add_timer(IndexRange range, WallTime start_time);
-  void start_timers(const AdvanceTimers& command);
+  void start_timers(const AdvanceTimers& operation);
   void expire_range(IndexRange range, WallTime time);
   // Gives `status` to the indexes that have not returned, and returns their seats or positions.
   void return_range(IndexRange range, HoldStatus status, WallTime time);
@@ -131,13 +131,14 @@ class HoldLedger {
   // Such an index counts under its status and also as kVoided.
   [[nodiscard]] bool is_voided_after_return(LedgerIndex index) const;
 
+  // In the order of use.
+  alignas(kCacheLineSize) HoldCounts counts_;
   Ledger& ledger_;
   Data data_;
   Timers timers_;
   ReturnLog returns_;
   // Not in snapshots, because only the timing of a leader's proposals depends on it.
   bool has_timer_backlog_ = false;
-  HoldCounts counts_;
 };
 
 }  // namespace tallytree

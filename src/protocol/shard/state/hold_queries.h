@@ -1,5 +1,4 @@
-// What lookups and seat pages show of a ledger with holds. A block that is not logged yet has its
-// initial status, and the ledger's HoldLedger need not exist yet.
+// What lookups and seat pages show of a ledger with holds.
 #pragma once
 
 #include "protocol/shard/state/ledger.h"

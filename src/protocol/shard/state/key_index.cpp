@@ -10,16 +10,30 @@ namespace {
 
 constexpr std::uint32_t kMinSlotCount = 16;
 
+// The tables fill at the same rate. Load limits from 9/16 to 13/16 keep them from all growing, and
+// allocating, at the same time.
+bool is_full(std::size_t table_index, std::size_t entry_count, std::size_t slot_count) {
+  constexpr std::size_t kCount = KeyIndex::kLargeTableCount;
+  return entry_count * 16 * kCount >= slot_count * (9 * kCount + 4 * table_index);
+}
+
 }  // namespace
+
+KeyIndex::KeyIndex(std::size_t table_count, std::size_t key_count) : tables_(table_count) {
+  for (std::size_t index = 0; key_count > 0 && index < table_count; ++index) {
+    std::uint32_t slot_count = kMinSlotCount;
+    while (is_full(index, (key_count - 1) / table_count, slot_count)) {
+      slot_count *= 2;
+    }
+    tables_[index].resize(slot_count);
+  }
+}
 
 KeyIndex::Table& KeyIndex::reserve_slot(std::uint64_t key_hash) {
   const std::size_t table_index = get_table_index(key_hash);
   Table& table = tables_[table_index];
-  // The tables fill at the same rate. Load limits from 9/16 to 13/16 keep them from all growing,
-  // and allocating, at the same time.
-  if (std::size_t{table.entry_count} * 16 * kLargeTableCount >=
-      table.slot_count * (9 * kLargeTableCount + 4 * table_index)) {
-    table.grow();
+  if (is_full(table_index, table.entry_count, table.slot_count)) {
+    table.resize(std::max(kMinSlotCount, 2 * table.slot_count));
   }
   return table;
 }
@@ -33,8 +47,8 @@ void KeyIndex::Table::add_entry(Entry entry) {
   ++entry_count;
 }
 
-void KeyIndex::Table::grow() {
-  const Table old = std::exchange(*this, {.slot_count = std::max(kMinSlotCount, 2 * slot_count)});
+void KeyIndex::Table::resize(std::uint32_t new_slot_count) {
+  const Table old = std::exchange(*this, {.slot_count = new_slot_count});
   const std::size_t page_size = std::min(kMemoryBlockSize, slot_count * sizeof(Entry));
   while (pages.size() * kPageSlotCount < slot_count) {
     pages.push_back(allocate_block(page_size));

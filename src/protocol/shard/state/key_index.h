@@ -22,7 +22,8 @@ class KeyIndex {
   static constexpr std::size_t kLargeTableCount = 128;
 
   // `table_count` is a power of two, at most kLargeTableCount.
-  explicit KeyIndex(std::size_t table_count) : tables_(table_count) {}
+  // The tables start with the size that they would have after `key_count` insertions.
+  explicit KeyIndex(std::size_t table_count, std::size_t key_count = 0);
 
   [[nodiscard]] bool is_split() const { return tables_.size() > 1; }
 
@@ -97,7 +98,7 @@ class KeyIndex {
       }
     }
     void add_entry(Entry entry);
-    void grow();
+    void resize(std::uint32_t new_slot_count);
   };
 
   // Returns the table of `key_hash`, with room for one more entry.

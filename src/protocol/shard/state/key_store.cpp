@@ -35,6 +35,10 @@ std::optional<std::uint32_t> KeyStore::compute_prefix_checksum(LedgerIndex lengt
   return length <= length_ ? std::optional(checksum) : std::nullopt;
 }
 
+void KeyStore::reserve_index(std::size_t key_count) {
+  index_ = KeyIndex(key_count > kMaxSmallKeyCount ? KeyIndex::kLargeTableCount : 1, key_count);
+}
+
 void KeyStore::prefetch_record(std::uint64_t key_hash) const {
   if (const auto location = index_.find(key_hash, [](KeyIndex::Location) { return true; })) {
     const Chunk& chunk = chunks_[*location >> kMemoryBlockSizeBits];
@@ -125,7 +129,7 @@ std::vector<SharedBytes> KeyStore::share_chunks() const {
 }
 
 void KeyStore::split_index() {
-  index_ = KeyIndex(KeyIndex::kLargeTableCount);
+  index_ = KeyIndex(KeyIndex::kLargeTableCount, key_count_);
   KeyIndex::Location chunk_start = 0;
   for (const Chunk& chunk : chunks_) {
     for (Decoder decoder(get_records(chunk)); !decoder.is_empty();) {

@@ -19,6 +19,8 @@ struct KeyRecord {
   LedgerIndex first_index = 0;
   Quantity quantity = 0;
   ByteView key;
+
+  [[nodiscard]] IndexRange get_range() const { return {first_index, quantity}; }
 };
 
 // The append-only list of one sale's keys in one shard, indexed by key. Records never move, so a
@@ -50,6 +52,8 @@ class KeyStore {
   // Reads the index entry that prefetch_key has prefetched.
   void prefetch_record(std::uint64_t key_hash) const;
   [[nodiscard]] std::optional<KeyRecord> find_key(std::uint64_t key_hash, ByteView key) const;
+  // Sizes the index for `key_count` keys. Precondition: the store is empty.
+  void reserve_index(std::size_t key_count);
   // Appends a record unless the key has one. Returns the key's record, and whether it is new.
   std::pair<KeyRecord, bool> insert_key(std::uint64_t key_hash, ByteView key, Quantity quantity);
 

@@ -32,19 +32,13 @@ LedgerIndex skip_unlisted_indexes(const Ledger& ledger, const PageRequest& reque
 
 }  // namespace
 
-LedgerIndex Ledger::get_allocated_seat_length() const {
-  if (!is_position_number(last_block.first_seat)) {
-    return get_allocated_length();
-  }
-  const std::size_t block_index = blocks.find_partition_point(
-      [](const Block& block) { return !is_position_number(block.first_seat); });
-  return blocks[block_index].range.first_index;
+void Ledger::set_hold_seconds(LedgerIndex first_index, std::uint32_t hold_seconds) {
+  hold_durations[first_index] = hold_seconds;
+  std::tie(last_hold_index, last_hold_seconds) = *hold_durations.rbegin();
+  has_expiry = hold_seconds != 0;
 }
 
 bool Ledger::add_block(const Block& block) {
-  if (block.range.get_end() <= get_allocated_length()) {
-    return true;
-  }
   if (block.range.first_index != get_allocated_length() ||
       block.range.get_end() > keys.get_length()) {
     return false;
@@ -70,7 +64,7 @@ void Ledger::void_unconfirmed_key(const ClientVoid& operation) {
     if (voids.get_unknown_count() >= operation.max_unknown_count) {
       return;
     }
-  } else if (record->first_index < logged_block_length
+  } else if (record->first_index < get_allocated_length()
                  ? get_hold_status(*this, record->first_index) == HoldStatus::kConfirmed
                  : !operation.can_precede_block) {
     return;
@@ -81,12 +75,10 @@ void Ledger::void_unconfirmed_key(const ClientVoid& operation) {
   void_key(operation.key, operation.time);
 }
 
-Block Ledger::find_block(LedgerIndex index) const {
-  if (index >= last_block.range.first_index) {
-    return last_block;
-  }
+Block Ledger::find_earlier_block(LedgerIndex index) const {
   if (index < found_block.range.first_index || index >= found_block.range.get_end()) {
     found_block = blocks[blocks.find_partition_point(
+        estimate_block_index(index),
         [index](const Block& other) { return other.range.get_end() <= index; })];
   }
   return found_block;
@@ -97,9 +89,8 @@ SeatNumber Ledger::get_number(LedgerIndex index) const {
   return block.first_seat + (index - block.range.first_index);
 }
 
-Grant Ledger::create_grant(SaleId sale_id, const KeyRecord& record) const {
+Grant Ledger::create_grant(SaleId sale_id, const KeyRecord& record, const Block& block) const {
   const LedgerIndex index = record.first_index;
-  const Block block = find_block(index);
   // Only the block that takes a sale's last seat or last position ends inside a record.
   const auto quantity =
       static_cast<Quantity>(std::min<SeatCount>(record.quantity, block.range.get_end() - index));

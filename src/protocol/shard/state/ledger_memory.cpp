@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/shard/state/ledger_snapshot.h"
+#include "protocol/storage/shard_snapshot.h"
 
 namespace tallytree {
 namespace {
@@ -42,13 +42,25 @@ std::uint64_t compute_delivery_reservation(const Ledger& ledger) {
 
 }  // namespace
 
-void LedgerMemory::add_ledger(const Ledger& ledger) {
+void LedgerMemory::replace_part(const LedgerMemory& part, const LedgerMemory& new_part) {
+  stored_size += new_part.stored_size - part.stored_size;
+  reserved_size += new_part.reserved_size - part.reserved_size;
+  unknown_void_size += new_part.unknown_void_size - part.unknown_void_size;
+  key_size += new_part.key_size - part.key_size;
+  key_count += new_part.key_count - part.key_count;
+  gap_count += new_part.gap_count - part.gap_count;
+}
+
+LedgerMemory measure_ledger(const Ledger& ledger) {
   const std::uint64_t key_count = ledger.keys.get_key_count();
-  stored_size += estimate_ledger_size(ledger);
-  reserved_size += (key_count - ledger.voids.get_records().size()) * kVoidMemorySize +
-                   compute_delivery_reservation(ledger) +
-                   (ledger.holds ? compute_hold_reservation(*ledger.holds, key_count) : 0);
-  unknown_void_size += ledger.voids.get_unknown_size();
+  return {.stored_size = estimate_ledger_size(ledger),
+          .reserved_size = (key_count - ledger.voids.get_records().size()) * kVoidMemorySize +
+                           compute_delivery_reservation(ledger) +
+                           (ledger.holds ? compute_hold_reservation(*ledger.holds, key_count) : 0),
+          .unknown_void_size = ledger.voids.get_unknown_size(),
+          .key_size = ledger.keys.get_record_size() + ledger.voids.get_unknown_size(),
+          .key_count = key_count,
+          .gap_count = ledger.deliveries.get_gap_count()};
 }
 
 }  // namespace tallytree

@@ -10,7 +10,7 @@ namespace tallytree {
 
 struct Ledger;
 
-// The totals of a shard's ledgers.
+// The sizes and counts of one ledger, or their totals over a shard.
 struct LedgerMemory {
   // That of a snapshot.
   std::uint64_t stored_size = 0;
@@ -19,8 +19,16 @@ struct LedgerMemory {
   // See VoidList::get_unknown_size.
   std::uint64_t unknown_void_size = 0;
 
-  void add_ledger(const Ledger& ledger);
+  // The part of stored_size that the keys take, voided ones included.
+  std::uint64_t key_size = 0;
+  std::uint64_t key_count = 0;
+  std::uint64_t gap_count = 0;
+
+  // Replaces `part`, which these totals include, with `new_part`.
+  void replace_part(const LedgerMemory& part, const LedgerMemory& new_part);
 };
+
+[[nodiscard]] LedgerMemory measure_ledger(const Ledger& ledger);
 
 // The most memory, rounded up, of each void, of each key's timer and run of returns, of each first
 // grant with holds, and of each waitlist position.

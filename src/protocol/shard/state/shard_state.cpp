@@ -1,279 +1,303 @@
 #include "protocol/shard/state/shard_state.h"
 
-#include <algorithm>
 #include <array>
-#include <tuple>
-#include <utility>
+#include <boost/container/static_vector.hpp>
 
 #include "base/invariant.h"
-#include "protocol/shard/state/ledger_snapshot.h"
+#include "protocol/storage/legacy/shard_log.h"
 
 namespace tallytree {
 namespace {
+
+template <class Element>
+using Batch = boost::container::static_vector<Element, kPrefetchCount>;
 
 bool starts_with_claim(ByteView operations) {
   return starts_with_operation<NextClaim>(operations) ||
          starts_with_operation<LoggedClaim>(operations);
 }
 
-bool starts_with_receipt(ByteView operations) {
-  return starts_with_operation<ReceiptMask>(operations);
+// For each frequent operation, pass N prefetches what the memory of pass N - 1 points to.
+constexpr int kPrefetchPassCount = 3;
+
+void prefetch_state(const Ledger& ledger, const AddBlock& /*operation*/, int pass) {
+  if (pass == 0) {
+    ledger.prefetch_blocks();
+    prefetch_address(&ledger.keys);
+  } else if (pass == 1) {
+    ledger.blocks.prefetch_back();
+    if (ledger.holds) {
+      ledger.holds->prefetch_new_ranges();
+    }
+  } else if (ledger.holds) {
+    ledger.holds->get_data().statuses.prefetch_back();
+    ledger.holds->get_data().new_ranges.items.prefetch_back();
+  }
+}
+
+void prefetch_state(const Ledger& ledger, const AcknowledgeSeats& operation, int pass) {
+  if (pass == 0) {
+    ledger.prefetch_deliveries();
+  } else if (pass == 1) {
+    ledger.deliveries.prefetch_state(operation.range.first_index);
+  }
+}
+
+void prefetch_state(const Ledger& ledger, const ConfirmRecord& operation, int pass) {
+  if (pass == 0) {
+    prefetch_address(&ledger);
+    prefetch_address(&ledger.changes);
+  } else if (ledger.holds && pass == 1) {
+    ledger.holds->prefetch_statuses();
+  } else if (ledger.holds) {
+    ledger.holds->get_data().statuses.prefetch_element(operation.range.first_index.get_value());
+  }
+}
+
+void apply_operation(Ledger& ledger, const AddBlock& operation) {
+  if (operation.block.range.get_end() > ledger.get_allocated_length()) {
+    TALLYTREE_ASSERT(ledger.add_block(operation.block));
+    if (ledger.holds) {
+      ledger.holds->add_block(operation.block);
+    }
+  }
+}
+
+void apply_operation(Ledger& ledger, const AcknowledgeSeats& operation) {
+  if (ledger.has_keys(operation.range)) {
+    ledger.deliveries.set_state(operation.range, DeliveryState::kAcknowledged);
+  }
+}
+
+void apply_operation(Ledger& ledger, const DeclareGap& operation) {
+  TALLYTREE_ASSERT(ledger.has_keys(operation.range));
+  ledger.deliveries.set_state(operation.range, DeliveryState::kGap);
+}
+
+void apply_operation(Ledger& ledger, const RevokeGap& operation) {
+  TALLYTREE_ASSERT(ledger.has_keys(operation.range));
+  ledger.deliveries.set_state(operation.range, DeliveryState::kUnconfirmed);
+}
+
+void apply_operation(Ledger& ledger, const EnableHolds& operation) {
+  if (!ledger.holds) {
+    ledger.holds = std::make_unique<HoldLedger>(ledger, HoldLedger::Data{operation.hold_seconds},
+                                                HoldLedger::Timers(), ReturnLog(), HoldCounts());
+  }
+  ledger.holds->apply_operation(operation);
+}
+
+template <class Operation>
+concept HoldOperation = requires(HoldLedger& holds, const Operation& operation) {
+  holds.apply_operation(operation);
+};
+
+void apply_operation(Ledger& ledger, const HoldOperation auto& operation) {
+  TALLYTREE_ASSERT(ledger.holds != nullptr);
+  ledger.holds->apply_operation(operation);
+}
+
+void apply_operation(Ledger& ledger, const AdminVoid& operation) {
+  ledger.void_key(operation.key, operation.time);
+}
+
+void apply_operation(Ledger& ledger, const ClientVoid& operation) {
+  ledger.void_unconfirmed_key(operation);
+}
+
+void apply_operation(Ledger& ledger, const TrackChanges& /*operation*/) {
+  if (!std::exchange(ledger.changes.is_enabled, true)) {
+    ledger.changes.initial_length = ledger.keys.get_length();
+  }
+  // This entry stands for the changes of an earlier release.
+  ledger.has_new_change = ledger.holds || !ledger.voids.is_empty();
+}
+
+void apply_operation(Ledger& ledger, const MarkDeletion& /*operation*/) {
+  ledger.is_deletion_prepared = true;
 }
 
 }  // namespace
 
-Ledger& ShardState::create_ledger(SaleId sale_id, const HashKey& hash_key) {
-  std::unique_ptr<Ledger>& ledger = ledgers_[sale_id];
-  if (!ledger) {
-    ledger = std::make_unique<Ledger>(hash_key);
+const LedgerMemory& ShardState::measure_memory() const {
+  for (const SaleId sale_id : unmeasured_sales_) {
+    if (Ledger* ledger = find_mutable_ledger(sale_id)) {
+      const LedgerMemory memory = measure_ledger(*ledger);
+      memory_.replace_part(std::exchange(ledger->measured_memory, memory), memory);
+      ledger->is_measured = true;
+    }
   }
-  return *ledger;
+  unmeasured_sales_.clear();
+  return memory_;
 }
 
 void ShardState::apply_entry(const raft::LogEntry& entry) {
-  ShardObserver* observer =
+  entry_id_ = {entry.term, entry.index};
+  entry_observer_ =
       observer_ != nullptr && observer_->get_term() == entry.term ? observer_ : nullptr;
-  LoggedClaim last_claim;
-  for (Decoder decoder(entry.command.view); !decoder.is_empty();) {
-    if (starts_with_claim(decoder.get_remainder())) {
-      apply_claims(decoder, last_claim, observer);
-    } else if (starts_with_receipt(decoder.get_remainder())) {
-      apply_receipts(decoder, observer);
-    } else {
-      apply_operations(decoder, {entry.term, entry.index}, observer);
-    }
+  const ByteView command = entry.command.view;
+  if (command.starts_with(static_cast<char>(kShardEntryMarker))) {
+    apply_operations(command.substr(1));
+  } else {
+    apply_operations(ByteView(legacy::convert_shard_entry(command)).substr(1));
   }
-}
-
-std::vector<SharedBytes> ShardState::create_snapshot() const {
-  return create_ledger_snapshot(ledgers_, root_tick_, directory_);
-}
-
-std::uint64_t ShardState::estimate_snapshot_size() const {
-  std::uint64_t size = 0;
-  for (const auto& [sale_id, ledger] : ledgers_) {
-    size += estimate_ledger_size(*ledger);
-  }
-  return size;
-}
-
-std::uint64_t ShardState::estimate_key_size() const {
-  std::uint64_t size = 0;
-  for (const auto& [sale_id, ledger] : ledgers_) {
-    size += tallytree::estimate_key_size(*ledger);
-  }
-  return size;
 }
 
 std::unique_ptr<raft::SnapshotLoader> ShardState::create_loader() {
-  return create_ledger_loader(
-      [this](LedgerMap ledgers, RootTick root_tick, SeenDirectory directory) {
-        ledgers_ = std::move(ledgers);
-        root_tick_ = root_tick;
-        directory_ = directory;
-      });
-}
-
-Ledger* ShardState::find_ledger(SaleId sale_id) const {
-  const auto entry = ledgers_.find(sale_id);
-  return entry == ledgers_.end() ? nullptr : entry->second.get();
-}
-
-template <class Operation>
-void ShardState::find_ledgers(Batch<Operation>& batch, const ShardObserver* observer) const {
-  SaleId previous_sale_id = 0;
-  Ledger* ledger = nullptr;
-  for (Staged<Operation>& staged : batch) {
-    if (const SaleId sale_id = get_sale_id(staged.operation);
-        sale_id != std::exchange(previous_sale_id, sale_id)) {
-      ledger = find_ledger(sale_id);
-      if (ledger != nullptr && std::is_same_v<Operation, ReceiptMask>) {
-        prefetch_object(ledger->deliveries);
-      } else if (ledger != nullptr && std::is_same_v<Operation, LoggedClaim>) {
-        ledger->prefetch_for_applied_claim();
-      } else if (ledger != nullptr) {
-        ledger->prefetch_for_block();
-      }
-      if (observer != nullptr) {
-        observer->prefetch_sale(sale_id);
-      }
+  return create_shard_loader([this](ShardData data) {
+    data_ = std::move(data);
+    memory_ = {};
+    unmeasured_sales_.clear();
+    for (const auto& [sale_id, ledger] : data_.ledgers) {
+      ledger->is_measured = false;
+      ledger->has_new_change = false;
+      unmeasured_sales_.push_back(sale_id);
     }
-    staged.ledger = ledger;
+  });
+}
+
+void ShardState::apply_operations(ByteView operations) {
+  LoggedClaim last_claim;
+  for (Decoder decoder(operations); !decoder.is_empty();) {
+    if (const ByteView next = decoder.get_remainder(); starts_with_claim(next)) {
+      apply_claims(decoder, last_claim);
+    } else if (starts_with_operation<AddBlock>(next)) {
+      apply_batch<AddBlock>(decoder);
+    } else if (starts_with_operation<AcknowledgeSeats>(next)) {
+      apply_batch<AcknowledgeSeats>(decoder);
+    } else if (starts_with_operation<ConfirmRecord>(next)) {
+      apply_batch<ConfirmRecord>(decoder);
+    } else {
+      apply_single_operation(decoder);
+    }
   }
 }
 
-void ShardState::apply_claims(Decoder& decoder, LoggedClaim& last_claim, ShardObserver* observer) {
-  Batch<LoggedClaim> batch;
-  while (batch.size() < kPrefetchCount && starts_with_claim(decoder.get_remainder())) {
-    if (decoder.read<std::uint8_t>() == kVariantTag<ShardOperation, NextClaim>) {
+void ShardState::apply_claims(Decoder& decoder, LoggedClaim& last_claim) {
+  static constexpr HashKey kUnusedHashKey{};
+  Batch<AppliedClaim> claims;
+  Batch<HashedKey> keys;
+  std::array<Ledger*, kPrefetchCount> ledgers{};
+  Ledger* ledger = nullptr;
+  while (claims.size() < kPrefetchCount && starts_with_claim(decoder.get_remainder())) {
+    const bool is_next = decoder.read<std::uint8_t>() == kVariantTag<ShardOperation, NextClaim>;
+    if (is_next) {
       last_claim.key = decoder.read<NextClaim>().key;
     } else {
       last_claim = decoder.read<LoggedClaim>();
     }
-    batch.push_back({last_claim});
-  }
-  find_ledgers(batch, observer);
-  applied_claim_count_ += batch.size();
-  static constexpr HashKey kUnusedHashKey{};
-  boost::container::static_vector<HashedKey, kPrefetchCount> keys;
-  for (const auto& [claim, ledger] : batch) {
-    keys.push_back({ledger != nullptr ? &ledger->hash_key : &kUnusedHashKey, claim.key});
-  }
-  const std::span hashed_keys(keys.data(), keys.size());
-  if (observer != nullptr) {
-    observer->take_key_hashes(hashed_keys);
-  } else {
-    hash_claim_keys(hashed_keys);
-  }
-  for (std::size_t index = 0; index < batch.size(); ++index) {
-    if (const Ledger* ledger = batch[index].ledger) {
-      ledger->keys.prefetch_key(keys[index].key_hash);
-      ledger->keys.prefetch_next_record();
-    }
-  }
-  insert_keys(batch, hashed_keys, observer);
-}
-
-void ShardState::insert_keys(const Batch<LoggedClaim>& batch, std::span<const HashedKey> keys,
-                             ShardObserver* observer) {
-  // The insertions have a loop of their own, so that their stores that miss the cache overlap.
-  std::array<KeyRecord, kPrefetchCount> records;
-  std::array<bool, kPrefetchCount> is_new{};
-  for (std::size_t index = 0; index < batch.size(); ++index) {
-    const auto& [claim, ledger] = batch[index];
-    if (ledger != nullptr && !ledger->voids.contains(claim.key, keys[index].key_hash)) {
-      std::tie(records[index], is_new[index]) =
-          ledger->keys.insert_key(keys[index].key_hash, claim.key, claim.quantity);
-    }
-  }
-  for (std::size_t index = 0; observer != nullptr && index < batch.size();) {
-    const LoggedClaim& claim = batch[index].operation;
-    const KeyRecord& record = records[index];
-    if (!is_new[index++]) {
-      observer->handle_applied_duplicate(claim,
-                                         record.key.empty() ? std::nullopt : std::optional(record));
-      continue;
-    }
-    KeyRun run{claim.sale_id, claim.quantity, record.first_index, 1};
-    for (; index < batch.size() && is_new[index] && batch[index].operation.sale_id == run.sale_id &&
-           batch[index].operation.quantity == run.quantity;
-         ++index) {
-      ++run.count;
-    }
-    observer->handle_added_keys(run);
-  }
-}
-
-void ShardState::apply_receipts(Decoder& decoder, ShardObserver* observer) {
-  Batch<ReceiptMask> batch;
-  while (batch.size() < kPrefetchCount && starts_with_receipt(decoder.get_remainder())) {
-    decoder.read_bytes(1);
-    batch.push_back({decoder.read<ReceiptMask>()});
-  }
-  find_ledgers(batch, nullptr);
-  for (const auto& [receipt, ledger] : batch) {
-    if (ledger != nullptr) {
-      ledger->deliveries.prefetch_last_word();
-    }
-  }
-  for (const auto& [receipt, ledger] : batch) {
-    if (ledger != nullptr) {
-      ledger->deliveries.commit_acknowledgements(receipt.word_index, receipt.mask);
-    }
-  }
-  if (observer != nullptr) {
-    observer->handle_applied_receipts(batch.size());
-  }
-}
-
-void ShardState::apply_operations(Decoder& decoder, const EntryId& entry, ShardObserver* observer) {
-  Batch<ShardOperation> batch;
-  while (batch.size() < kPrefetchCount && !decoder.is_empty() &&
-         !starts_with_claim(decoder.get_remainder()) &&
-         !starts_with_receipt(decoder.get_remainder())) {
-    ShardOperation& operation = batch.emplace_back().operation;
-    decoder.read_into(operation);
-    // These change the ledgers of the operations that follow.
-    if (std::holds_alternative<CreateLedger>(operation) ||
-        std::holds_alternative<DeleteLedger>(operation)) {
-      break;
-    }
-  }
-  find_ledgers(batch, observer);
-  for (const auto& [operation, ledger] : batch) {
-    if (ledger != nullptr) {
-      ledger->prefetch_last_block();
-    }
-  }
-  for (const auto& [operation, ledger] : batch) {
-    apply_operation(operation, ledger);
-    if (ledger != nullptr && !std::holds_alternative<DeleteLedger>(operation) &&
-        std::exchange(ledger->has_new_change, false) && ledger->changes.is_enabled) {
-      ledger->changes.add_entry(entry);
-      if (observer != nullptr) {
-        observer->handle_ledger_change(get_sale_id(operation));
+    if (!is_next || claims.empty()) {
+      ledger = find_mutable_ledger(last_claim.sale_id);
+      if (ledger != nullptr) {
+        ledger->prefetch_keys();
       }
     }
-    if (observer != nullptr) {
-      observer->handle_applied_operation(operation);
+    ledgers[claims.size()] = ledger;
+    claims.push_back({last_claim.sale_id, last_claim.quantity});
+    keys.push_back({ledger != nullptr ? &ledger->hash_key : &kUnusedHashKey, last_claim.key});
+  }
+  applied_claim_count_ += claims.size();
+
+  if (entry_observer_ != nullptr) {
+    entry_observer_->take_key_hashes({keys.data(), keys.size()});
+  } else {
+    hash_claim_keys({keys.data(), keys.size()});
+  }
+  for (std::size_t index = 0; index < claims.size(); ++index) {
+    if (ledgers[index] != nullptr) {
+      ledgers[index]->keys.prefetch_key(keys[index].key_hash);
+      ledgers[index]->keys.prefetch_next_record();
     }
+  }
+  for (std::size_t index = 0; index < claims.size(); ++index) {
+    AppliedClaim& claim = claims[index];
+    const HashedKey& key = keys[index];
+    if (ledgers[index] != nullptr && !ledgers[index]->voids.contains(key.key, key.key_hash)) {
+      std::tie(claim.record, claim.is_new) =
+          ledgers[index]->keys.insert_key(key.key_hash, key.key, claim.quantity);
+      record_operation(claim.sale_id, *ledgers[index]);
+    }
+  }
+  if (entry_observer_ != nullptr) {
+    entry_observer_->handle_applied({claims.data(), claims.size()});
   }
 }
 
-void ShardState::apply_operation(const ShardOperation& operation, Ledger* ledger) {
-  if (const auto* creation = std::get_if<CreateLedger>(&operation)) {
-    create_ledger(creation->sale_id, creation->hash_key);
-    return;
+template <class Operation>
+void ShardState::apply_batch(Decoder& decoder) {
+  Batch<AppliedOperation<Operation>> batch;
+  std::array<Ledger*, kPrefetchCount> ledgers{};
+  while (batch.size() < kPrefetchCount &&
+         starts_with_operation<Operation>(decoder.get_remainder())) {
+    decoder.read_bytes(1);
+    const auto operation = decoder.read<Operation>();
+    ledgers[batch.size()] = find_mutable_ledger(operation.sale_id);
+    batch.push_back({operation, ledgers[batch.size()]});
   }
-  if (const auto* tick = std::get_if<RootTick>(&operation)) {
-    root_tick_.count = std::max(root_tick_.count, tick->count);
-    return;
-  }
-  if (const auto* directory = std::get_if<SeenDirectory>(&operation)) {
-    directory_.version = std::max(directory_.version, directory->version);
-    return;
-  }
-  if (ledger == nullptr) {
-    return;
-  }
-  if (const auto* block = std::get_if<SaleBlock>(&operation)) {
-    TALLYTREE_ASSERT(ledger->add_block(block->block));
-    ledger->logged_block_length =
-        std::max(ledger->logged_block_length, block->block.range.get_end());
-    TALLYTREE_ASSERT(ledger->logged_block_length <= ledger->get_allocated_length() &&
-                     ledger->get_allocated_length() <= ledger->keys.get_length());
-    if (ledger->holds) {
-      ledger->holds->add_logged_blocks();
+#pragma GCC unroll 3
+  for (int pass = 0; pass < kPrefetchPassCount; ++pass) {
+    for (const auto& [operation, ledger] : batch) {
+      if (ledger != nullptr) {
+        prefetch_state(*ledger, operation, pass);
+      }
     }
-  } else if (const auto* hold = std::get_if<HoldOperation>(&operation)) {
-    HoldLedger::apply_command(*ledger, hold->command);
-  } else if (const auto* gap = std::get_if<DeclareGap>(&operation)) {
-    TALLYTREE_ASSERT(gap->range.get_end() <= ledger->keys.get_length());
-    ledger->deliveries.set_state(gap->range, DeliveryState::kGap);
-  } else if (const auto* revocation = std::get_if<RevokeGap>(&operation)) {
-    TALLYTREE_ASSERT(revocation->range.get_end() <= ledger->keys.get_length());
-    ledger->deliveries.set_state(revocation->range, DeliveryState::kUnconfirmed);
-  } else if (const auto* receipt = std::get_if<WrittenReceipt>(&operation)) {
-    DeliveryMap::visit_masks(receipt->range, [ledger](std::size_t word_index, std::uint64_t mask) {
-      ledger->deliveries.commit_acknowledgements(word_index, mask);
-    });
-  } else if (const auto* request = std::get_if<VoidRequest>(&operation)) {
-    ledger->void_key(request->key, std::nullopt);
-  } else if (const auto* voiding = std::get_if<TimedVoid>(&operation)) {
-    ledger->void_key(voiding->key, voiding->time);
-  } else if (const auto* client_void = std::get_if<ClientVoid>(&operation)) {
-    ledger->void_unconfirmed_key(*client_void);
-  } else if (std::holds_alternative<TrackChanges>(operation)) {
-    if (!std::exchange(ledger->changes.is_enabled, true)) {
-      ledger->changes.initial_length = ledger->keys.get_length();
+  }
+  for (std::size_t index = 0; index < batch.size(); ++index) {
+    if (ledgers[index] != nullptr) {
+      apply_operation(*ledgers[index], batch[index].operation);
+      record_operation(batch[index].operation.sale_id, *ledgers[index]);
     }
-    // This entry stands for the changes of an earlier release.
-    ledger->has_new_change = ledger->holds || !ledger->voids.is_empty();
-  } else if (std::holds_alternative<PrepareDeletion>(operation)) {
-    ledger->is_deletion_prepared = true;
-  } else if (std::holds_alternative<DeleteLedger>(operation)) {
-    ledgers_.erase(get_sale_id(operation));
-    ++deletion_count_;
+  }
+  if (entry_observer_ != nullptr) {
+    entry_observer_->handle_applied({batch.data(), batch.size()});
+  }
+}
+
+void ShardState::apply_single_operation(Decoder& decoder) {
+  AppliedOperation<ShardOperation> applied{decoder.read<ShardOperation>()};
+  const auto apply_alternative = [this, &applied]<class Operation>(const Operation& operation) {
+    Ledger* ledger = find_mutable_ledger(get_sale_id(operation));
+    if constexpr (std::is_same_v<Operation, SeenTick>) {
+      data_.tick.count = std::max(data_.tick.count, operation.count);
+    } else if constexpr (std::is_same_v<Operation, SeenDirectory>) {
+      data_.directory.version = std::max(data_.directory.version, operation.version);
+    } else if constexpr (std::is_same_v<Operation, CreateLedger>) {
+      if (ledger == nullptr) {
+        ledger =
+            (data_.ledgers[operation.sale_id] = std::make_unique<Ledger>(operation.hash_key)).get();
+      }
+    } else if constexpr (std::is_same_v<Operation, DeleteLedger>) {
+      if (ledger != nullptr) {
+        memory_.replace_part(std::exchange(ledger, nullptr)->measured_memory, {});
+        data_.ledgers.erase(operation.sale_id);
+        ++deletion_count_;
+      }
+    } else if constexpr (!std::is_same_v<Operation, LoggedClaim> &&
+                         !std::is_same_v<Operation, NextClaim>) {
+      if (ledger != nullptr) {
+        apply_operation(*ledger, operation);
+        record_operation(operation.sale_id, *ledger);
+      }
+    }
+    applied.ledger = ledger;
+  };
+  std::visit(apply_alternative, applied.operation);
+  if (entry_observer_ != nullptr) {
+    entry_observer_->handle_applied(applied);
+  }
+}
+
+void ShardState::record_operation(SaleId sale_id, Ledger& ledger) {
+  if (ledger.is_measured) {
+    ledger.is_measured = false;
+    unmeasured_sales_.push_back(sale_id);
+  }
+  if (ledger.has_new_change) {
+    ledger.has_new_change = false;
+    if (ledger.changes.is_enabled && ledger.changes.add_entry(entry_id_) &&
+        entry_observer_ != nullptr) {
+      entry_observer_->handle_ledger_change(sale_id);
+    }
   }
 }
 

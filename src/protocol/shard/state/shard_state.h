@@ -1,89 +1,113 @@
 #pragma once
 
-#include <boost/container/static_vector.hpp>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "protocol/raft/state_machine.h"
-#include "protocol/shard/state/ledger.h"
-#include "protocol/shard/state/shard_operations.h"
+#include "protocol/storage/shard_snapshot.h"
 #include "protocol/wire/key_hasher.h"
 
 namespace tallytree {
 
-// Told about each operation of the leader's own term, after it is applied and in the order in which
-// it was proposed. Its methods must not call the Replica.
+// An operation and the ledger of its sale, which is nullptr if there is none.
+template <class Operation>
+struct AppliedOperation {
+  Operation operation;
+  const Ledger* ledger = nullptr;
+};
+
+// The effect of a LoggedClaim.
+struct AppliedClaim {
+  SaleId sale_id = 0;
+  Quantity quantity = 0;
+  // Whether the claim has added its key to the ledger.
+  bool is_new = false;
+  // Its key is empty if that is voided, or the ledger is deleted.
+  KeyRecord record;
+};
+
+// Told about the operations of the leader's own term, after they are applied and in the order in
+// which they were proposed. Its methods must not call the Replica.
 class ShardObserver {
  public:
   virtual ~ShardObserver() = default;
 
   [[nodiscard]] virtual raft::Term get_term() const = 0;
-  // Announces an operation on this sale. Must have no effect.
-  virtual void prefetch_sale(SaleId /*sale_id*/) const {}
   // Sets each key_hash of the claims that are applied next, which the leader has already hashed.
   virtual void take_key_hashes(std::span<HashedKey> keys) = 0;
-  virtual void handle_added_keys(const KeyRun& keys) = 0;
-  // The claim added no key. `record` is nullopt if the key is voided or the ledger is deleted.
-  virtual void handle_applied_duplicate(const LoggedClaim& claim,
-                                        const std::optional<KeyRecord>& record) = 0;
-  virtual void handle_applied_receipts(std::size_t mask_count) = 0;
-  // The operation has extended the sale's ChangeHistory. Precedes its handle_applied_operation.
-  virtual void handle_ledger_change(SaleId /*sale_id*/) {}
-  // For each operation that is neither a claim nor a ReceiptMask.
-  virtual void handle_applied_operation(const ShardOperation& operation) = 0;
+  // Called when an entry first extends the sale's ChangeHistory, ahead of that operation's own
+  // call.
+  virtual void handle_ledger_change(SaleId sale_id) = 0;
+
+  // Each of these gets up to kPrefetchCount consecutive operations.
+  virtual void handle_applied(std::span<const AppliedClaim> claims) = 0;
+  virtual void handle_applied(std::span<const AppliedOperation<AddBlock>> blocks) = 0;
+  virtual void handle_applied(std::span<const AppliedOperation<AcknowledgeSeats>> receipts) = 0;
+  virtual void handle_applied(std::span<const AppliedOperation<ConfirmRecord>> confirmations) = 0;
+  // For each other operation.
+  virtual void handle_applied(const AppliedOperation<ShardOperation>& applied) = 0;
 };
 
-// A shard's replicated state. Deduplication by key happens here, when an entry is applied.
+// A shard's replicated state, which only apply_entry and a loader change. Deduplication by key
+// happens here.
 class ShardState final : public raft::StateMachine {
  public:
   void set_observer(ShardObserver* observer) { observer_ = observer; }
 
-  [[nodiscard]] const LedgerMap& get_ledgers() const { return ledgers_; }
-  [[nodiscard]] RootTick get_root_tick() const { return root_tick_; }
-  [[nodiscard]] std::uint64_t get_directory_version() const { return directory_.version; }
-  // An empty ledger is equivalent to none, so a leader may call this ahead of its CreateLedger.
-  Ledger& create_ledger(SaleId sale_id, const HashKey& hash_key);
-
-  void apply_entry(const raft::LogEntry& entry) override;
-  [[nodiscard]] std::vector<SharedBytes> create_snapshot() const override;
-  [[nodiscard]] std::uint64_t estimate_snapshot_size() const override;
-  [[nodiscard]] std::uint64_t estimate_key_size() const override;
-  [[nodiscard]] std::unique_ptr<raft::SnapshotLoader> create_loader() override;
-  [[nodiscard]] std::uint64_t get_deletion_count() const override { return deletion_count_; }
+  [[nodiscard]] const LedgerMap& get_ledgers() const { return data_.ledgers; }
+  [[nodiscard]] const Ledger* find_ledger(SaleId sale_id) const {
+    return find_mutable_ledger(sale_id);
+  }
+  [[nodiscard]] RootTick get_root_tick() const { return {data_.tick.count}; }
+  [[nodiscard]] std::uint64_t get_directory_version() const { return data_.directory.version; }
+  // Returns the totals of all ledgers. Takes time in proportion to those that have changed since
+  // the last call.
+  [[nodiscard]] const LedgerMemory& measure_memory() const;
   // Counts from the start of this process.
   [[nodiscard]] std::uint64_t get_applied_claim_count() const { return applied_claim_count_; }
 
- private:
-  template <class Operation>
-  struct Staged {
-    Operation operation;
-    Ledger* ledger = nullptr;
-  };
-  template <class Operation>
-  using Batch = boost::container::static_vector<Staged<Operation>, kPrefetchCount>;
+  void apply_entry(const raft::LogEntry& entry) override;
+  [[nodiscard]] std::vector<SharedBytes> create_snapshot() const override {
+    return create_shard_snapshot(data_);
+  }
+  [[nodiscard]] std::uint64_t estimate_snapshot_size() const override {
+    return measure_memory().stored_size;
+  }
+  [[nodiscard]] std::uint64_t estimate_key_size() const override {
+    return measure_memory().key_size;
+  }
+  [[nodiscard]] std::unique_ptr<raft::SnapshotLoader> create_loader() override;
+  [[nodiscard]] std::uint64_t get_deletion_count() const override { return deletion_count_; }
 
-  [[nodiscard]] Ledger* find_ledger(SaleId sale_id) const;
-  // Sets the ledger of each operation, and prefetches it and the observer's state of its sale.
-  template <class Operation>
-  void find_ledgers(Batch<Operation>& batch, const ShardObserver* observer) const;
+ private:
+  [[nodiscard]] Ledger* find_mutable_ledger(SaleId sale_id) const {
+    const auto entry = data_.ledgers.find(sale_id);
+    return entry == data_.ledgers.end() ? nullptr : entry->second.get();
+  }
+
+  void apply_operations(ByteView operations);
   // Each of the next three applies one batch from `decoder`, which starts with an operation of its
   // kind. A NextClaim becomes a LoggedClaim by means of `last_claim`.
-  void apply_claims(Decoder& decoder, LoggedClaim& last_claim, ShardObserver* observer);
-  void apply_receipts(Decoder& decoder, ShardObserver* observer);
-  void apply_operations(Decoder& decoder, const EntryId& entry, ShardObserver* observer);
-  static void insert_keys(const Batch<LoggedClaim>& batch, std::span<const HashedKey> keys,
-                          ShardObserver* observer);
-  void apply_operation(const ShardOperation& operation, Ledger* ledger);
+  void apply_claims(Decoder& decoder, LoggedClaim& last_claim);
+  template <class Operation>
+  void apply_batch(Decoder& decoder);
+  void apply_single_operation(Decoder& decoder);
+  // Must follow each operation on `ledger`.
+  void record_operation(SaleId sale_id, Ledger& ledger);
 
-  LedgerMap ledgers_;
-  std::uint64_t applied_claim_count_ = 0;
-  // The highest that are logged.
-  RootTick root_tick_;
-  SeenDirectory directory_;
-  // The ledgers that this process has deleted. Not replicated.
-  std::uint64_t deletion_count_ = 0;
-
+  ShardData data_;
   ShardObserver* observer_ = nullptr;
+  // These two describe the entry that is being applied.
+  EntryId entry_id_;
+  ShardObserver* entry_observer_ = nullptr;
+
+  // The sum of each Ledger::measured_memory, and the sales for which that is outdated.
+  mutable LedgerMemory memory_;
+  mutable std::vector<SaleId> unmeasured_sales_;
+  std::uint64_t applied_claim_count_ = 0;
+  // The ledgers that this process has deleted.
+  std::uint64_t deletion_count_ = 0;
 };
 
 }  // namespace tallytree

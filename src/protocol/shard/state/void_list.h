@@ -10,13 +10,6 @@
 
 namespace tallytree {
 
-// Stored in a shard's snapshots of disk formats 2 to 4.
-struct VoidedKey {
-  std::string key;
-  // Disk format 1 stored no time.
-  std::optional<WallTime> voided_at;
-};
-
 // The voided keys of one ledger. A key that has a record is stored as its ledger indexes only.
 class VoidList {
  public:

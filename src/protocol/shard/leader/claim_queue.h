@@ -1,0 +1,34 @@
+#pragma once
+
+#include "base/block_queue.h"
+#include "protocol/shard/leader/sale_table.h"
+
+namespace tallytree {
+
+// The claims of all sales that have added a key and wait for its block, in log order. The keys of
+// one entry share a report and a cut, so their blocks arrive together, and their answers leave in
+// the order of the requests.
+class ClaimQueue {
+ public:
+  // The references must outlive this object.
+  ClaimQueue(LeaderContext& context, const SaleTable& sales) : context_(context), sales_(sales) {}
+
+  void push_run(const OriginalRun& run) { runs_.push_back(run); }
+  // Answers the claims up to the first that still waits for its block.
+  void answer_first_claims();
+  // Also answers those behind it, if it has waited for kTargetDelay. A sealed sale's refusals thus
+  // outlast no outage of the root.
+  void answer_overtaking_claims();
+
+ private:
+  // Returns true if `run` is answered completely.
+  bool answer_run(OriginalRun& run, SaleServer* sale);
+
+  LeaderContext& context_;
+  const SaleTable& sales_;
+  BlockQueue<OriginalRun> runs_;
+  // The start_time of the last sample of LeaderContext::root_latency.
+  TimePoint sampled_time_ = kNever;
+};
+
+}  // namespace tallytree

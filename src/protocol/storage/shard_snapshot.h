@@ -1,0 +1,25 @@
+// The snapshot format of a shard. legacy/shard_snapshot.h has the pieces of earlier disk formats.
+#pragma once
+
+#include <functional>
+
+#include "protocol/raft/state_machine.h"
+#include "protocol/shard/state/ledger.h"
+
+namespace tallytree {
+
+// What a snapshot stores.
+struct ShardData {
+  LedgerMap ledgers;
+  // The highest that are logged.
+  SeenTick tick;
+  SeenDirectory directory;
+};
+
+[[nodiscard]] std::vector<SharedBytes> create_shard_snapshot(const ShardData& data);
+[[nodiscard]] std::uint64_t estimate_ledger_size(const Ledger& ledger);
+// The loader's finish_loading calls `install`.
+[[nodiscard]] std::unique_ptr<raft::SnapshotLoader> create_shard_loader(
+    std::function<void(ShardData)> install);
+
+}  // namespace tallytree
