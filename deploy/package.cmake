@@ -3,6 +3,7 @@ set(deploy_directory ${CMAKE_CURRENT_LIST_DIR})
 
 install(TARGETS tallytree DESTINATION bin)
 install(DIRECTORY ${deploy_directory}/systemd/ DESTINATION lib/systemd/system)
+install(PROGRAMS ${deploy_directory}/prepare-node DESTINATION lib/tallytree)
 install(FILES ${deploy_directory}/alerts.yml DESTINATION share/doc/tallytree/deploy)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION share/doc/tallytree)
 # These keep their paths relative to docs/, whose commands and links name them.
@@ -33,8 +34,8 @@ set(CPACK_PACKAGE_DIRECTORY ${PROJECT_SOURCE_DIR}/dist)
 set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION database)
-# procps provides /bin/kill for ExecReload.
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, procps")
+# procps provides /bin/kill for ExecReload, and passwd useradd for prepare-node.
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, passwd, procps")
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${deploy_directory}/debian/postinst
                                        ${deploy_directory}/debian/prerm

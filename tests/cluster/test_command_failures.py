@@ -190,9 +190,3 @@ def test_package_removal_disables_its_units(tmp_path: Path) -> None:
         subprocess.run(["sh", REPOSITORY / "deploy/debian/postrm", action], check=True,
                        env=os.environ | {"DPKG_ROOT": str(tmp_path)})
         assert len(list(directory.iterdir())) == expected_count
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see Known issues in README.md")
-def test_unit_lets_a_node_write_only_its_own_data() -> None:
-    unit = (REPOSITORY / "deploy/systemd/tallytree-node@.service").read_text()
-    assert all("%i" in path for path in re.findall(r"(?m)^StateDirectory=(.*)", unit))

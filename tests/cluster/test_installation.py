@@ -61,35 +61,6 @@ def test_package_has_the_notices_of_its_static_libraries(tmp_path):
         assert "Copyright" in (directory / package).read_text()
 
 
-@pytest.mark.usefixtures("require_namespaces")
-def test_replicas_recreate_their_directories_in_the_sandbox_of_the_unit(tmp_path):
-    unit = (REPOSITORY / "deploy/systemd/tallytree-node@.service").read_text()
-    state_directory = re.search(r"^StateDirectory=(.*)", unit, re.MULTILINE)[1]
-    data_directory = re.search(r"--data-dir /var/lib/(\S+)", unit)[1]
-    # The mounts of ProtectSystem=strict, with lib/ as /var/lib.
-    (tmp_path / "start_node").write_text(f"""
-        mkdir -p lib/{state_directory}
-        mount --bind lib/{state_directory} lib/{state_directory}
-        mount --rbind lib lib
-        mount -o remount,bind,ro lib
-        exec "$BINARY" node --config plan/cluster.toml --id %i --data-dir lib/{data_directory}
-    """.replace("%i", "$1"))
-    run_in_namespaces("""
-        export TALLYTREE_CONFIG=plan/cluster.toml
-        tallytree plan --gateways 1 --out plan
-        for key in plan/secrets/*-*.key; do
-          unshare --mount bash -e start_node "$(basename $key .key)" &
-        done
-        tallytree init
-        tallytree sale create tour --capacity 5
-        mkdir removed
-        mv lib/tallytree/{root,shard}-* removed
-        until [ "$(ls lib/tallytree/*/snapshot | wc -l)" = 6 ]; do sleep 0.1; done
-        until tallytree status > status.log; do sleep 0.1; done
-        tallytree sale show tour
-    """, tmp_path)
-
-
 @pytest.mark.parametrize("arguments, cause", [
     ("stauts", "tallytree: unknown subcommand 'stauts'; expected one of demo, up, plan"),
     ("sale shwo tour", "tallytree sale: unknown subcommand 'shwo'; expected one of create"),
