@@ -4,10 +4,17 @@ if(TALLYTREE_SANITIZERS STREQUAL "thread")
 endif()
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_executable(cluster_simulation ${sources})
-target_include_directories(cluster_simulation PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(cluster_simulation PRIVATE tallytree_combiner tallytree_gateway tallytree_root
+list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+add_library(simulation OBJECT ${sources})
+target_include_directories(simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(simulation PUBLIC tallytree_combiner tallytree_gateway tallytree_root
                       tallytree_shard fmt::fmt spdlog::spdlog Threads::Threads)
+add_executable(cluster_simulation main.cpp)
+target_link_libraries(cluster_simulation PRIVATE simulation)
+# It replaces system calls that the sanitizers intercept.
+if(NOT TALLYTREE_SANITIZERS)
+  add_subdirectory(overload)
+endif()
 
 # The rare paths that the fixed seeds must execute.
 set(required_events

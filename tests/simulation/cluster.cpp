@@ -42,7 +42,7 @@ raft::Term get_highest_term(const Cluster::Group& group) {
   return term;
 }
 
-Cluster::Cluster(Context& context)
+Cluster::Cluster(Context& context, const GatewayFactory& create_gateway)
     : context_(context),
       checker_(
           context, [this] { return get_wall_time(groups_.front()); },
@@ -50,7 +50,7 @@ Cluster::Cluster(Context& context)
       groups_(1 + context.scenario.nodes.front().shard_count) {
   context.sum_terms = [this] { return sum_terms(); };
   for (const TreeConfig& config : context.scenario.nodes) {
-    add_host(config);
+    add_host(config, create_gateway);
   }
   for (const TreeConfig& config : context.scenario.nodes) {
     NodeHost& dialer = *hosts_by_id_.at(config.id);
@@ -63,18 +63,20 @@ Cluster::Cluster(Context& context)
   }
 }
 
-void Cluster::add_host(const TreeConfig& config) {
+void Cluster::add_host(const TreeConfig& config, const GatewayFactory& create_gateway) {
   std::unique_ptr<NodeHost>& host = hosts_by_id_[config.id];
   if (is_replica(config.id)) {
     auto replica = std::make_unique<ReplicaHost>(context_, config);
     groups_.at(config.id.role == Role::kRoot ? 0 : 1 + config.id.shard).push_back(replica.get());
     host = std::move(replica);
-  } else if (config.id.role == Role::kGateway) {
+  } else if (config.id.role == Role::kCombiner) {
+    host = std::make_unique<CombinerHost>(context_, config);
+  } else if (auto other_gateway = create_gateway ? create_gateway(config) : nullptr) {
+    host = std::move(other_gateway);
+  } else {
     auto gateway = std::make_unique<GatewayHost>(context_, config, checker_);
     gateways_.push_back(gateway.get());
     host = std::move(gateway);
-  } else {
-    host = std::make_unique<CombinerHost>(context_, config);
   }
   hosts_.push_back(host.get());
 }
@@ -115,6 +117,14 @@ std::uint64_t Cluster::sum_terms() const {
 
 std::uint64_t Cluster::sum_shard_terms() const {
   return sum_terms() - get_highest_term(groups_.front()).get_value();
+}
+
+std::uint64_t Cluster::compute_digest() const {
+  std::uint64_t digest = 0;
+  for (const auto& link : links_) {
+    digest = 31 * digest + link->get_digest();
+  }
+  return digest;
 }
 
 void Cluster::wait_until_healthy() {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -14,7 +15,10 @@ class Cluster {
  public:
   using Group = std::vector<ReplicaHost*>;
 
-  explicit Cluster(Context& context);
+  // Returns the host of a gateway that get_gateways omits, or nullptr for a GatewayHost.
+  using GatewayFactory = std::function<std::unique_ptr<NodeHost>(const TreeConfig&)>;
+
+  explicit Cluster(Context& context, const GatewayFactory& create_gateway = {});
 
   // Starts every node and creates the Raft groups, as `tallytree init` does.
   void initialize_groups();
@@ -27,6 +31,8 @@ class Cluster {
   // Precondition: every replica is alive.
   [[nodiscard]] std::uint64_t sum_terms() const;
   [[nodiscard]] std::uint64_t sum_shard_terms() const;
+  // Returns a hash of every delivered frame and its time.
+  [[nodiscard]] std::uint64_t compute_digest() const;
   [[nodiscard]] Checker& get_checker() { return checker_; }
   [[nodiscard]] const std::vector<NodeHost*>& get_hosts() const { return hosts_; }
   [[nodiscard]] const std::vector<GatewayHost*>& get_gateways() const { return gateways_; }
@@ -35,7 +41,7 @@ class Cluster {
   [[nodiscard]] const std::vector<std::unique_ptr<Link>>& get_links() const { return links_; }
 
  private:
-  void add_host(const TreeConfig& config);
+  void add_host(const TreeConfig& config, const GatewayFactory& create_gateway);
   // Returns an empty string if the cluster is healthy.
   [[nodiscard]] std::string describe_health_problem() const;
   // Returns the highest wall time that two replicas of `group` have read.

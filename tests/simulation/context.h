@@ -39,6 +39,8 @@ struct Context {
       : random(seed),
         scenario(draw_scenario(seed, random, mode, replica_count)),
         trace_level(level) {}
+  Context(std::uint64_t seed, Scenario fixed_scenario, TraceLevel level)
+      : random(seed), scenario(std::move(fixed_scenario)), trace_level(level) {}
 
   [[nodiscard]] TrueTime get_time() const { return scheduler.get_time(); }
   // A shard's disks are then the only record of a confirmation, void or return that a client saw.

@@ -16,6 +16,9 @@ class CorePool {
   // With a `core_count` of 0, every node has its own core.
   explicit CorePool(int core_count) : core_count_(core_count) {}
 
+  // Adds processes that always want a core.
+  void set_busy_process_count(int count) { busy_process_count_ = count; }
+
   // Returns how long a node waits for a core while it does `cost` of work. That work outlasts the
   // bursts of other nodes, so it competes with their recent average number.
   [[nodiscard]] Duration add_work(Duration cost, TrueTime now) {
@@ -23,7 +26,8 @@ class CorePool {
       return {};
     }
     runnable_count_ *= std::exp(-(now - std::exchange(update_time_, now)) / kAveragingTime);
-    const double slowdown = std::clamp(runnable_count_ / core_count_, 1.0, kMaxSlowdown);
+    const double slowdown =
+        std::clamp((runnable_count_ + busy_process_count_) / core_count_, 1.0, kMaxSlowdown);
     runnable_count_ += cost * slowdown / kAveragingTime;
     return std::chrono::duration_cast<Duration>(cost * (slowdown - 1));
   }
@@ -34,6 +38,7 @@ class CorePool {
   static constexpr double kMaxSlowdown = 20;
 
   int core_count_;
+  int busy_process_count_ = 0;
   double runnable_count_ = 0;
   TrueTime update_time_{};
 };

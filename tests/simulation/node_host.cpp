@@ -215,7 +215,9 @@ void NodeHost::receive_frame(NodeId peer, ByteView frame) {
       close_connection(peer);
     }
   });
-  add_input_cost(take_claim_cost());
+  const bool has_requests = get_id().role == Role::kShard && !is_replica(peer);
+  add_input_cost(take_claim_cost() + context_.scenario.cpu_costs.shard_request_byte *
+                                         (has_requests ? std::ssize(frame) : 0));
   request_flush();
 }
 
@@ -268,7 +270,7 @@ void NodeHost::flush_node() {
       has_node_drain_begun_ = true;
       node_->begin_drain(now);
     }
-    wakeup_time = node_->flush(now);
+    wakeup_time = run_flush(now);
   });
   if (has_node_drain_begun_ && node_->is_drained()) {
     context_.statistics.record_event("drain.completed");

@@ -76,6 +76,8 @@ class NodeHost : public Endpoint, public Environment {
 
  protected:
   [[nodiscard]] virtual std::unique_ptr<ProtocolNode> create_node() = 0;
+  // Returns the time of the next flush.
+  [[nodiscard]] virtual TimePoint run_flush(TimePoint now) { return node_->flush(now); }
   // Called after the node is destroyed. `is_drained` is true after a complete drain.
   virtual void handle_exit(bool /*is_drained*/) {}
   // A drain starts only while this returns true, as the server first drains its clients.
@@ -100,6 +102,11 @@ class NodeHost : public Endpoint, public Environment {
 
   // Occupies the CPU for `cost`, as part of the current batch of inputs.
   void add_input_cost(Duration cost);
+  // The same as part of the current flush. Returns the time at which the CPU has done that work.
+  TrueTime add_flush_cost(Duration cost) {
+    cpu_.add_cost(context_.get_time(), cost);
+    return cpu_.get_flush_time(context_.get_time());
+  }
 
   [[nodiscard]] Context& get_context() const { return context_; }
   [[nodiscard]] TimePoint get_local_time() const;

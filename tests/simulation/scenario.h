@@ -114,6 +114,8 @@ struct CpuCosts {
   Duration gateway_claim{};
   Duration combiner_claim{};
   Duration shard_claim{};
+  // For each byte from a child, so that confirmations, receipts and refused claims have a cost too.
+  Duration shard_request_byte{};
 };
 
 struct Scenario {

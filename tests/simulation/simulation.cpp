@@ -99,13 +99,7 @@ class Simulation {
     }
   }
 
-  [[nodiscard]] std::uint64_t compute_digest() const {
-    std::uint64_t digest = 0;
-    for (const auto& link : cluster_.get_links()) {
-      digest = 31 * digest + link->get_digest();
-    }
-    return digest;
-  }
+  [[nodiscard]] std::uint64_t compute_digest() const { return cluster_.compute_digest(); }
 
  private:
   struct MissingAlarm {

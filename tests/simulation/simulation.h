@@ -11,6 +11,8 @@ namespace tallytree::simulation {
 struct RunResult {
   // Empty if every check passed.
   std::string violation;
+  // The measured figures, if the run has any.
+  std::string report;
   // A hash of every delivered frame and its time.
   std::uint64_t digest = 0;
   Statistics statistics;

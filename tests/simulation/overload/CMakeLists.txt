@@ -1,0 +1,27 @@
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(overload_simulation ${sources})
+target_link_libraries(overload_simulation PRIVATE simulation tallytree_api)
+
+# The cases whose targets are met. The seeds are for one sale and for the tour, with both machines.
+add_test(NAME overload.machine_loss
+         COMMAND overload_simulation --case machine_loss --count 4 --jobs 4)
+add_test(NAME overload.root_outage COMMAND overload_simulation --case root_outage --count 2 --jobs 2)
+set_tests_properties(overload.machine_loss PROPERTIES PROCESSORS 4)
+set_tests_properties(overload.root_outage PROPERTIES PROCESSORS 2)
+
+# The other cases miss targets; see docs/testing.md. These tests check only that every answer is
+# right, and that the run causes the given events.
+function(add_safety_test case seed)
+  add_test(NAME overload.safety_of_${case}
+           COMMAND overload_simulation --case ${case} --seed ${seed} --short --require ${ARGN})
+endfunction()
+add_safety_test(shard_cpu 4 client.failed_attempt)
+add_safety_test(shard_link 3 client.failed_attempt)
+add_safety_test(shared_cores 7 client.failed_attempt)
+add_safety_test(gateway_cpu 3 client.failed_attempt)
+add_safety_test(handshakes 4 client.failed_attempt)
+add_safety_test(quiet_sale 1 client.failed_attempt)
+add_safety_test(machine_return 3 disk.snapshot_installed)
+add_safety_test(short_timeouts 1 client.failed_attempt)
+add_test(NAME overload.determinism
+         COMMAND overload_simulation --case few_connections --short --check-determinism)
