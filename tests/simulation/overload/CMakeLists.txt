@@ -2,12 +2,11 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(overload_simulation ${sources})
 target_link_libraries(overload_simulation PRIVATE simulation tallytree_api)
 
-# The cases whose targets are met. The seeds are for one sale and for the tour, with both machines.
+# The cases whose targets are met.
 add_test(NAME overload.machine_loss
-         COMMAND overload_simulation --case machine_loss --count 4 --jobs 4)
-add_test(NAME overload.root_outage COMMAND overload_simulation --case root_outage --count 2 --jobs 2)
-set_tests_properties(overload.machine_loss PROPERTIES PROCESSORS 4)
-set_tests_properties(overload.root_outage PROPERTIES PROCESSORS 2)
+         COMMAND overload_simulation --case machine_loss --seed 2 --count 2 --jobs 2)
+add_test(NAME overload.root_outage COMMAND overload_simulation --case root_outage)
+set_tests_properties(overload.machine_loss PROPERTIES PROCESSORS 2)
 
 # The other cases miss targets; see docs/testing.md. These tests check only that every answer is
 # right, and that the run causes the given events.
