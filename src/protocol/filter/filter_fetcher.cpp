@@ -1,6 +1,8 @@
 #include "protocol/filter/filter_fetcher.h"
 
 #include <algorithm>
+#include <bit>
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "base/invariant.h"
@@ -9,10 +11,17 @@
 namespace tallytree {
 namespace {
 
-// The bound on chunks per round trip, so that a slow link or combiner builds no queue.
-constexpr int kChunksPerRoundTrip = 4;
+// The bound on rounds per round trip, so that a slow link or combiner builds no queue.
+constexpr int kRoundsPerRoundTrip = 4;
 // An attempt to map a pending segment makes five system calls, which this many claims amortize.
 constexpr int kClaimsPerMapAttempt = 32;
+
+int compute_rank(std::int64_t credit) {
+  return credit < 0 ? 0
+                    : -1 - static_cast<int>(std::bit_width(static_cast<std::uint64_t>(credit) /
+                                                           WinnerFilter::kBlockSize)) /
+                               2;
+}
 
 }  // namespace
 
@@ -45,11 +54,7 @@ std::optional<Status> FilterFetcher::find_sealed_refusal(const SaleRecord& recor
     return std::nullopt;
   }
   sale.credit += limits_.size_per_claim;
-  if (sale.credit >= 0 && sale.credit < limits_.size_per_claim) {
-    for (ShardQueue& queue : queues_) {
-      queue.may_have_credit = true;
-    }
-  }
+  update_rank(record.id, sale);
   if (!sale.stores[select_shard(key_hash, record.shard_count)].get_filter().excludes_key(
           key_hash)) {
     return std::nullopt;
@@ -69,12 +74,12 @@ void FilterFetcher::handle_sale_change(const SaleRecord& record) {
 void FilterFetcher::handle_answer(ByteView encoded_request, const Answer& answer) {
   const auto request = std::get<FilterRequest>(decode<Request>(encoded_request));
   ShardQueue& queue = queues_.at(request.shard);
-  queue.is_pending = false;
+  --queue.pending_count;
   const std::optional<ByteView> blocks = WinnerFilter::verify_chunk(request, answer);
-  if (blocks) {
-    answered_send_time_ = queue.send_time;
-  } else {
+  if (!blocks) {
     queue.retry_time = queue.send_time + kChunkRetryInterval;
+  } else if (queue.pending_count == 0) {
+    answered_send_time_ = queue.send_time;
   }
   // The sale may have been removed, or even added again, since the request.
   const auto entry = sales_.find(request.sale_id);
@@ -106,10 +111,10 @@ void FilterFetcher::flush(TimePoint now) {
   for (std::size_t offset = 0; offset < queues_.size(); ++offset) {
     const auto shard = static_cast<std::uint8_t>((first_shard + offset) % queues_.size());
     if (!queues_[shard].sale_ids.empty()) {
-      update_filter(queues_[shard].sale_ids.front(), shard);
+      update_filter(queues_[shard].sale_ids.begin()->second, shard);
     }
     if (get_due_time(queues_[shard]) <= now) {
-      submit_next_request(shard, now);
+      submit_round(shard, now);
     }
   }
 }
@@ -149,14 +154,19 @@ void FilterFetcher::start_transfer(const SaleRecord& record, Sale& sale) {
   for (std::size_t shard = 0; shard < sale.final_lengths.size(); ++shard) {
     sale.stores.emplace_back(sale.final_lengths[shard], limits_.chunk_block_count,
                              sale.memory.get() + offsets[shard]);
-    queues_[shard].sale_ids.push_back(record.id);
-    queues_[shard].may_have_credit = true;
+    sale.priorities.emplace_back();
+    set_priority(record.id, sale, shard, {sale.rank, ++next_turn_});
   }
+  update_rank(record.id, sale);
 }
 
 SharedSegment FilterFetcher::map_memory(const SaleRecord& record, std::size_t size) const {
-  // Filters that fit one chunk cost less to fetch than to share.
-  if (map_shared_memory_ && size > limits_.chunk_block_count * WinnerFilter::kBlockSize) {
+  // Filters that fit one chunk cost less to fetch than to share, and are not worth a mapping.
+  if (size <= limits_.chunk_block_count * WinnerFilter::kBlockSize) {
+    const auto bytes = std::make_shared<std::vector<char>>(size);
+    return {.memory = {bytes, bytes->data()}};
+  }
+  if (map_shared_memory_) {
     // The hash key is random and secret, so no other sale or user has this id. The seal's time
     // distinguishes two clusters that were restored from one backup.
     const Bytes identity = encode(kWireVersion) + encode(limits_.chunk_block_count) +
@@ -173,12 +183,28 @@ SharedSegment FilterFetcher::map_memory(const SaleRecord& record, std::size_t si
   return {.memory = {memory, memory->get_bytes().data()}};
 }
 
+void FilterFetcher::update_rank(SaleId sale_id, Sale& sale) {
+  if (const int rank = compute_rank(sale.credit); rank != std::exchange(sale.rank, rank)) {
+    for (std::size_t shard = 0; shard < sale.stores.size(); ++shard) {
+      set_priority(sale_id, sale, shard, {rank, sale.priorities[shard].turn});
+    }
+  }
+}
+
+void FilterFetcher::set_priority(SaleId sale_id, Sale& sale, std::size_t shard, Priority priority) {
+  if (!sale.stores[shard].is_complete()) {
+    queues_[shard].sale_ids.erase(std::exchange(sale.priorities[shard], priority));
+    queues_[shard].sale_ids.emplace(priority, sale_id);
+  }
+}
+
 void FilterFetcher::update_filter(SaleId sale_id, std::uint8_t shard) {
-  FilterStore& store = sales_.at(sale_id).stores[shard];
+  Sale& sale = sales_.at(sale_id);
+  FilterStore& store = sale.stores[shard];
   if (store.update_filter()) {
     updated_groups_ |= get_group_bit(get_shard_group(shard));
     if (store.is_complete()) {
-      std::erase(queues_[shard].sale_ids, sale_id);
+      queues_[shard].sale_ids.erase(sale.priorities[shard]);
     }
   }
 }
@@ -187,8 +213,8 @@ void FilterFetcher::remove_sale(SaleId sale_id) {
   if (const Sale& sale = sales_.at(sale_id); !sale.stores.empty()) {
     TALLYTREE_ASSERT(reserved_size_ >= sale.size);
     reserved_size_ -= sale.size;
-    for (ShardQueue& queue : queues_) {
-      std::erase(queue.sale_ids, sale_id);
+    for (std::size_t shard = 0; shard < sale.stores.size(); ++shard) {
+      queues_[shard].sale_ids.erase(sale.priorities[shard]);
     }
   }
   sales_.erase(sale_id);
@@ -207,51 +233,68 @@ void FilterFetcher::remove_idle_sales() {
 }
 
 TimePoint FilterFetcher::get_due_time(const ShardQueue& queue) const {
-  if (queue.is_pending || queue.sale_ids.empty()) {
+  if (queue.pending_count != 0 || queue.sale_ids.empty()) {
     return kNever;
   }
-  return std::max({queue.retry_time, next_send_time_,
-                   queue.may_have_credit ? TimePoint::min() : free_send_time_});
+  const bool has_credit = queue.sale_ids.begin()->first.rank < 0;
+  return std::max(
+      {queue.retry_time, next_send_time_, has_credit ? TimePoint::min() : free_send_time_});
 }
 
-void FilterFetcher::submit_next_request(std::uint8_t shard, TimePoint now) {
+std::vector<FilterRequest> FilterFetcher::select_requests(std::uint8_t shard, TimePoint now) {
+  // Charging a sale changes its position in the queue.
+  boost::container::static_vector<SaleId, kMaxRequestRunCount> sale_ids;
+  for (auto entry = queues_[shard].sale_ids.begin();
+       entry != queues_[shard].sale_ids.end() && sale_ids.size() < sale_ids.capacity(); ++entry) {
+    sale_ids.push_back(entry->second);
+  }
+  std::vector<FilterRequest> requests;
+  std::uint32_t round_block_count = 0;
+  for (const SaleId sale_id : sale_ids) {
+    Sale& sale = sales_.at(sale_id);
+    const std::uint32_t max_block_count = std::min(
+        sale.stores[shard].get_filter().get_missing_block_count(), limits_.chunk_block_count);
+    if (sale_id != sale_ids.front() &&
+        (sale.credit < static_cast<std::int64_t>(max_block_count * WinnerFilter::kBlockSize) ||
+         round_block_count + max_block_count > limits_.chunk_block_count)) {
+      continue;
+    }
+    update_filter(sale_id, shard);
+    if (const auto chunk = sale.stores[shard].reserve_chunk(now)) {
+      requests.push_back(
+          {sale_id, shard, sale.final_lengths[shard], chunk->first_block, chunk->block_count});
+      round_block_count += chunk->block_count;
+      sale.credit = std::max<std::int64_t>(sale.credit, 0) -
+                    static_cast<std::int64_t>(chunk->block_count * WinnerFilter::kBlockSize);
+    } else {
+      // Other gateways are fetching the rest, so the next turn goes to another sale.
+      sale.credit = std::min<std::int64_t>(sale.credit, 0);
+    }
+    set_priority(sale_id, sale, shard, {sale.rank, ++next_turn_});
+    update_rank(sale_id, sale);
+  }
+  return requests;
+}
+
+void FilterFetcher::submit_round(std::uint8_t shard, TimePoint now) {
+  const std::vector<FilterRequest> requests = select_requests(shard, now);
   ShardQueue& queue = queues_[shard];
-  const auto position = std::ranges::max_element(
-      queue.sale_ids, {}, [this](SaleId id) { return sales_.at(id).credit; });
-  if (now < free_send_time_ && sales_.at(*position).credit < 0) {
-    queue.may_have_credit = false;
+  queue.poll_time = requests.empty() ? now + kChunkRetryInterval : TimePoint::min();
+  if (requests.empty()) {
     return;
   }
-  const SaleId sale_id = *position;
-  queue.sale_ids.erase(position);
-  queue.sale_ids.push_back(sale_id);
-  // A flush updates only the first sale, which a sale with the most credit never becomes.
-  update_filter(sale_id, shard);
-  Sale& sale = sales_.at(sale_id);
-  const auto chunk = sale.stores[shard].reserve_chunk(now);
-  queue.poll_time = chunk ? TimePoint::min() : now + kChunkRetryInterval;
-  if (!chunk) {
-    // Other gateways are fetching the rest, so the next turn goes to another sale.
-    sale.credit = std::min<std::int64_t>(sale.credit, 0);
-    return;
-  }
-  sale.credit = std::max<std::int64_t>(sale.credit, 0) -
-                static_cast<std::int64_t>(chunk->block_count * WinnerFilter::kBlockSize);
-  free_send_time_ = now + kMaxChunkInterval * chunk->block_count / limits_.min_rate_block_count;
-  queue.is_pending = true;
+  free_send_time_ =
+      now + kMaxChunkInterval * requests.front().block_count / limits_.min_rate_block_count;
+  queue.pending_count = requests.size();
   queue.send_time = now;
   next_shard_ = shard + std::size_t{1};
   // Unlike a Pacer, this allows no burst, which all gateways would send at the same time.
-  const Duration interval = std::max(kMinChunkInterval, round_trip_ / kChunksPerRoundTrip);
+  const Duration interval = std::max(kMinChunkInterval, round_trip_ / kRoundsPerRoundTrip);
   next_send_time_ = std::max(next_send_time_, now - interval / 2) + interval;
-
-  const FilterRequest request{.sale_id = sale_id,
-                              .shard = shard,
-                              .final_length = sale.final_lengths[shard],
-                              .first_block = chunk->first_block,
-                              .block_count = chunk->block_count};
-  // No request of a receipt lane waits behind claims.
-  submit_request_(get_receipt_lane(get_shard_group(shard)), encode(Request(request)), now);
+  for (const FilterRequest& request : requests) {
+    // No request of a receipt lane waits behind claims.
+    submit_request_(get_receipt_lane(get_shard_group(shard)), encode(Request(request)), now);
+  }
 }
 
 }  // namespace tallytree

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <utility>
@@ -34,8 +34,11 @@ struct FilterLimits {
 // Fetches and holds the WinnerFilters of the finished sales that have traffic at a gateway. A sale
 // has traffic if it gets as many claims in a retention period as it has chunks, so a stray retry
 // costs no transfer. Beyond a full chunk per kMaxChunkInterval, a sale is fetched in proportion to
-// its claims, so the transfers of all gateways together are bounded by the cluster's load. Each
-// shard has at most one request in flight, so a shard without a leader delays no other.
+// its claims, so the transfers of all gateways together are bounded by the cluster's load.
+//
+// Each shard has at most one *round* in flight, so a shard without a leader delays no other. A
+// round is the requests for up to one full chunk's bytes, of any sales, and leaves in one frame.
+// Only its first request can exceed the credit of its sale.
 class FilterFetcher {
  public:
   // Without `map_shared_memory`, this object fetches every chunk itself.
@@ -71,6 +74,15 @@ class FilterFetcher {
  private:
   static constexpr int kMaxBalance = 32;
 
+  // Orders the transfers: the highest credit first, in powers of four, and equals in turn. It thus
+  // changes only a few times between two requests of a sale.
+  struct Priority {
+    // 0 for a negative credit, and lower for a higher one.
+    int rank = 0;
+    std::uint64_t turn = 0;
+
+    friend auto operator<=>(const Priority&, const Priority&) = default;
+  };
   struct Sale {
     std::vector<LedgerIndex> final_lengths;
     // Of all its filters, once they are complete.
@@ -83,17 +95,18 @@ class FilterFetcher {
     // The bytes that its claims have allowed and that are not requested yet. A request may make it
     // negative, and the next one then waits.
     std::int64_t credit = 0;
+    // By shard: its key in that shard's queue, while the filter is incomplete. The ranks are equal.
+    std::vector<Priority> priorities;
+    int rank = 0;
     // Both are empty until the transfer starts. The stores are by shard, and refer to `memory`.
     std::shared_ptr<char> memory;
     std::vector<FilterStore> stores;
   };
   struct ShardQueue {
-    // The sales with missing blocks. The one with the highest credit is next, and equals take
-    // turns.
-    std::deque<SaleId> sale_ids;
-    bool is_pending = false;
-    // False if none of those sales has a credit of 0 or more.
-    bool may_have_credit = false;
+    // The sales with missing blocks.
+    std::map<Priority, SaleId> sale_ids;
+    // The unanswered requests of the current round.
+    std::size_t pending_count = 0;
     TimePoint send_time;
     TimePoint retry_time = TimePoint::min();
     // While other gateways fetch the missing chunks, the latest time to check on them.
@@ -104,11 +117,16 @@ class FilterFetcher {
                                                           std::uint64_t key_hash);
   void start_transfer(const SaleRecord& record, Sale& sale);
   [[nodiscard]] SharedSegment map_memory(const SaleRecord& record, std::size_t size) const;
+  // Moves the sale in every queue if the rank of its credit has changed.
+  void update_rank(SaleId sale_id, Sale& sale);
+  void set_priority(SaleId sale_id, Sale& sale, std::size_t shard, Priority priority);
   void update_filter(SaleId sale_id, std::uint8_t shard);
   void remove_sale(SaleId sale_id);
   void remove_idle_sales();
   [[nodiscard]] TimePoint get_due_time(const ShardQueue& queue) const;
-  void submit_next_request(std::uint8_t shard, TimePoint now);
+  // Reserves the chunks of the next round, and charges their sales.
+  [[nodiscard]] std::vector<FilterRequest> select_requests(std::uint8_t shard, TimePoint now);
+  void submit_round(std::uint8_t shard, TimePoint now);
 
   RequestSubmitter submit_request_;
   FilterLimits limits_;
@@ -120,11 +138,12 @@ class FilterFetcher {
   // By shard.
   std::vector<ShardQueue> queues_;
   GroupMask updated_groups_ = 0;
+  std::uint64_t next_turn_ = 0;
   std::size_t next_shard_ = 0;
   TimePoint next_send_time_ = TimePoint::min();
   // From this time on, one request needs no credit.
   TimePoint free_send_time_ = TimePoint::min();
-  // The send time of a chunk that has arrived since the last flush.
+  // The send time of a round that has completed since the last flush.
   std::optional<TimePoint> answered_send_time_;
   Duration round_trip_{};
   std::uint64_t refusal_count_ = 0;

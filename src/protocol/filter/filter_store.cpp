@@ -88,10 +88,13 @@ void FilterStore::store_chunk(std::uint32_t first_block, ByteView blocks) {
   }
 }
 
-// Chunk 0 is one block, and each later one but the last has chunk_block_count.
+// A filter that fits is one chunk. In any other, chunk 0 is one block, and each later one but the
+// last has chunk_block_count.
 std::uint32_t FilterStore::count_chunks(LedgerIndex final_length, std::uint32_t chunk_block_count) {
-  return 1 + (WinnerFilter::compute_block_count(final_length) + chunk_block_count - 2) /
-                 chunk_block_count;
+  const std::uint32_t block_count = WinnerFilter::compute_block_count(final_length);
+  return block_count <= chunk_block_count
+             ? 1
+             : 1 + (block_count + chunk_block_count - 2) / chunk_block_count;
 }
 
 std::uint32_t FilterStore::get_chunk_index(std::uint32_t first_block) const {
@@ -99,9 +102,10 @@ std::uint32_t FilterStore::get_chunk_index(std::uint32_t first_block) const {
 }
 
 std::uint32_t FilterStore::get_first_block(std::uint32_t chunk) const {
-  return chunk == 0 ? 0
-                    : std::min(1 + (chunk - 1) * chunk_block_count_,
-                               WinnerFilter::compute_block_count(final_length_));
+  if (chunk == chunk_count_) {
+    return WinnerFilter::compute_block_count(final_length_);
+  }
+  return chunk == 0 ? 0 : 1 + (chunk - 1) * chunk_block_count_;
 }
 
 std::atomic_ref<FilterStore::ChunkState> FilterStore::get_state(std::uint32_t chunk) const {

@@ -263,17 +263,22 @@ void RequestLane::trim_queue(std::size_t max_count) {
 
 void RequestLane::answer_queued_requests(const LocalAnswerFinder& find_answer) {
   for (std::size_t position = head_; position < slots_.size(); ++position) {
-    const Slot& slot = slots_[position];
-    if (slot.parent == kAnswered || slot.is_run) {
+    if (slots_[position].parent == kAnswered || slots_[position].is_run) {
       continue;
     }
-    // The handler may add slots and requests.
-    visit_bits(slot.unanswered, [&](unsigned offset) {
-      if (const auto status =
-              find_answer(get_origin(slots_[position], offset), get_request(position, offset))) {
+    // The handler may add slots and requests, so no reference to either outlives an iteration.
+    std::size_t byte_offset = 0;
+    for (unsigned offset = 0; offset < slots_[position].count; ++offset) {
+      Decoder decoder(get_encoded_requests(position, position + 1).substr(byte_offset));
+      const auto request = decoder.read<ByteView>();
+      byte_offset += get_encoded_size(request);
+      if ((slots_[position].unanswered & create_mask(offset, 1)) == 0) {
+        continue;
+      }
+      if (const auto status = find_answer(get_origin(slots_[position], offset), request)) {
         complete_slot(position, create_mask(offset, 1), {*status});
       }
-    });
+    }
   }
   release_answered();
 }

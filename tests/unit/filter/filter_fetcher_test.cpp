@@ -20,6 +20,32 @@ class FilterFetcherTest : public testing::Test {
     return refusal_count;
   }
 
+  void use_default_limits() {
+    fetcher = FilterFetcher([this](LaneIndex /*lane*/, ByteView request, TimePoint /*now*/) {
+      requests.push_back(std::get<FilterRequest>(decode<Request>(request)));
+    });
+  }
+
+  // Gives each of 1,000 small sales `claim_count` claims, and then answers every request for
+  // `duration`. Returns the number of sales whose filters are complete.
+  int fetch_small_sales(int claim_count, Duration duration) {
+    use_default_limits();
+    FinishedSale sale(1, 1000, 2);
+    for (sale.record.id = 1; sale.record.id <= 1000; ++sale.record.id) {
+      claim_new_keys(sale, claim_count);
+    }
+    for (const TimePoint end_time = now + duration; now < end_time;) {
+      for (const FilterRequest& request : take_requests(1ms)) {
+        answer_request(request, sale.encode_chunk(request));
+      }
+    }
+    int complete_count = 0;
+    for (SaleId id = 1; id <= 1000; ++id) {
+      complete_count += fetcher.has_whole_filter(id, 0) && fetcher.has_whole_filter(id, 1) ? 1 : 0;
+    }
+    return complete_count;
+  }
+
   std::vector<FilterRequest> take_requests(Duration delay = 100ms) {
     now += delay;
     fetcher.flush(now);
@@ -157,9 +183,7 @@ TEST_F(FilterFetcherTest, FetchesEachSaleInProportionToItsClaimsAndAtAMinimumRat
 }
 
 TEST_F(FilterFetcherTest, SmallFilterNeedsNoCreditForFullChunks) {
-  fetcher = FilterFetcher([this](LaneIndex /*lane*/, ByteView request, TimePoint /*now*/) {
-    requests.push_back(std::get<FilterRequest>(decode<Request>(request)));
-  });
+  use_default_limits();
   claim_new_keys(first, 2);
   for (int step = 0; step < 8; ++step) {
     for (const FilterRequest& request : take_requests(20ms)) {
@@ -167,6 +191,14 @@ TEST_F(FilterFetcherTest, SmallFilterNeedsNoCreditForFullChunks) {
     }
   }
   EXPECT_GT(claim_new_keys(first), 980);
+}
+
+TEST_F(FilterFetcherTest, FetchesAThousandSmallSalesWithTrafficWithinASecond) {
+  EXPECT_EQ(fetch_small_sales(50, 1s), 1000);
+}
+
+TEST_F(FilterFetcherTest, SmallSalesWithStrayClaimsShareOneRequestPerInterval) {
+  EXPECT_LE(fetch_small_sales(4, 1s), 1s / kMinChunkInterval + 1);
 }
 
 TEST_F(FilterFetcherTest, SaleOverTheBudgetWaitsUntilAnotherIsIdle) {
