@@ -302,7 +302,7 @@ void NodeHost::flush_node() {
 // and a process applies each entry once. A gateway does so for each batch of deferred claims.
 std::uint64_t NodeHost::get_max_apply_count() const {
   if (get_id().role == Role::kGateway) {
-    return get_status().claims_received / TaskRunner::kMaxResumedElementCount;
+    return get_status().claims_received / TaskRunner::kMaxResumedItemCount;
   }
   const bool has_small_batches =
       context_.scenario.replica_config.batch_size < raft::ReplicaConfig().batch_size;

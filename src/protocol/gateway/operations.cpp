@@ -296,15 +296,20 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ReadSale& 
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const ListSales& /*operation*/) {
+  task->item_count += runner.get_directory().get_live_count();
   runner.synchronize_directory(task, [&runner, task] {
-    std::vector<SaleRecord> records;
+    std::vector<const SaleRecord*> live_records;
     for (const auto& [version, record] : runner.get_directory().get_records()) {
       if (record->state != SaleState::kDeleted) {
-        records.push_back(*record);
+        live_records.push_back(record);
       }
     }
-    std::sort(records.begin(), records.end(),
-              [](const auto& left, const auto& right) { return left.id < right.id; });
+    std::ranges::sort(live_records, {}, &SaleRecord::id);
+    std::vector<SaleRecord> records;
+    records.reserve(live_records.size());
+    for (const SaleRecord* record : live_records) {
+      records.push_back(*record);
+    }
     runner.finish_task(*task, {Status::kOk, std::move(records)});
   });
 }
@@ -372,6 +377,7 @@ void start_unresolved_batch(TaskRunner& runner, RequestToken first_token, Elemen
   const TaskPointer task =
       runner.start_task(first_token, batch.action == KeyAction::kClaim, start_time);
   task->elements = elements;
+  task->item_count = std::popcount(elements);
   const auto copies = std::make_shared<Bytes>();
   visit_bits(elements, [&](unsigned index) { append_encoded(*copies, batch.elements[index]); });
   runner.synchronize_directory(task, [&runner, task, copies, action = batch.action] {

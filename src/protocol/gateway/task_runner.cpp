@@ -111,11 +111,11 @@ bool TaskRunner::handle_answer(const Origin& origin, const Answer& answer) {
 }
 
 void TaskRunner::flush() {
-  for (std::size_t count = 0; count < kMaxResumedElementCount && has_ready_step();) {
+  for (std::size_t count = 0; count < kMaxResumedItemCount && has_ready_step();) {
     const auto [task, step] = std::move(directory_steps_.begin()->second);
     directory_steps_.erase(directory_steps_.begin());
     if (!task->is_finished) {
-      count += std::popcount(task->elements);
+      count += task->item_count;
       step();
     }
   }

@@ -23,6 +23,8 @@ struct Task {
   bool is_directory_incomplete = false;
   // The elements of a batch share a task until their sales are known. Relative to `token`.
   ElementMask elements = 1;
+  // The elements or sale records that a step of this task handles once the directory is current.
+  std::size_t item_count = 1;
   // What reserve_page_size has given to this task.
   std::uint32_t page_size = 0;
   // If set, it is the result instead of kUnavailable or kOverloaded.
@@ -36,9 +38,9 @@ class TaskRunner {
   using AnswerStep = std::function<void(const Answer&)>;
   using Step = std::function<void()>;
 
-  // One flush resumes no further task after this many elements. One directory update can release
-  // every request of a gateway, and each element then becomes a task of its own.
-  static constexpr std::size_t kMaxResumedElementCount = 4096;
+  // One flush resumes no further task once the sum of Task::item_count has reached this. One
+  // directory update can release every request of a gateway, and claims wait for the flush.
+  static constexpr std::size_t kMaxResumedItemCount = 4096;
 
   explicit TaskRunner(Uplink& uplink, const SizeLimits& size_limits = {})
       : uplink_(uplink), size_limits_(size_limits) {}

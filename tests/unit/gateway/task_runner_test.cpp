@@ -68,7 +68,7 @@ TEST_F(TaskRunnerTest, ResumesWaitingBatchesOverSeveralFlushes) {
   std::size_t resumed_count = 0;
   for (std::size_t index = 0; index < kBatchCount; ++index) {
     const TaskPointer task = runner.start_task(index * kBatchSize, true, now);
-    task->elements = create_mask(0, kBatchSize);
+    task->item_count = kBatchSize;
     runner.wait_for_directory(task, {.body = version}, [&, task, index] {
       EXPECT_EQ(resumed_count++, index);
       runner.dismiss_task(*task);
@@ -79,8 +79,7 @@ TEST_F(TaskRunnerTest, ResumesWaitingBatchesOverSeveralFlushes) {
     ASSERT_LE(runner.get_deadline(), now + 1us);
     runner.flush();
     ASSERT_GT(resumed_count, previous_count);
-    EXPECT_LT((resumed_count - previous_count - 1) * kBatchSize,
-              TaskRunner::kMaxResumedElementCount);
+    EXPECT_LT((resumed_count - previous_count - 1) * kBatchSize, TaskRunner::kMaxResumedItemCount);
   }
   EXPECT_EQ(runner.get_deadline(), kNever);
 }
