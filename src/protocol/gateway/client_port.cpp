@@ -2,9 +2,11 @@
 
 namespace tallytree {
 
-ClaimState create_confirmed_state(const ClaimResult& grant) {
+ClaimState create_confirmed_state(const ClaimResult& grant, std::vector<SeatNumber> buffer) {
+  buffer.clear();
   ClaimState state{.status = HoldStatus::kConfirmed,
                    .quantity = grant.quantity,
+                   .seats = std::move(buffer),
                    .granted_at = grant.granted_at,
                    .expires_at = compute_expiry_time(grant.granted_at, grant.hold_seconds)};
   for (SeatCount offset = 0; offset < grant.quantity; ++offset) {

@@ -48,8 +48,9 @@ struct ClaimResult {
   std::uint32_t hold_seconds = 0;
 };
 
-// Returns the state of a first grant that is confirmed.
-[[nodiscard]] ClaimState create_confirmed_state(const ClaimResult& grant);
+// Returns the state of a first grant that is confirmed. It reuses the capacity of `buffer`.
+[[nodiscard]] ClaimState create_confirmed_state(const ClaimResult& grant,
+                                                std::vector<SeatNumber> buffer = {});
 
 enum class SaleExistence : std::uint8_t {
   kOptional,

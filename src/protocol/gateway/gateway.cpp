@@ -17,13 +17,21 @@ using ResultList = boost::container::static_vector<ClaimResult, kMaxRequestRunCo
 // Sets records[N] to the record of elements[N].sale. Returns the elements that have one.
 ElementMask find_records(const SaleDirectory& directory, std::span<const BatchElement> elements,
                          std::span<const SaleRecord*> records) {
+  // The elements of a batch for one sale share the name's address.
+  const std::string_view first_name = elements.front().sale;
+  if (std::ranges::all_of(elements, [first_name](const BatchElement& element) {
+        return element.sale.data() == first_name.data() && element.sale.size() == first_name.size();
+      })) {
+    std::fill_n(records.begin(), elements.size(), directory.find_by_name(first_name));
+  } else {
+    boost::container::static_vector<std::string_view, kMaxRequestRunCount> names;
+    for (const BatchElement& element : elements) {
+      names.push_back(element.sale);
+    }
+    directory.find_by_names({names.data(), names.size()}, records);
+  }
   ElementMask known_elements = 0;
   for (unsigned index = 0; index < elements.size(); ++index) {
-    const std::string_view sale = elements[index].sale;
-    // The elements of a batch for one sale share the name's address.
-    const bool is_repeated = index > 0 && sale.data() == elements[index - 1].sale.data() &&
-                             sale.size() == elements[index - 1].sale.size();
-    records[index] = is_repeated ? records[index - 1] : directory.find_by_name(sale);
     known_elements |= records[index] != nullptr ? create_mask(index, 1) : 0;
   }
   return known_elements;

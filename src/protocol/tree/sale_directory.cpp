@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace tallytree {
 namespace {
 
@@ -30,6 +32,23 @@ const SaleRecord* SaleDirectory::find_by_name(std::string_view name) const {
     return position->second;
   }
   return deleted_names_.contains(name) ? get_compacted_record() : nullptr;
+}
+
+void SaleDirectory::find_by_names(std::span<const std::string_view> names,
+                                  std::span<const SaleRecord*> records) const {
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    const auto position = by_name_.find(NameHash()(names[index]));
+    records[index] = position == by_name_.end() ? nullptr : position->second;
+    if (records[index] != nullptr) {
+      prefetch_address(position->first.data());
+      prefetch_members(position->second->id, position->second->opening_count);
+    }
+  }
+  for (std::size_t index = 0; index < names.size(); ++index) {
+    if (records[index] == nullptr || records[index]->name != names[index]) {
+      records[index] = find_by_name(names[index]);
+    }
+  }
 }
 
 void SaleDirectory::visit_records(const RecordVisitor& visit) const {

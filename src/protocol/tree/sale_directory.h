@@ -7,6 +7,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <span>
 #include <string_view>
 
 #include "base/node_id.h"
@@ -39,6 +40,10 @@ class SaleDirectory {
   // For a compacted sale whose id or name is kept, both return a record that has only its state.
   [[nodiscard]] const SaleRecord* find_by_id(SaleId id) const;
   [[nodiscard]] const SaleRecord* find_by_name(std::string_view name) const;
+  // Sets records[N] to find_by_name(names[N]). The cache misses of the lookups overlap, also for
+  // the fields that route a request.
+  void find_by_names(std::span<const std::string_view> names,
+                     std::span<const SaleRecord*> records) const;
   // Returns the records that are not compacted, in the order of their last change.
   [[nodiscard]] const std::map<std::uint64_t, const SaleRecord*>& get_records() const {
     return by_version_;
@@ -71,6 +76,20 @@ class SaleDirectory {
   [[nodiscard]] DirectoryUpdate create_update(std::uint64_t& cursor) const;
 
  private:
+  // A lookup by a hash alone finds the first candidate, which nearly always is that name.
+  struct NameHash {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    std::size_t operator()(std::string_view name) const {
+      return std::hash<std::string_view>()(name);
+    }
+    std::size_t operator()(std::size_t name_hash) const { return name_hash; }
+  };
+  struct NameEquality {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    bool operator()(std::string_view left, std::string_view right) const { return left == right; }
+    bool operator()(std::size_t /*name_hash*/, std::string_view /*name*/) const { return true; }
+  };
+
   [[nodiscard]] bool keeps_deleted_ids() const {
     return role_ == Role::kRoot || role_ == Role::kShard;
   }
@@ -80,7 +99,7 @@ class SaleDirectory {
 
   Role role_;
   boost::unordered_flat_map<SaleId, std::unique_ptr<SaleRecord>> by_id_;
-  boost::unordered_flat_map<std::string_view, const SaleRecord*> by_name_;
+  boost::unordered_flat_map<std::string_view, const SaleRecord*, NameHash, NameEquality> by_name_;
   std::map<std::uint64_t, const SaleRecord*> by_version_;
   std::uint64_t version_ = 0;
   std::size_t live_count_ = 0;

@@ -28,7 +28,8 @@ void visit_success(KeyAction action, const KeyResult& result, const Visitor& vis
   if (action != KeyAction::kConfirm || result.state != nullptr) {
     return visit(result);
   }
-  const ClaimState state = create_confirmed_state(result.claim);
+  thread_local ClaimState state;
+  state = create_confirmed_state(result.claim, std::move(state.seats));
   visit(KeyResult{result.claim, &state});
 }
 
@@ -54,7 +55,7 @@ void write_shared_fields(const KeyResult& result, Writer& writer) {
 
 // `result` is a success.
 template <class Writer>
-void write_claim(std::string_view sale, const KeyResult& result, Writer writer) {
+[[gnu::flatten]] void write_claim(std::string_view sale, const KeyResult& result, Writer writer) {
   const std::optional<std::uint64_t> number = get_first_number(result);
   writer.add_text("sale", sale);
   if (result.state != nullptr) {

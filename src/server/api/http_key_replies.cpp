@@ -116,7 +116,7 @@ class OutcomeTable {
   boost::container::static_vector<const KeyResult*, kMaxBatchSize> outcomes_;
 };
 
-void append_success(const KeyResult& result, bool is_claim, Bytes& output) {
+[[gnu::flatten]] void append_success(const KeyResult& result, bool is_claim, Bytes& output) {
   JsonDocumentWriter writer(output);
   if (is_claim) {
     writer.add_text("code", has_position(result) ? "waitlisted" : "granted");

@@ -1,11 +1,9 @@
 #include "server/api/timestamp.h"
 
-#include <fmt/chrono.h>
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <utility>
 
 namespace tallytree {
 namespace {
@@ -53,38 +51,40 @@ bool is_first_second_of_month(std::chrono::microseconds time) {
          std::chrono::year_month_day(std::chrono::sys_days(days)).day() == std::chrono::day(1);
 }
 
-struct CachedTimestamp {
-  WallTime time = -kMicrosecondsPerSecond;
-  std::array<char, kTimestampSize> text{};
-};
+// Writes the last `digit_count` digits of `number`.
+void write_digits(char* output, std::size_t digit_count, std::uint32_t number) {
+  for (; digit_count > 0; number /= 10) {
+    output[--digit_count] = static_cast<char>('0' + number % 10);
+  }
+}
 
 }  // namespace
 
-std::string_view format_timestamp(WallTime time) {
-  // The seats of one cut share their time, and consecutive cuts share its second.
-  // A hold's granted_at and expires_at alternate, so each keeps one of two entries.
-  static thread_local std::array<CachedTimestamp, 2> cache;
-  static thread_local std::size_t cache_index = 0;
+// A confirmation's reply has two times, and those of a batch are up to hold_seconds apart.
+// Formatting each with fmt would cost more than the rest of that reply.
+[[gnu::noinline]] std::string_view format_timestamp(WallTime time) {
+  namespace chrono = std::chrono;
+  static thread_local std::array<char, kTimestampSize + 1> text{"0000-00-00T00:00:00.000000Z"};
+  // The seats of one cut share their time.
+  static thread_local WallTime text_time = -1;
   time = std::clamp<WallTime>(time, 0, kMaxWallTime);
-  if (cache[cache_index].time / kMicrosecondsPerSecond != time / kMicrosecondsPerSecond) {
-    cache_index = 1 - cache_index;
+  if (std::exchange(text_time, time) != time) {
+    const chrono::sys_time<chrono::microseconds> point{chrono::microseconds(time)};
+    const auto day = chrono::floor<chrono::days>(point);
+    const chrono::year_month_day date(day);
+    const chrono::hh_mm_ss clock(point - day);
+    write_digits(text.data(), 4, static_cast<int>(date.year()));
+    write_digits(&text[5], 2, static_cast<unsigned>(date.month()));
+    write_digits(&text[8], 2, static_cast<unsigned>(date.day()));
+    write_digits(&text[11], 2, clock.hours().count());
+    write_digits(&text[14], 2, clock.minutes().count());
+    write_digits(&text[17], 2, clock.seconds().count());
+    write_digits(&text[20], kFractionSize, clock.subseconds().count());
   }
-  auto& [cached_time, text] = cache[cache_index];
-  if (time != cached_time) {
-    const std::time_t second = time / kMicrosecondsPerSecond;
-    if (second != cached_time / kMicrosecondsPerSecond) {
-      fmt::format_to_n(text.data(), text.size(), "{:%Y-%m-%dT%H:%M:%S}.000000Z",
-                       fmt::gmtime(second));
-    }
-    cached_time = time;
-    for (std::size_t index = 0; index < kFractionSize; ++index, time /= 10) {
-      text[kTimestampSize - 2 - index] = static_cast<char>('0' + time % 10);
-    }
-  }
-  return {text.data(), text.size()};
+  return {text.data(), kTimestampSize};
 }
 
-std::optional<WallTime> parse_timestamp(std::string_view text) {
+[[gnu::flatten]] std::optional<WallTime> parse_timestamp(std::string_view text) {
   namespace chrono = std::chrono;
   FieldReader reader(text);
   const chrono::year_month_day date{chrono::year(reader.read_number("", 4, 9999)),

@@ -1,6 +1,7 @@
 #include "server/pipeline/reply_queue.h"
 
 #include "base/invariant.h"
+#include "base/prefetch.h"
 
 namespace tallytree {
 namespace {
@@ -71,6 +72,19 @@ bool ReplyQueue::ends_with_refusal(const BatchEncoding& encoding) const {
   return last.pending_count == 0 && last.is_claim() &&
          elements_[last.first_element_id].result.claim.status == Status::kOverloaded &&
          !encoding.is_list && last.encoding == encoding;
+}
+
+void ReplyQueue::prefetch_elements(ElementId first_id, ElementMask elements) const {
+  visit_bits(elements, [&](unsigned index) {
+    if (contains_element(first_id + index)) {
+      prefetch_object(elements_[first_id + index]);
+    }
+  });
+  visit_bits(elements, [&](unsigned index) {
+    if (contains_element(first_id + index)) {
+      prefetch_object(replies_[elements_[first_id + index].reply_id]);
+    }
+  });
 }
 
 const ClaimState& ReplyQueue::store_state(Reply& reply, const ClaimState& state) {

@@ -130,6 +130,8 @@ class ReplyQueue {
   [[nodiscard]] Element* find_pending_element(ElementId id) {
     return contains_element(id) && elements_[id].is_pending ? &elements_[id] : nullptr;
   }
+  // Prefetches the selected elements from `first_id` on, and their replies.
+  void prefetch_elements(ElementId first_id, ElementMask elements) const;
   // Precondition: `element` is pending, and belongs to `reply`.
   void set_result(Reply& reply, Element& element, const KeyResult& result) {
     element.result = result;

@@ -117,6 +117,7 @@ void RequestDispatcher::start_ready_requests() {
 
 ElementMask RequestDispatcher::complete_elements(RequestToken token, ElementMask elements,
                                                  std::span<const ClaimResult> results) {
+  replies_.prefetch_elements(get_element_id(token), elements);
   ElementMask pending_elements = elements;
   unsigned rank = 0;
   visit_bits(elements, [&](unsigned index) {

@@ -174,5 +174,22 @@ TEST(SaleDirectoryTest, LaggingParentDoesNotRestoreACompactedSale) {
   }
 }
 
+TEST(SaleDirectoryNamesTest, FindsEachOfManyNamesAndNoOther) {
+  constexpr std::size_t kCount = 20'000;
+  SaleDirectory directory(Role::kGateway);
+  std::vector<std::string> names;
+  for (std::size_t index = 0; index < kCount; ++index) {
+    names.push_back("sale-" + std::to_string(index));
+    if (index % 2 == 0) {
+      directory.store_record({.id = SaleId(index + 1), .version = index + 1, .name = names.back()});
+    }
+  }
+  std::vector<const SaleRecord*> records(kCount);
+  directory.find_by_names(std::vector<std::string_view>(names.begin(), names.end()), records);
+  for (std::size_t index = 0; index < kCount; ++index) {
+    ASSERT_EQ(records[index], directory.find_by_id(SaleId(index + 1))) << names[index];
+  }
+}
+
 }  // namespace
 }  // namespace tallytree
