@@ -1,6 +1,6 @@
 # A slow disk delays the alarm beyond 2 s after a failover of the root
 
-**Found by** an independent model-run test of double faults, in 4 of 317 runs. **Open.**
+**Found by** an independent model-run test of double faults, in 4 of 317 runs. [Fixed since for syncs of up to 600 ms](alarm-bound.md); the rest of this entry predates that.
 
 **Symptom.** The alarm came 2.04 to 2.21 s after the last grant. The root's leader had failed, and its successor's syncs took about 600 ms.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The root's leader failed, and its successor's syncs took about 600 ms. The alarm needs several commits.
 
-**Fix.** None was built.
+**Fix.** [For syncs of up to 600 ms](alarm-bound.md).
 
 **Test.** None.

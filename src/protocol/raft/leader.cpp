@@ -27,6 +27,7 @@ Leader::Leader(const Context& context, ReadNumber last_read, TimePoint now)
       quorum_time_(now),
       sync_timer_(now, kMaxElectionTimeout),
       stall_start_(now),
+      term_start_time_(now),
       sync_comparison_(context.config, now) {
   while (followers_.size() < get_peer_count(context.config)) {
     followers_.emplace_back(context);
@@ -150,6 +151,8 @@ const char* Leader::poll_failure(TimePoint now) {
   // A stall counts only while it alone delays a commit. When all disks stall, as they do if they
   // are one device, another leader would commit nothing either.
   const LogIndex durable_index = context_.writer.get_durable_index();
+  shortest_write_duration_ =
+      std::min(shortest_write_duration_, context_.writer.get_last_write_duration());
   if (std::exchange(polled_durable_index_, durable_index) != durable_index ||
       get_quorum_match_index() <= durable_index) {
     sync_timer_.restart_timer(now, kMaxElectionTimeout);
@@ -200,7 +203,14 @@ Duration Leader::get_tolerated_stall() const {
     }
   }
   const std::size_t count = std::min(stalls.size(), get_majority_size(context_.config));
-  return count > 0 ? select_reached_value(stalls, count, std::greater()) : Duration();
+  const Duration stall =
+      count > 0 ? select_reached_value(stalls, count, std::greater()) : Duration();
+  // The others elected nobody while they waited for this replica's vote. If too few of them are
+  // present, another election would need this disk too, and delay the work that the term inherits.
+  // Later it is worth its cost: an absent replica may have returned and reach only the followers.
+  const bool is_disk_needed = count < get_majority_size(context_.config) &&
+                              stall_start_ < term_start_time_ + kRequestTimeout;
+  return is_disk_needed ? std::max(stall, 2 * shortest_write_duration_) : stall;
 }
 
 TimePoint Leader::get_poll_time() const {

@@ -89,6 +89,9 @@ class Leader {
   SilenceTimer sync_timer_;
   TimePoint stall_start_;
   LogIndex polled_durable_index_ = 0;
+  TimePoint term_start_time_;
+  // Among this replica's writes from its own vote on.
+  Duration shortest_write_duration_ = Duration::max();
   SyncComparison sync_comparison_;
 };
 

@@ -93,7 +93,7 @@ void LogWriter::submit_changes(TimePoint now) {
   if (pending_writes_.empty()) {
     progress_time_ = now;
   }
-  pending_writes_.push_back({number, submitted_index_});
+  pending_writes_.push_back({number, submitted_index_, now});
 }
 
 void LogWriter::submit_repair(Snapshot snapshot, TimePoint now) {
@@ -116,6 +116,7 @@ bool LogWriter::poll_writes(TimePoint now) {
   while (has_completed_writes()) {
     durable_write_ = pending_writes_.front().number;
     durable_index_ = pending_writes_.front().last_index;
+    last_write_duration_ = now - pending_writes_.front().submit_time;
     pending_writes_.pop_front();
     progress_time_ = now;
   }

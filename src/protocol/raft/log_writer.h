@@ -51,6 +51,8 @@ class LogWriter {
   [[nodiscard]] LogPosition get_durable_position() const;
   // True implies that every change made before the hard state's last one is durable too.
   [[nodiscard]] bool is_hard_state_durable() const;
+  // Returns the time that the last completed write took from its submission.
+  [[nodiscard]] Duration get_last_write_duration() const { return last_write_duration_; }
   // Returns true if writes are pending and none has completed for `timeout`.
   [[nodiscard]] bool is_stalled(TimePoint now, Duration timeout) const;
 
@@ -58,6 +60,7 @@ class LogWriter {
   struct PendingWrite {
     WriteNumber number = 0;
     LogIndex last_index = 0;
+    TimePoint submit_time;
   };
 
   // Records that the entries after `index` in the store no longer equal those in memory.
@@ -73,6 +76,7 @@ class LogWriter {
   LogIndex submitted_index_;
   LogIndex durable_index_;
   TimePoint progress_time_;
+  Duration last_write_duration_{};
 };
 
 }  // namespace tallytree::raft

@@ -1,5 +1,4 @@
 // The alarm's bound of 2 s when the root's leader fails just after the last grant.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_cluster.h"
@@ -21,12 +20,10 @@ std::int64_t measure_alarm_delay_ms(Duration sync_latency) {
   return (cluster.get_time() - grant_time) / 1ms;
 }
 
-TEST(LateAlarm, FailoverMeetsTheBound) { EXPECT_LE(measure_alarm_delay_ms(300ms), 2000); }
-
-// An expected failure; see the known issues in README.md.
-TEST(LateAlarm, FailoverWithASlowDiskMeetsTheBound) {
-  const std::int64_t delay_ms = measure_alarm_delay_ms(600ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_ms, 2000), "");
+TEST(LateAlarm, FailoverMeetsTheBoundWithASlowDisk) {
+  for (Duration latency = 0ms; latency <= 600ms; latency += 50ms) {
+    EXPECT_LE(measure_alarm_delay_ms(latency), 2000) << "syncs of " << latency / 1ms << " ms";
+  }
 }
 
 }  // namespace

@@ -210,6 +210,30 @@ TEST(RaftFailover, EarlierStallOfAFollowersDiskDelaysAResignationOnlyUntilItIsPr
   }
 }
 
+TEST(RaftFailover, SlowSuccessorCommitsItsFirstCommandAndLaterLeavesTheLeadToAFastQuorum) {
+  constexpr Duration kSyncDelay = 500ms;
+  TestGroup group(1);
+  const ReplicaIndex old_leader = initialize_group(group);
+  const auto peers = get_peers(old_leader);
+  // With equal logs, the lower index wins.
+  const ReplicaIndex slow = std::ranges::min(peers);
+  const Term term = group.get_status(old_leader).term;
+  group.get_node(slow).sync_delay = kSyncDelay;
+  group.pause_replica(old_leader);
+  EXPECT_LT(measure_failover(group, term), kMaxElectionTimeout + 2 * kSyncDelay);
+  group.propose_command(slow, "x");
+  group.run_for(kSyncDelay + 10ms);
+  EXPECT_EQ(group.find_leader(), slow);
+
+  group.get_node(slow).is_link_cut.at(old_leader) = true;
+  group.get_node(old_leader).is_link_cut.at(slow) = true;
+  group.resume_replica(old_leader);
+  group.run_for(kRequestTimeout);
+  group.propose_command(slow, "x");
+  group.run_for(2 * kSyncDelay);
+  EXPECT_NE(group.find_leader().value_or(slow), slow);
+}
+
 TEST(RaftFailover, FollowerThatAnswersButStoresNothingIsNotHealthy) {
   TestGroup group(1);
   const ReplicaIndex leader = initialize_group(group);
