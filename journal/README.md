@@ -40,6 +40,8 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [slow-leader](slow-leader.md) | A leader with a slow disk hands over | Yes, within one leader policy |
 | [leader-balancing](leader-balancing.md) | One policy moves leaders | Yes |
 | [gateway-lifecycle](gateway-lifecycle.md) | Gateways drain, and can be added and removed | Yes |
+| [closing-listeners](closing-listeners.md) | A listener closes without a reset or a capability | Yes |
+| [alarm-bound](alarm-bound.md) | A slow successor stays for the alarm; the limits of its bound | Yes |
 
 ## Flow control and batching
 
@@ -115,7 +117,8 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [sizing](sizing.md) | A compact cluster has no combiners and few nodes; `plan` estimates its capacity | Yes |
 | [operator-commands](operator-commands.md) | No group is created twice | Yes |
 | [status-polling](status-polling.md) | Polling a large cluster | Yes |
-| [live-page](live-page.md) | Holds and alarms on the live page | Yes |
+| [live-page](live-page.md) | Holds and alarms on the live page | Yes; the alarms now come from the live feed |
+| [node-accounts](node-accounts.md) | Each node has its own account under systemd | Yes |
 | [claim-traces](claim-traces.md) | Traces carry durations, not timestamps | Yes |
 | [certificate-checks](certificate-checks.md) | A node checks a certificate by a handshake with itself | Yes |
 | [stale-secrets](stale-secrets.md) | `status` compares digests of the loaded secrets | Yes |
@@ -141,6 +144,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 
 ## Bugs
 
+- [Assumptions about the platform, and monitoring](bugs-platform-and-monitoring.md)
 - [The TypeScript library leaked composite signals](bug-abort-signal-leak.md)
 - [An acknowledged seat became unconfirmed](bug-acknowledged-seat-reverts.md)
 - [Adding many seats to a waitlist blocked the sale's reads](bug-added-seats-block-reads.md)
@@ -271,7 +275,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [nginx sent every request to a gateway that was cut off](bug-nginx-prefers-cut-off-gateway.md)
 - [nginx returned subscribers to a cut-off gateway](bug-nginx-returns-subscribers-to-cut-off-gateway.md)
 - [Subscribers behind nginx got the alarm 18 s late](bug-nginx-subscriber-gets-alarm-late.md)
-- [The nodes of a host can write each other's data (open)](bug-nodes-share-an-account.md)
+- [The nodes of a host could write each other's data](bug-nodes-share-an-account.md)
 - [An edit enabled holds with a null waitlist_capacity](bug-null-waitlist-capacity.md)
 - [An offer started after the close had returned (open)](bug-offer-starts-after-close.md)
 - [A stream sent `offered` after `deleted`](bug-offered-follows-deleted.md)

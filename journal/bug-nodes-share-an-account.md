@@ -1,4 +1,4 @@
-# The nodes of a host can write each other's data (open)
+# The nodes of a host could write each other's data
 
 **Found by** an independent model-run review of `deploy/`.
 
@@ -6,7 +6,7 @@
 
 **Cause.** One `User` and one `StateDirectory` serve every instance.
 
-**Fix.** None was kept.
+**Fix.** [An account for each node](node-accounts.md). The rest of this entry predates it.
 
 **Failed attempt.** With `StateDirectory=tallytree/%i`, `test_replicas_recreate_their_directories_in_the_sandbox_of_the_unit` fails. A running replica then cannot recreate its removed directory,
 so it would lose the data that it now writes again from memory. That is worse than this bug. Processes of one account could also still reach each other's mounts through `/proc`.
