@@ -31,6 +31,12 @@ are therefore written first, into a segment that only the new snapshot refers to
 - The scrub reads 1 MiB/s in requests of 256 KiB, because 27 replicas can share one disk. A flipped bit in padding or
   in a zero-filled remainder is harmless and is not reported.
 
+## A path that leads to another node's directory
+
+The store created, renamed and removed files by their paths. If the path came to lead to another node's directory, the replica left its `io-error` there, and until the next check a compaction could
+remove that node's segments. Every change now goes through the locked descriptor (`openat`, `renameat`, `unlinkat`), and a repair adopts a new directory only after checking its identity
+(`ChangesNothingInTheDirectoryOfAnotherNode`).
+
 ## Read errors
 
 At first only `EIO` started a repair, and other errors a warning. Linux also returns `ENODATA` for a medium error and `EILSEQ` for an integrity

@@ -63,14 +63,15 @@ class ImageBuilder {
   }
 
   void write_files(const DataDirectory& directory) const {
-    remove_file(directory.get_snapshot_path());
+    directory.remove_file(directory.get_snapshot_path());
     for (const SegmentNumber number : directory.list_segments()) {
-      remove_file(directory.get_segment_path(number));
+      directory.remove_file(directory.get_segment_path(number));
     }
     for (SegmentNumber number = 0; number < files_.size(); ++number) {
       if (!files_[number].empty()) {
-        File::create_empty(number == 0 ? directory.get_snapshot_path()
-                                       : directory.get_segment_path(number))
+        directory
+            .create_file(number == 0 ? directory.get_snapshot_path()
+                                     : directory.get_segment_path(number))
             .write_at(0, files_[number]);
       }
     }

@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <charconv>
 #include <optional>
+#include <utility>
 
 #include "io/storage/storage_error.h"
 
@@ -106,8 +107,12 @@ std::optional<std::string> read_identity(const fs::path& path) {
 }  // namespace
 
 DataDirectory::DataDirectory(const fs::path& path, const std::string& cluster_id, NodeId node_id)
+    : DataDirectory(path,
+                    fmt::format("cluster {:?}, node {}", cluster_id, format_node_id(node_id))) {}
+
+DataDirectory::DataDirectory(const fs::path& path, std::string owner)
     : directory_(lock_directory(path)),
-      owner_(fmt::format("cluster {:?}, node {}", cluster_id, format_node_id(node_id))),
+      owner_(std::move(owner)),
       identity_(format_identity(kFormatVersion, owner_)) {
   // The chain is the same in every format, so an upgrade rewrites no record.
   initial_chain_.checksum = compute_checksum(format_identity(kFirstFormatVersion, owner_));
@@ -150,8 +155,7 @@ void DataDirectory::restore_directory() {
         "file system and restart the replica",
         get_path().string()));
   }
-  directory_ = lock_directory(get_path());
-  check_identity();
+  *this = DataDirectory(get_path(), owner_);
   if (has_older_format()) {
     upgrade_format();
   }
@@ -186,7 +190,7 @@ void DataDirectory::check_identity() {
 }
 
 void DataDirectory::write_identity() const {
-  const File file = File::create_empty(get_path() / kTemporaryIdentityName);
+  const File file = directory_.create_entry(kTemporaryIdentityName);
   file.write_at(0, format_identity_file(identity_));
   file.sync_all();
   replace_file(file.get_path(), get_identity_path());
@@ -237,14 +241,12 @@ std::vector<SegmentNumber> DataDirectory::list_segments() const {
 void DataDirectory::remove_temporary_files() const {
   for (const char* name :
        {kTemporaryIdentityName, kTemporaryCompactionName, kTemporaryInstallationName}) {
-    remove_file(get_path() / name);
+    directory_.remove_entry(name);
   }
 }
 
 void DataDirectory::replace_file(const fs::path& source, const fs::path& destination) const {
-  std::error_code error;
-  fs::rename(source, destination, error);
-  check_error(error, source, "rename");
+  directory_.rename_entry(source.filename(), destination.filename());
   sync_entries();
 }
 
@@ -253,12 +255,6 @@ bool is_file_present(const fs::path& path) {
   const bool is_present = fs::exists(path, error);
   check_error(error, path, "stat");
   return is_present;
-}
-
-void remove_file(const fs::path& path) {
-  std::error_code error;
-  fs::remove(path, error);
-  check_error(error, path, "remove");
 }
 
 }  // namespace tallytree::storage

@@ -11,7 +11,9 @@
 
 namespace tallytree::storage {
 
-// Holds the lock on a data directory and names its files. Thread-safe. Throws StorageError.
+// Holds the lock on a data directory and names its files. Every change goes through the locked
+// descriptor, because the path can come to lead to another node's directory. Thread-safe. Throws
+// StorageError.
 class DataDirectory {
  public:
   // Creates the directory and its identity file if necessary. Changes nothing if it throws
@@ -48,15 +50,27 @@ class DataDirectory {
 
   // Returns the numbers in ascending order.
   [[nodiscard]] std::vector<SegmentNumber> list_segments() const;
-  // Removes the files named *.tmp that this class and the snapshot writer create.
-  void remove_temporary_files() const;
+  // The paths of these four methods are get_path() followed by one component. See File.
+  [[nodiscard]] File create_file(const std::filesystem::path& path) const {
+    return directory_.create_entry(path.filename());
+  }
+  [[nodiscard]] File open_for_writing(const std::filesystem::path& path) const {
+    return directory_.open_entry_for_writing(path.filename());
+  }
+  void remove_file(const std::filesystem::path& path) const {
+    directory_.remove_entry(path.filename());
+  }
   // Atomically and durably replaces `destination` with the synced file `source`.
   void replace_file(const std::filesystem::path& source,
                     const std::filesystem::path& destination) const;
+  // Removes the files named *.tmp that this class and the snapshot writer create.
+  void remove_temporary_files() const;
   // Makes created and removed files durable.
   void sync_entries() const { directory_.sync_all(); }
 
  private:
+  DataDirectory(const std::filesystem::path& path, std::string owner);
+
   void check_identity();
   void write_identity() const;
   [[nodiscard]] bool has_only_foreign_records() const;
@@ -74,8 +88,7 @@ inline constexpr const char* kTemporaryIdentityName = "identity.tmp";
 inline constexpr const char* kTemporaryCompactionName = "snapshot-compaction.tmp";
 inline constexpr const char* kTemporaryInstallationName = "snapshot-installation.tmp";
 
-// Both throw StorageError. Removing a missing file is not an error.
+// Throws StorageError.
 [[nodiscard]] bool is_file_present(const std::filesystem::path& path);
-void remove_file(const std::filesystem::path& path);
 
 }  // namespace tallytree::storage

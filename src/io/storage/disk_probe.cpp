@@ -11,7 +11,7 @@
 #include <tuple>
 #include <utility>
 
-#include "io/storage/file.h"
+#include "io/storage/data_directory.h"
 #include "io/storage/storage_error.h"
 #include "protocol/wire/timing.h"
 
@@ -50,13 +50,12 @@ DiskProbe::DiskProbe(const std::filesystem::path& directory)
         probe_until_stopped(token, directory);
       }) {}
 
-void DiskProbe::record_fatal_error(const std::filesystem::path& directory,
-                                   const std::exception& error) {
+void DiskProbe::record_fatal_error(const DataDirectory& directory, const std::exception& error) {
   if (dynamic_cast<const StorageError*>(&error) == nullptr) {
     return;
   }
   try {
-    std::ignore = File::create_empty(directory / kErrorMarkName);
+    std::ignore = directory.create_file(directory.get_path() / kErrorMarkName);
   } catch (const StorageError& mark_error) {
     spdlog::warn("cannot record the I/O error: {}", mark_error.what());
   }

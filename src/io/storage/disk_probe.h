@@ -9,6 +9,8 @@
 
 namespace tallytree::storage {
 
+class DataDirectory;
+
 // Detects a disk that could not serve requests, also while the log is idle: its thread syncs one
 // block of an unnamed file each second. Thread-safe.
 class DiskProbe {
@@ -17,8 +19,7 @@ class DiskProbe {
 
   // If `error` is a StorageError, leaves a mark in `directory`, so that the next process's
   // probe reports it. Only logs a failure to do so.
-  static void record_fatal_error(const std::filesystem::path& directory,
-                                 const std::exception& error);
+  static void record_fatal_error(const DataDirectory& directory, const std::exception& error);
 
   // Returns true if no write has completed promptly for longer than a request may last, or if one
   // has recently failed.

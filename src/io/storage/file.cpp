@@ -15,15 +15,34 @@ namespace tallytree::storage {
 
 File File::open_for_reading(const std::filesystem::path& path) { return {path, O_RDONLY}; }
 
-File File::open_for_writing(const std::filesystem::path& path) { return {path, O_WRONLY}; }
-
-File File::create_empty(const std::filesystem::path& path) {
-  return {path, O_WRONLY | O_CREAT | O_TRUNC};
+File File::open_entry_for_writing(const std::filesystem::path& name) const {
+  return {path_ / name, O_WRONLY, this};
 }
 
-File::File(std::filesystem::path path, int flags)
+File File::create_entry(const std::filesystem::path& name) const {
+  return {path_ / name, O_WRONLY | O_CREAT | O_TRUNC, this};
+}
+
+void File::remove_entry(const std::filesystem::path& name) const {
+  if (unlinkat(descriptor_, name.c_str(), 0) != 0 && errno != ENOENT) {
+    const int error_number = errno;
+    report_io_failure(path_ / name, "remove", error_number);
+  }
+}
+
+void File::rename_entry(const std::filesystem::path& name,
+                        const std::filesystem::path& new_name) const {
+  if (renameat(descriptor_, name.c_str(), descriptor_, new_name.c_str()) != 0) {
+    const int error_number = errno;
+    report_io_failure(path_ / name, "rename", error_number);
+  }
+}
+
+File::File(std::filesystem::path path, int flags, const File* directory)
     : path_(std::move(path)),
-      descriptor_(open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
+      descriptor_(openat(directory != nullptr ? directory->descriptor_ : AT_FDCWD,
+                         (directory != nullptr ? path_.filename() : path_).c_str(),
+                         flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
   if (descriptor_ < 0) {
     report_failure("open", errno);
   }

@@ -20,11 +20,16 @@ class File {
  public:
   // Opens a file or directory for reading.
   [[nodiscard]] static File open_for_reading(const std::filesystem::path& path);
-  [[nodiscard]] static File open_for_writing(const std::filesystem::path& path);
-  // Creates an empty file with mode 0600, replacing any previous content.
-  [[nodiscard]] static File create_empty(const std::filesystem::path& path);
   // Creates a file without a name on the file system of `directory`. Closing it frees its blocks.
   [[nodiscard]] static File create_unnamed(const std::filesystem::path& directory);
+
+  // These four act on the file `name` in this directory, wherever get_path() leads by now.
+  [[nodiscard]] File open_entry_for_writing(const std::filesystem::path& name) const;
+  // Creates an empty file with mode 0600, replacing any previous content.
+  [[nodiscard]] File create_entry(const std::filesystem::path& name) const;
+  // Removing a missing file is not an error.
+  void remove_entry(const std::filesystem::path& name) const;
+  void rename_entry(const std::filesystem::path& name, const std::filesystem::path& new_name) const;
 
   File(File&& other) noexcept;
   File& operator=(File&& other) noexcept;
@@ -56,7 +61,8 @@ class File {
   void sync_all() const;
 
  private:
-  File(std::filesystem::path path, int flags);
+  // Opens `path`, or its last component in `directory` unless that is null.
+  File(std::filesystem::path path, int flags, const File* directory = nullptr);
   [[noreturn]] void report_failure(std::string_view operation, int error_number) const;
 
   std::filesystem::path path_;

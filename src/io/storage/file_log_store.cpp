@@ -111,7 +111,7 @@ void FileLogStore::Implementation::run_task(std::stop_source& session, const Tas
       condition_ = StoreCondition::kDamaged;
     }
   } catch (const std::exception& error) {
-    DiskProbe::record_fatal_error(directory_.get_path(), error);
+    DiskProbe::record_fatal_error(directory_, error);
     const std::scoped_lock lock(mutex_);
     session.request_stop();
     if (!has_failed_) {

@@ -102,7 +102,7 @@ FileLogStore::Implementation::write_record(const LogRecord& record, RecordChain 
   allocation->file->verify_path();
   // The first write has the hard state that replay_log passed on, or a later one.
   if (std::exchange(has_loss_mark_, false)) {
-    remove_file(directory_.get_loss_mark_path());
+    directory_.remove_file(directory_.get_loss_mark_path());
     directory_.sync_entries();
   }
   return RecordExtent{allocation->offset,

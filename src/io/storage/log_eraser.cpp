@@ -15,7 +15,7 @@ constexpr std::uint64_t kWriteSize = std::uint64_t{256} << 10U;
 void LogEraser::erase_before(const LogPosition& position) {
   for (const SegmentNumber segment_number : directory_.list_segments()) {
     if (segment_number < position.segment_number) {
-      remove_file(directory_.get_segment_path(segment_number));
+      directory_.remove_file(directory_.get_segment_path(segment_number));
     } else if (segment_number == position.segment_number) {
       write_zeros(position);
     }
@@ -24,7 +24,8 @@ void LogEraser::erase_before(const LogPosition& position) {
 }
 
 void LogEraser::write_zeros(const LogPosition& position) {
-  const File file = File::open_for_writing(directory_.get_segment_path(position.segment_number));
+  const File file =
+      directory_.open_for_writing(directory_.get_segment_path(position.segment_number));
   file.enable_direct_io();
   const MappedMemory zeros(kWriteSize);
   const bool is_same_segment = erased_position_.segment_number == position.segment_number;

@@ -70,9 +70,10 @@ bool FileLogStore::Implementation::install_snapshot(const raft::LogWrite& write,
 std::optional<std::uint64_t> FileLogStore::Implementation::write_installation_file(
     const SnapshotHeader& header, const raft::Snapshot& snapshot,
     const std::stop_token& stop_token) const {
-  return write_snapshot_file(directory_.get_path() / kTemporaryInstallationName,
-                             directory_.get_initial_chain(), header, snapshot.pieces,
-                             [&stop_token] { return !stop_token.stop_requested(); });
+  return write_snapshot_file(
+      directory_.create_file(directory_.get_path() / kTemporaryInstallationName),
+      directory_.get_initial_chain(), header, snapshot.pieces,
+      [&stop_token] { return !stop_token.stop_requested(); });
 }
 
 void FileLogStore::Implementation::replace_log(const SnapshotHeader& header,
@@ -140,12 +141,13 @@ void FileLogStore::Implementation::store_snapshot(const Compaction& compaction,
     return !stop_token.stop_requested() && installation_count_ == compaction.installation_count;
   };
   const auto path = directory_.get_path() / kTemporaryCompactionName;
-  const auto file_size = write_snapshot_file(path, directory_.get_initial_chain(), header,
-                                             snapshot.pieces, pause_writing);
+  const auto file_size =
+      write_snapshot_file(directory_.create_file(path), directory_.get_initial_chain(), header,
+                          snapshot.pieces, pause_writing);
 
   const std::scoped_lock snapshot_lock(snapshot_mutex_);
   if (!file_size || installation_count_ != compaction.installation_count) {
-    remove_file(path);
+    directory_.remove_file(path);
     return;
   }
   directory_.replace_file(path, directory_.get_snapshot_path());

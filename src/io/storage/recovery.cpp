@@ -12,7 +12,7 @@ namespace tallytree::storage {
 namespace {
 
 void create_loss_mark(const DataDirectory& directory) {
-  File::create_empty(directory.get_loss_mark_path()).sync_all();
+  directory.create_file(directory.get_loss_mark_path()).sync_all();
   directory.sync_entries();
 }
 
@@ -29,8 +29,9 @@ SnapshotHeader replay_snapshot(const DataDirectory& directory, raft::LogVisitor&
   if (!header) {
     spdlog::warn("{} is truncated or corrupted; removing it and continuing from an earlier state",
                  path.string());
+    directory.verify_path();
     create_loss_mark(directory);
-    remove_file(path);
+    directory.remove_file(path);
     return empty_header;
   }
   visitor.visit_write({.hard_state = header->hard_state, .commit_index = header->last_index});
@@ -68,11 +69,12 @@ bool replay_segment(RecordReader& reader, SegmentNumber segment_number, LogSumma
 }
 
 // Removes the segment if `valid_size` is nullopt.
-void truncate_segment(const std::filesystem::path& path, std::optional<std::uint64_t> valid_size) {
+void truncate_segment(const DataDirectory& directory, const std::filesystem::path& path,
+                      std::optional<std::uint64_t> valid_size) {
   if (!valid_size) {
-    return remove_file(path);
+    return directory.remove_file(path);
   }
-  const File file = File::open_for_writing(path);
+  const File file = directory.open_for_writing(path);
   if (file.get_size() > *valid_size) {
     file.truncate_to(*valid_size);
   }
@@ -96,7 +98,7 @@ RecoveredStore recover_store(const DataDirectory& directory, raft::LogVisitor& v
     const auto path = directory.get_segment_path(segment_number);
     const LogPosition start = log.get_end();
     if (segment_number < start.segment_number) {
-      remove_file(path);
+      directory.remove_file(path);
       continue;
     }
     RecordReader reader(path, segment_number == start.segment_number ? start.offset : 0,
@@ -117,8 +119,10 @@ RecoveredStore recover_store(const DataDirectory& directory, raft::LogVisitor& v
     }
     valid_sizes.emplace_back(path, has_log_ended ? std::nullopt : std::optional(valid_size));
   }
+  // The records of another directory would all have looked invalid.
+  directory.verify_path();
   for (const auto& [path, valid_size] : valid_sizes) {
-    truncate_segment(path, valid_size);
+    truncate_segment(directory, path, valid_size);
   }
   directory.sync_entries();
   const bool has_loss_mark = is_file_present(directory.get_loss_mark_path());

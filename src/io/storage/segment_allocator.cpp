@@ -35,7 +35,7 @@ void SegmentAllocator::prepare_segments(const std::stop_token& stop_token) {
   std::uint64_t size = sizes_.initial_size;
   Duration pause{};
   for (SegmentNumber number = first_number_; wait_for_demand(pause, stop_token); ++number) {
-    File file = File::create_empty(directory_.get_segment_path(number));
+    File file = directory_.create_file(directory_.get_segment_path(number));
     file.enable_direct_io();
     file.allocate_space(size);
     for (std::uint64_t offset = 0; offset < size; offset += kFillSize) {

@@ -12,13 +12,11 @@ constexpr std::size_t kTargetPayloadSize = std::size_t{1} << 20U;
 
 }  // namespace
 
-std::optional<std::uint64_t> write_snapshot_file(const std::filesystem::path& path,
-                                                 RecordChain initial_chain,
+std::optional<std::uint64_t> write_snapshot_file(const File& file, RecordChain initial_chain,
                                                  const SnapshotHeader& header,
                                                  std::span<const SharedBytes> pieces,
                                                  const std::function<bool()>& should_continue) {
   TALLYTREE_ASSERT(header.piece_count == pieces.size());
-  const File file = File::create_empty(path);
   file.enable_direct_io();
   RecordEncoder encoder;
   RecordChain chain = initial_chain;

@@ -9,11 +9,11 @@
 
 namespace tallytree::storage {
 
-// Writes and syncs a snapshot file. Calls `should_continue` after each synced record of about
-// 1 MiB. Returns the file size, or nullopt if `should_continue` returned false.
+// Writes and syncs a snapshot in the empty `file`. Calls `should_continue` after each synced record
+// of about 1 MiB. Returns the file size, or nullopt if `should_continue` returned false.
 // Precondition: header.piece_count == pieces.size().
 [[nodiscard]] std::optional<std::uint64_t> write_snapshot_file(
-    const std::filesystem::path& path, RecordChain initial_chain, const SnapshotHeader& header,
+    const File& file, RecordChain initial_chain, const SnapshotHeader& header,
     std::span<const SharedBytes> pieces, const std::function<bool()>& should_continue);
 
 // Passes the snapshot to `visitor`, each piece after its checksum is verified. Returns nullopt if

@@ -75,7 +75,9 @@ class RepairTest : public StoreTest {
     scrub_interval = 1ms;
     reopen_store();
     const char byte = static_cast<char>(read_file(path).at(offset) ^ 1);
-    File::open_for_writing(path).write_at(offset, {&byte, 1});
+    File::open_for_reading(path.parent_path())
+        .open_entry_for_writing(path.filename())
+        .write_at(offset, {&byte, 1});
     wait_for_damage();
     EXPECT_THAT(take_log_output(), HasSubstr(path.string()));
     expect_successful_repair();
@@ -196,6 +198,45 @@ TEST_F(StoreTest, ScrubClosesAReplacedSnapshotBeforeItsPassEnds) {
   // At most the rest of one record; the whole file takes 17 reads.
   EXPECT_LE(obsolete_read_count, 4);
   store.reset();
+}
+
+// The path changes during a sync, so that the store's threads continue before any check notices it.
+TEST_F(RepairTest, ChangesNothingInTheDirectoryOfAnotherNode) {
+  const fs::path foreign_directory = temporary_directory.get_path() / "foreign";
+  const auto read_foreign_files = [&foreign_directory] {
+    DirectoryImage image;
+    for (const auto& entry : fs::directory_iterator(foreign_directory)) {
+      image[entry.path().filename()] = read_file(entry.path());
+    }
+    return image;
+  };
+  {
+    const DataDirectory foreign(foreign_directory, "cluster", {Role::kRoot, 0, 0});
+    foreign.create_file(foreign.get_snapshot_path()).write_at(0, "snapshot");
+    for (SegmentNumber number = 1; number < 20; ++number) {
+      foreign.create_file(foreign.get_segment_path(number)).write_at(0, "segment");
+    }
+  }
+  const DirectoryImage expected = read_foreign_files();
+  store.reset();
+  std::once_flag replacement;
+  const SystemCallHook hook([&](SystemCall call, const fs::path& path) {
+    if (call == SystemCall::kSync && path.filename() == kTemporaryCompactionName) {
+      std::call_once(replacement, [&] {
+        fs::rename(directory, temporary_directory.get_path() / "moved");
+        fs::create_directory_symlink(foreign_directory, directory);
+      });
+    }
+    return 0;
+  });
+  reopen_store();
+  compact_store(create_snapshot(10, 1));
+  submit_write(create_append(21, 1, 1));
+  wait_for_damage();
+  submit_repair();
+  EXPECT_THROW(wait_until_idle(), StorageError);
+  store.reset();
+  EXPECT_EQ(read_foreign_files(), expected);
 }
 
 TEST_F(RepairTest, InterruptedRepairKeepsTheOldContent) {

@@ -115,7 +115,7 @@ void StoreHarness::restore_image(const DirectoryImage& image) {
   std::filesystem::remove_all(directory);
   std::filesystem::create_directory(directory);
   for (const auto& [name, content] : image) {
-    File::create_empty(directory / name).write_at(0, content);
+    File::open_for_reading(directory).create_entry(name).write_at(0, content);
   }
 }
 
