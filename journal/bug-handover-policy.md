@@ -35,6 +35,12 @@ Shard leaders now say whether they reach the root, in `Service::other_groups`, s
 - One combiner's cut link now moves a leader, and a gateway that reaches a single follower usually does not.
 - Gateways that are cut off from a running root leave the load balancer, although they could still serve claims.
 
+## Why a cut-off leader does not always hand over
+
+"A leader hands over whenever it has lost a child that a follower hears" cannot hold together with progress. Let each of three replicas be cut from another gateway: every leader then meets the condition, and the elections never end.
+The leader cannot single out that case in advance, because children send followers nothing until they have lost the leader. During an outage of the root, a shard's successor could not serve at all.
+What the rule was for does hold: the child is served, by a new leader or else through a [tunnel](bug-two-cuts-withhold-alarm.md). The modes `host_cuts` and `cyclic_cuts` check that at every gateway that reaches a majority.
+
 ## Tests
 
 The simulation mode `host_cuts` runs every single and double cut between three or five hosts, with and without combiners, then a cut from the root and a lossy host. `CutPolicyTest` covers each rule.

@@ -8,10 +8,14 @@ against 0.26 s without the pause. No claim failed.
 **Cause.** A follower's absence was recorded only after a closed connection or 2 s. A shorter silence counted as sync delay, which extends the stall that the leader tolerates.
 So did a stall of the follower's disk. That average decays only while the group writes, and a stalled leader wrote four probes and then nothing.
 
-**Fix.** A silence of 300 ms is an absence, because a follower replies within a heartbeat however slow its disk is. A stalled leader also keeps probing while a follower's average extends its
-timeout. After a follower's disk has stalled, the leader therefore resigns within 600 ms: until the probes have lowered the average, that disk may as well be slow.
+**Fix.** A silence of 300 ms is an absence, because a follower replies within a heartbeat however slow its disk is. A stalled leader also keeps probing while a follower's history extends its
+timeout.
+
+That history was at first a moving average, which loses a quarter every 80 ms, so after a stall of a follower's disk the resignation still took up to 600 ms. It is now the longest of the follower's last eight syncs,
+which the probes replace in about 110 ms. Four would not do: with syncs that are uniform from 0 to 500 ms, four in a row on both followers are three times faster than the leader's about once in 7,000 long syncs, by calculation.
+With eight, three slow disks caused no election in 1,500 seeds of `slow_disks`.
 
 **Cost.** Empty entries during such a stall.
 
-**Test.** `RaftFailover.EarlierPauseOfAFollowerDoesNotDelayAResignation`, `RaftFailover.EarlierStallOfAFollowersDiskDelaysAResignationOnlyUntilItIsProbed`
+**Test.** `RaftFailover.EarlierPauseOfAFollowerDoesNotDelayAResignation`, `RaftFailover.EarlierStallOfAFollowersDiskDoesNotDelayAResignation`
 and `test_stalled_leader_resigns_in_time_after_a_short_follower_pause`.

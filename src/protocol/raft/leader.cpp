@@ -182,7 +182,7 @@ void Leader::probe_follower_disks(TimePoint now) {
     present_count += is_present ? 1 : 0;
     if (is_present && followers_[peer].get_match_index() == context_.log.get_last_index()) {
       ++idle_count;
-      // Only writes replace the delay of an earlier stall in a follower's average.
+      // Only writes replace the delay of an earlier stall among a follower's last syncs.
       needs_sample = needs_sample || !sync_comparison_.is_sampled_since(peer, stall_start_) ||
                      sync_comparison_.get_tolerated_delay(peer) > kMaxElectionTimeout;
     }

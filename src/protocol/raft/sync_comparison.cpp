@@ -42,7 +42,7 @@ void SyncComparison::record_progress(const SyncedIndexes& indexes, TimePoint now
     accumulate_delay(progress, now);
     if (progress.synced_index < indexes.at(replica)) {
       const Write* oldest = find_oldest_write(progress);
-      progress.last_syncs.push_back({now, oldest != nullptr ? now - oldest->submit_time : 0ns});
+      progress.last_syncs.push_front({now, oldest != nullptr ? now - oldest->submit_time : 0ns});
       if (progress.was_absent &&
           (writes_.empty() || writes_.back().last_index <= indexes.at(replica))) {
         progress = {};
@@ -72,13 +72,14 @@ const SyncComparison::Write* SyncComparison::find_oldest_write(const Progress& p
 
 bool SyncComparison::is_sampled_since(PeerIndex peer, TimePoint time) const {
   const auto& syncs = replicas_.at(peer).last_syncs;
-  return syncs.full() && syncs.front().end_time >= time;
+  return syncs.size() >= kSampleCount && syncs[kSampleCount - 1].end_time >= time;
 }
 
-Duration SyncComparison::get_sampled_delay(PeerIndex peer) const {
+Duration SyncComparison::get_sampled_delay(PeerIndex peer, std::size_t count) const {
+  const auto& syncs = replicas_.at(peer).last_syncs;
   Duration delay{};
-  for (const Sync& sync : replicas_.at(peer).last_syncs) {
-    delay = std::max(delay, sync.delay - trailing_interval_);
+  for (std::size_t index = 0; index < std::min(count, syncs.size()); ++index) {
+    delay = std::max(delay, syncs[index].delay - trailing_interval_);
   }
   return delay;
 }
@@ -93,8 +94,8 @@ bool SyncComparison::is_leader_slow() const {
   const Duration delay = oldest != nullptr ? progress_time_ - oldest->submit_time : 0ns;
   std::size_t fast_count = 0;
   for (PeerIndex peer = 0; peer + 1 < replicas_.size(); ++peer) {
-    const bool is_fast =
-        is_sampled_since(peer, slow_start_) && kSlowFactor * get_sampled_delay(peer) < delay;
+    const bool is_fast = is_sampled_since(peer, slow_start_) &&
+                         kSlowFactor * get_sampled_delay(peer, kSampleCount) < delay;
     fast_count += is_fast ? 1 : 0;
   }
   return fast_count >= majority_size_ && is_slow_delay(delay);
@@ -151,8 +152,8 @@ SyncComparison::Seconds SyncComparison::get_follower_delay(PeerIndex peer) const
 }
 
 Duration SyncComparison::get_tolerated_delay(PeerIndex peer) const {
-  return kSlowFactor * std::max(get_sampled_delay(peer),
-                                std::chrono::duration_cast<Duration>(get_follower_delay(peer)));
+  const auto current_delay = std::chrono::duration_cast<Duration>(replicas_.at(peer).delay);
+  return kSlowFactor * std::max(get_sampled_delay(peer, kHistoryCount), current_delay);
 }
 
 }  // namespace tallytree::raft

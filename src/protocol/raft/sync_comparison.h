@@ -44,6 +44,9 @@ class SyncComparison {
 
  private:
   static constexpr std::size_t kSampleCount = 4;
+  // A slow disk hardly ever completes this many syncs in a row quickly, and a stalled leader can
+  // probe a fast one this often within its election timeout.
+  static constexpr std::size_t kHistoryCount = 2 * kSampleCount;
   using Seconds = std::chrono::duration<double>;
 
   struct Write {
@@ -57,7 +60,8 @@ class SyncComparison {
   };
   struct Progress {
     LogIndex synced_index = 0;
-    boost::circular_buffer<Sync> last_syncs{kSampleCount};
+    // The latest comes first.
+    boost::circular_buffer<Sync> last_syncs{kHistoryCount};
     // Of the current period: the time with unsynced writes, and the sync delay during it.
     Seconds busy_time{};
     Seconds delay{};
@@ -72,8 +76,8 @@ class SyncComparison {
   // Returns the delay of a commit by the fastest majority without the leader.
   [[nodiscard]] Seconds get_quorum_delay() const;
   [[nodiscard]] bool is_slow_delay(Seconds delay) const;
-  // Returns the longest delay among the last syncs of `peer`.
-  [[nodiscard]] Duration get_sampled_delay(PeerIndex peer) const;
+  // Returns the longest delay among the last `count` syncs of `peer`.
+  [[nodiscard]] Duration get_sampled_delay(PeerIndex peer, std::size_t count) const;
   [[nodiscard]] Seconds get_follower_delay(PeerIndex peer) const;
 
   Duration trailing_interval_;

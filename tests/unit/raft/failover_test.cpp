@@ -202,10 +202,10 @@ TEST(RaftFailover, EarlierPauseOfAFollowerDoesNotDelayAResignation) {
   }
 }
 
-TEST(RaftFailover, EarlierStallOfAFollowersDiskDelaysAResignationOnlyUntilItIsProbed) {
+TEST(RaftFailover, EarlierStallOfAFollowersDiskDoesNotDelayAResignation) {
   for (const Duration time : {500ms, 1500ms, 5000ms}) {
     EXPECT_LT(measure_failover_after_follower_fault(&TestGroup::set_disk_stalled, time),
-              2 * kMaxElectionTimeout)
+              kMaxElectionTimeout + 50ms)
         << time / 1ms;
   }
 }
