@@ -86,7 +86,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [log-storage](log-storage.md) | Prewritten log segments | Yes |
 | [catch-up](catch-up.md) | A follower that the quorum does not need catches up at 1.5 times the log's rate | Yes |
 | [late-seats](late-seats.md) | A new leader skips slow start, and tracks redelivered seats in index order | Yes; a sustained overload of one shard still wastes work |
-| [shared-disk](shared-disk.md) | One follower trails, to save syncs | Yes, on every host |
+| [shared-disk](shared-disk.md) | One follower trails, to save syncs | Where replicas share a machine |
 | [storage-repair](storage-repair.md) | A running replica repairs its files | Yes |
 | [erasing-deleted-keys](erasing-deleted-keys.md) | Deletion erases keys from the disk | Yes |
 | [format-upgrades](format-upgrades.md) | A directory is upgraded at its first write | Yes |

@@ -197,6 +197,7 @@ Scenario draw_scenario(std::uint64_t seed, Random& random, std::optional<Mode> m
   }
 
   // Drawn from a copy, like the tuning.
+  scenario.replica_config.catch_up_interval = 12ms;
   scenario.replica_config.trailing_interval =
       Random(Random(random).draw_bits()).draw_element<Duration>({0ms, 12ms});
 

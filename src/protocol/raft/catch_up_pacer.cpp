@@ -38,7 +38,7 @@ void CatchUpPacer::renew_budget(Content content, TimePoint now) {
     return;
   }
   const ReplicaConfig& config = context_.config;
-  renewal_time_ = now + config.trailing_interval;
+  renewal_time_ = now + config.catch_up_interval;
   adjust_share(content, now);
   std::uint64_t growth = 0;
   measured_index_ = std::max(measured_index_, context_.log.get_base().index);
@@ -46,11 +46,11 @@ void CatchUpPacer::renew_budget(Content content, TimePoint now) {
     growth += get_entry_size(context_.log.get_entry(++measured_index_));
   }
   const std::uint64_t max_size =
-      config.batch_size * config.trailing_interval / kSnapshotBatchInterval;
+      config.batch_size * config.catch_up_interval / kSnapshotBatchInterval;
   auto spare_size = static_cast<std::uint64_t>(share_ * static_cast<double>(max_size));
   if (content == Content::kEntries) {
     spare_size = std::min<std::uint64_t>(
-        spare_size, config.batch_size * config.trailing_interval / kHeartbeatInterval);
+        spare_size, config.batch_size * config.catch_up_interval / kHeartbeatInterval);
   }
   budget_ = std::min<std::int64_t>(budget_, 0) +
             static_cast<std::int64_t>(std::max(growth * 3 / 2, spare_size));
@@ -61,7 +61,7 @@ void CatchUpPacer::record_entries(std::uint64_t size) {
 }
 
 void CatchUpPacer::record_part(const SnapshotPart& part) {
-  if (context_.config.trailing_interval == Duration()) {
+  if (context_.config.catch_up_interval == Duration()) {
     return;
   }
   for (const ByteView piece : part.pieces) {
@@ -71,7 +71,7 @@ void CatchUpPacer::record_part(const SnapshotPart& part) {
 
 std::uint64_t CatchUpPacer::get_max_frame_size() const {
   const ReplicaConfig& config = context_.config;
-  return config.trailing_interval == Duration()
+  return config.catch_up_interval == Duration()
              ? config.batch_size
              : std::min<std::uint64_t>(std::max<std::int64_t>(budget_, 1), config.batch_size);
 }

@@ -7,7 +7,7 @@
 namespace tallytree::raft {
 
 // Limits the entries and snapshot pieces for a lagging follower, because they compete with claims
-// for the cores and the network of both machines. The budget of each trailing_interval is 1.5 times
+// for the cores and the network of both machines. The budget of each catch_up_interval is 1.5 times
 // the log's growth in the previous one, or more while both machines have spare CPU time. See
 // journal/catch-up.md.
 class CatchUpPacer {
@@ -29,7 +29,7 @@ class CatchUpPacer {
 
   // Returns true if a shortage of CPU time has reduced the rate.
   [[nodiscard]] bool is_throttled() const { return share_ < kInitialShare; }
-  // Returns at least 1. A trailing_interval of 0 disables the limit.
+  // Returns at least 1. A catch_up_interval of 0 disables the limit.
   [[nodiscard]] std::uint64_t get_max_frame_size() const;
   [[nodiscard]] TimePoint get_send_time() const {
     return budget_ > 0 ? kImmediately : renewal_time_;

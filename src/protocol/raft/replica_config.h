@@ -16,9 +16,11 @@ struct ReplicaConfig {
   // The pacing interval of frames to each peer, of every kind.
   Duration frame_interval = kRaftInterval;
   // A follower that the quorum does not need gets entries at most this often, which saves a third
-  // of the syncs. It delays a commit by up to this time when another follower stalls.
-  // See journal/shared-disk.md.
+  // of the syncs. Each commit then depends on the other followers, for up to this time, so it
+  // pays only if replicas share a disk. See journal/shared-disk.md.
   Duration trailing_interval{};
+  // The period of a lagging follower's budget; see CatchUpPacer.
+  Duration catch_up_interval{};
   // A replica keeps this many bytes of applied entries in memory for slow followers.
   std::uint64_t retained_log_size = std::uint64_t{16} << 20U;
   // Compaction starts when the stored size exceeds twice the snapshot estimate plus this size.

@@ -5,6 +5,8 @@
 #include <string>
 #include <vector>
 
+#include "server/config/host.h"
+
 namespace tallytree {
 
 std::set<NodeId> select_preferred_leaders(const ClusterConfig& cluster) {
@@ -17,6 +19,14 @@ std::set<NodeId> select_preferred_leaders(const ClusterConfig& cluster) {
     leaders.insert(leader);
   }
   return leaders;
+}
+
+bool has_shared_machine(const ClusterConfig& cluster, NodeId replica) {
+  std::set<std::string> machines;
+  return std::ranges::any_of(cluster.nodes, [&](const NodeConfig& node) {
+    return is_same_group(node.id, replica) &&
+           !machines.insert(is_loopback_host(node.host) ? "localhost" : node.host).second;
+  });
 }
 
 }  // namespace tallytree

@@ -11,4 +11,7 @@ namespace tallytree {
 // creates each group at this replica, and LeaderPolicy returns the leadership to it.
 std::set<NodeId> select_preferred_leaders(const ClusterConfig& cluster);
 
+// Returns true if two replicas in the group of `replica` have the same host, or loopback addresses.
+bool has_shared_machine(const ClusterConfig& cluster, NodeId replica);
+
 }  // namespace tallytree

@@ -25,7 +25,7 @@ constexpr Duration kSharedPortCheckInterval = 50ms;
 constexpr Duration kSharedPortGracePeriod = 1s;
 
 // About one batch interval of a busy cluster.
-constexpr Duration kTrailingInterval = 12ms;
+constexpr Duration kSpareFollowerInterval = 12ms;
 
 ClusterConfig copy_settings(ClusterConfig cluster) {
   cluster.nodes = std::vector<NodeConfig>();
@@ -184,7 +184,8 @@ void NodeServer::create_replica(const ClusterConfig& cluster) {
       .id = options_.id,
       .replica_count = tree_config_.group_sizes.get_size(options_.id.role),
       .frame_interval = cluster.tuning.commit_interval,
-      .trailing_interval = kTrailingInterval,
+      .trailing_interval = has_shared_machine(cluster, options_.id) ? kSpareFollowerInterval : 0ms,
+      .catch_up_interval = kSpareFollowerInterval,
       .memory_account = &monitor};
   auto replica = create_replica_node(tree_config_, config, transport_, *store_, loop_.update_now());
   for (const NodeId leader : select_preferred_leaders(cluster)) {

@@ -12,8 +12,8 @@ namespace {
 using testing::ElementsAre;
 using GroupHosts = std::array<std::string, kDefaultReplicaCount>;
 
-// Returns the host of each group's leader. The first of `groups` is the root.
-std::vector<std::string> list_leader_hosts(const std::vector<GroupHosts>& groups) {
+// The first of `groups` is the root.
+ClusterConfig create_cluster(const std::vector<GroupHosts>& groups) {
   ClusterConfig cluster;
   for (std::size_t group = 0; group < groups.size(); ++group) {
     for (std::uint16_t index = 0; index < kDefaultReplicaCount; ++index) {
@@ -24,6 +24,12 @@ std::vector<std::string> list_leader_hosts(const std::vector<GroupHosts>& groups
     }
   }
   cluster.nodes.push_back({.id = {Role::kGateway, 0, 0}, .host = "a"});
+  return cluster;
+}
+
+// Returns the host of each group's leader.
+std::vector<std::string> list_leader_hosts(const std::vector<GroupHosts>& groups) {
+  const ClusterConfig cluster = create_cluster(groups);
   std::vector<std::string> hosts;
   for (const NodeId id : select_preferred_leaders(cluster)) {
     hosts.push_back(get_node_config(cluster, id).host);
@@ -33,6 +39,14 @@ std::vector<std::string> list_leader_hosts(const std::vector<GroupHosts>& groups
 
 TEST(LeaderPlacementTest, GroupsOnTheSameHostsGetLeadersOnDifferentHosts) {
   EXPECT_THAT(list_leader_hosts({4, {"a", "b", "c"}}), ElementsAre("a", "b", "c", "a"));
+}
+
+TEST(LeaderPlacementTest, OnlyTheReplicasOfOneGroupShareAMachine) {
+  const ClusterConfig cluster =
+      create_cluster({{"a", "b", "c"}, {"a", "b", "a"}, {"127.0.0.1", "127.0.0.2", "127.0.0.3"}});
+  EXPECT_FALSE(has_shared_machine(cluster, {Role::kRoot, 0, 0}));
+  EXPECT_TRUE(has_shared_machine(cluster, {Role::kShard, 0, 1}));
+  EXPECT_TRUE(has_shared_machine(cluster, {Role::kShard, 1, 2}));
 }
 
 TEST(LeaderPlacementTest, CountsLeadersByHostAndNotByReplicaIndex) {

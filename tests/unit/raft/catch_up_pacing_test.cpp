@@ -35,7 +35,10 @@ struct RecoveringGroup {
   }
 
   // The minimum rate is 1,000 bytes per ms.
-  TestGroup group{1, {.trailing_interval = 12ms, .batch_size = kHeartbeatInterval / 1us}};
+  TestGroup group{1,
+                  {.trailing_interval = 12ms,
+                   .catch_up_interval = 12ms,
+                   .batch_size = kHeartbeatInterval / 1us}};
   ReplicaIndex leader = initialize_group(group);
   std::array<ReplicaIndex, 2> followers = get_peers(leader);
   Bytes command;
@@ -80,7 +83,7 @@ struct SnapshotGroup {
   }
 
   TestGroup group{1,
-                  {.trailing_interval = 12ms,
+                  {.catch_up_interval = 12ms,
                    .retained_log_size = 1'000'000,
                    .batch_size = kHeartbeatInterval / 1us}};
   ReplicaIndex leader = initialize_group(group);

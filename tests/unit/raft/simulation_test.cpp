@@ -34,6 +34,7 @@ struct Coverage {
 ReplicaConfig draw_config(Random& random, std::uint64_t seed, std::uint32_t replica_count) {
   return {.replica_count = replica_count,
           .trailing_interval = seed % 3 == 0 ? 12ms : 0ms,
+          .catch_up_interval = seed % 3 < 2 ? 12ms : 0ms,
           .retained_log_size = random.draw_one_of<std::uint64_t>({0, 500, 1 << 20}),
           .compaction_slack_size = random.draw_one_of<std::uint64_t>({0, 2000, 1 << 20}),
           .batch_size = random.draw_one_of<std::uint64_t>({1, 200, 1 << 20}),
