@@ -16,6 +16,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [reads-and-the-alarm](reads-and-the-alarm.md) | Reads and the alarm wait for receipts | Yes |
 | [faster-reads](faster-reads.md) | A read ends by the count of receipts | Yes |
 | [one-barrier-for-all-reads](one-barrier-for-all-reads.md) | One barrier serves the reads of all sales, and shards report only changes | Yes |
+| [gaps-after-lost-answers](gaps-after-lost-answers.md) | Shards log each claim's attempt, and gateways report those that fail | Yes |
 | [winners-filter](winners-filter.md) | Gateways answer sold-out from a filter of the winners | Yes, with a ribbon filter |
 | [filter-transfer](filter-transfer.md) | A ribbon filter, fetched once per host | Yes; its pacing now follows the sale's claims |
 | [stale-answers](stale-answers.md) | No reply rests on a stale copy of the directory | Yes |
@@ -362,7 +363,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [A repeated request reported its own success as a failure](bug-success-reported-as-failure.md)
 - [A recovered term could collide with a forgotten one](bug-term-step-collision.md)
 - [Three cuts separated the root's leader from a shard's leader](bug-three-cuts-separate-leaders.md)
-- [A timed-out claim stayed in `count` after a shard failover (partly fixed)](bug-timed-out-claim-stays-unconfirmed.md)
+- [A timed-out claim stayed in `count` after a shard failover](bug-timed-out-claim-stays-unconfirmed.md)
 - [TLS messages without data blocked a node and exhausted its memory](bug-tls-control-messages.md)
 - [Gateways logged too few traces](bug-traces-precede-answers.md)
 - [A trailing slash in `secrets_directory` deleted the hosts' keys](bug-trailing-slash-deletes-host-keys.md)

@@ -77,7 +77,6 @@ def test_count_excludes_a_seat_that_no_client_has(cluster: Cluster) -> None:
     assert read_sale(cluster, sale)["count"] == 0
 
 
-@expect_failure("a new leader does not know to which gateways its predecessor has sent a seat")
 def test_count_excludes_a_seat_whose_client_left_during_a_failover(cluster: Cluster) -> None:
     sale = cluster.create_sale(10)
     with pause_gateway_with_seat(cluster, sale):
@@ -88,8 +87,6 @@ def test_count_excludes_a_seat_whose_client_left_during_a_failover(cluster: Clus
     assert read_sale(cluster, sale)["count"] == 0
 
 
-@expect_failure("a new leader does not know to which gateways its predecessor has sent a seat",
-                is_strict=False)
 def test_seat_of_a_timed_out_claim_becomes_a_gap_after_a_failover(
         plan_cluster: PlanCluster) -> None:
     """No gateway fails and the client stays connected, so the seat must not stay unconfirmed."""

@@ -23,7 +23,7 @@ set(required_events
     batch.expired control.without_counts fault.wrong_leader_clock fault.diverged_root
     claim.closed claim.data_loss claim.key_reused claim.not_open claim.sold_out claim.unavailable
     claim.voided clone.original_fenced delete.ok disk.snapshot_installed disk.unsynced_writes_lost drain.completed
-    fault.divergence fault.recent_rollback fault.repeated_return fault.replaced_leader fault.root_rollback fault.shard_rollback fault.starvation mode.peak
+    fault.divergence fault.lost_answer fault.recent_rollback fault.repeated_return fault.replaced_leader fault.root_rollback fault.shard_rollback fault.starvation mode.peak
     size.full_entry filter.closed filter.sold_out read.with_gaps read.with_unconfirmed
     close.offered close.waiting edit.added edit.hold_seconds edit.waitlist_capacity entry.partial void.confirmed
     claim.waitlisted claim.released claim.expired hold.confirmed hold.extended hold.hold_mismatch entry.offered

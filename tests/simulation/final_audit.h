@@ -28,6 +28,9 @@ class FinalAudit {
   // In diverged_root.cpp. Checks in a new sale that a restored root issues no seat twice through a
   // cut that it never committed. Needs two shards, and leaves the cluster damaged.
   void check_diverged_root();
+  // In lost_answers.cpp. Checks in a new sale that cuts and failovers above the gateways leave no
+  // seat unconfirmed.
+  void check_lost_answers();
   // In majority_loss.cpp. Checks that a new sale stops if most replicas of a group know that they
   // have lost their logs, and continues if fewer do. Leaves the cluster damaged.
   void check_majority_loss();

@@ -83,6 +83,9 @@ class Simulation {
       } else {
         audit_.check_bounded_extension();
       }
+    } else if (context_.scenario.mode == Mode::kMixedFaults) {
+      available_time_.reset();
+      audit_.check_lost_answers();
     } else if (context_.scenario.mode == Mode::kNoFaults && context_.scenario.has_holds) {
       available_time_.reset();
       audit_.check_replaced_leader();

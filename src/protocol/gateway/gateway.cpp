@@ -45,7 +45,8 @@ Gateway::Gateway(const TreeConfig& config, Environment& environment,
       tracer_(config.id, environment),
       uplink_(config, environment, *this),
       receipts_(uplink_),
-      tasks_(uplink_, environment.get_size_limits()),
+      tasks_(uplink_, environment.get_size_limits(),
+             static_cast<AttemptId>(environment.generate_random())),
       filters_(
           [this](LaneIndex lane, ByteView request, TimePoint now) {
             uplink_.submit_request(lane, {.link = kReceiptSource, .lane = lane}, request, now);
@@ -238,8 +239,9 @@ void Gateway::submit_members(Origin origin, MemberMask members,
     if (origin.is_traced) {
       tracer_.start_claim(origin, uplink_.get_next_trace_id(origin.lane), records.front()->name);
     }
-    submit_set([](const SaleRecord& record, const BatchElement& element) {
-      return ClaimRequest{record.id, element.quantity, element.key, record.opening_count};
+    submit_set([this](const SaleRecord& record, const BatchElement& element) {
+      return ClaimRequest{record.id, element.quantity, element.key, record.opening_count,
+                          tasks_.create_attempt_id()};
     });
   } else if (batch.action == KeyAction::kLookUp) {
     submit_set([](const SaleRecord& record, const BatchElement& element) {
@@ -313,7 +315,7 @@ void Gateway::handle_answer(const Origin& origin, ByteView request, const Answer
   } else if (source == kReceiptSource) {
     receipts_.handle_answer(origin, request, answer);
   } else if (!tasks_.handle_answer(origin, answer) && answer.grant) {
-    handle_unmatched_grant(group, *answer.grant);
+    receipts_.add_delivery(create_claim_result(group, answer).delivery, false);
   }
 }
 
@@ -414,7 +416,11 @@ void Gateway::fail_pending_claims(GroupMask groups) {
 }
 
 void Gateway::handle_unmatched_grant(GroupIndex group, const Grant& grant) {
-  receipts_.add_delivery(create_grant_result(group, Status::kGranted, grant).delivery, false);
+  receipts_.add_unmatched_delivery(create_grant_result(group, Status::kGranted, grant).delivery);
+}
+
+void Gateway::handle_failed_claim(GroupIndex group, ByteView request) {
+  receipts_.add_failed_claim(group, std::get<ClaimRequest>(decode<Request>(request)));
 }
 
 bool Gateway::is_abandoned(const Origin& origin) const {

@@ -70,6 +70,7 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   void complete_key_requests(const Origin& origin, MemberMask members, const Answer& answer);
   void handle_answer(const Origin& origin, ByteView request, const Answer& answer) override;
   void handle_answer_set(const Origin& origin, MemberMask members, const Answer& answer) override;
+  void handle_failed_claim(GroupIndex group, ByteView request) override;
   void handle_unmatched_grant(GroupIndex group, const Grant& grant) override;
   [[nodiscard]] bool is_abandoned(const Origin& origin) const override;
   void handle_sale_change(const SaleRecord& record) override;

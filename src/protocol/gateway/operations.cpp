@@ -89,8 +89,8 @@ void send_hold_request(TaskRunner& runner, const TaskPointer& task, GroupIndex g
                       });
 }
 
-// kVersionConflict proves a later opening, so the next attempt need not wait for the directory.
-ClaimRequest create_next_attempt(const TaskRunner& runner, ClaimRequest claim) {
+// kVersionConflict proves a later opening, so the next copy need not wait for the directory.
+ClaimRequest create_next_copy(const TaskRunner& runner, ClaimRequest claim) {
   const SaleRecord* record = runner.get_directory().find_by_id(claim.sale_id);
   claim.opening_count =
       std::max(claim.opening_count + 1, record == nullptr ? 0 : record->opening_count);
@@ -101,7 +101,7 @@ void send_claim(TaskRunner& runner, const TaskPointer& task, GroupIndex group,
                 const ClaimRequest& claim) {
   const auto handle_answer = [&runner, task, group, encoded = encode(claim)](const Answer& answer) {
     if (answer.status == Status::kVersionConflict) {
-      send_claim(runner, task, group, create_next_attempt(runner, decode<ClaimRequest>(encoded)));
+      send_claim(runner, task, group, create_next_copy(runner, decode<ClaimRequest>(encoded)));
     } else {
       runner.finish_task(*task, create_key_result(group, answer));
     }
@@ -359,8 +359,9 @@ void start_element(TaskRunner& runner, RequestToken token, TimePoint start_time,
   if (const auto refusal = find_claim_refusal(record, element.quantity)) {
     runner.finish_task(*task, {*refusal});
   } else {
-    send_claim(runner, task, select_key_group(record, key),
-               {record.id, element.quantity, key, record.opening_count});
+    send_claim(
+        runner, task, select_key_group(record, key),
+        {record.id, element.quantity, key, record.opening_count, runner.create_attempt_id()});
   }
 }
 
@@ -398,7 +399,7 @@ void start_unresolved_batch(TaskRunner& runner, RequestToken first_token, Elemen
 void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time, GroupIndex group,
                     const ClaimRequest& claim) {
   send_claim(runner, runner.start_task(token, true, start_time), group,
-             create_next_attempt(runner, claim));
+             create_next_copy(runner, claim));
 }
 
 void resubmit_release(TaskRunner& runner, RequestToken token, TimePoint start_time,

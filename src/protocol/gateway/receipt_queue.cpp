@@ -21,16 +21,14 @@ LaneIndex get_lane(std::size_t shard) {
 }  // namespace
 
 void ReceiptQueue::add_delivery(const Delivery& delivery, bool is_written) {
+  if (!is_written) {
+    return add_undelivered(delivery, true);
+  }
   if (delivery.delivery_id == kNoReceiptNeeded) {
     return;
   }
   has_queued_receipts_ = true;
   const IndexRange range{delivery.first_index, delivery.quantity};
-  if (!is_written) {
-    undelivered_.emplace_back(get_lane(delivery.shard),
-                              UndeliveredReceipt{delivery.sale_id, range, delivery.delivery_id});
-    return;
-  }
   if (delivery.shard >= written_.size()) {
     written_.resize(delivery.shard + std::size_t{1});
   }
@@ -44,6 +42,24 @@ void ReceiptQueue::add_delivery(const Delivery& delivery, bool is_written) {
   }
 }
 
+void ReceiptQueue::add_undelivered(const Delivery& delivery, bool ends_attempt) {
+  if (delivery.delivery_id == kNoReceiptNeeded) {
+    return;
+  }
+  has_queued_receipts_ = true;
+  undelivered_.emplace_back(get_lane(delivery.shard),
+                            UndeliveredReceipt{delivery.sale_id,
+                                               {delivery.first_index, delivery.quantity},
+                                               delivery.delivery_id,
+                                               ends_attempt});
+}
+
+void ReceiptQueue::add_failed_claim(GroupIndex group, const ClaimRequest& claim) {
+  has_queued_receipts_ = true;
+  failed_claims_.push_back({get_receipt_lane(group),
+                            encode(Request(FailedClaim{claim.sale_id, claim.key, claim.attempt}))});
+}
+
 void ReceiptQueue::handle_answer(const Origin& origin, ByteView request, const Answer& answer) {
   if (answer.status == Status::kOverloaded || answer.status == Status::kUnavailable) {
     refused_.push_back({origin.lane, Bytes(request)});
@@ -51,11 +67,10 @@ void ReceiptQueue::handle_answer(const Origin& origin, ByteView request, const A
 }
 
 void ReceiptQueue::flush(TimePoint now) {
-  if (now >= get_deadline()) {
+  flush_time_ = now;
+  if (!refused_.empty() && now >= retry_time_) {
     retry_time_ = now + kReceiptRetryInterval;
-    for (const auto& [lane, request] : std::exchange(refused_, {})) {
-      uplink_.submit_request(lane, {kReceiptSource, lane}, request, now);
-    }
+    submit_encoded(std::exchange(refused_, {}), now);
   }
   if (!std::exchange(has_queued_receipts_, false)) {
     return;
@@ -68,6 +83,13 @@ void ReceiptQueue::flush(TimePoint now) {
     submit_request(lane, receipt, now);
   }
   undelivered_.clear();
+  submit_encoded(std::exchange(failed_claims_, {}), now);
+}
+
+void ReceiptQueue::submit_encoded(const std::vector<EncodedRequest>& requests, TimePoint now) {
+  for (const auto& [lane, request] : requests) {
+    uplink_.submit_request(lane, {kReceiptSource, lane}, request, now);
+  }
 }
 
 void ReceiptQueue::submit_written(LaneIndex lane, std::span<const WrittenReceipt> receipts,

@@ -9,18 +9,25 @@
 
 namespace tallytree {
 
-// Turns delivery reports into receipts, and submits each until its shard has accepted it.
+// Turns delivery reports and failed claims into receipts, and submits each until its shard has
+// accepted it.
 class ReceiptQueue {
  public:
   explicit ReceiptQueue(Uplink& uplink) : uplink_(uplink) {}
 
+  // `delivery` is the answer that the gateway has accepted for its claim.
   void add_delivery(const Delivery& delivery, bool is_written);
+  // `delivery` has arrived after its claim had another answer, or had timed out.
+  void add_unmatched_delivery(const Delivery& delivery) { add_undelivered(delivery, false); }
+  void add_failed_claim(GroupIndex group, const ClaimRequest& claim);
   void handle_answer(const Origin& origin, ByteView request, const Answer& answer);
   // Submits the queued receipts.
   void flush(TimePoint now);
 
-  // Returns when flush must be called to retry refused receipts.
-  [[nodiscard]] TimePoint get_deadline() const { return refused_.empty() ? kNever : retry_time_; }
+  // Returns when flush must be called. Claims also fail while the Uplink is flushed.
+  [[nodiscard]] TimePoint get_deadline() const {
+    return !failed_claims_.empty() ? flush_time_ : refused_.empty() ? kNever : retry_time_;
+  }
   [[nodiscard]] bool is_empty() const { return !has_queued_receipts_ && refused_.empty(); }
 
  private:
@@ -29,6 +36,8 @@ class ReceiptQueue {
     Bytes request;
   };
 
+  void add_undelivered(const Delivery& delivery, bool ends_attempt);
+  void submit_encoded(const std::vector<EncodedRequest>& requests, TimePoint now);
   void submit_written(LaneIndex lane, std::span<const WrittenReceipt> receipts, TimePoint now);
   void submit_request(LaneIndex lane, const Request& request, TimePoint now);
 
@@ -36,9 +45,11 @@ class ReceiptQueue {
   // By shard.
   std::vector<std::vector<WrittenReceipt>> written_;
   std::vector<std::pair<LaneIndex, UndeliveredReceipt>> undelivered_;
+  std::vector<EncodedRequest> failed_claims_;
   bool has_queued_receipts_ = false;
   std::vector<EncodedRequest> refused_;
   TimePoint retry_time_;
+  TimePoint flush_time_;
   Bytes batch_;
   Bytes request_;
 };

@@ -42,13 +42,19 @@ class TaskRunner {
   // directory update can release every request of a gateway, and claims wait for the flush.
   static constexpr std::size_t kMaxResumedItemCount = 4096;
 
-  explicit TaskRunner(Uplink& uplink, const SizeLimits& size_limits = {})
-      : uplink_(uplink), size_limits_(size_limits) {}
+  explicit TaskRunner(Uplink& uplink, const SizeLimits& size_limits = {},
+                      AttemptId last_attempt = 0)
+      : uplink_(uplink), size_limits_(size_limits), last_attempt_(last_attempt) {}
 
   void set_client_handler(ClientHandler& handler) { client_handler_ = &handler; }
   [[nodiscard]] const SaleDirectory& get_directory() const { return uplink_.get_directory(); }
   [[nodiscard]] const SizeLimits& get_size_limits() const { return size_limits_; }
   [[nodiscard]] bool is_idle() const { return unfinished_count_ == 0; }
+
+  // For every claim of this gateway, with or without a task.
+  [[nodiscard]] AttemptId create_attempt_id() {
+    return ++last_attempt_ != kUnknownAttempt ? last_attempt_ : ++last_attempt_;
+  }
 
   // Sets the time of the steps that follow, unless that is later already.
   void advance_time(TimePoint time) { now_ = std::max(now_, time); }
@@ -98,6 +104,7 @@ class TaskRunner {
 
   Uplink& uplink_;
   SizeLimits size_limits_;
+  AttemptId last_attempt_;
   ClientHandler* client_handler_ = nullptr;
   TimePoint now_;
   // By deadline. A resubmitted claim expires before the tasks that started after its arrival.

@@ -19,16 +19,18 @@ inline constexpr std::uint8_t kShardEntryMarker = 0x86;
 
 // Claims and their seats.
 
-// Appends the key to the ledger, unless it is there or voided.
+// Appends the key to the ledger, unless it is there or voided, and opens `attempt`.
 struct LoggedClaim {
   SaleId sale_id = 0;
   Quantity quantity = 0;
   ByteView key;
+  AttemptId attempt = kUnknownAttempt;
 };
 
 // A LoggedClaim with the sale_id and quantity of the previous claim in its entry.
 struct NextClaim {
   ByteView key;
+  AttemptId attempt = kUnknownAttempt;
 };
 
 // No effect if the ledger has the block.
@@ -43,7 +45,7 @@ struct AcknowledgeSeats {
   IndexRange range;
 };
 
-// Every delivery of these seats has an UndeliveredReceipt.
+// No delivery of these seats has reached a client.
 struct DeclareGap {
   SaleId sale_id = 0;
   IndexRange range;
@@ -53,6 +55,35 @@ struct DeclareGap {
 struct RevokeGap {
   SaleId sale_id = 0;
   IndexRange range;
+};
+
+// The next four change the ledger's OpenAttempts.
+
+// Opens an attempt of a key that the ledger has.
+struct RepeatClaim {
+  SaleId sale_id = 0;
+  ByteView key;
+  AttemptId attempt = kUnknownAttempt;
+};
+
+// Ends the attempt of a FailedClaim.
+struct FailClaim {
+  SaleId sale_id = 0;
+  ByteView key;
+  AttemptId attempt = kUnknownAttempt;
+};
+
+// Ends the attempt of an UndeliveredReceipt.
+struct FailDelivery {
+  SaleId sale_id = 0;
+  IndexRange range;
+  AttemptId attempt = kUnknownAttempt;
+};
+
+// A read may count the unconfirmed seats below `length`, so they must not become gaps.
+struct CountSeats {
+  SaleId sale_id = 0;
+  LedgerIndex length = 0;
 };
 
 // Holds. Each `time` is from the leader's GroupClock.
@@ -200,7 +231,7 @@ using ShardOperation =
                  EnableHolds, SetBlockHold, ConfirmRecord, ReleaseRecord, ConfirmKey, ReleaseKey,
                  ReturnVoidedSeats, AdvanceTimers, ExpireByWallTime, AssignSeats, AdminVoid,
                  ClientVoid, CreateLedger, TrackChanges, MarkDeletion, DeleteLedger, SeenTick,
-                 SeenDirectory>;
+                 SeenDirectory, RepeatClaim, FailClaim, FailDelivery, CountSeats>;
 
 // Messages share these types, so a message that needs another field needs a type of its own.
 static_assert(sizeof(IndexRange) == 8 && sizeof(Block) == 24 && sizeof(Assignment) == 12);

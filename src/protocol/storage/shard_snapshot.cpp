@@ -9,6 +9,8 @@
 namespace tallytree {
 namespace {
 
+constexpr std::size_t kPieceElementCount = 4096;
+
 // Starts a ledger, to which the pieces up to the next LedgerHeader belong.
 struct LedgerHeader {
   SaleId sale_id = 0;
@@ -48,11 +50,19 @@ struct StoredChanges {
   LedgerIndex initial_length = 0;
 };
 
+// A part of a ledger's OpenAttempts. Follows its blocks, deliveries and holds.
+struct StoredAttempts {
+  LedgerIndex first_index = 0;
+  std::vector<OpenAttempts::Attempt> originals;
+  std::vector<OpenAttempts::Attempt> retries;
+};
+
 // A new piece or section goes at the end, and leaves the stored snapshots valid.
-using Piece = std::variant<legacy::LedgerHeader, legacy::Blocks, legacy::DeliveryWords,
-                           legacy::UntimedVoids, SeenTick, MarkDeletion, legacy::Format2HoldHeader,
-                           legacy::TimedVoids, legacy::Format4HoldHeader, std::vector<HoldDuration>,
-                           SectionHeader, HoldHeader, StoredChanges, SeenDirectory, LedgerHeader>;
+using Piece =
+    std::variant<legacy::LedgerHeader, legacy::Blocks, legacy::DeliveryWords, legacy::UntimedVoids,
+                 SeenTick, MarkDeletion, legacy::Format2HoldHeader, legacy::TimedVoids,
+                 legacy::Format4HoldHeader, std::vector<HoldDuration>, SectionHeader, HoldHeader,
+                 StoredChanges, SeenDirectory, LedgerHeader, StoredAttempts>;
 
 void append_piece(std::vector<SharedBytes>& pieces, const Piece& piece) {
   pieces.push_back(share_bytes(encode(piece)));
@@ -67,7 +77,6 @@ void append_section(std::vector<SharedBytes>& pieces, Section section,
 }
 
 void append_durations(std::vector<SharedBytes>& pieces, const Ledger& ledger) {
-  constexpr std::size_t kPieceElementCount = 4096;
   std::vector<HoldDuration> durations;
   for (auto entry = ledger.hold_durations.begin(); entry != ledger.hold_durations.end();) {
     durations.push_back({entry->first, entry->second});
@@ -75,6 +84,22 @@ void append_durations(std::vector<SharedBytes>& pieces, const Ledger& ledger) {
       append_piece(pieces, std::exchange(durations, {}));
     }
   }
+}
+
+void append_attempts(std::vector<SharedBytes>& pieces, const OpenAttempts& attempts) {
+  const auto originals = attempts.list_originals();
+  const auto retries = attempts.list_retries();
+  std::size_t offset = 0;
+  const auto get_part = [&offset](std::span<const OpenAttempts::Attempt> list) {
+    list = list.subspan(std::min(offset, list.size()));
+    list = list.first(std::min(kPieceElementCount, list.size()));
+    return std::vector(list.begin(), list.end());
+  };
+  do {
+    append_piece(
+        pieces, StoredAttempts{attempts.get_first_index(), get_part(originals), get_part(retries)});
+    offset += kPieceElementCount;
+  } while (offset < std::max(originals.size(), retries.size()));
 }
 
 void append_ledger(std::vector<SharedBytes>& pieces, SaleId sale_id, const Ledger& ledger) {
@@ -101,6 +126,7 @@ void append_ledger(std::vector<SharedBytes>& pieces, SaleId sale_id, const Ledge
     }
     append_piece(pieces, stored);
   }
+  append_attempts(pieces, ledger.attempts);
   if (ledger.is_deletion_prepared) {
     append_piece(pieces, MarkDeletion{sale_id});
   }
@@ -217,6 +243,16 @@ class ShardLoader final : public raft::SnapshotLoader {
         throw DecodeError("shard snapshot has no hold_seconds for ledger index 0");
       }
       get_ledger().set_hold_seconds(first_index, hold_seconds);
+    }
+  }
+  void add_content(const StoredAttempts& stored) {
+    OpenAttempts& attempts = get_ledger().attempts;
+    attempts.set_first_index(stored.first_index);
+    for (const OpenAttempts::Attempt& attempt : stored.originals) {
+      attempts.add_original(attempt);
+    }
+    for (const OpenAttempts::Attempt& attempt : stored.retries) {
+      attempts.add_retry(attempt);
     }
   }
   void add_content(const StoredChanges& stored) {

@@ -47,6 +47,12 @@ Answer adapt_resent_answer(LaneIndex lane, const Answer& answer) {
   }
 }
 
+// Returns true if a copy of a claim can have got seats although the claim ends with `status`.
+bool can_hide_grant(Status status) {
+  return status == Status::kUnavailable || status == Status::kVoided ||
+         status == Status::kReleased || status == Status::kExpired;
+}
+
 }  // namespace
 
 void RequestLane::submit_request(const Origin& origin, ByteView request, TimePoint deadline,
@@ -350,6 +356,13 @@ void RequestLane::complete_slot(std::size_t position, std::uint64_t mask, const 
   pending_count_ -= count;
   sent_count_ -= slot.parent == kUnsent ? 0 : count;
   slot.parent = slot.unanswered == mask ? kAnswered : slot.parent;
+  visit_bits(can_hide_grant(answer.status) && slot.was_sent && !slot.is_run ? mask : 0,
+             [&](unsigned offset) {
+               if (const ByteView request = get_request(position, offset);
+                   is_request_of_type<ClaimRequest>(request)) {
+                 handler_->handle_failed_claim(get_lane_group(index_), request);
+               }
+             });
   if (slot.members != 0) {
     visit_ranges(mask, [&](unsigned first, unsigned range_count) {
       complete_members(position, first, range_count, answer.advance_by(grant_offset + first));

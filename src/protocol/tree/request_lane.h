@@ -32,6 +32,9 @@ class AnswerHandler {
                                  const Answer& /*answer*/) {}
   // Receives a grant whose request has expired or was answered through another parent.
   virtual void handle_unmatched_grant(GroupIndex /*group*/, const Grant& /*grant*/) {}
+  // Precedes the answer to a claim of submit_request or submit_set that was sent, if that answer
+  // leaves open whether another one with seats was lost. Must not submit a request.
+  virtual void handle_failed_claim(GroupIndex /*group*/, ByteView /*request*/) {}
   // Returns true if nobody waits for the answer any more, so that the request need not be sent.
   [[nodiscard]] virtual bool is_abandoned(const Origin& /*origin*/) const { return false; }
 };

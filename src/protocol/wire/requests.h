@@ -14,6 +14,11 @@ namespace tallytree {
 
 // Requests to a shard.
 
+// Tells the claims of one key apart: a gateway numbers its claims from a random start. Every copy
+// of a claim has the same id.
+using AttemptId = std::uint32_t;
+inline constexpr AttemptId kUnknownAttempt = 0;
+
 struct ClaimRequest {
   SaleId sale_id = 0;
   Quantity quantity = 0;
@@ -22,6 +27,15 @@ struct ClaimRequest {
   // higher count answers a new key with kVersionConflict, because another copy of the request may
   // have got kNotOpen.
   std::uint32_t opening_count = 0;
+  AttemptId attempt = kUnknownAttempt;
+};
+
+// The gateway has sent this claim, has got no seat for it, and accepts none any more. Repeated
+// until it gets a status other than kUnavailable or kOverloaded.
+struct FailedClaim {
+  SaleId sale_id = 0;
+  ByteView key;
+  AttemptId attempt = kUnknownAttempt;
 };
 
 // Consecutive ledger indexes of one sale in one shard.
@@ -47,7 +61,11 @@ struct ReceiptBatch {
 struct UndeliveredReceipt {
   SaleId sale_id = 0;
   IndexRange range;
+  // Its low bits are the AttemptId of a retry, or kUnknownAttempt for the claim that added the key.
   std::uint64_t delivery_id = 0;
+  // True if this was the answer that the gateway has accepted for its claim, as opposed to a late
+  // or second one. The receipt is then also a FailedClaim.
+  bool ends_attempt = false;
 };
 
 // In a sale with holds, answered with kOk and a ClaimState if the key has a seat or a position.
@@ -192,10 +210,10 @@ struct EditRequest {
   ByteView actor;
 };
 
-using Request =
-    std::variant<ClaimRequest, UndeliveredReceipt, LookupRequest, VoidRequest, PageRequest,
-                 PrepareDeletion, ReadRequest, SyncRequest, CreateRequest, ControlRequest,
-                 ReceiptBatch, FilterRequest, EditRequest, HoldRequest, ClientVoidRequest>;
+using Request = std::variant<ClaimRequest, UndeliveredReceipt, LookupRequest, VoidRequest,
+                             PageRequest, PrepareDeletion, ReadRequest, SyncRequest, CreateRequest,
+                             ControlRequest, ReceiptBatch, FilterRequest, EditRequest, HoldRequest,
+                             ClientVoidRequest, FailedClaim>;
 
 inline constexpr std::size_t kMaxRequestSize = 4096;
 

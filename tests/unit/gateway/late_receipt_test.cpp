@@ -33,6 +33,17 @@ class LateReceiptTest : public testing::Test {
     const auto reading = std::get<SaleReading>(cluster.get_last_result().value);
     return reading.granted - reading.gaps;
   }
+  // Reads after the gateway's reports have arrived.
+  SeatCount read_count() {
+    cluster.run_for(2 * kReceiptRetryInterval);
+    cluster.start_operation(ReadSale{"sale"});
+    return wait_for_count(kRequestTimeout);
+  }
+  void change_shard_leader() {
+    cluster.run_for(kTolerance);
+    cluster.stop_leader(Role::kShard);
+    cluster.run_for(2s);
+  }
   [[nodiscard]] bool has_alarm_fired() {
     return cluster.get_gateway().find_sale("sale")->has_alarm_fired;
   }
@@ -153,6 +164,40 @@ TEST_F(LateReceiptTest, NextShardLeaderMakesAGapOfAClaimThatHasTimedOut) {
   cluster.run_for(3s);
   const auto reading = std::get<SaleReading>(cluster.run_operation(ReadSale{"sale"}).value);
   EXPECT_EQ(std::tuple(reading.granted, reading.gaps, reading.unconfirmed), std::tuple(2U, 1U, 0U));
+}
+
+TEST_F(LateReceiptTest, NextShardLeaderMakesAGapOfASeatWhoseClientHasLeft) {
+  start_sale(10, 1);
+  change_shard_leader();
+  cluster.report_last_delivery(false);
+  EXPECT_EQ(read_count(), 0);
+}
+
+TEST_F(LateReceiptTest, NextShardLeaderMakesNoGapOfASeatThatAReadHasCounted) {
+  start_sale(10, 1);
+  EXPECT_EQ(read_count(), 1);
+  change_shard_leader();
+  cluster.report_last_delivery(false);
+  EXPECT_EQ(read_count(), 1);
+}
+
+TEST_F(LateReceiptTest, NextShardLeaderKnowsTheRetryOfASoldOutSale) {
+  start_sale(1, 1);
+  cluster.run_for(1s);
+  cluster.run_batch(KeyAction::kClaim, "sale", 0, 1, 1);
+  change_shard_leader();
+  cluster.report_first_delivery(false);
+  EXPECT_EQ(read_count(), 1);
+}
+
+TEST_F(LateReceiptTest, NextShardLeaderMakesAGapOnceEveryRetryHasFailed) {
+  start_sale(1, 1);
+  cluster.run_for(1s);
+  cluster.run_batch(KeyAction::kClaim, "sale", 0, 1, 1);
+  cluster.report_first_delivery(false);
+  change_shard_leader();
+  cluster.report_last_delivery(false);
+  EXPECT_EQ(read_count(), 0);
 }
 
 TEST_F(LateReceiptTest, DeletionRefusesAWaitingRead) {

@@ -124,6 +124,19 @@ TEST_F(RequestServerTest, ThrowsAtAnInvalidClaimOfTheCurrentFrame) {
   EXPECT_THROW(server.handle_requests(kClaimOrigin, std::array{ByteView(request)}), DecodeError);
 }
 
+TEST_F(RequestServerTest, RefusesACopyOfAClaimThatItsReportHasOvertaken) {
+  const Bytes report = encode(Request(FailedClaim{kSaleId, "a", 5}));
+  server.handle_requests(kReceiptOrigin, std::array{ByteView(report)});
+  context.failed_attempts.expire_attempts({});
+  const Bytes copy =
+      encode(Request(ClaimRequest{.sale_id = kSaleId, .quantity = 1, .key = "a", .attempt = 5}));
+  const Bytes retry =
+      encode(Request(ClaimRequest{.sale_id = kSaleId, .quantity = 1, .key = "a", .attempt = 6}));
+  server.handle_requests(kClaimOrigin, std::array{ByteView(copy), ByteView(retry)});
+  EXPECT_THAT(take_answers(), ElementsAre(FieldsAre(0, 1, Status::kUnavailable)));
+  EXPECT_EQ(context.waiting_claim_count, 1);
+}
+
 TEST_F(RequestServerTest, RefusesOnlyTheInvalidRequestsOfADeferredRun) {
   const Bytes first = encode(Request(ClaimRequest{kSaleId, 1, "a"}));
   const Bytes invalid = encode(Request(ClaimRequest{kSaleId, 0, "b"}));

@@ -13,9 +13,9 @@ Bytes decode_hex(const std::string& digits) { return boost::algorithm::unhex(dig
 
 // These bytes are the worked example of docs/formats.md.
 TEST(ShardLogTest, WritesTheDocumentedFormat) {
-  EXPECT_EQ(encode_shard_entry(LoggedClaim{7, 2, "fan"}, ConfirmRecord{9, {4, 3}}),
+  EXPECT_EQ(encode_shard_entry(LoggedClaim{7, 2, "fan", 5}, ConfirmRecord{9, {4, 3}}),
             decode_hex("86"
-                       "00070000000000000002000366616e"
+                       "00070000000000000002000366616e05000000"
                        "0809000000000000000400000003000000"));
 }
 

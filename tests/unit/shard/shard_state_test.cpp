@@ -15,6 +15,13 @@ class ShardStateTest : public testing::Test {
   void apply(const ShardOperation& operation) {
     state.apply_entry({1, 1, share_bytes(encode_shard_entry(operation))});
   }
+  void restore_snapshot(const std::vector<SharedBytes>& pieces) {
+    const auto loader = state.create_loader();
+    for (const SharedBytes& piece : pieces) {
+      loader->add_piece(piece.view);
+    }
+    loader->finish_loading();
+  }
   [[nodiscard]] const Ledger& get_ledger() const { return *state.get_ledgers().at(kSaleId); }
   [[nodiscard]] std::optional<LedgerIndex> find_index(ByteView key) const {
     const auto record = get_ledger().keys.find_key(hash_claim_key(kHashKey, key), key);
@@ -131,6 +138,53 @@ TEST_F(ShardStateTest, KeepsTheTotalsOfItsLedgers) {
   EXPECT_EQ(state.estimate_snapshot_size(), estimate_ledger_size(*state.find_ledger(kSaleId + 1)));
 }
 
+TEST_F(ShardStateTest, KeyIsAbandonedOnceEachOfItsAttemptsHasEnded) {
+  apply(LoggedClaim{kSaleId, 2, "a", 11});
+  apply(LoggedClaim{kSaleId, 2, "a", 11});
+  apply(LoggedClaim{kSaleId, 2, "a", 12});
+  apply(RepeatClaim{kSaleId, "a", 13});
+  // It gets key_reused.
+  apply(LoggedClaim{kSaleId, 1, "a", 14});
+  for (const ShardOperation& operation : std::vector<ShardOperation>{
+           FailClaim{kSaleId, "a", 99}, FailDelivery{kSaleId, {0, 2}, kUnknownAttempt},
+           FailClaim{kSaleId, "a", 12}, FailClaim{kSaleId, "a", 12},
+           FailDelivery{kSaleId, {0, 2}, 13}}) {
+    restore_snapshot(state.create_snapshot());
+    EXPECT_FALSE(get_ledger().attempts.is_abandoned(0));
+    apply(operation);
+  }
+  EXPECT_TRUE(get_ledger().attempts.is_abandoned(0));
+  apply(CountSeats{kSaleId, 2});
+  restore_snapshot(state.create_snapshot());
+  EXPECT_FALSE(get_ledger().attempts.is_abandoned(0));
+}
+
+TEST_F(ShardStateTest, KeyOfAnEarlierDiskFormatIsNeverAbandoned) {
+  apply(LoggedClaim{kSaleId, 1, "old"});
+  apply(LoggedClaim{kSaleId, 1, "new", 11});
+  for (const ByteView key : {"old", "new"}) {
+    apply(RepeatClaim{kSaleId, key, 11});
+    apply(FailClaim{kSaleId, key, 11});
+  }
+  EXPECT_FALSE(get_ledger().attempts.is_abandoned(0));
+  EXPECT_TRUE(get_ledger().attempts.is_abandoned(1));
+}
+
+TEST_F(ShardStateTest, KeepsOnlyTheAttemptsOfUnacknowledgedKeys) {
+  constexpr SeatCount kKeyCount = 20'000;
+  for (SeatCount index = 0; index < kKeyCount; ++index) {
+    apply(LoggedClaim{kSaleId, 1, std::to_string(index), 11});
+    apply(RepeatClaim{kSaleId, std::to_string(index), 12});
+    if (index % 1000 != 0) {
+      apply(AcknowledgeSeats{kSaleId, {LedgerIndex(index), 1}});
+    }
+  }
+  const OpenAttempts& attempts = get_ledger().attempts;
+  EXPECT_EQ(attempts.list_originals().size(), kKeyCount / 1000);
+  EXPECT_EQ(attempts.list_retries().size(), kKeyCount / 1000);
+  EXPECT_LT(attempts.get_memory_size(), kKeyCount / 2);
+}
+
 TEST_F(ShardStateTest, ListsSeatsAcrossBlocksAndClipsTheLastClaim) {
   apply(LoggedClaim{kSaleId, 2, "a"});
   apply(LoggedClaim{kSaleId, 3, "b"});
@@ -165,11 +219,7 @@ TEST_F(ShardStateTest, RestoresASnapshotThatLaterWritesDoNotChange) {
   apply(LoggedClaim{kSaleId, 1, "later"});
   apply(DeleteLedger{kSaleId});
 
-  const auto loader = state.create_loader();
-  for (const SharedBytes& piece : pieces) {
-    loader->add_piece(piece.view);
-  }
-  loader->finish_loading();
+  restore_snapshot(pieces);
   for (SeatCount index = 0; index < kKeyCount; ++index) {
     ASSERT_EQ(find_index("key-" + std::to_string(index)), LedgerIndex(index));
   }

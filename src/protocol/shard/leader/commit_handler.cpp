@@ -32,7 +32,7 @@ void CommitHandler::handle_applied(std::span<const AppliedClaim> claims) {
           {origins, claim.sale_id, claim.record.first_index, claim.quantity, context_.now});
     } else {
       --context_.waiting_claim_count;
-      sale->handle_applied_duplicate(origins.first, claim.quantity, claim.record);
+      sale->handle_applied_duplicate(origins.first, claim.quantity, claim.record, claim.attempt);
     }
   }
 }
@@ -95,6 +95,13 @@ void CommitHandler::handle_operation(const Operation& operation, SaleServer* sal
     hold_requests_.answer_change(operation, sale);
   } else if constexpr (kIsOneOf<Operation, AdvanceTimers, AssignSeats>) {
     holds_.handle_applied_operation(operation, sale);
+  } else if constexpr (kIsOneOf<Operation, RepeatClaim, FailClaim, FailDelivery>) {
+    const Origin origin = context_.entries.pop_origin();
+    if (sale == nullptr) {
+      context_.combiners.send_answer(origin, {Status::kUnknownSale});
+    } else {
+      sale->handle_applied_attempt(origin, operation);
+    }
   } else if constexpr (std::is_same_v<Operation, MarkDeletion>) {
     context_.combiners.send_answer(context_.entries.pop_origin(), {Status::kOk});
   } else if constexpr (std::is_same_v<Operation, AdminVoid>) {

@@ -211,29 +211,44 @@ void DeliveryBarrierServer::settle_checkpoints(SaleServer& sale, Watch& watch) {
   }
 }
 
+SeatCount DeliveryBarrierServer::count_permanent_seats(SaleServer& sale, Watch& watch,
+                                                       SeatCount acknowledged,
+                                                       bool is_final) const {
+  const auto is_applied = [&] {
+    return sale.get_ledger().attempts.get_first_index() >= watch.counted_length;
+  };
+  SeatCount count = std::max(acknowledged, watch.deliveries.value_or(DeliveryCounts()).permanent);
+  if (!is_applied()) {
+    return count;
+  }
+  count = std::max(count, watch.proposed_permanent);
+  DeliveryTracker& tracker = sale.get_deliveries();
+  const LedgerIndex length(watch.settled_checkpoint.granted);
+  const std::uint64_t revocation_count = watch.settled_checkpoint.revocation_count;
+  const auto settled =
+      is_final ? tracker.settle_prefix(length, revocation_count, context_.now) : std::nullopt;
+  if (settled && acknowledged + settled->unconfirmed > count) {
+    tracker.record_counted_prefix(length, revocation_count);
+    watch.counted_length = length;
+    watch.proposed_permanent = acknowledged + settled->unconfirmed;
+  }
+  return is_applied() ? std::max(count, watch.proposed_permanent) : count;
+}
+
 void DeliveryBarrierServer::report_deliveries(SaleServer& sale, WatchIndex index, bool is_final) {
   Watch& watch = watches_[index];
-  DeliveryTracker& tracker = sale.get_deliveries();
   const LedgerIndex length = sale.get_ledger().get_allocated_seat_length();
-  const PrefixCounts ledger_counts = tracker.count_prefix(length, context_.now);
+  const PrefixCounts ledger_counts = sale.get_deliveries().count_prefix(length, context_.now);
   const SeatCount acknowledged = sale.get_ledger().deliveries.count_prefix(length).acknowledged;
   const SeatCount open_count = ledger_counts.granted - ledger_counts.gaps - acknowledged;
   const SeatCount unconfirmed = std::min(ledger_counts.unconfirmed, open_count);
-  DeliveryCounts counts{
+  const DeliveryCounts counts{
       .acknowledged = acknowledged,
       .in_transit = open_count - unconfirmed,
       .unconfirmed = unconfirmed,
-      .permanent = std::max(acknowledged, watch.deliveries.value_or(DeliveryCounts()).permanent),
+      .permanent = count_permanent_seats(sale, watch, acknowledged, is_final),
       .recent = ledger_counts.recent,
       .recent_in_read_wait = ledger_counts.recent_in_read_wait};
-  const Checkpoint& checkpoint = watch.settled_checkpoint;
-  if (const auto settled = is_final
-                               ? tracker.settle_prefix(LedgerIndex(checkpoint.granted),
-                                                       checkpoint.revocation_count, context_.now)
-                               : std::nullopt) {
-    tracker.record_counted_prefix(LedgerIndex(checkpoint.granted), checkpoint.revocation_count);
-    counts.permanent = std::max(counts.permanent, acknowledged + settled->unconfirmed);
-  }
   if (std::exchange(watch.deliveries, counts) != counts) {
     root_.send_message(DeliveryReport{watch.sale_id, counts});
   }

@@ -47,6 +47,9 @@ class DeliveryBarrierServer {
     std::size_t counted_count = 0;
     // The last one that has left `checkpoints`.
     Checkpoint settled_checkpoint;
+    // The value of DeliveryCounts::permanent once the CountSeats for counted_length is applied.
+    SeatCount proposed_permanent = 0;
+    LedgerIndex counted_length = 0;
     // What the root has been told.
     std::optional<PrefixTotals> totals;
     BarrierNumber pending_barrier = kNoBarrier;
@@ -73,6 +76,9 @@ class DeliveryBarrierServer {
   [[nodiscard]] std::optional<PrefixTotals> count_checkpoint(SaleServer& sale,
                                                              Checkpoint& checkpoint) const;
   void settle_checkpoints(SaleServer& sale, Watch& watch);
+  // Returns the next DeliveryCounts::permanent.
+  [[nodiscard]] SeatCount count_permanent_seats(SaleServer& sale, Watch& watch,
+                                                SeatCount acknowledged, bool is_final) const;
   void report_deliveries(SaleServer& sale, WatchIndex index, bool is_final);
 
   LeaderContext& context_;

@@ -7,13 +7,14 @@
 namespace tallytree {
 namespace {
 
-// A delivery id is the term followed by a counter of this many bits.
-constexpr unsigned kDeliveryCounterBits = 40;
+// A delivery id is a counter, followed by an AttemptId.
+constexpr std::uint64_t kDeliveryIdStep = std::uint64_t{1} << 32U;
 
-// The id has no room for the high bits of `term`, which alone change when a group of five recovers.
-// Each such recovery therefore counts as 4,096 terms.
+// The odd factor gives each term its own start, far from those of the adjacent terms. The counter
+// has no room for the high bits of `term`, which alone change when a group of five recovers. Each
+// such recovery therefore counts as 4,096 terms.
 std::uint64_t compute_first_delivery_id(raft::Term term) {
-  return ((term.get_value() + (term.get_value() >> 32U) * 4096) << kDeliveryCounterBits) + 1;
+  return (term.get_value() + (term.get_value() >> 32U) * 4096) * 0x9E37'79B1 * kDeliveryIdStep;
 }
 
 }  // namespace
@@ -41,7 +42,8 @@ void DeliveryTracker::record_allocated_length(TimePoint now) {
   timeouts_.emplace_back(now + kDeliveryTimeout, ledger_->get_allocated_length());
 }
 
-std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range, TimePoint now) {
+std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range, TimePoint now,
+                                                               AttemptId attempt) {
   const DeliveryState state = ledger_->deliveries.get_state(range.first_index);
   if (state == DeliveryState::kAcknowledged) {
     return kNoReceiptNeeded;
@@ -50,13 +52,13 @@ std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range,
   if (entry == nullptr && state == DeliveryState::kGap) {
     entry = &trackings_.set_value(range.first_index, {range.count});
   } else if (entry == nullptr && has_only_original_delivery(range.first_index)) {
-    // Retries of seats that have timed out must not delay every later settlement.
+    // Retries of seats that have timed out must not delay every later read.
     const TimePoint expiry_time =
         range.first_index < settled_length_ ? now : now + kDeliveryTimeout;
     entry = &trackings_.set_value(range.first_index,
                                   {range.count, {original_delivery_id_}, expiry_time});
   } else if (entry == nullptr) {
-    return ++last_delivery_id_;
+    return create_delivery_id(attempt);
   }
   Tracking& tracking = *entry;
   if (state == DeliveryState::kGap || tracking.is_gap_proposed) {
@@ -66,14 +68,19 @@ std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range,
     }
     return std::nullopt;
   }
-  ++last_delivery_id_;
+  const std::uint64_t delivery_id = create_delivery_id(attempt);
   if (now < tracking.expiry_time) {
-    tracking.outstanding_deliveries.push_back(last_delivery_id_);
+    tracking.outstanding_deliveries.push_back(delivery_id);
   } else {
     // No receipt matches this id, so the seats never become a gap and the list stops growing.
     tracking.outstanding_deliveries = {kNoReceiptNeeded};
   }
-  return last_delivery_id_;
+  return delivery_id;
+}
+
+std::uint64_t DeliveryTracker::create_delivery_id(AttemptId attempt) {
+  last_delivery_id_ += kDeliveryIdStep;
+  return last_delivery_id_ + attempt;
 }
 
 void DeliveryTracker::erase_trackings(IndexRange range) {
@@ -102,9 +109,28 @@ void DeliveryTracker::record_undelivered(IndexRange range, std::uint64_t deliver
   }
   deliveries.erase(delivery);
   if (deliveries.empty()) {
-    entry->is_gap_proposed = true;
-    entries_.append_range(DeclareGap{sale_id_, {range.first_index, entry->count}});
+    propose_gap(range.first_index, *entry);
   }
+}
+
+bool DeliveryTracker::declare_gap(IndexRange range) {
+  Tracking* entry = trackings_.find_value(range.first_index);
+  if (entry != nullptr && (entry->is_gap_proposed || entry->is_revocation_proposed)) {
+    return false;
+  }
+  if (range.first_index < counted_length_ ||
+      ledger_->deliveries.get_state(range.first_index) != DeliveryState::kUnconfirmed) {
+    return true;
+  }
+  propose_gap(range.first_index,
+              entry != nullptr ? *entry : trackings_.set_value(range.first_index, {range.count}));
+  return false;
+}
+
+void DeliveryTracker::propose_gap(LedgerIndex index, Tracking& tracking) {
+  tracking.outstanding_deliveries.clear();
+  tracking.is_gap_proposed = true;
+  entries_.append_range(DeclareGap{sale_id_, {index, tracking.count}});
 }
 
 void DeliveryTracker::abandon_inherited_keys(IndexRange block_range) {
@@ -197,6 +223,9 @@ std::optional<PrefixCounts> DeliveryTracker::settle_prefix(LedgerIndex length,
 
 void DeliveryTracker::record_counted_prefix(LedgerIndex length,
                                             std::uint64_t start_revocation_count) {
+  if (length > std::max(counted_length_, ledger_->attempts.get_first_index())) {
+    entries_.append_urgent(CountSeats{sale_id_, length});
+  }
   counted_length_ = std::max(counted_length_, length);
   trackings_.erase_values(0, length, [&](LedgerIndex index, const Tracking& tracking) {
     return ledger_->deliveries.get_state(index) == DeliveryState::kUnconfirmed &&

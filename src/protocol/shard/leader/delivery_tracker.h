@@ -23,9 +23,11 @@ struct PrefixCounts {
 
 // A leader's knowledge of which seats of one sale are on their way to clients.
 //
-// A seat may become a gap only if this leader knows every delivery of it, which requires that its
-// block or its revocation was logged in this term, and only if no counted prefix includes it.
-// Nearly every seat has one delivery, the original, which needs no memory of its own.
+// A seat may become a gap only if no counted prefix includes it, and either it has no open attempt
+// (see OpenAttempts), or this leader knows that each delivery of it has failed. The latter needs no
+// report from a gateway that has failed, but requires that the seat's block or its revocation was
+// logged in this term. Nearly every seat has one delivery, the original, which needs no memory
+// here.
 class DeliveryTracker {
  public:
   // The references must outlive this object.
@@ -50,13 +52,17 @@ class DeliveryTracker {
   void record_allocated_length(TimePoint now);
   // Returns the id of another delivery of `range`, or nullopt if that must wait until
   // handle_applied_revocation.
-  [[nodiscard]] std::optional<std::uint64_t> begin_redelivery(IndexRange range, TimePoint now);
+  [[nodiscard]] std::optional<std::uint64_t> begin_redelivery(IndexRange range, TimePoint now,
+                                                              AttemptId attempt = kUnknownAttempt);
   void handle_applied_receipt(IndexRange range) {
     if (!trackings_.is_empty()) {
       erase_trackings(range);
     }
   }
   void record_undelivered(IndexRange range, std::uint64_t delivery_id);
+  // `range` has the seats of a key without an open attempt. Returns false until they are a
+  // committed gap, unless a read has counted them.
+  [[nodiscard]] bool declare_gap(IndexRange range);
   // Ends the original deliveries of those keys of a newly logged block that an earlier leader has
   // logged, since their original claims never get an answer.
   void abandon_inherited_keys(IndexRange block_range);
@@ -72,6 +78,7 @@ class DeliveryTracker {
                                                           std::uint64_t start_revocation_count,
                                                           TimePoint now);
   // Keeps the seats that settle_prefix has just counted as unconfirmed from ever becoming gaps.
+  // That binds later leaders once OpenAttempts::get_first_index has reached `length`.
   void record_counted_prefix(LedgerIndex length, std::uint64_t start_revocation_count);
   // Returns the counts at once. A seat that is on its way to a client is neither a gap nor
   // unconfirmed, and can still become either.
@@ -91,6 +98,8 @@ class DeliveryTracker {
   };
 
   void erase_trackings(IndexRange range);
+  void propose_gap(LedgerIndex index, Tracking& tracking);
+  [[nodiscard]] std::uint64_t create_delivery_id(AttemptId attempt);
 
   [[nodiscard]] bool is_prefix_in_transit(LedgerIndex length, std::uint64_t start_revocation_count,
                                           TimePoint now);
@@ -119,6 +128,7 @@ class DeliveryTracker {
   LedgerIndex inherited_length_;
   SaleId sale_id_;
   EntryBuilder& entries_;
+  // Without its AttemptId.
   std::uint64_t last_delivery_id_;
   // No original delivery below this index is in transit.
   LedgerIndex settled_length_ = 0;
@@ -132,7 +142,7 @@ class DeliveryTracker {
   LedgerIndex old_length_ = 0;
   std::uint64_t revocation_count_ = 0;
   std::uint64_t proposed_revocation_count_ = 0;
-  // The tracking that last made a settlement wait. Checking it first avoids most scans.
+  // The tracking that last made settle_prefix fail. Checking it first avoids most scans.
   LedgerIndex last_blocking_index_ = 0;
   // The last result of count_unconfirmed, which scans every tracking.
   SeatCount unconfirmed_count_ = 0;

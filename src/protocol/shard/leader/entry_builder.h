@@ -38,7 +38,7 @@ class EntryBuilder {
   void append_claim(const LoggedClaim& claim, std::uint64_t key_hash) {
     close_full_entry();
     if (claim.sale_id == last_claim_.sale_id && claim.quantity == last_claim_.quantity) {
-      append_continuation(NextClaim{claim.key});
+      append_continuation(NextClaim{claim.key, claim.attempt});
     } else {
       append_continuation(claim);
       last_claim_ = {claim.sale_id, claim.quantity, {}};
@@ -86,7 +86,7 @@ class EntryBuilder {
   void set_root_tick(RootTick tick) { unlogged_tick_ = tick; }
 
   // Operations are applied in the order in which they were appended, so one queue holds the origin
-  // of each claim, void and MarkDeletion.
+  // of each claim, ended attempt, void and MarkDeletion.
   void push_origin(const Origin& origin) {
     if (origins_.empty() || !origins_.back().try_append({origin})) {
       origins_.push_back({origin});

@@ -3,6 +3,7 @@
 #include "base/windowed_minimum.h"
 #include "protocol/replica/read_queue.h"
 #include "protocol/shard/leader/change_reporter.h"
+#include "protocol/shard/leader/failed_attempts.h"
 #include "protocol/shard/leader/receipt_log.h"
 #include "protocol/tree/downlink.h"
 
@@ -51,6 +52,7 @@ struct LeaderContext {
   std::vector<SaleId> busy_sales;
   // See SaleServer::watch_counts.
   std::vector<SaleId> changed_sale_ids;
+  FailedAttempts failed_attempts;
   // Temporary storage for encoding one request.
   Bytes request_buffer;
 };

@@ -20,7 +20,8 @@ SaleId get_request_sale_id(const Request& request) {
         using Type = std::decay_t<decltype(alternative)>;
         if constexpr (kVariantTag<Request, Type> < kVariantTag<Request, ReadRequest> ||
                       std::is_same_v<Type, FilterRequest> || std::is_same_v<Type, HoldRequest> ||
-                      std::is_same_v<Type, ClientVoidRequest>) {
+                      std::is_same_v<Type, ClientVoidRequest> ||
+                      std::is_same_v<Type, FailedClaim>) {
           return alternative.sale_id;
         } else if constexpr (std::is_same_v<Type, ReceiptBatch>) {
           return 0;
@@ -222,11 +223,25 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
                                         const Request& request) {
   Downlink& combiners = context_.combiners;
   if (const auto* undelivered = std::get_if<UndeliveredReceipt>(&request)) {
-    // No later leader could use this receipt, so it need not wait for a commit.
     if (sale.get_ledger().has_keys(undelivered->range)) {
       sale.get_deliveries().record_undelivered(undelivered->range, undelivered->delivery_id);
     }
-    combiners.send_answer(origin, {Status::kOk});
+    if (undelivered->ends_attempt) {
+      context_.entries.append_deferrable(FailDelivery{
+          sale.get_id(), undelivered->range, static_cast<AttemptId>(undelivered->delivery_id)});
+      context_.entries.push_origin(origin);
+    } else {
+      // No later leader could use this receipt, so it need not wait for a commit.
+      combiners.send_answer(origin, {Status::kOk});
+    }
+  } else if (const auto* failure = std::get_if<FailedClaim>(&request)) {
+    if (failure->attempt == kUnknownAttempt || !is_valid_key(failure->key)) {
+      throw DecodeError("failed claim has attempt 0 or an invalid key");
+    }
+    context_.failed_attempts.add_attempt(hash_claim_key(sale.get_record().hash_key, failure->key),
+                                         failure->attempt);
+    context_.entries.append_urgent(FailClaim{sale.get_id(), failure->key, failure->attempt});
+    context_.entries.push_origin(origin);
   } else if (const auto* voiding = std::get_if<VoidRequest>(&request)) {
     holds_.append_void(sale, origin, voiding->key, voiding->actor);
   } else if (const auto* client_void = std::get_if<ClientVoidRequest>(&request)) {

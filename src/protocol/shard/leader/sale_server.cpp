@@ -80,7 +80,7 @@ bool SaleServer::try_log_claim(const Origin& origin, const ClaimRequest& claim,
       has_postponed_claims_ || context_.is_memory_full ||
       context_.memory_headroom - get_memory_size(claim) <= context_.lookup_headroom ||
       context_.waiting_claim_count >= context_.max_waiting_claim_count || must_postpone_claims() ||
-      predates_opening(claim)) {
+      predates_opening(claim) || context_.failed_attempts.contains(key_hash, claim.attempt)) {
     return false;
   }
   log_claim(origin, claim, key_hash);
@@ -106,7 +106,8 @@ void SaleServer::log_claim(const Origin& origin, const ClaimRequest& claim,
   ++context_.waiting_claim_count;
   proposed_seat_count_ += claim.quantity;
   context_.memory_headroom -= get_memory_size(claim);
-  context_.entries.append_claim({claim.sale_id, claim.quantity, claim.key}, key_hash);
+  context_.entries.append_claim({claim.sale_id, claim.quantity, claim.key, claim.attempt},
+                                key_hash);
   context_.entries.push_origin(origin);
 }
 
@@ -126,11 +127,20 @@ void SaleServer::postpone_claim(const Origin& origin, const ClaimRequest& claim)
 
 bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
                               std::uint64_t key_hash, bool is_state_confirmed) {
-  if (ledger_->voids.contains(claim.key, key_hash)) {
+  if (context_.failed_attempts.contains(key_hash, claim.attempt)) {
+    context_.combiners.send_answer(origin, {Status::kUnavailable});
+  } else if (ledger_->voids.contains(claim.key, key_hash)) {
     answer_unlogged(origin, Status::kVoided);
   } else if (const auto known = ledger_->keys.find_key(key_hash, claim.key)) {
-    const Status status = known->quantity == claim.quantity ? Status::kGranted : Status::kKeyReused;
-    answer_unlogged(origin, find_final_refusal(known->first_index).value_or(status), *known);
+    const Status status =
+        find_final_refusal(known->first_index)
+            .value_or(known->quantity == claim.quantity ? Status::kGranted : Status::kKeyReused);
+    if (status == Status::kGranted && ledger_->attempts.is_tracked(known->first_index)) {
+      context_.entries.append_urgent(RepeatClaim{id_, claim.key, claim.attempt});
+      context_.entries.push_origin(origin);
+    } else {
+      answer_unlogged(origin, status, *known);
+    }
   } else if (const auto refusal = find_final_refusal(kEndOfLedger)) {
     answer_unlogged(origin, *refusal);
   } else if (context_.waiting_claim_count >= context_.max_waiting_claim_count ||
@@ -153,7 +163,7 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
 }
 
 void SaleServer::handle_applied_duplicate(const Origin& origin, Quantity quantity,
-                                          const KeyRecord& record) {
+                                          const KeyRecord& record, AttemptId attempt) {
   if (record.key.empty()) {
     context_.changes.send_answer(origin, {Status::kVoided});
   } else if (const auto refusal = find_final_refusal(record.first_index)) {
@@ -161,11 +171,12 @@ void SaleServer::handle_applied_duplicate(const Origin& origin, Quantity quantit
   } else if (record.quantity != quantity) {
     context_.combiners.send_answer(origin, {Status::kKeyReused});
   } else {
-    answer_known_key(origin, record);
+    answer_known_key(origin, record, attempt);
   }
 }
 
-void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record) {
+void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record,
+                                  AttemptId attempt) {
   if (!context_.combiners.is_connected(origin.link)) {
     return;
   }
@@ -181,8 +192,8 @@ void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record)
   const std::uint64_t revocation_count = deliveries_.get_proposed_revocation_count();
   if (record.first_index < ledger_->get_allocated_length()) {
     Grant grant = ledger_->create_grant(id_, record);
-    if (const auto delivery_id =
-            deliveries_.begin_redelivery({grant.first_index, grant.quantity}, context_.now)) {
+    if (const auto delivery_id = deliveries_.begin_redelivery({grant.first_index, grant.quantity},
+                                                              context_.now, attempt)) {
       grant.delivery_id = *delivery_id;
       context_.combiners.send_answer(origin, {Status::kGranted, grant});
       return;
@@ -192,13 +203,40 @@ void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record)
     context_.combiners.send_answer(origin, {Status::kOverloaded});
     return;
   }
-  Waiter waiter{record, context_.now, WaitingClaim{origin}};
+  Waiter waiter{record, context_.now, WaitingClaim{origin, attempt}};
   if (deliveries_.get_proposed_revocation_count() > revocation_count) {
     mark_busy();
     ++context_.waiting_claim_count;
     revocations_.push_back(std::move(waiter));
   } else {
     add_waiter(std::move(waiter));
+  }
+}
+
+void SaleServer::handle_applied_attempt(const Origin& origin, const RepeatClaim& operation) {
+  answer_known_key(origin, ledger_->find_record(operation.key).value(), operation.attempt);
+}
+
+void SaleServer::handle_applied_attempt(const Origin& origin, const FailClaim& operation) {
+  answer_failure(origin, ledger_->find_record(operation.key).value_or(KeyRecord()));
+}
+
+void SaleServer::handle_applied_attempt(const Origin& origin, const FailDelivery& operation) {
+  answer_failure(origin,
+                 {operation.range.first_index, static_cast<Quantity>(operation.range.count)});
+}
+
+void SaleServer::answer_failure(const Origin& origin, const KeyRecord& record) {
+  const LedgerIndex index = record.first_index;
+  if (!ledger_->has_keys(record.get_range()) || !ledger_->attempts.is_abandoned(index) ||
+      find_final_refusal(index)) {
+    context_.combiners.send_answer(origin, {Status::kOk});
+  } else if (index >= ledger_->get_allocated_length()) {
+    add_waiter({record, context_.now, WaitingFailure{origin}});
+  } else {
+    const bool is_final =
+        deliveries_.declare_gap({index, ledger_->create_grant(id_, record).quantity});
+    context_.combiners.send_answer(origin, {is_final ? Status::kOk : Status::kUnavailable});
   }
 }
 
@@ -444,7 +482,9 @@ void SaleServer::add_waiter(Waiter waiter) {
 
 void SaleServer::resume_waiter(const Waiter& waiter) {
   if (const auto* claim = std::get_if<WaitingClaim>(&waiter.request)) {
-    answer_known_key(claim->origin, waiter.record);
+    answer_known_key(claim->origin, waiter.record, claim->attempt);
+  } else if (const auto* failure = std::get_if<WaitingFailure>(&waiter.request)) {
+    answer_failure(failure->origin, waiter.record);
   } else if (const auto* voiding = std::get_if<WaitingVoid>(&waiter.request)) {
     answer_void(voiding->origin, waiter.record.key);
   } else if (const auto* repetition = std::get_if<RepeatedVoid>(&waiter.request)) {

@@ -75,12 +75,19 @@ class SaleServer {
   // Must be called for the seats of each applied claim.
   void record_applied_seats(std::uint64_t seat_count) { proposed_seat_count_ -= seat_count; }
   // `record` has an empty key if that is voided.
-  void handle_applied_duplicate(const Origin& origin, Quantity quantity, const KeyRecord& record);
+  void handle_applied_duplicate(const Origin& origin, Quantity quantity, const KeyRecord& record,
+                                AttemptId attempt);
   // Answers and removes the first claims of `run` that have their block or never get one.
   void answer_originals(OriginalRun& run);
 
   // Answers a claim whose key is in the ledger, now or once its block is applied.
-  void answer_known_key(const Origin& origin, const KeyRecord& record);
+  // Precondition: `attempt` is applied, or the ledger's OpenAttempts do not track the key.
+  void answer_known_key(const Origin& origin, const KeyRecord& record,
+                        AttemptId attempt = kUnknownAttempt);
+  // Each of these answers the request that the operation was logged for.
+  void handle_applied_attempt(const Origin& origin, const RepeatClaim& operation);
+  void handle_applied_attempt(const Origin& origin, const FailClaim& operation);
+  void handle_applied_attempt(const Origin& origin, const FailDelivery& operation);
   // Answers an applied void with the key's seats, once a logged key has its block or never gets
   // one.
   void answer_void(const Origin& origin, ByteView key);
@@ -124,6 +131,11 @@ class SaleServer {
  private:
   struct WaitingClaim {
     Origin origin;
+    AttemptId attempt = kUnknownAttempt;
+  };
+  // The request that has ended the last attempt of a key.
+  struct WaitingFailure {
+    Origin origin;
   };
   // A void that has taken effect, and whose answer shows the seats.
   struct WaitingVoid {
@@ -142,7 +154,7 @@ class SaleServer {
   struct Waiter {
     KeyRecord record;
     TimePoint start_time;
-    std::variant<WaitingClaim, WaitingVoid, RepeatedVoid, WaitingLookup> request;
+    std::variant<WaitingClaim, WaitingFailure, WaitingVoid, RepeatedVoid, WaitingLookup> request;
   };
 
   struct PostponedRun {
@@ -172,6 +184,9 @@ class SaleServer {
   // Answers the first claims of `run` that share one AnswerRun. Precondition: they have a block.
   void deliver_originals(OriginalRun& run);
   [[nodiscard]] OriginRun take_originals(OriginalRun& run, std::uint32_t count);
+  // Makes a gap of the seats of `record` if it has no open attempt. Answers with kOk only once that
+  // is committed, so that the gateway repeats its request to a later leader.
+  void answer_failure(const Origin& origin, const KeyRecord& record);
   void add_waiter(Waiter waiter);
   void resume_waiter(const Waiter& waiter);
   void retry_duplicates(LedgerIndex first_index, LedgerIndex end_index);

@@ -114,6 +114,7 @@ TimePoint ShardLeader::flush() {
   if (context_.now >= next_expiry_time_) {
     next_expiry_time_ = context_.now + kClaimExpiryInterval;
     sales_.expire_claims();
+    context_.failed_attempts.expire_attempts(context_.now);
     claims_.answer_overtaking_claims();
   }
   if (directory_.get_version() > logged_directory_version_) {

@@ -10,6 +10,7 @@
 #include "protocol/shard/state/hold_ledger.h"
 #include "protocol/shard/state/key_store.h"
 #include "protocol/shard/state/ledger_memory.h"
+#include "protocol/shard/state/open_attempts.h"
 #include "protocol/shard/state/void_list.h"
 #include "protocol/storage/shard_log.h"
 
@@ -47,7 +48,10 @@ struct Ledger {
   }
 
   // Each of these prefetches the members that one kind of work reads.
-  void prefetch_keys() const { prefetch_members(hash_key, voids.is_empty()); }
+  void prefetch_keys() const {
+    prefetch_members(hash_key, voids.is_empty());
+    prefetch_address(&attempts);
+  }
   void prefetch_blocks() const {
     prefetch_address(this);
     prefetch_members(blocks, changes.is_enabled);
@@ -120,6 +124,7 @@ struct Ledger {
   mutable Block found_block;
   ChangeHistory changes;
   DeliveryMap deliveries;
+  alignas(32) OpenAttempts attempts{*this};
   // Maps a ledger index to the hold_seconds of the blocks or offers from there on.
   std::map<LedgerIndex, std::uint32_t> hold_durations;
   // This ledger's part of the shard's totals.

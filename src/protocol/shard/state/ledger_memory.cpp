@@ -56,6 +56,7 @@ LedgerMemory measure_ledger(const Ledger& ledger) {
   return {.stored_size = estimate_ledger_size(ledger),
           .reserved_size = (key_count - ledger.voids.get_records().size()) * kVoidMemorySize +
                            compute_delivery_reservation(ledger) +
+                           ledger.attempts.get_memory_size() +
                            (ledger.holds ? compute_hold_reservation(*ledger.holds, key_count) : 0),
           .unknown_void_size = ledger.voids.get_unknown_size(),
           .key_size = ledger.keys.get_record_size() + ledger.voids.get_unknown_size(),

@@ -79,6 +79,26 @@ void apply_operation(Ledger& ledger, const RevokeGap& operation) {
   ledger.deliveries.set_state(operation.range, DeliveryState::kUnconfirmed);
 }
 
+void apply_operation(Ledger& ledger, const RepeatClaim& operation) {
+  if (const auto record = ledger.find_record(operation.key)) {
+    ledger.attempts.add_retry({record->first_index, operation.attempt});
+  }
+}
+
+void apply_operation(Ledger& ledger, const FailClaim& operation) {
+  if (const auto record = ledger.find_record(operation.key)) {
+    ledger.attempts.end_attempt({record->first_index, operation.attempt});
+  }
+}
+
+void apply_operation(Ledger& ledger, const FailDelivery& operation) {
+  ledger.attempts.end_attempt({operation.range.first_index, operation.attempt});
+}
+
+void apply_operation(Ledger& ledger, const CountSeats& operation) {
+  ledger.attempts.set_first_index(std::max(ledger.attempts.get_first_index(), operation.length));
+}
+
 void apply_operation(Ledger& ledger, const EnableHolds& operation) {
   if (!ledger.holds) {
     ledger.holds = std::make_unique<HoldLedger>(ledger, HoldLedger::Data{operation.hold_seconds},
@@ -182,7 +202,9 @@ void ShardState::apply_claims(Decoder& decoder, LoggedClaim& last_claim) {
   while (claims.size() < kPrefetchCount && starts_with_claim(decoder.get_remainder())) {
     const bool is_next = decoder.read<std::uint8_t>() == kVariantTag<ShardOperation, NextClaim>;
     if (is_next) {
-      last_claim.key = decoder.read<NextClaim>().key;
+      const auto next_claim = decoder.read<NextClaim>();
+      last_claim.key = next_claim.key;
+      last_claim.attempt = next_claim.attempt;
     } else {
       last_claim = decoder.read<LoggedClaim>();
     }
@@ -193,7 +215,7 @@ void ShardState::apply_claims(Decoder& decoder, LoggedClaim& last_claim) {
       }
     }
     ledgers[claims.size()] = ledger;
-    claims.push_back({last_claim.sale_id, last_claim.quantity});
+    claims.push_back({last_claim.sale_id, last_claim.quantity, false, last_claim.attempt});
     keys.push_back({ledger != nullptr ? &ledger->hash_key : &kUnusedHashKey, last_claim.key});
   }
   applied_claim_count_ += claims.size();
@@ -207,6 +229,7 @@ void ShardState::apply_claims(Decoder& decoder, LoggedClaim& last_claim) {
     if (ledgers[index] != nullptr) {
       ledgers[index]->keys.prefetch_key(keys[index].key_hash);
       ledgers[index]->keys.prefetch_next_record();
+      ledgers[index]->attempts.prefetch_next_original();
     }
   }
   for (std::size_t index = 0; index < claims.size(); ++index) {
@@ -215,6 +238,11 @@ void ShardState::apply_claims(Decoder& decoder, LoggedClaim& last_claim) {
     if (ledgers[index] != nullptr && !ledgers[index]->voids.contains(key.key, key.key_hash)) {
       std::tie(claim.record, claim.is_new) =
           ledgers[index]->keys.insert_key(key.key_hash, key.key, claim.quantity);
+      if (claim.is_new) {
+        ledgers[index]->attempts.add_original({claim.record.first_index, claim.attempt});
+      } else if (claim.record.quantity == claim.quantity) {
+        ledgers[index]->attempts.add_retry({claim.record.first_index, claim.attempt});
+      }
       record_operation(claim.sale_id, *ledgers[index]);
     }
   }

@@ -23,6 +23,7 @@ struct AppliedClaim {
   Quantity quantity = 0;
   // Whether the claim has added its key to the ledger.
   bool is_new = false;
+  AttemptId attempt = kUnknownAttempt;
   // Its key is empty if that is voided, or the ledger is deleted.
   KeyRecord record;
 };

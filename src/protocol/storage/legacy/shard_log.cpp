@@ -69,6 +69,16 @@ struct HoldCommand {
 
 // The operations whose layout differs from that of a current one.
 
+struct Claim {
+  SaleId sale_id = 0;
+  Quantity quantity = 0;
+  ByteView key;
+};
+
+struct NextKey {
+  ByteView key;
+};
+
 struct HoldOperation {
   SaleId sale_id = 0;
   // An encoded HoldCommand.
@@ -96,8 +106,8 @@ struct ReceiptMask {
 
 // An entry is a sequence of these.
 using Operation =
-    std::variant<LoggedClaim, AcknowledgeSeats, AddBlock, DeclareGap, RevokeGap, UntimedVoid,
-                 CreateLedger, DeleteLedger, SeenTick, NextClaim, MarkDeletion, HoldOperation,
+    std::variant<Claim, AcknowledgeSeats, AddBlock, DeclareGap, RevokeGap, UntimedVoid,
+                 CreateLedger, DeleteLedger, SeenTick, NextKey, MarkDeletion, HoldOperation,
                  TimedVoid, ReceiptMask, ClientVoid, TrackChanges, SeenDirectory>;
 
 // Appends the operations for the command of one HoldOperation to `entry`.
@@ -158,6 +168,10 @@ struct OperationConverter {
   void operator()(const Current& operation) const {
     append_alternative<ShardOperation>(entry, operation);
   }
+  void operator()(const Claim& operation) const {
+    (*this)(LoggedClaim{operation.sale_id, operation.quantity, operation.key});
+  }
+  void operator()(const NextKey& operation) const { (*this)(NextClaim{operation.key}); }
   void operator()(const HoldOperation& operation) const {
     const auto command = decode<HoldCommand>(operation.command);
     std::visit(HoldConverter{entry, operation.sale_id, command.time}, command.content);
