@@ -19,7 +19,7 @@ constexpr Duration kAttemptTimeout = 4s;
 constexpr Duration kRetryDelay = 100ms;
 // Unreachable gateways are skipped without a delay, up to this many in a row.
 constexpr std::size_t kMaxImmediateRetryCount = 16;
-constexpr std::size_t kMaxConcurrentRetryCount = 32;
+constexpr std::size_t kMaxConcurrentPipelineCount = 16;
 
 bool is_retryable(const HttpResponse& response) {
   return response.status == 0 || response.status == 429 || response.status == 503;
@@ -103,20 +103,33 @@ NodeId ClusterClient::select_gateway(std::size_t index) const {
   return gateways[index / host_gateways_.size() % gateways.size()];
 }
 
-std::vector<HttpResponse> ClusterClient::send_to_gateways(
-    std::span<const HttpRequest> requests) const {
-  std::vector<NodeRequest> attempts;
-  attempts.reserve(requests.size());
-  for (const HttpRequest& request : requests) {
-    attempts.push_back({select_gateway(gateway_index_ + attempts.size()), request});
-  }
-  std::vector<HttpResponse> responses = send_requests(attempts, kAttemptTimeout);
-  run_concurrently(requests.size(), kMaxConcurrentRetryCount, [&](std::size_t index) {
-    if (is_retryable(responses[index])) {
-      responses[index] = send_to_gateway(requests[index]);
+std::vector<std::string> ClusterClient::call_pipeline(std::span<const HttpRequest> requests,
+                                                      Duration timeout) const {
+  const NodeConfig& gateway = get_node_config(cluster_, select_gateway(pipeline_count_++));
+  std::vector<std::string> bodies;
+  for (HttpResponse& response : http_client_.send_pipeline(get_http_endpoint(cluster_, gateway),
+                                                           requests, kAttemptTimeout)) {
+    const HttpRequest& request = requests[bodies.size()];
+    if (is_retryable(response)) {
+      response = send_to_gateway(request, timeout);
     }
-  });
-  return responses;
+    check_success(request, response);
+    bodies.push_back(std::move(response.body));
+  }
+  return bodies;
+}
+
+std::vector<std::string> ClusterClient::call_all(std::span<const HttpRequest> requests) const {
+  std::vector<std::string> bodies(requests.size());
+  run_concurrently((requests.size() + kMaxPipelineSize - 1) / kMaxPipelineSize,
+                   kMaxConcurrentPipelineCount, [&](std::size_t index) {
+                     const std::size_t begin = index * kMaxPipelineSize;
+                     std::ranges::move(
+                         call_pipeline(requests.subspan(
+                             begin, std::min(kMaxPipelineSize, requests.size() - begin))),
+                         &bodies[begin]);
+                   });
+  return bodies;
 }
 
 AttemptResult ClusterClient::send_attempts(const HttpRequest& request, Duration timeout) const {

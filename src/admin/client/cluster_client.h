@@ -27,6 +27,7 @@ struct AttemptResult {
 class ClusterClient {
  public:
   static constexpr Duration kRetryTimeout = 15s;
+  static constexpr std::size_t kMaxPipelineSize = 64;
 
   // `token` is usually read_token(cluster.secrets_directory / "admin.token").
   ClusterClient(ClusterConfig cluster, std::string token);
@@ -50,9 +51,13 @@ class ClusterClient {
                                              Duration timeout = kRetryTimeout) const {
     return send_attempts(request, timeout).response;
   }
-  // Like send_to_gateway for each of `requests`, concurrently and spread over the gateways.
-  [[nodiscard]] std::vector<HttpResponse> send_to_gateways(
-      std::span<const HttpRequest> requests) const;
+  // Sends up to kMaxPipelineSize requests on one connection, to another gateway than the previous
+  // call's, and repeats those that fail as send_to_gateway does. Returns the bodies. Throws
+  // std::runtime_error unless every status is 2xx.
+  [[nodiscard]] std::vector<std::string> call_pipeline(std::span<const HttpRequest> requests,
+                                                       Duration timeout = kRetryTimeout) const;
+  // Like call_pipeline for any number of requests, in concurrent pipelines.
+  std::vector<std::string> call_all(std::span<const HttpRequest> requests) const;
   // Like send_to_gateway, but returns the parsed body (null if empty). Throws std::runtime_error
   // unless the status is 2xx.
   boost::json::value call_api(const HttpRequest& request, Duration timeout = kRetryTimeout) const;
@@ -66,6 +71,7 @@ class ClusterClient {
   // The gateways of each host. Both levels are in random order.
   std::vector<std::vector<NodeId>> host_gateways_;
   mutable std::atomic<std::size_t> gateway_index_ = 0;
+  mutable std::atomic<std::size_t> pipeline_count_ = 0;
 };
 
 [[nodiscard]] HttpEndpoint get_http_endpoint(const ClusterConfig& cluster, const NodeConfig& node);

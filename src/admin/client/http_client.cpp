@@ -6,12 +6,14 @@
 #include <boost/asio/co_spawn.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/use_awaitable.hpp>
+#include <boost/asio/write.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 #include <cctype>
 #include <map>
 #include <mutex>
+#include <sstream>
 #include <thread>
 
 #include "admin/client/concurrent_tasks.h"
@@ -44,51 +46,74 @@ std::string format_authority(const HttpEndpoint& endpoint) {
   return net::format_endpoint({endpoint.host, endpoint.port});
 }
 
-Request create_request(const HttpCall& call, const std::string& token) {
-  Request request(http::string_to_verb(call.request.method), call.request.target, kHttpVersion);
-  request.set(http::field::host, format_authority(call.endpoint));
+// The requests of one connection, and the responses that have arrived.
+struct Pipeline {
+  const HttpEndpoint& endpoint;
+  std::span<const HttpRequest> requests;
+  std::span<HttpResponse> responses;
+  std::size_t response_count = 0;
+  bool was_sent = false;
+};
+
+Request create_request(const HttpEndpoint& endpoint, const HttpRequest& source,
+                       const std::string& token, bool is_last) {
+  Request request(http::string_to_verb(source.method), source.target, kHttpVersion);
+  request.set(http::field::host, format_authority(endpoint));
   request.set(http::field::authorization, "Bearer " + token);
-  if (call.request.sale_version) {
-    request.set("Sale-Version", std::to_string(*call.request.sale_version));
+  if (source.sale_version) {
+    request.set("Sale-Version", std::to_string(*source.sale_version));
   }
-  for (const auto& [name, value] : call.request.headers) {
+  for (const auto& [name, value] : source.headers) {
     request.set(name, value);
   }
-  if (!call.request.body.empty()) {
+  if (!source.body.empty()) {
     request.set(http::field::content_type, "application/json");
-    request.body() = call.request.body;
+    request.body() = source.body;
   }
   // The server then closes first, so that polling does not exhaust this host's ephemeral ports.
-  request.keep_alive(false);
+  request.keep_alive(!is_last);
   request.prepare_payload();
   return request;
 }
 
+std::string encode_requests(const Pipeline& pipeline, const std::string& token) {
+  std::ostringstream text;
+  for (const HttpRequest& request : pipeline.requests) {
+    text << create_request(pipeline.endpoint, request, token,
+                           &request == &pipeline.requests.back());
+  }
+  return std::move(text).str();
+}
+
 template <typename Stream>
-asio::awaitable<HttpResponse> exchange_messages(
-    Stream& stream, const Request& request, const std::function<bool(std::string&)>& consume_stream,
-    Duration timeout, bool& was_sent) {
-  was_sent = true;
+asio::awaitable<void> exchange_messages(Stream& stream, const std::string& text, Duration timeout,
+                                        Pipeline& pipeline) {
+  pipeline.was_sent = true;
   // NOLINTNEXTLINE(clang-analyzer-core.NullDereference): the analyzer misreads coroutine frames.
-  co_await http::async_write(stream, request, use_awaitable);
+  co_await asio::async_write(stream, asio::buffer(text), use_awaitable);
   beast::flat_buffer buffer;
   buffer.reserve(kReadBufferSize);
-  http::response_parser<http::string_body> parser;
-  parser.body_limit(kMaxBodySize);
-  co_await http::async_read_header(stream, buffer, parser, use_awaitable);
-  const bool is_stream = consume_stream && parser.get().result() == http::status::ok;
-  if (is_stream) {
-    parser.body_limit(boost::none);
-  }
-  while (!parser.is_done()) {
-    beast::get_lowest_layer(stream).expires_after(timeout);
-    co_await http::async_read_some(stream, buffer, parser, use_awaitable);
-    if (is_stream && !consume_stream(parser.get().body())) {
-      break;
+  for (HttpResponse& response : pipeline.responses) {
+    http::response_parser<http::string_body> parser;
+    parser.body_limit(kMaxBodySize);
+    co_await http::async_read_header(stream, buffer, parser, use_awaitable);
+    const auto& consume_stream = pipeline.requests[pipeline.response_count].consume_stream;
+    const bool is_stream = consume_stream && parser.get().result() == http::status::ok;
+    if (is_stream) {
+      parser.body_limit(boost::none);
     }
+    while (!parser.is_done()) {
+      beast::get_lowest_layer(stream).expires_after(timeout);
+      co_await http::async_read_some(stream, buffer, parser, use_awaitable);
+      if (is_stream && !consume_stream(parser.get().body())) {
+        break;
+      }
+    }
+    response = {parser.get().result_int(), std::move(parser.get().body()),
+                std::chrono::steady_clock::now()};
+    ++pipeline.response_count;
+    beast::get_lowest_layer(stream).expires_after(timeout);
   }
-  co_return HttpResponse{parser.get().result_int(), std::move(parser.get().body()),
-                         std::chrono::steady_clock::now()};
 }
 
 void expect_server_name(SSL* connection, const HttpEndpoint& endpoint) {
@@ -142,29 +167,27 @@ struct HttpClient::State {
     return tls_contexts.try_emplace(ca_file, ca_file).first->second.adapter;
   }
 
-  asio::awaitable<HttpResponse> run_call(const HttpCall& call, Duration timeout,
-                                         HostResolver& resolver, bool& was_sent) {
-    const HttpEndpoint& endpoint = call.endpoint;
-    const Request request = create_request(call, token);
+  asio::awaitable<void> run_pipeline(Pipeline& pipeline, Duration timeout, HostResolver& resolver) {
+    const HttpEndpoint& endpoint = pipeline.endpoint;
+    const std::string text = encode_requests(pipeline, token);
     beast::tcp_stream stream(co_await asio::this_coro::executor);
     const auto addresses = co_await resolver.resolve_host(endpoint.host, endpoint.port);
     stream.expires_after(timeout);
     co_await stream.async_connect(addresses, use_awaitable);
     if (!endpoint.uses_tls) {
-      co_return co_await exchange_messages(stream, request, call.request.consume_stream, timeout,
-                                           was_sent);
+      co_await exchange_messages(stream, text, timeout, pipeline);
+      co_return;
     }
     stream.socket().set_option(asio::ip::tcp::no_delay(true));
     asio::ssl::stream<beast::tcp_stream&> tls_stream(stream, get_tls_context(endpoint.ca_file));
     expect_server_name(tls_stream.native_handle(), endpoint);
     co_await tls_stream.async_handshake(asio::ssl::stream_base::client, use_awaitable);
-    co_return co_await exchange_messages(tls_stream, request, call.request.consume_stream, timeout,
-                                         was_sent);
+    co_await exchange_messages(tls_stream, text, timeout, pipeline);
   }
 
-  // Runs calls on this thread, taking their indexes from the shared `next_index`.
-  void run_calls(std::span<const HttpCall> calls, Duration timeout, std::size_t max_open_count,
-                 std::span<HttpResponse> responses, std::atomic<std::size_t>& next_index) {
+  // Runs pipelines on this thread, taking their indexes from the shared `next_index`.
+  void run_pipelines(std::span<Pipeline> pipelines, Duration timeout, std::size_t max_open_count,
+                     std::atomic<std::size_t>& next_index) {
     const auto context = std::make_shared<asio::io_context>(1);
     const auto work_guard = asio::make_work_guard(*context);
     HostResolver resolver(context, host_cache, timeout);
@@ -173,17 +196,17 @@ struct HttpClient::State {
       // A call starts only while this thread has no other work, so that its timeout measures the
       // server and not this thread's backlog.
       context->poll();
-      const std::size_t index = open_count < max_open_count ? next_index++ : calls.size();
-      if (index < calls.size()) {
+      const std::size_t index = open_count < max_open_count ? next_index++ : pipelines.size();
+      if (index < pipelines.size()) {
         ++open_count;
-        responses[index].was_sent = false;
         asio::co_spawn(
-            *context, run_call(calls[index], timeout, resolver, responses[index].was_sent),
-            [&, index](const std::exception_ptr& error, HttpResponse response) {
+            *context, run_pipeline(pipelines[index], timeout, resolver),
+            [&open_count, &pipeline = pipelines[index]](const std::exception_ptr& error) {
               --open_count;
-              responses[index] =
-                  error ? convert_error(calls[index].endpoint, error, responses[index].was_sent)
-                        : std::move(response);
+              if (error) {
+                std::ranges::fill(pipeline.responses.subspan(pipeline.response_count),
+                                  convert_error(pipeline.endpoint, error, pipeline.was_sent));
+              }
             });
       } else if (open_count > 0) {
         context->run_one();
@@ -191,6 +214,23 @@ struct HttpClient::State {
         return;
       }
     }
+  }
+
+  void run_all(std::span<Pipeline> pipelines, Duration timeout) {
+    // An unusable ca_file is an error of the command, not of each server.
+    for (const Pipeline& pipeline : pipelines) {
+      if (pipeline.endpoint.uses_tls) {
+        get_tls_context(pipeline.endpoint.ca_file);
+      }
+    }
+    const std::size_t thread_count =
+        std::clamp<std::size_t>(std::min<std::size_t>(pipelines.size() / kCallsPerThread,
+                                                      std::thread::hardware_concurrency()),
+                                1, kMaxThreadCount);
+    std::atomic<std::size_t> next_index = 0;
+    run_concurrently(thread_count, thread_count, [&](std::size_t /*index*/) {
+      run_pipelines(pipelines, timeout, kMaxConnectionCount / thread_count, next_index);
+    });
   }
 
   std::string token;
@@ -206,19 +246,21 @@ HttpClient::HttpClient(std::string token) : state_(std::make_shared<State>()) {
 std::vector<HttpResponse> HttpClient::send_requests(std::span<const HttpCall> calls,
                                                     Duration timeout) const {
   std::vector<HttpResponse> responses(calls.size());
-  // An unusable ca_file is an error of the command, not of each server.
+  std::vector<Pipeline> pipelines;
+  pipelines.reserve(calls.size());
   for (const HttpCall& call : calls) {
-    if (call.endpoint.uses_tls) {
-      state_->get_tls_context(call.endpoint.ca_file);
-    }
+    pipelines.push_back({call.endpoint, {&call.request, 1}, {&responses[pipelines.size()], 1}});
   }
-  const std::size_t thread_count = std::clamp<std::size_t>(
-      std::min<std::size_t>(calls.size() / kCallsPerThread, std::thread::hardware_concurrency()), 1,
-      kMaxThreadCount);
-  std::atomic<std::size_t> next_index = 0;
-  run_concurrently(thread_count, thread_count, [&](std::size_t /*index*/) {
-    state_->run_calls(calls, timeout, kMaxConnectionCount / thread_count, responses, next_index);
-  });
+  state_->run_all(pipelines, timeout);
+  return responses;
+}
+
+std::vector<HttpResponse> HttpClient::send_pipeline(const HttpEndpoint& endpoint,
+                                                    std::span<const HttpRequest> requests,
+                                                    Duration timeout) const {
+  std::vector<HttpResponse> responses(requests.size());
+  Pipeline pipeline{endpoint, requests, responses};
+  state_->run_all({&pipeline, 1}, timeout);
   return responses;
 }
 

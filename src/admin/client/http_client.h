@@ -1,4 +1,4 @@
-// A blocking HTTP(S) client for operator commands. It opens one connection per request.
+// A blocking HTTP(S) client for operator commands. It keeps no connection between calls.
 #pragma once
 
 #include <cstdint>
@@ -62,6 +62,13 @@ class HttpClient {
   // the responses in call order.
   // In a response's body, `timeout` starts again with each received part.
   [[nodiscard]] std::vector<HttpResponse> send_requests(std::span<const HttpCall> calls,
+                                                        Duration timeout) const;
+
+  // Sends `requests` on one connection without waiting for the responses, each of which has
+  // `timeout`. Together they must fit into the socket's buffers: a few tens of kilobytes.
+  // Only the last may have consume_stream.
+  [[nodiscard]] std::vector<HttpResponse> send_pipeline(const HttpEndpoint& endpoint,
+                                                        std::span<const HttpRequest> requests,
                                                         Duration timeout) const;
 
  private:

@@ -20,8 +20,6 @@ struct ExportOptions {
   std::string statuses;
   // Exports the surviving seats of a sale that stopped with data_loss, instead of throwing.
   bool accepts_data_loss = false;
-  // Appends expires_at, without a header, to the CSV rows of a sale with holds.
-  bool has_expiry_column = false;
 };
 
 struct ExportResult {

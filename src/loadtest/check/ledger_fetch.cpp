@@ -3,115 +3,23 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
+#include <boost/json/parse.hpp>
 #include <thread>
-#include <utility>
 
-#include "admin/client/concurrent_tasks.h"
 #include "admin/client/ledger_export.h"
-#include "loadtest/check/key_text.h"
-#include "server/api/timestamp.h"
+#include "loadtest/check/ledger_rows.h"
 
 namespace tallytree {
 namespace {
 
 constexpr int kMaxExportCount = 5;
-constexpr std::size_t kMaxConcurrentSaleCount = 8;
 constexpr Duration kOfferTimeout = 3s;
 constexpr Duration kOfferPollInterval = 20ms;
 
-std::string_view take_last_field(std::string_view& line) {
-  const std::size_t separator = line.rfind(',');
-  const std::string_view field = line.substr(separator + 1);
-  line = line.substr(0, separator);
-  return field;
-}
-
-// Returns 0 for an empty field.
-SeatCount parse_number(std::string_view field) {
-  SeatCount number = 0;
-  std::from_chars(field.data(), field.data() + field.size(), number);
-  return number;
-}
-
-// `line` is number,key, and only a foreign key can contain a comma.
-LedgerRow parse_number_and_key(std::string_view line, const KeyParser& key_parser) {
-  std::string_view key_text = line.substr(line.find(',') + 1);
-  key_text.remove_prefix(key_text.starts_with('\'') ? 1 : 0);
-  const std::optional<KeyId> key = key_parser.parse_key(key_text);
-  return {.seat = parse_number(line), .key = key.value_or(KeyId{}), .is_foreign = !key};
-}
-
-// Removes the fields status,number,returned_at. The number is returned as the position.
-HolderRow take_hold_fields(std::string_view& line) {
-  HolderRow row{.returned_at = parse_timestamp(take_last_field(line)).value_or(0)};
-  row.position = parse_number(take_last_field(line));
-  const auto* name =
-      std::find(kHoldStatusNames.begin(), kHoldStatusNames.end(), take_last_field(line));
-  if (name == kHoldStatusNames.end()) {
-    throw std::runtime_error("an exported row has an unknown status");
-  }
-  row.status = static_cast<HoldStatus>(name - kHoldStatusNames.begin());
-  return row;
-}
-
-// `line` is seat,key,granted_at,delivery,voided, and then the fields of a sale with holds.
-void add_seat_row(std::string_view line, const KeyParser& key_parser, SeatCount offset,
-                  ExportedLedger& ledger) {
-  const auto expires_at = ledger.holds ? parse_timestamp(take_last_field(line)) : std::nullopt;
-  HolderRow holder = ledger.holds ? take_hold_fields(line) : HolderRow();
-  const bool is_voided = take_last_field(line) == "true";
-  const std::string_view delivery = take_last_field(line);
-  const std::string_view granted_at = take_last_field(line);
-  LedgerRow row = parse_number_and_key(line, key_parser);
-  row.seat -= offset;
-  row.is_voided = is_voided;
-  if (delivery != "acknowledged") {
-    row.delivery = delivery == "gap" ? DeliveryState::kGap : DeliveryState::kUnconfirmed;
-  }
-  if (holder.position == 0) {
-    ledger.rows.push_back(row);
-  }
-  if (ledger.holds) {
-    ledger.holds->holders.push_back({row.seat, holder.position, row.key, row.is_foreign,
-                                     holder.status, parse_timestamp(granted_at).value_or(0),
-                                     holder.returned_at, expires_at, is_voided});
-  }
-}
-
-// `line` is position,key,granted_at,status,seat,returned_at.
-HolderRow parse_waitlist_row(std::string_view line, const KeyParser& key_parser, SeatCount offset) {
-  const HolderRow fields = take_hold_fields(line);
-  const WallTime granted_at = parse_timestamp(take_last_field(line)).value_or(0);
-  const LedgerRow row = parse_number_and_key(line, key_parser);
-  return {fields.position - (fields.position == 0 ? 0 : offset),
-          row.seat,
-          row.key,
-          row.is_foreign,
-          fields.status,
-          granted_at,
-          fields.returned_at};
-}
-
-// Returns a sink that calls `handle_line` with each line of an export but its header.
-template <class LineHandler>
-ExportSink create_line_sink(LineHandler handle_line) {
-  return [handle_line, is_header = true](std::string_view text, std::uint64_t /*last_seat*/,
-                                         std::uint64_t /*granted*/) mutable {
-    while (!text.empty()) {
-      const std::size_t line_size = text.find('\n');
-      if (!std::exchange(is_header, false)) {
-        handle_line(text.substr(0, line_size));
-      }
-      text.remove_prefix(line_size + 1);
-    }
-  };
-}
-
 class Reading {
  public:
-  Reading(const ClusterClient& client, const std::string& sale)
-      : fields_(client.call_api({.target = format_sale_path(sale)}).as_object()) {}
+  Reading() = default;
+  explicit Reading(std::string_view body) : fields_(boost::json::parse(body).as_object()) {}
 
   friend bool operator==(const Reading&, const Reading&) = default;
 
@@ -139,20 +47,96 @@ class Reading {
   boost::json::object fields_;
 };
 
-bool are_offers_stalled(const ClusterClient& client, const std::string& sale,
-                        const Reading& first) {
-  const TimePoint deadline =
-      std::chrono::steady_clock::now() + first.find_offer_timeout().value_or(Duration());
-  for (Reading reading = first;
-       reading.find_offer_timeout() &&
-       reading.get_count("through_position") == first.get_count("through_position");
-       reading = Reading(client, sale)) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      return true;
-    }
-    std::this_thread::sleep_for(kOfferPollInterval);
+// One attempt to export a sale.
+struct SaleExport {
+  std::string path;
+  ExportedLedger* ledger = nullptr;
+  // From before the rows.
+  Reading first;
+};
+
+// Returns one reading per element of `exports`.
+std::vector<Reading> read_sales(const ClusterClient& client, std::span<const SaleExport> exports) {
+  std::vector<HttpRequest> requests;
+  requests.reserve(exports.size());
+  for (const SaleExport& sale : exports) {
+    requests.push_back({.target = sale.path});
   }
-  return false;
+  const std::vector<std::string> bodies = client.call_all(requests);
+  return {bodies.begin(), bodies.end()};
+}
+
+ExportedLedger create_ledger(const Reading& first) {
+  ExportedLedger ledger{.granted = first.get_count("granted"), .gaps = first.get_count("gaps")};
+  ledger.rows.reserve(ledger.granted);
+  if (first.has_holds()) {
+    ExportedHolds& holds = ledger.holds.emplace();
+    holds.hold_seconds = first.get_count("hold_seconds");
+    holds.waitlist_capacity = first.get_count("waitlist_capacity");
+    holds.offered_position = first.get_count("through_position");
+    holds.seat_offset = first.get_count("first_seat") - 1;
+    holds.holders.reserve(std::size_t{ledger.granted} + holds.offered_position);
+  }
+  return ledger;
+}
+
+// Waits until each sale that owes an offer has made one, or its timeout has passed.
+void detect_stalled_offers(const ClusterClient& client, std::vector<SaleExport> exports) {
+  const TimePoint start_time = std::chrono::steady_clock::now();
+  std::erase_if(exports, [](const SaleExport& sale) { return !sale.first.find_offer_timeout(); });
+  while (!exports.empty()) {
+    std::this_thread::sleep_for(kOfferPollInterval);
+    const Duration elapsed = std::chrono::steady_clock::now() - start_time;
+    const std::vector<Reading> readings = read_sales(client, exports);
+    std::vector<SaleExport> waiting;
+    for (std::size_t index = 0; index < exports.size(); ++index) {
+      SaleExport& sale = exports[index];
+      std::optional<ExportedHolds>& holds = sale.ledger->holds;
+      if (holds && readings[index].find_offer_timeout() &&
+          readings[index].get_count("through_position") == holds->offered_position) {
+        holds->is_stalled = elapsed > sale.first.find_offer_timeout();
+        if (!holds->is_stalled) {
+          waiting.push_back(std::move(sale));
+        }
+      }
+    }
+    exports = std::move(waiting);
+  }
+}
+
+std::vector<RowSource> list_seat_sources(std::span<const SaleExport> exports) {
+  std::vector<RowSource> sources;
+  for (const SaleExport& sale : exports) {
+    const SeatCount offset = sale.first.get_count("first_seat") - 1;
+    const auto add_source = [&](std::uint64_t after, std::uint64_t last, bool is_sparse) {
+      sources.push_back({{sale.path, false, "", offset + after, offset + last, is_sparse},
+                         offset,
+                         is_sparse ? 0 : last - after,
+                         sale.ledger});
+    };
+    const std::uint64_t granted = sale.ledger->granted;
+    for (std::uint64_t after = 0; after < granted; after += kMaxPageSize) {
+      add_source(after, std::min(after + kMaxPageSize, granted), false);
+    }
+    // An added seat has no row before its first offer.
+    if (sale.ledger->holds && sale.first.get_count("added") != 0) {
+      add_source(granted, granted + sale.first.get_count("added"), true);
+    }
+  }
+  return sources;
+}
+
+std::vector<RowSource> list_waitlist_sources(std::span<const SaleExport> exports) {
+  std::vector<RowSource> sources;
+  for (const SaleExport& sale : exports) {
+    if (sale.ledger->holds) {
+      sources.push_back({{sale.path, true, "", 0, kMaxWaitlistCapacity, true},
+                         sale.ledger->holds->seat_offset,
+                         sale.first.get_count("positions"),
+                         sale.ledger});
+    }
+  }
+  return sources;
 }
 
 // A delayed copy of a claim makes its gap unconfirmed until the gateway reports the gap again,
@@ -166,49 +150,21 @@ bool may_have_revoked_gaps(const ExportedLedger& ledger) {
          gap_count + count_rows(DeliveryState::kUnconfirmed) >= ledger.gaps;
 }
 
-// A claim of a client that left can still be in flight, so the export needs equal reads around it.
-ExportedLedger fetch_ledger(const ClusterClient& client, const std::string& sale,
-                            const KeyParser& key_parser) {
-  for (int export_count = 0; export_count < kMaxExportCount; ++export_count) {
-    const Reading first(client, sale);
-    ExportedLedger ledger{.granted = first.get_count("granted"), .gaps = first.get_count("gaps")};
-    ledger.rows.reserve(ledger.granted);
-    if (first.has_holds()) {
-      ledger.holds = {.hold_seconds = first.get_count("hold_seconds"),
-                      .waitlist_capacity = first.get_count("waitlist_capacity"),
-                      .offered_position = first.get_count("through_position"),
-                      .is_stalled = are_offers_stalled(client, sale, first)};
-    }
-    const SeatCount offset = first.get_count("first_seat") - 1;
-    export_ledger(client, {.sale = sale, .has_expiry_column = true},
-                  create_line_sink([&](std::string_view line) {
-                    add_seat_row(line, key_parser, offset, ledger);
-                  }));
-    if (ledger.holds) {
-      export_waitlist(
-          client, {.sale = sale}, create_line_sink([&](std::string_view line) {
-            ledger.holds->waitlist.push_back(parse_waitlist_row(line, key_parser, offset));
-          }));
-    }
-    const Reading last(client, sale);
-    ledger.is_closed = last.is_closed();
-    if (ledger.holds) {
-      ledger.holds->seat_offset = offset;
-      ledger.holds->capacity = last.get_count("capacity");
-    }
-    if (ledger.holds && first == last) {
+// Returns whether the export is final. A claim of a client that left can still be in flight, so it
+// needs equal reads around it.
+bool finish_export(const SaleExport& sale, const Reading& last, bool is_last_attempt) {
+  ExportedLedger& ledger = *sale.ledger;
+  ledger.is_closed = last.is_closed();
+  if (ledger.holds) {
+    ledger.holds->capacity = last.get_count("capacity");
+    if (sale.first == last) {
       ledger.holds->live_count =
           ledger.granted + last.get_count("added") - last.get_count("returned");
     }
-    // A difference that remains in the last export is returned, and reported as a violation.
-    if (last.get_count("granted") == ledger.granted && last.get_count("gaps") == ledger.gaps &&
-        (export_count + 1 == kMaxExportCount || !may_have_revoked_gaps(ledger))) {
-      return ledger;
-    }
   }
-  throw std::runtime_error(
-      fmt::format("sale {} changed during each of {} exports; stop its clients or pause it", sale,
-                  kMaxExportCount));
+  // A difference that remains in the last attempt is returned, and reported as a violation.
+  return last.get_count("granted") == ledger.granted && last.get_count("gaps") == ledger.gaps &&
+         (is_last_attempt || !may_have_revoked_gaps(ledger));
 }
 
 }  // namespace
@@ -216,9 +172,34 @@ ExportedLedger fetch_ledger(const ClusterClient& client, const std::string& sale
 std::vector<ExportedLedger> fetch_ledgers(const ClusterClient& client, const History& history) {
   const KeyParser key_parser(history.run_id);
   std::vector<ExportedLedger> ledgers(history.sales.size());
-  run_concurrently(ledgers.size(), kMaxConcurrentSaleCount, [&](std::size_t sale) {
-    ledgers[sale] = fetch_ledger(client, history.sales[sale].name, key_parser);
-  });
+  std::vector<SaleExport> exports;
+  for (const HistorySale& sale : history.sales) {
+    exports.push_back({format_sale_path(sale.name), &ledgers[exports.size()]});
+  }
+  for (int export_count = 1; export_count <= kMaxExportCount && !exports.empty(); ++export_count) {
+    std::vector<Reading> readings = read_sales(client, exports);
+    for (std::size_t index = 0; index < exports.size(); ++index) {
+      *exports[index].ledger = create_ledger(readings[index]);
+      exports[index].first = std::move(readings[index]);
+    }
+    detect_stalled_offers(client, exports);
+    download_rows(client, key_parser, list_seat_sources(exports));
+    download_rows(client, key_parser, list_waitlist_sources(exports));
+    readings = read_sales(client, exports);
+    std::vector<SaleExport> changed;
+    for (std::size_t index = 0; index < exports.size(); ++index) {
+      if (!finish_export(exports[index], readings[index], export_count == kMaxExportCount)) {
+        changed.push_back(std::move(exports[index]));
+      }
+    }
+    exports = std::move(changed);
+  }
+  if (!exports.empty()) {
+    throw std::runtime_error(fmt::format(
+        "sale {} changed during each of {} exports; stop its clients or pause it",
+        history.sales[static_cast<std::size_t>(exports.front().ledger - ledgers.data())].name,
+        kMaxExportCount));
+  }
   return ledgers;
 }
 

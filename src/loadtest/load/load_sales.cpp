@@ -32,13 +32,6 @@ HttpRequest create_sale_request(const Scenario& scenario, const std::vector<Hist
           .body = boost::json::serialize(settings)};
 }
 
-void call_all(const ClusterClient& client, const std::vector<HttpRequest>& requests) {
-  const std::vector<HttpResponse> responses = client.send_to_gateways(requests);
-  for (std::size_t index = 0; index < requests.size(); ++index) {
-    check_success(requests[index], responses[index]);
-  }
-}
-
 std::unordered_set<std::string> list_sale_names(const ClusterClient& client) {
   std::unordered_set<std::string> names;
   const boost::json::value document = client.call_api({.target = "/v1/sales"});
@@ -59,7 +52,7 @@ void create_sales(const ClusterClient& client, const Scenario& scenario, const L
                                                plan.start_time.value_or(kDistantStartTime)));
       }
     }
-    call_all(client, requests);
+    client.call_all(requests);
   };
   create_selected(
       [&](std::size_t index) { return index % plan.generator_count == plan.generator_index; });
@@ -78,7 +71,7 @@ void schedule_openings(const ClusterClient& client, const Scenario& scenario,
       requests.push_back(create_sale_request(scenario, sales, index, start_time));
     }
   }
-  call_all(client, requests);
+  client.call_all(requests);
 }
 
 void delete_sales(const ClusterClient& client, const History& history) {
@@ -94,8 +87,8 @@ void delete_sales(const ClusterClient& client, const History& history) {
       deletions.push_back({.method = "DELETE", .target = format_sale_path(sale.name)});
     }
   }
-  call_all(client, closes);
-  call_all(client, deletions);
+  client.call_all(closes);
+  client.call_all(deletions);
 }
 
 }  // namespace tallytree
