@@ -1,8 +1,8 @@
 #include <fmt/core.h>
 
 #include <cmath>
+#include <future>
 #include <memory>
-#include <thread>
 
 #include "admin/client/concurrent_tasks.h"
 #include "cli/commands.h"
@@ -19,6 +19,7 @@ namespace tallytree {
 namespace {
 
 constexpr double kUnspecified = -1;
+constexpr std::size_t kMaxConcurrentReadCount = 8;
 
 struct CheckOptions {
   ConnectionOptions connection;
@@ -45,9 +46,9 @@ ClockAlignment align_histories(std::vector<History>& histories, const CheckOptio
 
 std::pair<History, ClockAlignment> read_histories(const CheckOptions& options) {
   std::vector<History> histories(options.history_paths.size());
-  run_concurrently(
-      histories.size(), std::max(std::thread::hardware_concurrency(), 1U),
-      [&](std::size_t index) { histories[index] = read_history(options.history_paths[index]); });
+  run_concurrently(histories.size(), kMaxConcurrentReadCount, [&](std::size_t index) {
+    histories[index] = read_history(options.history_paths[index]);
+  });
   const ClockAlignment clocks = align_histories(histories, options);
   History history = std::move(histories.front());
   for (std::size_t index = 1; index < histories.size(); ++index) {
@@ -66,6 +67,8 @@ std::pair<History, ClockAlignment> read_histories(const CheckOptions& options) {
 int run_check(const CheckOptions& options) {
   const auto [history, clocks] = read_histories(options);
   const ClusterClient client = create_client(options.connection);
+  std::future ledgers =
+      std::async(std::launch::async, fetch_ledgers, std::cref(client), std::cref(history));
   // The report comes first, because it needs no running cluster.
   const LoadReport report = create_load_report(history);
   const TimeReport time = create_time_report(history, client.get_cluster(), report.granted);
@@ -75,8 +78,7 @@ int run_check(const CheckOptions& options) {
                clocks.max_offset / 1e3, clocks.uncertainty / 1e3);
   }
   static_cast<void>(std::fflush(stdout));
-  const CheckResult result =
-      check_history(history, fetch_ledgers(client, history), clocks.uncertainty);
+  const CheckResult result = check_history(history, ledgers.get(), clocks.uncertainty);
   fmt::print("{}", format_check_result(result));
   boost::json::object fields = convert_to_json(report);
   add_to_json(time, fields);

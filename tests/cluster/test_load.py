@@ -106,6 +106,18 @@ def test_load_staggers_unequal_sales_and_deletes_them(shared_cluster, scenario_p
     assert sales[0]["sale"][:-1] not in shared_cluster.run_command("sale", "list").stdout
 
 
+def test_check_exports_many_sales_while_a_gateway_is_down(cluster, scenario_path, tmp_path):
+    history_path = tmp_path / "history"
+    cluster.run_command("load", scenario_path, "--history", history_path,
+                        "--set", "sales.count=200", "--set", "sales.capacity=10",
+                        "--set", "sales.hold_seconds=600", "--set", "sales.waitlist_capacity=5")
+    cluster.kill_nodes("gateway-1")
+    exit_code, report = check_histories(cluster, tmp_path, history_path, "--delete-sales")
+    assert exit_code == 0, report["check"]["examples"]
+    assert report["check"]["seat_count"] > 1000 and report["check"]["offer_count"] > 0
+    assert "load-" not in cluster.run_command("sale", "list").stdout
+
+
 def test_bench_reports_failed_requests(scenario_path, tmp_path):
     with scenario_path.open("a") as file:
         file.write('[[fault]]\nat_seconds = 0.2\nduration_seconds = 0.8\n'

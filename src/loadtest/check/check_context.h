@@ -1,6 +1,8 @@
 // The state that the checker's passes share. Internal to this directory.
 #pragma once
 
+#include <functional>
+#include <span>
 #include <vector>
 
 #include "loadtest/check/check_result.h"
@@ -37,13 +39,28 @@ struct CheckContext {
   const History& history;
   const std::vector<ExportedLedger>& ledgers;
   RunTime clock_uncertainty;
-  std::vector<SaleEvidence> sales;
+  std::span<SaleEvidence> sales;
   CheckResult result;
 };
 
 // Returns whether `earlier` precedes `later` whichever generators' clocks recorded them.
 [[nodiscard]] inline bool is_before(const CheckContext& context, RunTime earlier, RunTime later) {
   return std::uint64_t{earlier} + context.clock_uncertainty < later;
+}
+
+// Calls check_part(part_context, index) for each index below `part_count`, on all cores. Each call
+// has a result of its own, and these are added to context.result in the order of their indexes.
+void check_concurrently(CheckContext& context, std::size_t part_count,
+                        const std::function<void(CheckContext&, std::size_t)>& check_part);
+
+// Returns the addresses of the records of each sale, in their order.
+template <typename Record>
+[[nodiscard]] std::vector<std::vector<const Record*>> group_by_sale(
+    const CheckContext& context, const Segments<Record>& segments) {
+  std::vector<std::vector<const Record*>> groups(context.sales.size());
+  visit_records(segments,
+                [&groups](const Record& record) { groups[record.sale].push_back(&record); });
+  return groups;
 }
 
 // Fills context.sales, which the other passes read.

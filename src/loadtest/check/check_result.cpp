@@ -1,6 +1,8 @@
 #include "loadtest/check/check_result.h"
 
+#include <algorithm>
 #include <numeric>
+#include <utility>
 
 namespace tallytree {
 
@@ -15,6 +17,25 @@ std::string_view format_violation(Violation violation) {
       "two_holders",       "confirmation_lost", "wrong_status",
       "entry_passed_over", "returned_seat_lost"};
   return kNames.at(static_cast<std::size_t>(violation));
+}
+
+void add_result(CheckResult& total, const CheckResult& part) {
+  for (const std::string& example : part.examples) {
+    const std::string_view kind = std::string_view(example).substr(0, example.find(':') + 1);
+    const auto is_same_kind = [kind](const std::string& other) { return other.starts_with(kind); };
+    if (std::cmp_less(std::ranges::count_if(total.examples, is_same_kind),
+                      CheckResult::kMaxExampleCountPerKind)) {
+      total.examples.push_back(example);
+    }
+  }
+  std::ranges::transform(total.violation_counts, part.violation_counts,
+                         total.violation_counts.begin(), std::plus());
+  for (const auto count :
+       {&CheckResult::claim_count, &CheckResult::read_count, &CheckResult::seat_count,
+        &CheckResult::capacity, &CheckResult::gap_count, &CheckResult::unconfirmed_count,
+        &CheckResult::returned_count, &CheckResult::offer_count}) {
+    total.*count += part.*count;
+  }
 }
 
 std::uint64_t count_violations(const CheckResult& result) {

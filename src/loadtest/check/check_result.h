@@ -74,6 +74,8 @@ void add_violation(CheckResult& result, Violation violation, Describe describe) 
   }
 }
 
+// Adds the violations and the counts of `part`.
+void add_result(CheckResult& total, const CheckResult& part);
 [[nodiscard]] std::uint64_t count_violations(const CheckResult& result);
 // Returns one or more lines, each ending in a newline.
 [[nodiscard]] std::string format_check_result(const CheckResult& result);

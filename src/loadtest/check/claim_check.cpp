@@ -20,24 +20,30 @@ struct KeySummary {
   bool has_voided_reply = false;
 };
 
+// By source, then by index.
+using KeyTable = std::vector<std::vector<KeySummary>>;
+
+// After add_claims, a check of a sale changes only the keys of that sale, and a check of a source
+// none.
 class ClaimChecker {
  public:
-  explicit ClaimChecker(CheckContext& context) : context_(context) {}
+  ClaimChecker(CheckContext& context, KeyTable& keys) : context_(context), keys_(keys) {}
 
-  void check_all() {
+  void add_claims() {
     allocate_keys();
     visit_records(context_.history.claims, [this](const ClaimRecord& claim) { add_claim(claim); });
-    for (std::size_t sale = 0; sale < context_.ledgers.size(); ++sale) {
-      check_ledger(static_cast<SaleIndex>(sale));
-      check_order(static_cast<SaleIndex>(sale));
-      check_close(static_cast<SaleIndex>(sale));
-    }
-    for (std::size_t source = 0; source < keys_.size(); ++source) {
-      for (std::uint32_t index = 0; index < keys_[source].size(); ++index) {
-        const KeyId key_id{index, static_cast<std::uint16_t>(source)};
-        check_received_seats(key_id, keys_[source][index]);
-        check_seatless_void(key_id, keys_[source][index]);
-      }
+  }
+
+  void check_sale(SaleIndex sale) {
+    check_ledger(sale);
+    check_order(sale);
+    check_close(sale);
+  }
+
+  void check_source(std::uint16_t source) {
+    for (std::uint32_t index = 0; index < keys_[source].size(); ++index) {
+      check_received_seats({index, source}, keys_[source][index]);
+      check_seatless_void({index, source}, keys_[source][index]);
     }
   }
 
@@ -52,6 +58,9 @@ class ClaimChecker {
       key_count = std::max(key_count, std::uint64_t{claim.key_index} + 1);
       ++context_.result.claim_count;
     });
+    while (!key_counts.empty() && key_counts.back() == 0) {
+      key_counts.pop_back();
+    }
     std::uint64_t total_count = 0;
     for (const std::uint64_t key_count : key_counts) {
       total_count += key_count;
@@ -145,7 +154,8 @@ class ClaimChecker {
 
   // Returns nullptr unless the history has an attempt with the row's key in `sale`.
   KeySummary* find_key(SaleIndex sale, const LedgerRow& row) {
-    if (row.is_foreign || row.key.index >= keys_[row.key.source].size()) {
+    if (row.is_foreign || row.key.source >= keys_.size() ||
+        row.key.index >= keys_[row.key.source].size()) {
       return nullptr;
     }
     KeySummary& key = keys_[row.key.source][row.key.index];
@@ -331,11 +341,20 @@ class ClaimChecker {
   }
 
   CheckContext& context_;
-  std::vector<std::vector<KeySummary>> keys_;  // By source, then by index.
+  KeyTable& keys_;
 };
 
 }  // namespace
 
-void check_claims(CheckContext& context) { ClaimChecker(context).check_all(); }
+void check_claims(CheckContext& context) {
+  KeyTable keys;
+  ClaimChecker(context, keys).add_claims();
+  check_concurrently(context, context.sales.size(), [&keys](CheckContext& part, std::size_t sale) {
+    ClaimChecker(part, keys).check_sale(static_cast<SaleIndex>(sale));
+  });
+  check_concurrently(context, keys.size(), [&keys](CheckContext& part, std::size_t source) {
+    ClaimChecker(part, keys).check_source(static_cast<std::uint16_t>(source));
+  });
+}
 
 }  // namespace tallytree

@@ -40,29 +40,33 @@ double get_p99_ms(std::vector<WallTime> delays) {
   return static_cast<double>(*rank) / 1000;
 }
 
+// From the time at which an offer was due to the offer, and to its event.
+struct OfferDelays {
+  std::vector<WallTime> offers;
+  std::vector<WallTime> events;
+};
+
+// Checks one sale, whose keys fit the processor's cache better than those of the whole run.
 class HoldChecker {
  public:
-  explicit HoldChecker(CheckContext& context)
-      : context_(context), events_(context.ledgers.size()) {}
+  HoldChecker(CheckContext& context, SaleIndex sale, const ExportedHolds& holds)
+      : context_(context), sale_(sale), holds_(holds) {}
 
-  void check_all() {
-    collect_evidence();
-    for (std::size_t index = 0; index < context_.ledgers.size(); ++index) {
-      if (const std::optional<ExportedHolds>& holds = context_.ledgers[index].holds) {
-        sale_ = static_cast<SaleIndex>(index);
-        check_waitlist(*holds);
-        check_holders(*holds);
-        check_expiry_times(*holds);
-        measure_offers(*holds);
-      }
+  OfferDelays check_all(std::span<const ClaimRecord* const> claims,
+                        std::span<const HoldRecord* const> records) {
+    collect_evidence(claims, records);
+    check_waitlist();
+    check_holders();
+    check_expiry_times();
+    measure_offers();
+    for (const ClaimRecord* claim : claims) {
+      check_claim(*claim);
     }
-    visit_records(context_.history.claims,
-                  [this](const ClaimRecord& claim) { check_claim(claim); });
-    visit_records(context_.history.holds,
-                  [this](const HoldRecord& record) { check_record(record); });
-    context_.result.offer_count = offer_delays_.size();
-    context_.result.offer_p99_ms = get_p99_ms(std::move(offer_delays_));
-    context_.result.offer_event_p99_ms = get_p99_ms(std::move(event_delays_));
+    for (const HoldRecord* record : records) {
+      check_record(*record);
+    }
+    context_.result.offer_count = delays_.offers.size();
+    return std::move(delays_);
   }
 
  private:
@@ -79,45 +83,46 @@ class HoldChecker {
     });
   }
 
-  void collect_evidence() {
-    for (const ExportedLedger& ledger : context_.ledgers) {
-      for (const HolderRow& row :
-           ledger.holds ? std::span(ledger.holds->waitlist) : std::span<const HolderRow>()) {
-        if (!row.is_foreign) {
-          keys_.try_emplace(pack_key(row.key));
+  void collect_evidence(std::span<const ClaimRecord* const> claims,
+                        std::span<const HoldRecord* const> records) {
+    for (const HolderRow& row : holds_.waitlist) {
+      if (!row.is_foreign) {
+        keys_.try_emplace(pack_key(row.key));
+      }
+    }
+    for (const ClaimRecord* claim : claims) {
+      if (const auto entry = keys_.find(pack_key(get_key_id(*claim))); entry != keys_.end()) {
+        KeyEvidence& key = entry->second;
+        key.first_sent_at = std::min(key.first_sent_at, claim->sent_at);
+        if (claim->outcome == Outcome::kWaitlisted) {
+          key.position_received_at = std::min(key.position_received_at, claim->completed_at);
         }
       }
     }
-    visit_records(context_.history.claims, [this](const ClaimRecord& claim) {
-      if (const auto entry = keys_.find(pack_key(get_key_id(claim))); entry != keys_.end()) {
-        KeyEvidence& key = entry->second;
-        key.first_sent_at = std::min(key.first_sent_at, claim.sent_at);
-        if (claim.outcome == Outcome::kWaitlisted) {
-          key.position_received_at = std::min(key.position_received_at, claim.completed_at);
-        }
-      }
-    });
-    visit_records(context_.history.holds, [this](const HoldRecord& record) {
-      if (record.action == HoldRecord::Action::kOfferEvent) {
-        events_[record.sale].emplace_back(record.completed_at, record.key_index);
-        return;
-      }
-      KeyEvidence& key = keys_[pack_key({record.key_index, record.key_source})];
-      key.has_sent_confirmation |= record.action == HoldRecord::Action::kConfirm;
-      key.has_sent_release |= record.action == HoldRecord::Action::kRelease;
-      if (record.outcome == Outcome::kGranted &&
-          (record.status == kConfirmed || record.status == kReleased ||
-           record.status == kExpired)) {
-        key.final_status = record.status;
-      }
-    });
+    for (const HoldRecord* record : records) {
+      add_record(*record);
+    }
   }
 
-  void check_waitlist(const ExportedHolds& holds) {
+  void add_record(const HoldRecord& record) {
+    if (record.action == HoldRecord::Action::kOfferEvent) {
+      events_.emplace_back(record.completed_at, record.key_index);
+      return;
+    }
+    KeyEvidence& key = keys_[pack_key({record.key_index, record.key_source})];
+    key.has_sent_confirmation |= record.action == HoldRecord::Action::kConfirm;
+    key.has_sent_release |= record.action == HoldRecord::Action::kRelease;
+    if (record.outcome == Outcome::kGranted &&
+        (record.status == kConfirmed || record.status == kReleased || record.status == kExpired)) {
+      key.final_status = record.status;
+    }
+  }
+
+  void check_waitlist() {
     RunTime first_reply_above = kNoTime;
-    for (std::size_t index = holds.waitlist.size(); index-- > 0;) {
-      const HolderRow& row = holds.waitlist[index];
-      if (row.position != index + 1 || row.position > holds.waitlist_capacity) {
+    for (std::size_t index = holds_.waitlist.size(); index-- > 0;) {
+      const HolderRow& row = holds_.waitlist[index];
+      if (row.position != index + 1 || row.position > holds_.waitlist_capacity) {
         report_sale(Violation::kLedgerNotDense,
                     fmt::format("row {} has position {}", index + 1, row.position));
       }
@@ -141,71 +146,71 @@ class HoldChecker {
       }
       first_reply_above = std::min(first_reply_above, key.position_received_at);
       const bool is_last_of_entry =
-          index + 1 == holds.waitlist.size() || holds.waitlist[index + 1].key != row.key;
-      if (row.status == kWaiting && is_last_of_entry && row.position <= holds.offered_position) {
+          index + 1 == holds_.waitlist.size() || holds_.waitlist[index + 1].key != row.key;
+      if (row.status == kWaiting && is_last_of_entry && row.position <= holds_.offered_position) {
         report_key(Violation::kEntryPassedOver, row.key,
                    fmt::format("waits at position {} after offers through {}", row.position,
-                               holds.offered_position));
+                               holds_.offered_position));
       }
     }
-    if (holds.is_stalled) {
+    if (holds_.is_stalled) {
       report_sale(Violation::kReturnedSeatLost,
                   "returned seats are not offered to the waiting entries");
     }
   }
 
-  void check_holders(const ExportedHolds& holds) {
+  void check_holders() {
     SeatCount live_count = 0;
-    for (std::size_t index = 0; index < holds.holders.size(); ++index) {
-      const HolderRow& row = holds.holders[index];
+    for (std::size_t index = 0; index < holds_.holders.size(); ++index) {
+      const HolderRow& row = holds_.holders[index];
       const bool has_successor =
-          index + 1 < holds.holders.size() && holds.holders[index + 1].seat == row.seat;
+          index + 1 < holds_.holders.size() && holds_.holders[index + 1].seat == row.seat;
       if (has_successor && !is_returned(row.status)) {
         report_key(Violation::kTwoHolders, row.key,
                    fmt::format("is {} at seat {}, which has a later holder",
                                format_hold_status(row.status), row.seat));
       }
-      if (row.seat == 0 || row.seat > holds.capacity) {
+      if (row.seat == 0 || row.seat > holds_.capacity) {
         report_key(Violation::kSeatOutOfRange, row.key,
-                   fmt::format("holds seat {} of {}", row.seat, holds.capacity));
+                   fmt::format("holds seat {} of {}", row.seat, holds_.capacity));
       }
       live_count += is_returned(row.status) ? 0 : 1;
-      if (row.position != 0 && (row.position > holds.waitlist.size() ||
-                                holds.waitlist[row.position - 1].seat != row.seat ||
-                                holds.waitlist[row.position - 1].key != row.key)) {
+      if (row.position != 0 && (row.position > holds_.waitlist.size() ||
+                                holds_.waitlist[row.position - 1].seat != row.seat ||
+                                holds_.waitlist[row.position - 1].key != row.key)) {
         report_key(Violation::kTwoHolders, row.key,
                    fmt::format("holds seat {}, which position {} of the waitlist lacks", row.seat,
                                row.position));
       }
       if (!row.is_foreign) {
         check_status(row);
-        keys_.at(pack_key(row.key)).seat_checksum += hash_seat(row.seat + holds.seat_offset);
+        keys_.at(pack_key(row.key)).seat_checksum += hash_seat(row.seat + holds_.seat_offset);
       }
     }
-    context_.result.returned_count += holds.holders.size() - live_count;
-    if (holds.live_count && holds.live_count != live_count) {
+    context_.result.returned_count += holds_.holders.size() - live_count;
+    if (holds_.live_count && holds_.live_count != live_count) {
       report_sale(Violation::kReadInconsistent,
                   fmt::format("the ledger has {} live holders; the reads around it have {}",
-                              live_count, *holds.live_count));
+                              live_count, *holds_.live_count));
     }
   }
 
   // An edit during the run applies only to later holds and offers, so both values of hold_seconds
   // are valid. Among the first grants, the former value cannot follow the edited one.
-  void check_expiry_times(const ExportedHolds& holds) {
+  void check_expiry_times() {
     const std::uint32_t former_seconds = context_.history.sales[sale_].hold_seconds;
     bool has_edited_grant = false;
-    for (const HolderRow& row : holds.holders) {
+    for (const HolderRow& row : holds_.holders) {
       if (row.is_foreign) {
         continue;
       }
       const bool is_first_grant = row.position == 0;
-      if (row.expires_at == compute_expiry_time(row.granted_at, holds.hold_seconds)) {
+      if (row.expires_at == compute_expiry_time(row.granted_at, holds_.hold_seconds)) {
         has_edited_grant |= is_first_grant;
       } else if (former_seconds == 0 || (is_first_grant && has_edited_grant) ||
                  row.expires_at != compute_expiry_time(row.granted_at, former_seconds)) {
         report_key(Violation::kWrongStatus, row.key,
-                   fmt::format("does not expire {} s after its grant", holds.hold_seconds));
+                   fmt::format("does not expire {} s after its grant", holds_.hold_seconds));
       }
     }
   }
@@ -233,48 +238,45 @@ class HoldChecker {
   }
 
   // An offer is due once all its seats have returned and it has its position.
-  void measure_offers(const ExportedHolds& holds) {
-    std::vector<WallTime> due_times(holds.waitlist.size() + 1);
-    for (std::size_t index = 1; index < holds.holders.size(); ++index) {
-      if (const SeatCount position = holds.holders[index].position;
+  void measure_offers() {
+    std::vector<WallTime> due_times(holds_.waitlist.size() + 1);
+    for (std::size_t index = 1; index < holds_.holders.size(); ++index) {
+      if (const SeatCount position = holds_.holders[index].position;
           position != 0 && position < due_times.size() &&
-          holds.holders[index - 1].seat == holds.holders[index].seat) {
-        due_times[position] =
-            std::max(holds.holders[index - 1].returned_at, holds.waitlist[position - 1].granted_at);
+          holds_.holders[index - 1].seat == holds_.holders[index].seat) {
+        due_times[position] = std::max(holds_.holders[index - 1].returned_at,
+                                       holds_.waitlist[position - 1].granted_at);
       }
     }
-    std::vector<std::pair<RunTime, SeatCount>>& events = events_[sale_];
-    std::sort(events.begin(), events.end());
+    std::sort(events_.begin(), events_.end());
     std::vector<WallTime> offer_times(due_times.size());
-    for (const HolderRow& row : holds.holders) {
+    for (const HolderRow& row : holds_.holders) {
       offer_times[row.position < offer_times.size() ? row.position : 0] = row.granted_at;
     }
-    auto event = events.begin();
+    auto event = events_.begin();
     for (SeatCount position = 1; position < due_times.size(); ++position) {
       if (due_times[position] == 0) {
         continue;
       }
-      if (position < holds.waitlist.size() &&
-          holds.waitlist[position].key == holds.waitlist[position - 1].key) {
+      if (position < holds_.waitlist.size() &&
+          holds_.waitlist[position].key == holds_.waitlist[position - 1].key) {
         due_times[position + 1] = std::max(due_times[position + 1], due_times[position]);
         continue;
       }
-      offer_delays_.push_back(offer_times[position] - due_times[position]);
-      event = std::find_if(event, events.end(),
+      delays_.offers.push_back(offer_times[position] - due_times[position]);
+      event = std::find_if(event, events_.end(),
                            [position](const auto& other) { return other.second >= position; });
-      if (event != events.end()) {
-        event_delays_.push_back(context_.history.start_time + event->first - due_times[position]);
+      if (event != events_.end()) {
+        delays_.events.push_back(context_.history.start_time + event->first - due_times[position]);
       }
     }
   }
 
   void check_claim(const ClaimRecord& claim) {
-    const std::optional<ExportedHolds>& holds = context_.ledgers[claim.sale].holds;
-    sale_ = claim.sale;
-    if (holds && (claim.outcome == Outcome::kVoided || claim.outcome == Outcome::kReturned)) {
+    if (claim.outcome == Outcome::kVoided || claim.outcome == Outcome::kReturned) {
       check_return(get_key_id(claim), claim.outcome == Outcome::kVoided);
     }
-    if (!holds || (claim.outcome != Outcome::kWaitlisted && claim.outcome != Outcome::kSoldOut)) {
+    if (claim.outcome != Outcome::kWaitlisted && claim.outcome != Outcome::kSoldOut) {
       return;
     }
     const auto key = keys_.find(pack_key(get_key_id(claim)));
@@ -287,7 +289,7 @@ class HoldChecker {
     } else if (position != 0) {
       report_key(Violation::kRefusedKeyHasSeat, get_key_id(claim),
                  "has a position and received sold_out");
-    } else if (holds->waitlist.size() < holds->waitlist_capacity) {
+    } else if (holds_.waitlist.size() < holds_.waitlist_capacity) {
       report_key(Violation::kEarlySoldOut, get_key_id(claim),
                  "received sold_out while positions remained");
     }
@@ -313,7 +315,6 @@ class HoldChecker {
     if (record.action == HoldRecord::Action::kOfferEvent || record.outcome != Outcome::kGranted) {
       return;
     }
-    sale_ = record.sale;
     const KeyId key = {record.key_index, record.key_source};
     const KeyEvidence& evidence = keys_.at(pack_key(key));
     // The generator looks up an entry only after the event that covers it.
@@ -332,12 +333,12 @@ class HoldChecker {
   }
 
   CheckContext& context_;
-  SaleIndex sale_ = 0;
+  SaleIndex sale_;
+  const ExportedHolds& holds_;
   boost::unordered_flat_map<std::uint64_t, KeyEvidence> keys_;
-  // By sale: the time and through_position of each `offered` event.
-  std::vector<std::vector<std::pair<RunTime, SeatCount>>> events_;
-  std::vector<WallTime> offer_delays_;
-  std::vector<WallTime> event_delays_;
+  // The time and through_position of each `offered` event.
+  std::vector<std::pair<RunTime, SeatCount>> events_;
+  OfferDelays delays_;
 };
 
 }  // namespace
@@ -346,9 +347,25 @@ void check_holds(CheckContext& context) {
   context.result.has_holds =
       std::any_of(context.ledgers.begin(), context.ledgers.end(),
                   [](const ExportedLedger& ledger) { return ledger.holds.has_value(); });
-  if (context.result.has_holds) {
-    HoldChecker(context).check_all();
+  if (!context.result.has_holds) {
+    return;
   }
+  const auto claims = group_by_sale(context, context.history.claims);
+  const auto records = group_by_sale(context, context.history.holds);
+  std::vector<OfferDelays> delays(context.sales.size());
+  check_concurrently(context, delays.size(), [&](CheckContext& part, std::size_t sale) {
+    if (const std::optional<ExportedHolds>& holds = part.ledgers[sale].holds) {
+      delays[sale] = HoldChecker(part, static_cast<SaleIndex>(sale), *holds)
+                         .check_all(claims[sale], records[sale]);
+    }
+  });
+  OfferDelays all;
+  for (const auto& [offers, events] : delays) {
+    all.offers.insert(all.offers.end(), offers.begin(), offers.end());
+    all.events.insert(all.events.end(), events.begin(), events.end());
+  }
+  context.result.offer_p99_ms = get_p99_ms(std::move(all.offers));
+  context.result.offer_event_p99_ms = get_p99_ms(std::move(all.events));
 }
 
 }  // namespace tallytree

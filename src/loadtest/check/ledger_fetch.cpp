@@ -31,7 +31,7 @@ class Reading {
   // Returns the time within which the first waiting entry, whatever its quantity, is offered.
   // Returns nullopt if it need not be, or only after too long a time to wait for.
   [[nodiscard]] std::optional<Duration> find_offer_timeout() const {
-    if (is_closed() || get_count("waiting") == 0 || get_count("returned") == 0) {
+    if (!has_holds() || is_closed() || get_count("waiting") == 0 || get_count("returned") == 0) {
       return std::nullopt;
     }
     if (get_count("returned") >= get_count("max_quantity")) {

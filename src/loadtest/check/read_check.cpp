@@ -179,18 +179,15 @@ class SaleReadChecker {
 }  // namespace
 
 void check_reads(CheckContext& context) {
-  std::vector<std::vector<const ReadRecord*>> reads_by_sale(context.sales.size());
-  visit_records(context.history.reads, [&](const ReadRecord& read) {
-    if (read.outcome == Outcome::kGranted) {
-      reads_by_sale[read.sale].push_back(&read);
-      ++context.result.read_count;
+  auto reads_by_sale = group_by_sale(context, context.history.reads);
+  check_concurrently(context, reads_by_sale.size(), [&](CheckContext& part, std::size_t sale) {
+    std::vector<const ReadRecord*>& reads = reads_by_sale[sale];
+    std::erase_if(reads, [](const ReadRecord* read) { return read->outcome != Outcome::kGranted; });
+    part.result.read_count = reads.size();
+    if (!reads.empty()) {
+      SaleReadChecker(part, static_cast<SaleIndex>(sale)).check_all(reads);
     }
   });
-  for (std::size_t sale = 0; sale < reads_by_sale.size(); ++sale) {
-    if (!reads_by_sale[sale].empty()) {
-      SaleReadChecker(context, static_cast<SaleIndex>(sale)).check_all(reads_by_sale[sale]);
-    }
-  }
 }
 
 }  // namespace tallytree

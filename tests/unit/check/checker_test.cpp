@@ -75,6 +75,16 @@ class CheckerTest : public testing::Test {
   ExportedLedger ledger;
 };
 
+TEST_F(CheckerTest, AddsViolationsOfAllSalesAndLimitsTheirExamples) {
+  history.sales = {{"a", 3}, {"b", 3}, {"c", 3}, {"d", 3}, {"e", 3}};
+  const CheckResult result = check_history(history, std::vector(5, ledger), 0);
+  EXPECT_EQ(count_violations(result), 12);
+  EXPECT_EQ(result.seat_count, 15);
+  EXPECT_THAT(result.examples,
+              testing::AllOf(testing::SizeIs(3),
+                             testing::Each(testing::StartsWith("unclaimed_seat: sale b"))));
+}
+
 TEST_F(CheckerTest, AcceptsValidHistory) {
   add_claim(0, 900, 1000, Outcome::kGranted, 1);
   add_read(10, 20, 0);
