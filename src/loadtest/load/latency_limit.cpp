@@ -10,6 +10,9 @@
 namespace tallytree {
 namespace {
 
+// The median includes the wakeups of idle cores, and can exceed the time under load.
+constexpr double kUnloadedQuantile = 0.1;
+
 double get_round_trip_us(const UsageRecord& record) {
   return static_cast<double>(record.received_at - record.sent_at - record.sample.handling_us);
 }
@@ -18,7 +21,7 @@ double get_sync_us(const UsageRecord& record) {
   return record.sample.sync_us == 0 ? std::nan("") : static_cast<double>(record.sample.sync_us);
 }
 
-// Returns the median of a role's values before the load, or without those the lowest during it.
+// Returns a low quantile of a role's values before the load, or without those the lowest during it.
 double find_unloaded_ms(const History& history, Role role, RunTime load_began_at,
                         double (*get_value_us)(const UsageRecord&)) {
   std::vector<double> unloaded_values;
@@ -34,8 +37,8 @@ double find_unloaded_ms(const History& history, Role role, RunTime load_began_at
       }
     }
   }
-  const double median = compute_quantile(std::move(unloaded_values), 0.5);
-  return std::isnan(median) ? compute_quantile(std::move(loaded_values), 0) : median;
+  const double value = compute_quantile(std::move(unloaded_values), kUnloadedQuantile);
+  return std::isnan(value) ? compute_quantile(std::move(loaded_values), 0) : value;
 }
 
 }  // namespace
