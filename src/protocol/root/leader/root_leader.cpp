@@ -73,10 +73,10 @@ TimePoint RootLeader::flush(TimePoint now) {
     context_.propose_command(root_format::AlarmCommand{{sale_id}});
   }
   if (loss_detector_.is_checking()) {
+    cuts_.propose_changes();
     return std::min(barriers_.get_deadline(), loss_detector_.get_deadline());
   }
   release_withheld_blocks();
-  cuts_.propose_empty_cut();
   admin_.answer_sync_requests(loss_detector_.has_lost_commits() ? Status::kDataLoss : Status::kOk);
   admin_.propose_pause_times(now);
   // A sale that is due to close does so before the cut.
@@ -114,7 +114,7 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
   } else if (const auto* returns = std::get_if<ReturnReport>(&message)) {
     transfers_.handle_report(shard, *returns);
   } else if (const auto* changes = std::get_if<ChangeReport>(&message)) {
-    cuts_.add_changes(shard, *changes, loss_detector_.is_checking());
+    cuts_.add_changes(shard, *changes);
   } else if (std::holds_alternative<JoinConfirmation>(message)) {
     loss_detector_.confirm_join(shard);
   } else if (const auto* memory = std::get_if<MemoryReport>(&message)) {
