@@ -29,9 +29,11 @@ class RootStateTest : public testing::Test, public RootObserver {
   RootStateTest() { state.set_observer(this); }
 
   [[nodiscard]] raft::Term get_term() const override { return 1; }
-  void handle_block(std::uint8_t shard, const SaleBlock& block) override {
-    blocks.emplace_back(shard, block.block.first_seat, block.block.range.count);
-    last_grant_time = block.block.granted_at;
+  void handle_blocks(std::uint8_t shard, std::span<const SaleBlock> new_blocks) override {
+    for (const auto& [sale_id, block] : new_blocks) {
+      blocks.emplace_back(shard, block.first_seat, block.range.count);
+      last_grant_time = block.granted_at;
+    }
   }
   void handle_command_result(const CommandResult& result) override {
     status = result.status;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/bit_mask.h"
+
 namespace tallytree {
 
 void BlockSender::restart_session(std::uint8_t shard, const Join& join, JoinReply& reply) {
@@ -35,27 +37,28 @@ void BlockSender::restart_session(std::uint8_t shard, const Join& join, JoinRepl
   }
 }
 
-void BlockSender::queue_block(std::uint8_t shard, const SaleBlock& block) {
-  if (withheld_blocks_.empty()) {
-    append_encoded(unsent_blocks_.at(shard), block);
-  } else {
-    withheld_blocks_.emplace_back(shard, block);
+void BlockSender::queue_blocks(std::uint8_t shard, std::span<const SaleBlock> blocks) {
+  if (has_withheld_blocks()) {
+    for (const SaleBlock& block : blocks) {
+      withheld_blocks_.emplace_back(shard, block);
+    }
+  } else if (!blocks.empty()) {
+    extend_packed_list(unsent_blocks_.at(shard), blocks);
+    waiting_shards_ |= get_group_bit(shard);
   }
 }
 
 void BlockSender::send_blocks() {
-  for (std::uint8_t shard = 0; shard < kMaxShardCount; ++shard) {
-    if (Bytes& blocks = unsent_blocks_.at(shard); !blocks.empty()) {
-      sessions_.send_message(shard, BlockSet{blocks});
-      blocks.clear();
-    }
-  }
+  visit_bits(std::exchange(waiting_shards_, 0), [this](std::uint8_t shard) {
+    sessions_.send_message(shard, BlockSet{unsent_blocks_.at(shard)});
+    unsent_blocks_.at(shard).clear();
+  });
 }
 
 void BlockSender::release_withheld_blocks() {
   for (const auto& [shard, block] : std::exchange(withheld_blocks_, {})) {
     if (!lost_sales_.contains(block.sale_id)) {
-      queue_block(shard, block);
+      queue_blocks(shard, {&block, 1});
     }
   }
   send_blocks();

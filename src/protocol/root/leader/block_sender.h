@@ -22,7 +22,7 @@ class BlockSender {
 
   // Sets the blocks, lengths and reported keys of `reply`, which answers `join`.
   void restart_session(std::uint8_t shard, const Join& join, JoinReply& reply);
-  void queue_block(std::uint8_t shard, const SaleBlock& block);
+  void queue_blocks(std::uint8_t shard, std::span<const SaleBlock> blocks);
   // Must precede any other message that follows an applied cut.
   void send_blocks();
 
@@ -39,6 +39,8 @@ class BlockSender {
   ShardSessions& sessions_;
   // By shard: the next BlockSet.
   std::array<Bytes, kMaxShardCount> unsent_blocks_;
+  // Bit N is set if shard N has such blocks.
+  GroupMask waiting_shards_ = 0;
   // Each with its shard.
   std::vector<std::pair<std::uint8_t, SaleBlock>> withheld_blocks_;
   std::set<SaleId> lost_sales_;

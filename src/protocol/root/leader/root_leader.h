@@ -35,8 +35,8 @@ class RootLeader final : private RootObserver {
   [[nodiscard]] TimePoint flush(TimePoint now);
 
  private:
-  void handle_block(std::uint8_t shard, const SaleBlock& block) override {
-    blocks_.queue_block(shard, block);
+  void handle_blocks(std::uint8_t shard, std::span<const SaleBlock> blocks) override {
+    blocks_.queue_blocks(shard, blocks);
   }
   void handle_seal(SaleId sale_id) override { sealed_sales_.push_back(sale_id); }
   void handle_transfer_change(SaleId sale_id) override { transfers_.handle_change(sale_id); }

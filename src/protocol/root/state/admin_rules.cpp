@@ -118,7 +118,7 @@ Status change_settings(const RootUpdate& update, SaleRecord record, const SaleSe
     SeatTransfers& transfers = allocation.get_or_create_transfers();
     transfers.queue_seats(get_last_seat(settings, settings.capacity) - added_count + 1,
                           added_count);
-    assign_seats(update, record, transfers);
+    assign_seats(update, record.id, allocation);
   }
   return Status::kOk;
 }

@@ -34,8 +34,8 @@ void apply_command(const RootUpdate& update, const root_format::CutCommand& comm
 // transfer_rules.cpp
 void apply_command(const RootUpdate& update, const root_format::TransferCommand& command);
 void apply_command(const RootUpdate& update, const root_format::PublishOffersCommand& command);
-// Gives the sale's unassigned seats to its open positions.
-void assign_seats(const RootUpdate& update, const SaleRecord& record, SeatTransfers& transfers);
+// Gives the sale's unassigned seats to its open positions. Precondition: it has SeatTransfers.
+void assign_seats(const RootUpdate& update, SaleId sale_id, Allocation& allocation);
 
 // admin_rules.cpp
 void apply_command(const RootUpdate& update, const root_format::CreateCommand& command);

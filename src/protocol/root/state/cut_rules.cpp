@@ -10,7 +10,7 @@
 namespace tallytree {
 namespace {
 
-constexpr std::size_t kReportBatchSize = 32;
+constexpr std::size_t kBatchSize = 32;
 
 // Applies one CutSection.
 class SectionApplier {
@@ -19,69 +19,87 @@ class SectionApplier {
       : update_(update), shard_(shard), time_(time) {}
 
   void serve_reports(ByteView reports) {
-    for (Decoder decoder(reports); !decoder.is_empty();) {
-      boost::container::static_vector<std::pair<root_format::Report, Allocation*>, kReportBatchSize>
-          batch;
-      while (!decoder.is_empty() && batch.size() < batch.capacity()) {
-        const auto report = decoder.read<root_format::Report>();
-        if (Allocation* allocation = find_allocation(report.sale_id)) {
-          prefetch_object(allocation->shards[shard_]);
-          prefetch_object(*update_.get_directory().find_by_id(report.sale_id));
-          batch.emplace_back(report, allocation);
-        }
-      }
-      for (const auto& [report, allocation] : batch) {
-        prefetch_address(allocation->shards[shard_].retained_blocks.data());
-      }
-      for (const auto& [report, allocation] : batch) {
-        serve_report(report, *allocation);
-      }
-    }
+    visit_ledgers<root_format::Report>(
+        reports,
+        [this](Allocation& allocation) {
+          prefetch_address(&allocation.shards[shard_]);
+          if (allocation.limits.position_count != 0 && allocation.transfers) {
+            prefetch_object(*allocation.transfers);
+          }
+        },
+        [this](const auto& batch) {
+          for (const auto& [report, allocation] : batch) {
+            prefetch_address(allocation->shards[shard_].retained_blocks.data());
+          }
+          for (const auto& [report, allocation] : batch) {
+            serve_report(report, *allocation);
+          }
+          update_.observer.handle_blocks(shard_, {blocks_.data(), blocks_.size()});
+          blocks_.clear();
+        });
   }
 
   void store_changes(ByteView changes) {
-    visit_packed_list<root_format::Change>(changes, [this](const root_format::Change& change) {
-      if (Allocation* allocation = find_allocation(change.sale_id)) {
-        allocation->last_changes.resize(allocation->shards.size());
-        EntryId& entry = allocation->last_changes[shard_];
-        entry = std::max(entry, {change.term, change.index});
-      }
-    });
+    visit_ledgers<root_format::Change>(
+        changes,
+        [this](Allocation& allocation) {
+          allocation.last_changes.resize(allocation.shards.size());
+          prefetch_address(&allocation.last_changes[shard_]);
+        },
+        [this](const auto& batch) {
+          for (const auto& [change, allocation] : batch) {
+            EntryId& entry = allocation->last_changes[shard_];
+            entry = std::max(entry, {change.term, change.index});
+          }
+        });
   }
 
  private:
-  // Returns nullptr unless the sale has a ledger in this shard.
-  [[nodiscard]] Allocation* find_allocation(SaleId sale_id) const {
-    const auto entry = update_.data.allocations.find(sale_id);
-    return entry != update_.data.allocations.end() && shard_ < entry->second.shards.size()
-               ? &entry->second
-               : nullptr;
+  // Calls `prefetch` with the Allocation of each element whose sale has a ledger in this shard, and
+  // then `apply_batch` with up to kBatchSize of those pairs.
+  template <class Element, class Prefetch, class ApplyBatch>
+  void visit_ledgers(ByteView list, Prefetch prefetch, ApplyBatch apply_batch) {
+    AllocationMap& allocations = update_.data.allocations;
+    for (Decoder decoder(list); !decoder.is_empty();) {
+      boost::container::static_vector<std::pair<Element, Allocation*>, kBatchSize> batch;
+      while (!decoder.is_empty() && batch.size() < kBatchSize) {
+        const auto element = decoder.read<Element>();
+        if (const auto entry = allocations.find(element.sale_id);
+            entry != allocations.end() && shard_ < entry->second.shards.size()) {
+          prefetch(entry->second);
+          batch.emplace_back(element, &entry->second);
+        }
+      }
+      apply_batch(batch);
+    }
   }
 
   void serve_report(const root_format::Report& report, Allocation& allocation) {
     Allocation::ShardPrefix& prefix = allocation.shards[shard_];
-    std::erase_if(prefix.retained_blocks, [&report](const Block& block) {
-      return block.range.get_end() <= report.logged_block_length;
-    });
-
-    // A paused sale still serves the keys that its shards logged before they learned of the pause.
-    const SaleRecord& record = *update_.get_directory().find_by_id(report.sale_id);
-    const bool is_selling = record.state == SaleState::kOpen || record.state == SaleState::kPaused;
-    if (!is_selling || report.ledger_length <= prefix.allocated_length) {
-      return;
+    auto& retained = prefix.retained_blocks;
+    if (report.logged_block_length >= prefix.allocated_length) {
+      retained.clear();
+    } else {
+      retained.erase(retained.begin(),
+                     std::ranges::find_if(retained, [&report](const Block& block) {
+                       return block.range.get_end() > report.logged_block_length;
+                     }));
     }
-    if (!record.has_granted_last_seat) {
-      TALLYTREE_ASSERT(allocation.granted < record.settings.capacity);
+    // The last seat changes the limits, and the rest of the report then gets positions.
+    const Allocation::Limits& limits = allocation.limits;
+    if (limits.seat_count != 0 && report.ledger_length > prefix.allocated_length) {
+      TALLYTREE_ASSERT(allocation.granted < limits.seat_count);
       const SeatCount count = std::min(report.ledger_length - prefix.allocated_length,
-                                       record.settings.capacity - allocation.granted);
-      add_block(prefix, report, count, get_last_seat(record.settings, allocation.granted) + 1);
+                                       limits.seat_count - allocation.granted);
+      add_block(prefix, report, count, limits.first_seat + allocation.granted);
       allocation.granted += count;
-      if (allocation.granted < record.settings.capacity) {
-        return;
+      if (allocation.granted == limits.seat_count) {
+        finish_seats(report.sale_id);
       }
-      finish_seats(record);
     }
-    serve_positions(record, report, allocation);
+    if (limits.position_count != 0 && report.ledger_length > prefix.allocated_length) {
+      serve_positions(report, allocation);
+    }
   }
 
   void add_block(Allocation::ShardPrefix& prefix, const root_format::Report& report,
@@ -92,11 +110,12 @@ class SectionApplier {
     prefix.allocated_length = block.range.get_end();
     prefix.reported_length = report.ledger_length;
     prefix.key_checksum = report.key_checksum;
-    update_.observer.handle_block(shard_, {report.sale_id, block});
+    blocks_.push_back({report.sale_id, block});
   }
 
-  void finish_seats(SaleRecord record) {
-    update_.observer.handle_seal(record.id);
+  [[gnu::noinline]] void finish_seats(SaleId sale_id) {
+    update_.observer.handle_seal(sale_id);
+    SaleRecord record = *update_.get_directory().find_by_id(sale_id);
     record.has_granted_last_seat = true;
     record.sealed_at = time_;
     const SaleState state = record.settings.waitlist_capacity == 0 ? SaleState::kSealed
@@ -105,20 +124,16 @@ class SectionApplier {
     update_.change_state(std::move(record), state);
   }
 
-  // Precondition: the sale has granted its last seat.
-  void serve_positions(const SaleRecord& record, const root_format::Report& report,
-                       Allocation& allocation) {
+  void serve_positions(const root_format::Report& report, Allocation& allocation) {
     Allocation::ShardPrefix& prefix = allocation.shards[shard_];
-    if (!is_unfinished(record.state) || report.ledger_length <= prefix.allocated_length) {
-      return;
-    }
     SeatTransfers& transfers = allocation.get_or_create_transfers();
     const SeatCount count = std::min(report.ledger_length - prefix.allocated_length,
-                                     record.settings.waitlist_capacity - transfers.position_count);
+                                     allocation.limits.position_count - transfers.position_count);
     add_block(prefix, report, count,
               transfers.add_positions(shard_, {prefix.allocated_length, count}));
-    assign_seats(update_, record, transfers);
-    if (transfers.position_count == record.settings.waitlist_capacity) {
+    assign_seats(update_, report.sale_id, allocation);
+    if (transfers.position_count == allocation.limits.position_count) {
+      const SaleRecord& record = *update_.get_directory().find_by_id(report.sale_id);
       update_.change_state(record,
                            record.has_alarm_fired ? SaleState::kSoldOut : SaleState::kSealed);
     }
@@ -127,6 +142,8 @@ class SectionApplier {
   const RootUpdate& update_;
   std::uint8_t shard_;
   WallTime time_;
+  // Of the current batch. A report can get seats and positions.
+  boost::container::static_vector<SaleBlock, 2 * kBatchSize> blocks_;
 };
 
 }  // namespace

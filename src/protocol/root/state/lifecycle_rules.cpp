@@ -18,7 +18,9 @@ void RootUpdate::store_change(SaleRecord record) const {
     assert_valid_change(*previous, record);
   }
   if (record.state != SaleState::kDeleted) {
-    assert_valid_allocation(record, data.allocations.at(record.id));
+    Allocation& allocation = data.allocations.at(record.id);
+    assert_valid_allocation(record, allocation);
+    allocation.update_limits(record);
   }
   data.catalog.store_record(std::move(record));
 }

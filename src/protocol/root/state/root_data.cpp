@@ -19,8 +19,13 @@ root_format::Sale create_stored_sale(const RootData& data, const SaleRecord& rec
   }
   if (const auto entry = data.allocations.find(record.id); entry != data.allocations.end()) {
     const Allocation& allocation = entry->second;
-    sale.allocation = {allocation.granted,
-                       convert_fields<std::vector<root_format::ShardPrefix>>(allocation.shards)};
+    sale.allocation = root_format::Allocation{allocation.granted};
+    for (const Allocation::ShardPrefix& prefix : allocation.shards) {
+      sale.allocation->shards.push_back(
+          {prefix.allocated_length,
+           convert_fields<std::vector<root_format::Block>>(prefix.retained_blocks),
+           prefix.reported_length, prefix.key_checksum});
+    }
     sale.last_changes = convert_fields<std::vector<root_format::EntryId>>(allocation.last_changes);
     if (allocation.transfers) {
       sale.transfers = convert_fields<root_format::SeatTransfers>(*allocation.transfers);
@@ -37,7 +42,14 @@ void load_sale(RootData& data, const root_format::Sale& sale) {
   if (sale.allocation) {
     Allocation& allocation = data.allocations[record.id];
     allocation.granted = sale.allocation->granted;
-    allocation.shards = convert_fields<decltype(allocation.shards)>(sale.allocation->shards);
+    allocation.update_limits(record);
+    allocation.shards.reserve(sale.allocation->shards.size());
+    for (const root_format::ShardPrefix& prefix : sale.allocation->shards) {
+      allocation.shards.push_back(
+          {prefix.allocated_length, prefix.reported_length, prefix.key_checksum,
+           convert_fields<decltype(Allocation::ShardPrefix::retained_blocks)>(
+               prefix.retained_blocks)});
+    }
     allocation.last_changes = convert_fields<std::vector<EntryId>>(sale.last_changes);
     if (sale.transfers) {
       allocation.transfers =

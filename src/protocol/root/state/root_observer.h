@@ -1,6 +1,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "protocol/wire/root_messages.h"
 
@@ -18,7 +19,7 @@ class RootObserver {
   virtual ~RootObserver() = default;
 
   [[nodiscard]] virtual raft::Term get_term() const { return 0; }
-  virtual void handle_block(std::uint8_t /*shard*/, const SaleBlock& /*block*/) {}
+  virtual void handle_blocks(std::uint8_t /*shard*/, std::span<const SaleBlock> /*blocks*/) {}
   // Called at the sale's last seat.
   virtual void handle_seal(SaleId /*sale_id*/) {}
   // Called when the sale's SeatTransfers have changed or are erased.

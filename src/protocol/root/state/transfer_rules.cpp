@@ -7,21 +7,20 @@ namespace tallytree {
 
 void apply_command(const RootUpdate& update, const root_format::TransferCommand& command) {
   update.data.limits_assignments |= command.limits_assignments;
-  std::vector<std::pair<const SaleRecord*, SeatTransfers*>> sales;
+  std::vector<std::pair<SaleId, Allocation*>> sales;
   visit_packed_list<root_format::ReturnRun>(command.runs, [&](const root_format::ReturnRun& run) {
-    const SaleRecord* record = update.get_directory().find_by_id(run.sale_id);
-    if (record != nullptr && record->state < SaleState::kDeleted &&
-        run.shard < record->shard_count) {
-      SeatTransfers& transfers = update.data.allocations.at(run.sale_id).get_or_create_transfers();
-      transfers.add_returns(run);
-      sales.emplace_back(record, &transfers);
+    const auto entry = update.data.allocations.find(run.sale_id);
+    if (entry != update.data.allocations.end() && !entry->second.limits.is_failed &&
+        run.shard < entry->second.shards.size()) {
+      entry->second.get_or_create_transfers().add_returns(run);
+      sales.emplace_back(run.sale_id, &entry->second);
     }
   });
   // After all runs, so that no seat goes to a position that one of them vacates.
-  for (const auto& [record, transfers] : sales) {
-    assign_seats(update, *record, *transfers);
+  for (const auto& [sale_id, allocation] : sales) {
+    assign_seats(update, sale_id, *allocation);
     if (command.passes_vacated_positions) {
-      transfers->pass_vacated_positions();
+      allocation->transfers->pass_vacated_positions();
     }
   }
 }
@@ -42,13 +41,10 @@ void apply_command(const RootUpdate& update, const root_format::PublishOffersCom
   }
 }
 
-void assign_seats(const RootUpdate& update, const SaleRecord& record, SeatTransfers& transfers) {
-  SeatCount max_position = is_unfinished(record) ? record.settings.waitlist_capacity : 0;
-  if (max_position != 0 && record.can_extend_waitlist && is_unfinished(record.state)) {
-    max_position = kMaxWaitlistCapacity;
-  }
-  transfers.assign_seats(max_position, update.data.limits_assignments ? kStreamWindow : UINT64_MAX);
-  update.observer.handle_transfer_change(record.id);
+void assign_seats(const RootUpdate& update, SaleId sale_id, Allocation& allocation) {
+  allocation.transfers->assign_seats(allocation.limits.max_offered_position,
+                                     update.data.limits_assignments ? kStreamWindow : UINT64_MAX);
+  update.observer.handle_transfer_change(sale_id);
 }
 
 }  // namespace tallytree
