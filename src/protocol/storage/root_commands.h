@@ -1,5 +1,5 @@
 // The entries of the root's Raft log; each entry is one Command. The leader supplies times and
-// random values, so that applying is deterministic. The time of a cut or a transfer is GroupClock's
+// random values, so that applying is deterministic. The time of a cut is GroupClock's
 // estimate, and every other is its confirmed time.
 //
 // A field can be appended to a command, and a command to the variant, without a migration. A field
@@ -163,7 +163,6 @@ struct ReturnRun {
 
 // Queues the returns in the order listed, and assigns the queued seats to positions.
 struct TransferCommand {
-  WallTime time = 0;
   // A packed list of ReturnRuns.
   ByteView runs;
   bool limits_assignments = true;

@@ -175,7 +175,7 @@ TEST_F(RootStateTest, EstimatesTheSnapshotSizeOfReturnedSeats) {
   create_sale("tour", {.capacity = kSeatCount, .waitlist_capacity = kSeatCount});
   const Bytes returns = pack_list(std::vector<SeatNumber>(kSeatCount, 1));
   apply(root_format::TransferCommand{
-      0, encode(root_format::ReturnRun{0, get_sale().id, 0, 0, returns})});
+      encode(root_format::ReturnRun{0, get_sale().id, 0, 0, returns})});
   std::uint64_t size = 0;
   for (const SharedBytes& piece : state.create_snapshot()) {
     size += piece.view.size();

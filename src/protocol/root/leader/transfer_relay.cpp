@@ -3,125 +3,134 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/bit_mask.h"
+
 namespace tallytree {
-namespace {
-
-template <class StreamMap>
-void erase_sale(StreamMap& streams, SaleId sale_id) {
-  streams.erase(streams.lower_bound({sale_id, 0}), streams.lower_bound({sale_id + 1, 0}));
-}
-
-}  // namespace
 
 void TransferRelay::restart_streams(std::uint8_t shard, JoinReply& reply) {
   windows_.at(shard).restart_session();
-  for (const auto& [sale_id, allocation] : state_.get_allocations()) {
+  for (const auto& [sale_id, allocation] : context_.state.get_allocations()) {
     if (allocation.transfers && shard < allocation.shards.size()) {
       const SeatTransfers::ShardStreams& streams = allocation.transfers->shards[shard];
       reply.streams.push_back({sale_id, streams.returns, streams.get_logged_assignment_count()});
-      sent_lengths_.erase({sale_id, shard});
-      handle_change(sale_id);
+      handle_change(sale_id, get_group_bit(shard));
     }
   }
-  for (const auto& [stream, prefix] : reported_returns_) {
-    if (stream.second == shard) {
-      reply.reported_returns.push_back({stream.first, prefix});
+  for (auto& [sale_id, sale] : sales_) {
+    if (shard < sale.streams.size()) {
+      Stream& stream = sale.streams[shard];
+      stream.sent_return_count = stream.sent_assignment_count = 0;
+      if (stream.reported_returns.length > 0) {
+        reply.reported_returns.push_back({sale_id, stream.reported_returns});
+      }
     }
   }
 }
 
 void TransferRelay::handle_report(std::uint8_t shard, const ReturnReport& report) {
-  if (!state_.get_allocations().contains(report.sale_id)) {
+  Sale* sale = find_or_create_sale(report.sale_id);
+  if (sale == nullptr || shard >= sale->streams.size()) {
     return;
   }
-  const SeatTransfers* transfers = state_.find_transfers(report.sale_id);
-  const bool has_stream = transfers != nullptr && shard < transfers->shards.size();
-  StreamPrefix& prefix =
-      reported_returns_
-          .try_emplace({report.sale_id, shard},
-                       has_stream ? transfers->shards[shard].returns : StreamPrefix())
-          .first->second;
-  for (const SeatNumber number : report.list_returns_after(prefix.length)) {
-    prefix.append_item(number.get_value());
+  Stream& stream = sale->streams[shard];
+  const auto returns = report.list_returns_after(stream.reported_returns.length);
+  if (returns.empty() && report.logged_assignment_count <= stream.reported_assignment_count) {
+    return;
   }
-  queue_report(shard, report);
+  returns_.clear();
+  extend_packed_list(returns_, returns);
+  append_encoded(runs_,
+                 root_format::ReturnRun{shard, report.sale_id, report.logged_assignment_count,
+                                        stream.reported_returns.length, returns_});
+  stream.reported_assignment_count =
+      std::max(stream.reported_assignment_count, report.logged_assignment_count);
+  for (const SeatNumber number : returns) {
+    stream.reported_returns.append_item(number.get_value());
+  }
 }
 
-void TransferRelay::queue_report(std::uint8_t shard, const ReturnReport& report) {
-  const auto [entry, is_new] = report_indexes_.try_emplace({report.sale_id, shard});
-  if (!is_new) {
-    ReturnReport& queued = reports_[entry->second].second;
-    if (const std::uint64_t end = queued.first_return + queued.returns.size();
-        report.first_return <= end) {
-      const auto returns = report.list_returns_after(end);
-      queued.returns.insert(queued.returns.end(), returns.begin(), returns.end());
-      queued.logged_assignment_count =
-          std::max(queued.logged_assignment_count, report.logged_assignment_count);
-      return;
+void TransferRelay::handle_change(SaleId sale_id, std::uint64_t shards) {
+  if (Sale* sale = find_or_create_sale(sale_id)) {
+    sale->changed_shards |= shards;
+    if (!std::exchange(sale->is_changed, true)) {
+      changed_sales_.push_back(sale_id);
     }
   }
-  entry->second = reports_.size();
-  reports_.emplace_back(shard, report);
 }
 
-const SeatTransfers* TransferRelay::find_active_transfers(SaleId sale_id) const {
-  const SeatTransfers* transfers = state_.find_transfers(sale_id);
-  return transfers != nullptr &&
-                 state_.get_directory().find_by_id(sale_id)->state != SaleState::kFailed
-             ? transfers
-             : nullptr;
+void TransferRelay::remove_sale(SaleId sale_id) {
+  if (const auto entry = sales_.find(sale_id); entry != sales_.end()) {
+    for (std::size_t shard = 0; shard < entry->second.streams.size(); ++shard) {
+      windows_[shard].remove_stream(sale_id);
+      changed_windows_ |= get_group_bit(shard);
+    }
+    sales_.erase(entry);
+  }
 }
 
 TimePoint TransferRelay::flush(TimePoint now) {
-  if (reports_.empty() && changed_sales_.empty() && unpublished_sales_.get_deadline() == kNever) {
-    return kNever;
+  if (!runs_.empty()) {
+    context_.propose_command(root_format::TransferCommand{runs_});
+    runs_.clear();
   }
+  if (changed_sales_.empty() && changed_windows_ == 0) {
+    return publish_offers(now);
+  }
+  const AllocationMap& allocations = context_.state.get_allocations();
   time_ = context_.replica.get_clock().estimate_time(now);
-  if (!reports_.empty()) {
-    Bytes runs;
-    for (const auto& [shard, report] : std::exchange(reports_, {})) {
-      append_encoded(runs,
-                     root_format::ReturnRun{shard, report.sale_id, report.logged_assignment_count,
-                                            report.first_return, pack_list(report.returns)});
-    }
-    context_.propose_command(root_format::TransferCommand{time_, runs});
-    report_indexes_.clear();
-  }
-  for (const SaleId sale_id : std::exchange(changed_sales_, {})) {
-    const SeatTransfers* transfers = find_active_transfers(sale_id);
-    if (transfers == nullptr) {
-      for (SessionWindow& window : windows_) {
-        window.remove_stream(sale_id);
-      }
-      erase_sale(sent_lengths_, sale_id);
-      erase_sale(reported_returns_, sale_id);
+  for (const SaleId sale_id : changed_sales_) {
+    const auto entry = sales_.find(sale_id);
+    if (entry == sales_.end()) {
       continue;
     }
-    for (std::size_t shard = 0; shard < transfers->shards.size(); ++shard) {
-      send_run(sale_id, static_cast<std::uint8_t>(shard), transfers->shards[shard]);
-    }
-    if (transfers->get_offered_position() >
-        state_.get_directory().find_by_id(sale_id)->offered_position) {
+    Sale& sale = entry->second;
+    const Allocation& allocation = allocations.at(sale_id);
+    sale.is_changed = false;
+    changed_windows_ |= sale.changed_shards;
+    visit_bits(std::exchange(sale.changed_shards, 0), [&](std::uint8_t shard) {
+      send_run(sale_id, allocation, shard, sale.streams[shard]);
+    });
+    if (allocation.transfers->get_offered_position() >
+        context_.state.get_directory().find_by_id(sale_id)->offered_position) {
       unpublished_sales_.add_sale(sale_id);
     }
   }
-  for (std::uint8_t shard = 0; shard < kMaxShardCount; ++shard) {
+  changed_sales_.clear();
+  visit_bits(std::exchange(changed_windows_, 0), [&](std::uint8_t shard) {
     while (const auto sale_id = windows_[shard].find_ready_stream()) {
-      send_run(*sale_id, shard, state_.find_transfers(*sale_id)->shards[shard]);
+      send_run(*sale_id, allocations.at(*sale_id), shard, sales_.at(*sale_id).streams[shard]);
     }
-  }
+  });
   return publish_offers(now);
 }
 
-void TransferRelay::send_run(SaleId sale_id, std::uint8_t shard,
-                             const SeatTransfers::ShardStreams& streams) {
-  SentLengths& sent = sent_lengths_[{sale_id, shard}];
+TransferRelay::Sale* TransferRelay::find_or_create_sale(SaleId sale_id) {
+  if (const auto entry = sales_.find(sale_id); entry != sales_.end()) {
+    return &entry->second;
+  }
+  const auto entry = context_.state.get_allocations().find(sale_id);
+  if (entry == context_.state.get_allocations().end() || entry->second.limits.is_failed) {
+    return nullptr;
+  }
+  const Allocation& allocation = entry->second;
+  Sale& sale = sales_[sale_id];
+  sale.streams.resize(allocation.shards.size());
+  for (std::size_t shard = 0; allocation.transfers && shard < sale.streams.size(); ++shard) {
+    const SeatTransfers::ShardStreams& streams = allocation.transfers->shards[shard];
+    sale.streams[shard] = {streams.returns, streams.get_logged_assignment_count()};
+  }
+  return &sale;
+}
+
+void TransferRelay::send_run(SaleId sale_id, const Allocation& allocation, std::uint8_t shard,
+                             Stream& stream) {
+  const SeatTransfers::ShardStreams& streams = allocation.transfers->shards[shard];
   const std::uint64_t logged_count = streams.get_logged_assignment_count();
-  const std::uint64_t begin = std::max(sent.assignment_count, logged_count);
+  const std::uint64_t begin = std::max(stream.sent_assignment_count, logged_count);
   const std::uint64_t end = windows_[shard].update_stream(
       sale_id,
       {logged_count, begin, std::min(streams.assignments.length, logged_count + kStreamWindow)});
-  if (begin == end && sent.return_count == streams.returns.length) {
+  if (begin == end && stream.sent_return_count == streams.returns.length) {
     return;
   }
   const auto find_assignment = [&](std::uint64_t index) {
@@ -130,7 +139,8 @@ void TransferRelay::send_run(SaleId sale_id, std::uint8_t shard,
   sessions_.send_message(
       shard, AssignmentRun{sale_id, streams.returns.length, begin,
                            std::vector(find_assignment(begin), find_assignment(end)), time_});
-  sent = {streams.returns.length, end};
+  stream.sent_return_count = streams.returns.length;
+  stream.sent_assignment_count = end;
 }
 
 TimePoint TransferRelay::publish_offers(TimePoint now) {

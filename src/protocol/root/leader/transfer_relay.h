@@ -1,8 +1,5 @@
 #pragma once
 
-#include <deque>
-#include <map>
-#include <set>
 #include <vector>
 
 #include "protocol/root/leader/leader_context.h"
@@ -26,38 +23,51 @@ class TransferRelay {
   // Restarts the streams of a shard whose session starts with `reply`.
   void restart_streams(std::uint8_t shard, JoinReply& reply);
   void handle_report(std::uint8_t shard, const ReturnReport& report);
-  void handle_change(SaleId sale_id) { changed_sales_.insert(sale_id); }
+  // See RootObserver::handle_transfer_change.
+  void handle_change(SaleId sale_id, std::uint64_t shards);
+  // The shards acknowledge no assignment of a deleted or failed sale.
+  void remove_sale(SaleId sale_id);
   // Precondition: the leader has compared its state with every shard's.
   [[nodiscard]] TimePoint flush(TimePoint now);
 
  private:
-  // The stream lengths that a shard's session has been sent.
-  struct SentLengths {
-    std::uint64_t return_count = 0;
-    std::uint64_t assignment_count = 0;
+  struct Stream {
+    // What the shard's sessions have reported to this leader, which may not be applied yet.
+    StreamPrefix reported_returns;
+    std::uint64_t reported_assignment_count = 0;
+    // What the current session has been sent.
+    std::uint64_t sent_return_count = 0;
+    std::uint64_t sent_assignment_count = 0;
+  };
+  struct Sale {
+    // By shard.
+    std::vector<Stream> streams;
+    // Bit N is set if shard N may need an AssignmentRun.
+    std::uint64_t changed_shards = 0;
+    // It is in changed_sales_.
+    bool is_changed = false;
   };
 
-  // Merges `report` into the stream's last one in reports_ if possible, so that the command stays
-  // bounded while it waits and sessions repeat their returns.
-  void queue_report(std::uint8_t shard, const ReturnReport& report);
-  // Returns nullptr for a deleted or failed sale, whose shards acknowledge no assignments.
-  [[nodiscard]] const SeatTransfers* find_active_transfers(SaleId sale_id) const;
-  void send_run(SaleId sale_id, std::uint8_t shard, const SeatTransfers::ShardStreams& streams);
+  // Returns nullptr for a deleted or failed sale. The pointer is valid until the next call.
+  [[nodiscard]] Sale* find_or_create_sale(SaleId sale_id);
+  void send_run(SaleId sale_id, const Allocation& allocation, std::uint8_t shard, Stream& stream);
   [[nodiscard]] TimePoint publish_offers(TimePoint now);
 
   const RootLeaderContext& context_;
-  const RootState& state_ = context_.state;
   ShardSessions& sessions_;
   // Of each shard's assignments.
   std::vector<SessionWindow> windows_;
   // Of the current flush.
   WallTime time_ = 0;
-  std::vector<std::pair<std::uint8_t, ReturnReport>> reports_;
-  // The index of each stream's last report in reports_.
-  std::map<std::pair<SaleId, std::uint8_t>, std::size_t> report_indexes_;
-  std::set<SaleId> changed_sales_;
-  std::map<std::pair<SaleId, std::uint8_t>, SentLengths> sent_lengths_;
-  std::map<std::pair<SaleId, std::uint8_t>, StreamPrefix> reported_returns_;
+  // The next TransferCommand::runs. No return is in it twice, so it stays bounded while it waits
+  // and sessions repeat their returns.
+  Bytes runs_;
+  // The buffer of ReturnRun::returns.
+  Bytes returns_;
+  boost::unordered_flat_map<SaleId, Sale> sales_;
+  std::vector<SaleId> changed_sales_;
+  // Bit N is set if the window of shard N may have got room.
+  std::uint64_t changed_windows_ = 0;
   PublicationQueue unpublished_sales_;
 };
 

@@ -35,7 +35,9 @@ void apply_command(const RootUpdate& update, const root_format::CutCommand& comm
 void apply_command(const RootUpdate& update, const root_format::TransferCommand& command);
 void apply_command(const RootUpdate& update, const root_format::PublishOffersCommand& command);
 // Gives the sale's unassigned seats to its open positions. Precondition: it has SeatTransfers.
-void assign_seats(const RootUpdate& update, SaleId sale_id, Allocation& allocation);
+// `changed_shards` has a bit for each shard whose streams the caller has changed.
+void assign_seats(const RootUpdate& update, SaleId sale_id, Allocation& allocation,
+                  std::uint64_t changed_shards = 0);
 
 // admin_rules.cpp
 void apply_command(const RootUpdate& update, const root_format::CreateCommand& command);

@@ -38,7 +38,7 @@ void RootUpdate::change_state(SaleRecord record, SaleState state, WallTime time)
     data.allocations.erase(record.id);
   }
   if (state == SaleState::kDeleted || state == SaleState::kFailed) {
-    observer.handle_transfer_change(record.id);
+    observer.handle_sale_end(record.id);
   }
   // No TickCommand need precede a sale's first keys, or the deletion of the ledgers that Join
   // lists.

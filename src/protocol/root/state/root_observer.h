@@ -22,8 +22,11 @@ class RootObserver {
   virtual void handle_blocks(std::uint8_t /*shard*/, std::span<const SaleBlock> /*blocks*/) {}
   // Called at the sale's last seat.
   virtual void handle_seal(SaleId /*sale_id*/) {}
-  // Called when the sale's SeatTransfers have changed or are erased.
-  virtual void handle_transfer_change(SaleId /*sale_id*/) {}
+  // Called when the sale's offered position may have changed, or the streams of any shard. Bit N
+  // of `shards` is set if those of shard N have grown or were acknowledged.
+  virtual void handle_transfer_change(SaleId /*sale_id*/, std::uint64_t /*shards*/) {}
+  // Called when the sale is deleted or fails.
+  virtual void handle_sale_end(SaleId /*sale_id*/) {}
   // Called once for each CreateCommand, EditCommand and ControlCommand.
   virtual void handle_command_result(const CommandResult& /*result*/) {}
 };

@@ -5,6 +5,12 @@
 #include "base/invariant.h"
 
 namespace tallytree {
+namespace {
+
+// A stream keeps a buffer up to this size for its next assignments.
+constexpr std::size_t kMaxIdleAssignmentCapacity = 64;
+
+}  // namespace
 
 bool SeatTransfers::ShardStreams::contradicts_assignments(StreamPrefix prefix) const {
   if (prefix.length < get_logged_assignment_count()) {
@@ -28,6 +34,10 @@ void SeatTransfers::add_returns(const root_format::ReturnRun& run) {
   while (!streams.retained_assignments.empty() &&
          streams.get_logged_assignment_count() < run.logged_assignment_count) {
     streams.retained_assignments.pop_front();
+  }
+  if (streams.retained_assignments.empty() &&
+      streams.retained_assignments.capacity() > kMaxIdleAssignmentCapacity) {
+    streams.retained_assignments.shrink_to_fit();
   }
   std::uint64_t index = run.first_return;
   for (Decoder decoder(run.returns); !decoder.is_empty(); ++index) {
@@ -85,7 +95,9 @@ SeatCount SeatTransfers::count_unused_positions(SeatCount capacity) const {
                                       unassigned_seat_count));
 }
 
-void SeatTransfers::assign_seats(SeatCount max_position, std::uint64_t max_retained_count) {
+std::uint64_t SeatTransfers::assign_seats(SeatCount max_position,
+                                          std::uint64_t max_retained_count) {
+  std::uint64_t changed_shards = 0;
   while (!unassigned_seats.empty()) {
     skip_vacated_positions(max_position);
     if (open_positions.empty() || passed_position >= max_position) {
@@ -101,6 +113,7 @@ void SeatTransfers::assign_seats(SeatCount max_position, std::uint64_t max_retai
     const Assignment assignment{range.first_index, passed_position, seats.first_seat};
     streams.assignments.append_item(assignment.get_item());
     streams.retained_assignments.push_back(assignment);
+    changed_shards |= std::uint64_t{1} << shard;
     --unassigned_seat_count;
     ++seats.first_seat;
     if (--seats.count == 0) {
@@ -117,6 +130,7 @@ void SeatTransfers::assign_seats(SeatCount max_position, std::uint64_t max_retai
       unassigned_seats.pop_back();
     }
   }
+  return changed_shards;
 }
 
 SeatCount SeatTransfers::get_offered_position() const {

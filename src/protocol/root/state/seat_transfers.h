@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/devector.hpp>
 #include <deque>
 #include <vector>
 
@@ -16,7 +17,7 @@ struct SeatTransfers {
     StreamPrefix returns;
     StreamPrefix assignments;
     // The last assignments, which the shard has not yet reported as logged.
-    std::deque<Assignment> retained_assignments;
+    boost::container::devector<Assignment> retained_assignments;
 
     [[nodiscard]] std::uint64_t get_logged_assignment_count() const {
       return assignments.length - retained_assignments.size();
@@ -42,8 +43,9 @@ struct SeatTransfers {
   void queue_seats(SeatNumber first_seat, SeatCount count);
   // Gives each unassigned seat to the first position that has none and is not vacated, until the
   // shard of that position has `max_retained_count` assignments that it has not logged. Discards
-  // the seats that no position up to `max_position` can get.
-  void assign_seats(SeatCount max_position, std::uint64_t max_retained_count);
+  // the seats that no position up to `max_position` can get. Returns a bit for each shard that has
+  // got an assignment.
+  std::uint64_t assign_seats(SeatCount max_position, std::uint64_t max_retained_count);
   // Passes the vacated positions that directly follow a passed one, so that an event covers the
   // whole entry of a partial offer.
   void pass_vacated_positions();

@@ -7,18 +7,21 @@ namespace tallytree {
 
 void apply_command(const RootUpdate& update, const root_format::TransferCommand& command) {
   update.data.limits_assignments |= command.limits_assignments;
-  std::vector<std::pair<SaleId, Allocation*>> sales;
+  std::vector<std::pair<root_format::ReturnRun, Allocation*>> runs;
   visit_packed_list<root_format::ReturnRun>(command.runs, [&](const root_format::ReturnRun& run) {
     const auto entry = update.data.allocations.find(run.sale_id);
     if (entry != update.data.allocations.end() && !entry->second.limits.is_failed &&
         run.shard < entry->second.shards.size()) {
-      entry->second.get_or_create_transfers().add_returns(run);
-      sales.emplace_back(run.sale_id, &entry->second);
+      prefetch_object(entry->second.get_or_create_transfers().shards[run.shard]);
+      runs.emplace_back(run, &entry->second);
     }
   });
+  for (const auto& [run, allocation] : runs) {
+    allocation->transfers->add_returns(run);
+  }
   // After all runs, so that no seat goes to a position that one of them vacates.
-  for (const auto& [sale_id, allocation] : sales) {
-    assign_seats(update, sale_id, *allocation);
+  for (const auto& [run, allocation] : runs) {
+    assign_seats(update, run.sale_id, *allocation, get_group_bit(run.shard));
     if (command.passes_vacated_positions) {
       allocation->transfers->pass_vacated_positions();
     }
@@ -41,10 +44,16 @@ void apply_command(const RootUpdate& update, const root_format::PublishOffersCom
   }
 }
 
-void assign_seats(const RootUpdate& update, SaleId sale_id, Allocation& allocation) {
-  allocation.transfers->assign_seats(allocation.limits.max_offered_position,
-                                     update.data.limits_assignments ? kStreamWindow : UINT64_MAX);
-  update.observer.handle_transfer_change(sale_id);
+void assign_seats(const RootUpdate& update, SaleId sale_id, Allocation& allocation,
+                  std::uint64_t changed_shards) {
+  SeatTransfers& transfers = *allocation.transfers;
+  const SeatCount passed_position = transfers.passed_position;
+  changed_shards |=
+      transfers.assign_seats(allocation.limits.max_offered_position,
+                             update.data.limits_assignments ? kStreamWindow : UINT64_MAX);
+  if (changed_shards != 0 || transfers.passed_position != passed_position) {
+    update.observer.handle_transfer_change(sale_id, changed_shards);
+  }
 }
 
 }  // namespace tallytree
