@@ -67,9 +67,10 @@ void RootNode::visit_sale_summaries(const SaleVisitor& visit) const {
 
 void RootNode::change_leadership(std::optional<raft::Term> term, TimePoint /*now*/) {
   leader_.reset();
+  grant_sampler_.discard_table();
   if (term) {
     leader_.emplace(RootLeaderContext{environment_, get_replica(), state_, get_combiners(), shards_,
-                                      shard_count_, start_time_},
+                                      grant_sampler_, shard_count_, start_time_},
                     *term);
   }
 }

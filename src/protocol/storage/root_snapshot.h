@@ -128,6 +128,7 @@ struct SeatTransfers {
   PositionSet vacated_positions;
   std::vector<SeatRun> unassigned_seats;
   SeatCount unassigned_seat_count = 0;
+  std::uint64_t retained_assignment_count = 0;
 };
 
 struct Sale {

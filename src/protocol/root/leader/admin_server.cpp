@@ -83,6 +83,11 @@ void AdminServer::flush_answers(TimePoint now) {
   while (!queued_commands_.empty() && queued_commands_.front().deadline <= now) {
     queued_commands_.pop_front();
   }
+  // Both an accepted close and an alarm change the version.
+  if (const std::uint64_t version = context_.state.get_directory().get_version();
+      std::exchange(checked_version_, version) == version) {
+    return;
+  }
   std::erase_if(unanswered_closes_, [this](const auto& close) {
     if (is_alarm_pending(*context_.state.get_directory().find_by_id(close.first))) {
       return false;

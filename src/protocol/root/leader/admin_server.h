@@ -66,6 +66,8 @@ class AdminServer {
   // The applied closes of sales whose alarm is pending. Until then, such a sale reads as open and
   // cannot be deleted.
   std::vector<std::pair<SaleId, Origin>> unanswered_closes_;
+  // The directory version at the last check of those.
+  std::uint64_t checked_version_ = 0;
   std::uint8_t used_shard_count_ = 0;
   bool needs_pause_times_ = false;
   // Of this term's TimestampPausesCommand.

@@ -1,22 +1,39 @@
 #include "protocol/root/leader/grant_sampler.h"
 
+#include <utility>
+
 namespace tallytree {
+
+void GrantSampler::record_blocks(std::span<const SaleBlock> blocks) {
+  if (table_.is_synchronized()) {
+    for (const SaleBlock& block : blocks) {
+      changed_sales_.insert(block.sale_id);
+    }
+  }
+}
 
 TimePoint GrantSampler::update_table(const RootState& state, bool is_needed, TimePoint now) {
   table_.set_subscribed(is_needed);
-  const std::uint64_t cut_count = state.get_watermark().cut_count;
-  if (!is_needed || (table_.is_synchronized() && cut_count == sampled_cut_count_)) {
+  const bool is_complete = !table_.is_synchronized();
+  if (!is_needed || (!is_complete && changed_sales_.empty())) {
     return kNever;
   }
-  if (table_.is_synchronized() && now < next_sample_time_) {
+  if (!is_complete && now < next_sample_time_) {
     return next_sample_time_;
   }
-  Bytes counts;
-  for (const auto& [sale_id, allocation] : state.get_allocations()) {
-    append_encoded(counts, GrantCount{sale_id, allocation.granted});
+  const AllocationMap& allocations = state.get_allocations();
+  if (is_complete) {
+    for (const auto& [sale_id, allocation] : allocations) {
+      changed_sales_.insert(sale_id);
+    }
   }
-  table_.merge_update({.is_complete = true, .counts = counts}, state.get_directory(), now);
-  sampled_cut_count_ = cut_count;
+  Bytes counts;
+  for (const SaleId sale_id : std::exchange(changed_sales_, {})) {
+    if (const auto entry = allocations.find(sale_id); entry != allocations.end()) {
+      append_encoded(counts, GrantCount{sale_id, entry->second.granted});
+    }
+  }
+  table_.merge_update({is_complete, counts}, state.get_directory(), now);
   next_sample_time_ = now + kGrantSampleInterval;
   return kNever;
 }

@@ -5,17 +5,21 @@
 
 namespace tallytree {
 
-// The source of every GrantTable. It samples the root's state, so a cut does no work for it.
+// The source of every GrantTable.
 class GrantSampler {
  public:
+  // Must be called for each applied block from the first update_table until discard_table.
+  void record_blocks(std::span<const SaleBlock> blocks);
   // While `is_needed`, updates the table after each cut, but at most once per kGrantSampleInterval.
   // Returns the time of the next required call.
   [[nodiscard]] TimePoint update_table(const RootState& state, bool is_needed, TimePoint now);
+  void discard_table() { table_.set_subscribed(false); }
   [[nodiscard]] const GrantTable& get_table() const { return table_; }
 
  private:
   GrantTable table_;
-  std::uint64_t sampled_cut_count_ = 0;
+  // Those with a block since the last sample.
+  boost::unordered_flat_set<SaleId> changed_sales_;
   TimePoint next_sample_time_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/raft/replica.h"
+#include "protocol/root/leader/grant_sampler.h"
 #include "protocol/root/state/root_state.h"
 #include "protocol/storage/root_commands.h"
 #include "protocol/tree/downlink.h"
@@ -19,6 +20,7 @@ struct RootLeaderContext {
   RootState& state;
   Downlink& combiners;
   Downlink& shards;
+  GrantSampler& grants;
   // The number of shards that a new sale uses.
   std::uint8_t shard_count;
   TimePoint process_start_time;

@@ -69,8 +69,8 @@ TimePoint RootLeader::flush(TimePoint now) {
   }
   admin_.flush_answers(now);
   start_alarms(now);
-  for (const SaleId sale_id : barriers_.flush(now)) {
-    context_.propose_command(root_format::AlarmCommand{{sale_id}});
+  if (std::vector<SaleId> sale_ids = barriers_.flush(now); !sale_ids.empty()) {
+    context_.propose_command(root_format::AlarmCommand{std::move(sale_ids)});
   }
   if (loss_detector_.is_checking()) {
     cuts_.propose_changes();

@@ -37,6 +37,7 @@ class RootLeader final : private RootObserver {
  private:
   void handle_blocks(std::uint8_t shard, std::span<const SaleBlock> blocks) override {
     blocks_.queue_blocks(shard, blocks);
+    context_.grants.record_blocks(blocks);
   }
   void handle_seal(SaleId sale_id) override { sealed_sales_.push_back(sale_id); }
   void handle_transfer_change(SaleId sale_id, std::uint64_t shards) override {

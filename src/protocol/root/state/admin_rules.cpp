@@ -137,7 +137,9 @@ CommandResult create_sale(const RootUpdate& update, const CreateCommand& command
   }
   update.data.catalog.advance_version(update.get_next_version() - 1 + command.id_offset);
   const SaleId id(update.get_next_version());
-  update.data.allocations[id].shards.resize(command.shard_count);
+  Allocation& allocation = update.data.allocations[id];
+  allocation.shards = std::vector<Allocation::ShardPrefix>(command.shard_count);
+  update.data.update_size(allocation);
   update.change_state({.id = id,
                        .name = command.name,
                        .settings = convert_fields<SaleSettings>(command.settings),

@@ -49,6 +49,8 @@ struct Allocation {
   std::vector<EntryId> last_changes;
   // Exists once the sale has had a return or a position.
   std::unique_ptr<SeatTransfers> transfers;
+  // This sale's part of RootData::allocation_size.
+  std::uint64_t estimated_size = 0;
 };
 
 using AllocationMap = boost::unordered_flat_map<SaleId, Allocation>;

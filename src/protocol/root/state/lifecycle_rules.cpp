@@ -35,6 +35,7 @@ void RootUpdate::change_state(SaleRecord record, SaleState state, WallTime time)
     record.sealed_at = record.has_granted_last_seat ? record.sealed_at : time;
   }
   if (state == SaleState::kDeleted) {
+    data.allocation_size -= data.allocations.at(record.id).estimated_size;
     data.allocations.erase(record.id);
   }
   if (state == SaleState::kDeleted || state == SaleState::kFailed) {

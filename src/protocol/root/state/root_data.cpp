@@ -43,18 +43,23 @@ void load_sale(RootData& data, const root_format::Sale& sale) {
     Allocation& allocation = data.allocations[record.id];
     allocation.granted = sale.allocation->granted;
     allocation.update_limits(record);
-    allocation.shards.reserve(sale.allocation->shards.size());
-    for (const root_format::ShardPrefix& prefix : sale.allocation->shards) {
-      allocation.shards.push_back(
-          {prefix.allocated_length, prefix.reported_length, prefix.key_checksum,
-           convert_fields<decltype(Allocation::ShardPrefix::retained_blocks)>(
-               prefix.retained_blocks)});
+    allocation.shards = std::vector<Allocation::ShardPrefix>(sale.allocation->shards.size());
+    for (std::size_t shard = 0; shard < allocation.shards.size(); ++shard) {
+      const root_format::ShardPrefix& stored = sale.allocation->shards[shard];
+      Allocation::ShardPrefix& prefix = allocation.shards[shard];
+      prefix.allocated_length = stored.allocated_length;
+      prefix.reported_length = stored.reported_length;
+      prefix.key_checksum = stored.key_checksum;
+      for (const root_format::Block& block : stored.retained_blocks) {
+        prefix.retained_blocks.push_back(convert_fields<Block>(block));
+      }
     }
     allocation.last_changes = convert_fields<std::vector<EntryId>>(sale.last_changes);
     if (sale.transfers) {
       allocation.transfers =
           std::make_unique<SeatTransfers>(convert_fields<SeatTransfers>(*sale.transfers));
     }
+    data.update_size(allocation);
   }
   data.catalog.store_record(std::move(record));
 }
@@ -88,6 +93,12 @@ class Loader final : public raft::SnapshotLoader {
 
 }  // namespace
 
+void RootData::update_size(Allocation& allocation) {
+  const std::uint64_t size = allocation.shards.size() * kEstimatedPrefixSize +
+                             (allocation.transfers ? allocation.transfers->estimate_size() : 0);
+  allocation_size += size - std::exchange(allocation.estimated_size, size);
+}
+
 std::vector<SharedBytes> RootData::create_snapshot() const {
   root_format::SnapshotWriter writer({.directory_version = catalog.get_directory().get_version(),
                                       .increasing_time = increasing_time,
@@ -101,12 +112,7 @@ std::vector<SharedBytes> RootData::create_snapshot() const {
 }
 
 std::uint64_t RootData::estimate_snapshot_size() const {
-  std::uint64_t size = catalog.get_directory().get_name_count() * kEstimatedRecordSize;
-  for (const auto& [sale_id, allocation] : allocations) {
-    size += allocation.shards.size() * kEstimatedPrefixSize +
-            (allocation.transfers ? allocation.transfers->estimate_size() : 0);
-  }
-  return size;
+  return catalog.get_directory().get_name_count() * kEstimatedRecordSize + allocation_size;
 }
 
 std::unique_ptr<raft::SnapshotLoader> RootData::create_loader() {

@@ -11,6 +11,8 @@ namespace tallytree {
 
 // Everything that the root replicates. Only the functions of command_rules.h change it.
 struct RootData {
+  // Must be called when `allocation` is created, and when its SeatTransfers have changed.
+  void update_size(Allocation& allocation);
   [[nodiscard]] std::vector<SharedBytes> create_snapshot() const;
   [[nodiscard]] std::uint64_t estimate_snapshot_size() const;
   // The loader replaces this object's contents.
@@ -19,6 +21,8 @@ struct RootData {
   SaleCatalog catalog;
   // Has every sale that is not deleted.
   AllocationMap allocations;
+  // The estimated size of `allocations` in a snapshot.
+  std::uint64_t allocation_size = 0;
   // For each sale whose latest requests have only repeated its settings: its control_version
   // before them. No change of its state can undo such a request.
   boost::unordered_flat_map<SaleId, std::uint64_t> state_versions;

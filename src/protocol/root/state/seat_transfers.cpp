@@ -34,6 +34,7 @@ void SeatTransfers::add_returns(const root_format::ReturnRun& run) {
   while (!streams.retained_assignments.empty() &&
          streams.get_logged_assignment_count() < run.logged_assignment_count) {
     streams.retained_assignments.pop_front();
+    --retained_assignment_count;
   }
   if (streams.retained_assignments.empty() &&
       streams.retained_assignments.capacity() > kMaxIdleAssignmentCapacity) {
@@ -114,6 +115,7 @@ std::uint64_t SeatTransfers::assign_seats(SeatCount max_position,
     streams.assignments.append_item(assignment.get_item());
     streams.retained_assignments.push_back(assignment);
     changed_shards |= std::uint64_t{1} << shard;
+    ++retained_assignment_count;
     --unassigned_seat_count;
     ++seats.first_seat;
     if (--seats.count == 0) {
@@ -144,13 +146,10 @@ SeatCount SeatTransfers::get_offered_position() const {
 }
 
 std::uint64_t SeatTransfers::estimate_size() const {
-  std::uint64_t size = open_positions.size() * sizeof(PositionRun) +
-                       vacated_positions.words.size() * sizeof(std::uint64_t) +
-                       unassigned_seats.size() * sizeof(SeatRun);
-  for (const ShardStreams& streams : shards) {
-    size += sizeof(streams) + streams.retained_assignments.size() * sizeof(Assignment);
-  }
-  return size;
+  return shards.size() * sizeof(ShardStreams) + retained_assignment_count * sizeof(Assignment) +
+         open_positions.size() * sizeof(PositionRun) +
+         vacated_positions.words.size() * sizeof(std::uint64_t) +
+         unassigned_seats.size() * sizeof(SeatRun);
 }
 
 }  // namespace tallytree

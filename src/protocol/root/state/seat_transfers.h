@@ -53,7 +53,7 @@ struct SeatTransfers {
   [[nodiscard]] SeatCount count_unused_positions(SeatCount capacity) const;
   // Returns the last position up to which the shards have logged every assignment.
   [[nodiscard]] SeatCount get_offered_position() const;
-  // Returns at least the encoded size, in time proportional to the number of shards.
+  // Returns at least the encoded size, in constant time.
   [[nodiscard]] std::uint64_t estimate_size() const;
 
   // Passes the vacated positions up to `max_position` that precede every other open one.
@@ -72,6 +72,8 @@ struct SeatTransfers {
   // In the order of their return, and the sum of their counts.
   std::deque<SeatRun> unassigned_seats;
   SeatCount unassigned_seat_count = 0;
+  // Over all shards.
+  std::uint64_t retained_assignment_count = 0;
 };
 
 }  // namespace tallytree

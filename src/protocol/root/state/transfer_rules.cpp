@@ -51,6 +51,7 @@ void assign_seats(const RootUpdate& update, SaleId sale_id, Allocation& allocati
   changed_shards |=
       transfers.assign_seats(allocation.limits.max_offered_position,
                              update.data.limits_assignments ? kStreamWindow : UINT64_MAX);
+  update.data.update_size(allocation);
   if (changed_shards != 0 || transfers.passed_position != passed_position) {
     update.observer.handle_transfer_change(sale_id, changed_shards);
   }

@@ -48,12 +48,34 @@ struct Format4Transfers {
   std::vector<SeatNumber> unassigned_seats;
 };
 
-SeatTransfers convert_transfers(SeatTransfers stored) { return stored; }
+struct Format5Transfers {
+  std::vector<ShardStreams> shards;
+  SeatCount position_count = 0;
+  SeatCount passed_position = 0;
+  std::vector<PositionRun> open_positions;
+  PositionSet vacated_positions;
+  std::vector<SeatRun> unassigned_seats;
+  SeatCount unassigned_seat_count = 0;
+};
+
+SeatTransfers convert_transfers(Format5Transfers stored) {
+  SeatTransfers transfers{std::move(stored.shards),
+                          stored.position_count,
+                          stored.passed_position,
+                          std::move(stored.open_positions),
+                          std::move(stored.vacated_positions),
+                          std::move(stored.unassigned_seats),
+                          stored.unassigned_seat_count};
+  for (const ShardStreams& streams : transfers.shards) {
+    transfers.retained_assignment_count += streams.retained_assignments.size();
+  }
+  return transfers;
+}
 
 SeatTransfers convert_transfers(Format4Transfers stored) {
   constexpr SeatCount kWordBits = 64;
-  SeatTransfers transfers{std::move(stored.shards), stored.position_count, stored.passed_position,
-                          std::move(stored.open_positions)};
+  Format5Transfers transfers{std::move(stored.shards), stored.position_count,
+                             stored.passed_position, std::move(stored.open_positions)};
   std::vector<std::uint64_t>& words = transfers.vacated_positions.words;
   for (const SeatCount position : stored.vacated_positions) {
     words.resize(std::max<std::size_t>(words.size(), position / kWordBits + 1));
@@ -66,7 +88,7 @@ SeatTransfers convert_transfers(Format4Transfers stored) {
     transfers.unassigned_seats.push_back({seat, 1});
     ++transfers.unassigned_seat_count;
   }
-  return transfers;
+  return convert_transfers(std::move(transfers));
 }
 
 // The record of format 1, and the start of that of format 2.
@@ -136,7 +158,7 @@ class LegacySaleReader final : public SaleReader {
     } else if (format_ < 5) {
       read_transfers<Format4Transfers>(piece);
     } else {
-      read_transfers<SeatTransfers>(piece);
+      read_transfers<Format5Transfers>(piece);
     }
   }
 
