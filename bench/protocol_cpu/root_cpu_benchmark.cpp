@@ -77,12 +77,17 @@ class Benchmark {
                   [&] { send_reports(&ScriptedShard::add_change, &Counts::acknowledged_changes); });
     measure_phase("seal_and_alarm", sale_ids_.size(), [&] {
       for (const SaleId sale_id : sale_ids_) {
-        shards_[sale_id.get_value() % shards_.size()]->add_keys(sale_id, capacity);
+        shards_[sale_id.get_value() % shards_.size()]->add_keys(sale_id, capacity + 1);
       }
       wait_for_records([](const SaleRecord& record) { return record.has_alarm_fired; });
     });
+    // The returns go to the same sales as these positions.
+    const auto position_random = random_;
+    const std::vector<SaleId> position_order = sale_ids_;
     measure_phase("position", pair_count,
                   [&] { send_reports(add_key, &Counts::allocated_indexes); });
+    random_ = position_random;
+    sale_ids_ = position_order;
     measure_phase("first_offer", sale_ids_.size(), [&] {
       for (const SaleId sale_id : sale_ids_) {
         shards_.front()->return_seat(sale_id);
@@ -102,12 +107,14 @@ class Benchmark {
   }
 
   void run_steps(Duration duration) {
+    for (auto& [id, host] : hosts_) {
+      if (id.role == Role::kShard) {
+        host.request_step();
+      }
+    }
     for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
       now_ += kStepInterval;
       for (auto& [id, host] : hosts_) {
-        if (id.role == Role::kShard) {
-          host.request_step();
-        }
         host.run_step({});
       }
     }

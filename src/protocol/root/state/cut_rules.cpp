@@ -1,5 +1,6 @@
 // The allocation of seats and waitlist positions to the shards' ledgers.
 #include <algorithm>
+#include <array>
 #include <boost/container/static_vector.hpp>
 #include <utility>
 
@@ -12,12 +13,18 @@ namespace {
 
 constexpr std::size_t kBatchSize = 32;
 
-// Applies one CutSection.
+// Applies the sections of one cut.
 class SectionApplier {
  public:
-  SectionApplier(const RootUpdate& update, std::uint8_t shard, WallTime time)
-      : update_(update), shard_(shard), time_(time) {}
+  SectionApplier(const RootUpdate& update, WallTime time) : update_(update), time_(time) {}
 
+  void apply_section(const root_format::CutSection& section) {
+    shard_ = section.shard;
+    serve_reports(section.reports);
+    store_changes(section.changes);
+  }
+
+ private:
   void serve_reports(ByteView reports) {
     visit_ledgers<root_format::Report>(
         reports,
@@ -34,8 +41,7 @@ class SectionApplier {
           for (const auto& [report, allocation] : batch) {
             serve_report(report, *allocation);
           }
-          update_.observer.handle_blocks(shard_, {blocks_.data(), blocks_.size()});
-          blocks_.clear();
+          update_.observer.handle_blocks(shard_, {blocks_.data(), std::exchange(block_count_, 0)});
         });
   }
 
@@ -54,7 +60,6 @@ class SectionApplier {
         });
   }
 
- private:
   // Calls `prefetch` with the Allocation of each element whose sale has a ledger in this shard, and
   // then `apply_batch` with up to kBatchSize of those pairs.
   template <class Element, class Prefetch, class ApplyBatch>
@@ -63,11 +68,14 @@ class SectionApplier {
     for (Decoder decoder(list); !decoder.is_empty();) {
       boost::container::static_vector<std::pair<Element, Allocation*>, kBatchSize> batch;
       while (!decoder.is_empty() && batch.size() < kBatchSize) {
-        const auto element = decoder.read<Element>();
+        auto& [element, allocation] = batch.emplace_back();
+        decoder.read_into(element);
         if (const auto entry = allocations.find(element.sale_id);
             entry != allocations.end() && shard_ < entry->second.shards.size()) {
-          prefetch(entry->second);
-          batch.emplace_back(element, &entry->second);
+          allocation = &entry->second;
+          prefetch(*allocation);
+        } else {
+          batch.pop_back();
         }
       }
       apply_batch(batch);
@@ -104,13 +112,23 @@ class SectionApplier {
 
   void add_block(Allocation::ShardPrefix& prefix, const root_format::Report& report,
                  SeatCount count, SeatNumber first_seat) {
-    const Block block{{prefix.allocated_length, count}, first_seat, time_};
-    TALLYTREE_ASSERT(count > 0 && block.range.get_end() <= report.ledger_length);
-    prefix.retained_blocks.push_back(block);
-    prefix.allocated_length = block.range.get_end();
+    const LedgerIndex first_index = prefix.allocated_length;
+    TALLYTREE_ASSERT(count > 0 && first_index + count <= report.ledger_length);
+    // Copying a Block whose fields were just stored would defeat store forwarding, and so wait
+    // for every earlier cache miss.
+    const auto set_block = [&](Block& block) {
+      block.range.first_index = first_index;
+      block.range.count = count;
+      block.first_seat = first_seat;
+      block.granted_at = time_;
+    };
+    set_block(prefix.retained_blocks.emplace_back());
+    SaleBlock& sale_block = blocks_.at(block_count_++);
+    sale_block.sale_id = report.sale_id;
+    set_block(sale_block.block);
+    prefix.allocated_length = first_index + count;
     prefix.reported_length = report.ledger_length;
     prefix.key_checksum = report.key_checksum;
-    blocks_.push_back({report.sale_id, block});
   }
 
   [[gnu::noinline]] void finish_seats(SaleId sale_id) {
@@ -140,10 +158,12 @@ class SectionApplier {
   }
 
   const RootUpdate& update_;
-  std::uint8_t shard_;
   WallTime time_;
+  // Of the current section.
+  std::uint8_t shard_ = 0;
   // Of the current batch. A report can get seats and positions.
-  boost::container::static_vector<SaleBlock, 2 * kBatchSize> blocks_;
+  std::array<SaleBlock, 2 * kBatchSize> blocks_;
+  std::size_t block_count_ = 0;
 };
 
 }  // namespace
@@ -155,11 +175,9 @@ void apply_command(const RootUpdate& update, const root_format::CutCommand& comm
   if (command.has_increasing_time) {
     time = data.increasing_time = std::max(data.increasing_time + 1, time);
   }
-  visit_packed_list<root_format::CutSection>(command.sections, [&](const auto& section) {
-    SectionApplier applier(update, section.shard, time);
-    applier.serve_reports(section.reports);
-    applier.store_changes(section.changes);
-  });
+  SectionApplier applier(update, time);
+  visit_packed_list<root_format::CutSection>(
+      command.sections, [&applier](const auto& section) { applier.apply_section(section); });
 }
 
 }  // namespace tallytree

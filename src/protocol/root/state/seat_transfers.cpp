@@ -24,7 +24,9 @@ bool SeatTransfers::ShardStreams::contradicts_assignments(StreamPrefix prefix) c
 }
 
 SeatNumber SeatTransfers::add_positions(std::uint8_t shard, IndexRange range) {
-  open_positions.push_back({shard, range});
+  PositionRun& run = open_positions.emplace_back();
+  run.shard = shard;
+  run.range = range;
   position_count += range.count;
   return kPositionBase + position_count - range.count + 1;
 }
@@ -58,7 +60,7 @@ void SeatTransfers::add_returns(const root_format::ReturnRun& run) {
 void SeatTransfers::queue_seats(SeatNumber first_seat, SeatCount count) {
   if (unassigned_seats.empty() ||
       unassigned_seats.back().first_seat + unassigned_seats.back().count != first_seat) {
-    unassigned_seats.push_back({first_seat});
+    unassigned_seats.emplace_back().first_seat = first_seat;
   }
   unassigned_seats.back().count += count;
   unassigned_seat_count += count;
@@ -111,9 +113,12 @@ std::uint64_t SeatTransfers::assign_seats(SeatCount max_position,
     }
     pass_positions(1);
     SeatRun& seats = unassigned_seats.front();
-    const Assignment assignment{range.first_index, passed_position, seats.first_seat};
+    streams.retained_assignments.emplace_back();
+    Assignment& assignment = streams.retained_assignments.back();
+    assignment.index = range.first_index;
+    assignment.position = passed_position;
+    assignment.seat = seats.first_seat;
     streams.assignments.append_item(assignment.get_item());
-    streams.retained_assignments.push_back(assignment);
     changed_shards |= std::uint64_t{1} << shard;
     ++retained_assignment_count;
     --unassigned_seat_count;

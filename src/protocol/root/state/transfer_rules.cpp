@@ -12,10 +12,13 @@ void apply_command(const RootUpdate& update, const root_format::TransferCommand&
     const auto entry = update.data.allocations.find(run.sale_id);
     if (entry != update.data.allocations.end() && !entry->second.limits.is_failed &&
         run.shard < entry->second.shards.size()) {
-      prefetch_object(entry->second.get_or_create_transfers().shards[run.shard]);
+      prefetch_object(entry->second.get_or_create_transfers());
       runs.emplace_back(run, &entry->second);
     }
   });
+  for (const auto& [run, allocation] : runs) {
+    prefetch_object(allocation->transfers->shards[run.shard]);
+  }
   for (const auto& [run, allocation] : runs) {
     allocation->transfers->add_returns(run);
   }
