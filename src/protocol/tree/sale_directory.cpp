@@ -85,6 +85,20 @@ const SaleRecord* SaleDirectory::store_record(SaleRecord record) {
   return stored.get();
 }
 
+const SaleRecord* SaleDirectory::store_offer(const OfferUpdate& offer) {
+  const auto position = by_id_.find(offer.sale_id);
+  if (position == by_id_.end() || position->second->version >= offer.version ||
+      is_deleted(*position->second)) {
+    return nullptr;
+  }
+  SaleRecord& record = *position->second;
+  by_version_.erase(record.version);
+  by_version_.insert_or_assign(by_version_.end(), offer.version, &record);
+  record.version = offer.version;
+  record.offered_position = offer.offered_position;
+  return &record;
+}
+
 // A parent that lags behind another sends such records.
 bool SaleDirectory::is_compacted(const SaleRecord& record) const {
   return record.version <= compacted_version_ &&
@@ -166,17 +180,27 @@ bool SaleDirectory::has_long_backlog(std::uint64_t cursor) const {
          by_version_.size() + tombstones_.count_records(cursor) > kMaxShortBacklog;
 }
 
-DirectoryUpdate SaleDirectory::create_update(std::uint64_t& cursor) const {
-  return list_changes(cursor, kMaxUpdateRecordCount);
+DirectoryUpdate SaleDirectory::create_update(std::uint64_t& cursor, bool has_records) const {
+  return list_changes(cursor, kMaxUpdateRecordCount, has_records);
 }
 
-DirectoryUpdate SaleDirectory::list_changes(std::uint64_t& cursor, std::size_t max_count) const {
+DirectoryUpdate SaleDirectory::list_changes(std::uint64_t& cursor, std::size_t max_count,
+                                            bool has_records) const {
   // One more than the limit shows whether the update is complete.
   std::vector<SaleRecord> records = tombstones_.list_records(cursor, max_count + 1);
   const std::size_t tombstone_count = records.size();
+  std::vector<OfferUpdate> offers;
   for (auto position = by_version_.upper_bound(cursor);
        position != by_version_.end() && records.size() - tombstone_count <= max_count; ++position) {
-    records.push_back(*position->second);
+    const SaleRecord& record = *position->second;
+    if (has_records && record.offered_position != 0 && record.control_version <= cursor) {
+      offers.push_back({record.id, record.version, record.offered_position});
+    } else {
+      records.push_back(record);
+    }
+  }
+  if (records.size() > max_count && !offers.empty()) {
+    return list_changes(cursor, max_count);
   }
   std::inplace_merge(
       records.begin(), records.begin() + static_cast<std::ptrdiff_t>(tombstone_count),
@@ -188,7 +212,7 @@ DirectoryUpdate SaleDirectory::list_changes(std::uint64_t& cursor, std::size_t m
     return {.records = std::move(records)};
   }
   cursor = std::max(cursor, version_);
-  return {std::move(records), version_};
+  return {std::move(records), version_, std::move(offers)};
 }
 
 }  // namespace tallytree

@@ -59,6 +59,8 @@ class SaleDirectory {
 
   // Returns the stored record, or nullptr if the directory has this version or a later one.
   const SaleRecord* store_record(SaleRecord record);
+  // The same for a new offered position. Also returns nullptr for an unknown or deleted sale.
+  const SaleRecord* store_offer(const OfferUpdate& offer);
   // Removes deleted sales from a part of an update and stores them ahead of the rest, so that a
   // node that catches up never holds all of their records. Calls `handle_change` for each new one.
   // Throws DecodeError if one is invalid.
@@ -73,7 +75,9 @@ class SaleDirectory {
   // Returns true if the changes after `cursor` may be too many to send to every child at once.
   [[nodiscard]] bool has_long_backlog(std::uint64_t cursor) const;
   // Returns the next changes after `cursor`, and advances `cursor` past them.
-  [[nodiscard]] DirectoryUpdate create_update(std::uint64_t& cursor) const;
+  // `has_records` says that the receiver has every record as of `cursor`.
+  [[nodiscard]] DirectoryUpdate create_update(std::uint64_t& cursor,
+                                              bool has_records = false) const;
 
  private:
   // A lookup by a hash alone finds the first candidate, which nearly always is that name.
@@ -95,7 +99,9 @@ class SaleDirectory {
   }
   [[nodiscard]] bool is_compacted(const SaleRecord& record) const;
   void compact_record(const SaleRecord& record);
-  [[nodiscard]] DirectoryUpdate list_changes(std::uint64_t& cursor, std::size_t max_count) const;
+  // `max_count` does not limit the OfferUpdates, which it lists only if `has_records`.
+  [[nodiscard]] DirectoryUpdate list_changes(std::uint64_t& cursor, std::size_t max_count,
+                                             bool has_records = false) const;
 
   Role role_;
   boost::unordered_flat_map<SaleId, std::unique_ptr<SaleRecord>> by_id_;

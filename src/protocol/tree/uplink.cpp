@@ -316,6 +316,11 @@ void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
       changed_records.push_back(stored);
     }
   }
+  for (const OfferUpdate& offer : update.offers) {
+    if (const SaleRecord* stored = directory_.store_offer(offer)) {
+      changed_records.push_back(stored);
+    }
+  }
   if (update.version) {
     directory_.advance_version(*update.version);
     directory_.fail_forgotten_sales(

@@ -228,7 +228,7 @@ inline constexpr Duration kMaxServiceGap = 5 * kBusyHeartbeatInterval;
 // A new offered position is a directory change, which reaches every node. The root publishes at
 // most one per sale in the first interval, and on average one of any sale in the second.
 inline constexpr Duration kOfferEventInterval = 20ms;
-inline constexpr Duration kOfferEventIntervalPerSale = kOfferEventInterval / 4;
+inline constexpr Duration kOfferEventIntervalPerSale = kOfferEventInterval / 100;
 
 // A claim that is admitted is sent, and one that is sent has time for its round trip.
 static_assert(kTargetDelay < kMaxQueueDelay &&

@@ -5,33 +5,27 @@
 namespace tallytree {
 namespace {
 
-using testing::ElementsAre;
-
-TEST(PublicationQueueTest, PublishesAtMost200SalesInASecond) {
+// Returns the sizes of the publications in one second, in which `sale_count` sales always wait.
+std::vector<std::size_t> list_publication_sizes(SaleId sale_count) {
   PublicationQueue queue;
-  for (SaleId sale_id = 1; sale_id <= 1000; ++sale_id) {
-    queue.add_sale(sale_id);
-  }
-  for (TimePoint now; now < TimePoint(5s);) {
-    std::size_t count = 0;
-    for (const TimePoint end = now + 1s; now < end; now += 1ms) {
-      count += queue.take_due_sales(now).size();
-    }
-    EXPECT_EQ(count, 200);
-  }
-  EXPECT_EQ(queue.get_deadline(), kNever);
-}
-
-TEST(PublicationQueueTest, GivesEachSaleItsTurn) {
-  PublicationQueue queue;
-  const auto take_turn = [&queue](TimePoint now) {
-    for (SaleId sale_id = 1; sale_id <= 6; ++sale_id) {
+  std::vector<std::size_t> sizes;
+  for (TimePoint now; now < TimePoint(1s); now += 1ms) {
+    for (SaleId sale_id = 1; sale_id <= sale_count; ++sale_id) {
       queue.add_sale(sale_id);
     }
-    return queue.take_due_sales(now);
-  };
-  EXPECT_THAT(take_turn(TimePoint()), ElementsAre(1, 2, 3, 4));
-  EXPECT_THAT(take_turn(TimePoint(kOfferEventInterval)), ElementsAre(5, 6, 1, 2));
+    if (const std::size_t size = queue.take_due_sales(now).size(); size > 0) {
+      sizes.push_back(size);
+    }
+  }
+  return sizes;
+}
+
+TEST(PublicationQueueTest, PublishesAFewSalesEvery20Milliseconds) {
+  EXPECT_EQ(list_publication_sizes(6), std::vector<std::size_t>(50, 6));
+}
+
+TEST(PublicationQueueTest, PublishesEverySaleEachTimeAnd5000InASecond) {
+  EXPECT_EQ(list_publication_sizes(1000), std::vector<std::size_t>(5, 1000));
 }
 
 }  // namespace

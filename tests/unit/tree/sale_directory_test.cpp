@@ -191,5 +191,30 @@ TEST(SaleDirectoryNamesTest, FindsEachOfManyNamesAndNoOther) {
   }
 }
 
+TEST(OfferUpdateTest, ReplacesOnlyARecordWhoseOtherFieldsTheReceiverHas) {
+  SaleDirectory parent;
+  SaleDirectory child(Role::kGateway);
+  for (SaleDirectory* directory : {&parent, &child}) {
+    directory->store_record({.id = 1, .version = 1, .name = "known", .control_version = 1});
+  }
+  parent.store_record({.id = 2, .version = 2, .name = "new", .control_version = 2});
+  parent.store_offer({1, 3, 70});
+  parent.store_offer({2, 4, 80});
+  parent.advance_version(4);
+
+  std::uint64_t cursor = 1;
+  const DirectoryUpdate update = parent.create_update(cursor, true);
+  ASSERT_EQ(update.records.size(), 1);
+  EXPECT_EQ(update.records.front().offered_position, 80);
+  ASSERT_EQ(update.offers.size(), 1);
+  EXPECT_EQ(child.store_offer(update.offers.front()), child.find_by_name("known"));
+  EXPECT_EQ(child.store_offer({1, 2, 60}), nullptr);
+  EXPECT_EQ(child.get_records().at(3)->offered_position, 70);
+
+  // A partial update has ended at this cursor, so the receiver lacks the later records.
+  cursor = 2;
+  EXPECT_EQ(parent.create_update(cursor, false).records.size(), 2);
+}
+
 }  // namespace
 }  // namespace tallytree

@@ -1,6 +1,7 @@
 #pragma once
 
-#include <set>
+#include <algorithm>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <vector>
 
 #include "protocol/wire/sale.h"
@@ -8,33 +9,29 @@
 
 namespace tallytree {
 
-// Paces the publication of offered positions. The sales take turns in the order of their ids, so
-// that a sale with constant offers delays no other by more than one turn.
+// Paces the publication of offered positions. Each publication covers every waiting sale, and the
+// interval after it grows with their number, which bounds each node's work per second.
 class PublicationQueue {
  public:
   void add_sale(SaleId sale_id) { sale_ids_.insert(sale_id); }
+  [[nodiscard]] bool has_sale(SaleId sale_id) const { return sale_ids_.contains(sale_id); }
 
   // Removes and returns the sales to publish now.
   [[nodiscard]] std::vector<SaleId> take_due_sales(TimePoint now) {
-    std::vector<SaleId> due_sales;
     if (now < get_deadline()) {
-      return due_sales;
+      return {};
     }
-    next_time_ = now + kOfferEventInterval;
-    do {
-      const auto next = sale_ids_.upper_bound(last_sale_id_);
-      last_sale_id_ = sale_ids_.extract(next == sale_ids_.end() ? sale_ids_.begin() : next).value();
-      due_sales.push_back(last_sale_id_);
-    } while (!sale_ids_.empty() &&
-             std::ssize(due_sales) < kOfferEventInterval / kOfferEventIntervalPerSale);
+    std::vector<SaleId> due_sales(sale_ids_.begin(), sale_ids_.end());
+    sale_ids_ = {};
+    next_time_ =
+        now + std::max(kOfferEventInterval, std::ssize(due_sales) * kOfferEventIntervalPerSale);
     return due_sales;
   }
   // Returns kNever if no sale waits.
   [[nodiscard]] TimePoint get_deadline() const { return sale_ids_.empty() ? kNever : next_time_; }
 
  private:
-  std::set<SaleId> sale_ids_;
-  SaleId last_sale_id_ = 0;
+  boost::unordered_flat_set<SaleId> sale_ids_;
   TimePoint next_time_;
 };
 

@@ -90,8 +90,9 @@ TimePoint TransferRelay::flush(TimePoint now) {
     visit_bits(std::exchange(sale.changed_shards, 0), [&](std::uint8_t shard) {
       send_run(sale_id, allocation, shard, sale.streams[shard]);
     });
-    if (allocation.transfers->get_offered_position() >
-        context_.state.get_directory().find_by_id(sale_id)->offered_position) {
+    if (allocation.transfers->passed_position != 0 && !unpublished_sales_.has_sale(sale_id) &&
+        allocation.transfers->get_offered_position() >
+            context_.state.get_directory().find_by_id(sale_id)->offered_position) {
       unpublished_sales_.add_sale(sale_id);
     }
   }
@@ -144,8 +145,8 @@ void TransferRelay::send_run(SaleId sale_id, const Allocation& allocation, std::
 }
 
 TimePoint TransferRelay::publish_offers(TimePoint now) {
-  for (const SaleId sale_id : unpublished_sales_.take_due_sales(now)) {
-    context_.propose_command(root_format::PublishOffersCommand{{sale_id}});
+  if (std::vector<SaleId> sale_ids = unpublished_sales_.take_due_sales(now); !sale_ids.empty()) {
+    context_.propose_command(root_format::PublishOffersCommand{std::move(sale_ids)});
   }
   return unpublished_sales_.get_deadline();
 }

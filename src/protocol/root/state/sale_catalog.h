@@ -14,6 +14,10 @@ class SaleCatalog {
   SaleCatalog() { directory_.advance_version(0); }
 
   void store_record(SaleRecord record);
+  void store_offer(const OfferUpdate& offer) {
+    directory_.advance_version(offer.version);
+    directory_.store_offer(offer);
+  }
   void advance_version(std::uint64_t version) { directory_.advance_version(version); }
 
   [[nodiscard]] const SaleDirectory& get_directory() const { return directory_; }

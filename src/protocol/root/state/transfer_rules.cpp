@@ -38,11 +38,8 @@ void apply_command(const RootUpdate& update, const root_format::PublishOffersCom
       continue;
     }
     const SeatCount position = entry->second.transfers->get_offered_position();
-    if (SaleRecord record = *update.get_directory().find_by_id(sale_id);
-        position > record.offered_position) {
-      record.offered_position = position;
-      record.version = update.get_next_version();
-      update.data.catalog.store_record(std::move(record));
+    if (position > update.get_directory().find_by_id(sale_id)->offered_position) {
+      update.data.catalog.store_offer({sale_id, update.get_next_version(), position});
     }
   }
 }
