@@ -7,7 +7,7 @@ import time
 import pytest
 
 from api_clients import connect_socket, encode_http_claim
-from known_issues import PlanCluster, expect_failure, start_small_cluster
+from known_issues import PlanCluster, start_small_cluster
 from local_cluster import Cluster, Response, wait_until
 
 KEYS = [f"key-{index}" for index in range(40)]
@@ -41,14 +41,20 @@ def start_without_second_shard(cluster: Cluster, sale: str) -> tuple[str, Respon
     return result
 
 
-@expect_failure("holds and offers run while nobody can subscribe or pause")
-def test_sale_whose_holds_run_accepts_a_subscriber(cluster: Cluster, sale: str) -> None:
+def test_holds_expire_only_while_clients_can_subscribe(cluster: Cluster) -> None:
+    sale = cluster.create_sale(100, hold_seconds=4, waitlist_capacity=5)
+    cluster.claim_seats(sale, KEYS)
     cluster.kill_nodes(*list_replicas(cluster, "root", "shard"))
-    start_without_second_shard(cluster, sale)
-    assert cluster.send_request("HEAD", f"/v1/sales/{sale}/events").status == 200
+    key, _ = start_without_second_shard(cluster, sale)
+    path = f"/v1/sales/{sale}/claims/{key}"
+    time.sleep(5)
+    assert cluster.send_request("HEAD", f"/v1/sales/{sale}/events").status == 503
+    assert cluster.send_with_retries("GET", path).body["status"] == "held"
+    cluster.start_nodes(*list_replicas(cluster, "shard-1"))
+    wait_until(lambda: cluster.send_with_retries("GET", path).body["status"] == "expired",
+               "the hold expires")
 
 
-@expect_failure("no running node has seen a change that the root logs during its check")
 def test_loss_of_a_confirmation_by_both_groups_stops_the_sale(cluster: Cluster, sale: str) -> None:
     restored_nodes = list_replicas(cluster, "root", "shard-0")
     directories = [cluster.get_data_directory(node_id) for node_id in restored_nodes]
@@ -70,7 +76,6 @@ def test_loss_of_a_confirmation_by_both_groups_stops_the_sale(cluster: Cluster, 
     assert cluster.send_with_retries("GET", f"/v1/sales/{sale}").status == 500
 
 
-@expect_failure("a shard takes a withheld block for a claim in flight", is_strict=False)
 def test_release_of_a_withheld_seat_is_not_refused(cluster: Cluster, sale: str) -> None:
     keys = [f"late-{index}" for index in range(20)]
     with connect_socket(cluster) as connection:

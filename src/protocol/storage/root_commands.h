@@ -62,7 +62,7 @@ struct CutSection {
 };
 
 // The count of the Watermark that a cut increments.
-enum class CutCounter : std::uint8_t { kCuts, kNone };
+enum class CutCounter : std::uint8_t { kCuts, kChanges, kNone };
 
 // Gives each report a block, in the order listed, until the sale's seats run out. Stores each
 // change, unless the root has a later one of that ledger.

@@ -23,11 +23,9 @@ struct SnapshotHeader {
   WallTime increasing_time = 0;
   bool has_lost_commits = false;
   std::uint64_t tick_count = 0;
-  // The header of format 1 ends here.
   std::uint64_t cut_count = 0;
-  // Formats 2 to 5 have their number of transfer pieces here.
-  std::uint32_t legacy_piece_count = 0;
-  // The header of format 2 ends here.
+  std::uint32_t change_count = 0;
+  // It has this offset in every format whose header is long enough.
   std::uint8_t format = 0;
   bool limits_assignments = false;
 };
@@ -139,6 +137,7 @@ struct Sale {
   // By shard, or empty.
   std::vector<EntryId> last_changes;
   std::optional<SeatTransfers> transfers;
+  std::optional<WallTime> closed_at;
 };
 
 class SnapshotWriter {

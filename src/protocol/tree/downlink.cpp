@@ -311,7 +311,8 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
                     .needs_heartbeats = link.needs_heartbeats,
                     .leader_wait_percent = offer.leader_wait_percent,
                     .quotas = quotas_,
-                    .cut_count = watermark_.cut_count};
+                    .cut_count = watermark_.cut_count,
+                    .change_count = watermark_.change_count};
   if (needs_update(child, offer.directory) && !link.is_update_deferred) {
     header.directory_update =
         offer.directory->create_update(link.directory_cursor, link.has_directory);

@@ -83,7 +83,7 @@ class Downlink {
   // Covers the connected children. Neither it nor a child's siblings keep the watermark of a
   // disconnected one, so restarting the nodes that have seen a lost root ends every trace of it.
   [[nodiscard]] const Watermark& get_watermark() const { return child_watermark_; }
-  // Every later frame passes watermark.cut_count on to its child.
+  // Every later frame passes the counts of `watermark` on to its child.
   void record_watermark(const Watermark& watermark) { watermark_.merge_watermark(watermark); }
 
   // Appends the children whose recent frame seeks a leader.

@@ -70,7 +70,7 @@ void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
   auto header = decoder.read<DownHeader>();
   const bool is_new_term = header.service.term != state.link.get_service().term;
   state.link.record_header(header, now);
-  sender_.record_watermark({.cut_count = header.cut_count});
+  sender_.record_watermark({.cut_count = header.cut_count, .change_count = header.change_count});
   if (ClaimTracer* tracer = sender_.get_tracer()) {
     tracer->receive_replies(header.traces);
   }

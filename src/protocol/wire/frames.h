@@ -174,8 +174,10 @@ struct DownHeader {
   std::uint8_t leader_wait_percent = 0;
   // Consecutive QuotaAssignments. Every other lane keeps its quota.
   ByteView quotas;
-  // Of the parent's Watermark, so it includes the cut of every block and grant in this frame.
+  // Of the parent's Watermark, so they include the cut of every block, grant and change in this
+  // frame.
   std::uint64_t cut_count = 0;
+  std::uint32_t change_count = 0;
   std::optional<DirectoryUpdate> directory_update;
   std::optional<GrantUpdate> grant_update;
   // Consecutive RootMessages; empty on other links.

@@ -91,6 +91,8 @@ struct Barrier {
   // Set in the echo while the root compares its log with the other nodes' state. It then withholds
   // blocks, and serves neither subscriptions nor admin requests.
   bool is_root_checking = false;
+  // In the echo: the root's time at the arrival of the Barrier.
+  WallTime time = 0;
 };
 
 // The shard's ledger is shorter than the root has served.
@@ -140,6 +142,8 @@ struct JoinReply {
   std::vector<SalePrefix> reported_returns;
   // The latest that the root has committed for each sale.
   std::vector<LedgerChange> changes;
+  // The root's time at the arrival of the Join.
+  WallTime time = 0;
 };
 
 // One shard's blocks of one cut.

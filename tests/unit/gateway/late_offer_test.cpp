@@ -1,4 +1,3 @@
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "test_cluster.h"
@@ -6,7 +5,6 @@
 namespace tallytree {
 namespace {
 
-// An expected failure; see the known issues in README.md.
 TEST(LateOffer, NoOfferStartsAfterACloseDuringAnOutageOfItsShard) {
   TestCluster cluster;
   cluster.run_operation(
@@ -23,7 +21,8 @@ TEST(LateOffer, NoOfferStartsAfterACloseDuringAnOutageOfItsShard) {
   cluster.restart_nodes();
   cluster.run_for(3s);
   const auto state = std::get<ClaimState>(cluster.run_operation(LookUpKey{"sale", "1"}).value);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(state.offered_at.value_or(0), close_time), "");
+  EXPECT_EQ(state.status, HoldStatus::kOffered);
+  EXPECT_LE(state.offered_at, close_time);
 }
 
 }  // namespace

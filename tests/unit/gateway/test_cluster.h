@@ -68,6 +68,9 @@ class TestCluster : private ClientHandler {
     }
   }
 
+  // From the next restart_nodes on, the root also waits for a second shard, which never joins.
+  void set_missing_shard(bool is_missing) { root_shard_count_ = is_missing ? 2 : 1; }
+
   // The next restart_nodes restores the disks of `role` to their present contents.
   void back_up_disks(Role role) {
     for (auto& [id, host] : hosts_) {
@@ -273,8 +276,9 @@ class TestCluster : private ClientHandler {
 
   template <class Node>
   [[nodiscard]] std::unique_ptr<Node> create_replica(NodeId id, Host& host) const {
-    return std::make_unique<Node>(TreeConfig{.id = id}, raft::ReplicaConfig{.id = id}, host,
-                                  host.store, now_);
+    const std::uint8_t shard_count = id.role == Role::kRoot ? root_shard_count_ : 1;
+    return std::make_unique<Node>(TreeConfig{.id = id, .shard_count = shard_count},
+                                  raft::ReplicaConfig{.id = id}, host, host.store, now_);
   }
 
   void wait_for_results() {
@@ -303,6 +307,7 @@ class TestCluster : private ClientHandler {
 
   TimePoint now_{1h};
   std::map<NodeId, Host> hosts_;
+  std::uint8_t root_shard_count_ = 1;
   bool is_root_cut_ = false;
   bool has_seen_alarm_ = false;
   RequestToken next_token_ = 0;

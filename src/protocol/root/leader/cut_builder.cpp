@@ -68,16 +68,14 @@ void CutBuilder::acknowledge_changes() {
 }
 
 void CutBuilder::propose_cut(TimePoint now) {
-  if (const GroupMask shards = std::exchange(reporting_shards_, 0) | changed_shards_;
-      std::exchange(needs_empty_cut_, false) || shards != 0) {
+  if (const GroupMask shards = std::exchange(reporting_shards_, 0) | changed_shards_; shards != 0) {
     propose_sections({context_.replica.get_clock().estimate_time(now)}, shards, true);
   }
 }
 
 void CutBuilder::propose_changes() {
   if (changed_shards_ != 0) {
-    needs_empty_cut_ = true;
-    propose_sections({.counter = root_format::CutCounter::kNone}, changed_shards_, false);
+    propose_sections({.counter = root_format::CutCounter::kChanges}, changed_shards_, false);
   }
 }
 

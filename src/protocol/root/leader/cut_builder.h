@@ -55,7 +55,6 @@ class CutBuilder {
   // The buffer of CutCommand::sections.
   Bytes sections_;
   std::deque<ProposedChanges> proposed_changes_;
-  bool needs_empty_cut_ = false;
   std::uint32_t cut_count_ = 0;
 };
 

@@ -44,15 +44,17 @@ void RootLeader::handle_shard_messages(std::uint8_t shard, LinkKey link, ByteVie
   for (Decoder decoder(messages); !decoder.is_empty();) {
     const auto message = decoder.read<ShardMessage>();
     if (const auto* join = std::get_if<Join>(&message)) {
-      confirmed_actions_.add_item(
-          [this, shard, link, pending_join = *join] { complete_join(shard, link, pending_join); });
+      confirmed_actions_.add_item([this, shard, link, pending_join = *join,
+                                   time = context_.replica.get_clock().estimate_time(now)] {
+        complete_join(shard, link, pending_join, time);
+      });
     } else if (!sessions_.has_session(shard, link)) {
       continue;
     } else if (defers_reports && (std::holds_alternative<Report>(message) ||
                                   std::holds_alternative<ReturnReport>(message))) {
       schedule_.defer_report({shard, link, encode(message)}, now);
     } else {
-      handle_session_message(shard, link, message);
+      handle_session_message(shard, link, message, now);
     }
   }
 }
@@ -80,10 +82,10 @@ TimePoint RootLeader::flush(TimePoint now) {
   admin_.answer_sync_requests(loss_detector_.has_lost_commits() ? Status::kDataLoss : Status::kOk);
   admin_.propose_pause_times(now);
   // A sale that is due to close does so before the cut.
-  const TimePoint schedule_deadline = schedule_.flush(now, [this](const auto& report) {
+  const TimePoint schedule_deadline = schedule_.flush(now, [&](const auto& report) {
     // A shard repeats its reports in a new session.
     if (sessions_.has_session(report.shard, report.link)) {
-      handle_session_message(report.shard, report.link, decode<ShardMessage>(report.message));
+      handle_session_message(report.shard, report.link, decode<ShardMessage>(report.message), now);
     }
   });
   cuts_.propose_cut(now);
@@ -93,7 +95,7 @@ TimePoint RootLeader::flush(TimePoint now) {
 }
 
 void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
-                                        const ShardMessage& message) {
+                                        const ShardMessage& message, TimePoint now) {
   if (const auto* report = std::get_if<Report>(&message)) {
     cuts_.add_report(shard, *report);
   } else if (const auto* prefix = std::get_if<PrefixReport>(&message)) {
@@ -105,10 +107,11 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
   } else if (const auto* reply = std::get_if<DeliveryBarrierReply>(&message)) {
     barriers_.handle_reply(shard, *reply);
   } else if (const auto* barrier = std::get_if<Barrier>(&message)) {
-    confirmed_actions_.add_item([this, shard, link, echo = *barrier] {
+    confirmed_actions_.add_item([this, shard, link, number = barrier->number,
+                                 time = context_.replica.get_clock().estimate_time(now)] {
       if (sessions_.has_session(shard, link)) {
-        sessions_.send_message(shard, Barrier{echo.number, loss_detector_.is_checking() ||
-                                                               blocks_.has_withheld_blocks()});
+        const bool is_checking = loss_detector_.is_checking() || blocks_.has_withheld_blocks();
+        sessions_.send_message(shard, Barrier{number, is_checking, time});
       }
     });
   } else if (const auto* returns = std::get_if<ReturnReport>(&message)) {
@@ -127,14 +130,15 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
   }
 }
 
-void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& join) {
+void RootLeader::complete_join(std::uint8_t shard, LinkKey link, const Join& join, WallTime time) {
   if (!context_.shards.is_connected(link) ||
       !sessions_.start_session(shard, link, join.shard_term)) {
     return;
   }
   loss_detector_.check_join(shard, join);
   cuts_.restart_session(shard);
-  JoinReply reply{.join_id = join.join_id, .changes = context_.state.list_changes(shard)};
+  JoinReply reply{
+      .join_id = join.join_id, .changes = context_.state.list_changes(shard), .time = time};
   blocks_.restart_session(shard, join, reply);
   transfers_.restart_streams(shard, reply);
   sessions_.send_message(shard, reply);

@@ -48,8 +48,9 @@ class RootLeader final : private RootObserver {
     admin_.handle_command_result(result);
   }
 
-  void handle_session_message(std::uint8_t shard, LinkKey link, const ShardMessage& message);
-  void complete_join(std::uint8_t shard, LinkKey link, const Join& join);
+  void handle_session_message(std::uint8_t shard, LinkKey link, const ShardMessage& message,
+                              TimePoint now);
+  void complete_join(std::uint8_t shard, LinkKey link, const Join& join, WallTime time);
   void propose_detected_loss();
   // Precondition: the LossDetector is not checking.
   void release_withheld_blocks();

@@ -137,9 +137,10 @@ void TransferRelay::send_run(SaleId sale_id, const Allocation& allocation, std::
   const auto find_assignment = [&](std::uint64_t index) {
     return streams.retained_assignments.begin() + static_cast<std::ptrdiff_t>(index - logged_count);
   };
-  sessions_.send_message(
-      shard, AssignmentRun{sale_id, streams.returns.length, begin,
-                           std::vector(find_assignment(begin), find_assignment(end)), time_});
+  sessions_.send_message(shard,
+                         AssignmentRun{sale_id, streams.returns.length, begin,
+                                       std::vector(find_assignment(begin), find_assignment(end)),
+                                       allocation.closed_at.value_or(time_)});
   stream.sent_return_count = streams.returns.length;
   stream.sent_assignment_count = end;
 }

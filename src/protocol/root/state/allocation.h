@@ -49,6 +49,8 @@ struct Allocation {
   std::vector<EntryId> last_changes;
   // Exists once the sale has had a return or a position.
   std::unique_ptr<SeatTransfers> transfers;
+  // Set by the close, unless a snapshot of an earlier disk format covered that.
+  std::optional<WallTime> closed_at;
   // This sale's part of RootData::allocation_size.
   std::uint64_t estimated_size = 0;
 };

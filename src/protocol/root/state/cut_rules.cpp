@@ -171,6 +171,7 @@ class SectionApplier {
 void apply_command(const RootUpdate& update, const root_format::CutCommand& command) {
   RootData& data = update.data;
   data.cut_count += command.counter == root_format::CutCounter::kCuts ? 1 : 0;
+  data.change_count += command.counter == root_format::CutCounter::kChanges ? 1 : 0;
   WallTime time = command.time;
   if (command.has_increasing_time) {
     time = data.increasing_time = std::max(data.increasing_time + 1, time);

@@ -34,6 +34,9 @@ void RootUpdate::change_state(SaleRecord record, SaleState state, WallTime time)
     }
     record.sealed_at = record.has_granted_last_seat ? record.sealed_at : time;
   }
+  if (state == SaleState::kClosed && record.state != SaleState::kClosed) {
+    data.allocations.at(record.id).closed_at = time;
+  }
   if (state == SaleState::kDeleted) {
     data.allocation_size -= data.allocations.at(record.id).estimated_size;
     data.allocations.erase(record.id);

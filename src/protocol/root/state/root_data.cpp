@@ -27,6 +27,7 @@ root_format::Sale create_stored_sale(const RootData& data, const SaleRecord& rec
            prefix.reported_length, prefix.key_checksum});
     }
     sale.last_changes = convert_fields<std::vector<root_format::EntryId>>(allocation.last_changes);
+    sale.closed_at = allocation.closed_at;
     if (allocation.transfers) {
       sale.transfers = convert_fields<root_format::SeatTransfers>(*allocation.transfers);
     }
@@ -55,6 +56,7 @@ void load_sale(RootData& data, const root_format::Sale& sale) {
       }
     }
     allocation.last_changes = convert_fields<std::vector<EntryId>>(sale.last_changes);
+    allocation.closed_at = sale.closed_at;
     if (sale.transfers) {
       allocation.transfers =
           std::make_unique<SeatTransfers>(convert_fields<SeatTransfers>(*sale.transfers));
@@ -80,6 +82,7 @@ class Loader final : public raft::SnapshotLoader {
     data_.has_lost_commits = header.has_lost_commits;
     data_.tick.count = header.tick_count;
     data_.cut_count = header.cut_count;
+    data_.change_count = header.change_count;
     data_.limits_assignments = header.limits_assignments;
   }
 
@@ -105,6 +108,7 @@ std::vector<SharedBytes> RootData::create_snapshot() const {
                                       .has_lost_commits = has_lost_commits,
                                       .tick_count = tick.count,
                                       .cut_count = cut_count,
+                                      .change_count = change_count,
                                       .limits_assignments = limits_assignments});
   catalog.get_directory().visit_records(
       [&](const SaleRecord& record) { writer.append_sale(create_stored_sale(*this, record)); });

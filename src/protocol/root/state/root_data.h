@@ -28,7 +28,9 @@ struct RootData {
   boost::unordered_flat_map<SaleId, std::uint64_t> state_versions;
   // Counts the TickCommands and the changes of a sale to kOpen or kDeleted.
   RootTick tick;
+  // See Watermark.
   std::uint64_t cut_count = 0;
+  std::uint32_t change_count = 0;
   // The time of the blocks of the last CutCommand with has_increasing_time.
   WallTime increasing_time = 0;
   bool has_lost_commits = false;

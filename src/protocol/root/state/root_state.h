@@ -25,7 +25,7 @@ class RootState final : public raft::StateMachine {
   [[nodiscard]] RootTick get_tick() const { return data_.tick; }
   // No node has a Watermark that is ahead of this one, unless commits are lost or not yet applied.
   [[nodiscard]] Watermark get_watermark() const {
-    return {get_directory().get_version(), data_.cut_count};
+    return {get_directory().get_version(), data_.cut_count, data_.change_count};
   }
   [[nodiscard]] std::optional<WallTime> get_next_scheduled_time() const {
     return data_.catalog.get_next_scheduled_time();

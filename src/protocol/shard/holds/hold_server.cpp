@@ -71,6 +71,7 @@ bool HoldServer::handle_assignments(SaleServer& sale, const AssignmentRun& run) 
   progress.enable_holds(sale.get_record(), context_.entries);
   progress.logged_return_count = std::max(progress.logged_return_count, run.logged_return_count);
   handle_change(sale);
+  root_.record_root_time(run.time);
   StreamPrefix& proposed = progress.proposed_assignments;
   if (run.assignments.empty() || run.first_assignment + run.assignments.size() <= proposed.length) {
     return true;
@@ -80,8 +81,10 @@ bool HoldServer::handle_assignments(SaleServer& sale, const AssignmentRun& run) 
     return false;
   }
   const auto known_count = static_cast<std::ptrdiff_t>(proposed.length - run.first_assignment);
-  AssignSeats operation{
-      run.sale_id, proposed.length, {run.assignments.begin() + known_count, run.assignments.end()}};
+  AssignSeats operation{run.sale_id,
+                        proposed.length,
+                        {run.assignments.begin() + known_count, run.assignments.end()},
+                        run.time};
   for (const Assignment& assignment : operation.assignments) {
     proposed.append_item(assignment.get_item());
   }
@@ -180,7 +183,8 @@ void HoldServer::report_streams(SaleId sale_id, const HoldLedger& holds, HoldPro
 }
 
 TimePoint HoldServer::propose_batch() {
-  if (unapplied_count_ > 0 || (queued_assignments_.empty() && !timers_.has_due_sale())) {
+  if (unapplied_count_ > 0 || !root_.get_root_time() ||
+      (queued_assignments_.empty() && !timers_.has_due_sale())) {
     return kNever;
   }
   const TimePoint now = context_.now;
@@ -191,7 +195,8 @@ TimePoint HoldServer::propose_batch() {
        queued_assignments_.pop_front()) {
     AssignSeats& operation = queued_assignments_.front();
     count += operation.assignments.size();
-    operation.time = replica_.get_clock().estimate_time(now);
+    // Like a grant, an offer has the root's time, so one that an outage delays precedes the close.
+    operation.time = std::min(operation.time, replica_.get_clock().estimate_time(now));
     context_.entries.append_urgent(operation);
     ++unapplied_count_;
   }
@@ -204,7 +209,8 @@ void HoldServer::propose_timers() {
   const auto due_sales = timers_.take_due_sales(kBatchSaleCount);
   // An expiry is irreversible, so one wrong clock must not advance it.
   const WallTime confirmed_time = replica_.get_clock().get_confirmed_time(context_.now);
-  const WallTime offer_time = replica_.get_clock().estimate_time(context_.now);
+  const WallTime offer_time =
+      std::min(root_.get_root_time().value_or(0), replica_.get_clock().estimate_time(context_.now));
   SeatCount spare_count = kBacklogIndexCount;
   for (const auto& [sale_id, service_time, extension] : due_sales) {
     SaleServer* sale = sales_.find_used_sale(sale_id);

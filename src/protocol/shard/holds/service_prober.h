@@ -19,6 +19,10 @@ class ServiceProber {
   void record_answers(TimePoint now) {
     for (; !probes_.empty(); probes_.pop_front()) {
       const Probe& probe = probes_.front();
+      if (probe.barrier_number <= root_.get_checking_barrier()) {
+        // Nobody could subscribe to the offers, or pause the sale.
+        continue;
+      }
       if (probe.read_number <= replica_.get_confirmed_read() &&
           probe.barrier_number <= root_.get_confirmed_barrier()) {
         clock_.record_probe(probe.start_time, now);

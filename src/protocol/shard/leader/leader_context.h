@@ -38,6 +38,8 @@ struct LeaderContext {
   std::size_t max_waiting_claim_count = SIZE_MAX;
   // A replica of the shard is at its memory budget.
   bool is_memory_full = false;
+  // That of the last Barrier.
+  bool is_root_checking = false;
   // The memory that the seats of further claims may reserve before the next measurement.
   std::int64_t memory_headroom = INT64_MAX;
   // Below this headroom, each key is looked up first, so that retries cannot use up all of it.

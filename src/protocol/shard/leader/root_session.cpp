@@ -29,6 +29,7 @@ bool RootSession::accept_join_reply(const JoinReply& reply) {
     return false;
   }
   has_join_reply_ = true;
+  record_root_time(reply.time);
   return_window_.restart_session();
   needs_barrier_ = !deferred_requests_.empty();
   return true;
@@ -45,6 +46,8 @@ bool RootSession::defer_request(const Origin& origin, ByteView request, TimePoin
 std::vector<RootSession::DeferredRequest> RootSession::take_confirmed_requests(
     const Barrier& barrier) {
   confirmed_barrier_number_ = barrier.number;
+  checking_barrier_number_ = barrier.is_root_checking ? barrier.number : checking_barrier_number_;
+  record_root_time(barrier.time);
   std::vector<DeferredRequest> requests;
   for (; !deferred_requests_.empty() && deferred_requests_.front().barrier_number <= barrier.number;
        deferred_requests_.pop_front()) {

@@ -50,6 +50,12 @@ class RootSession {
     return next_barrier_number_;
   }
   [[nodiscard]] std::uint64_t get_confirmed_barrier() const { return confirmed_barrier_number_; }
+  // Returns the number of the last Barrier whose echo had is_root_checking.
+  [[nodiscard]] std::uint64_t get_checking_barrier() const { return checking_barrier_number_; }
+  // Returns the latest time of the root at which it is known to have closed no further sale than
+  // those that the directory shows. It is unset until the first JoinReply.
+  [[nodiscard]] std::optional<WallTime> get_root_time() const { return root_time_; }
+  void record_root_time(WallTime time) { root_time_ = std::max(root_time_.value_or(0), time); }
   // Returns the requests that were deferred before `barrier` was sent.
   [[nodiscard]] std::vector<DeferredRequest> take_confirmed_requests(const Barrier& barrier);
 
@@ -68,6 +74,8 @@ class RootSession {
   bool has_join_reply_ = false;
   std::uint64_t next_barrier_number_ = 1;
   std::uint64_t confirmed_barrier_number_ = 0;
+  std::uint64_t checking_barrier_number_ = 0;
+  std::optional<WallTime> root_time_;
   bool needs_barrier_ = false;
   std::deque<DeferredRequest> deferred_requests_;
 };

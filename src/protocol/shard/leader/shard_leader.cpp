@@ -190,6 +190,7 @@ void ShardLeader::handle_root_message(const SaleBlock& block) {
 }
 
 void ShardLeader::handle_root_message(const Barrier& barrier) {
+  context_.is_root_checking = barrier.is_root_checking;
   for (const auto& deferred : root_.take_confirmed_requests(barrier)) {
     const ByteView request = deferred.request;
     requests_.handle_deferred_requests(deferred.origin, {&request, 1}, true);
