@@ -172,9 +172,7 @@ std::int64_t CutPolicy::compute_gain(const NeighborStatus& status, raft::PeerInd
 
 std::int64_t CutPolicy::compute_loss(const NeighborStatus& status, raft::PeerIndex peer,
                                      TimePoint now) const {
-  const bool loses_root =
-      status.needs_root && (replica_.get_follower_flags(peer, now) & kReachesRoot) == 0;
-  std::int64_t loss = loses_root ? kReplicaWeight : 0;
+  std::int64_t loss = lacks_root(replica_, status, peer, now) ? kReplicaWeight : 0;
   if (const raft::LinkReport* report = replica_.find_follower_link_report(peer, now)) {
     for (const NodeId child : report->lost_children) {
       const Downlink* downlink = find_downlink(status, child);

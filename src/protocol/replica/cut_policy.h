@@ -35,8 +35,10 @@ struct NeighborStatus {
   std::uint64_t memory_headroom = UINT64_MAX;
   // On a shard's leader: the claims exceed its window.
   bool is_overloaded = false;
-  // On a shard's leader: it serves holds or offers that are running.
-  bool has_running_holds = false;
+  // The groups that this replica could connect to its own as a leader. On the root, those are the
+  // shards that seek a leader at this replica. On a shard it is the root, while this replica hears
+  // one that leads or could win an election.
+  GroupMask heard_groups = 0;
   // May be nullptr.
   const PeerProber* peers = nullptr;
 
@@ -47,6 +49,13 @@ struct NeighborStatus {
     return peers != nullptr && peers->is_peer_slow(peer);
   }
 };
+
+// Returns true on a shard if the follower `peer` could not join the root, and so would serve
+// nobody.
+[[nodiscard]] inline bool lacks_root(const raft::Replica& replica, const NeighborStatus& status,
+                                     raft::PeerIndex peer, TimePoint now) {
+  return status.needs_root && (replica.get_follower_flags(peer, now) & kReachesRoot) == 0;
+}
 
 // Selects the follower that would serve more neighbors than this leader: its children, and on a
 // shard the root. A replica reports the children that it has lost as a leader until it hears them

@@ -25,6 +25,16 @@ Duration get_wakeup_delay(const raft::HostReport& report) {
   return std::chrono::microseconds(report.wakeup_delay_us);
 }
 
+// A shard has lost the root only if its gateways reach it.
+GroupMask get_lost_groups(const NeighborStatus& status, TimePoint now) {
+  if (status.shards != nullptr) {
+    return ~status.shards->get_child_groups(now);
+  }
+  const bool is_cut_off = status.has_lost_root && status.children != nullptr &&
+                          status.children->get_root_contact_time() > now - raft::kAbsenceTimeout;
+  return is_cut_off ? get_group_bit(kRootGroup) : 0;
+}
+
 }  // namespace
 
 bool has_full_follower(const raft::Replica& replica, TimePoint now) {
@@ -63,14 +73,8 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
     start_transfer(cut.successor, "a follower reaches more of the tree", now);
     return kNever;
   }
-  if (const auto peer = poll_root_search(status, now); peer && now >= next_transfer_time_) {
-    last_search_peer_ = peer;
-    next_search_peer_ = *peer + 1;
-    start_limited_transfer(peer, "the gateways reach the root, and this replica does not", now);
-    return kNever;
-  }
-  if (const auto peer = poll_shard_search(status, now); peer && now >= next_transfer_time_) {
-    start_limited_transfer(peer, "a follower has a path to a lost shard", now);
+  if (const auto peer = poll_path_search(status, now); peer && now >= next_transfer_time_) {
+    start_limited_transfer(peer, "a follower has a path to a lost group", now);
     return kNever;
   }
   if (is_leader_ && now >= next_transfer_time_ && replace_slow_leader(status, now)) {
@@ -79,51 +83,19 @@ TimePoint LeaderPolicy::flush(const NeighborStatus& status, TimePoint now) {
   return std::min(cut.deadline, balance_leadership(status, now));
 }
 
-std::optional<raft::PeerIndex> LeaderPolicy::poll_root_search(const NeighborStatus& status,
+std::optional<raft::PeerIndex> LeaderPolicy::poll_path_search(const NeighborStatus& status,
                                                               TimePoint now) {
-  if (!is_leader_ || !status.has_lost_root || status.peers == nullptr ||
-      status.children == nullptr ||
-      status.children->get_root_contact_time() <= now - raft::kAbsenceTimeout) {
-    root_search_time_ = kNever;
-    return std::nullopt;
-  }
-  root_search_time_ = std::min(root_search_time_, now);
-  const Duration search_duration = now - root_search_time_;
-  // Each replica tries its peers in turn, so the leadership reaches every connected replica.
   std::optional<raft::PeerIndex> successor;
-  for (std::size_t offset = 0; offset < replica_.get_peer_count(); ++offset) {
-    const auto peer =
-        static_cast<raft::PeerIndex>((next_search_peer_ + offset) % replica_.get_peer_count());
-    if (replica_.find_follower_link_report(peer, now) == nullptr || status.lacks_quorum(peer)) {
-      continue;
-    }
-    if (search_duration >= raft::kAbsenceTimeout && status.peers->reaches_more_replicas(peer) &&
-        peer != last_search_peer_) {
-      return peer;
-    }
-    // The root moves only for a shard's leader that one of its followers hears. A successor
-    // without such a path would refuse the confirmations that this leader serves.
-    if (search_duration >= 2 * raft::kAbsenceTimeout && !successor && !status.has_running_holds) {
+  for (raft::PeerIndex peer = 0; status.peers != nullptr && peer < replica_.get_peer_count();
+       ++peer) {
+    if (const GroupMask groups = status.peers->get_indirect_groups(peer);
+        groups != 0 && (groups & get_lost_groups(status, now)) != 0 &&
+        replica_.find_follower_link_report(peer, now) != nullptr && !status.lacks_quorum(peer)) {
       successor = peer;
     }
   }
-  return successor;
-}
-
-std::optional<raft::PeerIndex> LeaderPolicy::poll_shard_search(const NeighborStatus& status,
-                                                               TimePoint now) {
-  std::optional<raft::PeerIndex> successor;
-  if (status.shards != nullptr && status.peers != nullptr) {
-    for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
-      if (const GroupMask shards = status.peers->get_hidden_shards(peer);
-          shards != 0 && (shards & ~status.shards->get_child_groups(now)) != 0 &&
-          replica_.find_follower_link_report(peer, now) != nullptr && !status.lacks_quorum(peer)) {
-        successor = peer;
-      }
-    }
-  }
-  shard_search_time_ = successor ? std::min(shard_search_time_, now) : kNever;
-  return shard_search_time_ <= now - raft::kAbsenceTimeout ? successor : std::nullopt;
+  path_search_time_ = successor ? std::min(path_search_time_, now) : kNever;
+  return path_search_time_ <= now - raft::kAbsenceTimeout ? successor : std::nullopt;
 }
 
 bool LeaderPolicy::replace_slow_leader(const NeighborStatus& status, TimePoint now) {
@@ -159,7 +131,8 @@ std::optional<raft::PeerIndex> LeaderPolicy::select_fit_successor(const Neighbor
   for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
     const bool is_faster = status.peers != nullptr && status.peers->is_peer_faster(peer);
     if ((needs_faster_network && (!is_faster || status.is_peer_slow(peer))) ||
-        status.lacks_quorum(peer) || replica_.find_follower_link_report(peer, now) == nullptr) {
+        status.lacks_quorum(peer) || lacks_root(replica_, status, peer, now) ||
+        replica_.find_follower_link_report(peer, now) == nullptr) {
       continue;
     }
     const std::pair cost(status.is_peer_slow(peer), cut_policy_.compute_loss(status, peer, now));

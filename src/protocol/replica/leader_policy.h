@@ -29,10 +29,7 @@ class HostMonitor {
 // to one with better links (CutPolicy), disk, network or machine. See journal/leader-balancing.md.
 class LeaderPolicy {
  public:
-  // The first search for the root selects `first_search_peer`, modulo the number of peers. The
-  // replica's own index thus selects the next replica.
-  explicit LeaderPolicy(raft::Replica& replica, std::size_t first_search_peer = 0)
-      : replica_(replica), next_search_peer_(first_search_peer) {}
+  explicit LeaderPolicy(raft::Replica& replica) : replica_(replica) {}
 
   // Makes a better machine and the group's preferred replica count as advantages. `monitor` must
   // outlive this object. `preferred_peer` is unset on the preferred replica itself.
@@ -45,17 +42,11 @@ class LeaderPolicy {
   [[nodiscard]] bool was_slow_leader(TimePoint now) const { return now < slow_end_time_; }
 
  private:
-  // Returns a follower that reaches more replicas, once this shard leader has long been without a
-  // root that its gateways reach. A replica that this one cannot hear may have a path to the root.
-  // After twice that time, returns the next follower with a quorum, so that each gets a turn,
-  // unless holds are running.
-  [[nodiscard]] std::optional<raft::PeerIndex> poll_root_search(const NeighborStatus& status,
+  // Returns a follower that, or whose peer, has long heard a group that this leader has lost.
+  // CutPolicy does not hear that peer, needs the other group's leader, and declines a follower that
+  // has lost another shard's leader although that shard could follow the root.
+  [[nodiscard]] std::optional<raft::PeerIndex> poll_path_search(const NeighborStatus& status,
                                                                 TimePoint now);
-  // Returns a follower at which, or at whose peer, a shard has long sought this root leader.
-  // CutPolicy does not hear that peer, and declines a follower that has lost another shard's leader
-  // although that shard could follow the root.
-  [[nodiscard]] std::optional<raft::PeerIndex> poll_shard_search(const NeighborStatus& status,
-                                                                 TimePoint now);
   // Returns true if it has started a transfer.
   bool replace_slow_leader(const NeighborStatus& status, TimePoint now);
   // Returns the follower that has lost the least and is not slow itself, if any is healthy.
@@ -73,7 +64,6 @@ class LeaderPolicy {
   void start_transfer(std::optional<raft::PeerIndex> successor, const char* reason, TimePoint now);
 
   raft::Replica& replica_;
-  std::size_t next_search_peer_;
   CutPolicy cut_policy_{replica_};
   TimePoint next_cut_transfer_time_ = TimePoint::min();
   // The result of find_better_host, and since when it has been the same.
@@ -86,12 +76,8 @@ class LeaderPolicy {
   // may reveal the cause.
   TimePoint slow_end_time_ = TimePoint::min();
   Duration slow_backoff_{};
-  // Since when the gateways have reached a root that this replica has lost.
-  TimePoint root_search_time_ = kNever;
-  // The successor of the last such search.
-  std::optional<raft::PeerIndex> last_search_peer_;
-  // Since when only another replica has heard a shard.
-  TimePoint shard_search_time_ = kNever;
+  // Since when only another replica has heard a lost group.
+  TimePoint path_search_time_ = kNever;
 
   const HostMonitor* monitor_ = nullptr;
   std::optional<raft::PeerIndex> preferred_peer_;

@@ -70,12 +70,11 @@ TimePoint PeerProber::flush(bool was_slow_leader, bool is_congested, TimePoint n
   congestion_time_ = is_congested ? now : congestion_time_;
   own_report_.was_slow_leader = was_slow_leader;
   own_report_.reached_peer_count = 0;
-  own_report_.peer_seeking_shards = 0;
+  own_report_.peer_heard_groups = 0;
   for (raft::PeerIndex peer = 0; peer < peers_.size(); ++peer) {
     if (peers_[peer].reply_time > now - kMinOutageDelay) {
       ++own_report_.reached_peer_count;
-      own_report_.peer_seeking_shards |=
-          lacks_quorum(peer) ? 0 : peers_[peer].report.seeking_shards;
+      own_report_.peer_heard_groups |= lacks_quorum(peer) ? 0 : peers_[peer].report.heard_groups;
     }
   }
   record_lateness(now);

@@ -24,23 +24,23 @@ class PeerProber {
   void handle_disconnect(NodeId peer);
   // Precondition: `peer` is another replica of the group.
   void handle_frame(NodeId peer, const ProbeFrame& frame, TimePoint now);
-  void set_seeking_shards(GroupMask shards) { own_report_.seeking_shards = shards; }
+  void set_heard_groups(GroupMask groups) { own_report_.heard_groups = groups; }
   // `is_congested` says that this replica's own traffic may fill its links, as any leader's would.
   // Returns the time of the next required call.
   [[nodiscard]] TimePoint flush(bool was_slow_leader, bool is_congested, TimePoint now);
 
   // Precondition: `peer` has connected.
   [[nodiscard]] NodeId get_peer_id(raft::PeerIndex peer) const { return peers_.at(peer).id; }
-  [[nodiscard]] bool reaches_more_replicas(raft::PeerIndex peer) const {
-    return peers_.at(peer).report.reached_peer_count > own_report_.reached_peer_count;
+  // Returns true if this replica could win an election.
+  [[nodiscard]] bool has_quorum() const {
+    return 2 * std::size_t{own_report_.reached_peer_count} >= peers_.size();
   }
-  // Returns the shards that seek the root's leader at `peer`, or else only at replicas that `peer`
-  // hears and that this replica does not.
-  [[nodiscard]] GroupMask get_hidden_shards(raft::PeerIndex peer) const {
+  // Returns the groups that this replica does not hear, and that `peer` hears, or else only
+  // replicas that `peer` hears and that this replica does not.
+  [[nodiscard]] GroupMask get_indirect_groups(raft::PeerIndex peer) const {
     const SpeedReport& report = peers_.at(peer).report;
-    return (report.seeking_shards |
-            (report.peer_seeking_shards & ~own_report_.peer_seeking_shards)) &
-           ~own_report_.seeking_shards;
+    return (report.heard_groups | (report.peer_heard_groups & ~own_report_.peer_heard_groups)) &
+           ~own_report_.heard_groups;
   }
   // Returns true if `peer` could not win an election. A count of 0 precedes its first probes.
   [[nodiscard]] bool lacks_quorum(raft::PeerIndex peer) const {

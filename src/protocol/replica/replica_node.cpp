@@ -98,7 +98,7 @@ TimePoint ReplicaNode::flush_leader_policy(TimePoint now) {
                         .memory_headroom = memory_headroom_,
                         .peers = &prober_};
   describe_neighbors(status, now);
-  prober_.set_seeking_shards(status.shards != nullptr ? status.shards->get_seeking_groups(now) : 0);
+  prober_.set_heard_groups(status.heard_groups);
   const TimePoint deadline = leader_policy_.flush(status, now);
   std::vector<Detour> detours;
   for (const auto& [child, peer] : leader_policy_.get_cut_policy().list_detours(now)) {

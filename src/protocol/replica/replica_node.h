@@ -56,6 +56,8 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
     memory_headroom_ = memory_handler_(memory);
     return memory_headroom_;
   }
+  // Returns true if this replica reaches a majority of its group.
+  [[nodiscard]] bool has_quorum() const { return prober_.has_quorum(); }
   // Returns whether this replica, or a follower that it leads, is at its memory budget.
   [[nodiscard]] bool is_group_memory_full(TimePoint now) const {
     return is_memory_full_() || has_full_follower(replica_, now);
@@ -82,7 +84,7 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   Downlink combiners_;
   ChildRelay relay_;
   PeerProber prober_;
-  LeaderPolicy leader_policy_{replica_, id_.index};
+  LeaderPolicy leader_policy_{replica_};
   std::optional<raft::Term> leader_term_;
   std::uint64_t won_election_count_ = 0;
   std::function<bool()> is_memory_full_ = [] { return false; };

@@ -93,14 +93,18 @@ TimePoint RootNode::flush_role(TimePoint now) {
       .directory = directory,
       .message_rate = get_root_child_rate(shard_count_, group_sizes_),
       .grants = &grant_sampler_.get_table()};
+  const Service shard_service =
+      leader_ || !has_quorum() ? service : Service{.other_groups = get_group_bit(kRootGroup)};
   return std::min(
       {leader_deadline, sample_deadline,
-       shards_.flush({service, directory, get_root_shard_rate(shard_count_, group_sizes_)}, now),
+       shards_.flush({shard_service, directory, get_root_shard_rate(shard_count_, group_sizes_)},
+                     now),
        get_combiners().flush(combiner_offer, now)});
 }
 
-void RootNode::describe_neighbors(NeighborStatus& status, TimePoint /*now*/) const {
+void RootNode::describe_neighbors(NeighborStatus& status, TimePoint now) const {
   status.shards = &shards_;
+  status.heard_groups = shards_.get_seeking_groups(now);
 }
 
 // A child sends its requests again when it learns of the next leader.

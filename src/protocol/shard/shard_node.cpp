@@ -170,7 +170,7 @@ void ShardNode::start_deferred_runs(TimePoint now) {
 
 void ShardNode::describe_neighbors(NeighborStatus& status, TimePoint now) const {
   status.needs_root = true;
-  status.has_running_holds = leader_ && leader_->is_serving() && leader_->has_running_timers();
+  status.heard_groups = root_.get_heard_groups(now) & get_group_bit(kRootGroup);
   status.reaches_root = root_.has_responsive_parent(now);
   status.has_lost_root = root_.get_reachable_groups() == 0;
   const DemandTable& demands = status.children->get_demands();

@@ -36,8 +36,12 @@ TimePoint ParentLink::get_heartbeat_time(bool is_active, bool has_requests) cons
   if (sent_frame_count_ == 0 || is_active != was_active_) {
     return last_send_time_;
   }
-  if (!unechoed_send_times_.empty() || service_.groups == 0) {
+  if (!unechoed_send_times_.empty() || (service_.groups | service_.other_groups) == 0) {
     return kNever;
+  }
+  if (service_.groups == 0) {
+    // A shard replica checks its path to each root replica that could lead.
+    return last_send_time_ + kIdleHeartbeatInterval;
   }
   return last_send_time_ +
          (has_requests || needs_heartbeats_ ? kBusyHeartbeatInterval : kIdleHeartbeatInterval);

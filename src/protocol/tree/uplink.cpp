@@ -219,6 +219,16 @@ bool Uplink::has_responsive_parent(TimePoint now) const {
   });
 }
 
+GroupMask Uplink::get_heard_groups(TimePoint now) const {
+  GroupMask groups = 0;
+  for (const Router::Parent& parent : router_.get_parents()) {
+    if (parent.link.get_last_echo_time() > now - 2 * kIdleHeartbeatInterval) {
+      groups |= parent.link.get_service().groups | parent.link.get_service().other_groups;
+    }
+  }
+  return groups;
+}
+
 bool Uplink::needs_heartbeats() const {
   return std::ranges::any_of(router_.get_parents(), [](const Router::Parent& parent) {
     return parent.active_groups != 0 && parent.link.needs_heartbeats();

@@ -94,6 +94,8 @@ class Uplink {
   }
   // Returns true if an active parent owes no echo that is older than half of its timeout.
   [[nodiscard]] bool has_responsive_parent(TimePoint now) const;
+  // Returns Service::groups and other_groups of the parents that have recently echoed a frame.
+  [[nodiscard]] GroupMask get_heard_groups(TimePoint now) const;
   // These describe the routes as of the last flush.
   [[nodiscard]] GroupMask get_reachable_groups() const { return reachable_groups_; }
   // Returns true if get_status reports readiness and the root is reachable.

@@ -154,7 +154,8 @@ struct Service {
   raft::Term term = 0;
   // The shards that the root hears from, and the root if a shard's leader reaches it, unless they
   // are in `groups`. A child that reaches none of them by another parent is cut off, whereas any
-  // other group is down for everyone.
+  // other group is down for everyone. Towards a shard, a root replica that does not lead sets the
+  // root's bit if it could win an election.
   GroupMask other_groups = 0;
 
   friend bool operator==(const Service&, const Service&) = default;

@@ -53,10 +53,9 @@ struct SpeedReport {
   bool was_slow_leader = false;
   // The replicas that have recently answered its probes.
   std::uint8_t reached_peer_count = 0;
-  // On the root: the shards that seek its leader at this replica, and at the peers with a quorum
-  // that this replica hears.
-  GroupMask seeking_shards = 0;
-  GroupMask peer_seeking_shards = 0;
+  // NeighborStatus::heard_groups of this replica, and of the peers with a quorum that it hears.
+  GroupMask heard_groups = 0;
+  GroupMask peer_heard_groups = 0;
 };
 
 // Between any two replicas of a group.

@@ -102,15 +102,13 @@ TEST_F(RestoredShardTest, ConfirmationsContinueThroughALongCutFromTheRoot) {
   EXPECT_EQ(cluster.run_operation(confirmation).status, Status::kOk);
 }
 
-// An expected failure; see the known issues in README.md.
 TEST_F(RestoredShardTest, ConfirmationsOfPausedSalesContinueThroughALongCutFromTheRoot) {
   for (const char* sale : {"sale", "other"}) {
     ASSERT_EQ(cluster.run_operation(ControlSale{sale, SaleAction::kPause}).status, Status::kOk);
   }
   cluster.cut_root_links();
   cluster.run_for(20s);
-  const Status status = cluster.run_operation(confirmation).status;
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, Status::kOk), "");
+  EXPECT_EQ(cluster.run_operation(confirmation).status, Status::kOk);
 }
 
 TEST_F(RestoredShardTest, NextLeaderReportsAConfirmationOfARootOutage) {
