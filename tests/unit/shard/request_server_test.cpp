@@ -305,6 +305,7 @@ TEST_F(RequestServerTest, ConfirmationOfAVoidedKeyIsVoidedWhenItsBlockHasJustArr
 }
 
 TEST_F(RequestServerTest, ClosedSaleMayOfferUntilItsProposedTimerCommandIsApplied) {
+  root.record_root_time(1);
   SaleServer& sale = *sales.find_sale(kSaleId);
   SaleRecord record = sale.get_record();
   ++record.version;
