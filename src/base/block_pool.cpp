@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/mapped_memory.h"
+#include "base/prefetch.h"
 #include "base/time.h"
 
 namespace tallytree {
@@ -96,7 +97,9 @@ const std::shared_ptr<BlockPool>& get_pool() {
 
 MemoryBlock allocate_block(std::size_t size) {
   if (size != kMemoryBlockSize) {
-    return {::operator new(size), [](void* block) { ::operator delete(block); }};
+    constexpr std::align_val_t kAlignment{kCacheLineSize};
+    return {::operator new(size, kAlignment),
+            [](void* block) { ::operator delete(block, kAlignment); }};
   }
   return {get_pool()->allocate(), [pool = get_pool()](void* block) { pool->deallocate(block); }};
 }

@@ -8,7 +8,7 @@ namespace tallytree {
 inline constexpr unsigned kMemoryBlockSizeBits = 16;
 inline constexpr std::size_t kMemoryBlockSize = std::size_t{1} << kMemoryBlockSizeBits;
 
-// Uninitialized memory. The last owner may be on any thread.
+// Uninitialized memory at the start of a cache line. The last owner may be on any thread.
 using MemoryBlock = std::shared_ptr<void>;
 
 // A block of kMemoryBlockSize bytes comes from a process-wide pool on transparent huge pages, and

@@ -21,6 +21,13 @@ namespace tallytree {
       return size + static_cast<std::size_t>(std::countr_zero(flags)) / CHAR_BIT;
     }
   }
+  // One more word, which overlaps the previous one, replaces the loop over the last bytes.
+  if (std::uint64_t word = 0; text.size() >= sizeof(word)) {
+    std::memcpy(&word, &text[text.size() - sizeof(word)], sizeof(word));
+    if ((((word - kOnes * min) | (word + kOnes) | word) & (kOnes * 0x80)) == 0) {
+      return text.size();
+    }
+  }
   while (size < text.size() && text[size] >= min && text[size] <= '~') {
     ++size;
   }

@@ -48,7 +48,17 @@ class RunBacklog {
     }
     TimePoint& latest_deadline = queue.latest_deadlines[run.origin.link];
     latest_deadline = std::max(latest_deadline, run.deadline);
-    queue.runs.emplace(latest_deadline, DeferredRun{run, Bytes(run.requests)});
+    if (spare_nodes_.empty()) {
+      queue.runs.emplace_hint(queue.runs.end(), latest_deadline,
+                              DeferredRun{run, Bytes(run.requests)});
+    } else {
+      Runs::node_type& node = spare_nodes_.back();
+      node.key() = latest_deadline;
+      node.mapped().run = run;
+      node.mapped().requests = run.requests;
+      queue.runs.insert(queue.runs.end(), std::move(node));
+      spare_nodes_.pop_back();
+    }
     queue.request_count += run.count;
     return true;
   }
@@ -77,7 +87,10 @@ class RunBacklog {
       run.requests = requests;
       queue.request_count -= run.count;
       started_count_ += start(run) ? run.count : 0;
-      queue.runs.erase(queue.runs.begin());
+      if (Runs::node_type node = queue.runs.extract(queue.runs.begin());
+          spare_nodes_.size() < kMaxSpareNodeCount) {
+        spare_nodes_.push_back(std::move(node));
+      }
     }
     timed_count_ = is_empty() || start_limit_ < slice_count_ ? 0 : started_count_ - previous_count;
     started_count_ = 0;
@@ -87,15 +100,18 @@ class RunBacklog {
   static constexpr std::size_t kSlicesPerWindow = 8;
   static constexpr std::size_t kMinSliceCount = kMinWindow / kSlicesPerWindow;
   static constexpr std::size_t kMaxSliceCount = 4096;
+  static constexpr std::size_t kMaxSpareNodeCount = 256;
 
   struct DeferredRun {
     ReceivedRun run;
     Bytes requests;
   };
+  using Runs = std::multimap<TimePoint, DeferredRun>;
+
   // The deferred runs of one lane.
   struct Queue {
     // By the latest deadline of the run and of those before it on its link.
-    std::multimap<TimePoint, DeferredRun> runs;
+    Runs runs;
     boost::container::flat_map<LinkKey, TimePoint> latest_deadlines;
     std::size_t request_count = 0;
   };
@@ -115,6 +131,8 @@ class RunBacklog {
 
   Queue claims_;
   Queue confirmations_;
+  // Those of started runs, with their buffers. Allocating them costs more than copying a run.
+  std::vector<Runs::node_type> spare_nodes_;
   // The started requests of confirmations_ minus those of claims_, since either was empty.
   int confirmation_surplus_ = 0;
   std::size_t slice_count_ = 0;

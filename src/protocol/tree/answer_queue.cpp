@@ -31,7 +31,8 @@ bool can_extend_run(const AnswerRun& run, const Origin& origin, std::uint32_t co
              is_position_number(run.answer.grant->first_seat);
 }
 
-void AnswerQueue::add_answers(const Origin& origin, std::uint32_t count, const Answer& answer) {
+[[gnu::noinline]] void AnswerQueue::add_answers(const Origin& origin, std::uint32_t count,
+                                                const Answer& answer) {
   if (open_run_ && can_extend_run(*open_run_, origin, count, answer)) {
     open_run_->count += count;
     return;
@@ -40,7 +41,11 @@ void AnswerQueue::add_answers(const Origin& origin, std::uint32_t count, const A
     close_run(open_run_->lane == origin.lane &&
               open_run_->first_sequence + open_run_->count == origin.sequence &&
               open_run_->answer.status == answer.status && answer.has_grants());
+    if (count == 1 && try_list_grant(origin, answer)) {
+      return;
+    }
   }
+
   // The body and the grants are valid only during this call.
   if (!answer.body.empty()) {
     close_list();

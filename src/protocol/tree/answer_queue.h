@@ -20,6 +20,22 @@ class AnswerQueue {
  public:
   // Answers `count` consecutive requests from `origin` on, like an AnswerRun.
   void add_answers(const Origin& origin, std::uint32_t count, const Answer& answer);
+  // Adds the answer to one request if it is a grant that continues the open list, which does not
+  // change get_size. Otherwise returns false.
+  [[nodiscard]] bool try_list_grant(const Origin& origin, const Answer& answer) {
+    if (open_run_ || !answer.grant || !answer.body.empty() ||
+        !can_extend_list(origin.lane, origin.sequence, answer.status)) {
+      return false;
+    }
+    // A grant that follows the previous one may start a long block.
+    const Grant& grant = *answer.grant;
+    if (std::exchange(next_listed_index_, {grant.sale_id, grant.first_index + grant.quantity}) ==
+        std::pair(grant.sale_id, grant.first_index)) {
+      return false;
+    }
+    write_encoded(listed_grants_.emplace_back().data(), grant);
+    return true;
+  }
   // Appends the answers of one frame to `frame`, and removes them.
   void take_frame(Bytes& frame);
 
@@ -51,6 +67,8 @@ class AnswerQueue {
   // The lane, first sequence number and status of listed_grants_.
   AnswerRun open_list_;
   std::vector<EncodedGrant> listed_grants_;
+  // The end of the last grant that try_list_grant has seen.
+  std::pair<SaleId, LedgerIndex> next_listed_index_;
   std::optional<AnswerRun> open_run_;
 };
 

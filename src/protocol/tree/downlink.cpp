@@ -169,12 +169,18 @@ void Downlink::send_answer(const Origin& origin, const Answer& answer, std::uint
   if (is_connected(origin.link)) {
     Child& child = children_[origin.link % kMaxChildCount];
     child.answer_clock.record_answers(origin, count, !answer.body.empty());
-    // The request may have taken effect, which kOverloaded would deny.
-    const bool is_dropped = answer.body.size() > kMaxSmallBodySize && is_claim_lane(origin.lane) &&
-                            !has_answer_capacity(origin.link);
-    unsent_answer_size_ -= child.answers.get_size();
-    child.answers.add_answers(origin, count, is_dropped ? Answer{Status::kUnavailable} : answer);
-    unsent_answer_size_ += child.answers.get_size();
+    if (count == 1 && child.answers.try_list_grant(origin, answer)) {
+      return;
+    }
+    const std::size_t previous_size = child.answers.get_size();
+    if (answer.body.size() > kMaxSmallBodySize && is_claim_lane(origin.lane) &&
+        !has_answer_capacity(origin.link)) {
+      // The request may have taken effect, which kOverloaded would deny.
+      child.answers.add_answers(origin, count, {Status::kUnavailable});
+    } else {
+      child.answers.add_answers(origin, count, answer);
+    }
+    unsent_answer_size_ += child.answers.get_size() - previous_size;
   }
 }
 

@@ -24,7 +24,9 @@ struct Origin {
 
   // Returns the origin of the request `offset` positions later in the same run.
   [[nodiscard]] Origin advance_by(std::size_t offset) const {
-    return {link, lane, batch, is_traced, sequence + offset};
+    Origin next = *this;
+    next.sequence += offset;
+    return next;
   }
 };
 

@@ -1,20 +1,21 @@
 #include "protocol/wire/key_hasher.h"
 
 #include <algorithm>
-#include <array>
+
 #include <cstring>
+#include <utility>
 
 namespace tallytree {
 namespace {
 
 #ifdef __x86_64__
 
-constexpr std::size_t kLaneCount = 8;
 // Fewer keys are hashed faster one by one.
 constexpr std::size_t kMinVectorKeyCount = 3;
 constexpr std::size_t kWordSize = sizeof(std::uint64_t);
 
-using Vector = std::uint64_t __attribute__((vector_size(kLaneCount * kWordSize)));
+using Vector256 = std::uint64_t __attribute__((vector_size(32)));
+using Vector512 = std::uint64_t __attribute__((vector_size(64)));
 
 std::uint64_t load_word(const void* data) {
   std::uint64_t word = 0;
@@ -33,65 +34,93 @@ std::uint64_t load_last_word(ByteView key) {
   return word | (std::uint64_t{key.size()} << 56U);
 }
 
-// The state of SipHash-2-4 for each lane.
+// The state of SipHash-2-4 for each lane. The callers' instruction set applies to this code.
+template <class Vector>
 struct SipState {
   Vector v0, v1, v2, v3;
 
-  [[gnu::target("avx512f")]] static Vector rotate_left(Vector value, unsigned count) {
-    return (value << count) | (value >> (64 - count));
+  [[gnu::always_inline]] static void rotate_left(Vector& value, unsigned count) {
+    value = (value << count) | (value >> (64 - count));
   }
-  [[gnu::target("avx512f")]] void run_rounds(int round_count) {
-    for (; round_count > 0; --round_count) {
-      v0 += v1;
-      v2 += v3;
-      v1 = rotate_left(v1, 13) ^ v0;
-      v3 = rotate_left(v3, 16) ^ v2;
-      v0 = rotate_left(v0, 32) + v3;
-      v2 += v1;
-      v1 = rotate_left(v1, 17) ^ v2;
-      v3 = rotate_left(v3, 21) ^ v0;
-      v2 = rotate_left(v2, 32);
-    }
+
+  [[gnu::always_inline]] void run_round() {
+    v0 += v1;
+    v2 += v3;
+    rotate_left(v1, 13);
+    rotate_left(v3, 16);
+    v1 ^= v0;
+    v3 ^= v2;
+    rotate_left(v0, 32);
+    v0 += v3;
+    v2 += v1;
+    rotate_left(v1, 17);
+    rotate_left(v3, 21);
+    v1 ^= v2;
+    v3 ^= v0;
+    rotate_left(v2, 32);
+  }
+
+  [[gnu::always_inline]] void add_word(const Vector& word) {
+    v3 ^= word;
+    run_round();
+    run_round();
+    v0 ^= word;
   }
 };
 
-// Precondition: at most kLaneCount keys, each of at most kMaxKeySize bytes.
-[[gnu::target("avx512f")]] void hash_in_lanes(std::span<HashedKey> keys) {
+// Precondition: there is at least one key, and at most one for each lane.
+template <class Vector>
+[[gnu::always_inline]] inline void hash_in_lanes(std::span<HashedKey> keys) {
+  std::size_t min_size = SIZE_MAX;
   std::size_t max_size = 0;
   for (const HashedKey& key : keys) {
+    min_size = std::min(min_size, key.key.size());
     max_size = std::max(max_size, key.key.size());
   }
-  const std::size_t word_count = max_size / kWordSize + 1;
-  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only the first word_count are used.
-  std::array<Vector, kMaxKeySize / kWordSize + 1> words;
-  std::fill_n(words.begin(), word_count, Vector{});
+  // An unused lane repeats the last key.
+  const auto gather_words = [keys](Vector & words, const auto& load)
+      __attribute__((always_inline)) {
+    [&]<std::size_t... Lane>(std::index_sequence<Lane...>) __attribute__((always_inline)) {
+      words = Vector{load(keys[std::min(Lane, keys.size() - 1)])...};
+    }
+    (std::make_index_sequence<sizeof(Vector) / kWordSize>());
+  };
   Vector key0{};
   Vector key1{};
-  Vector last_word_index{};
-  for (std::size_t lane = 0; lane < keys.size(); ++lane) {
-    const ByteView key = keys[lane].key;
-    key0[lane] = load_word(keys[lane].hash_key->data());
-    key1[lane] = load_word(keys[lane].hash_key->data() + kWordSize);
-    last_word_index[lane] = key.size() / kWordSize;
-    for (std::size_t index = 0; index < key.size() / kWordSize; ++index) {
-      words[index][lane] = load_word(key.data() + index * kWordSize);
+  gather_words(key0, [](const HashedKey& key) { return load_word(key.hash_key->data()); });
+  gather_words(key1,
+               [](const HashedKey& key) { return load_word(key.hash_key->data() + kWordSize); });
+  SipState<Vector> state{key0 ^ 0x736f6d6570736575U, key1 ^ 0x646f72616e646f6dU,
+                         key0 ^ 0x6c7967656e657261U, key1 ^ 0x7465646279746573U};
+  Vector words{};
+  for (std::size_t offset = 0; offset <= max_size; offset += kWordSize) {
+    if (offset + kWordSize <= min_size) {
+      gather_words(words,
+                   [offset](const HashedKey& key) { return load_word(key.key.data() + offset); });
+    } else {
+      gather_words(words, [offset](const HashedKey& key) {
+        return offset + kWordSize <= key.key.size() ? load_word(key.key.data() + offset)
+                                                    : load_last_word(key.key);
+      });
     }
-    words[key.size() / kWordSize][lane] = load_last_word(key);
-  }
-  SipState state{key0 ^ 0x736f6d6570736575U, key1 ^ 0x646f72616e646f6dU, key0 ^ 0x6c7967656e657261U,
-                 key1 ^ 0x7465646279746573U};
-  for (std::size_t index = 0; index < word_count; ++index) {
-    SipState next = state;
-    next.v3 ^= words[index];
-    next.run_rounds(2);
-    next.v0 ^= words[index];
+    if (offset <= min_size) {
+      state.add_word(words);
+      continue;
+    }
     // A lane whose key has ended keeps its state.
-    const auto has_word = last_word_index >= index;
-    state = {has_word ? next.v0 : state.v0, has_word ? next.v1 : state.v1,
-             has_word ? next.v2 : state.v2, has_word ? next.v3 : state.v3};
+    Vector mask{};
+    gather_words(
+        mask, [offset](const HashedKey& key) { return offset <= key.key.size() ? UINT64_MAX : 0; });
+    SipState<Vector> next = state;
+    next.add_word(words);
+    state = {state.v0 ^ ((state.v0 ^ next.v0) & mask), state.v1 ^ ((state.v1 ^ next.v1) & mask),
+             state.v2 ^ ((state.v2 ^ next.v2) & mask), state.v3 ^ ((state.v3 ^ next.v3) & mask)};
   }
   state.v2 ^= 0xFFU;
-  state.run_rounds(4);
+  state.run_round();
+  state.run_round();
+  state.run_round();
+  state.run_round();
   const Vector hashes = state.v0 ^ state.v1 ^ state.v2 ^ state.v3;
   for (std::size_t lane = 0; lane < keys.size(); ++lane) {
     keys[lane].key_hash = hashes[lane];
@@ -99,29 +128,44 @@ struct SipState {
 }
 
 // Returns the keys that are left to hash one by one.
-std::span<HashedKey> hash_in_vectors(std::span<HashedKey> keys) {
-  const auto is_too_long = [](const HashedKey& key) { return key.key.size() > kMaxKeySize; };
-  if (!__builtin_cpu_supports("avx512f") || std::any_of(keys.begin(), keys.end(), is_too_long)) {
-    return keys;
-  }
+template <class Vector>
+[[gnu::always_inline]] inline std::span<HashedKey> hash_in_groups(std::span<HashedKey> keys) {
   while (keys.size() >= kMinVectorKeyCount) {
-    const std::size_t count = std::min(keys.size(), kLaneCount);
-    hash_in_lanes(keys.first(count));
+    const std::size_t count = std::min(keys.size(), sizeof(Vector) / kWordSize);
+    hash_in_lanes<Vector>(keys.first(count));
     keys = keys.subspan(count);
   }
   return keys;
 }
 
+[[gnu::target("avx512f")]] std::span<HashedKey> hash_with_avx512(std::span<HashedKey> keys) {
+  return hash_in_groups<Vector512>(keys);
+}
+
+[[gnu::target("avx2")]] std::span<HashedKey> hash_with_avx2(std::span<HashedKey> keys) {
+  return hash_in_groups<Vector256>(keys);
+}
+
+// Returns the keys that are left to hash one by one.
+std::span<HashedKey> hash_in_vectors(std::span<HashedKey> keys, VectorWidth max_width) {
+  if (max_width >= VectorWidth::k512 && __builtin_cpu_supports("avx512f")) {
+    return hash_with_avx512(keys);
+  }
+  return __builtin_cpu_supports("avx2") ? hash_with_avx2(keys) : keys;
+}
+
 #else
 
-std::span<HashedKey> hash_in_vectors(std::span<HashedKey> keys) { return keys; }
+std::span<HashedKey> hash_in_vectors(std::span<HashedKey> keys, VectorWidth /*max_width*/) {
+  return keys;
+}
 
 #endif
 
 }  // namespace
 
-void hash_claim_keys(std::span<HashedKey> keys) {
-  for (HashedKey& key : hash_in_vectors(keys)) {
+void hash_claim_keys(std::span<HashedKey> keys, VectorWidth max_width) {
+  for (HashedKey& key : hash_in_vectors(keys, max_width)) {
     key.key_hash = hash_claim_key(*key.hash_key, key.key);
   }
 }

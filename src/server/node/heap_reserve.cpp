@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/mapped_memory.h"
 
@@ -56,6 +57,12 @@ void HeapReserve::populate_heap(std::size_t free_size) {
   set_malloc_option(M_TOP_PAD, free_size);
   make_resident(begin_, get_heap_end());
   is_populated_ = true;
+}
+
+void HeapReserve::advise_growth() {
+  if (char* end = get_heap_end(); std::exchange(advised_end_, end) < end && is_populated_) {
+    madvise(begin_, end - begin_, MADV_HUGEPAGE);
+  }
 }
 
 void HeapReserve::run_and_release(const std::function<void()>& function) const {

@@ -75,6 +75,12 @@ void run_node(const NodeOptions& options) {
   if (!is_replica(options.id)) {
     heap.populate_heap(get_heap_reserve_size(options.id.role));
   }
+  // With many sales most of a shard's state is in small blocks, and a TLB miss costs more than a
+  // cache miss.
+  std::optional<net::BatchHook> heap_advice;
+  if (options.id.role == Role::kShard) {
+    heap_advice.emplace(loop, [&heap] { heap.advise_growth(); });
+  }
   loop.run();
 }
 

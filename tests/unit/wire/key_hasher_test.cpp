@@ -22,9 +22,12 @@ TEST(KeyHasherTest, EqualsLibsodiumForEveryKeySizeAndBatchSize) {
         std::generate(hash_keys[index].begin(), hash_keys[index].end(), generate_byte);
         batch.push_back({&hash_keys[index], {keys[index].data(), keys[index].size()}});
       }
-      hash_claim_keys(batch);
-      for (const HashedKey& key : batch) {
-        ASSERT_EQ(key.key_hash, hash_claim_key(*key.hash_key, key.key)) << key.key.size();
+      for (const VectorWidth width : {VectorWidth::k256, VectorWidth::k512}) {
+        std::vector<HashedKey> hashed = batch;
+        hash_claim_keys(hashed, width);
+        for (const HashedKey& key : hashed) {
+          ASSERT_EQ(key.key_hash, hash_claim_key(*key.hash_key, key.key)) << key.key.size();
+        }
       }
     }
   }

@@ -144,8 +144,8 @@ void HoldRequestServer::answer_lookup(const SaleServer& sale, const Origin& orig
   }
 }
 
-std::uint64_t HoldRequestServer::handle_requests(const Origin& origin,
-                                                 std::span<const HoldRequest> requests) {
+[[gnu::flatten]] std::uint64_t HoldRequestServer::handle_requests(
+    const Origin& origin, std::span<const HoldRequest> requests) {
   struct Lookup {
     unsigned index = 0;
     const SaleServer* sale = nullptr;
@@ -259,8 +259,10 @@ void HoldRequestServer::answer_key(const SaleServer* sale, ByteView key, HoldAct
   }
 }
 
-void HoldRequestServer::answer_record(const PendingChange& change, const Ledger& ledger,
-                                      const KeyRecord& record, HoldAction action) {
+[[gnu::noinline]] void HoldRequestServer::answer_record(const PendingChange& change,
+                                                        const Ledger& ledger,
+                                                        const KeyRecord& record,
+                                                        HoldAction action) {
   const ClaimState state = describe_claim(ledger, record);
   const Status status = get_action_status(action, state, change.expires_at);
   body_.clear();

@@ -26,8 +26,9 @@ void HoldServer::handle_applied_operation(const AdvanceTimers& operation, SaleSe
       holds.has_timer_backlog() || holds.find_remaining_time(false).value_or(1ns) <= 0ns;
   HoldProgress& progress = sale->get_holds();
   progress.may_offer = false;
-  progress.timer_step_count = has_backlog ? std::min(4 * operation.max_count, kBatchIndexCount)
-                                          : progress.timer_step_count / 2;
+  progress.timer_step_count = has_backlog
+                                  ? std::min(4 * operation.max_count, kBatchIndexCount)
+                                  : progress.timer_step_count - progress.timer_step_count / 8;
 }
 
 std::vector<SaleServer*> HoldServer::handle_join_reply(const JoinReply& reply) {

@@ -11,6 +11,11 @@ namespace {
 // A change of leader loses the service time since the last of these checkpoints.
 constexpr int kCheckpointsPerHold = 100;
 
+// Returns the time between two starts of a busy sale's timers, by which each can end late.
+Duration compute_start_interval(Duration hold_duration) {
+  return std::clamp(hold_duration / 1000, kOfferEventInterval, kMaxServiceGap / 2);
+}
+
 }  // namespace
 
 void TimerScheduler::update_sale(SaleId sale_id, const SaleTimers& timers) {
@@ -45,7 +50,9 @@ void TimerScheduler::update_sale(SaleId sale_id, const SaleTimers& timers) {
   // the start of the term, so even a short term logs half of its time.
   const Duration interval =
       timers.has_unstarted_timers
-          ? (timers.remaining_time && !timers.has_backlog ? kOfferEventInterval : Duration())
+          ? (timers.remaining_time && !timers.has_backlog
+                 ? compute_start_interval(timers.hold_duration)
+                 : Duration())
           : std::clamp(sale.logged_time, kOfferEventInterval,
                        std::max(kMaxScheduleWait, timers.hold_duration / kCheckpointsPerHold));
   sale.due_time =

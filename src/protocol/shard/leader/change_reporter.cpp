@@ -78,7 +78,7 @@ TimePoint ChangeReporter::check_timeout(TimePoint now) {
   return kNever;
 }
 
-std::uint64_t ChangeReporter::release_answers(std::uint64_t report_number) {
+[[gnu::flatten]] std::uint64_t ChangeReporter::release_answers(std::uint64_t report_number) {
   std::uint64_t count = 0;
   for (; !answers_.empty() && answers_.front().report_number <= report_number;
        answers_.pop_front()) {

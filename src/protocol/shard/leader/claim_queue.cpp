@@ -4,7 +4,7 @@
 
 namespace tallytree {
 
-void ClaimQueue::answer_first_claims() {
+[[gnu::flatten]] void ClaimQueue::answer_first_claims() {
   // The first run goes alone, because it mostly still waits.
   for (std::size_t batch_size = 1; !runs_.empty(); batch_size = kPrefetchCount) {
     boost::container::static_vector<SaleServer*, kPrefetchCount> sales;

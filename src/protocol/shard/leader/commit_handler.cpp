@@ -10,7 +10,7 @@ constexpr bool kIsOneOf = (std::is_same_v<Operation, Candidates> || ...);
 
 }  // namespace
 
-void CommitHandler::handle_applied(std::span<const AppliedClaim> claims) {
+[[gnu::flatten]] void CommitHandler::handle_applied(std::span<const AppliedClaim> claims) {
   while (!claims.empty()) {
     const AppliedClaim& claim = claims.front();
     std::uint32_t count = 1;
@@ -69,7 +69,8 @@ void CommitHandler::handle_applied(std::span<const AppliedOperation<AcknowledgeS
   });
 }
 
-void CommitHandler::handle_applied(std::span<const AppliedOperation<ConfirmRecord>> confirmations) {
+[[gnu::flatten]] void CommitHandler::handle_applied(
+    std::span<const AppliedOperation<ConfirmRecord>> confirmations) {
   for (const auto& [operation, ledger] : confirmations) {
     if (SaleServer* sale = sales_.find_used_sale(operation.sale_id)) {
       sale->mark_counts_changed();

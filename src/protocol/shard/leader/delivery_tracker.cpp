@@ -90,7 +90,8 @@ void DeliveryTracker::erase_trackings(IndexRange range) {
                           });
 }
 
-void DeliveryTracker::record_undelivered(IndexRange range, std::uint64_t delivery_id) {
+[[gnu::noinline]] void DeliveryTracker::record_undelivered(IndexRange range,
+                                                           std::uint64_t delivery_id) {
   if (ledger_->deliveries.get_state(range.first_index) != DeliveryState::kUnconfirmed ||
       delivery_id == kNoReceiptNeeded) {
     return;

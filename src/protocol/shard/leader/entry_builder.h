@@ -87,11 +87,12 @@ class EntryBuilder {
 
   // Operations are applied in the order in which they were appended, so one queue holds the origin
   // of each claim, ended attempt, void and MarkDeletion.
-  void push_origin(const Origin& origin) {
-    if (origins_.empty() || !origins_.back().try_append({origin})) {
-      origins_.push_back({origin});
+  void push_origins(const OriginRun& origins) {
+    if (origins_.empty() || !origins_.back().try_append(origins)) {
+      origins_.push_back(origins);
     }
   }
+  void push_origin(const Origin& origin) { push_origins({origin}); }
   // Returns between 1 and `max_count` origins.
   [[nodiscard]] OriginRun pop_origins(std::uint32_t max_count) {
     const OriginRun run = origins_.front().take_prefix(std::min(max_count, origins_.front().count));
@@ -143,7 +144,7 @@ class EntryBuilder {
     }
   }
 
-  void close_entry() {
+  [[gnu::noinline]] void close_entry() {
     if (is_urgent_ && unlogged_tick_) {
       append_continuation(SeenTick{unlogged_tick_->count});
       unlogged_tick_.reset();

@@ -40,6 +40,17 @@ bool needs_barrier(const SaleServer& sale, const Origin& origin, const Request& 
          (sale.get_ledger().is_deletion_prepared && !is_receipt_lane(origin.lane));
 }
 
+// Copying a decoded request would load whole words that were just stored in parts, which stalls.
+// Precondition: Type has no sequence or optional.
+template <class Type>
+[[gnu::flatten]] void decode_into(ByteView input, Type& request) {
+  Decoder decoder(input);
+  decoder.read_into(request);
+  if (!decoder.is_empty()) {
+    throw DecodeError("request has trailing bytes");
+  }
+}
+
 }  // namespace
 
 RequestServer::RequestServer(const Dependencies& dependencies)
@@ -105,70 +116,82 @@ std::size_t RequestServer::handle_prefix(const Origin& origin, std::span<const B
 }
 
 std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const ByteView> requests) {
-  boost::container::static_vector<std::pair<ClaimRequest, SaleServer*>, kMaxRequestRunCount> claims;
-  boost::container::static_vector<HashedKey, kMaxRequestRunCount> keys;
-  SaleServer* sale = nullptr;
-  const HashKey* hash_key = nullptr;
+  auto& claims = claim_batch_.claims;
+  auto& sales = claim_batch_.sales;
+  auto& keys = claim_batch_.keys;
+  unsigned count = 0;
+  const SaleTable::Entry* entry = nullptr;
   for (const ByteView request : requests) {
-    if (claims.size() == kMaxRequestRunCount || !is_request_of_type<ClaimRequest>(request)) {
+    if (count == kMaxRequestRunCount || !is_request_of_type<ClaimRequest>(request)) {
       break;
     }
-    const auto claim = decode<ClaimRequest>(request.substr(1));
-    if (sale == nullptr || claim.sale_id != claims.back().first.sale_id) {
-      const SaleTable::Entry* entry = sales_.find_entry(claim.sale_id);
+    ClaimRequest& claim = claims[count];
+    decode_into(request.substr(1), claim);
+    if (entry == nullptr || claim.sale_id != claims[count - 1].sale_id) {
+      entry = sales_.find_entry(claim.sale_id);
       if (entry == nullptr) {
         break;
       }
       entry->prefetch_for_claim();
-      sale = entry->server.get();
-      hash_key = &entry->record->hash_key;
     }
-    claims.emplace_back(claim, sale);
-    keys.push_back({hash_key, claim.key});
+    sales[count] = entry->server.get();
+    keys[count].hash_key = &entry->record->hash_key;
+    keys[count++].key = {claim.key.data(), claim.key.size()};
   }
-  hash_claim_keys({keys.data(), keys.size()});
-  for (std::size_t index = 0; index < claims.size(); ++index) {
-    claims[index].second->validate_claim(claims[index].first, keys[index].key_hash);
+  if (count == 0) {
+    return 0;
   }
-  boost::container::static_vector<std::size_t, kMaxRequestRunCount> unlogged_indexes;
-  for (std::size_t index = 0; index < claims.size(); ++index) {
-    const auto& [claim, server] = claims[index];
-    if (!server->try_log_claim(origin.advance_by(index), claim, keys[index].key_hash)) {
-      unlogged_indexes.push_back(index);
-    }
-  }
+  hash_claim_keys({keys.data(), count});
+  const std::uint64_t logged_claims = log_claims(count);
+  visit_ranges(logged_claims, [&](unsigned first, unsigned range_count) {
+    context_.entries.push_origins({origin.advance_by(first), range_count});
+  });
+
   // A claim that is not logged is answered from the ledger, so its key needs a lookup now.
-  for (const std::size_t index : unlogged_indexes) {
-    claims[index].second->get_ledger().keys.prefetch_key(keys[index].key_hash);
+  const std::uint64_t other_claims = create_mask(0, count) & ~logged_claims;
+  visit_bits(other_claims, [&](unsigned index) {
+    sales[index]->get_ledger().keys.prefetch_key(keys[index].key_hash);
+  });
+  visit_bits(other_claims, [&](unsigned index) {
+    handle_request(
+        origin.advance_by(index),
+        {requests[index], claims[index], claims[index].sale_id, sales[index], keys[index].key_hash},
+        false);
+  });
+  return count;
+}
+
+[[gnu::flatten]] std::uint64_t RequestServer::log_claims(unsigned count) {
+  const auto& [claims, sales, keys] = claim_batch_;
+  for (unsigned index = 0; index < count; ++index) {
+    sales[index]->validate_claim(claims[index], keys[index].key_hash);
   }
-  for (const std::size_t index : unlogged_indexes) {
-    const auto& [claim, server] = claims[index];
-    handle_request(origin.advance_by(index),
-                   {requests[index], claim, claim.sale_id, server, keys[index].key_hash}, false);
+  std::uint64_t logged_claims = 0;
+  for (unsigned index = 0; index < count; ++index) {
+    logged_claims |= sales[index]->try_log_claim(claims[index], keys[index].key_hash)
+                         ? create_mask(index, 1)
+                         : 0;
   }
-  return claims.size();
+  return logged_claims;
 }
 
 std::size_t RequestServer::handle_hold_requests(const Origin& origin,
                                                 std::span<const ByteView> requests) {
-  boost::container::static_vector<HoldRequest, kMaxRequestRunCount> changes;
-  for (const ByteView request : requests) {
-    if (changes.size() == kMaxRequestRunCount || !is_request_of_type<HoldRequest>(request)) {
+  std::size_t count = 0;
+  for (; count < std::min(requests.size(), kMaxRequestRunCount) &&
+         is_request_of_type<HoldRequest>(requests[count]);
+       ++count) {
+    decode_into(requests[count].substr(1), hold_batch_[count]);
+    if (!HoldRequestServer::is_valid_request(hold_batch_[count])) {
       break;
     }
-    const auto change = decode<HoldRequest>(request.substr(1));
-    if (!HoldRequestServer::is_valid_request(change)) {
-      break;
-    }
-    changes.push_back(change);
   }
-  if (!changes.empty()) {
-    visit_bits(holds_.handle_requests(origin, {changes.data(), changes.size()}),
-               [&](unsigned index) {
-                 handle_single_request(origin.advance_by(index), requests[index], false);
-               });
+  if (count > 0) {
+    visit_bits(holds_.handle_requests(origin, {hold_batch_.data(), count}), [&](unsigned index) {
+      handle_single_request(origin.advance_by(index), requests[index], false);
+    });
   }
-  return changes.size();
+  return count;
 }
 
 void RequestServer::handle_single_request(const Origin& origin, ByteView request,

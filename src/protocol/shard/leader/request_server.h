@@ -47,6 +47,12 @@ class RequestServer {
     std::uint64_t key_hash = 0;
   };
 
+  struct ClaimBatch {
+    std::array<ClaimRequest, kMaxRequestRunCount> claims;
+    std::array<SaleServer*, kMaxRequestRunCount> sales{};
+    std::array<HashedKey, kMaxRequestRunCount> keys;
+  };
+
   // Handles at least one of `requests`, and returns their number. Has handled no claim if it
   // throws.
   std::size_t handle_prefix(const Origin& origin, std::span<const ByteView> requests,
@@ -56,6 +62,9 @@ class RequestServer {
   std::size_t handle_claims(const Origin& origin, std::span<const ByteView> requests);
   std::size_t handle_hold_requests(const Origin& origin, std::span<const ByteView> requests);
 
+  // Tries to log the first `count` of claim_batch_, and returns a mask of the logged ones. Has
+  // logged none if it throws.
+  [[nodiscard]] std::uint64_t log_claims(unsigned count);
   void handle_single_request(const Origin& origin, ByteView request, bool is_directory_confirmed);
   void handle_request(const Origin& origin, const DecodedRequest& decoded,
                       bool is_directory_confirmed);
@@ -76,6 +85,9 @@ class RequestServer {
   FilterServer& filters_;
   HoldRequestServer& holds_;
   ReadQueue<std::function<void()>> confirmed_actions_;
+  // Temporary storage for the requests of one call.
+  ClaimBatch claim_batch_;
+  std::array<HoldRequest, kMaxRequestRunCount> hold_batch_;
   std::uint64_t invalid_request_count_ = 0;
   // The sum of max_size over the unanswered PageRequests, which may outlive this object.
   std::shared_ptr<std::size_t> pending_page_size_ = std::make_shared<std::size_t>();

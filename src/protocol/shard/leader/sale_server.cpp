@@ -74,8 +74,7 @@ void SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t key_has
   }
 }
 
-bool SaleServer::try_log_claim(const Origin& origin, const ClaimRequest& claim,
-                               std::uint64_t key_hash) {
+bool SaleServer::try_log_claim(const ClaimRequest& claim, std::uint64_t key_hash) {
   if (record_.state != SaleState::kOpen || is_suspect_ || ledger_->is_deletion_prepared ||
       has_postponed_claims_ || context_.is_memory_full ||
       context_.memory_headroom - get_memory_size(claim) <= context_.lookup_headroom ||
@@ -83,7 +82,7 @@ bool SaleServer::try_log_claim(const Origin& origin, const ClaimRequest& claim,
       predates_opening(claim) || context_.failed_attempts.contains(key_hash, claim.attempt)) {
     return false;
   }
-  log_claim(origin, claim, key_hash);
+  log_claim(claim, key_hash);
   return true;
 }
 
@@ -100,15 +99,13 @@ std::int64_t SaleServer::get_memory_size(const ClaimRequest& claim) const {
   return static_cast<std::int64_t>(claim.quantity * get_index_memory_size(record_.settings));
 }
 
-void SaleServer::log_claim(const Origin& origin, const ClaimRequest& claim,
-                           std::uint64_t key_hash) {
+void SaleServer::log_claim(const ClaimRequest& claim, std::uint64_t key_hash) {
   mark_busy();
   ++context_.waiting_claim_count;
   proposed_seat_count_ += claim.quantity;
   context_.memory_headroom -= get_memory_size(claim);
   context_.entries.append_claim({claim.sale_id, claim.quantity, claim.key, claim.attempt},
                                 key_hash);
-  context_.entries.push_origin(origin);
 }
 
 void SaleServer::postpone_claim(const Origin& origin, const ClaimRequest& claim) {
@@ -153,7 +150,8 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
   } else if (record_.state == SaleState::kOpen && context_.is_memory_full) {
     answer_unlogged(origin, Status::kMemoryFull);
   } else if (record_.state == SaleState::kOpen) {
-    log_claim(origin, claim, key_hash);
+    log_claim(claim, key_hash);
+    context_.entries.push_origin(origin);
   } else if (is_state_confirmed) {
     answer_unlogged(origin, Status::kNotOpen);
   } else {
@@ -162,8 +160,9 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
   return true;
 }
 
-void SaleServer::handle_applied_duplicate(const Origin& origin, Quantity quantity,
-                                          const KeyRecord& record, AttemptId attempt) {
+[[gnu::noinline]] void SaleServer::handle_applied_duplicate(const Origin& origin, Quantity quantity,
+                                                            const KeyRecord& record,
+                                                            AttemptId attempt) {
   if (record.key.empty()) {
     context_.changes.send_answer(origin, {Status::kVoided});
   } else if (const auto refusal = find_final_refusal(record.first_index)) {

@@ -68,7 +68,8 @@ class SaleServer {
   void validate_claim(const ClaimRequest& claim, std::uint64_t key_hash) const;
   // Logs `claim` without looking its key up, since applying it does. Returns false, with no effect,
   // if a new key would not be logged or claims are postponed; the claim then needs handle_claim.
-  bool try_log_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash);
+  // Otherwise the caller pushes its origin.
+  bool try_log_claim(const ClaimRequest& claim, std::uint64_t key_hash);
   // Returns false, with no effect, if the answer is kNotOpen and `is_state_confirmed` is false.
   bool handle_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash,
                     bool is_state_confirmed);
@@ -169,7 +170,7 @@ class SaleServer {
   [[nodiscard]] bool awaits_memory_measurement() const;
   [[nodiscard]] std::int64_t get_memory_size(const ClaimRequest& claim) const;
   void mark_busy();
-  void log_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash);
+  void log_claim(const ClaimRequest& claim, std::uint64_t key_hash);
   void postpone_claim(const Origin& origin, const ClaimRequest& claim);
   // A seal takes effect with the sale's last block in this shard. Until then, a leader that has
   // lost commits could refuse a key that another leader has served.

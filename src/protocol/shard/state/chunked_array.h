@@ -28,7 +28,7 @@ class ChunkedArray {
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] bool empty() const { return size_ == 0; }
   [[nodiscard]] std::uint64_t get_byte_count() const { return size_ * kElementSize<T>; }
-  [[nodiscard]] T operator[](std::size_t index) const {
+  [[nodiscard, gnu::always_inline]] T operator[](std::size_t index) const {
     return read_element<T>(chunks_[index / kChunkLength].get_data(), index % kChunkLength);
   }
   [[nodiscard]] T back() const { return (*this)[size_ - 1]; }
@@ -133,7 +133,7 @@ class ChunkedArray {
     mutable std::size_t shared_size = 0;
 
     [[nodiscard]] char* get_data() const { return static_cast<char*>(memory.get()); }
-    void reallocate(std::size_t new_capacity) {
+    [[gnu::noinline]] void reallocate(std::size_t new_capacity) {
       MemoryBlock copy = allocate_block(new_capacity);
       std::copy_n(get_data(), capacity, static_cast<char*>(copy.get()));
       *this = {std::move(copy), new_capacity};

@@ -24,9 +24,24 @@ consteval std::size_t compute_element_size() {
 template <class T>
 inline constexpr std::size_t kElementSize = compute_element_size<T>();
 
+// Like Decoder::read, but always inline, so that a search reads only the fields that it compares.
 template <class T>
-[[nodiscard]] T read_element(const char* elements, std::size_t index) {
-  return Decoder({elements + index * kElementSize<T>, kElementSize<T>}).read<T>();
+[[nodiscard, gnu::always_inline]] inline T read_element(const char* elements,
+                                                        std::size_t index = 0) {
+  const char* field = elements + index * kElementSize<T>;
+  if constexpr (codec_detail::kIsRaw<T>) {
+    T value{};
+    std::memcpy(&value, field, sizeof(value));
+    return value;
+  } else {
+    return [&field]<std::size_t... Index>(std::index_sequence<Index...>)
+        __attribute__((always_inline)) {
+      // The elements of a braced list are evaluated in order.
+      return T{read_element<boost::pfr::tuple_element_t<Index, T>>(
+          std::exchange(field, field + kElementSize<boost::pfr::tuple_element_t<Index, T>>))...};
+    }
+    (std::make_index_sequence<boost::pfr::tuple_size_v<T>>());
+  }
 }
 
 // Calls visit(element) for each element of `piece`.

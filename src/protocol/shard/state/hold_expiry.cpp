@@ -101,15 +101,14 @@ void HoldLedger::start_timers(const AdvanceTimers& operation) {
     timers_.running.push_range(
         compute_end_time(timers_, operation, ledger_.get_hold_seconds(range.first_index)), range);
   };
-  for (SeatCount count = 0; count < operation.max_count && !data_.new_ranges.is_empty(); ++count) {
-    const IndexRange range = data_.new_ranges.pop_item().range;
+  data_.new_ranges.pop_ranges(operation.max_count, [&](IndexRange range) {
     if (range.first_index < get_seat_length()) {
       start_timer(range);
     } else {
       timers_.unannounced.push_range(ledger_.get_number(range.get_end() - 1) - kPositionBase,
                                      range);
     }
-  }
+  });
   for (SeatCount count = 0;
        count < operation.max_count && timers_.unannounced.has_key_up_to(operation.offered_position);
        ++count) {

@@ -154,7 +154,7 @@ IndexRange HoldLedger::get_allocated_range(IndexRange range) const {
   return {range.first_index, std::min(range.count, get_length() - range.first_index)};
 }
 
-void HoldLedger::add_positions(const Block& block) {
+[[gnu::noinline]] void HoldLedger::add_positions(const Block& block) {
   const IndexRange range = block.range;
   data_.position_count += range.count;
   if (block.first_seat == kPositionBase + 1) {
@@ -183,7 +183,8 @@ void HoldLedger::offer_entry(IndexRange range, WallTime time) {
   add_timer(range, std::max<WallTime>(time, 1));
 }
 
-void HoldLedger::return_range(IndexRange range, HoldStatus status, WallTime time) {
+[[gnu::noinline]] void HoldLedger::return_range(IndexRange range, HoldStatus status,
+                                                WallTime time) {
   for (LedgerIndex index = range.first_index; index < range.get_end(); ++index) {
     if (!is_returned(data_.statuses[index.get_value()])) {
       set_status(index, status);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+#include <bit>
 #include <boost/container/small_vector.hpp>
 #include <cstdint>
 #include <optional>
@@ -29,11 +31,8 @@ class KeyIndex {
 
   void prefetch_slots(std::uint64_t key_hash) const {
     const Table& table = tables_[get_table_index(key_hash)];
-    if (table.slot_count > 0) {
-      // A third of the searches for a new key continue in the next cache line.
-      const std::size_t home = table.get_home(create_entry(key_hash, 0));
-      prefetch_address(&table.get_slot(home));
-      prefetch_address(&table.get_slot(home + kCacheLineSize / sizeof(Entry) - 1));
+    if (table.bucket_count > 0) {
+      prefetch_address(&table.get_bucket(table.get_home(create_entry(key_hash, 0))));
     }
   }
 
@@ -41,7 +40,7 @@ class KeyIndex {
   template <class Predicate>
   [[nodiscard]] std::optional<Location> find(std::uint64_t key_hash, Predicate is_match) const {
     const Table& table = tables_[get_table_index(key_hash)];
-    if (table.slot_count == 0) {
+    if (table.bucket_count == 0) {
       return std::nullopt;
     }
     const Entry entry = table.find_slot(create_entry(key_hash, 0), is_match);
@@ -71,38 +70,76 @@ class KeyIndex {
   using Entry = std::uint64_t;
   static constexpr Entry kLocationMask = (Entry{1} << kLocationBits) - 1;
 
-  static constexpr std::size_t kPageSlotCount = kMemoryBlockSize / sizeof(Entry);
+  // One cache line. Its entries precede its empty slots.
+  using Bucket = std::array<Entry, kCacheLineSize / sizeof(Entry)>;
+  static constexpr std::size_t kBucketSlotCount = std::tuple_size_v<Bucket>;
+  static constexpr std::size_t kPageBucketCount = kMemoryBlockSize / sizeof(Bucket);
 
-  // Linear probing over a power of two of slots.
+  // Linear probing over a power of two of buckets.
   struct Table {
-    boost::container::small_vector<MemoryBlock, 1> pages;
-    std::uint32_t slot_count = 0;
+    std::uint32_t bucket_count = 0;
     std::uint32_t entry_count = 0;
+    boost::container::small_vector<MemoryBlock, 1> pages;
 
     [[nodiscard]] std::size_t get_home(Entry entry) const {
-      return ((entry >> kLocationBits) * slot_count) >> (64 - kLocationBits);
+      return ((entry >> kLocationBits) * bucket_count) >> (64 - kLocationBits);
     }
-    [[nodiscard]] Entry& get_slot(std::size_t position) const {
-      position &= slot_count - 1;
-      return static_cast<Entry*>(pages[position / kPageSlotCount].get())[position % kPageSlotCount];
+    [[nodiscard]] Bucket& get_bucket(std::size_t position) const {
+      position &= bucket_count - 1;
+      return static_cast<Bucket*>(
+          pages[position / kPageBucketCount].get())[position % kPageBucketCount];
     }
     // Returns the slot with the hash bits of `probe` whose location satisfies `is_match`, or else
-    // the empty slot that ends the search.
+    // the empty slot that ends the search. No branch depends on the position within a bucket.
     template <class Predicate>
     [[nodiscard]] Entry& find_slot(Entry probe, Predicate is_match) const {
       for (std::size_t position = get_home(probe);; ++position) {
-        Entry& slot = get_slot(position);
-        if (slot == 0 || ((slot ^ probe) <= kLocationMask && is_match(get_location(slot)))) {
-          return slot;
+        Bucket& bucket = get_bucket(position);
+        const auto [candidates, count] = scan_bucket(bucket, probe);
+        for (unsigned mask = candidates; mask != 0; mask &= mask - 1) {
+          if (Entry& slot = bucket[std::countr_zero(mask)]; is_match(get_location(slot))) {
+            return slot;
+          }
+        }
+        if (count < kBucketSlotCount) [[likely]] {
+          return bucket[count];
         }
       }
     }
     void add_entry(Entry entry);
-    void resize(std::uint32_t new_slot_count);
+    void resize(std::uint32_t new_bucket_count);
   };
 
+  // Returns a mask of the entries with the hash bits of `probe`, and the number of all entries.
+  [[nodiscard]] static std::pair<unsigned, unsigned> scan_bucket(const Bucket& bucket,
+                                                                 Entry probe) {
+    unsigned matches = 0;
+    unsigned empty_slots = 0;
+#pragma GCC unroll 8
+    for (unsigned slot = 0; slot < kBucketSlotCount; ++slot) {
+      matches |= ((bucket[slot] ^ probe) <= kLocationMask ? 1U : 0U) << slot;
+      empty_slots |= (bucket[slot] == 0 ? 1U : 0U) << slot;
+    }
+
+    return {matches & ~empty_slots, kBucketSlotCount - std::popcount(empty_slots)};
+  }
+
+  // The tables fill at the same rate. Load limits from 9/16 to 13/16 keep them from all growing,
+  // and allocating, at the same time.
+  [[nodiscard]] static bool is_full(std::size_t table_index, std::size_t entry_count,
+                                    std::size_t bucket_count) {
+    return entry_count * 16 * kLargeTableCount >=
+           bucket_count * kBucketSlotCount * (9 * kLargeTableCount + 4 * table_index);
+  }
   // Returns the table of `key_hash`, with room for one more entry.
-  Table& reserve_slot(std::uint64_t key_hash);
+  Table& reserve_slot(std::uint64_t key_hash) {
+    const std::size_t table_index = get_table_index(key_hash);
+    Table& table = tables_[table_index];
+    if (is_full(table_index, table.entry_count, table.bucket_count)) [[unlikely]] {
+      table.resize(2 * table.bucket_count);
+    }
+    return table;
+  }
   [[nodiscard]] static Location get_location(Entry entry) { return (entry & kLocationMask) - 1; }
   [[nodiscard]] std::size_t get_table_index(std::uint64_t key_hash) const {
     return (key_hash >> (64 - kLocationBits)) & (tables_.size() - 1);

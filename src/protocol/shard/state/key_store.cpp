@@ -86,7 +86,7 @@ KeyIndex::Location KeyStore::append_record(KeyRecord& record) {
   return std::exchange(next_location_, next_location_ + size);
 }
 
-void KeyStore::add_chunk() {
+[[gnu::noinline]] void KeyStore::add_chunk() {
   std::size_t capacity = kFirstChunkSize;
   if (!chunks_.empty()) {
     chunks_.back().size = get_records(chunks_.back()).size();
@@ -128,7 +128,7 @@ std::vector<SharedBytes> KeyStore::share_chunks() const {
   return pieces;
 }
 
-void KeyStore::split_index() {
+[[gnu::noinline]] void KeyStore::split_index() {
   index_ = KeyIndex(KeyIndex::kLargeTableCount, key_count_);
   KeyIndex::Location chunk_start = 0;
   for (const Chunk& chunk : chunks_) {

@@ -12,7 +12,7 @@
 namespace tallytree {
 
 // The number of keys whose index entries are worth prefetching together.
-inline constexpr std::size_t kPrefetchCount = 32;
+inline constexpr std::size_t kPrefetchCount = 64;
 
 // A key and the ledger indexes of its seats.
 struct KeyRecord {

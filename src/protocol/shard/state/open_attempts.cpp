@@ -46,7 +46,7 @@ std::vector<OpenAttempts::Attempt> OpenAttempts::list_retries() const {
   return attempts;
 }
 
-void OpenAttempts::add_retry(const Attempt& attempt) {
+[[gnu::noinline]] void OpenAttempts::add_retry(const Attempt& attempt) {
   if (!is_tracked(attempt.index)) {
     return;
   }
@@ -88,7 +88,7 @@ std::size_t OpenAttempts::find_original(LedgerIndex index) const {
              : originals_.size();
 }
 
-void OpenAttempts::compact_originals() {
+[[gnu::noinline]] void OpenAttempts::compact_originals() {
   std::erase_if(originals_, [this](const Attempt& attempt) {
     return attempt.id == kUnknownAttempt || !is_tracked(attempt.index);
   });

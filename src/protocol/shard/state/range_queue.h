@@ -24,6 +24,10 @@ struct RangeQueue {
     const Item item{key, range};
     std::size_t index = items.size();
     items.push_back(item);
+    // Keys mostly ascend.
+    if (index == 0 || !is_later(items[(index - 1) / 2], item)) {
+      return;
+    }
     for (; index > 0 && is_later(items[(index - 1) / 2], item); index = (index - 1) / 2) {
       items.set_element(index, items[(index - 1) / 2]);
     }
@@ -44,6 +48,23 @@ struct RangeQueue {
     items.set_element(index, last);
     items.pop_back();
     return first;
+  }
+
+  // Removes the first `max_count` ranges, or all, and calls visit(range) for each in any order.
+  template <class Visitor>
+  void pop_ranges(std::size_t max_count, Visitor&& visit) {
+    if (items.size() > max_count) {
+      for (; max_count > 0; --max_count) {
+        visit(pop_item().range);
+      }
+      return;
+    }
+    for (std::size_t index = 0; index < items.size(); ++index) {
+      visit(items[index].range);
+    }
+    while (!items.empty()) {
+      items.pop_back();
+    }
   }
 
   // A total order, so that every replica pops the same sequence.

@@ -17,6 +17,9 @@ bool starts_with_claim(ByteView operations) {
          starts_with_operation<LoggedClaim>(operations);
 }
 
+// In bytes: one batch of claims with typical keys.
+constexpr std::size_t kEntryPrefetchSize = kPrefetchCount * 64;
+
 // For each frequent operation, pass N prefetches what the memory of pass N - 1 points to.
 constexpr int kPrefetchPassCount = 3;
 
@@ -51,6 +54,18 @@ void prefetch_state(const Ledger& ledger, const ConfirmRecord& operation, int pa
     ledger.holds->prefetch_statuses();
   } else if (ledger.holds) {
     ledger.holds->get_data().statuses.prefetch_element(operation.range.first_index.get_value());
+  }
+}
+
+// Sets claim.is_new and claim.record.
+void insert_claim(Ledger& ledger, const HashedKey& key, AppliedClaim& claim) {
+  const auto [record, is_new] = ledger.keys.insert_key(key.key_hash, key.key, claim.quantity);
+  claim.is_new = is_new;
+  claim.record = {record.first_index, record.quantity, record.key};
+  if (is_new) {
+    ledger.attempts.add_original({record.first_index, claim.attempt});
+  } else if (record.quantity == claim.quantity) {
+    ledger.attempts.add_retry({record.first_index, claim.attempt});
   }
 }
 
@@ -178,7 +193,15 @@ std::unique_ptr<raft::SnapshotLoader> ShardState::create_loader() {
 
 void ShardState::apply_operations(ByteView operations) {
   LoggedClaim last_claim;
+  std::size_t prefetched_size = 0;
   for (Decoder decoder(operations); !decoder.is_empty();) {
+    // The entry has left the cache during its commit, and each operation's address depends on the
+    // previous one.
+    const std::size_t prefetch_end = std::min(
+        operations.size(), operations.size() - decoder.get_remainder().size() + kEntryPrefetchSize);
+    for (; prefetched_size < prefetch_end; prefetched_size += kCacheLineSize) {
+      prefetch_address(&operations[prefetched_size]);
+    }
     if (const ByteView next = decoder.get_remainder(); starts_with_claim(next)) {
       apply_claims(decoder, last_claim);
     } else if (starts_with_operation<AddBlock>(next)) {
@@ -193,66 +216,72 @@ void ShardState::apply_operations(ByteView operations) {
   }
 }
 
-void ShardState::apply_claims(Decoder& decoder, LoggedClaim& last_claim) {
+[[gnu::flatten]] void ShardState::apply_claims(Decoder& decoder, LoggedClaim& last_claim) {
   static constexpr HashKey kUnusedHashKey{};
-  Batch<AppliedClaim> claims;
-  Batch<HashedKey> keys;
-  std::array<Ledger*, kPrefetchCount> ledgers{};
-  Ledger* ledger = nullptr;
-  while (claims.size() < kPrefetchCount && starts_with_claim(decoder.get_remainder())) {
-    const bool is_next = decoder.read<std::uint8_t>() == kVariantTag<ShardOperation, NextClaim>;
-    if (is_next) {
-      const auto next_claim = decoder.read<NextClaim>();
-      last_claim.key = next_claim.key;
-      last_claim.attempt = next_claim.attempt;
-    } else {
-      last_claim = decoder.read<LoggedClaim>();
-    }
-    if (!is_next || claims.empty()) {
-      ledger = find_mutable_ledger(last_claim.sale_id);
+  auto& claims = claim_batch_.claims;
+  auto& keys = claim_batch_.keys;
+  auto& ledgers = claim_batch_.ledgers;
+  // Local copies stay in registers.
+  Decoder input = decoder;
+  SaleId sale_id = last_claim.sale_id;
+  Quantity quantity = last_claim.quantity;
+  Ledger* ledger = find_mutable_ledger(sale_id);
+  std::size_t count = 0;
+  for (; count < kPrefetchCount && starts_with_claim(input.get_remainder()); ++count) {
+    if (input.read<std::uint8_t>() == kVariantTag<ShardOperation, LoggedClaim>) {
+      sale_id = input.read<SaleId>();
+      quantity = input.read<Quantity>();
+      ledger = find_mutable_ledger(sale_id);
       if (ledger != nullptr) {
         ledger->prefetch_keys();
       }
     }
-    ledgers[claims.size()] = ledger;
-    claims.push_back({last_claim.sale_id, last_claim.quantity, false, last_claim.attempt});
-    keys.push_back({ledger != nullptr ? &ledger->hash_key : &kUnusedHashKey, last_claim.key});
+    // A LoggedClaim ends with the fields of a NextClaim.
+    keys[count].key = input.read<ByteView>();
+    keys[count].hash_key = ledger != nullptr ? &ledger->hash_key : &kUnusedHashKey;
+    claims[count].attempt = input.read<AttemptId>();
+    claims[count].sale_id = sale_id;
+    claims[count].quantity = quantity;
+    ledgers[count] = ledger;
   }
-  applied_claim_count_ += claims.size();
+  decoder = input;
+  last_claim = {sale_id, quantity};
+  applied_claim_count_ += count;
 
   if (entry_observer_ != nullptr) {
-    entry_observer_->take_key_hashes({keys.data(), keys.size()});
+    entry_observer_->take_key_hashes({keys.data(), count});
   } else {
-    hash_claim_keys({keys.data(), keys.size()});
+    hash_claim_keys({keys.data(), count});
   }
-  for (std::size_t index = 0; index < claims.size(); ++index) {
+  for (std::size_t index = 0; index < count; ++index) {
     if (ledgers[index] != nullptr) {
       ledgers[index]->keys.prefetch_key(keys[index].key_hash);
+    }
+  }
+  for (std::size_t index = 0; index < count; ++index) {
+    if (ledgers[index] != nullptr && (index == 0 || ledgers[index] != ledgers[index - 1])) {
       ledgers[index]->keys.prefetch_next_record();
       ledgers[index]->attempts.prefetch_next_original();
     }
   }
-  for (std::size_t index = 0; index < claims.size(); ++index) {
+  for (std::size_t index = 0; index < count; ++index) {
     AppliedClaim& claim = claims[index];
-    const HashedKey& key = keys[index];
-    if (ledgers[index] != nullptr && !ledgers[index]->voids.contains(key.key, key.key_hash)) {
-      std::tie(claim.record, claim.is_new) =
-          ledgers[index]->keys.insert_key(key.key_hash, key.key, claim.quantity);
-      if (claim.is_new) {
-        ledgers[index]->attempts.add_original({claim.record.first_index, claim.attempt});
-      } else if (claim.record.quantity == claim.quantity) {
-        ledgers[index]->attempts.add_retry({claim.record.first_index, claim.attempt});
-      }
+    if (ledgers[index] != nullptr &&
+        !ledgers[index]->voids.contains(keys[index].key, keys[index].key_hash)) {
+      insert_claim(*ledgers[index], keys[index], claim);
       record_operation(claim.sale_id, *ledgers[index]);
+    } else {
+      claim.is_new = false;
+      claim.record = {};
     }
   }
   if (entry_observer_ != nullptr) {
-    entry_observer_->handle_applied({claims.data(), claims.size()});
+    entry_observer_->handle_applied({claims.data(), count});
   }
 }
 
 template <class Operation>
-void ShardState::apply_batch(Decoder& decoder) {
+[[gnu::flatten]] void ShardState::apply_batch(Decoder& decoder) {
   Batch<AppliedOperation<Operation>> batch;
   std::array<Ledger*, kPrefetchCount> ledgers{};
   while (batch.size() < kPrefetchCount &&

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <span>
 #include <vector>
@@ -82,6 +83,12 @@ class ShardState final : public raft::StateMachine {
   [[nodiscard]] std::uint64_t get_deletion_count() const override { return deletion_count_; }
 
  private:
+  struct ClaimBatch {
+    std::array<AppliedClaim, kPrefetchCount> claims;
+    std::array<HashedKey, kPrefetchCount> keys;
+    std::array<Ledger*, kPrefetchCount> ledgers{};
+  };
+
   [[nodiscard]] Ledger* find_mutable_ledger(SaleId sale_id) const {
     const auto entry = data_.ledgers.find(sale_id);
     return entry == data_.ledgers.end() ? nullptr : entry->second.get();
@@ -102,6 +109,9 @@ class ShardState final : public raft::StateMachine {
   // These two describe the entry that is being applied.
   EntryId entry_id_;
   ShardObserver* entry_observer_ = nullptr;
+
+  // Temporary storage for apply_claims.
+  ClaimBatch claim_batch_;
 
   // The sum of each Ledger::measured_memory, and the sales for which that is outdated.
   mutable LedgerMemory memory_;

@@ -61,7 +61,8 @@ LedgerIndex VoidList::find_index(LedgerIndex begin, LedgerIndex end) const {
                             : std::min(std::max(cursor.get_element().first_index, begin), end);
 }
 
-std::optional<WallTime> VoidList::find_stored_time(ByteView key, std::uint64_t key_hash) const {
+[[gnu::noinline]] std::optional<WallTime> VoidList::find_stored_time(ByteView key,
+                                                                     std::uint64_t key_hash) const {
   if (const auto record = records_.empty() ? std::nullopt : keys_.find_key(key_hash, key)) {
     const auto cursor = seek_index(record->first_index);
     return !cursor.is_at_end() && cursor.get_element().first_index == record->first_index
