@@ -134,7 +134,9 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [fuzzing](fuzzing.md) | A fuzzer for each source of outside bytes | Yes |
 | [load-generator](load-generator.md) | An open-loop generator and its checker | Yes |
 | [valkey-comparison](valkey-comparison.md) | Valkey is compared at equal durability | The method; cpu-per-claim.md has later figures |
+| [checking-many-sales](checking-many-sales.md) | `check` exports all sales in rounds of pipelines | Yes |
 | [separate-machines](separate-machines.md) | Every run on separate machines | A record |
+| [where-the-time-goes](where-the-time-goes.md) | The stages, limit and bottlenecks of the on-sale and the tour at full size | A record |
 | [baseline](baseline.md) | The first version's figures | A record |
 | [measurements-before-0.2.0](measurements-before-0.2.0.md) | The figures of 0.1.0 | A record |
 | [benchmarks-0.2.0](benchmarks-0.2.0.md) | The runs of 0.2.0 | A record |

@@ -8,3 +8,81 @@ machines can answer these, for the data path of 0.5.0:
 1. Which waits make up the part of a claim's latency that the nodes' traces did not cover: 7 to 17 ms of the on-sale's median, and 155 ms of the tour's?
 2. How far are the on-sale and the tour from the limit, when that is measured in the same run?
 3. How large are the generators' clock offsets, and do the histories pass `check` with the measured uncertainty instead of an assumed 100 ms?
+
+## Method
+
+56 virtual machines with 356 cores: 3 for the root (4 cores each), 12 for 6 shards (8), 40 with 20 gateways, a combiner and a generator each (6), and one
+for `check` (8). Clients pipeline RESP over TLS and write every 2 ms. The network is a user-space tunnel on the machines' own cores, and core speeds differ by up to
+a factor of 2. Every run had fresh data directories. The nodes were those of 0.5.0 with the new traces and `/v1/usage`. The tables are the output of
+`check` ([what each means](../docs/load-testing.md#where-the-time-goes)).
+
+Every run is listed, in its order, in ms. All were valid, no claim or checkout failed, every history passed `check`, and no node exceeded 16,300 messages/s.
+
+| Scenario | Granted p50 / p99 | Sold-out p99 | Checkout p50 / p99 | Slowest claim | Refusals | Limit | Clock offset; uncertainty | `check`, s |
+|-|-|-|-|-|-|-|-|-|
+| `on-sale-peak` | 36 / 53 | 396 | | 998 | 7,417 | 19.0 | 80; 3.2 | 3.8 |
+| `tour` | 222 / 581 | 642 | 468 / 915 | 1,335 | 122,602 | 18.6 | 81; 4.2 | 8.4 |
+| `on-sale`, all 120 s | 28 / 41 | 20 | | 117 | 0 | 19.5 | 82; 6.0 | 13.3 |
+| `tour` | 200 / 580 | 605 | 679 / 983 | 1,306 | 42,489 | 19.7 | 86; 4.0 | 14.4 |
+| `on-sale-peak` | 37 / 65 | 50 | | 174 | 0 | 21.5 | 87; 5.5 | 3.4 |
+| `tour` | 252 / 551 | 579 | 482 / 908 | 1,480 | 59,139 | 20.6 | 88; 6.5 | 10.2 |
+
+## The limit
+
+The limit of the whole on-sale's run is 19.5 ms: two round trips to the shards of 3.6 and two to the root of 3.1 (to the leader, and to its quorum), two local ones of 0.5,
+syncs of 1.3 and 1.1, a mean wait of 1 for the generator's write, and one of 2 for a frame, since 40 combiners share a leader's 20,000 messages a second.
+The on-sale's p50 is 1.4 to 1.9 times its run's limit and its p99 2.1 to 3.0 times. The tour's p99 is 27 to 31 times.
+
+**That limit is too high.** These runs counted the medians of the idle measurements, which include the wakeups of idle virtual cores: under load, `root_link` took 2.3 ms
+where the idle round trip took 3.1. With 2.3 ms for all four, the limit is 15.5 ms. The report now counts the 10th percentile.
+
+## Stages
+
+| Near p50 / near p99, ms | The on-sale, three runs | The tour, three runs |
+|-|-|-|
+| The generator's write wait | 1.0-1.1 / 1.3-1.7 | 1.0-1.1 / 0.9-1.2 |
+| The request's socket, until the gateway has parsed it | 1.6-2.1 / 1.9-2.3 | 1.9-2.3 / 1.8-2.1 |
+| Gateway queue and link | 1.4-2.5 / 3.1-7.1 | 4.4-6.3 / 7-43 |
+| Combiner queues, up and down | 3.4-4.0 / 3.8-5.4 | 2.5-3.0 / 3.0-3.3 |
+| Combiner to shard and back | 3.4-4.7 / **5.8-14.3** | 10-12 / 10-13 |
+| Shard queue | 0.1 / 0.1 | 17-30 / **51-63** |
+| Commit of the keys | **4.7-5.7** / 5.3-6.5 | 13-15 / 12-15 |
+| Shard to root and back | 2.3-2.8 / 3.0-3.2 | 12-15 / 17-23 |
+| Commit of the cut | 2.7-6.3 / 2.7-7.0 | 8-16 / 25-34 |
+| Commit of the block | **4.6-5.9** / 5.4-6.6 | 20-27 / 21-27 |
+| Behind an earlier reply of the connection | 1.7-6.4 / **4.4-17.0** | **81-150 / 370-397** |
+| The reply's socket | 0.4-0.5 / 0.6-3.7 | 0.5-0.6 / 0.5-1.1 |
+
+## Machines
+
+| Gateway machines: half / 90% / the last, ms | The whole on-sale | The first tour |
+|-|-|-|
+| Granted p50 | 28 / 31 / 32 | 221 / 244 / 256 |
+| Granted p99 | 40 / 43 / 47 | 579 / 590 / 625 |
+| The last grant, from the first claim | 756 / 763 / 774 | 2,679 / 2,717 / 2,735 |
+| The slowest alarm, from its sale's sell-out | 37 / 42 / 44 | 697 / 703 / 725 |
+| The last reply, from the first claim | 120,031 / 120,063 / 120,078 | 6,074 / 6,099 / 6,132 |
+
+The generators started up to 88 ms apart, by their clocks, which is part of the times from the first claim.
+
+| Until 90% had their last grant: % user / kernel / disk wait / steal / idle | The whole on-sale | The first tour |
+|-|-|-|
+| Gateway machines | 15 / 19 / 0 / 3 / 63 | 22 / 20 / 0 / 3 / 55 |
+| Shard machines | 5 / 13 / 4 / 2 / 76 | 8 / 9 / 2 / 1 / 79 |
+| Root machines | 3 / 15 / 5 / 1 / 78 | 11 / 15 / 3 / 2 / 69 |
+| MB/s sent to other nodes, per gateway, shard and root machine | 8, 12, 0.5 | 13, 12, 13 |
+| The busiest event loop of a gateway, combiner, shard and root, % | 9, 34, 54, 24 | 17, 30, **98, 86** |
+| Cores in all event loops: gateways, combiners, shards, root | 36, 11, 4.7, 0.4 | 55, 11, 8.1, 1.6 |
+
+## Answers
+
+1. **The time outside the nodes is mostly the wait behind an earlier reply.** At the on-sale's median it is 2 to 6 ms, beside 3 to 4 for the generator and both sockets. In the tour it is
+   two thirds of the p99. A connection's replies keep their order, so each claim inherits the delay of the slowest earlier one. The traces do not say which shard or outcome that was.
+2. **In the on-sale the machines mostly wait,** for three commits and for frames in series. **In the tour, seven threads are busy,** those of the leaders, while the shard machines are 79% idle.
+3. **The last were last because of slower machines,** in the on-sale: the slowest machine of each run had 16 to 40% steal time, and its combiner's link took 3.5 to 11 ms longer than the others'. The tour has no tail
+   among its gateway machines, because all wait for the same leaders.
+4. The generators' clocks differed by 80 to 88 ms, and that grew by 8 ms in 5 minutes, so an assumed 100 ms would have been exceeded within the next 10. The measured
+   uncertainty of 3 to 7 ms makes the checks of order and of reads 15 to 30 times stricter.
+
+Two observations are not explained. The first run refused 7,417 claims and was overloaded for 0.7 s after its alarm. In the tours, an offer followed its seat's return within 122 ms at p99,
+but its event took 4.6 s.
