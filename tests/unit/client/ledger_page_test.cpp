@@ -54,5 +54,24 @@ TEST(LedgerPageTest, RejectsPageThatLacksRowOrField) {
   EXPECT_THROW(read_rows(R"({"next_after":null})", range), std::runtime_error);
 }
 
+TEST(LedgerPageTest, MutatedPageHasEverySeatOrIsRejected) {
+  const std::string valid_body =
+      R"({"seats":[{"seat":1,"key":"a"},{"seat":2,"voided":false}],"next_after":2})";
+  for (std::size_t index = 0; index < valid_body.size(); ++index) {
+    for (const char character : std::string_view(R"({}[]",:\ -039e)")) {
+      std::string body = valid_body;
+      body[index] = character;
+      PageRange range{.last = 2};
+      std::vector<std::uint64_t> seats;
+      try {
+        read_page(body, range, [&seats](const PageRow& row) { seats.push_back(row.seat); });
+        EXPECT_THAT(seats, ElementsAre(1, 2)) << body;
+      } catch (const std::runtime_error&) {
+        EXPECT_EQ(range.after, 0) << body;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace tallytree
