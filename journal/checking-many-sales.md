@@ -20,6 +20,7 @@ The cluster of 6 gateways and 3 shards shared six cores with `check`, and compil
 The second row's three changes were not timed separately. With the same pipelines, creating 10,000 sales takes under 1.6 s, where 16,667 requests had taken 20 s. Closing and deleting them takes 2.2 s.
 
 That is 3 to 6 times faster under equal conditions, so **the goal is not shown to be met.** The run of 265 s was not reproduced: 0.5.0 needed only 38 s here for as many seats.
+A second attempt, with 264 gateways and 6 shards on the six cores and 3 million returned seats, took 19.9 s with 0.5.0, and 4.2 and 3.8 s now.
 At full size on separate machines, a tour's 18 million attempts now take 8 to 14 s ([the runs](where-the-time-goes.md)); 0.5.0 was not timed there.
 
 ## What stands in the way
