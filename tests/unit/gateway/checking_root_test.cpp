@@ -47,7 +47,9 @@ TEST_F(CheckingRootTest, StoredKeyWithoutABlockIsNotDenied) {
     EXPECT_EQ(cluster.run_operation(ChangeHold{"sale", "unknown", action, 1}).status,
               Status::kNoSeat);
   }
-  restart_nodes(false);
+  // This check ends by itself, after kWatermarkTimeout.
+  cluster.set_missing_shard(false);
+  cluster.restart_nodes(true, false);
   EXPECT_EQ(cluster.run_operation(ChangeHold{"sale", "stored", HoldAction::kRelease}).status,
             Status::kOk);
 }

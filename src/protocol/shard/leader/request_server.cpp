@@ -270,7 +270,11 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
   } else if (const auto* client_void = std::get_if<ClientVoidRequest>(&request)) {
     holds_.append_void(sale, origin, client_void->key, std::nullopt);
   } else if (const auto* hold = std::get_if<HoldRequest>(&request)) {
-    if (!holds_.handle_request(sale, origin, *hold)) {
+    if (context_.is_root_checking && sale.has_unlogged_block(hold->key)) {
+      // The root may have granted the seat, and withhold its block.
+      sale.defer_until_logged(
+          hold->key, [this, origin, encoded = encode(request)] { defer_request(origin, encoded); });
+    } else if (!holds_.handle_request(sale, origin, *hold)) {
       answer_after_read(
           hold->sale_id, origin,
           [this, origin, key = Bytes(hold->key), action = hold->action](const SaleServer& current) {

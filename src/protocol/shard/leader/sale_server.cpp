@@ -376,9 +376,6 @@ Answer SaleServer::look_up_key(ByteView key) const {
   }
   const auto known = ledger_->keys.find_key(hash_claim_key(record_.hash_key, key), key);
   const bool is_final = find_final_refusal(known ? known->first_index : kEndOfLedger).has_value();
-  if (known && !is_final && context_.is_root_checking) {
-    return {Status::kUnavailable};
-  }
   return {is_final ? Status::kNoSeatFinal : Status::kNoSeat};
 }
 
