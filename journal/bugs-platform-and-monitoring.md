@@ -14,7 +14,7 @@ Models found these in 0.5.0. [Listeners](closing-listeners.md) and [accounts](no
 | As process 1, `up` and nodes kept zombies, and `dashboard` ignored SIGTERM | Process 1 inherits orphans, and has no default signal actions | It forks, and only forwards signals and reaps. That covers every command, unlike a reaper in each | `test_init_process.py` |
 | `up` restarted nodes from the old release | `/proc/self/exe` has no symbolic links | The path that was given to `execve`, made absolute with `$PWD` | `test_up_command.py` |
 | The limits on sales and names came without a warning | | Metrics, alerts and a warning from 70%. `status` stays healthy at a limit, or a rolling restart would never end | `ClusterHealthTest`, `alerts_test.yml` |
-| 100 idle sales displaced the busy one from the metrics | The rank was the last change of a sale's record | Grants since earlier scrapes, with a half-life of 30 s. Only a scrape scans the sales, at most once a second. The time of the last grant would select at random among 1,000 busy sales | `SaleRankingTest` |
+| 100 idle sales displaced the busy one from the metrics | The rank was the last change of a sale's record | Grants since earlier scrapes, with a half-life of 30 s. Only a scrape scans the sales, at most once a second: on a busy machine it takes 5 ms with 10,000 sales, and 2 ms with 100. The time of the last grant would select at random among 1,000 busy sales | `SaleRankingTest` |
 | The latency alert for 250 ms fired at 135 ms | `histogram_quantile` interpolates within a bucket | The share above the bucket bound of 262 ms | `alerts_test.yml` |
 | 110 s without a leader raised no alert | Prometheus evaluates rules once a minute by default | Each group sets 5 s | The same, and `test_monitoring.py` |
 

@@ -15,7 +15,7 @@ constexpr double kMinFinishedScore = 0.25;
 
 struct Candidate {
   double score = 0;
-  // 0 for the sale that changed last.
+  // Lowest for the sale that changed last.
   std::size_t change_index = 0;
   SaleSummary sale;
 };
@@ -33,29 +33,37 @@ const std::vector<SaleSummary>& SaleRanking::select_sales(const SaleSource& visi
     return selected_sales_;
   }
   const double decay = std::exp2(-((now - sample_time_.value_or(now)) / kScoreHalfLife));
-  decltype(activities_) activities(activities_.size());
+  std::size_t sale_count = 0;
   // A heap with the lowest rank in front.
   std::vector<Candidate> candidates;
   visit_sales([&](const SaleSummary& sale) {
-    const auto entry = activities_.find(sale.id);
-    const Activity previous = entry == activities_.end() ? Activity() : entry->second;
+    Activity& activity = activities_[sale.id];
     std::uint64_t new_count =
-        sale.granted_count - std::min(sale.granted_count, previous.granted_count);
+        sale.granted_count - std::min(sale.granted_count, activity.granted_count);
     if (!sample_time_) {
       // The age of these grants is unknown.
       new_count = sale.is_in_progress && new_count > 0 ? 1 : 0;
     }
-    double score = previous.score * decay + static_cast<double>(new_count);
+    double score = activity.score * decay + static_cast<double>(new_count);
     score = sale.is_in_progress || score >= kMinFinishedScore ? score : 0;
-    candidates.push_back({score, activities.size(), sale});
-    activities[sale.id] = {sale.granted_count, score};
-    std::ranges::push_heap(candidates, has_higher_rank);
-    if (candidates.size() > kMaxSaleCount) {
+    activity = {sale.granted_count, score, now};
+    ++sale_count;
+    if (candidates.size() == kMaxSaleCount) {
+      // Among equals, the earlier one has the higher rank.
+      const Candidate& lowest = candidates.front();
+      if (std::tie(score, sale.is_in_progress) <=
+          std::tie(lowest.score, lowest.sale.is_in_progress)) {
+        return;
+      }
       std::ranges::pop_heap(candidates, has_higher_rank);
       candidates.pop_back();
     }
+    candidates.push_back({score, sale_count, sale});
+    std::ranges::push_heap(candidates, has_higher_rank);
   });
-  activities_ = std::move(activities);
+  if (sale_count < activities_.size()) {
+    erase_if(activities_, [now](const auto& entry) { return entry.second.sample_time != now; });
+  }
   sample_time_ = now;
   std::ranges::sort_heap(candidates, has_higher_rank);
   selected_sales_.clear();

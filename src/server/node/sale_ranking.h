@@ -27,6 +27,7 @@ class SaleRanking {
     std::uint64_t granted_count = 0;
     // The granted seats, each with a weight that decays exponentially.
     double score = 0;
+    TimePoint sample_time;
   };
 
   std::optional<TimePoint> sample_time_;
