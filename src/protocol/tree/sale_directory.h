@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "base/node_id.h"
+#include "base/text_hash.h"
 #include "protocol/tree/tombstone_list.h"
 #include "protocol/wire/frames.h"
 
@@ -83,9 +84,7 @@ class SaleDirectory {
   // A lookup by a hash alone finds the first candidate, which nearly always is that name.
   struct NameHash {
     using is_transparent = void;  // NOLINT(readability-identifier-naming)
-    std::size_t operator()(std::string_view name) const {
-      return std::hash<std::string_view>()(name);
-    }
+    std::size_t operator()(std::string_view name) const { return hash_text(name); }
     std::size_t operator()(std::size_t name_hash) const { return name_hash; }
   };
   struct NameEquality {

@@ -30,10 +30,19 @@ constexpr std::array<bool, 256> kIsNameCharacter = [] {
 }  // namespace
 
 bool is_valid_sale_name(std::string_view name) {
-  return !name.empty() && name.size() <= kMaxSaleNameSize && !is_dot_segment(name) &&
-         std::all_of(name.begin(), name.end(), [](char character) {
-           return kIsNameCharacter[static_cast<std::uint8_t>(character)];
-         });
+  if (name.empty() || name.size() > kMaxSaleNameSize || is_dot_segment(name)) {
+    return false;
+  }
+  // Whole blocks, because a loop over the bytes would mispredict its end in a batch of many sales.
+  constexpr std::size_t kBlockSize = 16;
+  bool is_valid = true;
+  for (std::size_t offset = 0; offset < name.size(); offset += kBlockSize) {
+    for (std::size_t index = offset; index < offset + kBlockSize; ++index) {
+      const char character = name[std::min(index, name.size() - 1)];
+      is_valid &= kIsNameCharacter[static_cast<std::uint8_t>(character)];
+    }
+  }
+  return is_valid;
 }
 
 bool is_valid_key(std::string_view key) {

@@ -1,21 +1,14 @@
 #include "server/pipeline/lock_table.h"
 
-#include <functional>
 #include <random>
 
 #include "base/invariant.h"
 
 namespace tallytree {
 
-LockId hash_sale_lock(std::string_view sale) {
-  // Keeps a client from choosing keys whose locks share a bucket.
-  static const LockId kSeed = std::random_device()();
-  return hash_key_lock(kSeed, sale);
-}
-
-LockId hash_key_lock(LockId sale_lock, std::string_view key) {
-  constexpr LockId kOddMultiplier = 0x9E3779B97F4A7C15;
-  return sale_lock * kOddMultiplier + std::hash<std::string_view>()(key);
+LockId generate_lock_seed() {
+  std::random_device device;
+  return std::uniform_int_distribution<LockId>()(device);
 }
 
 bool LockTable::Lock::try_add_owner(LockMode new_mode) {

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/text_hash.h"
 #include "server/pipeline/queues.h"
 
 namespace tallytree {
@@ -16,8 +17,15 @@ using LockId = std::uint64_t;
 // Requests with the same mode share a lock, except with kExclusive.
 enum class LockMode : std::uint8_t { kClaim, kConfirm, kRelease, kRead, kExclusive };
 
-[[nodiscard]] LockId hash_sale_lock(std::string_view sale);
-[[nodiscard]] LockId hash_key_lock(LockId sale_lock, std::string_view key);
+[[nodiscard]] LockId generate_lock_seed();
+[[nodiscard]] inline LockId hash_sale_lock(std::string_view sale) {
+  // Keeps a client from choosing keys whose locks share a bucket.
+  static const LockId kSeed = generate_lock_seed();
+  return hash_text(sale, kSeed);
+}
+[[nodiscard]] inline LockId hash_key_lock(LockId sale_lock, std::string_view key) {
+  return hash_text(key, sale_lock);
+}
 
 // Locks that are granted in the order of their requests. If each owner requests all of its locks
 // before the next owner does, there is no deadlock. Not thread-safe.
