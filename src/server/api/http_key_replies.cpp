@@ -1,6 +1,9 @@
 #include <fmt/format.h>
 
+#include <array>
 #include <boost/container/static_vector.hpp>
+#include <charconv>
+#include <limits>
 #include <tuple>
 
 #include "server/api/claim_documents.h"
@@ -142,24 +145,37 @@ void append_outcome(const KeyResult& result, KeyAction action, Bytes& output) {
   });
 }
 
+// Appends the elements of `results`, and the end of that array. Unlike a TextBuffer, a local
+// pointer stays in a register.
+[[gnu::flatten]] void append_result_list(const BatchResults& results, OutcomeTable& table,
+                                         Bytes& output) {
+  constexpr std::size_t kMaxNumberSize = std::numeric_limits<SeatCount>::digits10 + 1;
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only the written part is read.
+  std::array<char, kMaxBatchSize * sizeof("[999,4294967295],") + kMaxNumberSize> text;
+  char* end = text.data();
+  for (ElementId index = 0, count = results.size(); index < count; ++index) {
+    const KeyResult& result = results[index];
+    *end++ = '[';
+    end = std::to_chars(end, end + kMaxNumberSize, table.add_result(result)).ptr;
+    if (result.is_success()) {
+      *end++ = ',';
+      end = std::to_chars(end, end + kMaxNumberSize, get_first_number(result)).ptr;
+    }
+    *end++ = ']';
+    *end++ = ',';
+  }
+  output.append(text.data(), end).back() = ']';
+}
+
 void append_batch_response(const BatchResults& results, Bytes& output) {
   OutcomeTable table(results.size());
-  TextBuffer<kMaxBatchSize * sizeof("[999,4294967295],") + 2 * kMaxSaleNameSize> buffer;
-  buffer << "{";
-  if (Decoder names = results.get_sale_names(); !names.is_empty()) {
-    buffer << R"("sale":")" << names.read<ByteView>() << R"(",)";
-  }
-  buffer << R"("results":[)";
-  for (ElementId index = 0; index < results.size(); ++index) {
-    const KeyResult& result = results[index];
-    buffer << "[" << table.add_result(result);
-    if (result.is_success()) {
-      buffer << "," << get_first_number(result);
-    }
-    buffer << "],";
-  }
   thread_local Bytes body;
-  body.assign(buffer.get_text()).back() = ']';
+  body.assign("{");
+  if (Decoder names = results.get_sale_names(); !names.is_empty()) {
+    body.append(R"("sale":")").append(names.read<ByteView>()).append(R"(",)");
+  }
+  body.append(R"("results":[)");
+  append_result_list(results, table, body);
   body.append(R"(,"outcomes":[)");
   for (const KeyResult* result : table.get_outcomes()) {
     append_outcome(*result, results.get_action(), body);

@@ -14,7 +14,11 @@ class DeliveryReporter {
   // The reply occupies [begin_offset, end_offset). Offsets must not decrease between calls.
   void add_delivery(const Delivery& delivery, std::uint64_t begin_offset,
                     std::uint64_t end_offset) {
-    entries_.append({delivery, begin_offset, end_offset});
+    entries_.append_items(1);
+    Entry& entry = entries_[entries_.get_next_id() - 1];
+    entry.delivery = delivery;
+    entry.begin_offset = begin_offset;
+    entry.end_offset = end_offset;
   }
 
   // While disabled, a written reply gets no report, so its seats stay unconfirmed.
@@ -22,36 +26,36 @@ class DeliveryReporter {
 
   // Reports the replies that the kernel has accepted completely.
   void report_written(std::uint64_t written_size, ClientPort& port) {
-    while (!entries_.empty() && entries_.front().end_offset <= written_size) {
+    for (; !is_empty() && get_first_entry().end_offset <= written_size; entries_.remove_items(1)) {
       if (is_acknowledging_) {
-        port.report_delivery(entries_.front().delivery, true);
+        port.report_delivery(get_first_entry().delivery, true);
       }
-      entries_.pop_front();
     }
   }
 
   // Reports the remaining replies after the last write. A partly written one gets no report.
   void report_closed(std::uint64_t written_size, ClientPort& port) {
     report_written(written_size, port);
-    for (const Entry& entry : entries_) {
-      if (entry.begin_offset >= written_size) {
-        port.report_delivery(entry.delivery, false);
+    for (; !is_empty(); entries_.remove_items(1)) {
+      if (get_first_entry().begin_offset >= written_size) {
+        port.report_delivery(get_first_entry().delivery, false);
       }
     }
-    entries_.clear();
   }
 
-  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
+  [[nodiscard]] bool is_empty() const { return entries_.is_empty(); }
   void release_memory() { entries_.release_memory(); }
 
  private:
   struct Entry {
     Delivery delivery;
-    std::uint64_t begin_offset;
-    std::uint64_t end_offset;
+    std::uint64_t begin_offset = 0;
+    std::uint64_t end_offset = 0;
   };
 
-  RingQueue<Entry> entries_;
+  [[nodiscard]] const Entry& get_first_entry() const { return entries_[entries_.get_first_id()]; }
+
+  NumberedQueue<Entry> entries_;
   bool is_acknowledging_ = true;
 };
 

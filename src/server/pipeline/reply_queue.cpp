@@ -75,6 +75,10 @@ bool ReplyQueue::ends_with_refusal(const BatchEncoding& encoding) const {
 }
 
 void ReplyQueue::prefetch_elements(ElementId first_id, ElementMask elements) const {
+  if (!replies_.is_empty() && first_id - get_first_element_id() < get_head().element_count &&
+      get_head().encoding.is_list) {
+    return;
+  }
   visit_bits(elements, [&](unsigned index) {
     if (contains_element(first_id + index)) {
       prefetch_object(elements_[first_id + index]);
@@ -98,7 +102,8 @@ const ClaimState& ReplyQueue::store_state(Reply& reply, const ClaimState& state)
 void ReplyQueue::complete_operation(ReplyId id, const OperationResult& result) {
   Reply* reply = find_pending(id);
   TALLYTREE_ASSERT(reply != nullptr && !reply->is_batch());
-  set_result(*reply, elements_[reply->first_element_id], {});
+  elements_[reply->first_element_id].is_pending = false;
+  record_results(*reply, 1, false);
   // The encoder may add replies, which moves `reply` but not `text`.
   Text& text = *reply->text;
   text.bytes = text.encoder(result);

@@ -18,6 +18,11 @@ namespace tallytree {
 using ReplyId = std::uint32_t;
 using ElementId = std::uint32_t;
 
+// Returns true if `claim` has a seat or a position.
+[[nodiscard]] inline bool has_number(const ClaimResult& claim) {
+  return claim.status == Status::kGranted || claim.status == Status::kWaitlisted;
+}
+
 // The outcome of one element of a batch.
 struct KeyResult {
   // For another action than kClaim, `delivery` is not reported.
@@ -25,10 +30,7 @@ struct KeyResult {
   // Not null if claim.status is kOk.
   const ClaimState* state = nullptr;
 
-  [[nodiscard]] bool is_success() const {
-    return claim.status == Status::kGranted || claim.status == Status::kWaitlisted ||
-           state != nullptr;
-  }
+  [[nodiscard]] bool is_success() const { return has_number(claim) || state != nullptr; }
 };
 
 class BatchResults;
@@ -130,15 +132,14 @@ class ReplyQueue {
   [[nodiscard]] Element* find_pending_element(ElementId id) {
     return contains_element(id) && elements_[id].is_pending ? &elements_[id] : nullptr;
   }
-  // Prefetches the selected elements from `first_id` on, and their replies.
+  // Prefetches the selected elements from `first_id` on, and their replies, unless the first reply
+  // is their batch request, whose elements are adjacent.
   void prefetch_elements(ElementId first_id, ElementMask elements) const;
-  // Precondition: `element` is pending, and belongs to `reply`.
-  void set_result(Reply& reply, Element& element, const KeyResult& result) {
-    element.result = result;
-    element.is_pending = false;
-    reply.has_success = reply.has_success || result.is_success();
-    --reply.pending_count;
-    --pending_count_;
+  // Accounts for `count` elements of `reply` whose is_pending the caller has cleared.
+  void record_results(Reply& reply, unsigned count, bool has_success) {
+    reply.has_success = reply.has_success || has_success;
+    reply.pending_count = static_cast<std::uint16_t>(reply.pending_count - count);
+    pending_count_ -= count;
   }
   // Returns a copy that lives as long as `reply`.
   [[nodiscard]] const ClaimState& store_state(Reply& reply, const ClaimState& state);

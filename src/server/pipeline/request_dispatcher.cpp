@@ -117,18 +117,37 @@ void RequestDispatcher::start_ready_requests() {
 
 ElementMask RequestDispatcher::complete_elements(RequestToken token, ElementMask elements,
                                                  std::span<const ClaimResult> results) {
-  replies_.prefetch_elements(get_element_id(token), elements);
+  const ElementId first_id = get_element_id(token);
+  replies_.prefetch_elements(first_id, elements);
   ElementMask pending_elements = elements;
-  unsigned rank = 0;
-  visit_bits(elements, [&](unsigned index) {
-    const ClaimResult& result = results[rank++];
-    if (ReplyQueue::Element* element =
-            replies_.find_pending_element(get_element_id(token + index))) {
-      set_result(*element, {result});
-    } else {
+  // The elements of reply_id that this call has completed.
+  ReplyId reply_id = 0;
+  unsigned count = 0;
+  bool has_success = false;
+  const ClaimResult* result = results.data();
+  for (; elements != 0; elements &= elements - 1, ++result) {
+    const unsigned index = std::countr_zero(elements);
+    ReplyQueue::Element* element = replies_.find_pending_element(first_id + index);
+    if (element == nullptr) {
       pending_elements ^= create_mask(index, 1);
+      continue;
     }
-  });
+    if (element->reply_id != reply_id && count != 0) {
+      record_results(reply_id, std::exchange(count, 0), std::exchange(has_success, false));
+    }
+    reply_id = element->reply_id;
+    ++count;
+    has_success |= has_number(*result);
+    element->result.claim = *result;
+    element->result.state = nullptr;
+    element->is_pending = false;
+    if (replies_.get_reply(reply_id).is_claim()) {
+      ++context_.statistics.claim_counts[static_cast<std::size_t>(result->status)];
+    }
+  }
+  if (count != 0) {
+    record_results(reply_id, count, has_success);
+  }
   return pending_elements;
 }
 
@@ -145,32 +164,26 @@ void RequestDispatcher::complete_operation(RequestToken token, const OperationRe
     reply_task_.schedule();
     return;
   }
-  KeyResult key_result{.claim = {result.status}};
-  if (const auto* claim = std::get_if<ClaimResult>(&result.value)) {
-    key_result.claim = *claim;
-  } else if (const auto* state = std::get_if<ClaimState>(&result.value)) {
-    key_result.state = &replies_.store_state(reply, *state);
+  if (const auto* state = std::get_if<ClaimState>(&result.value)) {
+    element->result = {{result.status}, &replies_.store_state(reply, *state)};
+    element->is_pending = false;
+    return record_results(id, 1, true);
   }
-  set_result(*element, key_result);
+  const auto* claim = std::get_if<ClaimResult>(&result.value);
+  const ClaimResult claim_result = claim != nullptr ? *claim : ClaimResult{result.status};
+  complete_elements(token, 1, {&claim_result, 1});
 }
 
-inline void RequestDispatcher::set_result(ReplyQueue::Element& element, const KeyResult& result) {
-  ReplyQueue::Reply& reply = replies_.get_reply(element.reply_id);
-  if (reply.encoding.is_list && !reply.has_success && result.is_success()) {
-    add_deadline(batch_deadlines_, element.reply_id,
-                 context_.limits.batch_timeout - kMinExpiryInterval);
+void RequestDispatcher::record_results(ReplyId id, unsigned count, bool has_success) {
+  ReplyQueue::Reply& reply = replies_.get_reply(id);
+  if (reply.encoding.is_list && !reply.has_success && has_success) {
+    add_deadline(batch_deadlines_, id, context_.limits.batch_timeout - kMinExpiryInterval);
   }
-  replies_.set_result(reply, element, result);
+  replies_.record_results(reply, count, has_success);
+  if (reply.pending_count != 0) {
+    return;
+  }
   if (reply.is_claim()) {
-    ++context_.statistics.claim_counts[static_cast<std::size_t>(result.claim.status)];
-  }
-  if (reply.pending_count == 0) {
-    finish_batch(element.reply_id);
-  }
-}
-
-void RequestDispatcher::finish_batch(ReplyId id) {
-  if (const ReplyQueue::Reply& reply = replies_.get_reply(id); reply.is_claim()) {
     context_.statistics.claim_latency.record_duration(context_.loop.get_now() - reply.arrival_time,
                                                       reply.element_count);
   }

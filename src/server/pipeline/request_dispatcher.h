@@ -73,9 +73,11 @@ class RequestDispatcher {
   [[nodiscard]] RequestToken create_token(const ReplyQueue::Reply& reply) const {
     return (RequestToken{connection_id_} << 32U) | (reply.first_element_id & kTokenMask);
   }
+  // The result may precede the first element of the queue.
   [[nodiscard]] ElementId get_element_id(RequestToken token) const {
     const ElementId first_id = replies_.get_first_element_id();
-    return first_id + ((static_cast<ElementId>(token) - first_id) & kTokenMask);
+    const ElementId base_id = first_id - kTokenMask / 2;
+    return base_id + ((static_cast<ElementId>(token) - base_id) & kTokenMask);
   }
   // An encoded batch, or an operation.
   using DeferredRequest = std::variant<Bytes, std::unique_ptr<Operation>>;
@@ -84,9 +86,8 @@ class RequestDispatcher {
   // `batch` is that of `reply`.
   void start_batch(const ReplyQueue::Reply& reply, const KeyBatch& batch);
   void start_operation(const ReplyQueue::Reply& reply, Operation operation);
-  // Precondition: `element` is pending, and belongs to a batch.
-  void set_result(ReplyQueue::Element& element, const KeyResult& result);
-  void finish_batch(ReplyId id);
+  // Follows the completion of `count` elements of the batch `id`.
+  void record_results(ReplyId id, unsigned count, bool has_success);
   void add_deadline(RingQueue<Deadline>& deadlines, ReplyId id, Duration timeout);
   void check_deadlines();
   void expire_request(ReplyId id);

@@ -136,7 +136,8 @@ TEST_F(BatchTest, PipelinedSingleRequestsShareABatchAndKeepTheirOwnReplies) {
   server->service.complete_claims(port.claims[0].token, 0b101,
                                   std::array{create_grant(11), create_grant(13)});
   EXPECT_EQ(client.receive_until("\n"), ":11\r\n");
-  grant_claim(1, 5);
+  // The reply of this token has left the queue.
+  server->service.complete_claims(port.claims[0].token, 0b10, std::array{create_grant(5)});
   EXPECT_EQ(client.receive_until(":13\r\n"), ":5\r\n:13\r\n");
 }
 

@@ -17,8 +17,7 @@ ReplyId add_claim(ReplyQueue& queue, std::string_view sale) {
 }
 
 void complete_claim(ReplyQueue& queue, ReplyId id) {
-  ReplyQueue::Reply& reply = queue.get_reply(id);
-  queue.set_result(reply, queue.get_element(reply.first_element_id), {});
+  queue.record_results(queue.get_reply(id), 1, false);
 }
 
 Bytes encode_operation(const OperationResult&) { return "[operation]"; }

@@ -39,9 +39,7 @@ class RequestOrderTest : public testing::Test {
   }
   void complete_request(ReplyId id) {
     ReplyQueue::Reply& reply = replies.get_reply(id);
-    for (ElementId index = 0; index < reply.element_count; ++index) {
-      replies.set_result(reply, replies.get_element(reply.first_element_id + index), {});
-    }
+    replies.record_results(reply, reply.element_count, false);
     order.finish_request(id);
   }
 
