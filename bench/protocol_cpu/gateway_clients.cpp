@@ -50,14 +50,20 @@ void GatewayClients::run_step() {
 
 void GatewayClients::submit_requests() {
   std::string_view keys = keys_;
-  for (const KeyRequest& request : requests_) {
-    const BatchElement element{.sale = state_.sale_names[request.claim.sale_index],
-                               .key = keys.substr(0, state_.key_size),
-                               .quantity = request.claim.quantity,
-                               .expires_at = request.expires_at};
+  // Like a connection, this submits consecutive requests with one action as a batch.
+  for (std::size_t index = 0; index < requests_.size(); ++index) {
+    const KeyRequest& request = requests_[index];
+    elements_.push_back({state_.sale_names[request.claim.sale_index],
+                         keys.substr(0, state_.key_size), request.claim.quantity,
+                         request.expires_at});
     keys.remove_prefix(state_.key_size);
-    gateway_.submit_batch(std::bit_cast<RequestToken>(request.claim),
-                          {request.action, {&element, 1}}, now_);
+    submitted_claims_.push_back(request.claim);
+    if (index + 1 == requests_.size() || requests_[index + 1].action != request.action ||
+        elements_.size() == kMaxBatchSize) {
+      gateway_.submit_batch(submitted_claims_.size() - elements_.size(),
+                            {request.action, elements_, false}, now_);
+      elements_.clear();
+    }
   }
   for (const std::size_t sale_index : reads_) {
     gateway_.submit_operation(0, ReadSale{state_.sale_names[sale_index]}, now_);
@@ -71,7 +77,7 @@ void GatewayClients::complete_claim(RequestToken token, const ClaimResult& resul
   if (result.status != Status::kGranted) {
     return;
   }
-  const auto claim = std::bit_cast<ClaimId>(token);
+  const ClaimId claim = submitted_claims_[token];
   gateway_.report_delivery(result.delivery, claim.outcome != Outcome::kDisconnect);
   if (claim.outcome == Outcome::kDisconnect) {
     return retries_.push_back(claim);

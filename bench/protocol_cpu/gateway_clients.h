@@ -13,7 +13,6 @@ namespace tallytree::bench {
 // What the client of a claim does with its seats.
 enum class Outcome : std::uint8_t { kKeep, kConfirm, kRelease, kDisconnect };
 
-// Identifies a claim, and is its RequestToken, so that a completion needs no lookup.
 struct ClaimId {
   std::uint32_t key_number = 0;
   std::uint16_t sale_index = 0;
@@ -84,6 +83,9 @@ class GatewayClients final : public ClientHandler {
   std::vector<KeyRequest> requests_;
   // The keys of requests_, concatenated.
   std::string keys_;
+  std::vector<BatchElement> elements_;
+  // By RequestToken.
+  std::deque<ClaimId> submitted_claims_;
   std::vector<std::size_t> reads_;
   std::deque<KeyRequest> checkouts_;
   std::vector<ClaimId> retries_;
