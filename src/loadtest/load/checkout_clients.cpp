@@ -3,9 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/container_hash/hash.hpp>
 #include <stdexcept>
-
-#include "server/api/timestamp.h"
 
 namespace tallytree {
 namespace {
@@ -82,12 +81,14 @@ WallTime CheckoutClients::find_expiry_time(ByteView reply) {
   if (last_index == ByteView::npos || last_index + 1 < kTimestampSize) {
     return 0;
   }
-  if (const ByteView text = reply.substr(last_index + 1 - kTimestampSize, kTimestampSize);
-      text != expiry_text_) {
-    expiry_text_ = text;
-    expiry_time_ = parse_timestamp(text).value_or(0);
+  const ByteView text = reply.substr(last_index + 1 - kTimestampSize, kTimestampSize);
+  const std::size_t hash = boost::hash<ByteView>()(text.substr(text.size() - sizeof(std::size_t)));
+  ParsedTime& cached = expiry_times_.at(hash % expiry_times_.size());
+  if (text != ByteView(cached.text.data(), cached.text.size())) {
+    text.copy(cached.text.data(), cached.text.size());
+    cached.time = parse_timestamp(text).value_or(0);
   }
-  return expiry_time_;
+  return cached.time;
 }
 
 void CheckoutClients::decide_payment(HoldRecord record, RunTime now) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <queue>
 #include <vector>
@@ -9,6 +10,7 @@
 #include "loadtest/load/delay_queue.h"
 #include "loadtest/load/record_log.h"
 #include "loadtest/load/request_connection.h"
+#include "server/api/timestamp.h"
 
 namespace tallytree {
 
@@ -54,6 +56,10 @@ class CheckoutClients {
       return left.rank > right.rank;
     }
   };
+  struct ParsedTime {
+    std::array<char, kTimestampSize> text{};
+    WallTime time = 0;
+  };
   struct Waitlist {
     SeatCount offered_position = 0;
     // Lookups, ranked by the entry's last position.
@@ -79,9 +85,9 @@ class CheckoutClients {
   std::vector<Waitlist> waitlists_;
   DelayQueue<HoldRecord> requests_;
   net::Timer send_timer_;
-  // The last result of find_expiry_time. The grants of one cut share their time.
-  Bytes expiry_text_;
-  WallTime expiry_time_ = 0;
+  // A direct-mapped cache for find_expiry_time. The grants of one cut share their time, and a batch
+  // interleaves those of several cuts.
+  std::array<ParsedTime, 256> expiry_times_;
 };
 
 }  // namespace tallytree
