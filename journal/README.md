@@ -65,6 +65,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [client-protocols](client-protocols.md) | HTTP and RESP share one reply pipeline | Yes |
 | [batches](batches.md) | Batch requests, ordered per key | Yes |
 | [client-libraries](client-libraries.md) | Libraries merge calls and fail over | Yes |
+| [client-batches-across-sales](client-batches-across-sales.md) | The libraries and the generator batch across sales, and retries merge | Yes |
 | [one-connection-per-fan](one-connection-per-fan.md) | Handshakes do not delay claims | Yes |
 | [unauthenticated-connections](unauthenticated-connections.md) | Limits for clients without a token | Yes |
 | [conditional-requests](conditional-requests.md) | Preconditions without entity tags | Yes |
@@ -76,6 +77,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 |-|-|-|
 | [editing-sales](editing-sales.md) | `PATCH` edits a sale | Yes; inventory.md allows more edits |
 | [holds](holds.md) | Returned seats go to a waitlist | Yes, with deferred expiry and partial offers |
+| [ledger-pages-and-expiry-promises](ledger-pages-and-expiry-promises.md) | Which promises of 0.3.0 about pages and expiry can be restored | Yes |
 | [deferred-expiry](deferred-expiry.md) | Expiry counts only the time in which a customer could act | Yes |
 | [inventory](inventory.md) | Added seats, partial offers, `first_seat` and a client's void | Yes |
 | [voids-after-a-return](voids-after-a-return.md) | A void after a return counts twice | Yes |
@@ -259,6 +261,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [Holds that started during an overload got no extra time](bug-later-holds-get-no-degraded-time.md)
 - [With few spare file descriptors, the libraries failed claims](bug-libraries-fail-without-descriptors.md)
 - [The libraries never tried the second address of a name](bug-libraries-use-only-first-address.md)
+- [The libraries on newer Go and in production builds](bug-library-platforms.md)
 - [The libraries stayed down after a network outage](bug-library-connection-storm.md)
 - [A library returned a refusal while another copy was pending](bug-library-refusal-outlived-by-copy.md)
 - [tallytree-load reported valid seats, and missed wrong answers](bug-load-checker-gaps.md)

@@ -2,13 +2,10 @@ package tallytree
 
 import "context"
 
-// Each attempt in flight needs a connection for each of its copies. Without these limits, the TLS
-// handshakes of a backlog outlast attemptTimeout, and the backlog never ends.
-const (
-	maxFirstBatchAttemptCount = 128
-	// For each other kind of attempt.
-	maxAttemptCount = 64
-)
+// maxAttemptCount limits an operation's attempts in flight whose number grows with the backlog:
+// unbatched ones, and the retries beyond one batch per tick. Each needs a connection for each of its
+// copies. Without a limit, the TLS handshakes outlast attemptTimeout, and the backlog never ends.
+const maxAttemptCount = 64
 
 // semaphore grants its permits in the order of the requests.
 type semaphore chan struct{}
@@ -28,29 +25,13 @@ func (s semaphore) acquirePermit(ctx context.Context) bool {
 
 func (s semaphore) releasePermit() { <-s }
 
-// attemptSemaphores limits the attempts of one operation.
-type attemptSemaphores struct{ firstAttempts, retries semaphore }
-
-// attemptLimits has separate semaphores for each operation, because one can stall while the others
-// complete: without a root leader, claims wait and confirmations do not. Retries of batches are
-// separate too, so that those for a failed shard delay no new call.
-type attemptLimits map[string]attemptSemaphores
+// attemptLimits has a semaphore for each operation, because one can stall while the others complete.
+type attemptLimits map[string]semaphore
 
 func newAttemptLimits() attemptLimits {
 	limits := attemptLimits{}
-	for _, operation := range []string{"claim", "confirm", "release", "lookup"} {
-		limits[operation] = attemptSemaphores{make(semaphore, maxFirstBatchAttemptCount), make(semaphore, maxAttemptCount)}
-	}
-	for _, operation := range []string{"void", "read", "subscribe"} {
-		permits := make(semaphore, maxAttemptCount)
-		limits[operation] = attemptSemaphores{permits, permits}
+	for _, operation := range []string{"claim", "confirm", "release", "lookup", "void", "read", "subscribe"} {
+		limits[operation] = make(semaphore, maxAttemptCount)
 	}
 	return limits
-}
-
-func (l attemptLimits) selectSemaphore(operation string, isRetry bool) semaphore {
-	if isRetry {
-		return l[operation].retries
-	}
-	return l[operation].firstAttempts
 }

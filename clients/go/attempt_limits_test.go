@@ -8,15 +8,9 @@ import (
 	"time"
 )
 
-// occupyPermits returns a function that releases them.
-func occupyPermits(permits semaphore) func() {
+func occupyPermits(permits semaphore) {
 	for count := 0; count < cap(permits); count++ {
 		permits.acquirePermit(background)
-	}
-	return func() {
-		for count := 0; count < cap(permits); count++ {
-			permits.releasePermit()
-		}
 	}
 }
 
@@ -60,47 +54,29 @@ func TestBacklogOfVoidsIsLimitedAndDelaysNoClaim(t *testing.T) {
 	}
 }
 
-func TestCallsMergeWhileBatchesWaitForAPermit(t *testing.T) {
-	f := newFixture(t, 1, Config{})
-	releasePermits := occupyPermits(f.client.attemptLimits.selectSemaphore("claim", false))
-	queue := f.client.getQueue(queueID{"sale", "claim"})
-	var calls []<-chan completion
-	for seat := int32(1); seat <= immediateBatchCount; seat++ {
-		calls = append(calls, f.startClaim(background, strconv.Itoa(int(seat))))
-		f.waitUntil("the batch exists", func() bool { return queue.inFlightCount.Load() == seat })
-	}
-	time.Sleep(2 * maxQueueDelay)
-	calls = append(calls, f.startClaim(background, "5"))
-	f.waitUntilQueued(1)
-	f.expectEqual([]int{int(queue.inFlightCount.Load()), len(f.requests)}, []int{immediateBatchCount, 0})
-	f.serveRequests((*mockRequest).grantSeats)
-	releasePermits()
-	for index, done := range calls {
-		f.expectSeat(done, index+1)
-	}
-}
-
 func TestWaitForAPermitEnds(t *testing.T) {
 	f := newFixture(t, 1, Config{})
-	occupyPermits(f.client.attemptLimits.selectSemaphore("void", false))
+	occupyPermits(f.client.attemptLimits["void"])
 	ctx, cancel := context.WithTimeout(background, 10*time.Millisecond)
 	defer cancel()
 	_, err := f.client.Void(ctx, "sale", "1")
 	f.expectEqual(err, context.DeadlineExceeded)
 
 	f = newFixture(t, 1, Config{RetryTimeout: 10 * time.Millisecond})
-	occupyPermits(f.client.attemptLimits.selectSemaphore("claim", false))
-	f.expectEqual(f.expectUnknownOutcome(f.startClaim(background, "1"), "1"), errBacklog)
+	occupyPermits(f.client.attemptLimits["void"])
+	_, err = f.client.Void(background, "sale", "1")
+	f.expectEqual(err, &UnknownOutcomeError{"sale", "1", errBacklog})
 }
 
 func TestStalledOperationsDelayNoConfirmation(t *testing.T) {
 	f := newFixture(t, 1, Config{})
-	for _, operation := range []string{"claim", "release", "lookup", "void", "read"} {
-		for _, isRetry := range []bool{false, true} {
-			if permits := f.client.attemptLimits.selectSemaphore(operation, isRetry); len(permits) == 0 {
-				occupyPermits(permits)
-			}
+	for operation, permits := range f.client.attemptLimits {
+		if operation != "confirm" {
+			occupyPermits(permits)
 		}
+	}
+	for _, queue := range []*callQueue{&f.client.claims, &f.client.releases, &f.client.lookups} {
+		queue.inFlightCount.Add(100)
 	}
 	done := make(chan error, 1)
 	go func() {

@@ -6,95 +6,56 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 )
 
 const maxBatchSize = 1000
 
-// The states of a call.
-const (
-	callQueued int32 = iota
-	callSent
-	callCancelled
-	callCompleted
-)
-
-type arguments struct {
-	key       string
-	quantity  int
-	expiresAt time.Time
-}
-
-type call struct {
-	arguments
-	previous *call
-	state    atomic.Int32
-	result   Result
-	err      error
-	done     chan struct{}
-}
-
-var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
-
-// complete passes ownership of the call back to its caller. It returns false if the caller has left.
-func (c *call) complete(result Result, err error) bool {
-	if c.state.Swap(callCompleted) == callCancelled {
-		return false
+// sendBatches makes one attempt for each call that is not cancelled, and returns once that of the
+// last batch has ended. It avoids the gateway previous, which may be nil.
+func (c *Client) sendBatches(operation string, calls []*call, previous *gateway) {
+	for ; len(calls) > maxBatchSize; calls = calls[maxBatchSize:] {
+		go c.sendBatches(operation, calls[:maxBatchSize], previous)
 	}
-	c.result, c.err = result, err
-	c.done <- struct{}{}
-	return true
-}
-
-func (c *Client) submitCall(ctx context.Context, id queueID, arguments arguments) (Result, error) {
-	if err := validateKey(id.sale, arguments.key); err != nil {
-		return Result{}, err
-	}
-	if err := c.checkContext(ctx); err != nil {
-		return Result{}, err
-	}
-	pending := callPool.Get().(*call)
-	pending.arguments = arguments
-	pending.state.Store(callQueued)
-	c.enqueueCall(id, pending)
-	select {
-	case <-pending.done:
-	case <-ctx.Done():
-		switch pending.state.Swap(callCancelled) {
-		case callQueued:
-			return Result{}, ctx.Err()
-		case callSent:
-			return Result{}, &UnknownOutcomeError{id.sale, arguments.key, ctx.Err()}
+	if c.lifetime.Err() != nil {
+		for _, call := range calls {
+			call.completeAttempt(Result{}, ErrClosed)
 		}
-		<-pending.done
+		return
 	}
-	result, err := pending.result, pending.err
-	callPool.Put(pending)
-	return result, err
-}
-
-// runBatch completes each call that is not cancelled. A retry or copy carries only the calls that
-// are neither answered nor cancelled. It calls onStart, unless nil, before the first attempt.
-func (c *Client) runBatch(id queueID, calls []*call, onStart func()) {
+	target, _ := c.gateways.selectGateway(previous)
+	calls, excluded := excludeCallsThatFailedAt(target, previous, calls)
+	if len(excluded) > 0 {
+		go c.sendBatches(operation, excluded, target)
+	}
+	// A copy carries only the calls that are not cancelled.
 	buildRequest := func() (request, bool) {
-		if onStart != nil {
-			onStart()
-			onStart = nil
-		}
 		calls = markSent(calls)
-		path := "/v1/sales/" + id.sale + "/batch/" + id.operation
-		return request{method: http.MethodPost, path: path, body: encodeBatch(calls), operation: id.operation,
-			calls: calls}, len(calls) > 0
+		return request{method: http.MethodPost, path: "/v1/batch/" + operation, body: encodeBatch(calls),
+			operation: operation, calls: calls}, len(calls) > 0
 	}
-	err := c.retryRequest(c.lifetime, id.operation, buildRequest, func(reply response) (err error) {
-		calls, err = c.completeCalls(id, reply)
-		return err
-	})
+	if first, isNeeded := buildRequest(); isNeeded {
+		startTime := time.Now()
+		ctx, cancel := context.WithTimeout(c.lifetime, c.retryTimeout)
+		defer cancel()
+		c.completeAttempts(c.gateways.sendWithFailover(ctx, target, first, buildRequest), startTime)
+	}
+}
+
+// excludeCallsThatFailedAt separates the calls whose last attempt failed at target, unless target was
+// selected although it is previous, and so has no alternative.
+func excludeCallsThatFailedAt(target, previous *gateway, calls []*call) (included, excluded []*call) {
+	if previous == nil || previous == target {
+		return calls, nil
+	}
 	for _, call := range calls {
-		call.complete(Result{}, attachKey(err, id.sale, call.key))
+		if call.failedGateway == target {
+			excluded = append(excluded, call)
+		} else {
+			included = append(included, call)
+		}
 	}
+	return included, excluded
 }
 
 // markSent returns the calls that are not cancelled. A copy in flight may still refer to calls.
@@ -110,14 +71,15 @@ func markSent(calls []*call) []*call {
 
 func encodeBatch(calls []*call) []byte {
 	var batch struct {
+		Sales      []string    `json:"sales"`
 		Keys       []string    `json:"keys"`
 		Quantities []int       `json:"quantities,omitempty"`
 		ExpiresAt  []time.Time `json:"expires_at,omitempty"`
 	}
-	batch.Keys = make([]string, len(calls))
+	batch.Sales, batch.Keys = make([]string, len(calls)), make([]string, len(calls))
 	quantities := make([]int, len(calls))
 	for index, call := range calls {
-		batch.Keys[index], quantities[index] = call.key, call.quantity
+		batch.Sales[index], batch.Keys[index], quantities[index] = call.sale, call.key, call.quantity
 		if call.quantity > 1 {
 			batch.Quantities = quantities
 		}
@@ -135,45 +97,56 @@ func encodeBatch(calls []*call) []byte {
 	return body.Bytes()
 }
 
-// completeCalls completes the calls that response answers. It returns the others, with a
-// *transientError if there are any.
-func (c *Client) completeCalls(id queueID, response response) ([]*call, error) {
-	calls := response.request.calls
-	var reply struct {
-		// An index into Outcomes, and the seat or position.
-		Results  [][2]int64 `json:"results"`
-		Outcomes []outcome  `json:"outcomes"`
+type batchReply struct {
+	// An index into Outcomes, and the seat or position.
+	Results  [][2]int64 `json:"results"`
+	Outcomes []outcome  `json:"outcomes"`
+}
+
+// decodeBatchReply returns a valid result for each call, a *transientError or an *APIError.
+func decodeBatchReply(response response) (batchReply, error) {
+	callCount := len(response.request.calls)
+	reply := batchReply{Results: make([][2]int64, 0, callCount)}
+	if response.err != nil {
+		return reply, response.err
+	} else if err := json.Unmarshal(response.body, &reply); err != nil {
+		return reply, &transientError{cause: err}
+	} else if len(reply.Results) != callCount {
+		return reply, &transientError{cause: fmt.Errorf("the reply has %d results; expected %d", len(reply.Results), callCount)}
 	}
-	reply.Results = make([][2]int64, 0, len(calls))
-	if err := json.Unmarshal(response.body, &reply); err != nil {
-		return calls, &transientError{cause: err}
-	}
-	if len(reply.Results) != len(calls) {
-		return calls, &transientError{
-			cause: fmt.Errorf("the reply has %d results; expected %d", len(reply.Results), len(calls))}
-	}
-	var unanswered []*call
-	var failure transientError
-	for index, call := range calls {
-		outcomeIndex, number := reply.Results[index][0], reply.Results[index][1]
-		if outcomeIndex < 0 || outcomeIndex >= int64(len(reply.Outcomes)) {
-			failure.cause = fmt.Errorf("the reply has no outcome with index %d", outcomeIndex)
-		} else if outcome := &reply.Outcomes[outcomeIndex]; !outcome.isRetryable() {
-			result, err := outcome.buildResult(number)
-			if !response.isConclusive(outcome.Code, outcome.Final) {
-				result, err = Result{}, &UnknownOutcomeError{id.sale, call.key, &APIError{outcome.Code, outcome.Detail}}
-			}
-			if !call.complete(result, err) && id.operation == "claim" && number != 0 {
-				go c.onAbandonedClaim(id.sale, call.key, result)
-			}
-			continue
-		} else if failure.cause == nil || outcome.RetryAfterMs > failure.retryAfterMs {
-			failure = transientError{&APIError{outcome.Code, outcome.Detail}, outcome.RetryAfterMs}
+	for _, result := range reply.Results {
+		if result[0] < 0 || result[0] >= int64(len(reply.Outcomes)) {
+			return reply, &transientError{cause: fmt.Errorf("the reply has no outcome with index %d", result[0])}
 		}
-		unanswered = append(unanswered, call)
 	}
-	if unanswered == nil {
-		return nil, nil
+	return reply, nil
+}
+
+// completeAttempts passes each call of response's request back to its caller.
+func (c *Client) completeAttempts(response response, startTime time.Time) {
+	reply, batchError := decodeBatchReply(response)
+	if failure, isTransient := batchError.(*transientError); isTransient && c.gateways.isEveryGatewayUntrusted() {
+		batchError = &UnknownOutcomeError{Cause: failure.cause}
 	}
-	return unanswered, &failure
+	operation, hasRetries := response.request.operation, false
+	for index, call := range response.request.calls {
+		attempt := attemptContext{operation, response.hasOtherCopies || call.failedGateway != nil}
+		var result Result
+		var err error
+		if batchError != nil {
+			err = attempt.qualifyError(batchError)
+		} else {
+			result, err = attempt.interpretOutcome(&reply.Outcomes[reply.Results[index][0]], reply.Results[index][1])
+		}
+		if _, isTransient := err.(*transientError); isTransient {
+			if !hasRetries {
+				c.gateways.checkReadiness(response.gateway)
+			}
+			call.failedGateway, call.attemptStartTime, hasRetries = response.gateway, startTime, true
+		}
+		hasSeats := operation == "claim" && result.Seat+result.Position != 0
+		if !call.completeAttempt(result, attachKey(err, call.sale, call.key)) && hasSeats {
+			go c.onAbandonedClaim(call.sale, call.key, result)
+		}
+	}
 }

@@ -1,5 +1,5 @@
-// Package tallytree is a client of tallytree's gateways. It merges concurrent calls into batches,
-// retries unknown outcomes with the same key, and fails over between gateways.
+// Package tallytree is a client of tallytree's gateways. It merges concurrent calls into batches
+// across sales, retries unknown outcomes with the same key, and fails over between gateways.
 //
 // An expected refusal, such as SoldOut, is a Result. An error is an *UnknownOutcomeError if the
 // request may have taken effect, and otherwise an *APIError, ErrClosed or the context's error.
@@ -14,7 +14,6 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
-	"sync"
 	"time"
 )
 
@@ -27,9 +26,9 @@ type Config struct {
 	TLS *tls.Config
 	// RetryTimeout bounds the retries of a call. The default is 30 s.
 	RetryTimeout time.Duration
-	// OnAbandonedClaim receives the seats or positions that arrive for a claim whose context has
-	// ended. They stay with the key, since the caller may repeat the claim. It runs in a goroutine
-	// of its own. The default writes to the standard logger.
+	// OnAbandonedClaim receives the seats or positions that arrive for a claim whose context or
+	// RetryTimeout has ended. They stay with the key, since the caller may repeat the claim. It runs
+	// in a goroutine of its own. The default writes to the standard logger.
 	OnAbandonedClaim func(sale, key string, result Result)
 }
 
@@ -43,8 +42,8 @@ type Client struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 
-	// queues maps a queueID to its *callQueue.
-	queues sync.Map
+	claims, confirmations, releases, lookups callQueue
+	retries                                  retrySchedule
 }
 
 // NewClient validates config. Connections are opened on demand.
@@ -62,7 +61,10 @@ func NewClient(config Config) (*Client, error) {
 		config.OnAbandonedClaim = logAbandonedClaim
 	}
 	return &Client{gateways: gateways, retryTimeout: config.RetryTimeout, lifetime: lifetime,
-		cancel: cancel, onAbandonedClaim: config.OnAbandonedClaim, attemptLimits: newAttemptLimits()}, nil
+		cancel: cancel, onAbandonedClaim: config.OnAbandonedClaim, attemptLimits: newAttemptLimits(),
+		claims: callQueue{operation: "claim"}, confirmations: callQueue{operation: "confirm"},
+		releases: callQueue{operation: "release"}, lookups: callQueue{operation: "lookup"},
+		retries: retrySchedule{epoch: time.Now(), calls: map[retryID][]*call{}}}, nil
 }
 
 func logAbandonedClaim(sale, key string, result Result) {
@@ -87,7 +89,7 @@ func (c *Client) ClaimN(ctx context.Context, sale, key string, quantity int) (Re
 	if quantity < 1 || quantity > maxQuantity {
 		return Result{}, newArgumentError("quantity is %d; expected 1 to %d", quantity, maxQuantity)
 	}
-	return c.submitCall(ctx, queueID{sale, "claim"}, arguments{key: key, quantity: quantity})
+	return c.submitCall(ctx, &c.claims, arguments{sale: sale, key: key, quantity: quantity})
 }
 
 // Confirm makes the hold or offer with the given Result.ExpiresAt permanent.
@@ -95,17 +97,17 @@ func (c *Client) Confirm(ctx context.Context, sale, key string, expiresAt time.T
 	if year := expiresAt.UTC().Year(); year < minYear || year > maxYear {
 		return Result{}, newArgumentError("expiresAt is %v; expected that of a hold or offer", expiresAt)
 	}
-	return c.submitCall(ctx, queueID{sale, "confirm"}, arguments{key: key, expiresAt: expiresAt})
+	return c.submitCall(ctx, &c.confirmations, arguments{sale: sale, key: key, expiresAt: expiresAt})
 }
 
 // Release returns held or offered seats, or leaves the waitlist. Confirmed seats stay Confirmed.
 func (c *Client) Release(ctx context.Context, sale, key string) (Result, error) {
-	return c.submitCall(ctx, queueID{sale, "release"}, arguments{key: key})
+	return c.submitCall(ctx, &c.releases, arguments{sale: sale, key: key})
 }
 
 // Lookup returns the current state of key without claiming a seat.
 func (c *Client) Lookup(ctx context.Context, sale, key string) (Result, error) {
-	return c.submitCall(ctx, queueID{sale, "lookup"}, arguments{key: key})
+	return c.submitCall(ctx, &c.lookups, arguments{sale: sale, key: key})
 }
 
 // Void cancels key permanently, including a claim that is still in flight. With a client token,

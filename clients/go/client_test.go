@@ -20,9 +20,13 @@ type completion struct {
 }
 
 func (f *fixture) startClaim(ctx context.Context, key string) <-chan completion {
+	return f.startClaimInSale(ctx, "sale", key)
+}
+
+func (f *fixture) startClaimInSale(ctx context.Context, sale, key string) <-chan completion {
 	done := make(chan completion, 1)
 	go func() {
-		result, err := f.client.Claim(ctx, "sale", key)
+		result, err := f.client.Claim(ctx, sale, key)
 		done <- completion{result, err}
 	}()
 	return done
@@ -53,7 +57,7 @@ func (f *fixture) expectUnknownOutcome(done <-chan completion, key string) error
 
 // blockQueue makes later claims wait for a full batch, and returns a function that ends this.
 func (f *fixture) blockQueue() func() {
-	queue := f.client.getQueue(queueID{"sale", "claim"})
+	queue := &f.client.claims
 	queue.inFlightCount.Add(100)
 	return func() {
 		queue.inFlightCount.Add(-100)
@@ -62,7 +66,7 @@ func (f *fixture) blockQueue() func() {
 }
 
 func (f *fixture) waitUntilQueued(callCount int32) {
-	queue := f.client.getQueue(queueID{"sale", "claim"})
+	queue := &f.client.claims
 	f.waitUntil("the calls are queued", func() bool { return queue.callCount.Load() == callCount })
 }
 
@@ -74,16 +78,16 @@ func TestMinimumBatchSizeDoublesWithBatchesInFlight(t *testing.T) {
 	}
 }
 
-func TestNoCallIsLostWhileIdleQueuesAreRemoved(t *testing.T) {
+func TestNoCallIsLostDuringConcurrentFlushes(t *testing.T) {
 	f := newFixture(t, 1, Config{})
-	// A batch of a closed client ends at once, so its queue is often idle.
+	// A batch of a closed client ends at once, so flushes are frequent.
 	f.client.Close()
 	finished := make(chan bool)
 	for worker := 0; worker < 4; worker++ {
 		go func() {
 			for count := 0; count < 5000; count++ {
 				pending := &call{done: make(chan struct{}, 1)}
-				f.client.enqueueCall(queueID{"sale", "claim"}, pending)
+				f.client.enqueueCall(&f.client.claims, pending)
 				<-pending.done
 			}
 			finished <- true
@@ -104,20 +108,16 @@ func TestEachConcurrentCallGetsItsOwnResult(t *testing.T) {
 	for index, done := range calls {
 		f.expectSeat(done, index+1)
 	}
-	f.waitUntil("no queue is left", func() bool {
-		_, exists := f.client.queues.Load(queueID{"sale", "claim"})
-		return !exists
-	})
 }
 
 func TestBatchesFitTheGatewaysLimits(t *testing.T) {
 	f := newFixture(t, 1, Config{})
 	unblockQueue := f.blockQueue()
 	// A delayed flush lets the queue grow beyond one batch.
-	queue := f.client.getQueue(queueID{"sale", "claim"})
+	queue := &f.client.claims
 	queue.flushMutex.Lock()
 	for index := 0; index <= maxBatchSize; index++ {
-		f.startClaim(background, strings.Repeat("<", maxKeyLength))
+		f.startClaimInSale(background, strings.Repeat("s", maxSaleLength), strings.Repeat("<", maxKeyLength))
 	}
 	f.waitUntilQueued(maxBatchSize + 1)
 	queue.flushMutex.Unlock()
@@ -146,10 +146,7 @@ func TestUnansweredBatchesDoNotBlockLaterCalls(t *testing.T) {
 
 func TestRetryWaitsAndCarriesOnlyUnansweredKeys(t *testing.T) {
 	f := newFixture(t, 2, Config{})
-	// A busy test machine must not make a gateway count as silent.
-	for _, gateway := range f.client.gateways.gateways {
-		gateway.latency = attemptTimeout
-	}
+	f.ignoreSlowProbes()
 	unblockQueue := f.blockQueue()
 	first := f.startClaim(background, "1")
 	f.waitUntilQueued(1)

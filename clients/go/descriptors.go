@@ -13,8 +13,7 @@ const descriptorPollInterval = 100 * time.Millisecond
 type dialFunction = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // waitForDescriptors returns a dial that waits up to attemptTimeout while the process has no free
-// file descriptor. http.Transport meanwhile gives the request the next idle connection. The attempt
-// keeps its permit, so later calls merge into batches.
+// file descriptor. http.Transport meanwhile gives the request the next idle connection.
 func waitForDescriptors(dial dialFunction) dialFunction {
 	return func(parent context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(parent, attemptTimeout)

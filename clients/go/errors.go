@@ -40,10 +40,17 @@ func (e *UnknownOutcomeError) Error() string {
 
 func (e *UnknownOutcomeError) Unwrap() error { return e.Cause }
 
+// attemptContext decides what a reply proves about a call.
+type attemptContext struct {
+	operation string
+	// hasOtherAttempts is true if the call was also sent earlier or on another connection.
+	hasOtherAttempts bool
+}
+
 // isConclusive returns whether a reply's code also holds for the other attempts of its call. One
 // that is still pending can reach the sale after its creation, its opening or an edit, and the key
 // after its next claim.
-func (r response) isConclusive(code string, isFinal bool) bool {
+func (a attemptContext) isConclusive(code string, isFinal bool) bool {
 	switch code {
 	case "ok", "granted", "waitlisted", "sold_out", "closed", "confirmed", "released", "expired", "voided",
 		"key_reused", "invalid_request":
@@ -53,19 +60,30 @@ func (r response) isConclusive(code string, isFinal bool) bool {
 		return false
 	case "unknown_sale", "no_seat", "no_holds", "hold_mismatch", "data_loss":
 		// A confirmation names its hold, so it cannot take effect on a later one.
-		if operation := r.request.operation; operation == "confirm" || operation == "lookup" || operation == "read" {
+		if a.operation == "confirm" || a.operation == "lookup" || a.operation == "read" {
 			return true
 		}
 	}
-	return isFinal || !r.hasOtherAttempts
+	return isFinal || !a.hasOtherAttempts
 }
 
 // qualifyError turns a refusal that is not conclusive into an *UnknownOutcomeError.
-func (r response) qualifyError(err error) error {
-	if refusal, ok := err.(*APIError); ok && !r.isConclusive(refusal.Code, false) {
+func (a attemptContext) qualifyError(err error) error {
+	if refusal, ok := err.(*APIError); ok && !a.isConclusive(refusal.Code, false) {
 		return &UnknownOutcomeError{Cause: err}
 	}
 	return err
+}
+
+// interpretOutcome returns the result or error for an element of a batch reply, whose seat or
+// position is number.
+func (a attemptContext) interpretOutcome(outcome *outcome, number int64) (Result, error) {
+	if outcome.isRetryable() {
+		return Result{}, &transientError{&APIError{outcome.Code, outcome.Detail}, outcome.RetryAfterMs}
+	} else if !a.isConclusive(outcome.Code, outcome.Final) {
+		return Result{}, &UnknownOutcomeError{Cause: &APIError{outcome.Code, outcome.Detail}}
+	}
+	return outcome.buildResult(number)
 }
 
 // attachKey copies an *UnknownOutcomeError with sale and key set, and returns other errors unchanged.

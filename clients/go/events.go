@@ -119,7 +119,7 @@ func (c *Client) followStream(parent context.Context, path string, handle func(E
 	var target *gateway
 	var delays backoff
 	message := request{method: http.MethodGet, path: path, header: map[string]string{heartbeatHeader: heartbeatIntervalMs}}
-	permits := c.attemptLimits.selectSemaphore("subscribe", false)
+	permits := c.attemptLimits["subscribe"]
 	hasSilentGateway := false
 	for permits.acquirePermit(ctx) {
 		hasStarted := false

@@ -137,17 +137,19 @@ func (p *gatewayPool) startRequest(ctx context.Context, target *gateway, request
 	}()
 }
 
+// requestBuilder returns the next copy of a request, or false if no call needs one.
+type requestBuilder func() (request, bool)
+
 // sendWithFailover returns the first response that needs no retry, or the last failure. It sends a
 // copy whenever a healthier gateway exists, and after hedgeDelay. Earlier copies stay in flight,
 // so a wrong suspicion delays nothing. Each copy after first is a new result of buildRequest.
-func (p *gatewayPool) sendWithFailover(parent context.Context, first request, buildRequest requestBuilder,
-	previous *gateway) response {
+func (p *gatewayPool) sendWithFailover(parent context.Context, target *gateway, first request,
+	buildRequest requestBuilder) response {
 	const maxCopyCount = 4
 	// Cancellation closes the connections of the unanswered copies.
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
 	responses := make(chan response, maxCopyCount)
-	target, _ := p.selectGateway(previous)
 	p.startRequest(ctx, target, first, responses)
 	copyCount, failureCount, copyTime := 1, 0, time.Now()
 	failOverIfDue := func() {
@@ -178,7 +180,7 @@ func (p *gatewayPool) sendWithFailover(parent context.Context, first request, bu
 					continue
 				}
 			}
-			reply.hasOtherAttempts = copyCount > 1 || previous != nil
+			reply.hasOtherCopies = copyCount > 1
 			return reply
 		}
 	}

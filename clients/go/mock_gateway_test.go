@@ -26,6 +26,7 @@ type mockGateway struct {
 }
 
 type mockRequest struct {
+	Sales         []string `json:"sales"`
 	Keys          []string `json:"keys"`
 	Quantities    []int    `json:"quantities"`
 	ExpiresAt     []string `json:"expires_at"`

@@ -13,6 +13,9 @@ const (
 	fullBatchSize = 512
 	// An older batch no longer counts as in flight, so a failed shard delays no call for another.
 	maxQueueDelay = 100 * time.Millisecond
+	// Once maxAttemptCount batches of any age are unanswered, a further one counts as this many, so
+	// that only a full one follows within maxQueueDelay. An outage then needs few connections.
+	backlogBatchWeight = 16
 )
 
 // computeMinBatchSize doubles with each further batch in flight. A call therefore waits for only a
@@ -25,64 +28,53 @@ func computeMinBatchSize(inFlightCount int32) int32 {
 	return minSize
 }
 
-type queueID struct{ sale, operation string }
-
-// callQueue collects the calls of the next batch. Adding one takes no lock, because thousands of
-// goroutines do so at once when a reply wakes them.
+// callQueue collects the calls of one operation, in any sale, for its next batch. Adding one takes
+// no lock, because thousands of goroutines do so at once when a reply wakes them.
 type callQueue struct {
-	id queueID
-	// newest heads a list through call.previous, or is removedQueueMarker.
+	operation string
+	// newest heads a list through call.previous.
 	newest atomic.Pointer[call]
 	// callCount can exceed the list's length, which only makes a batch start early.
 	callCount     atomic.Int32
 	inFlightCount atomic.Int32
-	flushMutex    sync.Mutex
+	// unansweredCount includes the batches that no longer count as in flight.
+	unansweredCount atomic.Int32
+	flushMutex      sync.Mutex
 }
-
-var removedQueueMarker = new(call)
 
 func (q *callQueue) isBatchDue() bool {
 	return q.callCount.Load() >= computeMinBatchSize(q.inFlightCount.Load())
 }
 
-func (c *Client) getQueue(id queueID) *callQueue {
-	queue, ok := c.queues.Load(id)
-	if !ok {
-		queue, _ = c.queues.LoadOrStore(id, &callQueue{id: id})
+func (c *Client) enqueueCall(queue *callQueue, pending *call) {
+	for isAdded := false; !isAdded; {
+		pending.previous = queue.newest.Load()
+		isAdded = queue.newest.CompareAndSwap(pending.previous, pending)
 	}
-	return queue.(*callQueue)
-}
-
-func (c *Client) enqueueCall(id queueID, pending *call) {
-	for queue := c.getQueue(id); ; {
-		if pending.previous = queue.newest.Load(); pending.previous == removedQueueMarker {
-			queue = c.getQueue(id)
-		} else if queue.newest.CompareAndSwap(pending.previous, pending) {
-			if queue.callCount.Add(1); queue.isBatchDue() {
-				c.flushQueue(queue)
-			}
-			return
-		}
+	if queue.callCount.Add(1); queue.isBatchDue() {
+		c.flushQueue(queue)
 	}
 }
 
-// flushQueue starts a batch if one is due, and removes an idle queue.
+// flushQueue starts a batch if one is due.
 func (c *Client) flushQueue(queue *callQueue) {
 	queue.flushMutex.Lock()
 	defer queue.flushMutex.Unlock()
-	if queue.isBatchDue() && queue.newest.Load() != removedQueueMarker {
+	if queue.isBatchDue() {
 		capacity := queue.callCount.Swap(0)
-		queue.inFlightCount.Add(1)
-		go c.runBatches(queue, queue.newest.Swap(nil), make([]*call, 0, capacity+8))
-	} else if queue.inFlightCount.Load() == 0 && queue.newest.CompareAndSwap(nil, removedQueueMarker) {
-		c.queues.Delete(queue.id)
+		weight := int32(1)
+		if queue.unansweredCount.Add(1) > maxAttemptCount {
+			weight = backlogBatchWeight
+		}
+		queue.inFlightCount.Add(weight)
+		go c.sendQueuedCalls(queue, weight, queue.newest.Swap(nil), make([]*call, 0, capacity+8))
 	}
 }
 
-// runBatches sends the list that newest heads. calls is an empty buffer.
-func (c *Client) runBatches(queue *callQueue, newest *call, calls []*call) {
+// sendQueuedCalls sends the list that newest heads. calls is an empty buffer.
+func (c *Client) sendQueuedCalls(queue *callQueue, weight int32, newest *call, calls []*call) {
 	releaseSlot := func() {
-		queue.inFlightCount.Add(-1)
+		queue.inFlightCount.Add(-weight)
 		c.flushQueue(queue)
 	}
 	for newest != nil {
@@ -93,13 +85,10 @@ func (c *Client) runBatches(queue *callQueue, newest *call, calls []*call) {
 	for low, high := 0, len(calls)-1; low < high; low, high = low+1, high-1 {
 		calls[low], calls[high] = calls[high], calls[low]
 	}
-	for ; len(calls) > maxBatchSize; calls = calls[maxBatchSize:] {
-		go c.runBatch(queue.id, calls[:maxBatchSize], nil)
-	}
-	// A batch that waits for attemptLimits keeps its slot, so that later calls form larger batches.
-	var slotTimer *time.Timer
-	c.runBatch(queue.id, calls, func() { slotTimer = time.AfterFunc(maxQueueDelay, releaseSlot) })
-	if slotTimer == nil || slotTimer.Stop() {
+	slotTimer := time.AfterFunc(maxQueueDelay, releaseSlot)
+	c.sendBatches(queue.operation, calls, nil)
+	queue.unansweredCount.Add(-1)
+	if slotTimer.Stop() {
 		releaseSlot()
 	}
 }

@@ -25,6 +25,10 @@ func (e *transientError) Error() string { return e.cause.Error() }
 
 func (e *transientError) Unwrap() error { return e.cause }
 
+func (e *transientError) getMinDelay() time.Duration {
+	return time.Duration(e.retryAfterMs) * time.Millisecond
+}
+
 // drawRandom returns a number in [0, limit). Before Go 1.20, math/rand's default source yields the
 // same sequence in every process.
 func drawRandom(limit int64) int64 {
@@ -34,9 +38,14 @@ func drawRandom(limit int64) int64 {
 // backoff yields random delays whose limit doubles from minBackoff to maxBackoff.
 type backoff struct{ limit time.Duration }
 
-func (b *backoff) drawDelay(failure *transientError) time.Duration {
+// doubleLimit returns the limit of the next delay.
+func (b *backoff) doubleLimit() time.Duration {
 	b.limit = clampDuration(2*b.limit, minBackoff, maxBackoff)
-	return time.Duration(failure.retryAfterMs)*time.Millisecond + time.Duration(drawRandom(int64(b.limit)))
+	return b.limit
+}
+
+func (b *backoff) drawDelay(failure *transientError) time.Duration {
+	return failure.getMinDelay() + time.Duration(drawRandom(int64(b.doubleLimit())))
 }
 
 func clampDuration(value, low, high time.Duration) time.Duration {
@@ -59,65 +68,43 @@ func sleepFor(ctx context.Context, delay time.Duration) bool {
 	return ctx.Err() == nil
 }
 
-// requestBuilder returns the next copy of a request, or false if no call needs one.
-type requestBuilder func() (request, bool)
-
-// retryRequest sends the result of buildRequest until handleReply returns anything but a
-// *transientError, or buildRequest returns false.
-func (c *Client) retryRequest(parent context.Context, operation string, buildRequest requestBuilder,
-	handleReply func(response) error) error {
+// fetchDocument sends an unbatched request with retries, and decodes the reply into document.
+func (c *Client) fetchDocument(parent context.Context, message request, document any) error {
 	if err := c.checkContext(parent); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(parent, c.retryTimeout)
+	clientContext, cancel := c.deriveContext(parent)
 	defer cancel()
+	ctx, cancel := context.WithTimeout(clientContext, c.retryTimeout)
+	defer cancel()
+	permits := c.attemptLimits[message.operation]
 	var delays backoff
-	var reply response
+	var previous *gateway
 	cause := errBacklog
-	for {
-		permits := c.attemptLimits.selectSemaphore(operation, reply.gateway != nil)
-		if !permits.acquirePermit(ctx) {
-			break
-		}
-		request, isNeeded := buildRequest()
-		if !isNeeded {
-			permits.releasePermit()
-			return nil
-		}
-		reply = c.gateways.sendWithFailover(ctx, request, buildRequest, reply.gateway)
+	for permits.acquirePermit(ctx) {
+		target, _ := c.gateways.selectGateway(previous)
+		reply := c.gateways.sendWithFailover(ctx, target, message, func() (request, bool) { return message, true })
 		permits.releasePermit()
-		err := reply.err
-		if err == nil {
-			err = handleReply(reply)
+		if reply.err == nil {
+			if err := json.Unmarshal(reply.body, document); err != nil {
+				reply.err = &transientError{cause: err}
+			}
 		}
-		failure, isTransient := err.(*transientError)
+		failure, isTransient := reply.err.(*transientError)
 		if !isTransient {
-			return reply.qualifyError(err)
+			return attemptContext{message.operation, reply.hasOtherCopies || previous != nil}.qualifyError(reply.err)
 		}
-		cause = failure.cause
-		c.gateways.checkReadiness(reply.gateway)
+		cause, previous = failure.cause, reply.gateway
+		c.gateways.checkReadiness(previous)
 		if c.gateways.isEveryGatewayUntrusted() || !sleepFor(ctx, delays.drawDelay(failure)) {
 			break
 		}
 	}
 	if err := c.checkContext(parent); err != nil {
-		if reply.gateway == nil {
+		if previous == nil {
 			return err
 		}
 		cause = err
 	}
 	return &UnknownOutcomeError{Cause: cause}
-}
-
-// fetchDocument sends an unbatched request with retries, and decodes the reply into document.
-func (c *Client) fetchDocument(parent context.Context, message request, document any) error {
-	ctx, cancel := c.deriveContext(parent)
-	defer cancel()
-	buildRequest := func() (request, bool) { return message, true }
-	return c.retryRequest(ctx, message.operation, buildRequest, func(reply response) error {
-		if err := json.Unmarshal(reply.body, document); err != nil {
-			return &transientError{cause: err}
-		}
-		return nil
-	})
 }

@@ -40,8 +40,8 @@ type response struct {
 	body       []byte
 	// instance is the value of instanceHeader.
 	instance string
-	// hasOtherAttempts is true if the request was also sent earlier or on another connection.
-	hasOtherAttempts bool
+	// hasOtherCopies is true if the request was also sent on another connection.
+	hasOtherCopies bool
 	// err is nil, a *transientError or an *APIError.
 	err error
 }
@@ -94,7 +94,7 @@ func (p *gatewayPool) openResponseWith(ctx context.Context, transport *http.Tran
 	message.Header.Set("Authorization", p.authorization)
 	for name, value := range request.header {
 		// net/http repeats a request with Idempotency-Key if its connection fails, and hides that
-		// attempt from hasOtherAttempts. It recognizes only the name's canonical form.
+		// attempt from hasOtherCopies. It recognizes only the name's canonical form.
 		message.Header[strings.ToLower(name)] = []string{value}
 	}
 	if request.body != nil {

@@ -216,6 +216,26 @@ def test_refusals_affect_only_their_own_calls(shared_cluster, client):
     assert read_sale(shared_cluster, sale)["granted"] == 3
 
 
+def test_calls_of_many_sales_get_their_own_results(shared_cluster, client):
+    sales = [shared_cluster.create_sale(3, first_seat=100 * index + 1, hold_seconds=3600,
+                                        waitlist_capacity=0) for index in range(10)]
+    claims = [(sale, key, client.start_call("claim", sale, key))
+              for key in "abcd" for sale in sales]
+    results = {(sale, key): client.receive_message(call) for sale, key, call in claims}
+    for index, sale in enumerate(sales):
+        assert sorted(results[sale, key].get("seat", 0) for key in "abcd") == [
+            0, *range(100 * index + 1, 100 * index + 4)]
+    grants = {claim: result for claim, result in results.items() if "seat" in result}
+    for operation, status in [("lookup", "held"), ("confirm", "confirmed"),
+                              ("release", "confirmed")]:
+        calls = {claim: client.start_call(operation, *claim, expires_at=grant["expires_at"])
+                 for claim, grant in grants.items()}
+        for claim, call in calls.items():
+            result = client.receive_message(call)
+            assert result["status"] == status
+            assert operation == "release" or result["seat"] == grants[claim]["seat"]
+
+
 def test_feed_and_deletion(shared_cluster, client):
     sale = shared_cluster.create_sale(2)
     feed, events = client.start_call("feed", sale), client.start_call("subscribe", sale)
@@ -336,7 +356,6 @@ def test_every_call_succeeds_under_a_fault(cluster, connect_client, fault):
     assert all(client.get_queue(events).empty() for events in subscriptions)
 
 
-@pytest.mark.xfail(reason="batches that wait for a failover hold every permit", strict=False)
 def test_start_of_a_shard_outage_delays_no_other_key(cluster, connect_client):
     client = connect_client(cluster)
     sales = [cluster.create_sale(100) for _ in range(100)]
@@ -365,15 +384,18 @@ def test_claim_outlasts_an_outage_of_every_gateway(shared_cluster, client):
 @pytest.mark.parametrize("options", [["-concurrency", "200", "-confirm"], ["-rate", "2000"],
                                      ["-concurrency", "4", "-unbatched"]])
 def test_load_program_reports_every_claim(shared_cluster, options):
-    sale = shared_cluster.create_sale(10_000_000, hold_seconds=3600, waitlist_capacity=0)
+    sales = [shared_cluster.create_sale(10_000_000, hold_seconds=3600, waitlist_capacity=0)
+             for _ in range(3)]
     report = json.loads(subprocess.check_output(
-        [REPOSITORY / "build/clients/tallytree-load", "-sale", sale, "-duration", "500ms",
-         "-warmup", "0s", "-gateways", ",".join(list_urls(shared_cluster)), *options],
+        [REPOSITORY / "build/clients/tallytree-load", "-sale", ",".join(sales), "-warmup", "0s",
+         "-duration", "500ms", "-gateways", ",".join(list_urls(shared_cluster)), *options],
         env=os.environ | {"TALLYTREE_TOKEN": shared_cluster.read_token("client")},
         timeout=TIMEOUT_SECONDS))
-    reading = read_sale(shared_cluster, sale)
-    assert report["granted_count"] == reading["granted"] > 0
-    assert reading["confirmed"] == reading["granted"] * ("-confirm" in options)
+    readings = [read_sale(shared_cluster, sale) for sale in sales]
+    assert report["granted_count"] == sum(reading["granted"] for reading in readings)
+    for reading in readings:
+        assert reading["granted"] > 0
+        assert reading["confirmed"] == reading["granted"] * ("-confirm" in options)
 
 
 def test_load_program_accepts_a_capacity_edit(shared_cluster):

@@ -1,10 +1,10 @@
-// Each attempt in flight needs a connection for each of its copies. Without these limits, the TLS
-// handshakes of a backlog outlast ATTEMPT_TIMEOUT_MS, and the backlog never ends.
-
 import { addAbortListener } from "./cancellation.js";
 
-export const MAX_FIRST_BATCH_ATTEMPT_COUNT = 128;
-/** For each other kind of attempt. */
+/**
+ * Limits an operation's attempts in flight whose number grows with the backlog: unbatched ones, and
+ * the retries beyond one batch per tick. Each needs a connection for each of its copies. Without a
+ * limit, the TLS handshakes outlast ATTEMPT_TIMEOUT_MS, and the backlog never ends.
+ */
 export const MAX_ATTEMPT_COUNT = 64;
 
 /** Grants its permits in the order of the requests. */
@@ -47,27 +47,14 @@ class Semaphore {
   }
 }
 
-/**
- * Has separate semaphores for each operation, because one can stall while the others complete:
- * without a root leader, claims wait and confirmations do not. Retries of batches are separate too,
- * so that those for a failed shard delay no new call.
- */
+/** Has a semaphore for each operation, because one can stall while the others complete. */
 export class AttemptLimits {
-  readonly #firstBatches: Record<string, Semaphore> = {};
-  readonly #repeatedBatches: Record<string, Semaphore> = {};
-  readonly #voids = new Semaphore(MAX_ATTEMPT_COUNT);
-  readonly #reads = new Semaphore(MAX_ATTEMPT_COUNT);
+  readonly claim = new Semaphore(MAX_ATTEMPT_COUNT);
+  readonly confirm = new Semaphore(MAX_ATTEMPT_COUNT);
+  readonly release = new Semaphore(MAX_ATTEMPT_COUNT);
+  readonly lookup = new Semaphore(MAX_ATTEMPT_COUNT);
+  readonly void = new Semaphore(MAX_ATTEMPT_COUNT);
+  readonly read = new Semaphore(MAX_ATTEMPT_COUNT);
   /** For the requests that open an event stream. */
   readonly subscriptions = new Semaphore(MAX_ATTEMPT_COUNT);
-
-  selectSemaphore(operation: string, isRetry: boolean): Semaphore {
-    if (operation === "void") {
-      return this.#voids;
-    } else if (operation === "read") {
-      return this.#reads;
-    } else if (isRetry) {
-      return (this.#repeatedBatches[operation] ??= new Semaphore(MAX_ATTEMPT_COUNT));
-    }
-    return (this.#firstBatches[operation] ??= new Semaphore(MAX_FIRST_BATCH_ATTEMPT_COUNT));
-  }
 }

@@ -1,6 +1,8 @@
 import type { ConnectionOptions } from "node:tls";
 
-import { type AbandonedClaimHandler, type Arguments, Batcher, type Operation } from "./batching.js";
+import { type AbandonedClaimHandler, BatchSender } from "./batch_sender.js";
+import type { Arguments, Operation } from "./call.js";
+import { CallQueue } from "./call_queue.js";
 import { ApiError, ClosedError, convertFailure, createTransientFailure } from "./errors.js";
 import { followFeed, followSale } from "./events.js";
 import { GatewayPool } from "./gateways.js";
@@ -28,8 +30,9 @@ export interface Config {
   /** Bounds the retries of a call. The default is 30 s. */
   retryTimeoutMs?: number;
   /**
-   * Receives the seats or positions that arrive for a claim whose signal was aborted. They stay
-   * with the key, since the caller may repeat the claim. The default emits a process warning.
+   * Receives the seats or positions that arrive for a claim whose signal was aborted or whose
+   * retries have ended. They stay with the key, since the caller may repeat the claim. The default
+   * emits a process warning.
    */
   onAbandonedClaim?: (sale: string, key: string, result: types.Grant | types.WaitlistEntry) => void;
 }
@@ -52,8 +55,8 @@ function warnOfAbandonedClaim(sale: string, key: string, result: Fields): void {
 }
 
 /**
- * Merges concurrent calls into batches, retries unknown outcomes with the same key, and fails over
- * between gateways. Share one per process, so that its batches are large.
+ * Merges concurrent calls into batches across sales, retries unknown outcomes with the same key,
+ * and fails over between gateways. Share one per process, so that its batches are large.
  *
  * An expected refusal, such as "sold_out", is a result. A call rejects with an UnknownOutcomeError
  * if its request may have taken effect, and otherwise with an ApiError, a ClosedError or the
@@ -62,7 +65,7 @@ function warnOfAbandonedClaim(sale: string, key: string, result: Fields): void {
 export class Client {
   readonly #lifetime = new AbortController();
   readonly #pool: GatewayPool;
-  readonly #batcher: Batcher;
+  readonly #queues: Record<Operation, CallQueue>;
   readonly #retryTimeoutMs: number;
 
   /** Validates `config`. Connections are opened on demand. */
@@ -76,10 +79,16 @@ export class Client {
     const transport = new Transport(token.trim(), config.tls);
     this.#pool = new GatewayPool(config.gateways, transport, this.#lifetime.signal);
     this.#retryTimeoutMs = Math.min(retryTimeoutMs, MAX_TIMEOUT_MS);
-    this.#batcher = new Batcher(
-      (exchange) => retryExchange(this.#pool, this.#retryTimeoutMs, exchange),
-      (config.onAbandonedClaim as AbandonedClaimHandler | undefined) ?? warnOfAbandonedClaim,
-    );
+    const onAbandonedClaim =
+      (config.onAbandonedClaim as AbandonedClaimHandler | undefined) ?? warnOfAbandonedClaim;
+    const createQueue = (operation: Operation) =>
+      new CallQueue(new BatchSender(operation, this.#pool, this.#retryTimeoutMs, onAbandonedClaim));
+    this.#queues = {
+      claim: createQueue("claim"),
+      confirm: createQueue("confirm"),
+      release: createQueue("release"),
+      lookup: createQueue("lookup"),
+    };
   }
 
   /**
@@ -95,7 +104,7 @@ export class Client {
   async claim(sale: string, key: string, options: ClaimOptions = {}): Promise<types.ClaimResult> {
     const { quantity = 1 } = options;
     validateQuantity(quantity);
-    return this.#submitCall(sale, "claim", { key, quantity }, options);
+    return this.#submitCall("claim", { sale, key, quantity }, options);
   }
 
   /** Makes the hold or offer with the given `expiresAt` permanent. */
@@ -106,7 +115,7 @@ export class Client {
     options: CallOptions = {},
   ): Promise<types.ConfirmResult> {
     validateExpiry(expiresAt);
-    return this.#submitCall(sale, "confirm", { key, expiresAt }, options);
+    return this.#submitCall("confirm", { sale, key, expiresAt }, options);
   }
 
   /** Returns held or offered seats, or leaves the waitlist. Confirmed seats stay confirmed. */
@@ -115,12 +124,12 @@ export class Client {
     key: string,
     options: CallOptions = {},
   ): Promise<types.ReleaseResult> {
-    return this.#submitCall(sale, "release", { key }, options);
+    return this.#submitCall("release", { sale, key }, options);
   }
 
   /** Returns the current state of `key` without claiming a seat. */
   async lookup(sale: string, key: string, options: CallOptions = {}): Promise<types.LookupResult> {
-    return this.#submitCall(sale, "lookup", { key }, options);
+    return this.#submitCall("lookup", { sale, key }, options);
   }
 
   /**
@@ -175,9 +184,9 @@ export class Client {
     return followFeed(this.#pool, path, options.signal);
   }
 
-  #submitCall<Result>(sale: string, operation: Operation, values: Arguments, options: CallOptions) {
-    validateKey(sale, values.key);
-    return this.#batcher.submitCall(sale, operation, values, options.signal) as Promise<Result>;
+  #submitCall<Result>(operation: Operation, values: Arguments, options: CallOptions) {
+    validateKey(values.sale, values.key);
+    return this.#queues[operation].submitCall(values, options.signal) as Promise<Result>;
   }
 
   async #fetchDocument(request: Request, sale: string, key: string, options: CallOptions) {
@@ -189,7 +198,7 @@ export class Client {
         : createTransientFailure(new Error("the reply names no sale"));
     };
     const operation = request.method === "GET" ? "read" : "void";
-    const exchange = { operation, buildRequest: () => request, handleBody };
+    const exchange = { operation, request, handleBody } as const;
     const failure = await retryExchange(this.#pool, this.#retryTimeoutMs, exchange, options.signal);
     if (failure) {
       throw convertFailure(failure, sale, key);

@@ -15,10 +15,7 @@ interface WaiterQueue {
   readonly pollTimer: NodeJS.Timeout;
 }
 
-/**
- * The requests that found no idle connection and no free file descriptor, and those behind them.
- * Their attempts keep their permits while they wait, so later calls merge into batches.
- */
+/** The requests that found no idle connection and no free file descriptor, and those behind them. */
 export class ConnectionWaiters {
   readonly #queuesByUrl = new Map<string, WaiterQueue>();
 

@@ -189,20 +189,19 @@ export class GatewayPool {
    * suspicion delays nothing. Each copy after `first` is a new result of `buildCopy`.
    */
   sendWithFailover(
+    target: Gateway,
     first: Request,
     buildCopy: () => Request | undefined,
     signal: AbortSignal,
-    previous?: Gateway,
   ): Promise<Attempt> {
     const scope = new AbortScope(signal);
     const startTime = performance.now();
-    let target = previous;
     let copyCount = 0;
     let failureCount = 0;
     let timer: NodeJS.Timeout;
     return new Promise<Attempt>((resolve) => {
-      const startCopy = async (request: Request) => {
-        const gateway = (target = this.selectGateway(target));
+      const startCopy = async (request: Request, gateway: Gateway) => {
+        target = gateway;
         copyCount++;
         const response = await this.#sendCopy(gateway, request, scope.signal);
         if (response.statusCode === 0) {
@@ -213,7 +212,7 @@ export class GatewayPool {
         }
       };
       const failOverIfDue = () => {
-        if (!target || copyCount === MAX_COPY_COUNT || scope.signal.aborted) {
+        if (copyCount === MAX_COPY_COUNT || scope.signal.aborted) {
           return;
         }
         const health = this.checkHealth(target, REQUEST_PROBE_INTERVAL_MS);
@@ -221,7 +220,7 @@ export class GatewayPool {
         if (isLate || (health !== Health.Ready && this.getBestHealth() < health)) {
           const request = buildCopy();
           if (request) {
-            void startCopy(request);
+            void startCopy(request, this.selectGateway(target));
           }
         }
       };
@@ -229,7 +228,7 @@ export class GatewayPool {
         failOverIfDue();
         timer = setTimeout(pollHealth, HEALTH_POLL_INTERVAL_MS);
       };
-      void startCopy(first);
+      void startCopy(first, target);
       timer = setTimeout(pollHealth, REQUEST_PROBE_INTERVAL_MS);
     }).finally(() => {
       clearTimeout(timer);

@@ -6,8 +6,12 @@ import type { Attempt, GatewayPool } from "./gateways.js";
 import { type Gateway, Health } from "./health.js";
 import type { Request } from "./transport.js";
 
-const MIN_BACKOFF_MS = 50;
+export const MIN_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1000;
+
+export function computeBackoffLimitMs(retryIndex: number): number {
+  return Math.min(MIN_BACKOFF_MS * 2 ** retryIndex, MAX_BACKOFF_MS);
+}
 
 /** Adds a random delay whose limit doubles with `retryIndex`. Returns early if aborted. */
 export async function waitBeforeRetry(
@@ -15,18 +19,16 @@ export async function waitBeforeRetry(
   failure: Failure | undefined,
   signal: AbortSignal,
 ): Promise<void> {
-  const limitMs = Math.min(MIN_BACKOFF_MS * 2 ** retryIndex, MAX_BACKOFF_MS);
-  const delayMs = (failure?.retryAfterMs ?? 0) + Math.random() * limitMs;
+  const delayMs = (failure?.retryAfterMs ?? 0) + Math.random() * computeBackoffLimitMs(retryIndex);
   await sleep(delayMs, undefined, { signal }).catch(() => undefined);
 }
 
+/** An unbatched request. */
 export interface Exchange {
-  /** Names the call: claim, confirm, release, lookup, void or read. */
-  readonly operation: string;
-  /** Builds each attempt and copy. Returns undefined if no further one is needed. */
-  buildRequest(): Request | undefined;
-  /** Returns a transient failure if `request`, which `body` answers, must be repeated. */
-  handleBody(body: string, request: Request, hasOtherAttempts: boolean): Failure | undefined;
+  readonly operation: "void" | "read";
+  readonly request: Request;
+  /** Returns a transient failure if the request must be repeated. */
+  handleBody(body: string): Failure | undefined;
 }
 
 /** Repeats an exchange until it succeeds, or returns why it failed. */
@@ -44,10 +46,10 @@ export async function retryExchange(
     scope.abort(failure?.cause ?? new Error(`no reply in ${timeoutMs} ms`));
   }, timeoutMs);
   try {
-    const buildCopy = () => exchange.buildRequest();
+    const { operation, request } = exchange;
+    const permits = pool.attemptLimits[operation];
     let previous: Gateway | undefined;
     for (let retryIndex = 0; !scope.signal.aborted; retryIndex++) {
-      const permits = pool.attemptLimits.selectSemaphore(exchange.operation, retryIndex > 0);
       if (!(await permits.acquirePermit(scope.signal))) {
         break;
       }
@@ -56,22 +58,18 @@ export async function retryExchange(
         if (scope.signal.aborted) {
           break;
         }
-        const request = exchange.buildRequest();
-        if (!request) {
-          return undefined;
-        }
-        attempt = await pool.sendWithFailover(request, buildCopy, scope.signal, previous);
+        const target = pool.selectGateway(previous);
+        attempt = await pool.sendWithFailover(target, request, () => request, scope.signal);
       } finally {
         permits.releasePermit();
       }
       const { body = "", refusal } = attempt.response;
       const hasOtherAttempts = retryIndex > 0 || attempt.hasOtherCopies;
       if (refusal) {
-        const isOutcomeUnknown = !isConclusive(refusal.code, exchange.operation, hasOtherAttempts);
+        const isOutcomeUnknown = !isConclusive(refusal.code, operation, hasOtherAttempts);
         return { cause: refusal, isOutcomeUnknown };
       }
-      failure =
-        attempt.response.failure ?? exchange.handleBody(body, attempt.request, hasOtherAttempts);
+      failure = attempt.response.failure ?? exchange.handleBody(body);
       if (!failure || pool.getBestHealth() === Health.Untrusted) {
         return failure;
       }

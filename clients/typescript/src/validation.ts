@@ -34,7 +34,7 @@ export function validateQuantity(quantity: number): void {
 }
 
 export function validateExpiry(expiresAt: string): void {
-  const seconds = TIMESTAMP_PATTERN.exec(expiresAt)?.[1] ?? "";
+  const seconds = (typeof expiresAt === "string" && TIMESTAMP_PATTERN.exec(expiresAt)?.[1]) || "";
   // Date accepts a day past the end of the month, which the round trip detects.
   const time = new Date(`${seconds}Z`);
   if (Number.isNaN(time.getTime()) || !time.toISOString().startsWith(seconds)) {

@@ -2,13 +2,9 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import {
-  AttemptLimits,
-  MAX_ATTEMPT_COUNT,
-  MAX_FIRST_BATCH_ATTEMPT_COUNT,
-} from "../src/attempt_limits.js";
+import { MAX_ATTEMPT_COUNT } from "../src/attempt_limits.js";
 import { HEDGE_DELAY_MS } from "../src/gateways.js";
-import { ATTEMPT_TIMEOUT_MS, type Request, type Response, Transport } from "../src/transport.js";
+import { ATTEMPT_TIMEOUT_MS, Transport } from "../src/transport.js";
 import { createFixture, type MockRequest } from "./mock_gateway.js";
 
 test("a backlog of voids is limited, and delays no claim", async (context) => {
@@ -46,63 +42,25 @@ test("a backlog of voids is limited, and delays no claim", async (context) => {
   assert((await Promise.all(voids)).every(({ status }) => status === "voided"));
 });
 
-test("calls merge while batches wait for a permit", async (context) => {
-  const { client } = await createFixture(context);
-  let endOutage = () => {};
-  const outage = new Promise<void>((resolve) => (endOutage = resolve));
-  const batches = new Set<string>();
-  context.mock.method(
-    Transport.prototype,
-    "sendRequest",
-    async (_: string, { body }: Request): Promise<Response> => {
-      const { keys = [] } = JSON.parse(body ?? "{}") as { keys?: string[] };
-      if (keys.length > 0) {
-        batches.add(keys.join());
-        await outage;
-      }
-      const results = keys.map(() => [0]);
-      return {
-        statusCode: 200,
-        body: JSON.stringify({ outcomes: [{ code: "sold_out" }], results }),
-      };
-    },
-  );
-  const calls = Array.from({ length: MAX_FIRST_BATCH_ATTEMPT_COUNT }, (_, index) =>
-    client.claim(`other-${index}`, `other-${index}`),
-  );
-  for (let index = 0; index < 10; index++) {
-    await sleep(60);
-    calls.push(client.claim("sale", String(index)));
-  }
-  assert.equal(batches.size, MAX_FIRST_BATCH_ATTEMPT_COUNT);
-  endOutage();
-  await Promise.all(calls);
-  assert.deepEqual([...batches].slice(MAX_FIRST_BATCH_ATTEMPT_COUNT), [
-    "0",
-    "1",
-    "2",
-    "3",
-    "4,5",
-    "6,7,8,9",
-  ]);
-});
-
-test("stalled operations delay no confirmation", async () => {
-  const limits = new AttemptLimits();
-  const controller = new AbortController();
-  for (const isRetry of [false, true]) {
-    for (const operation of ["claim", "release", "lookup", "void", "read"]) {
-      for (let count = 0; count < MAX_FIRST_BATCH_ATTEMPT_COUNT; count++) {
-        void limits.selectSemaphore(operation, isRetry).acquirePermit(controller.signal);
-      }
+test("stalled operations delay no confirmation", async (context) => {
+  const { client, serveRequests } = await createFixture(context);
+  const startTime = performance.now();
+  for (let count = 0; count < MAX_ATTEMPT_COUNT; count++) {
+    for (const operation of ["claim", "release", "lookup", "void"] as const) {
+      client[operation]("sale", "stalled").catch(() => undefined);
     }
+    client.read("sale").catch(() => undefined);
   }
-  const permits = [false, true].map((isRetry) =>
-    limits.selectSemaphore("confirm", isRetry).acquirePermit(controller.signal),
-  );
-  // Only a request that waits for a permit is cancelled.
-  controller.abort();
-  assert.deepEqual(await Promise.all(permits), [true, true]);
+  let attemptCount = 0;
+  serveRequests((request) => {
+    if (request.keys[0] === "7" && ++attemptCount === 1) {
+      request.sendReply(503, { code: "unavailable" });
+    } else if (request.keys[0] === "7") {
+      request.sendReply(200, { results: [[0]], outcomes: [{ code: "confirmed" }] });
+    }
+  });
+  assert.equal((await client.confirm("sale", "7", "2030-01-01T00:00:00Z")).status, "confirmed");
+  assert(performance.now() - startTime < ATTEMPT_TIMEOUT_MS);
 });
 
 test("subscriptions that open together are limited", async (context) => {

@@ -4,7 +4,7 @@ import type { AddressInfo } from "node:net";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { computeMinBatchSize, IMMEDIATE_BATCH_COUNT } from "../src/batching.js";
+import { computeMinBatchSize, IMMEDIATE_BATCH_COUNT } from "../src/call_queue.js";
 import { HEDGE_DELAY_MS } from "../src/gateways.js";
 import { Gateway, Health, MIN_PROBE_TIMEOUT_MS } from "../src/health.js";
 import { ApiError, type ClaimResult, Client, ClosedError } from "../src/index.js";
@@ -256,6 +256,7 @@ test("invalid arguments are not sent", async (context) => {
     ...keys.map((key) => client.claim("sale", key)),
     ...[0, 1.5, 1001].map((quantity) => client.claim("sale", "key", { quantity })),
     ...times.map((time) => client.confirm("sale", "key", time)),
+    client.confirm("sale", "key", ["2030-01-01T00:00:00Z"] as unknown as string),
     client.lookup("a/b", "key"),
   ];
   await Promise.all(calls.map((call) => assert.rejects(call, refusal)));

@@ -11,6 +11,7 @@ import { Transport } from "../src/transport.js";
 export class MockRequest {
   constructor(
     readonly gateway: MockGateway,
+    readonly sales: string[],
     readonly keys: string[],
     readonly response: ServerResponse,
   ) {}
@@ -39,8 +40,8 @@ export class MockGateway {
   async #handleRequest(message: IncomingMessage, response: ServerResponse): Promise<void> {
     if (message.url !== "/readyz/gateway") {
       const body = await text(message).catch(() => "");
-      const { keys = [] } = JSON.parse(body || "{}") as { keys?: string[] };
-      this.requests.emit("request", new MockRequest(this, keys, response));
+      const { sales = [], keys = [] } = JSON.parse(body || "{}") as Record<string, string[]>;
+      this.requests.emit("request", new MockRequest(this, sales, keys, response));
     } else if (this.probeStatus !== 0) {
       response.writeHead(this.probeStatus, { "Gateway-Instance": "probed" }).end();
     }

@@ -1,4 +1,4 @@
-// Command tallytree-load claims seats of an existing sale with one call per claim, checks every
+// Command tallytree-load claims seats of existing sales with one call per claim, checks every
 // answer, and prints a JSON report. It exits with 1 after a failed call or a wrong answer.
 //
 // The token is read from TALLYTREE_TOKEN.
@@ -25,7 +25,7 @@ import (
 var (
 	gatewayURLs = flag.String("gateways", "http://127.0.0.1:7400", "comma-separated gateway `URLs`")
 	caPath      = flag.String("ca", "", "the PEM `file` of the certificate authority of https gateways")
-	saleName    = flag.String("sale", "", "the `name` of an open sale")
+	saleNames   = flag.String("sale", "", "the comma-separated `names` of open sales, which get equally many claims")
 	concurrency = flag.Int("concurrency", 10000, "the number of concurrent calls; with -rate, their limit")
 	rate        = flag.Float64("rate", 0, "claims per second in an open loop, whose latency starts at the scheduled time")
 	duration    = flag.Duration("duration", 10*time.Second, "the measured time")
@@ -34,32 +34,36 @@ var (
 	isUnbatched = flag.Bool("unbatched", false, "send one net/http request per claim, without retries, for comparison")
 )
 
-type claimFunction func(key string) (tallytree.Result, error)
+type claimFunction func(sale, key string) (tallytree.Result, error)
 
 type generator struct {
 	client    *tallytree.Client
 	claim     claimFunction
 	startTime time.Time
-	checker   *checker
-	recorder  *recorder
+	sales     []string
+	// checkers has the index of sales.
+	checkers []*checker
+	recorder *recorder
 }
 
 func (g *generator) runClaim(index int64, scheduledTime time.Duration) {
-	key := g.checker.formatKey(index)
-	before := g.checker.getSnapshot()
-	result, err := g.claim(key)
+	saleIndex := index % int64(len(g.sales))
+	sale, checker := g.sales[saleIndex], g.checkers[saleIndex]
+	key := checker.formatKey(index)
+	before := checker.getSnapshot()
+	result, err := g.claim(sale, key)
 	if err != nil {
 		g.recorder.recordFailure(scheduledTime-*warmup, err)
 		return
 	}
 	g.recorder.recordReply(scheduledTime-*warmup, time.Since(g.startTime)-scheduledTime, result.Status)
-	g.checker.checkClaim(index, before, result)
+	checker.checkClaim(index, before, result)
 	if *confirms && !result.ExpiresAt.IsZero() {
-		state, err := g.client.Confirm(context.Background(), *saleName, key, result.ExpiresAt)
+		state, err := g.client.Confirm(context.Background(), sale, key, result.ExpiresAt)
 		if err != nil {
 			g.recorder.recordFailure(scheduledTime-*warmup, err)
 		} else if state.Status != tallytree.Confirmed || state.Seat != result.Seat {
-			g.checker.addViolation("key %s has seat %d, but its confirmation got %+v", key, result.Seat, state)
+			checker.addViolation("key %s has seat %d, but its confirmation got %+v", key, result.Seat, state)
 		}
 	}
 }
@@ -140,6 +144,18 @@ func loadConfig() (tallytree.Config, error) {
 	return config, nil
 }
 
+// checkSale compares the state of sale after the run with the answers that checker has seen.
+func checkSale(client *tallytree.Client, sale string, checker *checker) {
+	if reading, err := client.Read(context.Background(), sale); err != nil {
+		checker.addViolation("the read of sale %s after the run failed: %v", sale, err)
+	} else {
+		checker.checkReading(reading)
+	}
+	checker.checkSavedSeats(func(key string) (tallytree.Result, error) {
+		return client.Lookup(context.Background(), sale, key)
+	})
+}
+
 func runLoad() (report, error) {
 	config, err := loadConfig()
 	if err != nil {
@@ -150,17 +166,20 @@ func runLoad() (report, error) {
 		return report{}, err
 	}
 	defer client.Close()
-	reading, err := client.Read(context.Background(), *saleName)
-	if err != nil {
-		return report{}, err
-	}
+	load := &generator{client: client, sales: strings.Split(*saleNames, ","), recorder: newRecorder(*duration)}
 	keyPrefix := fmt.Sprintf("%x-%x-", os.Getpid(), time.Now().UnixNano())
-	load := &generator{client: client, checker: &checker{firstSeat: reading.FirstSeat, keyPrefix: keyPrefix},
-		recorder: newRecorder(*duration), startTime: time.Now()}
-	load.claim = func(key string) (tallytree.Result, error) { return client.Claim(context.Background(), *saleName, key) }
-	if *isUnbatched {
-		load.claim = newUnbatchedClaim(config, *saleName)
+	for _, sale := range load.sales {
+		reading, err := client.Read(context.Background(), sale)
+		if err != nil {
+			return report{}, err
+		}
+		load.checkers = append(load.checkers, &checker{firstSeat: reading.FirstSeat, keyPrefix: keyPrefix})
 	}
+	load.claim = func(sale, key string) (tallytree.Result, error) { return client.Claim(context.Background(), sale, key) }
+	if *isUnbatched {
+		load.claim = newUnbatchedClaim(config)
+	}
+	load.startTime = time.Now()
 	var maxLag time.Duration
 	if *rate > 0 {
 		maxLag = load.runOpenLoop()
@@ -169,21 +188,18 @@ func runLoad() (report, error) {
 	}
 	result := load.recorder.buildReport(*duration, maxLag)
 	result.StartUnixSeconds = float64(load.startTime.Add(*warmup).UnixMilli()) / 1000
-	if reading, err = client.Read(context.Background(), *saleName); err != nil {
-		load.checker.addViolation("the read after the run failed: %v", err)
-	} else {
-		load.checker.checkReading(reading)
+	for index, sale := range load.sales {
+		checker := load.checkers[index]
+		checkSale(client, sale, checker)
+		result.ViolationCount += checker.violations.count
+		result.Violations = append(result.Violations, checker.violations.examples...)
 	}
-	load.checker.checkSavedSeats(func(key string) (tallytree.Result, error) {
-		return client.Lookup(context.Background(), *saleName, key)
-	})
-	result.ViolationCount, result.Violations = load.checker.violations.count, load.checker.violations.examples
 	return result, nil
 }
 
 func main() {
 	log.SetFlags(0)
-	if flag.Parse(); flag.NArg() > 0 || *saleName == "" || *duration <= 0 || *warmup < 0 || *concurrency < 1 || *rate < 0 {
+	if flag.Parse(); flag.NArg() > 0 || *saleNames == "" || *duration <= 0 || *warmup < 0 || *concurrency < 1 || *rate < 0 {
 		flag.Usage()
 		os.Exit(2)
 	}

@@ -13,11 +13,11 @@ import (
 )
 
 // newUnbatchedClaim claims as a service without the library would.
-func newUnbatchedClaim(config tallytree.Config, sale string) claimFunction {
+func newUnbatchedClaim(config tallytree.Config) claimFunction {
 	client := &http.Client{Timeout: 3 * time.Second,
 		Transport: &http.Transport{TLSClientConfig: config.TLS, MaxIdleConnsPerHost: 1 << 20}}
 	var requestCount atomic.Uint32
-	return func(key string) (tallytree.Result, error) {
+	return func(sale, key string) (tallytree.Result, error) {
 		url := config.Gateways[requestCount.Add(1)%uint32(len(config.Gateways))] + "/v1/sales/" + sale + "/claims"
 		result := tallytree.Result{Status: tallytree.Granted}
 		request, err := http.NewRequest(http.MethodPost, url, nil)
