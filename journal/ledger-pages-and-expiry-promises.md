@@ -3,7 +3,7 @@
 ## Problem
 
 The documents of 0.5.0 promise less than those of 0.3.0 in two places, and no entry showed that they have to. This one compares the texts and the code. It is reasoning
-only: nothing in it was built or measured.
+only: nothing in it was measured, and only the fix for the root's check is built.
 
 ## Pages of the ledger
 
@@ -35,13 +35,13 @@ Each condition of 0.3.0 is still listed, and two are wider: the gateway must be 
 
 **An offer can expire although nobody could receive its event.** 0.3.0 said that time does not count until an event has covered the offer. 0.5.0 says until a gateway has sent one, and a gateway
 counts as having done so when it has the directory version. [While a restarted root checks its log](bug-offers-expire-while-root-checks.md), gateways have that version but accept no subscriber.
-The check existed in 0.3.0, so the text has become weaker to match a bug. It can be restored:
+The check existed in 0.3.0, so the text has become weaker to match a bug. It is restored:
 
 1. The root's answer to a barrier says whether its log is verified.
 2. `ServiceProber` records a probe only from a verified answer. Lookups and confirmations go on using either kind.
 
 The service clock then stops during the check, for holds too, which is right because nobody can pause the sale. The cost is that no hold expires from a restart of the root until every shard has a leader.
-A late expiry loses nothing. `test_sale_whose_holds_run_accepts_a_subscriber` shows the bug; its replacement must require that no hold expires during the check, and that all do afterwards.
+A late expiry loses nothing. The test is `test_holds_expire_only_while_clients_can_subscribe`.
 
 **An interruption above 250 ms can count.** 0.3.0 let only those of up to 250 ms count. In 0.5.0, *degraded* time counts once a sale has used its allowance of `hold_seconds`. It has two causes:
 
