@@ -8,24 +8,24 @@ namespace tallytree::fuzz {
 
 std::vector<Bytes> create_seeds() {
   const Bytes uuid = "3f2504e0-4f89-41d3-9a0c-0305e82c3301";
-  return {"first" + uuid + "," + uuid + "," + uuid + uuid + "last",
-          encode(Bytes("first"), Bytes(","), Bytes(48, 'x'))};
+  return {
+      "first" + uuid + "," + uuid + "," + uuid + uuid + "last",
+      encode(std::uint32_t{74}, Bytes(",")) + Bytes(16, 'x') + "\xfd" + Bytes(16, 'y') + "\xff"};
 }
 
 void run_input(ByteView input) {
   constexpr std::size_t kMaxSize = 100'000;
-  Bytes packed;
-  Bytes frame;
-  if (net::pack_frame(input, packed)) {
-    net::unpack_frame(copy_exactly(packed).view, input.size(), frame);
-    TALLYTREE_ASSERT(frame == input);
+  Bytes packed_buffer;
+  Bytes buffer;
+  if (const auto packed = net::pack_frame(input, packed_buffer)) {
+    TALLYTREE_ASSERT(packed->size() < input.size());
+    TALLYTREE_ASSERT(net::unpack_frame(copy_exactly(*packed).view, input.size(), buffer) == input);
   }
   try {
-    net::unpack_frame(input, kMaxSize, frame);
+    TALLYTREE_ASSERT(net::unpack_frame(input, kMaxSize, buffer).size() <= kMaxSize);
   } catch (const DecodeError&) {
     return;
   }
-  TALLYTREE_ASSERT(frame.size() <= kMaxSize);
 }
 
 }  // namespace tallytree::fuzz

@@ -23,14 +23,18 @@ using WordVector [[gnu::vector_size(16)]] = std::uint64_t;
 // Byte i has the digit i in its high nibble and the digit 16 + i in its low one.
 using PackedUuid = ByteVector;
 
-// A packed frame is a sequence of these. One expands to `literal` and then its UUIDs' texts, with
-// `separator` between each two.
-struct UuidRun {
-  ByteView literal;
-  ByteView separator;
-  // Consecutive PackedUuids.
-  ByteView uuids;
-};
+// A packed frame is the FrameSize of its expansion, then elements, then the rest of the frame. An
+// element is a header byte, a literal and a PackedUuid. A header below these values is the size of
+// its literal.
+using FrameSize = std::uint32_t;
+// The literal is omitted, and equals that of the previous element.
+constexpr std::uint8_t kRepeatedLiteral = 253;
+// The FrameSize of the literal follows.
+constexpr std::uint8_t kLongLiteral = 254;
+// No element, but the rest of the frame follows.
+constexpr std::uint8_t kFrameRest = 255;
+// Most literals are shorter, and a copy of a constant size needs no call.
+constexpr std::size_t kShortCopySize = 32;
 
 template <class Integer>
 std::uint64_t load_digits(const char* text) {
@@ -57,7 +61,7 @@ WordVector encode_digits(ByteVector nibbles) {
 }
 
 // Returns false unless the kTextSize bytes at `text` are a lowercase UUID.
-bool pack_uuid(const char* text, PackedUuid& uuid) {
+[[gnu::always_inline]] inline bool pack_uuid(const char* text, PackedUuid& uuid) {
   for (const std::size_t offset : kHyphenOffsets) {
     if (text[offset] != '-') {
       return false;
@@ -106,73 +110,96 @@ std::size_t find_uuid(ByteView text, PackedUuid& uuid) {
   return ByteView::npos;
 }
 
-// Removes a UuidRun from the start of `text`, and appends it to `packed`. Precondition: `text` has
-// `first_uuid` at `offset`.
-void pack_run(ByteView& text, std::size_t offset, PackedUuid first_uuid, Bytes& packed) {
-  std::array<PackedUuid, 256> uuids;  // NOLINT(cppcoreguidelines-pro-type-member-init)
-  uuids.front() = first_uuid;
-  std::size_t count = 1;
-  UuidRun run = {.literal = text.substr(0, offset)};
-  text.remove_prefix(offset + kTextSize);
-  if (const std::size_t size = find_uuid(text, uuids[1]); size != ByteView::npos) {
-    run.separator = text.substr(0, size);
-    do {
-      text.remove_prefix(size + kTextSize);
-      ++count;
-    } while (count < uuids.size() && text.size() >= size + kTextSize &&
-             text.starts_with(run.separator) && pack_uuid(text.data() + size, uuids[count]));
+// Returns the end of the copy. Precondition: `output` has kShortCopySize spare bytes, and the input
+// ends at `input_end`.
+char* copy_literal(ByteView literal, const char* input_end, char* output) {
+  if (literal.size() <= kShortCopySize &&
+      input_end - literal.data() >= std::ptrdiff_t{kShortCopySize}) {
+    std::memcpy(output, literal.data(), kShortCopySize);
+    return output + literal.size();
   }
-  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-reinterpret-cast)
-  run.uuids = {reinterpret_cast<const char*>(uuids.data()), count * sizeof(PackedUuid)};
-  append_encoded(packed, run);
+  return std::copy(literal.begin(), literal.end(), output);
+}
+
+// Growing a string fills it with zeros, so `buffer` keeps its greatest size.
+char* reserve_output(Bytes& buffer, std::size_t size) {
+  buffer.resize(std::max(buffer.size(), size + kShortCopySize));
+  return buffer.data();
 }
 
 }  // namespace
 
-bool pack_frame(ByteView frame, Bytes& packed) {
-  packed.clear();
-  ByteView text = frame;
+std::optional<ByteView> pack_frame(ByteView frame, Bytes& buffer) {
   PackedUuid uuid{};
-  for (std::size_t offset = find_uuid(text, uuid); offset != ByteView::npos;
-       offset = find_uuid(text, uuid)) {
-    pack_run(text, offset, uuid, packed);
+  std::size_t size = find_uuid(frame, uuid);
+  if (size == ByteView::npos) {
+    return std::nullopt;
   }
-  if (packed.empty()) {
-    return false;
+  // Each element is shorter than its text.
+  char* const begin = reserve_output(buffer, frame.size());
+  char* output = write_encoded(begin, static_cast<FrameSize>(frame.size()));
+  ByteView text = frame;
+  ByteView previous;
+  // Claims of one sale and of several have literals of two sizes.
+  std::size_t other_size = 0;
+  const auto has_uuid = [&text, &uuid](std::size_t offset) {
+    return offset + kTextSize <= text.size() && pack_uuid(text.data() + offset, uuid);
+  };
+  while (size != ByteView::npos) {
+    const ByteView literal = text.substr(0, size);
+    if (literal == previous) {
+      output = write_encoded(output, kRepeatedLiteral);
+    } else {
+      output = size < kRepeatedLiteral
+                   ? write_encoded(output, static_cast<std::uint8_t>(size))
+                   : write_encoded(output, kLongLiteral, static_cast<FrameSize>(size));
+      output = copy_literal(literal, frame.data() + frame.size(), output);
+    }
+    std::memcpy(output, &uuid, sizeof(uuid));
+    output += sizeof(uuid);
+    previous = literal;
+    text.remove_prefix(size + kTextSize);
+    // The next UUID mostly follows at a recent distance. A long one could pass over others.
+
+    if (size >= kTextSize || !has_uuid(size)) {
+      std::swap(size, other_size);
+      size = size < kTextSize && has_uuid(size) ? size : find_uuid(text, uuid);
+    }
   }
-  append_encoded(packed, UuidRun{.literal = text});
-  return packed.size() < frame.size();
+  output = std::copy(text.begin(), text.end(), write_encoded(output, kFrameRest));
+  return ByteView(begin, output - begin);
 }
 
-void unpack_frame(ByteView packed, std::size_t max_size, Bytes& frame) {
-  // Existing bytes are overwritten, since growing the buffer fills it with zeros first.
-  std::size_t frame_size = 0;
-  for (Decoder decoder(packed); !decoder.is_empty();) {
-    const auto run = decoder.read<UuidRun>();
-    if (run.uuids.size() % sizeof(PackedUuid) != 0) {
-      throw DecodeError(fmt::format("packed UUIDs have {} bytes, expected a multiple of {}",
-                                    run.uuids.size(), sizeof(PackedUuid)));
-    }
-    const std::size_t count = run.uuids.size() / sizeof(PackedUuid);
-    const std::size_t offset = frame_size;
-    frame_size += run.literal.size() + count * kTextSize +
-                  (count > 0 ? (count - 1) * run.separator.size() : 0);
-    if (frame_size > max_size) {
-      throw DecodeError(fmt::format("unpacked frame size exceeds the limit of {}", max_size));
-    }
-    frame.resize(std::max(frame.size(), frame_size));
-    char* output = std::copy(run.literal.begin(), run.literal.end(), frame.data() + offset);
-    for (std::size_t index = 0; index < count; ++index) {
-      if (index > 0) {
-        output = std::copy(run.separator.begin(), run.separator.end(), output);
-      }
-      PackedUuid uuid{};
-      std::memcpy(&uuid, run.uuids.data() + index * sizeof(uuid), sizeof(uuid));
-      unpack_uuid(uuid, output);
-      output += kTextSize;
-    }
+ByteView unpack_frame(ByteView packed, std::size_t max_size, Bytes& buffer) {
+  Decoder decoder(packed);
+  const std::size_t frame_size = decoder.read<FrameSize>();
+  if (frame_size > max_size) {
+    throw DecodeError(fmt::format("unpacked frame size exceeds the limit of {}", max_size));
   }
-  frame.resize(frame_size);
+  char* const begin = reserve_output(buffer, frame_size);
+  char* const end = begin + frame_size;
+  char* output = begin;
+  ByteView literal = packed.substr(0, 0);
+  for (auto header = decoder.read<std::uint8_t>(); header != kFrameRest;
+       header = decoder.read<std::uint8_t>()) {
+    if (header != kRepeatedLiteral) {
+      literal = decoder.read_bytes(header == kLongLiteral ? decoder.read<FrameSize>() : header);
+    }
+    if (literal.size() + kTextSize > static_cast<std::size_t>(end - output)) {
+      throw DecodeError("packed frame expands beyond its stated size");
+    }
+    output = copy_literal(literal, packed.data() + packed.size(), output);
+    PackedUuid uuid{};
+    std::memcpy(&uuid, decoder.read_bytes(sizeof(uuid)).data(), sizeof(uuid));
+    unpack_uuid(uuid, output);
+    output += kTextSize;
+  }
+  const ByteView rest = decoder.get_remainder();
+  if (rest.size() != static_cast<std::size_t>(end - output)) {
+    throw DecodeError("packed frame does not expand to its stated size");
+  }
+  std::copy(rest.begin(), rest.end(), output);
+  return {begin, frame_size};
 }
 
 }  // namespace tallytree::net

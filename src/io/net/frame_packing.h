@@ -5,16 +5,17 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "base/bytes.h"
 
 namespace tallytree::net {
 
-// Replaces the contents of `packed`. Returns false, leaving them unspecified, unless the packed
-// form is smaller than `frame`.
-[[nodiscard]] bool pack_frame(ByteView frame, Bytes& packed);
-// Replaces the contents of `frame`. Throws DecodeError if `packed` is malformed or expands to more
-// than `max_size` bytes.
-void unpack_frame(ByteView packed, std::size_t max_size, Bytes& frame);
+// Both results point into `buffer`, whose other contents are unspecified.
+
+// Returns nullopt unless a UUID is found. The packed form is smaller than `frame`.
+[[nodiscard]] std::optional<ByteView> pack_frame(ByteView frame, Bytes& buffer);
+// Throws DecodeError if `packed` is malformed or expands to more than `max_size` bytes.
+[[nodiscard]] ByteView unpack_frame(ByteView packed, std::size_t max_size, Bytes& buffer);
 
 }  // namespace tallytree::net

@@ -69,12 +69,10 @@ void PeerConnection::send_frame(ByteView frame) {
     timer_.set_timeout(0s);
     return;
   }
-  const bool is_packed = is_authenticated_ && pack_frame(frame, context_.packed_frame);
-  if (is_packed) {
-    frame = context_.packed_frame;
-  }
+  const auto packed = is_authenticated_ ? pack_frame(frame, context_.packed_frame) : std::nullopt;
+  frame = packed.value_or(frame);
   Bytes& output = stream_.get_output();
-  append_encoded(output, static_cast<FrameSize>(frame.size()) | (is_packed ? kPackedFlag : 0U));
+  append_encoded(output, static_cast<FrameSize>(frame.size()) | (packed ? kPackedFlag : 0U));
   output.append(frame);
   context_.traffic.record_sent(sizeof(FrameSize) + frame.size(), context_.loop.get_now());
   if (!is_writable()) {
@@ -159,8 +157,8 @@ void PeerConnection::read_frames() {
     stream_.consume_input(sizeof(FrameSize) + size + padding_size);
     context_.traffic.record_received(sizeof(FrameSize) + size, context_.loop.get_now());
     if (is_packed) {
-      unpack_frame(frame, kMaxFrameSize, context_.unpacked_frame);
-      context_.observer.handle_frame(peer, context_.unpacked_frame);
+      context_.observer.handle_frame(peer,
+                                     unpack_frame(frame, kMaxFrameSize, context_.unpacked_frame));
     } else if (is_authenticated_) {
       context_.observer.handle_frame(peer, frame);
     } else {

@@ -23,21 +23,32 @@ Bytes generate_uuid(std::mt19937& random) {
 
 // Returns the number of bytes that `frame` takes on a connection.
 std::size_t check_round_trip(ByteView frame) {
-  Bytes packed = "the previous packed frame";
-  if (!pack_frame(frame, packed)) {
+  Bytes packed_buffer = "the previous packed frame";
+  const auto packed = pack_frame(frame, packed_buffer);
+  if (!packed) {
     return frame.size();
   }
-  Bytes unpacked(100, 'x');
-  unpack_frame(packed, frame.size(), unpacked);
-  EXPECT_EQ(unpacked, frame);
-  return packed.size();
+  Bytes buffer(100, 'x');
+  EXPECT_EQ(unpack_frame(*packed, frame.size(), buffer), frame);
+  return packed->size();
 }
 
 TEST(FramePackingTest, MatchesTheSpecifiedLayout) {
   const Bytes digits = "\x0f\x1e\x2d\x3c\x4b\x5a\x69\x78\x87\x96\xa5\xb4\xc3\xd2\xe1\xf0";
-  Bytes packed;
-  ASSERT_TRUE(pack_frame(fmt::format("[{0},{0}]", kUuid), packed));
-  EXPECT_EQ(packed, encode(Bytes("["), Bytes(","), digits + digits, Bytes("]"), Bytes(), Bytes()));
+  Bytes buffer;
+  EXPECT_EQ(pack_frame(fmt::format("[{0},{0},{0}]", kUuid), buffer),
+            encode(std::uint32_t{112}, Bytes("[")) + digits + encode(Bytes(",")) + digits + "\xfd" +
+                digits + "\xff]");
+}
+
+TEST(FramePackingTest, PacksEveryUuidBetweenLiteralsOfAnySize) {
+  Bytes frame;
+  std::size_t literal_size = 0;
+  for (std::size_t size = 0; size < 300; ++size) {
+    frame += Bytes(size, 'x') + Bytes(kUuid) + "y" + Bytes(kUuid);
+    literal_size += size + 1;
+  }
+  EXPECT_LT(check_round_trip(frame), literal_size + std::size_t{600} * 18);
 }
 
 TEST(FramePackingTest, SizeDoesNotDependOnTheDigits) {
@@ -48,7 +59,7 @@ TEST(FramePackingTest, SizeDoesNotDependOnTheDigits) {
     random_keys += "sale and quantity" + generate_uuid(random);
     equal_keys += "sale and quantity" + Bytes(kUuid);
   }
-  EXPECT_LT(check_round_trip(random_keys), 16'200);
+  EXPECT_LT(check_round_trip(random_keys), 17'100);
   EXPECT_EQ(check_round_trip(random_keys), check_round_trip(equal_keys));
 }
 
@@ -84,19 +95,29 @@ TEST(FramePackingTest, StopsSearchingInAFrameOfOtherKeys) {
     frame += fmt::format("order-{}", index);
   }
   frame += kUuid;
-  Bytes packed;
-  ASSERT_TRUE(pack_frame(frame, packed));
+  Bytes buffer;
+  const ByteView packed = pack_frame(frame, buffer).value_or("");
   EXPECT_NE(packed.find(kUuid), Bytes::npos);
   EXPECT_EQ(check_round_trip(frame), packed.size());
 }
 
 TEST(FramePackingTest, RefusesMalformedAndOversizedFrames) {
-  Bytes frame;
-  EXPECT_THROW(unpack_frame(encode(Bytes("literal")), 1000, frame), DecodeError);
-  EXPECT_THROW(unpack_frame(encode(Bytes(), Bytes(), Bytes(17, 'x')), 1000, frame), DecodeError);
-  const Bytes packed = encode(Bytes(1, 'x'), Bytes(100, 'x'), Bytes(48, 'x'));
-  EXPECT_NO_THROW(unpack_frame(packed, 309, frame));
-  EXPECT_THROW(unpack_frame(packed, 308, frame), DecodeError);
+  const auto is_refused = [](const Bytes& packed, std::size_t max_size = 1000) {
+    try {
+      Bytes buffer;
+      (void)unpack_frame(packed, max_size, buffer);
+    } catch (const DecodeError&) {
+      return true;
+    }
+    return false;
+  };
+  const Bytes element = encode(Bytes("literal")) + Bytes(16, 'x');
+  EXPECT_FALSE(is_refused(encode(std::uint32_t{43}) + element + "\xff", 43));
+  EXPECT_TRUE(is_refused(encode(std::uint32_t{43}) + element + "\xff", 42));
+  EXPECT_TRUE(is_refused(encode(std::uint32_t{43}) + element));
+  EXPECT_TRUE(is_refused(encode(std::uint32_t{42}) + element + "\xff"));
+  EXPECT_TRUE(is_refused(encode(std::uint32_t{44}) + element + "\xff"));
+  EXPECT_TRUE(is_refused(encode(std::uint32_t{43}) + element.substr(0, 20)));
 }
 
 }  // namespace

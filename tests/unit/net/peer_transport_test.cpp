@@ -125,7 +125,7 @@ TEST_F(PeerTransportTest, DeliversFramesInOrderAndCountsThem) {
             child->transport.get_traffic().get_sent().frame_sizes.get_sum());
 }
 
-TEST_F(PeerTransportTest, SendsAUuidInSixteenBytes) {
+TEST_F(PeerTransportTest, SendsAUuidInSeventeenBytes) {
   const auto child = connect_child("combiner-7");
   const auto& sizes = child->transport.get_traffic().get_sent().frame_sizes;
   const auto hello_size = sizes.get_sum();
@@ -137,7 +137,7 @@ TEST_F(PeerTransportTest, SendsAUuidInSixteenBytes) {
   child->transport.send_frame(parent->id, "last");
   ASSERT_TRUE(wait_until([&] { return parent->frames.size() == 2; }));
   EXPECT_THAT(parent->frames, ElementsAre(frame, "last"));
-  EXPECT_LT(sizes.get_sum() - hello_size, 16'200);
+  EXPECT_LT(sizes.get_sum() - hello_size, 17'100);
 }
 
 TEST_F(PeerTransportTest, RunsBatchHooksWhenBacklogEnds) {

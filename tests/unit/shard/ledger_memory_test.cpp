@@ -60,7 +60,7 @@ class LedgerMemoryTest : public testing::TestWithParam<Quantity> {
     }
   }
   [[nodiscard]] const Ledger& get_ledger() const { return *state.get_ledgers().at(kSaleId); }
-  [[nodiscard]] LedgerMemory measure_memory() const { return state.measure_memory(); }
+  [[nodiscard]] LedgerMemory measure_memory() { return state.measure_memory(); }
 
   Quantity quantity = GetParam();
   SeatCount seat_count = kKeyCount / 2 * quantity;
@@ -101,7 +101,7 @@ TEST_P(LedgerMemoryTest, SnapshotSharesTheStateAndHasTheEstimatedSize) {
     copied_size += addresses.contains(piece.view.data()) ? 0 : piece.view.size();
   }
   EXPECT_LT(copied_size, 1000);
-  EXPECT_NEAR(static_cast<double>(state.estimate_snapshot_size()), static_cast<double>(size), 1000);
+  EXPECT_NEAR(static_cast<double>(measure_memory().stored_size), static_cast<double>(size), 1000);
 }
 
 TEST_P(LedgerMemoryTest, RestoresASnapshotThatLaterCommandsDoNotChange) {
@@ -142,7 +142,7 @@ TEST_P(LedgerMemoryTest, SnapshotFitsTheDocumentedDiskSize) {
   for (const auto step : {&LedgerMemoryTest::expire_holds, &LedgerMemoryTest::offer_seats,
                           &LedgerMemoryTest::expire_holds, &LedgerMemoryTest::void_keys}) {
     (this->*step)();
-    EXPECT_LE(state.estimate_snapshot_size(), limit);
+    EXPECT_LE(measure_memory().stored_size, limit);
   }
 }
 
@@ -150,9 +150,9 @@ TEST_P(LedgerMemoryTest, OnlyKeysDelayAnErasure) {
   const std::uint64_t key_size = get_ledger().keys.get_record_size();
   expire_holds();
   offer_seats();
-  EXPECT_EQ(state.estimate_key_size(), key_size);
+  EXPECT_EQ(measure_memory().key_size, key_size);
   void_unknown_keys();
-  EXPECT_GT(state.estimate_key_size(), key_size + kKeyCount * 250);
+  EXPECT_GT(measure_memory().key_size, key_size + kKeyCount * 250);
 }
 
 TEST(ReturnLogTest, RecognizesEachOfItsPrefixes) {

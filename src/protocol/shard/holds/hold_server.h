@@ -29,11 +29,11 @@ class HoldServer {
     }
   }
   // Like handle_change. Most blocks only add a timer to others that wait for their start.
-  void handle_applied_block(SaleServer& sale) {
-    const HoldProgress& progress = sale.get_holds();
-    const Ledger& ledger = sale.get_ledger();
-    if (!progress.awaits_timer_start || !ledger.voids.is_empty() ||
-        is_position_number(ledger.last_block.first_seat)) {
+  void handle_applied_block(SaleServer& sale, const Block& block) {
+    // The first positions can return at once, and so can the seats of a voided key.
+    if ((is_position_number(block.first_seat) ? block.first_seat == kPositionBase + 1
+                                              : !sale.get_holds().awaits_timer_start) ||
+        !sale.get_ledger().voids.is_empty()) {
       handle_change(sale);
     }
   }

@@ -23,7 +23,8 @@ void TimerScheduler::update_sale(SaleId sale_id, const SaleTimers& timers) {
   Sale& sale =
       sales_.try_emplace(sale_id, Sale{.logged_time = service_time, .advance_time = service_time})
           .first->second;
-  due_times_.erase({sale.due_time, sale_id});
+  const std::optional<Duration> queued_time =
+      sale.is_queued ? std::optional(sale.due_time) : std::nullopt;
   withhold_degraded_time(sale);
   if (!timers.has_unstarted_timers && !timers.remaining_time) {
     sale.withheld_time = sale.max_withheld_time = sale.max_extension = {};
@@ -43,9 +44,19 @@ void TimerScheduler::update_sale(SaleId sale_id, const SaleTimers& timers) {
   const bool has_timers = timers.has_unstarted_timers || timers.remaining_time;
   sale.is_running = !timers.is_paused && (has_timers || timers.awaits_event);
   running_count_ += sale.is_running ? 1 : 0;
-  if (!sale.is_running || !has_timers) {
-    return;
+  sale.is_queued = sale.is_running && has_timers;
+  if (sale.is_queued) {
+    sale.due_time = compute_due_time(sale, timers);
   }
+  if (queued_time && (!sale.is_queued || *queued_time != sale.due_time)) {
+    due_times_.erase({*queued_time, sale_id});
+  }
+  if (sale.is_queued && queued_time != sale.due_time) {
+    due_times_.emplace(sale.due_time, sale_id);
+  }
+}
+
+Duration TimerScheduler::compute_due_time(const Sale& sale, const SaleTimers& timers) {
   // A first timer starts at once, as does a backlog. The interval between checkpoints doubles from
   // the start of the term, so even a short term logs half of its time.
   const Duration interval =
@@ -55,13 +66,12 @@ void TimerScheduler::update_sale(SaleId sale_id, const SaleTimers& timers) {
                  : Duration())
           : std::clamp(sale.logged_time, kOfferEventInterval,
                        std::max(kMaxScheduleWait, timers.hold_duration / kCheckpointsPerHold));
-  sale.due_time =
+  const Duration due_time =
       sale.logged_time + std::clamp(timers.remaining_time.value_or(interval), Duration(), interval);
-  if (timers.has_unstarted_timers) {
-    // Timers also start in withheld time, which their extension would otherwise count again.
-    sale.due_time = std::clamp(sale.advance_time + interval, sale.logged_time, sale.due_time);
-  }
-  due_times_.emplace(sale.due_time, sale_id);
+  // Timers also start in withheld time, which their extension would otherwise count again.
+  return timers.has_unstarted_timers
+             ? std::clamp(sale.advance_time + interval, sale.logged_time, due_time)
+             : due_time;
 }
 
 void TimerScheduler::remove_sale(SaleId sale_id) {
@@ -89,6 +99,7 @@ std::vector<TimerScheduler::DueSale> TimerScheduler::take_due_sales(std::size_t 
       const Duration extension = service_time < sale.degraded_until
                                      ? std::min(sale.withheld_time, sale.hold_duration)
                                      : Duration();
+      sale.is_queued = false;
       sale.advance_time = service_time;
       sale.max_extension = std::max(sale.max_extension, extension);
       due_sales.push_back(

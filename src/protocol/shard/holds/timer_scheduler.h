@@ -59,6 +59,8 @@ class TimerScheduler {
     std::optional<Duration> pause_time;
     Duration due_time{};
     bool is_running = false;
+    // Whether due_times_ has this sale, at due_time.
+    bool is_queued = false;
     // The clock's two times at the last withhold_degraded_time.
     Duration checked_time{};
     Duration degraded_time{};
@@ -75,9 +77,10 @@ class TimerScheduler {
     Duration hold_duration{};
   };
 
-  // Postpones `sale` by the degraded time since the last call. Precondition: `sale` is not in
-  // due_times_.
+  // Postpones `sale` by the degraded time since the last call. The caller updates due_times_.
   void withhold_degraded_time(Sale& sale) const;
+
+  [[nodiscard]] static Duration compute_due_time(const Sale& sale, const SaleTimers& timers);
 
   const ServiceClock& clock_;
   std::size_t running_count_ = 0;

@@ -46,7 +46,7 @@ void CommitHandler::handle_applied(std::span<const AppliedOperation<AddBlock>> b
   for (const auto& [operation, ledger] : blocks) {
     if (SaleServer* sale = sales_.find_used_sale(operation.sale_id)) {
       sale->handle_applied_block(operation.block);
-      holds_.handle_applied_block(*sale);
+      holds_.handle_applied_block(*sale, operation.block);
       // In an open sale, the next report of new keys lets the root forget this block.
       if (sale->get_record().state != SaleState::kOpen) {
         sales_.schedule_report(*sale);

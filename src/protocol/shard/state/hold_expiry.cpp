@@ -47,7 +47,7 @@ std::optional<IndexRange> HoldLedger::find_incomplete_entry() const {
       data_.statuses[end.get_value() - 1] != HoldStatus::kWaiting) {
     return std::nullopt;
   }
-  return get_allocated_range(KeyStore::Cursor(ledger_.keys).seek_index(end - 1));
+  return get_allocated_range(assignment_cursor_.seek_index(end - 1));
 }
 
 void HoldLedger::advance_incomplete_entry(const AdvanceTimers& operation) {

@@ -14,7 +14,8 @@ HoldLedger::HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog retur
       ledger_(ledger),
       data_(std::move(data)),
       timers_(std::move(timers)),
-      returns_(std::move(returns)) {
+      returns_(std::move(returns)),
+      assignment_cursor_(ledger.keys) {
   if (get_length() != ledger.get_allocated_length() ||
       data_.position_count > get_length().get_value() || data_.assigned_length > get_length()) {
     throw DecodeError("the holds of a ledger do not match its blocks");
@@ -129,7 +130,7 @@ void HoldLedger::void_claim(ByteView key, WallTime time) {
 
 void HoldLedger::apply_operation(const AssignSeats& operation) {
   TALLYTREE_ASSERT(operation.first_assignment == data_.assignments.length);
-  KeyStore::Cursor cursor(ledger_.keys);
+
   for (const Assignment& assignment : operation.assignments) {
     const LedgerIndex index = assignment.index;
     TALLYTREE_ASSERT(index >= std::max(data_.assigned_length, get_seat_length()) &&
@@ -142,7 +143,7 @@ void HoldLedger::apply_operation(const AssignSeats& operation) {
       continue;
     }
     data_.pending_seats.emplace(index, assignment.seat);
-    if (const IndexRange entry = get_allocated_range(cursor.seek_index(index));
+    if (const IndexRange entry = get_allocated_range(assignment_cursor_.seek_index(index));
         entry.get_end() == index + 1) {
       offer_entry(entry, operation.time);
     }

@@ -137,6 +137,8 @@ class HoldLedger {
   Data data_;
   Timers timers_;
   ReturnLog returns_;
+  // At the key of the last assignment, or before it.
+  mutable KeyStore::Cursor assignment_cursor_;
   // Not in snapshots, because only the timing of a leader's proposals depends on it.
   bool has_timer_backlog_ = false;
 };

@@ -154,7 +154,7 @@ void apply_operation(Ledger& ledger, const MarkDeletion& /*operation*/) {
 
 }  // namespace
 
-const LedgerMemory& ShardState::measure_memory() const {
+const LedgerMemory& ShardState::measure_memory() {
   for (const SaleId sale_id : unmeasured_sales_) {
     if (Ledger* ledger = find_mutable_ledger(sale_id)) {
       const LedgerMemory memory = measure_ledger(*ledger);
@@ -188,6 +188,7 @@ std::unique_ptr<raft::SnapshotLoader> ShardState::create_loader() {
       ledger->has_new_change = false;
       unmeasured_sales_.push_back(sale_id);
     }
+    measure_memory();
   });
 }
 

@@ -65,7 +65,8 @@ class ShardState final : public raft::StateMachine {
   [[nodiscard]] std::uint64_t get_directory_version() const { return data_.directory.version; }
   // Returns the totals of all ledgers. Takes time in proportion to those that have changed since
   // the last call.
-  [[nodiscard]] const LedgerMemory& measure_memory() const;
+  const LedgerMemory& measure_memory();
+
   // Counts from the start of this process.
   [[nodiscard]] std::uint64_t get_applied_claim_count() const { return applied_claim_count_; }
 
@@ -73,12 +74,11 @@ class ShardState final : public raft::StateMachine {
   [[nodiscard]] std::vector<SharedBytes> create_snapshot() const override {
     return create_shard_snapshot(data_);
   }
+  // These two are as of the last measure_memory.
   [[nodiscard]] std::uint64_t estimate_snapshot_size() const override {
-    return measure_memory().stored_size;
+    return memory_.stored_size;
   }
-  [[nodiscard]] std::uint64_t estimate_key_size() const override {
-    return measure_memory().key_size;
-  }
+  [[nodiscard]] std::uint64_t estimate_key_size() const override { return memory_.key_size; }
   [[nodiscard]] std::unique_ptr<raft::SnapshotLoader> create_loader() override;
   [[nodiscard]] std::uint64_t get_deletion_count() const override { return deletion_count_; }
 
@@ -114,8 +114,8 @@ class ShardState final : public raft::StateMachine {
   ClaimBatch claim_batch_;
 
   // The sum of each Ledger::measured_memory, and the sales for which that is outdated.
-  mutable LedgerMemory memory_;
-  mutable std::vector<SaleId> unmeasured_sales_;
+  LedgerMemory memory_;
+  std::vector<SaleId> unmeasured_sales_;
   std::uint64_t applied_claim_count_ = 0;
   // The ledgers that this process has deleted.
   std::uint64_t deletion_count_ = 0;
