@@ -9,6 +9,11 @@ machines can answer these, for the data path of 0.5.0:
 2. How far are the on-sale and the tour from the limit, when that is measured in the same run?
 3. How large are the generators' clock offsets, and do the histories pass `check` with the measured uncertainty instead of an assumed 100 ms?
 
+And for the data path of format 6:
+
+4. Does the tour at full size come within 50 ms at the p99, with how few shards, and which stage or role is the limit now?
+5. Is the plain on-sale no slower than with 0.5.0 on the same machines?
+
 ## Method
 
 56 virtual machines with 356 cores: 3 for the root (4 cores each), 12 for 6 shards (8), 40 with 20 gateways, a combiner and a generator each (6), and one

@@ -25,6 +25,8 @@ ShardNode::ShardNode(const TreeConfig& config, const raft::ReplicaConfig& replic
       group_sizes_(config.group_sizes),
       root_(config, environment, *this),
       controller_(environment) {
+  // The replay has ended, and the first flush decides on a compaction.
+  state_.measure_memory();
   root_.set_enabled(false);
   root_.set_tracer(get_tracer());
   get_combiners().set_tracer(get_tracer());
