@@ -14,7 +14,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [alternative-designs](alternative-designs.md) | Count-only and single-owner designs are rejected | Yes |
 | [routing-and-levels](routing-and-levels.md) | A tree with one level of combiners, not a pyramid | Yes; a measured timeout replaced hedging |
 | [reads-and-the-alarm](reads-and-the-alarm.md) | Reads and the alarm wait for receipts | Yes |
-| [faster-reads](faster-reads.md) | A read ends by the count of receipts | Yes |
+| [faster-reads](faster-reads.md) | A read ends by the count of receipts | Yes; barriers replaced its settlements |
 | [one-barrier-for-all-reads](one-barrier-for-all-reads.md) | One barrier serves the reads of all sales, and shards report only changes | Yes |
 | [gaps-after-lost-answers](gaps-after-lost-answers.md) | Shards log each claim's attempt, and gateways report those that fail | Yes |
 | [winners-filter](winners-filter.md) | Gateways answer sold-out from a filter of the winners | Yes, with a ribbon filter |

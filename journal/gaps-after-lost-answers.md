@@ -33,6 +33,11 @@ copies of the attempts that were reported to it in the last 2 to 4 s. A copy tha
 The keys of earlier disk formats have no attempts, and keep the former rule. So does a key with more than eight open retries, which bounds the memory of a client that never reads.
 Two attempts of one key share an id with a probability of 2^-32. A seat would then be a gap until its receipt arrives.
 
+**Cost.** A claim has 4 more bytes on the wire and in the log, and 8 in memory until its receipt. Removing the acknowledged attempts takes 0.8% of `protocol_cpu_benchmark`'s samples with one sale and with 1,000;
+adding them was not separated from the noise. Each failed claim and each client that has left adds one operation to the log.
+
+**Result.** 4,000 `mixed` seeds and 3,600 of all modes pass. On real processes, a 3 s cut of a gateway leaves `count` equal to the seats that clients have received.
+
 ## Two cases that no protocol decides
 
 Release 0.3.0 promised that a seat becomes a gap whenever its client has closed the connection or its request has timed out. Each case below has two executions that give every reachable node the same inputs, and

@@ -35,3 +35,31 @@ No seat is waited for by name any more. Three sums decide a read:
 | Send the barrier through the shard's log | Gives the prefixes for free, but an idle shard then syncs for each read |
 | Delay the echo until every sale is counted | One paused, suspect or withheld sale would stop all reads |
 | Find gaps only by later snapshots | If every client leaves, each snapshot has new seats in transit, and none is ever exact. A shard therefore reports the late gaps of a prefix |
+
+## Measurements
+
+All are from a shared machine with a load average of 60 to 115, and compare this change alone, except where the text says otherwise.
+
+`protocol_cpu_benchmark --zipf 0 --claims-per-write 1 --duration-ms 200`, with and without `--reads-per-second 400000`, three alternating runs. The machine's speed varied by half between runs, so each is scaled to the
+followers' time of the fastest, which reads do not change. The table has the leaders' further CPU time per read.
+
+| Shards; claims/s | Shard leaders before | After | Root leader before | After |
+|-|-|-|-|-|
+| 8; 200,000 | 5.1 µs | 1.4 µs | 2.1 µs | 1.2 µs |
+| 32; 800,000 | 17 µs | 3.6 µs | 2.5 µs | 1.7 µs |
+
+That benchmark raises the claims with the shards, and what remains is their reports: the second row has 2 claims per read, and the first 0.5. `ManyReadsTest` shows that a read of 1,000 unchanged
+sales takes frames of under 800 bytes between the root and a shard.
+
+`many-sales-reads` on real processes, with 8 shards, one gateway and 99% reads, all on two cores; one run each. The later build also has the shard's new log format.
+
+| Reads/s | | Read p50 | Read p99 | Busiest shard replica | Its traffic | The root leader's traffic |
+|-|-|-|-|-|-|-|
+| 30,000 | Before | 168 ms | 363 ms | 0.15 cores | 1.67 MB/s | 15.2 MB/s |
+| 30,000 | After | 50 ms | 212 ms | 0.07 cores | 0.55 MB/s | 4.0 MB/s |
+| 100,000 | Before | 1,149 ms | 1,993 ms | 0.09 cores | 1.29 MB/s | 11.0 MB/s |
+| 100,000 | After | 896 ms | 1,694 ms | 0.06 cores | 0.57 MB/s | 7.2 MB/s |
+
+At 100,000 the gateway lacks CPU time in both. A shard's traffic no longer grows with the reads. With 32 shards, the 96 replicas starved on two cores in both builds, so **these runs do not show the ceiling**.
+
+One cost still grows with the shards, though not with the reads: each barrier takes a ReadIndex in every shard.
