@@ -12,6 +12,8 @@ A slow leader hands over, and a slow follower is avoided, as with a [slow disk](
 
 **Failed attempts.** At first every probe counted. A leader whose log saturated its links then looked slow, and 7 of 12 seeds of `low_bandwidth` and 2 of 12 of `zones` changed leaders during an overload.
 Probes now do not count during an overload or a follower's catch-up, so a slow leader stays for as long as its shard is overloaded.
+A load just above the log's bandwidth fills the links before it exceeds the window, which caused a handover in about 10 of 120 seeds of `low_bandwidth`. A queue that the log's own probe has revealed therefore counts
+as an overload too, and discards the earlier round trips; none of those seeds then hands over.
 With damping only after a returned link, each group still had one handover at its first long loss, which failed the lossy host's test in 4 of 20 runs. A replica's slow probes now start
 the damping too, and 30 of 30 runs passed. A lossy host without a replica can still cause that one handover in each group.
 

@@ -33,7 +33,7 @@ struct NeighborStatus {
   bool is_memory_full = false;
   // The unused part of a shard replica's budget.
   std::uint64_t memory_headroom = UINT64_MAX;
-  // On a shard's leader: the claims exceed its window.
+  // On a shard's leader: the claims exceed its window, or queue in its log.
   bool is_overloaded = false;
   // The groups that this replica could connect to its own as a leader. On the root, those are the
   // shards that seek a leader at this replica. On a shard it is the root, while this replica hears

@@ -67,7 +67,15 @@ void PeerProber::handle_frame(NodeId peer, const ProbeFrame& frame, TimePoint no
 }
 
 TimePoint PeerProber::flush(bool was_slow_leader, bool is_congested, TimePoint now) {
-  congestion_time_ = is_congested ? now : congestion_time_;
+  if (is_congested && std::exchange(congestion_time_, now) <= now - kProbeInterval) {
+    // A queue that grows slowly has already delayed the earlier probes.
+    for (Peer& peer : peers_) {
+      for (Sample& sample : peer.samples) {
+        sample.network_delay = {};
+      }
+    }
+    own_report_.round_trip = compute_round_trip(now);
+  }
   own_report_.was_slow_leader = was_slow_leader;
   own_report_.reached_peer_count = 0;
   own_report_.peer_heard_groups = 0;

@@ -35,6 +35,8 @@ class LogMeter {
   // Returns the bandwidth in claims per second, once the log has been saturated for kMaxQueueDelay.
   // Otherwise returns kMaxRate, so a single slow sync causes no refusal.
   [[nodiscard]] double get_rate_limit() const;
+  // Returns true from a probe that has revealed a queue until the log is no longer saturated.
+  [[nodiscard]] bool has_queue() const { return bandwidth_.has_value(); }
 
  private:
   enum class State : std::uint8_t { kOpen, kDraining, kDrained, kProbing };

@@ -51,6 +51,7 @@ class RateController {
   [[nodiscard]] std::uint8_t get_wait_percent() const { return wait_percent_; }
   // Returns the most claims that the leader may start before its next proposal.
   [[nodiscard]] std::size_t get_start_limit() const { return log_.get_start_limit(); }
+  [[nodiscard]] bool has_log_queue() const { return log_.has_queue(); }
 
  private:
   void update_averages(const CpuSample& sample, std::size_t waiting_count);

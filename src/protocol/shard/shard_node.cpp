@@ -177,9 +177,10 @@ void ShardNode::describe_neighbors(NeighborStatus& status, TimePoint now) const 
   status.has_lost_root = root_.get_reachable_groups() == 0;
   const DemandTable& demands = status.children->get_demands();
   const GroupIndex group = get_shard_group(shard_);
-  status.is_overloaded = leader_ && demands.get_total(get_request_lane(group)) +
-                                            demands.get_total(get_confirmation_lane(group)) >
-                                        controller_.get_quota().window;
+  const std::uint64_t demand =
+      demands.get_total(get_request_lane(group)) + demands.get_total(get_confirmation_lane(group));
+  status.is_overloaded =
+      leader_ && (demand > controller_.get_quota().window || controller_.has_log_queue());
 }
 
 // A combiner sends its requests again when it learns of the next leader.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <tuple>
 
 #include "unit/raft/scripted_replica.h"
 #include "unit/replica/recording_environment.h"
@@ -63,6 +64,12 @@ TEST_F(PeerProberTest, PrefersNobodyIfAllLinksAreSlow) {
 TEST_F(PeerProberTest, OwnTrafficIsNoSlowNetwork) {
   is_congested = true;
   run_probes(140ms, 1ms);
+  EXPECT_FALSE(prober.is_peer_faster(0));
+}
+
+TEST_F(PeerProberTest, CongestionExplainsTheEarlierProbesToo) {
+  run_probes(140ms, 1ms);
+  std::ignore = prober.flush(false, true, now);
   EXPECT_FALSE(prober.is_peer_faster(0));
 }
 
