@@ -128,7 +128,9 @@ void OverloadClients::start_claims(std::int64_t count, bool is_quiet) {
     if (!is_quiet && has_alarm_traffic_ && random.draw_chance(1)) {
       claim.sale = kAlarmSale;
     } else if (!is_quiet) {
-      const std::uint64_t weight = random.draw_index(cumulative_weights_.back());
+      const std::uint64_t weight = random.draw_chance(busy_sale_percent_)
+                                       ? 0
+                                       : random.draw_index(cumulative_weights_.back());
       claim.sale = format_sale_name(std::ranges::upper_bound(cumulative_weights_, weight) -
                                     cumulative_weights_.begin());
     }

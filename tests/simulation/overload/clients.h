@@ -29,6 +29,8 @@ class OverloadClients {
   void set_arrival_rate(std::int64_t rate) { arrival_rate_ = rate; }
   // Instead of a rate, starts a claim whenever fewer than `count` requests are unfinished.
   void set_concurrency(std::int64_t count) { concurrency_ = count; }
+  // This share of the new claims is for the first sale, in addition to its own.
+  void set_busy_sale_percent(int percent) { busy_sale_percent_ = percent; }
   // While set, 1% of the new claims are for kAlarmSale.
   void set_alarm_traffic(bool has_alarm_traffic) { has_alarm_traffic_ = has_alarm_traffic; }
 
@@ -78,6 +80,7 @@ class OverloadClients {
 
   std::int64_t arrival_rate_ = 0;
   std::int64_t concurrency_ = 0;
+  int busy_sale_percent_ = 0;
   bool has_alarm_traffic_ = false;
   // The fractions of a claim that earlier ticks have left, multiplied by the ticks per second.
   std::int64_t arrival_remainder_ = 0;

@@ -11,9 +11,9 @@ namespace {
 
 // While the capacity is measured, the clients keep the requests of this time in flight. That fills
 // a window, and causes no refusal.
-constexpr Duration kCalibrationDelay = 250ms;
+constexpr Duration kCalibrationDelay = 200ms;
 constexpr std::int64_t kInitialConcurrency = 500;
-constexpr int kCalibrationStepCount = 4;
+constexpr int kCalibrationStepCount = 6;
 constexpr Duration kConnectDuration = 500ms;
 constexpr Duration kPollInterval = 10ms;
 constexpr Duration kReadInterval = 250ms;
@@ -62,12 +62,10 @@ class OverloadRun {
 
     timeline_.disturbance_start = context_.get_time();
     clients_.set_arrival_rate(get_rate(plan_.disturbed_load_percent));
-    clients_.set_alarm_traffic(true);
     poll_events();
     set_disturbed(true);
     context_.scheduler.run_for(plan_.disturbance_duration);
     set_disturbed(false);
-    clients_.set_alarm_traffic(false);
     clients_.set_arrival_rate(base_rate);
 
     timeline_.disturbance_end = context_.get_time();
@@ -211,6 +209,11 @@ class OverloadRun {
   }
 
   void set_disturbed(bool is_disturbed) {
+    clients_.set_alarm_traffic(is_disturbed);
+    clients_.set_busy_sale_percent(is_disturbed && plan_.has_one_busy_sale
+                                       ? 100 - 100 * plan_.base_load_percent /
+                                                   plan_.disturbed_load_percent
+                                       : 0);
     switch (plan_.disturbance) {
       case Disturbance::kStarvation:
         context_.cores.set_busy_process_count(is_disturbed ? kBusyProcessCount : 0);

@@ -116,6 +116,7 @@ void plan_handshakes(OverloadPlan& plan, Variants& variants) {
 void plan_quiet_sale(OverloadPlan& plan, Variants& variants) {
   plan_shard_cpu(plan, variants);
   plan.quiet_rate = 400;
+  plan.has_one_busy_sale = true;
   plan.disturbance_duration = 5s;
   plan.targets = {kIsolation, kCheckouts};
 }
@@ -253,6 +254,7 @@ void plan_busy_sale(OverloadPlan& plan, Variants& /*variants*/) {
   plan.key_size = 120;
   plan.policy = {.connection_count = 1, .uses_batches = false, .max_attempt_count = 1};
   plan.quiet_rate = 100;
+  plan.has_one_busy_sale = true;
   plan.reference_rate = 60'000;
   plan.base_load_percent = 3;
   plan.disturbed_load_percent = 100;

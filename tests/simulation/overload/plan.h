@@ -94,6 +94,8 @@ struct OverloadPlan {
   int loaded_gateway_count = 0;
   // In claims per second, for a further sale with holds whose clients have their own connections.
   int quiet_rate = 0;
+  // The load above the base load is for the most popular sale alone.
+  bool has_one_busy_sale = false;
 
   // The rate of new claims before, during and after the disturbance, as percentages of
   // reference_rate or, if that is 0, of the capacity.
