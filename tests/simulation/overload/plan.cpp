@@ -79,7 +79,8 @@ void vary_burst(OverloadPlan& plan, Variants& variants) {
   if (policy.connection_count != 0) {
     policy.connection_count = variants.take_variant({8, 2000});
   }
-  plan.targets = {kGoodput, kGaps, kAlarm, kRecovery};
+  // Without kCheckouts, failed confirmations would raise the tour's goodput.
+  plan.targets = {kGoodput, kGaps, kAlarm, kRecovery, kCheckouts};
 }
 
 void plan_shard_cpu(OverloadPlan& plan, Variants& variants) {
@@ -90,7 +91,7 @@ void plan_shard_cpu(OverloadPlan& plan, Variants& variants) {
 
 void plan_shard_link(OverloadPlan& plan, Variants& variants) {
   plan.scale = kDefaultScale;
-  limit_shard_link(plan, plan.is_tour ? 70 : 14);
+  limit_shard_link(plan, plan.is_tour ? 35 : 14);
   // A frame takes about as long as one of the default size does at 50 MB/s.
   plan.resources.replica_config.batch_size = 16 << 10;
   add_gateway_capacity(plan);
