@@ -49,8 +49,9 @@ Wrong guesses on the way:
 
 (a) One gateway and a third of the rates on three cores, where the generator missed its schedule. (b) Earlier runs on 16 cores, not repeated.
 
-The simulated starvation is harsher: nothing is served during it, against a third of the load in reality. `machine_loss` (stalls of 78 to 162 ms), `machine_return` (caught up in 2 s, with an unchanged p99)
-and `root_outage` meet their targets. **That proves little:** followers, snapshots and elections cost no CPU time here, and a machine's replicas share no cores. Real stalls were 314 ms, and 1,536 ms for the tour.
+The simulated starvation is harsher: nothing is served during it, against a third of the load in reality. `machine_loss` meets its target, with stalls of 78 to 162 ms.
+So does `machine_return`, which ran on a slightly later commit: it caught up in 2 s, with an unchanged p99. **That proves little:** followers, snapshots and elections cost no CPU time here, and a machine's replicas share no cores. Real stalls were 314 ms, and 1,536 ms for the tour.
+`root_outage` barely passes: its slowest claims take 3.6 to 5 s, clients stop retrying at 5 s, and in one of six seeds, a tour, 397 claims fail.
 
 Of the 24 variants of `shard_cpu`, 7 pass. All 8 with timeouts of 250 ms collapse, to a goodput of 0 to 48% and 30 to 93% gaps, and in the tour 31 to 59% of the releases fail at every timeout.
 With such timeouts `handshakes` serves nothing and never recovers.
@@ -100,7 +101,8 @@ What the prototype does not solve:
 ## A new loop
 
 Since gateways report each claim that ended with `unavailable`, `short_timeouts` takes 10 to 17 terms instead of 3. Of 179 reads, 76 to 130 fail instead of none, and they still fail 3 s after the last client has ended.
-Each `FailedClaim` logs its key outside the window, and is resent until it succeeds. Without them the case takes 3 or 4 terms. Every request that writes to the log needs a window.
+Each `FailedClaim` logs its key outside the window, and is resent until it succeeds. Without them the case takes 3 or 4 terms.
+They also make claims fail in three of six seeds of `root_outage`, against none without them. Every request that writes to the log needs a window.
 
 ## What the controller should replace
 

@@ -2,13 +2,13 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(overload_simulation ${sources})
 target_link_libraries(overload_simulation PRIVATE simulation tallytree_api)
 
-# The cases whose targets are met.
+# These check the targets too.
 add_test(NAME overload.machine_loss
          COMMAND overload_simulation --case machine_loss --seed 2 --count 2 --jobs 2)
 add_test(NAME overload.root_outage COMMAND overload_simulation --case root_outage)
 set_tests_properties(overload.machine_loss PROPERTIES PROCESSORS 2)
 
-# The other cases miss targets; see docs/testing.md. These tests check only that every answer is
+# The other cases miss targets, or take long; see docs/testing.md. These tests check only that every answer is
 # right, and that the run causes the given events.
 function(add_safety_test case seed)
   add_test(NAME overload.safety_of_${case}
