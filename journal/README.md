@@ -110,7 +110,8 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [plumbing](plumbing.md) | Which hand-written plumbing stays | Yes |
 | [packed-frames](packed-frames.md) | UUID keys are packed in frames | Yes |
 | [shard-cpu](shard-cpu.md) | A shard handles claims in runs | Yes |
-| [many-sales](many-sales.md) | CPU time with many sales | Yes |
+| [many-sales](many-sales.md) | CPU time with many sales | Yes; batches replaced its buffer of claims |
+| [mixed-batches](mixed-batches.md) | Client batches, answers and filter requests cover many sales | Yes |
 | [cpu-per-claim](cpu-per-claim.md) | The roofline of a compact cluster | Yes |
 
 ## Operation
