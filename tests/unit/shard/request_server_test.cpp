@@ -273,11 +273,16 @@ TEST_F(RequestServerTest, SealedSaleDeniesNoSeatBeforeItsLastBlock) {
   directory.store_record(record);
   EXPECT_EQ(sale.look_up_key("a").status, Status::kUnavailable);
   EXPECT_EQ(sale.look_up_key("other").status, Status::kUnavailable);
+  ASSERT_TRUE(sale.has_unlogged_block("other"));
+  std::optional<Status> status;
+  sale.defer_until_logged("other", [&] { status = sale.look_up_key("other").status; });
 
   ASSERT_TRUE(sale.handle_block({.range = {0, 1}, .first_seat = 1}));
   apply_entry(propose_entry({}));
   EXPECT_EQ(sale.look_up_key("a").status, Status::kGranted);
   EXPECT_EQ(sale.look_up_key("other").status, Status::kNoSeatFinal);
+  sale.handle_state_change();
+  EXPECT_EQ(status, Status::kNoSeatFinal);
 }
 
 TEST_F(RequestServerTest, LookupOfAStoredKeyWaitsForItsBlock) {

@@ -323,12 +323,15 @@ bool SaleServer::has_unlogged_block(ByteView key) const {
   const auto record = ledger_->get_allocated_length() < ledger_->keys.get_length()
                           ? ledger_->find_record(key)
                           : std::nullopt;
-  return record && record->first_index >= ledger_->get_allocated_length() &&
-         !find_final_refusal(record->first_index);
+  return record ? record->first_index >= ledger_->get_allocated_length() &&
+                      !find_final_refusal(record->first_index)
+                : awaits_last_block();
 }
 
 void SaleServer::defer_until_logged(ByteView key, std::function<void()> resume) {
-  add_waiter({ledger_->find_record(key).value(), context_.now, WaitingLookup{std::move(resume)}});
+  const KeyRecord record =
+      ledger_->find_record(key).value_or(KeyRecord{ledger_->keys.get_length()});
+  add_waiter({record, context_.now, WaitingLookup{std::move(resume)}});
 }
 
 void SaleServer::handle_state_change() {

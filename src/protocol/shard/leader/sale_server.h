@@ -102,7 +102,7 @@ class SaleServer {
   // whatever else fails.
   void handle_applied_block(const Block& block);
   // Returns whether a lookup of `key` must wait, because the key may have a seat in a block that is
-  // not applied.
+  // not applied, or because only the sale's last block makes its refusal final.
   [[nodiscard]] bool has_unlogged_block(ByteView key) const;
   // Calls `resume` once the block of `key` is applied or the sale's state changes, unless
   // kRequestTimeout passes first. Precondition: has_unlogged_block(key).
