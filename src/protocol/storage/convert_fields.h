@@ -1,7 +1,9 @@
 // Converts between a stored struct and the in-memory struct or message with the same fields.
 #pragma once
 
+#include <algorithm>
 #include <boost/pfr/core.hpp>
+#include <iterator>
 #include <optional>
 #include <ranges>
 #include <type_traits>
@@ -21,18 +23,19 @@ template <class To, class From>
     return from ? To(convert_fields<typename To::value_type>(*from)) : To();
   } else if constexpr (std::ranges::range<To>) {
     To elements;
-    for (const auto& element : from) {
-      elements.push_back(convert_fields<typename To::value_type>(element));
-    }
+    std::transform(from.begin(), from.end(), std::back_inserter(elements), [](const auto& element) {
+      return convert_fields<typename To::value_type>(element);
+    });
     return elements;
   } else {
     static_assert(std::is_aggregate_v<To> &&
                   boost::pfr::tuple_size_v<To> == boost::pfr::tuple_size_v<From>);
-    return [&from]<std::size_t... Index>(std::index_sequence<Index...>) {
-      return To{
-          convert_fields<boost::pfr::tuple_element_t<Index, To>>(boost::pfr::get<Index>(from))...};
-    }
-    (std::make_index_sequence<boost::pfr::tuple_size_v<To>>());
+    To to{};
+    boost::pfr::for_each_field(
+        to, [&from]<class Field, class Index>(Field& field, Index /*index*/) {
+          field = convert_fields<Field>(std::get<Index::value>(boost::pfr::structure_tie(from)));
+        });
+    return to;
   }
 }
 
