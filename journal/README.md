@@ -112,6 +112,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [shard-cpu](shard-cpu.md) | A shard handles claims in runs | Yes |
 | [many-sales](many-sales.md) | CPU time with many sales | Yes; batches replaced its buffer of claims |
 | [mixed-batches](mixed-batches.md) | Client batches, answers and filter requests cover many sales | Yes |
+| [root-cpu](root-cpu.md) | A cut is the shards' reports concatenated, and offers are published together | Yes |
 | [cpu-per-claim](cpu-per-claim.md) | The roofline of a compact cluster | Yes |
 
 ## Operation
@@ -151,6 +152,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 
 ## Bugs
 
+- [Wrong answers while the root is cut off, or checks its log](bugs-root-outages.md)
 - [Assumptions about the platform, and monitoring](bugs-platform-and-monitoring.md)
 - [The TypeScript library leaked composite signals](bug-abort-signal-leak.md)
 - [An acknowledged seat became unconfirmed](bug-acknowledged-seat-reverts.md)
@@ -163,7 +165,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [One busy consumer delayed the alarms of other TypeScript subscriptions](bug-busy-consumer-delays-other-alarms.md)
 - [A busy gateway did not enforce its buffer limit](bug-busy-gateway-ignores-buffer-limit.md)
 - [A failover sent a cancelled claim again](bug-cancelled-call-sent-again.md)
-- [Confirmations that a restarted root had logged were forgotten unnoticed (partly fixed)](bug-changes-during-root-check-are-forgotten.md)
+- [Confirmations that a restarted root had logged were forgotten unnoticed](bug-changes-during-root-check-are-forgotten.md)
 - [`check` passed a run in which a gateway never raised the alarm](bug-check-misses-absent-alarm.md)
 - [`check` did not verify several refusals, or the seats of an offer](bug-check-misses-wrong-refusals.md)
 - [`check` rejected the close of a sold-out sale with holds](bug-check-rejects-close-after-sell-out.md)
@@ -269,7 +271,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [tallytree-load reported valid seats, and missed wrong answers](bug-load-checker-gaps.md)
 - [A TypeScript stream with long heartbeats had no short ones to share](bug-long-heartbeats-outlast-short-ones.md)
 - [Long voided keys repeated the compaction without end](bug-long-voided-keys-repeat-compaction.md)
-- [A lookup denied a seat that the root withheld (partly fixed)](bug-lookup-denies-withheld-seat.md)
+- [A lookup denied a seat that the root withheld](bug-lookup-denies-withheld-seat.md)
 - [A lookup ignored its preconditions](bug-lookup-ignores-preconditions.md)
 - [A burst of lookups exhausted a shard leader's memory](bug-lookups-exhaust-shard-memory.md)
 - [Groups of five failed with many shards](bug-many-shards-of-five.md)
@@ -285,10 +287,10 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [Subscribers behind nginx got the alarm 18 s late](bug-nginx-subscriber-gets-alarm-late.md)
 - [The nodes of a host could write each other's data](bug-nodes-share-an-account.md)
 - [An edit enabled holds with a null waitlist_capacity](bug-null-waitlist-capacity.md)
-- [An offer started after the close had returned (open)](bug-offer-starts-after-close.md)
+- [An offer started after the close had returned](bug-offer-starts-after-close.md)
 - [A stream sent `offered` after `deleted`](bug-offered-follows-deleted.md)
 - [Expired offers exhausted a shard's memory](bug-offers-exhaust-memory.md)
-- [Offers expire while nobody can subscribe (open)](bug-offers-expire-while-root-checks.md)
+- [Offers expire while nobody can subscribe](bug-offers-expire-while-root-checks.md)
 - [Offers expired without an `offered` event](bug-offers-expire-without-event.md)
 - [`open` and `close` got 503 while one shard had no leader](bug-open-fails-without-one-shard.md)
 - [An opening froze a gateway](bug-opening-freezes-gateway.md)
@@ -333,7 +335,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [The documented rollback discarded confirmations](bug-rollback-loses-confirmations.md)
 - [The root served one of two shards, although it could serve both](bug-root-keeps-one-of-two-shards.md)
 - [A root rollback of under 200 ms issued acknowledged numbers again](bug-root-rollback-repeats-numbers.md)
-- [A shard that was cut off from the root stopped confirming after 5 s (partly fixed)](bug-root-search-stops-confirmations.md)
+- [A shard that was cut off from the root stopped confirming after 5 s](bug-root-search-stops-confirmations.md)
 - [A leader was safe to stop although its followers were cut apart](bug-safe-to-stop-ignores-cut-peers.md)
 - [`sale` commands failed while one host was silent](bug-sale-command-silent-host.md)
 - [Seats of clients that had closed counted as acknowledged](bug-seats-of-closed-clients.md)

@@ -1,4 +1,6 @@
-# Confirmations that a restarted root had logged were forgotten unnoticed (partly fixed)
+# Confirmations that a restarted root had logged were forgotten unnoticed
+
+What this entry leaves open was [fixed later](bugs-root-outages.md).
 
 **Found by** an independent model-run test of restored disks.
 

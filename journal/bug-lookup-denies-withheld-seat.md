@@ -1,4 +1,6 @@
-# A lookup denied a seat that the root withheld (partly fixed)
+# A lookup denied a seat that the root withheld
+
+What this entry leaves open was [fixed later](bugs-root-outages.md).
 
 **Found by** an independent model-run test of recorded histories.
 

@@ -1,4 +1,6 @@
-# An offer started after the close had returned (open)
+# An offer started after the close had returned
+
+What this entry leaves open was [fixed later](bugs-root-outages.md).
 
 **Found by** an independent model-run test of recorded histories, which saw it once; a unit test reproduces it.
 

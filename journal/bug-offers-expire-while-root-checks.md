@@ -1,4 +1,6 @@
-# Offers expire while nobody can subscribe (open)
+# Offers expire while nobody can subscribe
+
+What this entry leaves open was [fixed later](bugs-root-outages.md).
 
 **Found by** an independent model-run test of recorded histories.
 

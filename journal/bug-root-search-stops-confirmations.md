@@ -1,4 +1,6 @@
-# A shard that was cut off from the root stopped confirming after 5 s (partly fixed)
+# A shard that was cut off from the root stopped confirming after 5 s
+
+What this entry leaves open was [fixed later](bugs-root-outages.md).
 
 **Found by** an independent model-run test of releases during a partition, and again by a test of overlapping faults.
 
