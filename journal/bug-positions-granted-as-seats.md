@@ -14,3 +14,5 @@ numbers, and the gateway classified the run by its first number.
 **Cost.** One comparison for each merged answer.
 
 **Test.** The simulator gives some sales with holds this last seat; 43 of 10,000 seeds failed without the fix. The mutation `run_crosses_last_seat`.
+
+**Later.** A gateway now classifies each grant of a run by its own number, so a run may cross the last seat again. The mutation removes that instead.

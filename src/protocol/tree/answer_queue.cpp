@@ -22,13 +22,7 @@ bool can_extend_run(const AnswerRun& run, const Origin& origin, std::uint32_t co
       !answer.body.empty() || !answer.grants.empty()) {
     return false;
   }
-  if (!run.answer.grant || !answer.grant) {
-    return !run.answer.grant && !answer.grant;
-  }
-  // A run has seats or positions, although the first position's number can follow the last seat's.
-  return answer.grant == run.answer.grant->advance_by(run.count) &&
-         is_position_number(answer.grant->first_seat) ==
-             is_position_number(run.answer.grant->first_seat);
+  return run.answer.grant ? answer.grant == run.answer.grant->advance_by(run.count) : !answer.grant;
 }
 
 [[gnu::noinline]] void AnswerQueue::add_answers(const Origin& origin, std::uint32_t count,
