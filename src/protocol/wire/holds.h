@@ -48,7 +48,7 @@ struct Assignment {
   }
 };
 
-// From a shard. Everything in it is committed. Stored in the root's log.
+// From a shard. Everything in it is committed.
 struct ReturnReport {
   SaleId sale_id = 0;
   // The root may forget this many assignments.

@@ -57,7 +57,7 @@ enum class SaleState : std::uint8_t {
 // Returns whether the sale can still grant a seat or a position, now or later.
 [[nodiscard]] inline bool is_unfinished(SaleState state) { return state <= SaleState::kPaused; }
 
-// Stored in the root's log and snapshots.
+// The root stores it as root_format::Settings.
 struct SaleSettings {
   SeatCount capacity = 0;
   Quantity max_quantity = 1;
@@ -104,8 +104,8 @@ enum class SettingsField : std::uint8_t {
   kNone,
 };
 
-// New values for some of a sale's settings; nullopt keeps the current one. Stored in the root's
-// log.
+// New values for some of a sale's settings; nullopt keeps the current one. The root stores it
+// as root_format::Edit.
 struct SaleEdit {
   std::optional<SeatCount> capacity;
   std::optional<Quantity> max_quantity;
