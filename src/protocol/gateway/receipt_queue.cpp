@@ -55,23 +55,36 @@ void ReceiptQueue::add_undelivered(const Delivery& delivery, bool ends_attempt) 
 }
 
 void ReceiptQueue::add_failed_claim(GroupIndex group, const ClaimRequest& claim) {
-  has_queued_receipts_ = true;
-  failed_claims_.push_back({get_receipt_lane(group),
-                            encode(Request(FailedClaim{claim.sale_id, claim.key, claim.attempt}))});
+  failed_claims_[get_receipt_lane(group)].unsent_requests.push_back(
+      encode(Request(FailedClaim{claim.sale_id, claim.key, claim.attempt})));
 }
 
 void ReceiptQueue::handle_answer(const Origin& origin, ByteView request, const Answer& answer) {
   if (answer.status == Status::kOverloaded || answer.status == Status::kUnavailable) {
     refused_.push_back({origin.lane, Bytes(request)});
+  } else if (is_request_of_type<FailedClaim>(request)) {
+    FailedClaimQueue& queue = failed_claims_.at(origin.lane);
+    if (--queue.submitted_count == 0 && queue.unsent_requests.empty()) {
+      failed_claims_.erase(origin.lane);
+    }
   }
+}
+
+TimePoint ReceiptQueue::get_deadline() const {
+  if (std::ranges::any_of(failed_claims_,
+                          [](const auto& entry) { return entry.second.can_submit(); })) {
+    return flush_time_;
+  }
+  return refused_.empty() ? kNever : retry_time_;
 }
 
 void ReceiptQueue::flush(TimePoint now) {
   flush_time_ = now;
   if (!refused_.empty() && now >= retry_time_) {
     retry_time_ = now + kReceiptRetryInterval;
-    submit_encoded(std::exchange(refused_, {}), now);
+    retry_refused(now);
   }
+  submit_failed_claims(now);
   if (!std::exchange(has_queued_receipts_, false)) {
     return;
   }
@@ -83,12 +96,27 @@ void ReceiptQueue::flush(TimePoint now) {
     submit_request(lane, receipt, now);
   }
   undelivered_.clear();
-  submit_encoded(std::exchange(failed_claims_, {}), now);
 }
 
-void ReceiptQueue::submit_encoded(const std::vector<EncodedRequest>& requests, TimePoint now) {
-  for (const auto& [lane, request] : requests) {
-    uplink_.submit_request(lane, {kReceiptSource, lane}, request, now);
+void ReceiptQueue::retry_refused(TimePoint now) {
+  for (auto& [lane, request] : std::exchange(refused_, {})) {
+    if (is_request_of_type<FailedClaim>(request)) {
+      // It goes to the back, so that the reports of one unavailable sale cannot block the others.
+      FailedClaimQueue& queue = failed_claims_.at(lane);
+      --queue.submitted_count;
+      queue.unsent_requests.push_back(std::move(request));
+    } else {
+      submit_encoded(lane, request, now);
+    }
+  }
+}
+
+void ReceiptQueue::submit_failed_claims(TimePoint now) {
+  for (auto& [lane, queue] : failed_claims_) {
+    for (; queue.can_submit(); queue.unsent_requests.pop_front()) {
+      ++queue.submitted_count;
+      submit_encoded(lane, queue.unsent_requests.front(), now);
+    }
   }
 }
 
@@ -114,7 +142,11 @@ void ReceiptQueue::submit_written(LaneIndex lane, std::span<const WrittenReceipt
 void ReceiptQueue::submit_request(LaneIndex lane, const Request& request, TimePoint now) {
   request_.clear();
   append_encoded(request_, request);
-  uplink_.submit_request(lane, {kReceiptSource, lane}, request_, now);
+  submit_encoded(lane, request_, now);
+}
+
+void ReceiptQueue::submit_encoded(LaneIndex lane, ByteView request, TimePoint now) {
+  uplink_.submit_request(lane, {kReceiptSource, lane}, request, now);
 }
 
 }  // namespace tallytree

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <map>
 #include <span>
 #include <utility>
 #include <vector>
@@ -13,6 +15,10 @@ namespace tallytree {
 // accepted it.
 class ReceiptQueue {
  public:
+  // The most FailedClaims that await one shard's answer. Claims fail when a shard is slow, and each
+  // report can add as many bytes to its log as the claim did.
+  static constexpr std::size_t kFailedClaimWindow = 64;
+
   explicit ReceiptQueue(Uplink& uplink) : uplink_(uplink) {}
 
   // `delivery` is the answer that the gateway has accepted for its claim.
@@ -25,10 +31,10 @@ class ReceiptQueue {
   void flush(TimePoint now);
 
   // Returns when flush must be called. Claims also fail while the Uplink is flushed.
-  [[nodiscard]] TimePoint get_deadline() const {
-    return !failed_claims_.empty() ? flush_time_ : refused_.empty() ? kNever : retry_time_;
+  [[nodiscard]] TimePoint get_deadline() const;
+  [[nodiscard]] bool is_empty() const {
+    return !has_queued_receipts_ && refused_.empty() && failed_claims_.empty();
   }
-  [[nodiscard]] bool is_empty() const { return !has_queued_receipts_ && refused_.empty(); }
 
  private:
   struct EncodedRequest {
@@ -36,16 +42,30 @@ class ReceiptQueue {
     Bytes request;
   };
 
+  // The FailedClaims that one shard has not accepted yet.
+  struct FailedClaimQueue {
+    std::deque<Bytes> unsent_requests;
+    // Includes those in refused_.
+    std::size_t submitted_count = 0;
+
+    [[nodiscard]] bool can_submit() const {
+      return !unsent_requests.empty() && submitted_count < kFailedClaimWindow;
+    }
+  };
+
   void add_undelivered(const Delivery& delivery, bool ends_attempt);
-  void submit_encoded(const std::vector<EncodedRequest>& requests, TimePoint now);
+  void retry_refused(TimePoint now);
+  void submit_failed_claims(TimePoint now);
   void submit_written(LaneIndex lane, std::span<const WrittenReceipt> receipts, TimePoint now);
   void submit_request(LaneIndex lane, const Request& request, TimePoint now);
+  void submit_encoded(LaneIndex lane, ByteView request, TimePoint now);
 
   Uplink& uplink_;
   // By shard.
   std::vector<std::vector<WrittenReceipt>> written_;
   std::vector<std::pair<LaneIndex, UndeliveredReceipt>> undelivered_;
-  std::vector<EncodedRequest> failed_claims_;
+  // Has no entry for a lane without FailedClaims.
+  std::map<LaneIndex, FailedClaimQueue> failed_claims_;
   bool has_queued_receipts_ = false;
   std::vector<EncodedRequest> refused_;
   TimePoint retry_time_;

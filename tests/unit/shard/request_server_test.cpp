@@ -84,6 +84,21 @@ class RequestServerTest : public testing::Test,
     const Bytes request = encode(Request(ReceiptBatch{encode(WrittenReceipt{kSaleId, range})}));
     server.handle_requests(kReceiptOrigin.advance_by(sequence), std::array{ByteView(request)});
   }
+  // Logs the claim of key "a" that send_report reports.
+  void log_attempt() {
+    const Bytes request =
+        encode(Request(ClaimRequest{.sale_id = kSaleId, .quantity = 1, .key = "a", .attempt = 5}));
+    server.handle_requests(kClaimOrigin, std::array{ByteView(request)});
+    apply_entry(propose_entry({}));
+  }
+  void send_report(SequenceNumber sequence) {
+    const Bytes report = encode(Request(FailedClaim{kSaleId, "a", 5}));
+    server.handle_requests(kReceiptOrigin.advance_by(sequence), std::array{ByteView(report)});
+  }
+  void log_first_block() {
+    ASSERT_TRUE(sales.find_sale(kSaleId)->handle_block({.range = {0, 1}, .first_seat = 1}));
+    apply_entry(propose_entry({}));
+  }
   // Returns the entry that is due at `now`, or an empty one.
   Bytes propose_entry(TimePoint now) {
     (void)context.entries.flush(*node.replica, now);
@@ -125,8 +140,7 @@ TEST_F(RequestServerTest, ThrowsAtAnInvalidClaimOfTheCurrentFrame) {
 }
 
 TEST_F(RequestServerTest, RefusesACopyOfAClaimThatItsReportHasOvertaken) {
-  const Bytes report = encode(Request(FailedClaim{kSaleId, "a", 5}));
-  server.handle_requests(kReceiptOrigin, std::array{ByteView(report)});
+  send_report(0);
   context.failed_attempts.expire_attempts({});
   const Bytes copy =
       encode(Request(ClaimRequest{.sale_id = kSaleId, .quantity = 1, .key = "a", .attempt = 5}));
@@ -135,6 +149,40 @@ TEST_F(RequestServerTest, RefusesACopyOfAClaimThatItsReportHasOvertaken) {
   server.handle_requests(kClaimOrigin, std::array{ByteView(copy), ByteView(retry)});
   EXPECT_THAT(take_answers(), ElementsAre(FieldsAre(0, 1, Status::kUnavailable)));
   EXPECT_EQ(context.waiting_claim_count, 1);
+}
+
+TEST_F(RequestServerTest, AnswersAReportOnceItsGapIsApplied) {
+  log_attempt();
+  log_first_block();
+  EXPECT_THAT(take_answers(), ElementsAre(FieldsAre(0, 1, Status::kGranted)));
+  send_report(0);
+  apply_entry(propose_entry({}));
+  EXPECT_THAT(take_answers(), IsEmpty());
+  apply_entry(propose_entry({}));
+  EXPECT_THAT(take_answers(), ElementsAre(FieldsAre(0, 1, Status::kOk)));
+  EXPECT_EQ(state.find_ledger(kSaleId)->deliveries.get_state(0), DeliveryState::kGap);
+}
+
+TEST_F(RequestServerTest, ReportThatWaitsForItsBlockDoesNotCountAsAClaim) {
+  log_attempt();
+  send_report(0);
+  apply_entry(propose_entry({}));
+  EXPECT_EQ(context.waiting_claim_count, 1);
+  context.now += 2 * kRequestTimeout;
+  sales.expire_claims();
+  EXPECT_EQ(context.waiting_claim_count, 1);
+}
+
+TEST_F(RequestServerTest, DoesNotLogTheReportOfAnAcknowledgedSeat) {
+  log_attempt();
+  log_first_block();
+  send_receipt(0, {0, 1});
+  (void)propose_entry({});
+  apply_entry(propose_entry(TimePoint(kMaxEntryDeferral)));
+  (void)take_answers();
+  send_report(1);
+  EXPECT_TRUE(context.entries.is_empty());
+  EXPECT_THAT(take_answers(), ElementsAre(FieldsAre(1, 1, Status::kOk)));
 }
 
 TEST_F(RequestServerTest, RefusesOnlyTheInvalidRequestsOfADeferredRun) {

@@ -119,7 +119,7 @@ void CommitHandler::handle_operation(const Operation& operation, SaleServer* sal
   }
   sale->mark_counts_changed();
   if constexpr (std::is_same_v<Operation, DeclareGap>) {
-    sale->get_deliveries().handle_applied_gap(operation.range);
+    sale->handle_applied_gap(operation.range);
   } else if constexpr (std::is_same_v<Operation, RevokeGap>) {
     sale->handle_applied_revocation(operation.range);
   } else {

@@ -261,10 +261,7 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
     if (failure->attempt == kUnknownAttempt || !is_valid_key(failure->key)) {
       throw DecodeError("failed claim has attempt 0 or an invalid key");
     }
-    context_.failed_attempts.add_attempt(hash_claim_key(sale.get_record().hash_key, failure->key),
-                                         failure->attempt);
-    context_.entries.append_urgent(FailClaim{sale.get_id(), failure->key, failure->attempt});
-    context_.entries.push_origin(origin);
+    sale.handle_failed_claim(origin, *failure);
   } else if (const auto* voiding = std::get_if<VoidRequest>(&request)) {
     holds_.append_void(sale, origin, voiding->key, voiding->actor);
   } else if (const auto* client_void = std::get_if<ClientVoidRequest>(&request)) {

@@ -212,6 +212,19 @@ void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record,
   }
 }
 
+void SaleServer::handle_failed_claim(const Origin& origin, const FailedClaim& failure) {
+  const std::uint64_t key_hash = hash_claim_key(record_.hash_key, failure.key);
+  context_.failed_attempts.add_attempt(key_hash, failure.attempt);
+  // An untracked key stays untracked under every leader. An unknown one may be in a proposed entry.
+  if (const auto known = ledger_->keys.find_key(key_hash, failure.key);
+      known && !ledger_->attempts.is_tracked(known->first_index)) {
+    context_.combiners.send_answer(origin, {Status::kOk});
+  } else {
+    context_.entries.append_urgent(FailClaim{id_, failure.key, failure.attempt});
+    context_.entries.push_origin(origin);
+  }
+}
+
 void SaleServer::handle_applied_attempt(const Origin& origin, const RepeatClaim& operation) {
   answer_known_key(origin, ledger_->find_record(operation.key).value(), operation.attempt);
 }
@@ -228,14 +241,12 @@ void SaleServer::handle_applied_attempt(const Origin& origin, const FailDelivery
 void SaleServer::answer_failure(const Origin& origin, const KeyRecord& record) {
   const LedgerIndex index = record.first_index;
   if (!ledger_->has_keys(record.get_range()) || !ledger_->attempts.is_abandoned(index) ||
-      find_final_refusal(index)) {
+      find_final_refusal(index) ||
+      (index < ledger_->get_allocated_length() &&
+       deliveries_.declare_gap({index, ledger_->create_grant(id_, record).quantity}))) {
     context_.combiners.send_answer(origin, {Status::kOk});
-  } else if (index >= ledger_->get_allocated_length()) {
-    add_waiter({record, context_.now, WaitingFailure{origin}});
   } else {
-    const bool is_final =
-        deliveries_.declare_gap({index, ledger_->create_grant(id_, record).quantity});
-    context_.combiners.send_answer(origin, {is_final ? Status::kOk : Status::kUnavailable});
+    add_waiter({record, context_.now, WaitingFailure{origin}});
   }
 }
 
@@ -257,6 +268,11 @@ void SaleServer::repeat_client_void(const Origin& origin, const KeyRecord& recor
   } else {
     add_waiter({record, context_.now, RepeatedVoid{origin, time}});
   }
+}
+
+void SaleServer::handle_applied_gap(IndexRange range) {
+  deliveries_.handle_applied_gap(range);
+  retry_duplicates(range.first_index, range.get_end());
 }
 
 void SaleServer::handle_applied_revocation(IndexRange range) {
@@ -358,8 +374,11 @@ std::optional<ReceivedRun> SaleServer::take_unblocked_claims(Bytes& storage) {
 
 void SaleServer::expire_claims() {
   const TimePoint cutoff = context_.now - kRequestTimeout;
-  context_.waiting_claim_count -= std::erase_if(
-      duplicates_, [cutoff](const auto& entry) { return entry.second.start_time < cutoff; });
+  std::erase_if(duplicates_, [this, cutoff](const auto& entry) {
+    const bool has_expired = entry.second.start_time < cutoff;
+    context_.waiting_claim_count -= has_expired ? entry.second.get_claim_count() : 0;
+    return has_expired;
+  });
   for (; !postponed_claims_.empty() && postponed_claims_.front().start_time < cutoff;
        postponed_claims_.pop_front()) {
     context_.waiting_claim_count -= postponed_claims_.front().origins.count;
@@ -478,7 +497,7 @@ OriginRun SaleServer::take_originals(OriginalRun& run, std::uint32_t count) {
 
 void SaleServer::add_waiter(Waiter waiter) {
   mark_busy();
-  ++context_.waiting_claim_count;
+  context_.waiting_claim_count += waiter.get_claim_count();
   duplicates_.emplace(waiter.record.first_index, std::move(waiter));
 }
 
@@ -504,7 +523,9 @@ void SaleServer::retry_duplicates(LedgerIndex first_index, LedgerIndex end_index
   const auto end = duplicates_.lower_bound(end_index);
   const std::vector<std::pair<LedgerIndex, Waiter>> waiters(begin, end);
   duplicates_.erase(begin, end);
-  context_.waiting_claim_count -= waiters.size();
+  for (const auto& [index, waiter] : waiters) {
+    context_.waiting_claim_count -= waiter.get_claim_count();
+  }
   for (const auto& [index, waiter] : waiters) {
     resume_waiter(waiter);
   }

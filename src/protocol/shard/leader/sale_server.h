@@ -85,6 +85,8 @@ class SaleServer {
   // Precondition: `attempt` is applied, or the ledger's OpenAttempts do not track the key.
   void answer_known_key(const Origin& origin, const KeyRecord& record,
                         AttemptId attempt = kUnknownAttempt);
+  // Precondition: `failure` has a valid key and attempt.
+  void handle_failed_claim(const Origin& origin, const FailedClaim& failure);
   // Each of these answers the request that the operation was logged for.
   void handle_applied_attempt(const Origin& origin, const RepeatClaim& operation);
   void handle_applied_attempt(const Origin& origin, const FailClaim& operation);
@@ -94,6 +96,7 @@ class SaleServer {
   void answer_void(const Origin& origin, ByteView key);
   // Logs a ClientVoid that preceded the block of `record` again, behind that block or the seal.
   void repeat_client_void(const Origin& origin, const KeyRecord& record, WallTime time);
+  void handle_applied_gap(IndexRange range);
   void handle_applied_revocation(IndexRange range);
 
   // Logs `block` unless it is known. Returns false if it contradicts the ledger.
@@ -156,6 +159,11 @@ class SaleServer {
     KeyRecord record;
     TimePoint start_time;
     std::variant<WaitingClaim, WaitingFailure, WaitingVoid, RepeatedVoid, WaitingLookup> request;
+
+    // Returns what it adds to LeaderContext::waiting_claim_count. A report displaces no claim.
+    [[nodiscard]] std::size_t get_claim_count() const {
+      return std::holds_alternative<WaitingFailure>(request) ? 0 : 1;
+    }
   };
 
   struct PostponedRun {
@@ -212,7 +220,7 @@ class SaleServer {
   bool has_postponed_claims_ = false;
   // The blocks that are proposed and not yet applied.
   boost::container::small_vector<Block, 2> proposed_blocks_;
-  // The requests that wait for a block or a revocation, by first ledger index.
+  // The requests that wait for a block, a gap or a revocation, by first ledger index.
   std::multimap<LedgerIndex, Waiter> duplicates_;
   HoldProgress holds_;
   alignas(kCacheLineSize) DeliveryTracker deliveries_;
