@@ -38,6 +38,23 @@ adding them was not separated from the noise. Each failed claim and each client 
 
 **Result.** 4,000 `mixed` seeds and 3,600 of all modes pass. On real processes, a 3 s cut of a gateway leaves `count` equal to the seats that clients have received.
 
+## Reports during an overload
+
+At first a gateway sent all its reports at once, and the leader refused each until its gap was committed, so every resend logged the key again. That kept the log saturated whose delay had made the claims fail.
+A gateway now has 64 reports in flight per shard. The leader answers one when its gap is applied, logs none for a seat that is acknowledged or counted, and does not count a waiting one against its limit of claims.
+
+| `overload_simulation` | Unbounded | Bounded | No reports |
+|-|-|-|-|
+| `short_timeouts`, seeds 1 and 7: shard leaders elected | 16 and 9 | 3 and 4 | 3 and 4 |
+| The same: unavailable reads, of about 175 | 130 and 76 | 14 and 21 | 6 and 13 |
+| `root_outage`, one sale: seeds in which claims fail, of 12 | 6 | 0 | 0 |
+| The same, the tour | 5 | 4 | 3 |
+
+The tour's failures have another cause. `batch_timeout` ends pending claims 250 ms after a batch's first success, also while their shard is merely busy: in seed 2, 24,450 grants arrived too late, against 1,266 reports.
+With 1.9 s in its place, none of the 24 seeds fails, but a failed shard would then make the other shards' seats unconfirmed.
+
+The window has a price: a read that follows a cut can count a seat whose report is still queued. The queue itself, one entry per failed claim, has no limit.
+
 ## Two cases that no protocol decides
 
 Release 0.3.0 promised that a seat becomes a gap whenever its client has closed the connection or its request has timed out. Each case below has two executions that give every reachable node the same inputs, and

@@ -100,9 +100,7 @@ What the prototype does not solve:
 
 ## A new loop
 
-Since gateways report each claim that ended with `unavailable`, `short_timeouts` takes 10 to 17 terms instead of 3. Of 179 reads, 76 to 130 fail instead of none, and they still fail 3 s after the last client has ended.
-Each `FailedClaim` logs its key outside the window, and is resent until it succeeds. Without them the case takes 3 or 4 terms.
-They also make claims fail in three of six seeds of `root_outage`, against none without them. Every request that writes to the log needs a window.
+The reports of failed claims were logged outside any window, and sustained the overload of `short_timeouts` [until they got one](gaps-after-lost-answers.md#reports-during-an-overload). Every request that writes to the log needs a window.
 
 ## What the controller should replace
 
