@@ -3,7 +3,7 @@
 #include <variant>
 
 #include "protocol/raft/state_machine.h"
-#include "protocol/root/state/root_commands.h"
+
 #include "protocol/storage/shard_snapshot.h"
 #include "protocol/tree/sale_directory.h"
 
@@ -17,6 +17,12 @@ struct CountedClaims {
 };
 
 // A log entry is the leader's WallTime followed by OwnerOperations.
+struct CreateCommand {
+  std::string name;
+  SaleSettings settings;
+  HashKey hash_key{};
+};
+
 using OwnerOperation = std::variant<ClaimRequest, CountedClaims, WrittenReceipt, CreateCommand>;
 
 // Receives the answers to the entries of the leader's own term, in order: `count` for a
