@@ -118,22 +118,24 @@ if(NOT TALLYTREE_SANITIZERS)
   add_test(NAME simulation.zones_seed_403 COMMAND cluster_simulation --mode zones --seed 403)
   # The commits of a drain alone show 1.5 times the log's bandwidth.
   add_test(NAME simulation.zones_seed_2406 COMMAND cluster_simulation --mode zones --seed 2406)
+  # In 0.5.0, each of these seeds missed a target for the goodput or the latency.
+  foreach(seed 441 463)
+    add_test(NAME simulation.five_zones_seed_${seed}
+             COMMAND cluster_simulation --mode zones --replicas 5 --seed ${seed})
+  endforeach()
+  add_test(NAME simulation.latency_step_seed_87
+           COMMAND cluster_simulation --mode latency_step --seed 87)
+  add_test(NAME simulation.five_slow_leader_seed_202039
+           COMMAND cluster_simulation --mode slow_leader --replicas 5 --seed 202039)
   # Expected failures; see the known issues in README.md. Each test requires its missed target.
   add_test(NAME simulation.known_zones_goodput
-           COMMAND cluster_simulation --mode zones --replicas 5 --seed 463)
+           COMMAND cluster_simulation --mode zones --replicas 5 --seed 307)
   set_tests_properties(simulation.known_zones_goodput PROPERTIES PASS_REGULAR_EXPRESSION
                        ": goodput was 8[0-9]% of the capacity for [0-9]+ ms during the excess load\n")
   add_test(NAME simulation.known_zones_latency
-           COMMAND cluster_simulation --mode zones --replicas 5 --seed 441)
+           COMMAND cluster_simulation --mode zones --replicas 5 --seed 550)
   set_tests_properties(simulation.known_zones_latency PROPERTIES PASS_REGULAR_EXPRESSION
-                       ": granted p99 per attempt was [789][0-9][0-9] ms\n")
-  add_test(NAME simulation.known_latency_step COMMAND cluster_simulation --mode latency_step --seed 87)
-  set_tests_properties(simulation.known_latency_step PROPERTIES PASS_REGULAR_EXPRESSION
-                       ": with syncs of 250 ms, 0 attempts failed and granted p99 was 1[01][0-9][0-9] ms\n")
-  add_test(NAME simulation.known_slow_leader
-           COMMAND cluster_simulation --mode slow_leader --replicas 5 --seed 202039)
-  set_tests_properties(simulation.known_slow_leader PROPERTIES PASS_REGULAR_EXPRESSION
-                       ": granted p99 was [0-9]+ ms before the trigger and [4-9][0-9] ms after the recovery\n")
+                       " granted p99 per attempt was [789][0-9][0-9] ms\n")
   # The first slow sync starts late in a period of SyncComparison, and ends in the next.
   add_test(NAME simulation.slow_leader_seed_1502
            COMMAND cluster_simulation --mode slow_leader --seed 1502)

@@ -45,6 +45,12 @@ struct AcknowledgeSeats {
   IndexRange range;
 };
 
+// An AcknowledgeSeats with the sale_id of the previous receipt in its entry.
+struct NextReceipt {
+  LedgerIndex first_index = 0;
+  std::uint8_t count = 0;
+};
+
 // No delivery of these seats has reached a client.
 struct DeclareGap {
   SaleId sale_id = 0;
@@ -231,7 +237,7 @@ using ShardOperation =
                  EnableHolds, SetBlockHold, ConfirmRecord, ReleaseRecord, ConfirmKey, ReleaseKey,
                  ReturnVoidedSeats, AdvanceTimers, ExpireByWallTime, AssignSeats, AdminVoid,
                  ClientVoid, CreateLedger, TrackChanges, MarkDeletion, DeleteLedger, SeenTick,
-                 SeenDirectory, RepeatClaim, FailClaim, FailDelivery, CountSeats>;
+                 SeenDirectory, RepeatClaim, FailClaim, FailDelivery, CountSeats, NextReceipt>;
 
 // Messages share these types, so a message that needs another field needs a type of its own.
 static_assert(sizeof(IndexRange) == 8 && sizeof(Block) == 24 && sizeof(Assignment) == 12);

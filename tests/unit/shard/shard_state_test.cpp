@@ -98,6 +98,15 @@ TEST_F(ShardStateTest, NextClaimRepeatsTheSaleAndQuantityWithinItsEntry) {
   EXPECT_EQ(get_ledger().keys.get_length(), 11);
 }
 
+TEST_F(ShardStateTest, NextReceiptRepeatsTheSaleWithinItsEntry) {
+  apply(LoggedClaim{kSaleId, 4, "a"});
+  state.apply_entry({1, 1,
+                     share_bytes(encode_shard_entry(AcknowledgeSeats{kSaleId, {0, 1}}, SeenTick{1},
+                                                    NextReceipt{1, 2}))});
+  apply(NextReceipt{3, 1});
+  EXPECT_EQ(get_ledger().deliveries.count_prefix(4).acknowledged, 3);
+}
+
 TEST_F(ShardStateTest, IgnoresAReceiptBeyondTheKeysOrWithoutALedger) {
   apply(LoggedClaim{kSaleId, 2, "a"});
   apply(AcknowledgeSeats{kSaleId, {1, 2}});

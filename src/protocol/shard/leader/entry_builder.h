@@ -77,6 +77,17 @@ class EntryBuilder {
     close_full_entry();
     write_operation(operation);
   }
+  // Like append_deferrable.
+  void append_receipt(const AcknowledgeSeats& receipt) {
+    close_full_entry();
+    if (std::exchange(receipt_sale_id_, receipt.sale_id) == receipt.sale_id &&
+        receipt.range.count <= UINT8_MAX) {
+      write_operation(
+          NextReceipt{receipt.range.first_index, static_cast<std::uint8_t>(receipt.range.count)});
+    } else {
+      write_operation(receipt);
+    }
+  }
   [[nodiscard]] bool is_empty() const { return size_ == sizeof(kShardEntryMarker); }
   // The next flush proposes the operations that are appended by now.
   void mark_due() { deadline_ = is_empty() ? deadline_ : TimePoint::min(); }
@@ -152,6 +163,7 @@ class EntryBuilder {
     closed_entries_.emplace_back(get_entry());
     size_ = sizeof(kShardEntryMarker);
     last_claim_ = {};
+    receipt_sale_id_ = 0;
     range_offset_ = 0;
     range_end_offset_ = 0;
   }
@@ -165,6 +177,8 @@ class EntryBuilder {
   std::size_t size_ = buffer_.size();
   // Without its key. The sale_id is 0 while the open entry has no claim.
   LoggedClaim last_claim_;
+  // Of the last receipt in the open entry.
+  SaleId receipt_sale_id_ = 0;
   // The bytes of the open entry that append_range wrote last.
   std::size_t range_offset_ = 0;
   std::size_t range_end_offset_ = 0;

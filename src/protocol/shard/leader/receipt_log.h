@@ -28,7 +28,7 @@ class ReceiptLog {
     }
     Batch batch{origin, now};
     visit_packed_list<WrittenReceipt>(receipts, [&](const WrittenReceipt& receipt) {
-      entries_.append_deferrable(AcknowledgeSeats{receipt.sale_id, receipt.range});
+      entries_.append_receipt({receipt.sale_id, receipt.range});
       batch.seat_count += receipt.range.count;
       ++appended_count_;
     });

@@ -17,6 +17,29 @@ bool starts_with_claim(ByteView operations) {
          starts_with_operation<LoggedClaim>(operations);
 }
 
+template <class Operation>
+bool starts_with_kind(ByteView operations) {
+  return starts_with_operation<Operation>(operations) ||
+         (std::is_same_v<Operation, AcknowledgeSeats> &&
+          starts_with_operation<NextReceipt>(operations));
+}
+
+// Precondition: starts_with_kind<Operation>. `receipt_sale_id` is that of the entry's last receipt.
+template <class Operation>
+Operation read_operation(Decoder& decoder, SaleId& receipt_sale_id) {
+  const auto tag = decoder.read<std::uint8_t>();
+  if constexpr (std::is_same_v<Operation, AcknowledgeSeats>) {
+    if (tag == kVariantTag<ShardOperation, NextReceipt>) {
+      const auto receipt = decoder.read<NextReceipt>();
+      return {receipt_sale_id, {receipt.first_index, receipt.count}};
+    }
+    receipt_sale_id = decoder.read<SaleId>();
+    return {receipt_sale_id, decoder.read<IndexRange>()};
+  } else {
+    return decoder.read<Operation>();
+  }
+}
+
 // In bytes: one batch of claims with typical keys.
 constexpr std::size_t kEntryPrefetchSize = kPrefetchCount * 64;
 
@@ -194,6 +217,7 @@ std::unique_ptr<raft::SnapshotLoader> ShardState::create_loader() {
 
 void ShardState::apply_operations(ByteView operations) {
   LoggedClaim last_claim;
+  SaleId receipt_sale_id = 0;
   std::size_t prefetched_size = 0;
   for (Decoder decoder(operations); !decoder.is_empty();) {
     // The entry has left the cache during its commit, and each operation's address depends on the
@@ -206,11 +230,11 @@ void ShardState::apply_operations(ByteView operations) {
     if (const ByteView next = decoder.get_remainder(); starts_with_claim(next)) {
       apply_claims(decoder, last_claim);
     } else if (starts_with_operation<AddBlock>(next)) {
-      apply_batch<AddBlock>(decoder);
-    } else if (starts_with_operation<AcknowledgeSeats>(next)) {
-      apply_batch<AcknowledgeSeats>(decoder);
+      apply_batch<AddBlock>(decoder, receipt_sale_id);
+    } else if (starts_with_kind<AcknowledgeSeats>(next)) {
+      apply_batch<AcknowledgeSeats>(decoder, receipt_sale_id);
     } else if (starts_with_operation<ConfirmRecord>(next)) {
-      apply_batch<ConfirmRecord>(decoder);
+      apply_batch<ConfirmRecord>(decoder, receipt_sale_id);
     } else {
       apply_single_operation(decoder);
     }
@@ -282,13 +306,11 @@ void ShardState::apply_operations(ByteView operations) {
 }
 
 template <class Operation>
-[[gnu::flatten]] void ShardState::apply_batch(Decoder& decoder) {
+[[gnu::flatten]] void ShardState::apply_batch(Decoder& decoder, SaleId& receipt_sale_id) {
   Batch<AppliedOperation<Operation>> batch;
   std::array<Ledger*, kPrefetchCount> ledgers{};
-  while (batch.size() < kPrefetchCount &&
-         starts_with_operation<Operation>(decoder.get_remainder())) {
-    decoder.read_bytes(1);
-    const auto operation = decoder.read<Operation>();
+  while (batch.size() < kPrefetchCount && starts_with_kind<Operation>(decoder.get_remainder())) {
+    const auto operation = read_operation<Operation>(decoder, receipt_sale_id);
     ledgers[batch.size()] = find_mutable_ledger(operation.sale_id);
     batch.push_back({operation, ledgers[batch.size()]});
   }
@@ -331,7 +353,8 @@ void ShardState::apply_single_operation(Decoder& decoder) {
         ++deletion_count_;
       }
     } else if constexpr (!std::is_same_v<Operation, LoggedClaim> &&
-                         !std::is_same_v<Operation, NextClaim>) {
+                         !std::is_same_v<Operation, NextClaim> &&
+                         !std::is_same_v<Operation, NextReceipt>) {
       if (ledger != nullptr) {
         apply_operation(*ledger, operation);
         record_operation(operation.sale_id, *ledger);

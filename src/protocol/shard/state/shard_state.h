@@ -96,10 +96,11 @@ class ShardState final : public raft::StateMachine {
 
   void apply_operations(ByteView operations);
   // Each of the next three applies one batch from `decoder`, which starts with an operation of its
-  // kind. A NextClaim becomes a LoggedClaim by means of `last_claim`.
+  // kind. A NextClaim becomes a LoggedClaim by means of `last_claim`, and a NextReceipt an
+  // AcknowledgeSeats by means of `receipt_sale_id`.
   void apply_claims(Decoder& decoder, LoggedClaim& last_claim);
   template <class Operation>
-  void apply_batch(Decoder& decoder);
+  void apply_batch(Decoder& decoder, SaleId& receipt_sale_id);
   void apply_single_operation(Decoder& decoder);
   // Must follow each operation on `ledger`.
   void record_operation(SaleId sale_id, Ledger& ledger);
