@@ -78,6 +78,19 @@ TEST_F(LateReceiptTest, ReadOfAPausedSaleWaitsForALateReceipt) {
   EXPECT_EQ(wait_for_count(kReadPollInterval + kTolerance), 1);
 }
 
+TEST_F(LateReceiptTest, PauseCountsTheLastSeatThatItsDrainAllocates) {
+  cluster.run_operation(CreateSale{"sale", {.capacity = 2}});
+  claim_seats(1);
+  cluster.report_last_delivery(true);
+  cluster.run_for(kTolerance);
+  cluster.stall_disks(Role::kShard, 100ms);
+  cluster.start_claim("sale", "last");
+  cluster.run_for(kTolerance);
+  cluster.start_operation(ControlSale{"sale", SaleAction::kPause});
+  cluster.run_for(200ms);
+  EXPECT_EQ(wait_for_count(kRequestTimeout), 2);
+}
+
 TEST_F(LateReceiptTest, ReadAfterTheAlarmExcludesALateGap) {
   start_sale(1, 1);
   cluster.run_for(1s);

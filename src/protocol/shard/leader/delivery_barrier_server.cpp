@@ -167,10 +167,10 @@ std::optional<PrefixTotals> DeliveryBarrierServer::count_checkpoint(SaleServer& 
       (prefix.is_draining && !sale.is_drained())) {
     return std::nullopt;
   }
-  // After a resume, a prefix that kept growing would never be counted. The allocated length is the
+  // After a resume, a prefix that kept growing would never be counted. The proposed length is the
   // shorter one while an unverified root withholds a block.
   if (std::exchange(prefix.is_draining, false)) {
-    prefix.length = std::max(prefix.length, ledger.get_allocated_length());
+    prefix.length = std::max(prefix.length, sale.get_proposed_length());
   }
   // What a read, a seat page or the alarm has shown is then durable at both levels, so a root that
   // loses it is detected.

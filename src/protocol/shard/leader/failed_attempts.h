@@ -8,9 +8,9 @@
 
 namespace tallytree {
 
-// The attempts of a shard leader's recent FailedClaims. A cut can delay a copy of a claim until it
-// heals, and the report can overtake that copy on another route. The copy would then open its
-// attempt again, and nothing would end it.
+// The attempts that gateways have recently reported as failed to a shard leader. A cut can delay a
+// copy of a claim until it heals, and the report can overtake that copy on another route. The copy
+// would then open its attempt again, and nothing would end it.
 class FailedAttempts {
  public:
   void add_attempt(std::uint64_t key_hash, AttemptId attempt) { newer_.emplace(key_hash, attempt); }

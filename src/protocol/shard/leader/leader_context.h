@@ -22,6 +22,16 @@ struct UnloggedClaim {
 
 // What the sales of one shard leader share.
 struct LeaderContext {
+  // Adds `claims` to unlogged_claims, where equal refusals share an item.
+  void add_unlogged_claims(const UnloggedClaim& claims) {
+    UnloggedClaim* last =
+        claims.status == Status::kGranted ? nullptr : unlogged_claims.find_open_item();
+    if (last == nullptr || last->status != claims.status ||
+        !last->origins.try_append(claims.origins)) {
+      unlogged_claims.add_item(claims);
+    }
+  }
+
   std::uint8_t shard = 0;
   raft::Term term = 0;
   TimePoint start_time;

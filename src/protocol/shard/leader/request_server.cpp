@@ -147,11 +147,7 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
     context_.entries.push_origins({origin.advance_by(first), range_count});
   });
 
-  // A claim that is not logged is answered from the ledger, so its key needs a lookup now.
-  const std::uint64_t other_claims = create_mask(0, count) & ~logged_claims;
-  visit_bits(other_claims, [&](unsigned index) {
-    sales[index]->get_ledger().keys.prefetch_key(keys[index].key_hash);
-  });
+  const std::uint64_t other_claims = refuse_claims(origin, create_mask(0, count) & ~logged_claims);
   visit_bits(other_claims, [&](unsigned index) {
     handle_request(
         origin.advance_by(index),
@@ -173,6 +169,28 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
                          : 0;
   }
   return logged_claims;
+}
+
+[[gnu::flatten]] std::uint64_t RequestServer::refuse_claims(const Origin& origin,
+                                                            std::uint64_t candidates) {
+  const auto& sales = claim_batch_.sales;
+  const auto& keys = claim_batch_.keys;
+  // A claim that is not logged is answered from the ledger, so its key needs a lookup now.
+  visit_bits(candidates, [&](unsigned index) { sales[index]->get_ledger().prefetch_keys(); });
+  visit_bits(candidates, [&](unsigned index) {
+    sales[index]->get_ledger().keys.prefetch_key(keys[index].key_hash);
+  });
+  std::uint64_t sold_out_claims = 0;
+  visit_bits(candidates, [&](unsigned index) {
+    const bool is_sold_out = sales[index]->find_sealed_refusal(
+                                 keys[index].key, keys[index].key_hash) == Status::kSoldOut;
+    sold_out_claims |= is_sold_out ? create_mask(index, 1) : 0;
+  });
+  visit_ranges(sold_out_claims, [&](unsigned first, unsigned count) {
+    context_.add_unlogged_claims(
+        {.origins = {origin.advance_by(first), count}, .status = Status::kSoldOut});
+  });
+  return candidates & ~sold_out_claims;
 }
 
 std::size_t RequestServer::handle_hold_requests(const Origin& origin,
@@ -250,9 +268,8 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
       sale.get_deliveries().record_undelivered(undelivered->range, undelivered->delivery_id);
     }
     if (undelivered->ends_attempt) {
-      context_.entries.append_deferrable(FailDelivery{
-          sale.get_id(), undelivered->range, static_cast<AttemptId>(undelivered->delivery_id)});
-      context_.entries.push_origin(origin);
+      sale.fail_delivery(origin, undelivered->range,
+                         static_cast<AttemptId>(undelivered->delivery_id));
     } else {
       // No later leader could use this receipt, so it need not wait for a commit.
       combiners.send_answer(origin, {Status::kOk});

@@ -65,6 +65,9 @@ class RequestServer {
   // Tries to log the first `count` of claim_batch_, and returns a mask of the logged ones. Has
   // logged none if it throws.
   [[nodiscard]] std::uint64_t log_claims(unsigned count);
+  // Refuses the `candidates` of claim_batch_ that are unknown keys of sold-out sales, which are
+  // most of an on-sale. Returns the others.
+  [[nodiscard]] std::uint64_t refuse_claims(const Origin& origin, std::uint64_t candidates);
   void handle_single_request(const Origin& origin, ByteView request, bool is_directory_confirmed);
   void handle_request(const Origin& origin, const DecodedRequest& decoded,
                       bool is_directory_confirmed);

@@ -1,5 +1,6 @@
 #include "protocol/shard/leader/sale_server.h"
 
+#include <boost/container_hash/hash.hpp>
 #include <limits>
 #include <vector>
 
@@ -15,6 +16,11 @@ constexpr LedgerIndex kEndOfLedger(std::numeric_limits<SeatCount>::max());
 const Ledger& get_empty_ledger() {
   static const Ledger kLedger({});
   return kLedger;
+}
+
+// Identifies a key in FailedAttempts where only its ledger index is known.
+std::uint64_t hash_ledger_index(SaleId sale_id, LedgerIndex index) {
+  return boost::hash_value(std::pair(sale_id.get_value(), index.get_value()));
 }
 
 SeatNumber get_last_number(const Block& block) { return block.first_seat + block.range.count - 1; }
@@ -42,9 +48,10 @@ void SaleServer::handle_created_ledger(const Ledger& ledger) {
 }
 
 bool SaleServer::is_drained() const {
-  return record_.state != SaleState::kPaused ||
-         (proposed_seat_count_ == 0 &&
-          ledger_->get_allocated_length() == ledger_->keys.get_length());
+  return record_.state != SaleState::kPaused
+             ? !awaits_last_block()
+             : (proposed_seat_count_ == 0 &&
+                ledger_->get_allocated_length() == ledger_->keys.get_length());
 }
 
 std::uint64_t SaleServer::compute_pending_memory_size() const {
@@ -84,6 +91,14 @@ bool SaleServer::try_log_claim(const ClaimRequest& claim, std::uint64_t key_hash
   }
   log_claim(claim, key_hash);
   return true;
+}
+
+std::optional<Status> SaleServer::find_sealed_refusal(ByteView key, std::uint64_t key_hash) const {
+  if (!is_sealed(record_.state) || is_suspect_ || ledger_->is_deletion_prepared ||
+      ledger_->voids.contains(key, key_hash) || ledger_->keys.find_key(key_hash, key)) {
+    return std::nullopt;
+  }
+  return find_final_refusal(kEndOfLedger);
 }
 
 bool SaleServer::predates_opening(const ClaimRequest& claim) const {
@@ -176,6 +191,11 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
 
 void SaleServer::answer_known_key(const Origin& origin, const KeyRecord& record,
                                   AttemptId attempt) {
+  if (attempt != kUnknownAttempt &&
+      context_.failed_attempts.contains(hash_ledger_index(id_, record.first_index), attempt)) {
+    // A delayed copy has opened the attempt again. Its gateway has an answer, and drops this one.
+    return fail_delivery(origin, record.get_range(), attempt);
+  }
   if (!context_.combiners.is_connected(origin.link)) {
     return;
   }
@@ -223,6 +243,14 @@ void SaleServer::handle_failed_claim(const Origin& origin, const FailedClaim& fa
     context_.entries.append_urgent(FailClaim{id_, failure.key, failure.attempt});
     context_.entries.push_origin(origin);
   }
+}
+
+void SaleServer::fail_delivery(const Origin& origin, IndexRange range, AttemptId attempt) {
+  context_.failed_attempts.add_attempt(
+      hash_ledger_index(id_, range.first_index),
+      attempt != kUnknownAttempt ? attempt : ledger_->attempts.get_original_id(range.first_index));
+  context_.entries.append_deferrable(FailDelivery{id_, range, attempt});
+  context_.entries.push_origin(origin);
 }
 
 void SaleServer::handle_applied_attempt(const Origin& origin, const RepeatClaim& operation) {
@@ -335,13 +363,15 @@ void SaleServer::handle_applied_block(const Block& block) {
 }
 
 bool SaleServer::has_unlogged_block(ByteView key) const {
+  if (awaits_last_block()) {
+    return !find_grant(key);
+  }
   // Any stored key can have a seat in a block that an unverified root withholds.
   const auto record = ledger_->get_allocated_length() < ledger_->keys.get_length()
                           ? ledger_->find_record(key)
                           : std::nullopt;
-  return record ? record->first_index >= ledger_->get_allocated_length() &&
-                      !find_final_refusal(record->first_index)
-                : awaits_last_block();
+  return record && record->first_index >= ledger_->get_allocated_length() &&
+         !find_final_refusal(record->first_index);
 }
 
 void SaleServer::defer_until_logged(ByteView key, std::function<void()> resume) {
@@ -439,14 +469,6 @@ std::optional<Status> SaleServer::find_final_refusal(LedgerIndex index) const {
     return std::nullopt;
   }
   return record_.state == SaleState::kClosed ? Status::kClosed : Status::kSoldOut;
-}
-
-void SaleServer::answer_unlogged(const Origin& origin, Status status, const KeyRecord& record) {
-  UnloggedClaim* last =
-      status == Status::kGranted ? nullptr : context_.unlogged_claims.find_open_item();
-  if (last == nullptr || last->status != status || !last->origins.try_append({origin})) {
-    context_.unlogged_claims.add_item({{origin}, id_, status, record});
-  }
 }
 
 void SaleServer::answer_originals(OriginalRun& run) {

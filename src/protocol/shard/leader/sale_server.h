@@ -70,6 +70,10 @@ class SaleServer {
   // if a new key would not be logged or claims are postponed; the claim then needs handle_claim.
   // Otherwise the caller pushes its origin.
   bool try_log_claim(const ClaimRequest& claim, std::uint64_t key_hash);
+  // Returns the status with which handle_claim would refuse an unknown key of a sealed sale, or
+  // nullopt in every other case.
+  [[nodiscard]] std::optional<Status> find_sealed_refusal(ByteView key,
+                                                          std::uint64_t key_hash) const;
   // Returns false, with no effect, if the answer is kNotOpen and `is_state_confirmed` is false.
   bool handle_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash,
                     bool is_state_confirmed);
@@ -88,6 +92,8 @@ class SaleServer {
   // Precondition: `failure` has a valid key and attempt.
   void handle_failed_claim(const Origin& origin, const FailedClaim& failure);
   // Each of these answers the request that the operation was logged for.
+  // Logs the end of `attempt`, whose answer with the seats of `range` has reached no client.
+  void fail_delivery(const Origin& origin, IndexRange range, AttemptId attempt);
   void handle_applied_attempt(const Origin& origin, const RepeatClaim& operation);
   void handle_applied_attempt(const Origin& origin, const FailClaim& operation);
   void handle_applied_attempt(const Origin& origin, const FailDelivery& operation);
@@ -189,7 +195,9 @@ class SaleServer {
   [[nodiscard]] std::optional<Status> find_final_refusal(LedgerIndex index) const;
   // Precondition: `index` is below the proposed length.
   [[nodiscard]] SeatNumber get_proposed_number(LedgerIndex index) const;
-  void answer_unlogged(const Origin& origin, Status status, const KeyRecord& record = {});
+  void answer_unlogged(const Origin& origin, Status status, const KeyRecord& record = {}) {
+    context_.add_unlogged_claims({{origin}, id_, status, record});
+  }
   // Answers the first claims of `run` that share one AnswerRun. Precondition: they have a block.
   void deliver_originals(OriginalRun& run);
   [[nodiscard]] OriginRun take_originals(OriginalRun& run, std::uint32_t count);

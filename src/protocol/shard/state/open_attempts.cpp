@@ -25,6 +25,11 @@ bool OpenAttempts::is_abandoned(LedgerIndex index) const {
          !retries_.contains(index);
 }
 
+AttemptId OpenAttempts::get_original_id(LedgerIndex index) const {
+  const std::size_t position = find_original(index);
+  return position < originals_.size() ? originals_[position].id : kUnknownAttempt;
+}
+
 std::vector<OpenAttempts::Attempt> OpenAttempts::list_originals() const {
   std::vector<Attempt> attempts;
   std::ranges::copy_if(originals_, std::back_inserter(attempts), [this](const Attempt& attempt) {

@@ -36,6 +36,8 @@ class OpenAttempts {
   [[nodiscard]] bool is_tracked(LedgerIndex index) const;
   // Returns whether the key at `index` is tracked, and has no open attempt.
   [[nodiscard]] bool is_abandoned(LedgerIndex index) const;
+  // Returns the attempt that has added the key at `index`, or kUnknownAttempt if that has ended.
+  [[nodiscard]] AttemptId get_original_id(LedgerIndex index) const;
   // Return the open attempts that have added a key, and the others, each in ascending order.
   [[nodiscard]] std::vector<Attempt> list_originals() const;
   [[nodiscard]] std::vector<Attempt> list_retries() const;
