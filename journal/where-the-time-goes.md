@@ -13,6 +13,7 @@ And for the data path of format 6:
 
 4. Does the tour at full size come within 50 ms at the p99, with how few shards, and which stage or role is the limit now?
 5. Is the plain on-sale no slower than with 0.5.0 on the same machines?
+6. What do alternating runs of both data paths show, and do more shards bring the tour within 50 ms?
 
 ## Method
 
