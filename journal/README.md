@@ -1,7 +1,7 @@
 # Journal
 
 Each entry has a problem, the options with their measurements, and a decision. Entries are not rewritten when the code changes,
-so the last column says what holds in version 0.5.0.
+so the last column says what holds now.
 
 Each `bug-*.md` records one bug: the check that found it, its symptom and cause, the fix with its cost, and its test. The README's known issues list those that are open.
 
@@ -110,6 +110,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [plumbing](plumbing.md) | Which hand-written plumbing stays | Yes |
 | [packed-frames](packed-frames.md) | UUID keys are packed in frames | Yes |
 | [shard-cpu](shard-cpu.md) | A shard handles claims in runs | Yes |
+| [shard-data-path](shard-data-path.md) | The log entry is a shard's unit of work, for all sales | Yes |
 | [many-sales](many-sales.md) | CPU time with many sales | Yes; batches replaced its buffer of claims |
 | [mixed-batches](mixed-batches.md) | Client batches, answers and filter requests cover many sales | Yes |
 | [root-cpu](root-cpu.md) | A cut is the shards' reports concatenated, and offers are published together | Yes |

@@ -63,3 +63,5 @@ sales takes frames of under 800 bytes between the root and a shard.
 At 100,000 the gateway lacks CPU time in both. A shard's traffic no longer grows with the reads. With 32 shards, the 96 replicas starved on two cores in both builds, so **these runs do not show the ceiling**.
 
 One cost still grows with the shards, though not with the reads: each barrier takes a ReadIndex in every shard.
+
+On an otherwise idle 32-core machine, one run of `many-sales-reads` with 8 shards served 250,000 reads/s, with the root's leader 58% busy and the gateways 44%. No run has shown 400,000 reads/s with 32 shards.

@@ -92,3 +92,64 @@ The generators started up to 88 ms apart, by their clocks, which is part of the 
 
 Two observations are not explained. The first run refused 7,417 claims and was overloaded for 0.7 s after its alarm. In the tours, an offer followed its seat's return within 122 ms at p99,
 but its event took 4.6 s.
+
+## Format 6
+
+The same method, on another set of machines. Both data paths ran alternately, with 6 shards, in the order of the table. No claim or checkout failed, every history passed `check`,
+and no node exceeded 17,500 messages/s. † marks a run whose generator missed its schedule. The last column is the steal time of the worst gateway machine, whose mean was about 4%.
+
+| Scenario | Data path | Granted p50 / p99 | Sold-out p99 | Checkout p50 / p99 | Refusals | Alarm p99 | Limit | Steal, % |
+|-|-|-|-|-|-|-|-|-|
+| `tour` | 0.5.0 | 220 / 937 | 1,657 | 704 / 1,378 | 484,476 | 675 | 13.7 | 38 |
+| | Format 6 | 62 / 143 | 192 | 60 / 234 | 0 | 136 | 14.1 | 21 |
+| | 0.5.0 | 130 / 477 | 492 | 350 / 795 | 0 | 614 | 13.8 | 58 |
+| | Format 6 | 57 / 101 | 83 | 49 / 103 | 0 | 163 | 13.7 | 43 |
+| | 0.5.0 | 131 / 444 | 485 | 418 / 796 | 0 | 543 | 13.6 | 56 |
+| | Format 6 | 80 / 149 | 132 | 63 / 157 | 0 | 169 | 13.5 | 61 |
+| | Format 6, 10 shards | 58 / 107 | 103 | 56 / 139 | 0 | 142 | 13.0 | 56 |
+| `on-sale-peak` | 0.5.0 | 41 / 101† | 99 | | 0 | | 14.0 | 64 |
+| | Format 6 | 36 / 91 | **138** | | 0 | | 13.5 | 65 |
+| | 0.5.0 | 33 / 79 | 59 | | 0 | | 14.9 | 60 |
+| | Format 6 | 45 / 74 | **168** | | 0 | | 15.0 | 52 |
+| | 0.5.0 | 80 / 166 | 66 | | 0 | | 15.0 | 56 |
+| | Format 6 | 60 / 98 | **221** | | 0 | | 15.2 | 55 |
+
+A slightly earlier build ran once with each shard count, on a third set of machines. The tour had a granted p50 / p99 of 67 / 120 with 6 shards, 217 / 401 with 4, and 459 / 708 with 3, with 70,573 refusals.
+The on-sale had 40 / 55 with 4 shards, a sold-out p99 of 311 and 8,934 refusals just after the alarm; with 2 shards it had 96 / 121, and 246.
+
+The tables below are of the tour's second run with format 6, its best.
+
+| Stage, ms | Near p50 | Near p99 | The limit |
+|-|-|-|-|
+| The generator's write wait | 1.4 | 3.7 | 1.0 |
+| Both sockets of the client | 3.5 | 11.4 | 0.3 |
+| Gateway queue and link | 4.5 | 15.0 | 0.3 |
+| Combiner queues, and to the shard and back | 9.3 | **22.8** | 4.3 |
+| Shard queue | 0.8 | 1.2 | 0 |
+| Commit of the keys | 6.8 | 7.4 | 3.0 |
+| Shard to root and back | 5.1 | 5.6 | 2.1 |
+| Commit of the cut | 5.0 | 5.0 | 2.9 |
+| Commit of the block | **9.3** | 10.4 | 0 |
+| Behind an earlier reply of the connection | **11.8** | **19.2** | 0 |
+| Total | 57.5 | 101.7 | 13.7 |
+
+| Gateway machines, ms | Half | 90% | The last |
+|-|-|-|-|
+| Granted p50 | 57 | 61 | 92 |
+| Granted p99 | 81 | 89 | 193 |
+| The last grant, from the first claim | 2,146 | 2,168 | 2,172 |
+| The slowest alarm, from its sale's sell-out | 205 | 217 | 281 |
+
+| Until 90% had their last grant | % user / kernel / disk wait / steal / idle | MB/s sent | The busiest event loop, % | Cores in all event loops |
+|-|-|-|-|-|
+| Gateway machines | 25 / 20 / 0 / 4 / 51 | 18 | 15; a combiner's 28 | 59; the combiners' 9.3 |
+| Shard machines | 7 / 14 / 4 / 1 / 74 | 16 | **85** | 7.4 |
+| Root machines | 9 / 24 / 7 / 1 / 58 | 21 | 61 | 1.3 |
+
+4. **The tour misses 50 ms.** Its p99 is 7 to 11 times the limit, instead of 33 to 69. It needs 6 shards, whose leaders are still 85% busy.
+5. The on-sale's granted latency is the same within the noise. **Its sold-out p99 is worse in all three runs.** The claims of about 100 ms after the alarm wait for 100 to 200 ms, and in two runs
+   that happens again 200 ms later. One run of 0.5.0 above had it too. The cause is unknown, because only granted claims are traced. Refusing a sealed sale's claims in batches did not remove it. Not yet examined: the burst of filter transfers
+   with a retransmission timeout of 200 ms, and page faults of the filter's build beside the heap's huge pages.
+6. **More shards do not help:** with 10, the queues are as short and the latency is the same. The machines now mostly wait, for three commits in series (21 ms, of which the limit needs 6), for the links, whose
+   receivers are busy event loops, and for earlier replies. The next gains must therefore come from coordination: removing the block's commit, and fewer waits for frames.
+   The last machines were slower ones, with 28 to 43% steal time. They make up the difference between the p99 of half of the machines, 81 ms, and the overall one.
