@@ -57,7 +57,7 @@ def add_fields_missing_in_0_1_0(sale):
 
 
 @pytest.mark.parametrize("name", ["0.1.0", "0.1.0-failed-sales", "0.2.0", "0.3.0", "0.4.0",
-                                  "0.5.0"])
+                                  "0.5.0", "0.6.0-unreleased"])
 def test_data_directories_of_a_release_keep_every_seat(plan_cluster, name):
     cluster = plan_cluster()
     expected = start_fixture(cluster, name)
@@ -84,7 +84,7 @@ def test_data_directories_of_a_release_keep_every_seat(plan_cluster, name):
     cluster.wait_until_healthy()
 
 
-@pytest.mark.parametrize("name", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("name", ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0-unreleased"])
 def test_holds_and_incarnations_of_a_release_continue(plan_cluster, name):
     cluster = plan_cluster()
     expected = start_fixture(cluster, name)
@@ -111,7 +111,7 @@ def test_pause_of_0_2_0_outlasts_the_close(plan_cluster):
     assert confirm_key(cluster, "gala", "order")["status"] == "confirmed"
 
 
-@pytest.mark.parametrize("name", ["0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("name", ["0.3.0", "0.4.0", "0.5.0", "0.6.0-unreleased"])
 def test_edited_holds_and_added_seats_of_a_release_continue(plan_cluster, name):
     cluster = plan_cluster()
     start_fixture(cluster, name)
