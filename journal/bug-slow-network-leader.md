@@ -14,6 +14,8 @@ A slow leader hands over, and a slow follower is avoided, as with a [slow disk](
 Probes now do not count during an overload or a follower's catch-up, so a slow leader stays for as long as its shard is overloaded.
 A load just above the log's bandwidth fills the links before it exceeds the window, which caused a handover in about 10 of 120 seeds of `low_bandwidth`. A queue that the log's own probe has revealed therefore counts
 as an overload too, and discards the earlier round trips; none of those seeds then hands over.
+A queue of 20 to 60 ms delays the round trips and makes no commit late, which still caused handovers in `zones` seed 4 and `low_bandwidth` seeds 17 and 42. A leader with such round trips now probes its log
+first, and hands over only if the empty log is slow too.
 With damping only after a returned link, each group still had one handover at its first long loss, which failed the lossy host's test in 4 of 20 runs. A replica's slow probes now start
 the damping too, and 30 of 30 runs passed. A lossy host without a replica can still cause that one handover in each group.
 

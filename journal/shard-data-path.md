@@ -55,5 +55,3 @@ still has a block, a receipt and a confirmation of its own, so it is four operat
 |-|-|-|-|
 | A pause whose drain took the last seat or position replied with the counts from before it | The independent check | A sealed sale is drained once its last block is proposed, and the checkpoint includes that block | `PauseCountsTheLastSeatThatItsDrainAllocates` |
 | A delayed copy of a claim was logged after its undelivered receipt, and reopened the attempt | Simulation seed 1671 | The leader remembers the attempt by its ledger index, and ends it again | `simulation.seeds` |
-
-Still open: `low_bandwidth` seeds 17 and 42, of 120, change a healthy group's leader.

@@ -43,7 +43,7 @@ class OwnerNode final : private boost::base_from_member<OwnerState, 0>,
 
   void change_leadership(std::optional<raft::Term> term, TimePoint now) override;
   [[nodiscard]] TimePoint flush_role(TimePoint now) override;
-  void describe_neighbors(NeighborStatus& /*status*/, TimePoint /*now*/) const override {}
+  void describe_neighbors(NeighborStatus& /*status*/, TimePoint /*now*/) override {}
   void handle_run(const ReceivedRun& run, TimePoint now) override;
   [[nodiscard]] bool is_own_term(raft::Term term) const override;
   void handle_applied_answer(const Answer& answer) override;

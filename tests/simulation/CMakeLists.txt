@@ -118,6 +118,11 @@ if(NOT TALLYTREE_SANITIZERS)
   add_test(NAME simulation.zones_seed_403 COMMAND cluster_simulation --mode zones --seed 403)
   # The commits of a drain alone show 1.5 times the log's bandwidth.
   add_test(NAME simulation.zones_seed_2406 COMMAND cluster_simulation --mode zones --seed 2406)
+  # The log's queue delays the round trips to the followers, and is too short to make a commit late.
+  foreach(seed 17 42)
+    add_test(NAME simulation.low_bandwidth_seed_${seed}
+             COMMAND cluster_simulation --mode low_bandwidth --seed ${seed})
+  endforeach()
   # In 0.5.0, each of these seeds missed a target for the goodput or the latency.
   foreach(seed 441 463)
     add_test(NAME simulation.five_zones_seed_${seed}

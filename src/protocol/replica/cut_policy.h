@@ -35,6 +35,8 @@ struct NeighborStatus {
   std::uint64_t memory_headroom = UINT64_MAX;
   // On a shard's leader: the claims exceed its window, or queue in its log.
   bool is_overloaded = false;
+  // On a shard's leader: a probe of its log has yet to show why its round trips are slow.
+  bool is_delay_unexplained = false;
   // The groups that this replica could connect to its own as a leader. On the root, those are the
   // shards that seek a leader at this replica. On a shard it is the root, while this replica hears
   // one that leads or could win an election.

@@ -111,6 +111,15 @@ bool PeerProber::is_peer_faster(raft::PeerIndex peer) const {
   return is_far_slower(own_report_, peers_.at(peer).report, &QuorumRoundTrip::max_us);
 }
 
+std::optional<Duration> PeerProber::find_slow_round_trip() const {
+  for (raft::PeerIndex peer = 0; own_report_.round_trip && peer < peers_.size(); ++peer) {
+    if (is_peer_faster(peer)) {
+      return own_report_.round_trip->network_us * 1us;
+    }
+  }
+  return std::nullopt;
+}
+
 bool PeerProber::has_slower_network(raft::PeerIndex peer) const {
   return is_far_slower(peers_.at(peer).report, own_report_, &QuorumRoundTrip::network_us);
 }

@@ -49,7 +49,10 @@ class PeerProber {
   }
   // Returns true if `peer` reaches a majority far sooner than this replica does.
   [[nodiscard]] bool is_peer_faster(raft::PeerIndex peer) const;
-  // Returns true for the opposite. That only prevents handovers, so it needs less evidence.
+  // Returns this replica's round trip to a majority, if is_peer_faster is true for any peer.
+  [[nodiscard]] std::optional<Duration> find_slow_round_trip() const;
+  // Returns true for the opposite of is_peer_faster. That only prevents handovers, so it needs less
+  // evidence.
   [[nodiscard]] bool has_slower_network(raft::PeerIndex peer) const;
   // Also returns true if `peer` reports was_slow_leader.
   [[nodiscard]] bool is_peer_slow(raft::PeerIndex peer) const;

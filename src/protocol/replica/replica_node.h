@@ -68,7 +68,7 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   // Proposes entries and sends to everything but the Raft peers.
   [[nodiscard]] virtual TimePoint flush_role(TimePoint now) = 0;
   // Adds the links to the root or to the shards.
-  virtual void describe_neighbors(NeighborStatus& status, TimePoint now) const = 0;
+  virtual void describe_neighbors(NeighborStatus& status, TimePoint now) = 0;
 
   [[nodiscard]] ClaimTracer& get_tracer() { return tracer_; }
 

@@ -102,7 +102,7 @@ TimePoint RootNode::flush_role(TimePoint now) {
        get_combiners().flush(combiner_offer, now)});
 }
 
-void RootNode::describe_neighbors(NeighborStatus& status, TimePoint now) const {
+void RootNode::describe_neighbors(NeighborStatus& status, TimePoint now) {
   status.shards = &shards_;
   status.heard_groups = shards_.get_seeking_groups(now);
 }

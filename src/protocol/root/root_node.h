@@ -27,7 +27,7 @@ class RootNode final : private boost::base_from_member<RootState>, public Replic
   void change_leadership(std::optional<raft::Term> term, TimePoint now) override;
   [[nodiscard]] TimePoint flush_role(TimePoint now) override;
   void handle_run(const ReceivedRun& run, TimePoint now) override;
-  void describe_neighbors(NeighborStatus& status, TimePoint now) const override;
+  void describe_neighbors(NeighborStatus& status, TimePoint now) override;
   void handle_messages(NodeId child, LinkKey link, ByteView messages, TimePoint now) override;
 
   RootState& state_ = member;

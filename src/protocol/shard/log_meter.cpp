@@ -75,6 +75,22 @@ double LogMeter::get_rate_limit() const {
   return is_confirmed_ ? bandwidth_.value_or(kMaxRate) : kMaxRate;
 }
 
+DelayCause LogMeter::diagnose_round_trip(Duration round_trip, TimePoint now) {
+  // A longer queue causes a probe by itself, and an idle log has none.
+  if (round_trip > get_latency_limit() || round_trip <= 2 * base_latency_.value_or(round_trip) ||
+      (proposals_.empty() && commit_time_ < now - kTargetDelay)) {
+    return DelayCause::kNetwork;
+  }
+  if (probe_time_ > now - kTargetDelay) {
+    return DelayCause::kQueue;
+  }
+  if (state_ == State::kOpen) {
+    state_ = State::kDraining;
+    lateness_ = {.proposal_time = now};
+  }
+  return DelayCause::kUnknown;
+}
+
 void LogMeter::record_commit(const Proposal& proposal, TimePoint now) {
   const Duration latency = now - proposal.time;
   const Duration busy_time = now - std::max(std::exchange(commit_time_, now), proposal.time);
@@ -107,6 +123,7 @@ void LogMeter::finish_probe(Duration latency, TimePoint now) {
                 period_.max_latency / 1ms, period_.get_rate());
   state_ = State::kOpen;
   base_latency_ = latency;
+  probe_time_ = now;
   if (period_.max_latency > get_latency_limit()) {
     is_confirmed_ = is_confirmed_ && bandwidth_;
     is_first_period_ = true;

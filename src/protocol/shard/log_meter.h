@@ -10,6 +10,8 @@
 
 namespace tallytree {
 
+enum class DelayCause : std::uint8_t { kUnknown, kQueue, kNetwork };
+
 // Measures the base latency and the bandwidth of a shard's log, and bounds the queue in it.
 //
 // A late commit means either a queue or a longer latency. To distinguish them, the leader starts no
@@ -37,6 +39,9 @@ class LogMeter {
   [[nodiscard]] double get_rate_limit() const;
   // Returns true from a probe that has revealed a queue until the log is no longer saturated.
   [[nodiscard]] bool has_queue() const { return bandwidth_.has_value(); }
+  // A queue that is too short to make a commit late can still delay the round trip to the
+  // followers. Returns the cause of `round_trip`, and starts a probe if that is unknown.
+  [[nodiscard]] DelayCause diagnose_round_trip(Duration round_trip, TimePoint now);
 
  private:
   enum class State : std::uint8_t { kOpen, kDraining, kDrained, kProbing };
@@ -82,6 +87,8 @@ class LogMeter {
   std::uint64_t started_count_ = 0;
   std::uint64_t uncommitted_count_ = 0;
   TimePoint commit_time_;
+  // When the last probe committed.
+  TimePoint probe_time_ = TimePoint::min();
   Period period_;
   std::optional<Duration> base_latency_;
   // A decaying maximum of the rates that single commits have shown.

@@ -52,6 +52,9 @@ class RateController {
   // Returns the most claims that the leader may start before its next proposal.
   [[nodiscard]] std::size_t get_start_limit() const { return log_.get_start_limit(); }
   [[nodiscard]] bool has_log_queue() const { return log_.has_queue(); }
+  [[nodiscard]] DelayCause diagnose_round_trip(Duration round_trip, TimePoint now) {
+    return log_.diagnose_round_trip(round_trip, now);
+  }
 
  private:
   void update_averages(const CpuSample& sample, std::size_t waiting_count);

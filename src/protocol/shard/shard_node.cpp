@@ -170,7 +170,7 @@ void ShardNode::start_deferred_runs(TimePoint now) {
                      });
 }
 
-void ShardNode::describe_neighbors(NeighborStatus& status, TimePoint now) const {
+void ShardNode::describe_neighbors(NeighborStatus& status, TimePoint now) {
   status.needs_root = true;
   status.heard_groups = root_.get_heard_groups(now) & get_group_bit(kRootGroup);
   status.reaches_root = root_.has_responsive_parent(now);
@@ -181,6 +181,12 @@ void ShardNode::describe_neighbors(NeighborStatus& status, TimePoint now) const 
       demands.get_total(get_request_lane(group)) + demands.get_total(get_confirmation_lane(group));
   status.is_overloaded =
       leader_ && (demand > controller_.get_quota().window || controller_.has_log_queue());
+  if (const auto round_trip = status.peers->find_slow_round_trip();
+      leader_ && round_trip && !status.is_overloaded) {
+    const DelayCause cause = controller_.diagnose_round_trip(*round_trip, now);
+    status.is_overloaded = cause == DelayCause::kQueue;
+    status.is_delay_unexplained = cause == DelayCause::kUnknown;
+  }
 }
 
 // A combiner sends its requests again when it learns of the next leader.

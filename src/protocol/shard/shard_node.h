@@ -40,7 +40,7 @@ class ShardNode final : private boost::base_from_member<ShardState>,
   void start_deferred_runs(TimePoint now);
   // Returns false if the run is refused.
   bool start_run(const ReceivedRun& run, bool is_deferred, TimePoint now);
-  void describe_neighbors(NeighborStatus& status, TimePoint now) const override;
+  void describe_neighbors(NeighborStatus& status, TimePoint now) override;
   // A shard submits no requests to its uplink.
   void handle_answer(const Origin& /*origin*/, ByteView /*request*/,
                      const Answer& /*answer*/) override {}
