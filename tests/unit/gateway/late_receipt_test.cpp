@@ -79,16 +79,22 @@ TEST_F(LateReceiptTest, ReadOfAPausedSaleWaitsForALateReceipt) {
 }
 
 TEST_F(LateReceiptTest, PauseCountsTheLastSeatThatItsDrainAllocates) {
-  cluster.run_operation(CreateSale{"sale", {.capacity = 2}});
-  claim_seats(1);
-  cluster.report_last_delivery(true);
-  cluster.run_for(kTolerance);
-  cluster.stall_disks(Role::kShard, 100ms);
-  cluster.start_claim("sale", "last");
-  cluster.run_for(kTolerance);
-  cluster.start_operation(ControlSale{"sale", SaleAction::kPause});
-  cluster.run_for(200ms);
-  EXPECT_EQ(wait_for_count(kRequestTimeout), 2);
+  // One of these intervals commits the key, and delays its block until the seal has arrived.
+  for (Duration sync_interval = 1ms; sync_interval <= 10ms; sync_interval += 1ms) {
+    const std::string sale = "sale" + std::to_string(sync_interval / 1ms);
+    cluster.run_operation(CreateSale{sale, {.capacity = 2}});
+    cluster.run_batch(KeyAction::kClaim, sale, 0, 1, 1);
+    cluster.report_deliveries();
+    cluster.run_for(kTolerance);
+    cluster.stall_disks(Role::kShard, 2 * kTolerance);
+    cluster.start_claim(sale, "last");
+    cluster.run_for(kTolerance);
+    cluster.start_operation(ControlSale{sale, SaleAction::kPause});
+    cluster.run_for(kTolerance + sync_interval);
+    cluster.stall_disks(Role::kShard, 100ms);
+    ASSERT_TRUE(cluster.run_until([this] { return !cluster.has_pending_request(); }));
+    EXPECT_EQ(std::get<SaleReading>(cluster.get_last_result().value).granted, 2) << sale;
+  }
 }
 
 TEST_F(LateReceiptTest, ReadAfterTheAlarmExcludesALateGap) {
