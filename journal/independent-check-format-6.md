@@ -24,7 +24,7 @@ No number was issued twice, and no seat or confirmation was lost within the prom
 | After the root has lost a control of a closed sale with holds, a pause or deletion of that sale gets `unavailable` for good | Also in 0.5.0. It should get a definite answer | Open |
 | A finished sale whose shard loses most disks can forget a receipt | One sale: 4 received seats became gaps again, and `count` was 517 with 521 acknowledged | Open, and not in "What cannot be detected" |
 | After the root and a shard lost most disks, two deleted sales returned to a feed as `failed`, and one repeated its alarm | One run | Open |
-| `close` also replies without the counts during a failover of the root | Two replies. `api.md` names only a shard without a leader | Open |
+| `close` also replies without the counts during a failover of the root | Two replies. `api.md` named only a shard without a leader | Documented |
 
 Of 128 reproductions of earlier bugs, 127 hold at 033290b4. The other requires at most 200 `offered` events a second, a limit that is now 5,000.
 

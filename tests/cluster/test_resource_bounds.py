@@ -32,6 +32,14 @@ def test_status_and_metrics_requests_cause_no_messages(cluster):
     assert get_status(cluster, "gateway-0")["messages_sent"] - first_count < request_count // 4
 
 
+async def serve_empty_feed(writer):
+    """Keeps a live feed open with heartbeats until its client leaves."""
+    writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
+    while not writer.is_closing():
+        writer.write(b":\n\n")
+        await asyncio.sleep(0.1)
+
+
 async def record_dashboard_poll(cluster, sale_count):
     """Mocks every node. Returns the (node id, path) of each request of the first poll and reads."""
     cluster_id = tomllib.loads(cluster.config_path.read_text())["cluster_id"]
@@ -42,6 +50,9 @@ async def record_dashboard_poll(cluster, sale_count):
     async def answer_request(node_id, reader, writer):
         path = (await reader.readuntil(b"\r\n\r\n")).split()[1].decode()
         requests.append((node_id, path))
+        if path == "/v1/events":
+            await serve_empty_feed(writer)
+            return
         body = {"id": node_id, "cluster_id": cluster_id, "ready": True}
         if path == "/v1/sales":
             body = {"sales": sales}
@@ -87,7 +98,9 @@ def test_dashboard_of_1000_nodes_sends_101_requests_into_the_tree(plan_cluster):
     requests = asyncio.run(record_dashboard_poll(cluster, sale_count=1000))
     assert sorted(node_id for node_id, path in requests if path == "/v1/status") == sorted(
         cluster.nodes)
-    tree_request_counts = Counter(node_id for node_id, path in requests if path != "/v1/status")
+    assert [path for _, path in requests].count("/v1/events") == 1
+    tree_request_counts = Counter(node_id for node_id, path in requests
+                                  if path not in ("/v1/status", "/v1/events"))
     assert tree_request_counts.total() == 101
     assert max(tree_request_counts.values()) <= 2
 

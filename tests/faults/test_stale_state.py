@@ -59,7 +59,7 @@ def test_subscriptions_end_without_the_root(experiment, isolated_roles):
         isolated_nodes = [node for node in cluster.nodes if node.role in isolated_roles]
         with isolate_nodes(cluster, isolated_nodes):
             assert subscription.read() == b""
-            assert stream.read() == b"\n"
+            assert stream.read() == b"\nid: 1\n\n"
 
 
 def test_live_feed_needs_the_root(experiment):
@@ -68,7 +68,7 @@ def test_live_feed_needs_the_root(experiment):
     with open_event_stream(deployment, gateway, "/v1/events") as feed:
         assert feed.readline() == b"event: synchronized\n"
         with isolate_nodes(cluster, [gateway]):
-            assert feed.read() == b"data: {}\n\n"
+            assert feed.read() == b"data: {}\nid: 1\n\n"
             with open_event_stream(deployment, gateway, "/v1/events") as refused_feed:
                 assert refused_feed.status == 503
 
