@@ -55,3 +55,10 @@ still has a block, a receipt and a confirmation of its own, so it is four operat
 |-|-|-|-|
 | A pause whose drain took the last seat or position replied with the counts from before it | The independent check | A sealed sale is drained once its last block is proposed, and the checkpoint includes that block | `PauseCountsTheLastSeatThatItsDrainAllocates` |
 | A delayed copy of a claim was logged after its undelivered receipt, and reopened the attempt | Simulation seed 1671 | The leader remembers the attempt by its ledger index, and ends it again | `simulation.seeds` |
+
+## Not done
+
+- `tour-sustained`, the restart with 50 million keys and the reads with 32 shards have not run with this format. The figures for one machine in `docs/performance.md`, and `plan`'s cost of a claim among many sales, are still those of 0.5.0.
+- `tour-compact` on one machine had a granted p99 of 184 and 381 ms, because its 6 gateways were 82 to 91% busy.
+- In 4 of 5 noisy pairs, the independent check saw 18 to 25% less throughput than 0.5.0 with pyramid routing. That is not measured on a quiet machine.
+- `LogMeter::diagnose_round_trip` has only the simulator's seeds as its tests.

@@ -73,6 +73,8 @@ async def record_dashboard_poll(cluster, sale_count):
             try:
                 address = re.search(r"http://([^/\s]+)", process.stdout.readline())[1]
                 wait_until(lambda: has_full_overview(address), "the first reads have finished")
+                wait_until(lambda: any(path == "/v1/events" for _, path in requests),
+                           "the live feed is open")
                 assert all(has_full_overview(address) for _ in range(20))
                 # Exceeds the dashboard's least poll interval, so that surplus reads would arrive.
                 time.sleep(0.5)

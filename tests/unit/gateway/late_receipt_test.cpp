@@ -93,7 +93,9 @@ TEST_F(LateReceiptTest, PauseCountsTheLastSeatThatItsDrainAllocates) {
     cluster.run_for(kTolerance + sync_interval);
     cluster.stall_disks(Role::kShard, 100ms);
     ASSERT_TRUE(cluster.run_until([this] { return !cluster.has_pending_request(); }));
-    EXPECT_EQ(std::get<SaleReading>(cluster.get_last_result().value).granted, 2) << sale;
+    const auto reading = std::get<SaleReading>(cluster.get_last_result().value);
+    EXPECT_EQ(reading.granted, 2) << sale;
+    EXPECT_EQ(reading.gaps, 0) << sale;
   }
 }
 
