@@ -6,10 +6,10 @@
 
 **Cause.** For up to 500 ms between the last seat and the alarm, a sale reads as open and cannot be deleted. The close was answered within that time.
 
-**Fix.** The root applies a close at once, and answers it after the alarm. Streams announce it after the alarm too.
+**Fix.** The root applies a close at once, and answers it after the alarm. Streams announce it after the alarm too. A deletion in that time, without a close, gets a version conflict after the alarm, so the gateway prepares the shards and repeats it.
 
 **Rejected.** Delaying the command itself misses a last seat that is proposed but not applied yet.
 
 **Cost.** Such a close takes up to 500 ms longer.
 
-**Test.** `test_close_between_the_last_seat_and_the_alarm`.
+**Tests.** `test_close_between_the_last_seat_and_the_alarm` and `EarlyDeletion`.

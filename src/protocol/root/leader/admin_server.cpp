@@ -60,8 +60,14 @@ void AdminServer::handle_request(const Origin& origin, const Request& request, T
 }
 
 void AdminServer::handle_command_result(const CommandResult& result) {
-  const Status status = result.status;
   const PendingCommand& command = proposed_commands_.front();
+  const auto* control = std::get_if<ControlCommand>(&command.command);
+  // The alarm will change the sale's version, and the gateway then repeats the deletion.
+  const bool is_early_deletion =
+      control != nullptr && control->action == SaleAction::kDelete &&
+      result.status == Status::kInvalidState &&
+      !is_unfinished(*context_.state.get_directory().find_by_id(control->sale_id));
+  const Status status = is_early_deletion ? Status::kVersionConflict : result.status;
   if (status != Status::kVersionConflict) {
     const bool is_accepted = status == Status::kOk || status == Status::kCreated;
     spdlog::info("admin action {}: {}", is_accepted ? "accepted" : "refused", command.description);
@@ -70,9 +76,9 @@ void AdminServer::handle_command_result(const CommandResult& result) {
     used_shard_count_ =
         std::max(used_shard_count_, std::get<CreateCommand>(command.command).shard_count);
   }
-  if (const auto* control = std::get_if<ControlCommand>(&command.command);
-      control != nullptr && control->action == SaleAction::kClose && status == Status::kOk) {
-    unanswered_closes_.emplace_back(control->sale_id, command.origin);
+  if (is_early_deletion ||
+      (control != nullptr && control->action == SaleAction::kClose && status == Status::kOk)) {
+    deferred_answers_.push_back({control->sale_id, command.origin, status});
   } else {
     answer_with_version(command.origin, result);
   }
@@ -88,11 +94,11 @@ void AdminServer::flush_answers(TimePoint now) {
       std::exchange(checked_version_, version) == version) {
     return;
   }
-  std::erase_if(unanswered_closes_, [this](const auto& close) {
-    if (is_alarm_pending(*context_.state.get_directory().find_by_id(close.first))) {
+  std::erase_if(deferred_answers_, [this](const DeferredAnswer& answer) {
+    if (is_alarm_pending(*context_.state.get_directory().find_by_id(answer.sale_id))) {
       return false;
     }
-    answer_with_version(close.second, {Status::kOk});
+    answer_with_version(answer.origin, {answer.status});
     return true;
   });
 }

@@ -29,7 +29,7 @@ class AdminServer {
     return !needs_pause_times_ && pause_times_index_ <= context_.replica.get_applied_index();
   }
 
-  // Answers the closes whose alarm has fired, and drops the requests that have timed out.
+  // Sends the deferred answers whose alarm has fired, and drops the requests that have timed out.
   void flush_answers(TimePoint now);
 
   // The next three need a verified log.
@@ -49,6 +49,12 @@ class AdminServer {
     raft::ReadNumber read_number = 0;
   };
 
+  struct DeferredAnswer {
+    SaleId sale_id = 0;
+    Origin origin;
+    Status status = Status::kOk;
+  };
+
   void queue_creation(const Origin& origin, const CreateRequest& request, TimePoint now);
   void queue_control(const Origin& origin, const ControlRequest& request, TimePoint now);
   void queue_edit(const Origin& origin, const EditRequest& request, TimePoint now);
@@ -63,9 +69,9 @@ class AdminServer {
   ReadQueue<Origin> sync_requests_{context_.replica};
   std::deque<PendingCommand> queued_commands_;
   std::deque<PendingCommand> proposed_commands_;
-  // The applied closes of sales whose alarm is pending. Until then, such a sale reads as open and
-  // cannot be deleted.
-  std::vector<std::pair<SaleId, Origin>> unanswered_closes_;
+  // For the closes and deletions of sales whose alarm is pending. Until it fires, such a sale reads
+  // as open and cannot be deleted.
+  std::vector<DeferredAnswer> deferred_answers_;
   // The directory version at the last check of those.
   std::uint64_t checked_version_ = 0;
   std::uint8_t used_shard_count_ = 0;
