@@ -17,6 +17,7 @@ struct RecordingPort : ClientPort {
     std::string sale;
     std::string key;
     Quantity quantity;
+    TimePoint start_time;
   };
   struct SubmittedOperation {
     RequestToken token;
@@ -26,13 +27,13 @@ struct RecordingPort : ClientPort {
   using Reports = std::vector<std::pair<std::uint64_t, bool>>;
 
   // Records an element that is not a claim as its equivalent operation.
-  void submit_batch(RequestToken token, const KeyBatch& batch, TimePoint /*now*/) override {
+  void submit_batch(RequestToken token, const KeyBatch& batch, TimePoint start_time) override {
     batch_sizes.push_back(batch.elements.size());
     for (const BatchElement& element : batch.elements) {
       const std::string sale(element.sale);
       const std::string key(element.key);
       if (batch.action == KeyAction::kClaim) {
-        claims.push_back({token++, sale, key, element.quantity});
+        claims.push_back({token++, sale, key, element.quantity, start_time});
       } else if (batch.action == KeyAction::kLookUp) {
         operations.push_back({token++, LookUpKey{sale, key}});
       } else {

@@ -8,6 +8,7 @@
 #include <climits>
 
 #include "io/net/address.h"
+#include "io/net/socket_input.h"
 #include "io/net/system_call.h"
 
 namespace tallytree::net {
@@ -30,6 +31,7 @@ Socket create_listening_socket(const Endpoint& endpoint, PortSharing sharing) {
   if (socket.is_open()) {
     set_socket_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
     set_socket_option(socket, SOL_SOCKET, SO_REUSEPORT, sharing == PortSharing::kShared ? 1 : 0);
+    enable_input_information(socket);
     if (bind(socket.get_descriptor(), address.get_data(), address.get_size()) == 0 &&
         listen(socket.get_descriptor(), kBacklogSize) == 0) {
       return socket;

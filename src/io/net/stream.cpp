@@ -44,6 +44,8 @@ void Stream::consume_input(std::size_t size) {
   connection_->consumed_size_ += size;
 }
 
+const InputTimer& Stream::get_input_timer() const { return connection_->input_timer_; }
+
 std::size_t Stream::get_buffer_size() const {
   // During handle_input, the input may not be stored yet, and empty storage is not released yet.
   const std::size_t input_size = connection_->input_.size();
@@ -61,12 +63,14 @@ void Stream::release_input_memory() {
 
 void Stream::pause_reading() {
   connection_->is_paused_ = true;
+  connection_->input_timer_.record_pause(connection_->loop_.get_now());
   connection_->update_watcher();
 }
 
 void Stream::resume_reading() {
   if (std::exchange(connection_->is_paused_, false)) {
     connection_->record_wait_time_ = connection_->loop_.get_now();
+    connection_->input_timer_.record_resume(connection_->loop_.get_now());
     connection_->update_watcher();
     connection_->notify_task_.schedule();
   }

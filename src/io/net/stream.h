@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "io/net/connector.h"
 #include "io/net/event_loop.h"
+#include "io/net/input_timer.h"
 #include "io/net/output_queue.h"
 #include "io/net/retransmission_state.h"
 #include "io/net/socket.h"
@@ -62,6 +63,8 @@ class Stream {
   // to the event loop.
   [[nodiscard]] ByteView get_input() const;
   void consume_input(std::size_t size);
+  // Has the kernel's information only for a socket from a Listener.
+  [[nodiscard]] const InputTimer& get_input_timer() const;
   // Returns the capacity that the unconsumed input and the unwritten output occupy.
   [[nodiscard]] std::size_t get_buffer_size() const;
   // Frees the capacity that consumed input has left behind. Invalidates the results of get_input.

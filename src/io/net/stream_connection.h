@@ -114,6 +114,7 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   // A suffix of `stored_input_`, or during handle_input possibly of the thread's ReadBuffers.
   ByteView input_;
   Bytes stored_input_;
+  InputTimer input_timer_;
   OutputQueue output_;
   // Belongs to another thread while `handshake_step_` is set, and possibly after a close.
   std::shared_ptr<TlsSession> tls_;

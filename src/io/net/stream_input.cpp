@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "io/net/buffer_pool.h"
+#include "io/net/socket_input.h"
 #include "io/net/stream_connection.h"
 #include "io/net/system_call.h"
 
@@ -47,7 +48,8 @@ bool Stream::Connection::read_input() {
   const std::size_t share_count =
       is_read_size_shared_ ? std::max<std::size_t>(loop_.get_ready_count(), 1) : 1;
   const std::size_t max_size = std::max(kReadSize / share_count, kMinReadSize);
-  const ssize_t size = recv(socket_.get_descriptor(), buffers.received.data(), max_size, 0);
+  const auto [size, arrival_time, has_backlog] =
+      receive_input(socket_, {buffers.received.data(), max_size});
   if (size < 0) {
     if (errno != EAGAIN) {
       close(describe_error(errno));
@@ -55,6 +57,7 @@ bool Stream::Connection::read_input() {
     return false;
   }
   read_size_ += size;
+  input_timer_.record_read(arrival_time, has_backlog, loop_.get_now());
   const ByteView data(buffers.received.data(), size);
   const std::size_t previous_input_size = input_.size();
   has_input_ended_ = size == 0;

@@ -200,8 +200,9 @@ class ClientHandler {
   virtual void handle_grant_update() {}
 };
 
-// Every request completes exactly once, within 2 s of its submission. `start_time` is when the
-// gateway read it. A request that changes state expires in every node kRequestTimeout after that.
+// Every request completes exactly once, within 2 s of its submission. `start_time` is when it
+// arrived in its socket, so a later request can have an earlier one. A request that changes state
+// expires in every node kRequestTimeout after that.
 class ClientPort {
  public:
   virtual ~ClientPort() = default;

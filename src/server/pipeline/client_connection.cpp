@@ -58,6 +58,7 @@ void ClientConnection::handle_input() {
   const ByteView input = stream_->get_input();
   const TimePoint now = context_.loop.get_now();
   TimePoint charged_time = std::chrono::steady_clock::now();
+  dispatcher_.set_arrival_time(stream_->get_input_timer().get_arrival_time());
   std::size_t offset = 0;
   while (offset < input.size() && !is_finishing_) {
     if (!can_accept_request()) {

@@ -31,8 +31,7 @@ void RequestDispatcher::add_complete_reply(Bytes reply) {
 }
 
 void RequestDispatcher::submit_batch(const KeyBatch& batch, const BatchEncoding& encoding) {
-  const TimePoint now = context_.loop.get_now();
-  const ReplyId id = replies_.add_batch(batch, encoding, now);
+  const ReplyId id = replies_.add_batch(batch, encoding, arrival_time_);
   context_.in_flight_count += batch.elements.size();
   if (order_.admit_batch(id, batch)) {
     return start_batch(replies_.get_reply(id), batch);
@@ -75,8 +74,7 @@ bool RequestDispatcher::try_repeat_refusal(const KeyBatch& batch, const BatchEnc
 }
 
 void RequestDispatcher::submit_operation(Operation operation, OperationEncoder encoder) {
-  const TimePoint now = context_.loop.get_now();
-  const ReplyId id = replies_.add_operation(std::move(encoder), now);
+  const ReplyId id = replies_.add_operation(std::move(encoder), arrival_time_);
   ++context_.in_flight_count;
   replies_.charge_request(replies_.get_reply(id), sizeof(Operation) + sizeof(ReplyQueue::Text));
   if (order_.admit_operation(id, operation)) {
@@ -90,7 +88,8 @@ void RequestDispatcher::defer_request(ReplyId id, DeferredRequest request) {
   replies_.charge_request(replies_.get_reply(id), kDeferralOverheadSize);
   deferred_requests_.emplace(id, std::move(request));
   add_deadline(request_deadlines_, id,
-               context_.limits.request_timeout - context_.port->get_reply_margin());
+               context_.limits.request_timeout - context_.port->get_reply_margin() -
+                   (context_.loop.get_now() - arrival_time_));
 }
 
 void RequestDispatcher::start_ready_requests() {

@@ -24,6 +24,8 @@ class RequestDispatcher {
   RequestDispatcher(ClientContext& context, ConnectionId connection_id, ReplyQueue& replies,
                     net::DeferredTask& reply_task);
 
+  // The deadlines of the requests that are submitted from now on start at `arrival_time`.
+  void set_arrival_time(TimePoint arrival_time) { arrival_time_ = arrival_time; }
   // For a request that needs no ClientPort.
   void add_complete_reply(Bytes reply);
   // A single request may wait for flush_requests, which must follow in the same callback.
@@ -96,6 +98,7 @@ class RequestDispatcher {
   ConnectionId connection_id_;
   ReplyQueue& replies_;
   net::DeferredTask& reply_task_;
+  TimePoint arrival_time_;
   RequestOrder order_{replies_};
   boost::unordered_flat_map<ReplyId, DeferredRequest> deferred_requests_;
   // Of the requests that were deferred. The port expires requests in the order of their submission,

@@ -13,6 +13,8 @@ namespace {
 constexpr std::size_t kAcceptQueueSize = 4096;
 constexpr std::size_t kSocketBufferSize = std::size_t{4} << 20U;
 constexpr Duration kSynTimeout = 1s;
+// Segments that share one timestamp, the newest one's (MAX_SKB_FRAGS).
+constexpr std::ptrdiff_t kCoalescedCount = 17;
 // One way, between a client and a gateway.
 constexpr Duration kLatency = 200us;
 
@@ -129,13 +131,23 @@ void Kernel::finish_handshake(const SocketPointer& socket) {
   });
 }
 
-ssize_t Kernel::receive_input(int descriptor, std::span<char> buffer) {
+TrueTime Kernel::get_receive_time(const Socket& socket) const {
+  if (socket.requests.empty() || socket.input.size() - socket.read_offset > buffer_size_) {
+    return context_.get_time();
+  }
+  const auto last_request = std::ranges::lower_bound(socket.requests, socket.read_offset, {},
+                                                     &Socket::Request::end_offset);
+  return (last_request + std::min(kCoalescedCount, socket.requests.end() - last_request) - 1)
+      ->write_time;
+}
+
+net::SocketInput Kernel::receive_input(int descriptor, std::span<char> buffer) {
   Socket& socket = *find_socket(descriptor);
   if (socket.is_reset) {
-    return -ECONNRESET;
+    return {-ECONNRESET};
   }
   if ((get_events(socket) & EPOLLIN) == 0) {
-    return -EAGAIN;
+    return {-EAGAIN};
   }
   // A read takes as long as a real one, so it has 1/scale_ of the bytes, but at least one request.
   const std::size_t first_size =
@@ -143,6 +155,8 @@ ssize_t Kernel::receive_input(int descriptor, std::span<char> buffer) {
   const std::size_t max_size = std::clamp(first_size, buffer.size() / scale_, buffer.size());
   const std::size_t size = socket.input.copy(buffer.data(), max_size, socket.read_offset);
   socket.read_offset += size;
+  const TimePoint arrival_time =
+      process_.read_clock() - (context_.get_time() - get_receive_time(socket));
   int request_count = 0;
   for (; !socket.requests.empty() && socket.requests.front().end_offset <= socket.read_offset;
        socket.requests.pop_front()) {
@@ -156,7 +170,7 @@ ssize_t Kernel::receive_input(int descriptor, std::span<char> buffer) {
     }
     socket.read_offset = 0;
   }
-  return static_cast<ssize_t>(size);
+  return {static_cast<ssize_t>(size), arrival_time, socket.read_offset != socket.input.size()};
 }
 
 ssize_t Kernel::send_output(int descriptor, ByteView data) {

@@ -11,6 +11,7 @@
 
 #include "io/net/handshake_pool.h"
 #include "io/net/handshake_queue.h"
+#include "io/net/socket_input.h"
 #include "simulation/context.h"
 #include "simulation/overload/plan.h"
 
@@ -102,7 +103,7 @@ class Kernel {
   // The system calls. Those that can fail return a negated errno.
   [[nodiscard]] int create_listener();
   [[nodiscard]] int accept_connection(int descriptor);
-  [[nodiscard]] ssize_t receive_input(int descriptor, std::span<char> buffer);
+  [[nodiscard]] net::SocketInput receive_input(int descriptor, std::span<char> buffer);
   [[nodiscard]] ssize_t send_output(int descriptor, ByteView data);
   void close_socket(int descriptor);
   // Returns epoll's event bits.
@@ -123,6 +124,8 @@ class Kernel {
   [[nodiscard]] int add_descriptor(SocketPointer socket);
   [[nodiscard]] std::uint32_t get_events(const Socket& socket) const;
   [[nodiscard]] std::uint32_t get_watched_events(const Socket& socket) const;
+  // Returns the timestamp that Linux gives to the last read. Call before socket.requests changes.
+  [[nodiscard]] TrueTime get_receive_time(const Socket& socket) const;
   void update_readiness(const SocketPointer& socket);
   void send_syn(const SocketPointer& socket);
   void start_handshake_steps();

@@ -2,12 +2,14 @@
 // protocols run unchanged on a Kernel. Outside a Kernel::Scope, each is the real call.
 #include <linux/sockios.h>
 #include <netinet/in.h>
+#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <cstdarg>
 #include <cstring>
@@ -15,6 +17,7 @@
 
 #include "simulation/overload/kernel.h"
 
+using namespace std::chrono_literals;
 using tallytree::simulation::Kernel;
 
 namespace {
@@ -36,6 +39,14 @@ Result set_errno(Result result) {
 template <typename... Arguments>
 int call_system(long number, Arguments... arguments) {
   return static_cast<int>(syscall(number, arguments...));
+}
+
+timespec create_timespec(tallytree::Duration time) { return {time / 1s, (time % 1s).count()}; }
+
+template <typename Value>
+void write_control_message(cmsghdr& header, int level, int type, const Value& value) {
+  header = {.cmsg_len = CMSG_LEN(sizeof(value)), .cmsg_level = level, .cmsg_type = type};
+  std::memcpy(CMSG_DATA(&header), &value, sizeof(value));
 }
 
 int read_address(long number, int descriptor, sockaddr* address, socklen_t* size) {
@@ -87,11 +98,22 @@ int accept4(int descriptor, sockaddr* address, socklen_t* size, int flags) {
                            : call_system(SYS_accept4, descriptor, address, size, flags);
 }
 
-ssize_t recv(int descriptor, void* buffer, std::size_t size, int flags) {
+ssize_t recvmsg(int descriptor, msghdr* message, int flags) {
   Kernel* kernel = find_kernel(descriptor);
-  return kernel != nullptr
-             ? set_errno(kernel->receive_input(descriptor, {static_cast<char*>(buffer), size}))
-             : recvfrom(descriptor, buffer, size, flags, nullptr, nullptr);
+  if (kernel == nullptr) {
+    return syscall(SYS_recvmsg, descriptor, message, flags);
+  }
+  const tallytree::net::SocketInput input = kernel->receive_input(
+      descriptor, {static_cast<char*>(message->msg_iov->iov_base), message->msg_iov->iov_len});
+  if (input.size > 0) {
+    const tallytree::Duration age = kernel->get_process().read_clock() - input.arrival_time;
+    const std::array<timespec, 3> times{create_timespec(kernel->get_wall_time() * 1us - age)};
+    cmsghdr* header = CMSG_FIRSTHDR(message);
+    write_control_message(*header, SOL_SOCKET, SCM_TIMESTAMPING, times);
+    write_control_message(*CMSG_NXTHDR(message, header), IPPROTO_TCP, TCP_CM_INQ,
+                          input.has_backlog ? 1 : 0);
+  }
+  return set_errno(input.size);
 }
 
 ssize_t send(int descriptor, const void* data, std::size_t size, int flags) {
@@ -174,13 +196,12 @@ int clock_gettime(clockid_t clock, timespec* time) noexcept {
     return call_system(SYS_clock_gettime, clock, time);
   }
   tallytree::Duration value = kernel->get_process().read_clock().time_since_epoch();
-  if (clock == CLOCK_REALTIME) {
+  if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE) {
     value = std::chrono::microseconds(kernel->get_wall_time());
   } else if (clock == CLOCK_THREAD_CPUTIME_ID) {
     value = kernel->get_process().read_thread_usage().running_time;
   }
-  const auto seconds = std::chrono::floor<std::chrono::seconds>(value);
-  *time = {seconds.count(), (value - seconds).count()};
+  *time = create_timespec(value);
   return 0;
 }
 
