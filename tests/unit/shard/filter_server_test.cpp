@@ -64,7 +64,29 @@ class FilterServerTest : public testing::Test, public DownlinkHandler, public Cp
     (void)decoder.read<DownHeader>();
     return decoder.read<AnswerRun>().answer;
   }
+  // Returns the total size of the chunks that leave at context.now.
+  std::size_t take_chunks() {
+    deadline = filters.flush();
+    last_frame = encode(DownHeader{});
+    (void)combiners.flush({.message_rate = kMessageBudget}, context.now);
+    Decoder decoder(last_frame);
+    (void)decoder.read<DownHeader>();
+    std::size_t size = 0;
+    while (!decoder.is_empty()) {
+      size += decoder.read<AnswerRun>().answer.body.size();
+    }
+    return size;
+  }
+  // Returns the size of the first chunks, which leave at once.
+  std::size_t request_burst(int request_count) {
+    allocate_seats(kFinalLength);
+    for (int index = 0; index < request_count; ++index) {
+      request_chunk();
+    }
+    return take_chunks();
+  }
 
+  TimePoint deadline;
   raft::ScriptedReplica node;
   Downlink combiners{*this, *this};
   LeaderContext context{.combiners = combiners,
@@ -89,6 +111,33 @@ TEST_F(FilterServerTest, ServesAFilterOfTheWinners) {
   EXPECT_FALSE(filter.excludes_key(hash_claim_key(kHashKey, "a")));
   EXPECT_FALSE(filter.excludes_key(hash_claim_key(kHashKey, "b")));
   EXPECT_TRUE(filter.excludes_key(hash_claim_key(kHashKey, "c")));
+}
+
+TEST_F(FilterServerTest, SpreadsABurstOfChunksOverTime) {
+  const std::size_t chunk_size = 8 + request.block_count * WinnerFilter::kBlockSize;
+  std::size_t total_size = request_burst(10'000);
+  EXPECT_NEAR(total_size, ChunkBudget::kBurstSize, chunk_size);
+  EXPECT_LT(deadline, context.now + 1ms);
+  while (deadline < TimePoint() + 1s) {
+    context.now += 10ms;
+    const std::size_t size = take_chunks();
+    EXPECT_LE(size, 10ms / ChunkBudget::kTimePerByte + chunk_size);
+    total_size += size;
+  }
+  EXPECT_EQ(total_size, 10'000 * chunk_size);
+}
+
+TEST_F(FilterServerTest, SendsMoreChunksWhileItRefusesClaims) {
+  (void)request_burst(10'000);
+  filters.record_refused_claims(1000);
+  EXPECT_NEAR(take_chunks(), 1000 * ChunkBudget::kSizePerClaim, 300);
+}
+
+TEST_F(FilterServerTest, SendsNoChunkForAnExpiredRequest) {
+  (void)request_burst(10'000);
+  context.now += kRequestTimeout;
+  EXPECT_EQ(take_chunks(), 0);
+  EXPECT_GT(deadline, context.now + 1s);
 }
 
 TEST_F(FilterServerTest, RefusesUntilTheLastBlockIsLogged) {

@@ -17,6 +17,8 @@ constexpr Duration::rep kMaxSlicesPerFlush = 16;
 constexpr std::size_t kBatchKeyCount = 64;
 // Bounds the memory of the hashes that wait for a background task, at 8 MiB.
 constexpr std::size_t kMaxQueuedKeyCount = std::size_t{1} << 20U;
+// Small chunks share a wakeup.
+constexpr Duration kMinSendInterval = 250us;
 
 }  // namespace
 
@@ -36,9 +38,9 @@ void FilterServer::handle_request(const SaleServer& sale, const Origin& origin,
   }
   entry.is_requested = true;
   if (entry.blocks) {
-    answer_request(entry, origin, request);
+    send_queue_.push_back({origin, request, context_.now});
   } else {
-    entry.waiters.emplace_back(origin, request);
+    entry.waiters.push_back({origin, request, context_.now});
   }
 }
 
@@ -52,6 +54,7 @@ TimePoint FilterServer::flush() {
        solve_queue_.pop_front()) {
     finish_build(solve_queue_.front());
   }
+  send_chunks();
   if (context_.now >= period_end_time_) {
     period_end_time_ = context_.now + kFilterRetentionPeriod;
     std::erase_if(entries_,
@@ -60,8 +63,9 @@ TimePoint FilterServer::flush() {
       entry.is_requested = false;
     }
   }
-  return std::min(can_hash_keys() ? std::max(slice_time_, context_.now + 1ns) : kNever,
-                  entries_.empty() ? kNever : period_end_time_);
+  return std::min({can_hash_keys() ? std::max(slice_time_, context_.now + 1ns) : kNever,
+                   send_queue_.empty() ? kNever : budget_.get_send_time() + kMinSendInterval,
+                   entries_.empty() ? kNever : period_end_time_});
 }
 
 std::size_t FilterServer::get_memory_size() const {
@@ -150,22 +154,35 @@ void FilterServer::finish_build(SaleId sale_id) {
       ledger->get_allocated_length() >= entry.final_length) {
     entry.blocks = std::move(build->blocks);
   }
-  for (const auto& [origin, request] : std::exchange(entry.waiters, {})) {
-    answer_request(entry, origin, request);
-  }
+  const std::vector<Waiter> waiters = std::exchange(entry.waiters, {});
+  send_queue_.insert(send_queue_.end(), waiters.begin(), waiters.end());
   if (!entry.blocks) {
     entries_.erase(sale_id);
   }
 }
 
-void FilterServer::answer_request(const Entry& entry, const Origin& origin,
-                                  const FilterRequest& request) {
-  const std::optional<Bytes> body =
-      entry.blocks && entry.final_length == request.final_length
-          ? WinnerFilter(entry.final_length, *entry.blocks).encode_chunk(request)
-          : std::nullopt;
-  context_.combiners.send_answer(
-      origin, body ? Answer{.status = Status::kOk, .body = *body} : Answer{Status::kUnavailable});
+void FilterServer::send_chunks() {
+  for (; !send_queue_.empty() && budget_.get_send_time() <= context_.now; send_queue_.pop_front()) {
+    const Waiter& waiter = send_queue_.front();
+    if (const std::optional<Bytes> body = encode_chunk(waiter)) {
+      budget_.record_chunk(body->size(), context_.now);
+      context_.combiners.send_answer(waiter.origin, {.status = Status::kOk, .body = *body});
+    } else {
+      context_.combiners.send_answer(waiter.origin, {Status::kUnavailable});
+    }
+  }
+}
+
+std::optional<Bytes> FilterServer::encode_chunk(const Waiter& waiter) const {
+  const auto position = entries_.find(waiter.request.sale_id);
+  // The child has dropped an expired request, which must not use the budget.
+  if (position == entries_.end() || context_.now >= waiter.start_time + kRequestTimeout) {
+    return std::nullopt;
+  }
+  const Entry& entry = position->second;
+  return entry.blocks && entry.final_length == waiter.request.final_length
+             ? WinnerFilter(entry.final_length, *entry.blocks).encode_chunk(waiter.request)
+             : std::nullopt;
 }
 
 }  // namespace tallytree

@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/filter/chunk_budget.h"
 #include "protocol/filter/filter_builder.h"
 #include "protocol/shard/leader/sale_table.h"
 
@@ -30,12 +31,20 @@ class FilterServer {
   // Precondition: the filter is built, or a ReadIndex that started after the request's arrival is
   // confirmed.
   void handle_request(const SaleServer& sale, const Origin& origin, const FilterRequest& request);
-  // Continues the builds and drops unused filters. Returns the time of the next required call.
+  // See ChunkBudget.
+  void record_refused_claims(unsigned count) { budget_.record_refused_claims(count, context_.now); }
+  // Continues the builds, sends chunks and drops unused filters. Returns the time of the next
+  // required call.
   [[nodiscard]] TimePoint flush();
 
   [[nodiscard]] std::size_t get_memory_size() const;
 
  private:
+  struct Waiter {
+    Origin origin;
+    FilterRequest request;
+    TimePoint start_time;
+  };
   // Only background tasks modify it.
   struct Build {
     explicit Build(LedgerIndex final_length) : builder(final_length) {}
@@ -59,7 +68,7 @@ class FilterServer {
     LedgerIndex next_index = 0;
     // In the current retention period.
     bool is_requested = true;
-    std::vector<std::pair<Origin, FilterRequest>> waiters;
+    std::vector<Waiter> waiters;
   };
 
   // Returns whether the ledger of `sale` has a key at each index below the sealed `final_length`.
@@ -70,9 +79,10 @@ class FilterServer {
   void hash_slice(std::size_t max_key_count);
   [[nodiscard]] static std::vector<std::uint64_t> hash_keys(const Ledger& ledger, Entry& entry,
                                                             std::size_t max_key_count);
-  // Answers the waiters, and drops the entry unless its build is complete and valid.
+  // Queues the waiters, and drops the entry unless its build is complete and valid.
   void finish_build(SaleId sale_id);
-  void answer_request(const Entry& entry, const Origin& origin, const FilterRequest& request);
+  void send_chunks();
+  [[nodiscard]] std::optional<Bytes> encode_chunk(const Waiter& waiter) const;
 
   LeaderContext& context_;
   const SaleTable& sales_;
@@ -84,6 +94,9 @@ class FilterServer {
   // The hashes that background tasks have yet to insert.
   std::shared_ptr<std::atomic<std::size_t>> queued_key_count_ =
       std::make_shared<std::atomic<std::size_t>>(0);
+  // The requests whose build has ended, in the order of their answers.
+  std::deque<Waiter> send_queue_;
+  ChunkBudget budget_;
   TimePoint slice_time_;
   TimePoint period_end_time_;
 };

@@ -190,6 +190,7 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
     context_.add_unlogged_claims(
         {.origins = {origin.advance_by(first), count}, .status = Status::kSoldOut});
   });
+  filters_.record_refused_claims(std::popcount(sold_out_claims));
   return candidates & ~sold_out_claims;
 }
 
