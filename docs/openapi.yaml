@@ -32,7 +32,7 @@ paths:
       operationId: createSale
       summary: Creates a sale, or replaces the settings of a scheduled one. Needs the admin role.
       description: >-
-        hold_seconds other than 0 needs a waitlist_capacity that is not null. A request that would remove
+        hold_seconds other than 0 needs a waitlist_capacity that is not null, except in a tour. A request that would remove
         closes_at, hold_seconds or waitlist_capacity gets 409 sale_exists.
       requestBody:
         required: true
@@ -50,9 +50,13 @@ paths:
                 closes_at: {type: [string, "null"], format: date-time}
                 hold_seconds: {$ref: "#/components/schemas/HoldSeconds"}
                 waitlist_capacity: {$ref: "#/components/schemas/WaitlistCapacity"}
+                tour:
+                  oneOf: [{$ref: "#/components/schemas/SaleName"}, {type: "null"}]
+                  description: The name of an existing tour. It never changes.
       responses:
         "200": {$ref: "#/components/responses/Sale", description: The sale has these settings.}
         "201": {$ref: "#/components/responses/Sale", description: The sale is new.}
+        "404": {$ref: "#/components/responses/UnknownTour"}
         "409":
           $ref: "#/components/responses/Problem"
           description: sale_exists, too_many_sales, or invalid_state if closes_at has passed.
@@ -707,6 +711,159 @@ paths:
               schema: {type: string}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/tours:
+    get:
+      operationId: listTours
+      summary: Lists the tours that are not deleted. Needs the monitor, auditor or admin role.
+      responses:
+        "200":
+          description: The tours in order of creation, without counts.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [tours]
+                properties:
+                  tours: {type: array, items: {$ref: "#/components/schemas/Tour"}}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tours/{tour}:
+    parameters: [{$ref: "#/components/parameters/tour"}]
+    put:
+      operationId: createTour
+      summary: Creates a tour. Needs the admin role.
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/TourSettings"}
+      responses:
+        "200": {$ref: "#/components/responses/Tour", description: The tour exists with these settings.}
+        "201": {$ref: "#/components/responses/Tour", description: The tour is new.}
+        "409": {$ref: "#/components/responses/Problem", description: tour_exists or too_many_tours.}
+        default: {$ref: "#/components/responses/Problem"}
+    patch:
+      operationId: editTour
+      summary: Changes the given settings, of which there must be one. Needs the admin role.
+      requestBody:
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/TourSettings"}
+      responses:
+        "200": {$ref: "#/components/responses/Tour", description: Every later claim gets these settings.}
+        "404": {$ref: "#/components/responses/UnknownTour"}
+        default: {$ref: "#/components/responses/Problem"}
+    get:
+      operationId: readTour
+      summary: Reads the settings, and the sums of the sales' counts. Needs any token.
+      responses:
+        "200": {$ref: "#/components/responses/Tour"}
+        "404": {$ref: "#/components/responses/UnknownTour"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteTour
+      summary: Deletes a tour and its sales, which must all be finished. Needs the admin role.
+      responses:
+        "200":
+          description: The tour is deleted. Its name cannot be reused.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [tour, state]
+                properties:
+                  tour: {$ref: "#/components/schemas/SaleName"}
+                  state: {const: deleted}
+        "404": {$ref: "#/components/responses/UnknownTour"}
+        "409": {$ref: "#/components/responses/InvalidState"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tours/{tour}/open:
+    parameters: [{$ref: "#/components/parameters/tour"}]
+    post:
+      operationId: openTour
+      summary: Opens each of the tour's sales whose state allows that, in one commit. Needs the admin role.
+      responses:
+        "200": {$ref: "#/components/responses/Tour"}
+        "404": {$ref: "#/components/responses/UnknownTour"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tours/{tour}/pause:
+    parameters: [{$ref: "#/components/parameters/tour"}]
+    post:
+      operationId: pauseTour
+      summary: Pauses each of the tour's sales whose state allows that, in one commit. Needs the admin role.
+      responses:
+        "200": {$ref: "#/components/responses/Tour"}
+        "404": {$ref: "#/components/responses/UnknownTour"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tours/{tour}/resume:
+    parameters: [{$ref: "#/components/parameters/tour"}]
+    post:
+      operationId: resumeTour
+      summary: Resumes each of the tour's sales whose state allows that, in one commit. Needs the admin role.
+      responses:
+        "200": {$ref: "#/components/responses/Tour"}
+        "404": {$ref: "#/components/responses/UnknownTour"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tours/{tour}/close:
+    parameters: [{$ref: "#/components/parameters/tour"}]
+    post:
+      operationId: closeTour
+      summary: Closes each of the tour's sales whose state allows that, in one commit. Needs the admin role.
+      responses:
+        "200": {$ref: "#/components/responses/Tour"}
+        "404": {$ref: "#/components/responses/UnknownTour"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tours/{tour}/version:
+    parameters: [{$ref: "#/components/parameters/tour"}]
+    get:
+      operationId: readTourVersion
+      summary: Returns the value for the Sale-Version header of a change of the tour. Needs the admin role.
+      responses:
+        "200":
+          description: The tour's current version.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [version]
+                properties:
+                  version: {type: integer, format: int64}
+        "404": {$ref: "#/components/responses/UnknownTour"}
+        default: {$ref: "#/components/responses/Problem"}
+
+  /v1/tours/{tour}/availability:
+    parameters: [{$ref: "#/components/parameters/tour"}]
+    get:
+      operationId: readAvailability
+      summary: Returns the recent counts of the tour's sales. Needs any token, or none with public_availability.
+      security: [{token: []}, {}]
+      parameters:
+        - {name: If-None-Match, in: header, schema: {type: string}}
+      responses:
+        "200":
+          description: The sales in the order of their names, compressed if Accept-Encoding allows gzip.
+          headers:
+            ETag: {schema: {type: string}}
+            Cache-Control: {schema: {type: string}}
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [sales]
+                properties:
+                  sales: {type: array, items: {$ref: "#/components/schemas/Availability"}}
+        "304": {description: The content has not changed.}
+        "404": {$ref: "#/components/responses/UnknownTour"}
+        default: {$ref: "#/components/responses/Problem"}
+
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
@@ -718,6 +875,7 @@ components:
       description: The interval of the stream's empty comments. The response states the granted one, which can be 15000, or is 429 if `Prefer` is `handling=strict`.
       schema: {type: integer, minimum: 250, maximum: 15000, default: 15000}
     sale: {name: sale, in: path, required: true, schema: {$ref: "#/components/schemas/SaleName"}}
+    tour: {name: tour, in: path, required: true, schema: {$ref: "#/components/schemas/SaleName"}}
     key: {name: key, in: path, required: true, schema: {$ref: "#/components/schemas/Key"}}
     after:
       name: after
@@ -782,6 +940,16 @@ components:
               outcomes: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
     UnknownSale:
       description: unknown_sale.
+      content:
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Tour:
+      description: A tour's settings. A read and a control add the sums, except an open or close while a shard has no leader.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Tour"}
+    UnknownTour:
+      description: unknown_tour.
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
@@ -864,6 +1032,7 @@ components:
         hold_seconds: {$ref: "#/components/schemas/HoldSeconds"}
         waitlist_capacity: {$ref: "#/components/schemas/WaitlistCapacity"}
         paused_at: {$ref: "#/components/schemas/OptionalTime"}
+        tour: {$ref: "#/components/schemas/SaleName", description: Present in a tour.}
     Reading:
       type: object
       description: The fields from hold_seconds on are present in a sale with holds.
@@ -885,6 +1054,7 @@ components:
         max_quantity: {$ref: "#/components/schemas/Quantity"}
         opens_at: {$ref: "#/components/schemas/OptionalTime"}
         closes_at: {$ref: "#/components/schemas/OptionalTime"}
+        tour: {$ref: "#/components/schemas/SaleName", description: Present in a tour.}
         hold_seconds: {$ref: "#/components/schemas/HoldSeconds"}
         waitlist_capacity: {$ref: "#/components/schemas/WaitlistCapacity"}
         paused_at: {$ref: "#/components/schemas/OptionalTime"}
@@ -898,6 +1068,62 @@ components:
         positions: {$ref: "#/components/schemas/Count"}
         waiting: {$ref: "#/components/schemas/Count"}
         through_position: {$ref: "#/components/schemas/Count"}
+    TourSettings:
+      type: object
+      description: A field that is null counts as omitted.
+      additionalProperties: false
+      properties:
+        max_per_customer: {type: [integer, "null"], minimum: 0, maximum: 10000, description: In seats; 0 is no limit.}
+        max_claims_per_customer:
+          type: [integer, "null"]
+          minimum: 0
+          maximum: 10000
+          description: In keys that got seats or a position; 0 is no limit. It is 10 by default once max_per_customer is set.
+        public_availability: {type: [boolean, "null"], description: Whether the availability needs no token.}
+    Sum: {type: integer, format: int64, minimum: 0}
+    Tour:
+      type: object
+      additionalProperties: false
+      required: [tour, tour_id, max_per_customer, max_claims_per_customer, public_availability]
+      properties:
+        tour: {$ref: "#/components/schemas/SaleName"}
+        tour_id: {type: integer, format: int64}
+        max_per_customer: {type: integer}
+        max_claims_per_customer: {type: integer}
+        public_availability: {type: boolean}
+        sales: {$ref: "#/components/schemas/Sum"}
+        scheduled_sales: {$ref: "#/components/schemas/Sum"}
+        open_sales: {$ref: "#/components/schemas/Sum"}
+        paused_sales: {$ref: "#/components/schemas/Sum"}
+        sold_out_sales: {$ref: "#/components/schemas/Sum"}
+        closed_sales: {$ref: "#/components/schemas/Sum"}
+        capacity: {$ref: "#/components/schemas/Sum"}
+        count: {$ref: "#/components/schemas/Sum"}
+        granted: {$ref: "#/components/schemas/Sum"}
+        gaps: {$ref: "#/components/schemas/Sum"}
+        unconfirmed: {$ref: "#/components/schemas/Sum"}
+        remaining: {$ref: "#/components/schemas/Sum"}
+        voided: {$ref: "#/components/schemas/Sum"}
+        held: {$ref: "#/components/schemas/Sum"}
+        confirmed: {$ref: "#/components/schemas/Sum"}
+        offered: {$ref: "#/components/schemas/Sum"}
+        waiting: {$ref: "#/components/schemas/Sum"}
+        released: {$ref: "#/components/schemas/Sum"}
+        expired: {$ref: "#/components/schemas/Sum"}
+        added: {$ref: "#/components/schemas/Sum"}
+        returned: {$ref: "#/components/schemas/Sum"}
+        positions: {$ref: "#/components/schemas/Sum"}
+    Availability:
+      type: object
+      additionalProperties: false
+      required: [sale, state, capacity, remaining, returned, waiting]
+      properties:
+        sale: {$ref: "#/components/schemas/SaleName"}
+        state: {$ref: "#/components/schemas/State"}
+        capacity: {$ref: "#/components/schemas/Capacity"}
+        remaining: {$ref: "#/components/schemas/Count"}
+        returned: {$ref: "#/components/schemas/Count", description: Returned seats that await a waitlist position.}
+        waiting: {$ref: "#/components/schemas/Count", description: Waitlist positions that await a seat.}
     Claim:
       type: object
       additionalProperties: false
@@ -968,7 +1194,8 @@ components:
           enum: [invalid_request, unauthorized, forbidden, not_found, unknown_sale, no_seat,
                  method_not_allowed, not_open, sale_exists, invalid_state, too_many_sales, sold_out,
                  closed, voided, too_many_voids, too_large, key_reused, overloaded, data_loss, unavailable, memory_full,
-                 released, expired, confirmed, hold_mismatch, no_holds, precondition_failed]
+                 released, expired, confirmed, hold_mismatch, no_holds, precondition_failed,
+                 unknown_tour, tour_exists, too_many_tours, customer_limit]
         detail: {type: string}
         final: {type: boolean, description: With no_seat; true if the key can never get a seat.}
         state:

@@ -23,7 +23,8 @@ def create_validator(schema):
 def call_operation(cluster, operation_id, sale, key="a", body=None, token="admin", query=""):
     """Sends the request, checks the response against the specification, and returns its status."""
     method, path, operation = OPERATIONS[operation_id]
-    response = cluster.send_with_retries(method, path.format(sale=sale, key=key) + query, body,
+    target = path.format(sale=sale, tour=sale, key=key) + query
+    response = cluster.send_with_retries(method, target, body,
                                          token=token, headers={"Idempotency-Key": key})
     is_generic_error = response.status in (400, 401, 403)
     description = operation["responses"]["default" if is_generic_error else str(response.status)]
@@ -42,7 +43,7 @@ def test_every_documented_response_occurs_and_matches_its_schema(shared_cluster)
         seen_responses.add((operation_id, str(status)))
 
     for operation_id in OPERATIONS:
-        if operation_id != "streamLiveFeed":
+        if operation_id not in ("streamLiveFeed", "createTour"):
             call(operation_id)
     settings = {"capacity": 3, "max_quantity": 2}
     call("createSale", body={**settings, "opens_at": format_future_time(3600)})
@@ -95,6 +96,22 @@ def test_every_documented_response_occurs_and_matches_its_schema(shared_cluster)
     call("createSale", "batch", body={"capacity": 1, "hold_seconds": 3600, "waitlist_capacity": 1})
     call("claimBatch", "batch", body={**keys, "quantities": [1, 1, 1]})
 
+    call("editTour", "tour", body={"max_per_customer": 4})
+    call("createSale", "section", body={"capacity": 1, "tour": "tour"})
+    for limit in (4, 4, 5):
+        call("createTour", "tour", body={"max_per_customer": limit})
+    call("editTour", "tour", body={"public_availability": True})
+    call("createSale", "section", body={"capacity": 1, "tour": "tour"})
+    call("readSale", "section")
+    path = "/v1/tours/tour/availability"
+    tag = shared_cluster.send_with_retries("GET", path).headers["ETag"]
+    cached = shared_cluster.send_with_retries("GET", path, headers={"If-None-Match": tag})
+    seen_responses.add(("readAvailability", str(cached.status)))
+    for operation_id in ("listTours", "readTour", "readTourVersion", "readAvailability",
+                         "deleteTour", "openTour", "pauseTour", "resumeTour", "closeTour",
+                         "deleteTour"):
+        call(operation_id, "tour")
+
     documented_responses = {(operation_id, status)
                             for operation_id, (_, _, operation) in OPERATIONS.items()
                             for status in operation["responses"] if status != "default"}
@@ -110,7 +127,7 @@ def test_security_requirements_match(shared_cluster):
 
 def test_every_method_of_a_path_is_documented(shared_cluster):
     for path, item in SPECIFICATION["paths"].items():
-        response = shared_cluster.send_request("TRACE", path.format(sale="a", key="b"))
+        response = shared_cluster.send_request("TRACE", path.format(sale="a", tour="a", key="b"))
         assert set(response.headers["Allow"].lower().split(", ")) - {"head"} == (
             item.keys() & METHODS)
 

@@ -37,6 +37,12 @@ inline std::string_view get_status_name(Status status) {
                                                                   "no_holds",
                                                                   "memory_full",
                                                                   "too_many_voids",
+                                                                  "customer_limit",
+                                                                  "untagged_key",
+                                                                  "sale_not_in_tour",
+                                                                  "unknown_tour",
+                                                                  "tour_exists",
+                                                                  "too_many_tours",
                                                                   "indeterminate",
                                                                   "overloaded",
                                                                   "unavailable"});

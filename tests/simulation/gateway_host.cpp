@@ -16,7 +16,8 @@ constexpr Duration kRetryAfter = 50ms;
 
 std::string_view get_operation_name(const Operation& operation) {
   static constexpr auto kNames = std::to_array<std::string_view>(
-      {"create", "control", "resolve", "read", "list", "lookup", "void", "page", "edit", "hold"});
+      {"create", "control", "resolve", "read", "list", "lookup", "void", "page", "edit", "hold",
+       "create_tour", "edit_tour", "control_tour", "resolve_tour", "read_tour", "list_tours"});
   static constexpr auto kActionNames =
       std::to_array<std::string_view>({"pause", "resume", "close", "delete", "open"});
   const auto* control = std::get_if<ControlSale>(&operation);
@@ -52,7 +53,11 @@ const std::string* find_changed_sale(const Operation& operation) {
   return std::visit(
       [](const auto& request) -> const std::string* {
         if constexpr (
-            requires { request.expected_version; } || requires { request.expires_at; }) {
+            requires {
+              request.sale;
+              request.expected_version;
+            } ||
+            requires { request.expires_at; }) {
           return &request.sale;
         }
         return nullptr;

@@ -110,7 +110,14 @@ void Checker::check_operation(const Operation& operation, Step start,
   }
   check_hold_result(operation, start, result);
   if (!context_.has_lost_data) {
-    std::visit([&](const auto& request) { check_result(request, start, result); }, operation);
+    std::visit(
+        [&](const auto& request) {
+          // A run with a tour checks the tour's operations itself.
+          if constexpr (requires { this->check_result(request, start, result); }) {
+            check_result(request, start, result);
+          }
+        },
+        operation);
   } else {
     check_result_after_loss(operation, start, result);
   }

@@ -12,6 +12,7 @@
 
 #include "base/bit_mask.h"
 #include "protocol/wire/holds.h"
+#include "protocol/wire/tour.h"
 
 namespace tallytree {
 
@@ -92,6 +93,8 @@ struct CreateSale {  // kCreated or kOk, with a SaleRecord.
   std::optional<std::uint64_t> expected_version;
   // Set by the gateway.
   HashKey hash_key{};
+  // Empty outside a tour.
+  std::string tour;
 };
 struct EditSale {  // kOk, with a SaleRecord.
   std::string sale;
@@ -147,8 +150,38 @@ struct ListSeats {  // kOk, with a SeatPage.
   // Excludes the other filters.
   bool is_unsold_only = false;
 };
+// `expected_version` is that of the tour.
+struct CreateTour {  // kCreated or kOk, with a TourRecord.
+  std::string tour;
+  TourSettings settings;
+  std::string actor;
+  // Set by the gateway.
+  HashKey hash_key{};
+};
+struct EditTour {  // kOk, with a TourRecord, once every shard applies the settings.
+  std::string tour;
+  TourEdit edit;
+  std::string actor;
+  std::optional<std::uint64_t> expected_version;
+};
+// kOk, with a TourReading unless action is kDelete. kOpen and kClose have only a TourRecord if a
+// shard does not answer.
+struct ControlTour {
+  std::string tour;
+  SaleAction action = SaleAction::kPause;
+  std::string actor;
+  std::optional<std::uint64_t> expected_version;
+};
+struct ResolveTour {  // kOk, with a TourRecord confirmed by the root.
+  std::string tour;
+};
+struct ReadTour {  // kOk, with a TourReading.
+  std::string tour;
+};
+struct ListTours {};  // kOk, with the TourRecords of the tours that are not deleted.
 using Operation = std::variant<CreateSale, ControlSale, ResolveSale, ReadSale, ListSales, LookUpKey,
-                               VoidKey, ListSeats, EditSale, ChangeHold>;
+                               VoidKey, ListSeats, EditSale, ChangeHold, CreateTour, EditTour,
+                               ControlTour, ResolveTour, ReadTour, ListTours>;
 
 // One row per seat and holder, in the order of is_earlier_row. With a filter, a page may be short
 // or empty before the end. It exceeds its limit if that would split the rows of a seat.
@@ -159,11 +192,17 @@ struct SeatPage {
   bool has_data_loss = false;
 };
 
-// With kSaleExists and kInvalidState, `value` is a SaleConflict.
+struct TourReading {
+  TourRecord tour;
+  // In no particular order.
+  std::vector<SaleReading> sales;
+};
+
+// With a sale's kSaleExists and kInvalidState, `value` is a SaleConflict.
 struct OperationResult {
   Status status = Status::kUnavailable;
   std::variant<std::monostate, SaleRecord, SaleReading, std::vector<SaleRecord>, ClaimResult,
-               SeatPage, SaleConflict, ClaimState>
+               SeatPage, SaleConflict, ClaimState, TourRecord, TourReading, std::vector<TourRecord>>
       value;
 };
 
@@ -228,6 +267,10 @@ class ClientPort {
   virtual void report_delivery(const Delivery& delivery, bool is_written) = 0;
   // Returns this gateway's copy of the record, which may be stale, or nullptr.
   [[nodiscard]] virtual const SaleRecord* find_sale(std::string_view name) const = 0;
+  // The same for a tour that is not deleted.
+  [[nodiscard]] virtual const TourRecord* find_tour(std::string_view /*name*/) const {
+    return nullptr;
+  }
   // Calls `visit` with this gateway's copy of each sale, and of those deleted last.
   virtual void visit_sales(const std::function<void(const SaleRecord&)>& /*visit*/) const {}
   // Returns this gateway's table, which may be stale, or nullptr if that is not synchronized.

@@ -278,10 +278,14 @@ void Gateway::submit_operation(RequestToken token, Operation operation, TimePoin
       return client_handler_->complete_operation(token, {Status::kUnavailable});
     }
   }
-  if (auto* creation = std::get_if<CreateSale>(&operation)) {
-    creation->hash_key = std::bit_cast<HashKey>(
-        std::array{environment_.generate_random(), environment_.generate_random()});
-  }
+  std::visit(
+      [this](auto& request) {
+        if constexpr (requires { request.hash_key; }) {
+          request.hash_key = std::bit_cast<HashKey>(
+              std::array{environment_.generate_random(), environment_.generate_random()});
+        }
+      },
+      operation);
   start_operation(tasks_, token, start_time, operation);
 }
 

@@ -41,6 +41,9 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   void submit_operation(RequestToken token, Operation operation, TimePoint start_time) override;
   void report_delivery(const Delivery& delivery, bool is_written) override;
   [[nodiscard]] const SaleRecord* find_sale(std::string_view name) const override;
+  [[nodiscard]] const TourRecord* find_tour(std::string_view name) const override {
+    return uplink_.get_directory().find_tour_by_name(name);
+  }
   void visit_sales(const std::function<void(const SaleRecord&)>& visit) const override {
     for (const auto& [version, record] : uplink_.get_directory().get_records()) {
       visit(*record);

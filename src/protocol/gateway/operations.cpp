@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/gateway/admin_steps.h"
 #include "protocol/gateway/page_collector.h"
+#include "protocol/gateway/tour_operations.h"
 
 namespace tallytree {
 namespace {
@@ -109,42 +111,6 @@ void send_claim(TaskRunner& runner, const TaskPointer& task, GroupIndex group,
   runner.send_request(task, group, claim, handle_answer);
 }
 
-OperationResult create_refusal(const Answer& answer) {
-  Decoder decoder(answer.body);
-  (void)decoder.read<std::uint64_t>();
-  if (decoder.is_empty()) {
-    return {answer.status};
-  }
-  const auto conflict = decode<SaleConflict>(decoder.get_remainder());
-  return is_valid_conflict(conflict) ? OperationResult{answer.status, conflict}
-                                     : OperationResult{Status::kUnavailable};
-}
-
-// Sends a request that changes a sale, and finishes `task` if the root refuses it. Once the
-// directory is as new as the answer, calls `retry` after a version conflict and `finish` otherwise.
-// The lanes report a conflict only for a request that was sent once, which thus has had no effect.
-void send_admin_request(TaskRunner& runner, const TaskPointer& task, const Request& request,
-                        const std::function<void()>& retry,
-                        const std::function<void(Status)>& finish) {
-  runner.send_request(
-      task, kRootGroup, request, [&runner, task, retry, finish](const Answer& answer) {
-        if (answer.status == Status::kIndeterminate) {
-          runner.finish_task(*task, {answer.status});
-          return;
-        }
-        runner.wait_for_directory(
-            task, answer, [&runner, task, retry, finish, result = create_refusal(answer)] {
-              if (result.status == Status::kVersionConflict) {
-                retry();
-              } else if (result.status == Status::kOk || result.status == Status::kCreated) {
-                finish(result.status);
-              } else {
-                runner.finish_task(*task, result);
-              }
-            });
-      });
-}
-
 void finish_with_record(TaskRunner& runner, const TaskPointer& task, const std::string& sale,
                         Status status) {
   const SaleRecord* record = runner.get_directory().find_by_name(sale);
@@ -153,20 +119,20 @@ void finish_with_record(TaskRunner& runner, const TaskPointer& task, const std::
                                               : OperationResult{status, *record});
 }
 
-// Returns the version that the request of `operation` names. `record` is current.
-template <class AdminOperation>
-std::uint64_t select_version(const AdminOperation& operation, const SaleRecord& record) {
-  const std::uint64_t version = operation.expected_version.value_or(record.version);
-  // A version that the sale has not reached must not become valid while the request is in transit.
-  return version <= record.version ? version : 0;
-}
-
 template <class AdminOperation>
 void handle_version_conflict(TaskRunner& runner, const TaskPointer& task,
                              const AdminOperation& operation);
 
 void send_creation(TaskRunner& runner, const TaskPointer& task, const CreateSale& operation) {
   const SaleRecord* record = runner.get_directory().find_by_name(operation.sale);
+  TourId tour_id = 0;
+  if (!operation.tour.empty()) {
+    const TourRecord* tour = find_tour_or_finish(runner, *task, operation.tour);
+    if (tour == nullptr) {
+      return;
+    }
+    tour_id = tour->id;
+  }
   // With version 0, the root changes no existing sale.
   const bool may_replace = operation.existence != SaleExistence::kForbidden;
   const std::uint64_t version =
@@ -174,7 +140,7 @@ void send_creation(TaskRunner& runner, const TaskPointer& task, const CreateSale
   send_admin_request(
       runner, task,
       CreateRequest{operation.sale, operation.settings, version, operation.actor,
-                    operation.hash_key},
+                    operation.hash_key, tour_id},
       [&runner, task, operation, may_replace] {
         if (may_replace) {
           handle_version_conflict(runner, task, operation);
@@ -212,20 +178,6 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const EditSale& 
   });
 }
 
-// Calls `step` once each shard has committed a PrepareDeletion, or no longer serves the sale.
-void prepare_deletion(TaskRunner& runner, const TaskPointer& task, const SaleRecord& record,
-                      const TaskRunner::Step& step) {
-  const auto missing_shard_count = std::make_shared<std::size_t>(record.shard_count);
-  const auto handle_answer = [missing_shard_count, step](const Answer& /*answer*/) {
-    if (--*missing_shard_count == 0) {
-      step();
-    }
-  };
-  for (std::uint8_t shard = 0; shard < record.shard_count; ++shard) {
-    runner.send_request(task, get_shard_group(shard), PrepareDeletion{record.id}, handle_answer);
-  }
-}
-
 // Finishes a control that the root has accepted. `previous_state` is from after the task's start.
 void finish_control(TaskRunner& runner, const TaskPointer& task, SaleId sale_id, SaleAction action,
                     SaleState previous_state) {
@@ -235,8 +187,9 @@ void finish_control(TaskRunner& runner, const TaskPointer& task, SaleId sale_id,
   } else if (action == SaleAction::kOpen && previous_state == SaleState::kScheduled &&
              record != nullptr && get_seat_state(*record) == SaleState::kOpen) {
     // The sale has opened during this task, and every count was 0 then, so no shard is needed.
-    runner.finish_task(*task,
-                       {Status::kOk, SaleReading{sale_id, SaleState::kOpen, record->settings}});
+    runner.finish_task(*task, {Status::kOk, SaleReading{.sale_id = sale_id,
+                                                        .settings = record->settings,
+                                                        .tour = record->tour}});
   } else {
     // Only a pause and a resume depend on the shards. The others just lack their counts.
     if ((action == SaleAction::kOpen || action == SaleAction::kClose) && record != nullptr &&
@@ -265,7 +218,8 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ControlSal
     // deletes. The root refuses a deletion that names the version of an unfinished record.
     if (operation.action == SaleAction::kDelete && is_deletable(record) &&
         select_version(operation, record) >= record.control_version) {
-      prepare_deletion(runner, task, record, send_control);
+      const Request preparation = PrepareDeletion{record.id};
+      send_to_shards(runner, task, record.shard_count, {&preparation, 1}, send_control);
     } else {
       send_control();
     }
@@ -418,7 +372,7 @@ std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quan
 }
 
 GroupIndex select_key_group(const SaleRecord& record, std::string_view key) {
-  return get_shard_group(select_shard(hash_claim_key(record.hash_key, key), record.shard_count));
+  return get_shard_group(select_key_shard(record, key));
 }
 
 OperationResult create_key_result(GroupIndex group, const Answer& answer) {

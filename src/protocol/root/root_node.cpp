@@ -85,7 +85,8 @@ TimePoint RootNode::flush_role(TimePoint now) {
   const SaleDirectory* directory = leader_ ? &state_.get_directory() : nullptr;
   shards_.record_watermark(state_.get_watermark());
   const TimePoint sample_deadline =
-      grant_sampler_.update_table(state_, leader_ && get_combiners().has_grant_subscribers(), now);
+      grant_sampler_.update_table(state_, get_replica().get_applied_index(),
+                                  leader_ && get_combiners().has_grant_subscribers(), now);
   // A gateway needs no path to a shard that is being added.
   const GroupMask used_shards = leader_ ? leader_->get_used_shards() : 0;
   const Downlink::Offer combiner_offer{

@@ -13,6 +13,21 @@
 
 namespace tallytree {
 
+template <class To, class From>
+[[nodiscard]] To convert_fields(const From& from);
+
+// Converts the first fields of an aggregate, as many as both have.
+template <class To, class From>
+[[nodiscard]] To convert_leading_fields(const From& from) {
+  To to{};
+  boost::pfr::for_each_field(to, [&from]<class Field, class Index>(Field& field, Index /*index*/) {
+    if constexpr (Index::value < boost::pfr::tuple_size_v<From>) {
+      field = convert_fields<Field>(std::get<Index::value>(boost::pfr::structure_tie(from)));
+    }
+  });
+  return to;
+}
+
 // Converts aggregates by the order of their fields, and containers and optionals by element. It
 // does not compile once the fields differ, so a change of a message cannot change a stored format.
 template <class To, class From>
@@ -30,12 +45,7 @@ template <class To, class From>
   } else {
     static_assert(std::is_aggregate_v<To> &&
                   boost::pfr::tuple_size_v<To> == boost::pfr::tuple_size_v<From>);
-    To to{};
-    boost::pfr::for_each_field(
-        to, [&from]<class Field, class Index>(Field& field, Index /*index*/) {
-          field = convert_fields<Field>(std::get<Index::value>(boost::pfr::structure_tie(from)));
-        });
-    return to;
+    return convert_leading_fields<To>(from);
   }
 }
 

@@ -13,7 +13,7 @@
 
 #include "base/bytes.h"
 #include "protocol/wire/raft_types.h"
-#include "protocol/wire/sale.h"
+#include "protocol/wire/tour.h"
 
 namespace tallytree::root_format {
 
@@ -95,6 +95,8 @@ struct CreateCommand {
   bool can_extend_waitlist = true;
   // Replay: of a scheduled sale, only opens_at can change, and a past one opens the sale.
   bool is_rescheduling = false;
+  // Unless 0, the sale gets the hash key and the shards of this tour.
+  TourId tour_id = 0;
 };
 
 struct ControlCommand {
@@ -137,7 +139,7 @@ struct AlarmCommand {
   std::vector<SaleId> sale_ids;
 };
 
-// Stops one sale of which a group has lost committed data.
+// Stops one sale of which a group has lost committed data, and its tour.
 struct FailSaleCommand {
   SaleId sale_id = 0;
 };
@@ -175,10 +177,49 @@ struct PublishOffersCommand {
   std::vector<SaleId> sale_ids;
 };
 
+// The stored TourSettings.
+struct TourSettings {
+  std::uint32_t max_per_customer = 0;
+  std::uint32_t max_claims_per_customer = 0;
+  bool has_public_availability = false;
+};
+
+// The stored TourEdit.
+struct TourEdit {
+  std::optional<std::uint32_t> max_per_customer;
+  std::optional<std::uint32_t> max_claims_per_customer;
+  std::optional<bool> has_public_availability;
+};
+
+struct CreateTourCommand {
+  std::string name;
+  TourSettings settings;
+  HashKey hash_key{};
+  std::uint8_t shard_count = 0;
+  // See CreateCommand.
+  std::uint32_t id_offset = 0;
+};
+
+struct EditTourCommand {
+  TourId tour_id = 0;
+  TourEdit edit;
+  std::uint64_t expected_version = 0;
+};
+
+// Applies `action` to each of the tour's sales whose state allows it. A deletion applies to all of
+// them and to the tour, or to none.
+struct ControlTourCommand {
+  WallTime time = 0;
+  TourId tour_id = 0;
+  SaleAction action = SaleAction::kPause;
+  std::uint64_t expected_version = 0;
+};
+
 using Command =
     std::variant<CutCommand, CreateCommand, ControlCommand, EditCommand, TimestampPausesCommand,
                  ScheduleCommand, AlarmCommand, FailSaleCommand, FailDirectoryCommand, TickCommand,
-                 TransferCommand, PublishOffersCommand>;
+                 TransferCommand, PublishOffersCommand, CreateTourCommand, EditTourCommand,
+                 ControlTourCommand>;
 
 // An entry starts with this value plus its command's index in the variant. The entries of disk
 // formats 1 to 5 have lower tags.

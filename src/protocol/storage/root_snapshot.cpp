@@ -14,6 +14,8 @@ constexpr std::size_t kFormatOffset = 37;
 
 class CurrentSaleReader final : public SaleReader {
  public:
+  explicit CurrentSaleReader(std::size_t tour_count) : tour_count_(tour_count) {}
+
   void read_piece(ByteView piece, const SaleVisitor& visit) override {
     pending_bytes_.append(piece);
     ByteView remainder = pending_bytes_;
@@ -23,13 +25,18 @@ class CurrentSaleReader final : public SaleReader {
       if (decoder.get_remainder().size() < size) {
         break;
       }
-      visit(decode_extensible<Sale>(decoder.read_bytes(size)));
+      if (tours.size() < tour_count_) {
+        tours.push_back(decode_extensible<Tour>(decoder.read_bytes(size)));
+      } else {
+        visit(decode_extensible<Sale>(decoder.read_bytes(size)));
+      }
       remainder = decoder.get_remainder();
     }
     pending_bytes_.erase(0, pending_bytes_.size() - remainder.size());
   }
 
  private:
+  std::size_t tour_count_;
   Bytes pending_bytes_;
 };
 
@@ -40,14 +47,19 @@ SnapshotWriter::SnapshotWriter(SnapshotHeader header) {
   pieces_.push_back(share_bytes(encode(header)));
 }
 
-void SnapshotWriter::append_sale(const Sale& sale) {
-  append_encoded(pending_bytes_, static_cast<std::uint32_t>(get_encoded_size(sale)), sale);
+template <class Record>
+void SnapshotWriter::append_record(const Record& record) {
+  append_encoded(pending_bytes_, static_cast<std::uint32_t>(get_encoded_size(record)), record);
   ByteView remainder = pending_bytes_;
   for (; remainder.size() >= kPieceSize; remainder.remove_prefix(kPieceSize)) {
     pieces_.push_back(arena_.copy_bytes(remainder.substr(0, kPieceSize)));
   }
   pending_bytes_.erase(0, pending_bytes_.size() - remainder.size());
 }
+
+void SnapshotWriter::append_tour(const Tour& tour) { append_record(tour); }
+
+void SnapshotWriter::append_sale(const Sale& sale) { append_record(sale); }
 
 std::vector<SharedBytes> SnapshotWriter::take_pieces() {
   if (!pending_bytes_.empty()) {
@@ -61,7 +73,8 @@ OpenedSnapshot open_snapshot(ByteView first_piece) {
       static_cast<std::uint8_t>(first_piece[kFormatOffset]) < kSnapshotFormat) {
     return open_legacy_snapshot(first_piece);
   }
-  return {decode_extensible<SnapshotHeader>(first_piece), std::make_unique<CurrentSaleReader>()};
+  const auto header = decode_extensible<SnapshotHeader>(first_piece);
+  return {header, std::make_unique<CurrentSaleReader>(header.tour_count)};
 }
 
 }  // namespace tallytree::root_format

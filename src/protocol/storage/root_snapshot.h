@@ -1,7 +1,8 @@
 // The root's snapshot. Its first piece is a SnapshotHeader. The other pieces together hold the
-// Sales in the order of their versions, each behind its size as a 32-bit integer.
+// Tours and then the Sales, in the order of their versions, each behind its size as a 32-bit
+// integer.
 //
-// A field can be appended to SnapshotHeader and to Sale without a migration. Each of the other
+// A field can be appended to SnapshotHeader, Tour and Sale without a migration. Each of the other
 // structs is the stored form of the in-memory type that documents its fields, and is final.
 #pragma once
 
@@ -28,6 +29,18 @@ struct SnapshotHeader {
   // It has this offset in every format whose header is long enough.
   std::uint8_t format = 0;
   bool limits_assignments = false;
+  std::uint32_t tour_count = 0;
+};
+
+// The stored TourRecord.
+struct Tour {
+  TourId id = 0;
+  std::uint64_t version = 0;
+  std::string name;
+  TourSettings settings;
+  TourState state = TourState::kActive;
+  HashKey hash_key{};
+  std::uint8_t shard_count = 0;
 };
 
 struct FormerHold {
@@ -35,7 +48,7 @@ struct FormerHold {
   std::uint32_t hold_seconds = 0;
 };
 
-// The stored SaleRecord.
+// The first fields of SaleRecord. Sale has the others.
 struct Record {
   SaleId id = 0;
   std::uint64_t version = 0;
@@ -138,6 +151,11 @@ struct Sale {
   std::vector<EntryId> last_changes;
   std::optional<SeatTransfers> transfers;
   std::optional<WallTime> closed_at;
+  TourId tour_id = 0;
+  std::string tour;
+  std::vector<LedgerIndex> seat_lengths;
+  // See RootData::creation_keys.
+  std::optional<HashKey> creation_key;
 };
 
 class SnapshotWriter {
@@ -145,10 +163,15 @@ class SnapshotWriter {
   // Sets header.format.
   explicit SnapshotWriter(SnapshotHeader header);
 
+  // Must be called header.tour_count times before append_sale.
+  void append_tour(const Tour& tour);
   void append_sale(const Sale& sale);
   [[nodiscard]] std::vector<SharedBytes> take_pieces();
 
  private:
+  template <class Record>
+  void append_record(const Record& record);
+
   std::vector<SharedBytes> pieces_;
   // On the heap, the pieces would stay resident as free space after the snapshot is written.
   MappedArena arena_;
@@ -164,6 +187,9 @@ class SaleReader {
 
   // Calls `visit` for each sale that `piece` completes.
   virtual void read_piece(ByteView piece, const SaleVisitor& visit) = 0;
+
+  // Those that the pieces so far have completed.
+  std::vector<Tour> tours;
 };
 
 struct OpenedSnapshot {

@@ -322,7 +322,8 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
   if (needs_update(child, offer.directory) && !link.is_update_deferred) {
     header.directory_update =
         offer.directory->create_update(link.directory_cursor, link.has_directory);
-    flushed_record_count_ += header.directory_update->records.size();
+    flushed_record_count_ +=
+        header.directory_update->records.size() + header.directory_update->tours.size();
     link.has_directory = header.directory_update->version.has_value();
   }
   const bool sends_messages = !needs_update(child, offer.directory);

@@ -1,6 +1,7 @@
 #include "protocol/tree/grant_table.h"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 #include "base/invariant.h"
@@ -24,9 +25,9 @@ void GrantTable::toggle_subscription() {
   std::swap(*this, table);
 }
 
-SeatCount GrantTable::get_granted(SaleId sale_id) const {
+GrantCount GrantTable::get_count(SaleId sale_id) const {
   const auto entry = counts_.find(sale_id);
-  return entry == counts_.end() ? 0 : entry->second;
+  return entry == counts_.end() ? GrantCount{sale_id} : entry->second;
 }
 
 void GrantTable::merge_update(const GrantUpdate& update, const SaleDirectory& directory,
@@ -42,8 +43,10 @@ void GrantTable::merge_update(const GrantUpdate& update, const SaleDirectory& di
   Bytes changes;
   for (Decoder decoder(update.counts); !decoder.is_empty();) {
     const auto count = decoder.read<GrantCount>();
-    if (count.granted > get_granted(count.sale_id) && is_live(directory, count.sale_id)) {
-      counts_[count.sale_id] = count.granted;
+    const GrantCount known = get_count(count.sale_id);
+    if (std::pair(count.granted, count.root_index) > std::pair(known.granted, known.root_index) &&
+        is_live(directory, count.sale_id)) {
+      counts_[count.sale_id] = count;
       append_encoded(changes, count);
     }
   }
@@ -64,11 +67,20 @@ GrantUpdate GrantTable::create_update(std::uint64_t version) const {
     return {.counts = last_changes_};
   }
   if (encoded_counts_.empty()) {
-    for (const auto& [sale_id, granted] : counts_) {
-      append_encoded(encoded_counts_, GrantCount{sale_id, granted});
+    for (const auto& [sale_id, count] : counts_) {
+      append_encoded(encoded_counts_, count);
     }
   }
   return {.is_complete = true, .counts = encoded_counts_};
+}
+
+SeatCount get_min_granted_count(const SaleRecord& record) {
+  if (record.has_alarm_fired || record.has_granted_last_seat) {
+    return record.settings.capacity;
+  }
+  return std::accumulate(
+      record.final_lengths.begin(), record.final_lengths.end(), SeatCount{0},
+      [](SeatCount sum, LedgerIndex length) { return sum + length.get_value(); });
 }
 
 std::optional<GrantUpdate> GrantCursor::take_update(const GrantTable* table) {

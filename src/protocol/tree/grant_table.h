@@ -1,5 +1,5 @@
-// The number of granted seats of each sale, as state that flows from the root to the gateways with
-// a live feed. journal/live-feed.md has the design.
+// The granted, returned and awaited seats of each sale, as state that flows from the root to the
+// gateways with a live feed. journal/live-feed.md has the design.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -11,8 +11,8 @@
 
 namespace tallytree {
 
-// One node's copy of the counts. It is empty unless the node is subscribed. A count is a committed
-// lower bound and never decreases, so updates from several parents merge in any order.
+// One node's copy of the counts. It is empty unless the node is subscribed. A count is committed
+// and names its index in the root's log, so updates from several parents merge in any order.
 class GrantTable {
  public:
   // Unsubscribing discards the counts.
@@ -30,7 +30,9 @@ class GrantTable {
   // Changes whenever the counts do.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
   [[nodiscard]] TimePoint get_change_time() const { return change_time_; }
-  [[nodiscard]] SeatCount get_granted(SaleId sale_id) const;
+  // Returns zeros for a sale without a count.
+  [[nodiscard]] GrantCount get_count(SaleId sale_id) const;
+  [[nodiscard]] SeatCount get_granted(SaleId sale_id) const { return get_count(sale_id).granted; }
   [[nodiscard]] std::size_t get_sale_count() const { return counts_.size(); }
 
   // Ignores the sales that are deleted or not in `directory`. Throws DecodeError.
@@ -42,7 +44,7 @@ class GrantTable {
  private:
   void toggle_subscription();
 
-  boost::unordered_flat_map<SaleId, SeatCount> counts_;
+  boost::unordered_flat_map<SaleId, GrantCount> counts_;
   bool is_subscribed_ = false;
   bool is_synchronized_ = false;
   std::uint32_t subscription_count_ = 0;
@@ -53,6 +55,9 @@ class GrantTable {
   // Caches the encoding of counts_; empty after each change.
   mutable Bytes encoded_counts_;
 };
+
+// Returns the granted seats that the record itself proves, which can be ahead of a GrantTable.
+[[nodiscard]] SeatCount get_min_granted_count(const SaleRecord& record);
 
 // What a parent has sent of its GrantTable on one link. `table` is nullptr if it offers none.
 class GrantCursor {

@@ -98,14 +98,20 @@ void ParentLink::record_header(const DownHeader& header, TimePoint now) {
   }
 }
 
-std::vector<SaleRecord> ParentLink::assemble_update(DirectoryUpdate& update) {
+DirectoryUpdate ParentLink::assemble_update(DirectoryUpdate& update) {
+  for (TourRecord& tour : update.tours) {
+    if (!is_valid_tour(tour)) {
+      throw DecodeError("directory update has an invalid tour record");
+    }
+    partial_update_.tours.push_back(std::move(tour));
+  }
   for (SaleRecord& record : update.records) {
     if (!is_valid_record(record)) {
       throw DecodeError("directory update has an invalid sale record");
     }
-    partial_records_.push_back(std::move(record));
+    partial_update_.records.push_back(std::move(record));
   }
-  return update.version ? std::exchange(partial_records_, {}) : std::vector<SaleRecord>();
+  return update.version ? std::exchange(partial_update_, {}) : DirectoryUpdate();
 }
 
 }  // namespace tallytree

@@ -57,7 +57,7 @@ class ParentLink {
   void record_header(const DownHeader& header, TimePoint now);
   void record_probe(bool is_seeking_leader) { was_seeking_leader_ = is_seeking_leader; }
   // Returns the records of `update` and of the partial updates before it, once it is complete.
-  [[nodiscard]] std::vector<SaleRecord> assemble_update(DirectoryUpdate& update);
+  [[nodiscard]] DirectoryUpdate assemble_update(DirectoryUpdate& update);
 
  private:
   [[nodiscard]] Duration get_normal_silence() const {
@@ -88,7 +88,7 @@ class ParentLink {
   bool was_active_ = false;
   bool was_seeking_leader_ = false;
   boost::circular_buffer<TimePoint> unechoed_send_times_{kMaxUnechoedFrameCount};
-  std::vector<SaleRecord> partial_records_;
+  DirectoryUpdate partial_update_;
 };
 
 }  // namespace tallytree

@@ -32,6 +32,7 @@ std::uint16_t get_remaining_ms(TimePoint deadline, TimePoint now) {
 Answer adapt_resent_answer(LaneIndex lane, const Answer& answer) {
   switch (answer.status) {
     case Status::kOverloaded:
+    case Status::kCustomerLimit:  // The other copy may arrive after a release.
       return {Status::kUnavailable};
     case Status::kVersionConflict:
     case Status::kMemoryFull:
@@ -41,6 +42,8 @@ Answer adapt_resent_answer(LaneIndex lane, const Answer& answer) {
     case Status::kSaleExists:
     case Status::kTooManySales:
     case Status::kTooManyVoids:
+    case Status::kTourExists:
+    case Status::kTooManyTours:
       return {Status::kIndeterminate};
     default:
       return answer;

@@ -51,6 +51,16 @@ void SaleDirectory::find_by_names(std::span<const std::string_view> names,
   }
 }
 
+std::vector<const SaleRecord*> SaleDirectory::list_tour_sales(TourId id) const {
+  std::vector<const SaleRecord*> records;
+  for (const auto& [version, record] : by_version_) {
+    if (record->tour_id == id && !is_deleted(*record)) {
+      records.push_back(record);
+    }
+  }
+  return records;
+}
+
 void SaleDirectory::visit_records(const RecordVisitor& visit) const {
   DirectoryUpdate update;
   for (std::uint64_t cursor = 0; !update.version;) {
@@ -99,6 +109,18 @@ const SaleRecord* SaleDirectory::store_offer(const OfferUpdate& offer) {
   return &record;
 }
 
+bool SaleDirectory::store_tour(const TourRecord& record) {
+  const bool is_gateway = role_ == Role::kGateway;
+  // A parent that lags behind another could otherwise restore an erased tour.
+  if ((is_gateway && record.version <= version_) || !tours_.store_tour(record)) {
+    return false;
+  }
+  if (is_gateway && record.state == TourState::kDeleted) {
+    tours_.erase_tour(record.id);
+  }
+  return true;
+}
+
 // A parent that lags behind another sends such records.
 bool SaleDirectory::is_compacted(const SaleRecord& record) const {
   return record.version <= compacted_version_ &&
@@ -141,6 +163,7 @@ void SaleDirectory::fail_forgotten_sales(const RecordVisitor& handle_change) {
       SaleRecord& record = *by_id_.at(stored->id);
       record.state = SaleState::kFailed;
       record.final_lengths.clear();
+      record.seat_lengths.clear();
       handle_change(record);
     }
   }
@@ -177,7 +200,8 @@ void SaleDirectory::compact_record(const SaleRecord& record) {
 bool SaleDirectory::has_long_backlog(std::uint64_t cursor) const {
   // Each change has a version of its own.
   return cursor + kMaxShortBacklog < version_ &&
-         by_version_.size() + tombstones_.count_records(cursor) > kMaxShortBacklog;
+         by_version_.size() + tours_.get_records().size() + tombstones_.count_records(cursor) >
+             kMaxShortBacklog;
 }
 
 DirectoryUpdate SaleDirectory::create_update(std::uint64_t& cursor, bool has_records) const {
@@ -199,20 +223,31 @@ DirectoryUpdate SaleDirectory::list_changes(std::uint64_t& cursor, std::size_t m
       records.push_back(record);
     }
   }
-  if (records.size() > max_count && !offers.empty()) {
+  std::vector<TourRecord> tours;
+  for (auto position = tours_.get_records().upper_bound(cursor);
+       position != tours_.get_records().end() && tours.size() <= max_count; ++position) {
+    tours.push_back(*position->second);
+  }
+  const bool is_partial = std::max(records.size(), tours.size()) > max_count;
+  if (is_partial && !offers.empty()) {
     return list_changes(cursor, max_count);
   }
   std::inplace_merge(
       records.begin(), records.begin() + static_cast<std::ptrdiff_t>(tombstone_count),
       records.end(),
       [](const SaleRecord& left, const SaleRecord& right) { return left.version < right.version; });
-  if (records.size() > max_count) {
-    records.resize(max_count);
-    cursor = records.back().version;
-    return {.records = std::move(records)};
+  if (is_partial) {
+    const auto get_last_version = [max_count](const auto& changes) {
+      return changes.size() > max_count ? changes[max_count - 1].version : UINT64_MAX;
+    };
+    cursor = std::min(get_last_version(records), get_last_version(tours));
+    const auto is_later = [cursor](const auto& change) { return change.version > cursor; };
+    std::erase_if(records, is_later);
+    std::erase_if(tours, is_later);
+    return {.records = std::move(records), .tours = std::move(tours)};
   }
   cursor = std::max(cursor, version_);
-  return {std::move(records), version_, std::move(offers)};
+  return {std::move(records), version_, std::move(offers), std::move(tours)};
 }
 
 }  // namespace tallytree

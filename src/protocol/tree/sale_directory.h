@@ -13,6 +13,7 @@
 #include "base/node_id.h"
 #include "base/text_hash.h"
 #include "protocol/tree/tombstone_list.h"
+#include "protocol/tree/tour_table.h"
 #include "protocol/wire/frames.h"
 
 namespace tallytree {
@@ -25,6 +26,7 @@ namespace tallytree {
 //   combiner  a tombstone for the children that have not learned of the deletion;
 //   shard     its id, to tell it from a sale that the root has lost;
 //   gateway   nothing, because it asks the root about every unknown name.
+// Of a deleted tour, a gateway keeps nothing and every other role the record.
 class SaleDirectory {
  public:
   using RecordVisitor = std::function<void(const SaleRecord&)>;
@@ -49,6 +51,14 @@ class SaleDirectory {
   [[nodiscard]] const std::map<std::uint64_t, const SaleRecord*>& get_records() const {
     return by_version_;
   }
+  [[nodiscard]] const TourTable& get_tours() const { return tours_; }
+  [[nodiscard]] const TourRecord* find_tour(TourId id) const { return tours_.find_by_id(id); }
+  [[nodiscard]] const TourRecord* find_tour_by_name(std::string_view name) const {
+    return tours_.find_by_name(name);
+  }
+  // Returns the tour's sales that are not deleted, in the order of their last change. It scans
+  // every sale.
+  [[nodiscard]] std::vector<const SaleRecord*> list_tour_sales(TourId id) const;
   // Visits every record and tombstone, in the order of their last change.
   void visit_records(const RecordVisitor& visit) const;
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
@@ -62,6 +72,8 @@ class SaleDirectory {
   const SaleRecord* store_record(SaleRecord record);
   // The same for a new offered position. Also returns nullptr for an unknown or deleted sale.
   const SaleRecord* store_offer(const OfferUpdate& offer);
+  // Returns false if the directory has this version or a later one.
+  bool store_tour(const TourRecord& record);
   // Removes deleted sales from a part of an update and stores them ahead of the rest, so that a
   // node that catches up never holds all of their records. Calls `handle_change` for each new one.
   // Throws DecodeError if one is invalid.
@@ -106,6 +118,7 @@ class SaleDirectory {
   boost::unordered_flat_map<SaleId, std::unique_ptr<SaleRecord>> by_id_;
   boost::unordered_flat_map<std::string_view, const SaleRecord*, NameHash, NameEquality> by_name_;
   std::map<std::uint64_t, const SaleRecord*> by_version_;
+  TourTable tours_;
   std::uint64_t version_ = 0;
   std::size_t live_count_ = 0;
   bool is_synchronized_ = false;

@@ -321,7 +321,10 @@ void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
   directory_.extract_deletions(
       update, [this](const SaleRecord& record) { handler_.handle_sale_change(record); });
   std::vector<const SaleRecord*> changed_records;
-  for (SaleRecord& record : link.assemble_update(update)) {
+  DirectoryUpdate changes = link.assemble_update(update);
+  std::erase_if(changes.tours,
+                [this](const TourRecord& tour) { return !directory_.store_tour(tour); });
+  for (SaleRecord& record : changes.records) {
     if (const SaleRecord* stored = directory_.store_record(std::move(record))) {
       changed_records.push_back(stored);
     }
@@ -338,6 +341,9 @@ void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
   }
   for (const SaleRecord* record : changed_records) {
     handler_.handle_sale_change(*record);
+  }
+  for (const TourRecord& tour : changes.tours) {
+    handler_.handle_tour_change(tour);
   }
   directory_.compact_deleted_records();
 }

@@ -132,11 +132,17 @@ struct DirectoryUpdate {
   std::optional<std::uint64_t> version;
   // Empty unless this update is the only part.
   std::vector<OfferUpdate> offers;
+  std::vector<TourRecord> tours;
 };
 
 struct GrantCount {
   SaleId sale_id = 0;
   SeatCount granted = 0;
+  // The returned seats that await a position, and the positions that await a seat.
+  SeatCount returned = 0;
+  SeatCount waiting = 0;
+  // The root's applied index when it took these counts. Of two GrantCounts, the later one is valid.
+  raft::LogIndex root_index = 0;
 };
 
 struct GrantUpdate {

@@ -6,9 +6,11 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/wire/claim_options.h"
 #include "protocol/wire/codec.h"
 #include "protocol/wire/holds.h"
 #include "protocol/wire/size_limits.h"
+#include "protocol/wire/tour.h"
 
 namespace tallytree {
 
@@ -28,6 +30,7 @@ struct ClaimRequest {
   // have got kNotOpen.
   std::uint32_t opening_count = 0;
   AttemptId attempt = kUnknownAttempt;
+  ClaimOptions options;
 };
 
 // The gateway has sent this claim, has got no seat for it, and accepts none any more. Repeated
@@ -165,6 +168,12 @@ struct PrepareDeletion {
   SaleId sale_id = 0;
 };
 
+// Follows the root's edit of a tour. Answered once the shard judges every later claim by settings
+// that are at least as new as this request.
+struct SyncTourRequest {
+  TourId tour_id = 0;
+};
+
 // Requests to the root.
 
 // Answered with a SaleReading.
@@ -194,6 +203,8 @@ struct CreateRequest {
   ByteView actor;
   // That of a new sale. It is random, so it also identifies the copies of this request.
   HashKey hash_key{};
+  // A sale in a tour gets the tour's hash key instead.
+  TourId tour_id = 0;
 };
 
 struct ControlRequest {
@@ -210,10 +221,33 @@ struct EditRequest {
   ByteView actor;
 };
 
+// The same three for a tour. A repeated creation never changes its settings.
+struct CreateTourRequest {
+  ByteView name;
+  TourSettings settings;
+  ByteView actor;
+  HashKey hash_key{};
+};
+
+struct ControlTourRequest {
+  TourId tour_id = 0;
+  SaleAction action = SaleAction::kPause;
+  std::uint64_t expected_version = 0;
+  ByteView actor;
+};
+
+struct EditTourRequest {
+  TourId tour_id = 0;
+  TourEdit edit;
+  std::uint64_t expected_version = 0;
+  ByteView actor;
+};
+
 using Request = std::variant<ClaimRequest, UndeliveredReceipt, LookupRequest, VoidRequest,
                              PageRequest, PrepareDeletion, ReadRequest, SyncRequest, CreateRequest,
                              ControlRequest, ReceiptBatch, FilterRequest, EditRequest, HoldRequest,
-                             ClientVoidRequest, FailedClaim>;
+                             ClientVoidRequest, FailedClaim, SyncTourRequest, CreateTourRequest,
+                             ControlTourRequest, EditTourRequest>;
 
 inline constexpr std::size_t kMaxRequestSize = 4096;
 

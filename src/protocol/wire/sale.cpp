@@ -87,6 +87,8 @@ bool is_valid_record(const SaleRecord& record) {
   return is_valid_sale_name(record.name) && is_valid_settings(record.settings) &&
          record.state <= SaleState::kFailed && record.shard_count >= 1 &&
          record.shard_count <= kMaxShardCount && record.added_count < record.settings.capacity &&
+         (record.tour_id == 0 ? record.tour.empty() : is_valid_sale_name(record.tour)) &&
+         (record.seat_lengths.empty() || record.seat_lengths.size() == record.shard_count) &&
          record.final_lengths.size() == (is_sealed(record.state) ? record.shard_count : 0U);
 }
 

@@ -13,6 +13,8 @@
 namespace tallytree {
 
 using SaleId = StrongInteger<struct SaleIdTag, std::uint64_t>;
+// 0 stands for no tour.
+using TourId = StrongInteger<struct TourIdTag, std::uint64_t>;
 using SeatCount = std::uint32_t;
 // The number of a seat, from the sale's first_seat, or that of a waitlist position; see
 // kPositionBase.
@@ -126,6 +128,7 @@ enum class ConflictRule : std::uint8_t {
   kSeatOutOfRange,         // The last seat's number would exceed kMaxCapacity.
   kTooFewPositions,        // For the seats that are added after the last one.
   kNeedsWaitlistCapacity,  // An edit that enables hold_seconds must state it.
+  kOtherTour,              // A repeated creation differs in its tour.
   kNeedsEdit,              // An edit could make this change, but a repeated creation cannot.
 };
 
@@ -181,6 +184,12 @@ struct SaleRecord {
   // False if disk format 1 or 2 stored the sale: the root has then discarded the returned seats
   // that exceeded waitlist_capacity.
   bool can_extend_waitlist = false;
+  // Both are final. The name is empty outside a tour.
+  TourId tour_id = 0;
+  std::string tour;
+  // Each shard's allocated length at the last seat. Empty before that, after a failure or the
+  // deletion, and if a snapshot of disk formats 1 to 5 covered the last seat.
+  std::vector<LedgerIndex> seat_lengths;
 };
 
 // Returns the hold_seconds of the block that starts at `first_seat` and that its shard has not
@@ -236,11 +245,17 @@ enum class Status : std::uint8_t {
   kWaitlisted,       // Towards clients only: kGranted with a position.
   kReleased,
   kExpired,
-  kConfirmed,     // A release or a client's void found confirmed seats.
-  kHoldMismatch,  // A confirmation found no hold or offer with its expires_at.
-  kNoHolds,       // The sale has neither hold_seconds nor waitlist_capacity.
-  kMemoryFull,    // A new key or sale, while a replica is at its memory budget.
-  kTooManyVoids,  // A client's void of an unknown key exceeds kMaxUnknownVoidCount.
+  kConfirmed,      // A release or a client's void found confirmed seats.
+  kHoldMismatch,   // A confirmation found no hold or offer with its expires_at.
+  kNoHolds,        // The sale has neither hold_seconds nor waitlist_capacity.
+  kMemoryFull,     // A new key or sale, while a replica is at its memory budget.
+  kTooManyVoids,   // A client's void of an unknown key exceeds kMaxUnknownVoidCount.
+  kCustomerLimit,  // The claim exceeds max_per_customer or max_claims_per_customer of its tour.
+  kUntaggedKey,    // The sale is in a tour, and the key has no customer tag.
+  kSaleNotInTour,  // A claim in a tour lists a sale of another tour or of none.
+  kUnknownTour,
+  kTourExists,  // With other settings, or deleted.
+  kTooManyTours,
   // Another copy of the request may take or have taken effect. Clients see it as kUnavailable.
   kIndeterminate,
   kOverloaded,
@@ -318,6 +333,8 @@ struct SaleReading {
   SeatCount offered_position = 0;
   std::optional<WallTime> paused_at;
   SeatCount added_count = 0;
+  // The name of the sale's tour, or empty.
+  std::string tour;
 
   friend bool operator==(const SaleReading&, const SaleReading&) = default;
 };

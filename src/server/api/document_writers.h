@@ -30,7 +30,10 @@ class JsonDocumentWriter {
   [[gnu::always_inline]] void add_time(std::string_view name, std::optional<WallTime> time) {
     time ? add_text(name, format_timestamp(*time)) : add_number(name, std::nullopt);
   }
-  void add_true(std::string_view name) { add_name(name) << "true"; }
+  void add_boolean(std::string_view name, bool value) {
+    add_name(name) << (value ? "true" : "false");
+  }
+  void add_true(std::string_view name) { add_boolean(name, true); }
   void add_key(std::string_view name, std::string_view key) {
     add_name(name).move_text(output_);
     http::append_json_string(key, output_);
@@ -71,7 +74,8 @@ class RespDocumentWriter {
   [[gnu::always_inline]] void add_time(std::string_view name, std::optional<WallTime> time) {
     time ? add_text(name, format_timestamp(*time)) : add_number(name, std::nullopt);
   }
-  void add_true(std::string_view name) { add_number(name, 1); }
+  void add_boolean(std::string_view name, bool value) { add_number(name, value ? 1 : 0); }
+  void add_true(std::string_view name) { add_boolean(name, true); }
   void add_key(std::string_view name, std::string_view key) { add_text(name, key); }
   void add_seats(std::string_view name, std::span<const SeatNumber> seats) {
     add_name(name) << "*" << seats.size() << "\r\n";

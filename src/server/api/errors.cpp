@@ -2,12 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "protocol/wire/tour.h"
+
 namespace tallytree {
 
 static_assert(kMaxSaleNameSize == 64 && kMaxKeySize == 255 && kMaxCapacity == 2'000'000'000 &&
                   kMaxQuantity == 1000 && kMaxLiveSaleCount == 10'000 &&
                   kMaxSaleNameCount == 1'000'000 && kMaxHoldSeconds == 2'592'000 &&
-                  kMaxWaitlistCapacity == 100'000'000 && kMaxUnknownVoidCount == 100'000,
+                  kMaxWaitlistCapacity == 100'000'000 && kMaxUnknownVoidCount == 100'000 &&
+                  kMaxCustomerTagSize == 64 && kMaxCustomerLimit == 10'000 &&
+                  kMaxLiveTourCount == 10'000 && kMaxTourNameCount == 100'000,
               "the error messages, docs/api.md and docs/openapi.yaml state these limits");
 static_assert(kMaxBatchSize == 1000, "kInvalidBatchSize and the same documents state this limit");
 
@@ -73,9 +77,28 @@ ApiError describe_error(Status status) {
       return {
           "ERR",
           {409, "too_many_voids", "the limit is about 100000 voided keys that have never claimed"}};
-    case Status::kVersionConflict:
+    case Status::kCustomerLimit:
+      return {"CUSTOMERLIMIT",
+              {409, "customer_limit",
+               "the claim exceeds the tour's max_per_customer or max_claims_per_customer"}};
+    case Status::kUntaggedKey:
       return {"ERR",
-              {412, "precondition_failed", "Sale-Version is not the sale's current version"}};
+              {400, "invalid_request",
+               "a key in a tour must start with {customer}, where customer is 1 to 64 characters "
+               "without braces"}};
+    case Status::kSaleNotInTour:
+      return {"ERR", {400, "invalid_request", "a listed sale does not belong to the tour"}};
+    case Status::kUnknownTour:
+      return {"NOTOUR", {404, "unknown_tour", "no tour has this name"}};
+    case Status::kTourExists:
+      return {"ERR",
+              {409, "tour_exists",
+               "the tour exists with other settings, or was deleted; to change the settings, use "
+               "`tour edit` (PATCH /v1/tours/{tour})"}};
+    case Status::kTooManyTours:
+      return {"ERR", {409, "too_many_tours", "the limit is 10000 tours and 100000 tour names"}};
+    case Status::kVersionConflict:
+      return {"ERR", {412, "precondition_failed", "Sale-Version is not the current version"}};
     case Status::kOverloaded:
       return {"OVERLOADED", {429, "overloaded", "the gateway is overloaded; retry the request"}};
     case Status::kOk:

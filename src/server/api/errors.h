@@ -36,6 +36,14 @@ inline constexpr std::string_view kMissingWaitlistCapacity =
     "with 0, it stays unsold";
 inline constexpr std::string_view kInvalidExpiresAt =
     "expires_at must be the RFC 3339 time at which the hold or offer expires";
+inline constexpr std::string_view kInvalidTourName =
+    "a tour name must be 1 to 64 characters of A-Za-z0-9._:- and not . or ..";
+inline constexpr std::string_view kInvalidCustomerSeatLimit =
+    "max_per_customer must be an integer from 0 to 10000";
+inline constexpr std::string_view kInvalidCustomerClaimLimit =
+    "max_claims_per_customer must be an integer from 0 to 10000";
+inline constexpr std::string_view kEmptyEdit =
+    "the body must be a JSON object with at least one setting to change";
 inline constexpr std::string_view kTimesOutOfOrder = "closes_at must be after opens_at";
 inline constexpr std::string_view kTooManySubscriptions = "this gateway has too many subscriptions";
 

@@ -9,7 +9,7 @@ namespace tallytree {
 EventHub::EventHub(ClientServer& clients)
     : clients_(clients),
       root_monitor_(
-          clients, [this] { return !subscribers_.empty() || has_feeds(); },
+          clients, [this] { return !subscribers_.empty() || needs_grants(); },
           [this] { finish_waiting_connections(); }),
       catch_up_timer_(clients.get_loop(), [this] { update_feeds(); }),
       ordering_task_(clients.get_loop(), [this] { notification_task_.schedule(); }),
@@ -43,7 +43,31 @@ bool EventHub::confirm_feed(const Feed& feed) {
   return live_feed_.confirm_subscriber(*feed, clients_.get_port());
 }
 
+AvailabilityCache::Document* EventHub::find_availability(const TourRecord* tour,
+                                                         bool is_confirmed) {
+  const TimePoint now = clients_.get_loop().get_now();
+  availability_.record_request(now);
+  root_monitor_.start_probing();
+  if (is_confirmed) {
+    availability_.set_confirmed(true);
+  }
+  return tour == nullptr ? nullptr : availability_.find_document(*tour, clients_.get_port(), now);
+}
+
+void EventHub::handle_grant_update() {
+  availability_.record_change();
+  update_feeds();
+}
+
+void EventHub::complete_probe(const OperationResult& result) {
+  availability_.expire_documents(clients_.get_loop().get_now());
+  root_monitor_.complete_probe(result);
+}
+
 void EventHub::publish_record(const SaleRecord& record) {
+  if (record.tour_id != 0 || record.state == SaleState::kDeleted) {
+    availability_.record_change();
+  }
   if (live_feed_.queue_change(record)) {
     update_feeds();
   }
@@ -65,6 +89,7 @@ void EventHub::notify_subscribers() {
 }
 
 void EventHub::finish_waiting_connections() {
+  availability_.set_confirmed(false);
   live_feed_.end_streams();
   for (const auto& [sale, subscriber] : subscribers_) {
     if (!has_alarm_fired(clients_.get_port(), sale) ||

@@ -9,16 +9,17 @@
 
 #include "io/net/event_loop.h"
 #include "protocol/wire/sale.h"
+#include "server/api/availability_cache.h"
 #include "server/api/live_feed.h"
 #include "server/api/root_monitor.h"
 #include "server/pipeline/client_connection.h"
 
 namespace tallytree {
 
-// Passes sale changes to the subscribers of each sale name, and to the live feeds. While the
-// gateway is cut off from the root, it finishes the feeds and the connections that still await an
-// alarm, so that their clients move to another gateway. Must be owned by a shared_ptr. Not
-// thread-safe.
+// Passes sale changes to the subscribers of each sale name, to the live feeds and to the tours'
+// availability. While the gateway is cut off from the root, it finishes the feeds and the
+// connections that still await an alarm, so that their clients move to another gateway. Must be
+// owned by a shared_ptr. Not thread-safe.
 class EventHub : public std::enable_shared_from_this<EventHub> {
  public:
   static constexpr std::size_t kMaxSubscriptionCount = 200'000;
@@ -47,12 +48,32 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
   [[nodiscard]] Feed add_feed(std::string_view prefix, std::uint64_t last_event_id,
                               http::Connection& connection);
   [[nodiscard]] bool confirm_feed(const Feed& feed);
-  [[nodiscard]] bool has_feeds() const { return live_feed_.has_subscribers(); }
-  void update_feeds() { ordering_task_.schedule(); }
+  // Adds one reply to `connection`: encode_document(TourRecord, AvailabilityCache::Document), or
+  // encode_error(Status). It waits for the root only if the cache cannot answer.
+  template <class DocumentEncoder, class ErrorEncoder>
+  void serve_availability(std::string_view tour_name, ClientConnection& connection,
+                          const DocumentEncoder& encode_document,
+                          const ErrorEncoder& encode_error) {
+    const TourRecord* tour = clients_.get_port().find_tour(tour_name);
+    if (auto* document = find_availability(tour, false)) {
+      return connection.add_reply(encode_document(*tour, *document));
+    }
+    connection.submit_exclusive_operation(
+        ResolveTour{std::string(tour_name)},
+        [this, encode_document, encode_error](const OperationResult& result) {
+          const auto* record = std::get_if<TourRecord>(&result.value);
+          if (auto* document = find_availability(record, record != nullptr)) {
+            return encode_document(*record, *document);
+          }
+          return encode_error(record == nullptr ? result.status : Status::kUnavailable);
+        });
+  }
+  [[nodiscard]] bool needs_grants() const { return has_feeds() || availability_.is_active(); }
+  void handle_grant_update();
   // Notifies the subscribers after the seats completed so far have been written.
   void publish_record(const SaleRecord& record);
   // Takes the result of an operation whose token is RootMonitor::kProbeToken.
-  void complete_probe(const OperationResult& result) { root_monitor_.complete_probe(result); }
+  void complete_probe(const OperationResult& result);
 
  private:
   struct Subscriber {
@@ -61,6 +82,12 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
     Topic topic;
   };
 
+  [[nodiscard]] bool has_feeds() const { return live_feed_.has_subscribers(); }
+  void update_feeds() { ordering_task_.schedule(); }
+  // Counts as a request. `tour` may be nullptr. `is_confirmed` says that the root has just
+  // confirmed the directory.
+  [[nodiscard]] AvailabilityCache::Document* find_availability(const TourRecord* tour,
+                                                               bool is_confirmed);
   void notify_subscribers();
   void finish_waiting_connections();
 
@@ -69,6 +96,7 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
   std::multimap<std::string, Subscriber, std::less<>> subscribers_;
   std::vector<SaleRecord> pending_records_;
   LiveFeed live_feed_;
+  AvailabilityCache availability_;
   // Set while a feed's client lags.
   net::Timer catch_up_timer_;
   // Runs in the same phase as the tasks that encode replies, and schedules `notification_task_`.

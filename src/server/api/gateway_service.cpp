@@ -3,6 +3,7 @@
 #include "server/api/event_hub.h"
 #include "server/api/http_routes.h"
 #include "server/api/resp_connection.h"
+#include "server/api/tour_routes.h"
 
 namespace tallytree {
 
@@ -10,6 +11,7 @@ GatewayService::GatewayService(ClientServer& clients, http::Server& http_server,
                                const TokenStore& tokens)
     : clients_(clients), tokens_(tokens), events_(std::make_shared<EventHub>(clients)) {
   add_sale_routes(http_server, clients_, *events_);
+  add_tour_routes(http_server, clients_, *events_);
   // Unlike a public route, this one keeps a probing connection beyond the authentication timeout.
   http_server.add_route(http::Method::kGet, "/v1/instance", Access::kAnyToken,
                         [&http_server](const http::Request& /*request*/) {
@@ -47,8 +49,8 @@ void GatewayService::handle_sale_change(const SaleRecord& record) {
   events_->publish_record(record);
 }
 
-bool GatewayService::needs_grants() const { return events_->has_feeds(); }
+bool GatewayService::needs_grants() const { return events_->needs_grants(); }
 
-void GatewayService::handle_grant_update() { events_->update_feeds(); }
+void GatewayService::handle_grant_update() { events_->handle_grant_update(); }
 
 }  // namespace tallytree

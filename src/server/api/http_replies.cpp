@@ -49,6 +49,12 @@ void write_time_fields(const SaleSettings& settings, std::optional<WallTime> pau
   }
 }
 
+void write_tour_field(std::string_view tour, DocumentBuffer& buffer) {
+  if (!tour.empty()) {
+    buffer << R"(,"tour":")" << tour << "\"";
+  }
+}
+
 void append_sale(const SaleRecord& record, Bytes& output) {
   DocumentBuffer buffer;
   buffer << R"({"sale":")" << record.name << R"(","sale_id":)" << record.id.get_value()
@@ -59,6 +65,7 @@ void append_sale(const SaleRecord& record, Bytes& output) {
   add_hold_settings(record.settings, fields);
   write_count_fields(fields, buffer);
   write_time_fields(record.settings, record.paused_at, buffer);
+  write_tour_field(record.tour, buffer);
   buffer << "}";
   output.append(buffer.get_text());
 }
@@ -153,6 +160,7 @@ Bytes format_reading(std::string_view sale, const SaleReading& reading) {
          << R"(,"state":")" << format_sale_state(reading.state) << "\"";
   write_count_fields(list_count_fields(reading), buffer);
   write_time_fields(reading.settings, reading.paused_at, buffer);
+  write_tour_field(reading.tour, buffer);
   buffer << "}\n";
   return Bytes(buffer.get_text());
 }

@@ -137,6 +137,13 @@ std::string_view get_sale_name(const http::Request& request) {
   return request.path_parameters[0];
 }
 
+std::string_view get_tour_name(const http::Request& request) {
+  if (!is_valid_sale_name(request.path_parameters[0])) {
+    throw InvalidRequest(kInvalidTourName);
+  }
+  return request.path_parameters[0];
+}
+
 std::string_view get_path_key(const http::Request& request) {
   return check_key(request.path_parameters[1]);
 }
@@ -167,7 +174,7 @@ Quantity parse_claim_body(ByteView body) {
   return quantity;
 }
 
-SaleEdit parse_edit_body(ByteView body) {
+SaleEdit parse_edit_body(ByteView body, std::string* tour) {
   SaleEdit edit;
   bool is_waitlist_null = false;
   parse_object(body, [&](std::string_view name, const json::value& value) {
@@ -187,6 +194,14 @@ SaleEdit parse_edit_body(ByteView body) {
           get_optional_count(value, kMaxWaitlistCapacity, kInvalidWaitlistCapacity);
     } else if (name == "first_seat") {
       edit.first_seat = get_positive_integer(value, kMaxCapacity, kInvalidFirstSeat);
+    } else if (name == "tour") {
+      if (tour == nullptr) {
+        throw InvalidRequest("a sale's tour never changes");
+      }
+      *tour = value.is_string() ? std::string(value.get_string()) : "";
+      if (!value.is_null() && !is_valid_sale_name(*tour)) {
+        throw InvalidRequest(kInvalidTourName);
+      }
     } else {
       return false;
     }
@@ -199,8 +214,11 @@ SaleEdit parse_edit_body(ByteView body) {
   return edit;
 }
 
-SaleSettings parse_settings_body(ByteView body) {
-  const SaleEdit edit = parse_edit_body(body);
+SaleSettings parse_settings_body(ByteView body, std::string* tour) {
+  SaleEdit edit = parse_edit_body(body, tour);
+  if (tour != nullptr && !tour->empty()) {
+    add_tour_defaults(edit);
+  }
   if (!edit.capacity) {
     throw InvalidRequest("the body must be a JSON object with the field capacity");
   }
@@ -208,6 +226,30 @@ SaleSettings parse_settings_body(ByteView body) {
     throw InvalidRequest(error);
   }
   return merge_edit({}, edit);
+}
+
+TourEdit parse_tour_body(ByteView body) {
+  TourEdit edit;
+  // A serializer writes null for a field that its caller has not set, so that must lift no limit.
+  parse_object(body, [&](std::string_view name, const json::value& value) {
+    const auto get_limit = [&value](std::string_view detail) {
+      return value.is_null() ? std::nullopt
+                             : std::optional(get_optional_count(value, kMaxCustomerLimit, detail));
+    };
+    if (name == "max_per_customer") {
+      edit.max_per_customer = get_limit(kInvalidCustomerSeatLimit);
+    } else if (name == "max_claims_per_customer") {
+      edit.max_claims_per_customer = get_limit(kInvalidCustomerClaimLimit);
+    } else if (name != "public_availability") {
+      return false;
+    } else if (value.is_bool()) {
+      edit.has_public_availability = value.get_bool();
+    } else if (!value.is_null()) {
+      throw InvalidRequest("public_availability must be true or false");
+    }
+    return true;
+  });
+  return edit;
 }
 
 WallTime parse_confirmation_body(ByteView body) {

@@ -20,13 +20,16 @@ class InvalidRequest : public std::runtime_error {
 };
 
 [[nodiscard]] std::string_view get_sale_name(const http::Request& request);
+[[nodiscard]] std::string_view get_tour_name(const http::Request& request);
 [[nodiscard]] std::string_view get_path_key(const http::Request& request);
 // Accepts a structured-field string or a bare key. The result may refer to `buffer`.
 [[nodiscard]] std::string_view get_idempotency_key(const http::Request& request,
                                                    std::string& buffer);
 [[nodiscard]] Quantity parse_claim_body(ByteView body);
-[[nodiscard]] SaleEdit parse_edit_body(ByteView body);
-[[nodiscard]] SaleSettings parse_settings_body(ByteView body);
+// These two store the field "tour" in `tour`, and refuse it if that is nullptr.
+[[nodiscard]] SaleEdit parse_edit_body(ByteView body, std::string* tour = nullptr);
+[[nodiscard]] SaleSettings parse_settings_body(ByteView body, std::string* tour = nullptr);
+[[nodiscard]] TourEdit parse_tour_body(ByteView body);
 [[nodiscard]] ListSeats parse_seats_request(const http::Request& request, bool is_waitlist);
 // Returns the body's expires_at.
 [[nodiscard]] WallTime parse_confirmation_body(ByteView body);

@@ -3,10 +3,12 @@
 #include <fmt/format.h>
 
 #include "server/api/batch_parser.h"
+#include "server/api/errors.h"
 #include "server/api/http_events.h"
 #include "server/api/http_replies.h"
 #include "server/api/http_requests.h"
 #include "server/api/key_replies.h"
+#include "server/api/route_helpers.h"
 #include "server/http/connection.h"
 
 namespace tallytree {
@@ -15,22 +17,6 @@ namespace {
 using http::Connection;
 using http::Method;
 using http::Request;
-
-// Returns an encoder that passes a successful result to format_body, and any other to the client
-// as a problem document.
-template <class BodyFormatter>
-OperationEncoder create_encoder(const Request& request, BodyFormatter format_body) {
-  return
-      [style = request.style, format_body = std::move(format_body)](const OperationResult& result) {
-        if (result.status != Status::kOk && result.status != Status::kCreated &&
-            result.status != Status::kGranted) {
-          return http::encode_response(create_error_response(result), style);
-        }
-        return http::encode_response(
-            {.status = result.status == Status::kCreated ? 201 : 200, .body = format_body(result)},
-            style);
-      };
-}
 
 OperationEncoder create_reading_encoder(const Request& request, const std::string& sale) {
   return create_encoder(request, [sale](const OperationResult& result) {
@@ -66,10 +52,7 @@ void read_sale(const Request& request, Connection& connection) {
 
 void read_version(const Request& request, Connection& connection) {
   connection.submit_operation(ResolveSale{std::string(get_sale_name(request))},
-                              create_encoder(request, [](const OperationResult& result) {
-                                return fmt::format("{{\"version\":{}}}\n",
-                                                   std::get<SaleRecord>(result.value).version);
-                              }));
+                              create_encoder(request, format_version<SaleRecord>));
 }
 
 bool is_precondition_false(SaleExistence existence, const OperationResult& result) {
@@ -91,7 +74,8 @@ void refuse_conditional_change(Request request, Connection& connection) {
 
 void create_sale(const Request& request, Connection& connection) {
   const std::string sale(get_sale_name(request));
-  const SaleSettings settings = parse_settings_body(request.body);
+  std::string tour;
+  const SaleSettings settings = parse_settings_body(request.body, &tour);
   const bool may_replace = request.preconditions.is_true(true);
   const bool may_create = request.preconditions.is_true(false);
   if (!may_replace && !may_create) {
@@ -103,8 +87,13 @@ void create_sale(const Request& request, Connection& connection) {
                                   : may_replace ? SaleExistence::kOptional
                                                 : SaleExistence::kForbidden;
   connection.submit_operation(
-      CreateSale{sale, settings, request.credential->get_name(), existence,
-                 request.preconditions.sale_version},
+      CreateSale{sale,
+                 settings,
+                 request.credential->get_name(),
+                 existence,
+                 request.preconditions.sale_version,
+                 {},
+                 tour},
       [existence, style = request.style,
        encode_sale = create_sale_encoder(request)](const OperationResult& result) {
         return is_precondition_false(existence, result)
@@ -118,7 +107,7 @@ void edit_sale(const Request& request, Connection& connection) {
   const std::string sale(get_sale_name(request));
   const SaleEdit edit = parse_edit_body(request.body);
   if (edit == SaleEdit()) {
-    throw InvalidRequest("the body must be a JSON object with at least one setting to change");
+    throw InvalidRequest(kEmptyEdit);
   }
   if (!request.preconditions.is_true(true)) {
     return refuse_conditional_change(request, connection);
@@ -192,26 +181,6 @@ void list_waitlist(const Request& request, Connection& connection) {
       create_encoder(request, [](const OperationResult& result) {
         return format_waitlist_page(std::get<SeatPage>(result.value));
       }));
-}
-
-enum class Query : std::uint8_t { kRefused, kAllowed };
-
-// Registers `handler`, and answers 400 if it throws InvalidRequest.
-template <class Handler>
-void add_route(http::Server& server, Method method, std::string_view pattern, Access access,
-               Handler handler, Query query = Query::kRefused) {
-  server.add_async_route(
-      method, pattern, access, [handler, query](const Request& request, Connection& connection) {
-        try {
-          if (query == Query::kRefused) {
-            check_empty_query(request.query);
-          }
-          handler(request, connection);
-        } catch (const InvalidRequest& error) {
-          connection.add_response(
-              http::create_problem_response({400, "invalid_request", error.what()}), request.style);
-        }
-      });
 }
 
 // Adds the batch route of `action` for one sale, and the one for any sales.

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <numeric>
 #include <utility>
 
 #include "protocol/tree/grant_table.h"
@@ -53,13 +52,7 @@ void LiveFeed::Sale::update_record(const SaleRecord& record) {
   id = record.id;
   has_alarm_fired = record.has_alarm_fired;
   const SeatCount new_capacity = record.settings.capacity;
-  const SeatCount new_granted = std::max(
-      granted, has_alarm_fired || record.has_granted_last_seat
-                   ? new_capacity
-                   : std::accumulate(record.final_lengths.begin(), record.final_lengths.end(),
-                                     SeatCount{0}, [](SeatCount sum, LedgerIndex length) {
-                                       return sum + length.get_value();
-                                     }));
+  const SeatCount new_granted = std::max(granted, get_min_granted_count(record));
   has_new_count = has_new_count || new_capacity != capacity || new_granted != granted;
   capacity = new_capacity;
   granted = new_granted;

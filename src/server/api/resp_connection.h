@@ -68,7 +68,8 @@ class RespConnection final : public ClientConnection {
   void edit_sale();
   void list_unsold_seats();
   // Adds the options from `first_index` on to `edit`. Returns false after replying with an error.
-  bool parse_sale_options(std::size_t first_index, SaleEdit& edit);
+  // Unless `tour` is nullptr, it gets the option TOUR.
+  bool parse_sale_options(std::size_t first_index, SaleEdit& edit, std::string* tour = nullptr);
   bool check_sale_name(std::string_view name);
   // With kHasValue, a quantity or a time follows each key.
   template <KeyAction kAction, bool kHasValue, KeyList kList>
@@ -91,6 +92,15 @@ class RespConnection final : public ClientConnection {
                                                 std::optional<std::string_view> channel,
                                                 std::size_t count) const;
   void refuse_increment();
+
+  // Tour commands.
+  void create_tour();
+  void edit_tour();
+  void read_tour();
+  void read_availability();
+  // Checks the tour's name, and adds the options to `edit`. Returns false after replying with an
+  // error.
+  bool parse_tour_command(TourEdit& edit);
 
   // Commands that stock clients send.
   void authenticate_client();

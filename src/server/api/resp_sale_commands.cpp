@@ -36,6 +36,9 @@ void append_reading(std::string_view sale, const SaleReading& reading, resp::Ver
   for (const auto& [name, time] : list_time_fields(reading.settings, reading.paused_at)) {
     writer.add_time(name, time);
   }
+  if (!reading.tour.empty()) {
+    writer.add_text("tour", reading.tour);
+  }
   writer.finish_document();
 }
 
@@ -105,8 +108,9 @@ std::string_view apply_option(std::string_view name, std::string_view value, Sal
   if (equals_ignoring_case(name, "firstseat")) {
     return parse_count(value, 1U, kMaxCapacity, edit.first_seat, kInvalidFirstSeat);
   }
-  return "the options are MAXQUANTITY, OPENSAT, CLOSESAT, HOLDSECONDS, WAITLISTCAPACITY, FIRSTSEAT "
-         "and, for SALE.EDIT, CAPACITY";
+  return "the options are MAXQUANTITY, OPENSAT, CLOSESAT, HOLDSECONDS, WAITLISTCAPACITY, "
+         "FIRSTSEAT, "
+         "TOUR for SALE.CREATE, and CAPACITY for SALE.EDIT";
 }
 
 Bytes encode_unsold_page(const OperationResult& result, resp::Version version) {
@@ -179,10 +183,18 @@ void RespConnection::read_sale() {
                    });
 }
 
-bool RespConnection::parse_sale_options(std::size_t first_index, SaleEdit& edit) {
+bool RespConnection::parse_sale_options(std::size_t first_index, SaleEdit& edit,
+                                        std::string* tour) {
   for (std::size_t index = first_index; index < get_argument_count(); index += 2) {
     const std::string_view value = index + 1 < get_argument_count() ? get_argument(index + 1) : "";
-    if (const auto error = apply_option(get_argument(index), value, edit); !error.empty()) {
+    std::string_view error;
+    if (tour != nullptr && equals_ignoring_case(get_argument(index), "tour")) {
+      *tour = value;
+      error = is_valid_sale_name(value) ? "" : kInvalidTourName;
+    } else {
+      error = apply_option(get_argument(index), value, edit);
+    }
+    if (!error.empty()) {
       add_error("ERR", error);
       return false;
     }
@@ -198,15 +210,21 @@ void RespConnection::create_sale() {
   if (const auto error = apply_option("capacity", get_argument(2), edit); !error.empty()) {
     return add_error("ERR", error);
   }
-  if (!parse_sale_options(3, edit)) {
+  std::string tour;
+  if (!parse_sale_options(3, edit, &tour)) {
     return;
+  }
+  if (!tour.empty()) {
+    add_tour_defaults(edit);
   }
   if (const auto error = find_creation_error(edit); !error.empty()) {
     return add_error("ERR", error);
   }
-  submit_operation(
-      CreateSale{std::string(get_argument(1)), merge_edit({}, edit), get_credential()->get_name()},
-      encode_change);
+  submit_operation(CreateSale{.sale = std::string(get_argument(1)),
+                              .settings = merge_edit({}, edit),
+                              .actor = get_credential()->get_name(),
+                              .tour = tour},
+                   encode_change);
 }
 
 void RespConnection::edit_sale() {

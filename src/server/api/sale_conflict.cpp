@@ -39,6 +39,9 @@ std::string describe_sale(const SaleConflict& conflict) {
 }
 
 std::string describe_rule(const SaleConflict& conflict) {
+  if (conflict.rule == ConflictRule::kOtherTour) {
+    return "its tour differs from that of the request, and never changes";
+  }
   if (conflict.field == SettingsField::kNone) {
     if (conflict.state == SaleState::kSealed) {
       return "its last seat is granted, which does not allow this action";
@@ -53,6 +56,7 @@ std::string describe_rule(const SaleConflict& conflict) {
   const std::string_view name = get_field_name(conflict.field);
   switch (conflict.rule) {
     case ConflictRule::kImmutable:
+    case ConflictRule::kOtherTour:
       break;
     case ConflictRule::kCannotDecrease:
       return fmt::format("{} cannot decrease after the opening", name);

@@ -1,1 +1,2 @@
-add_tallytree_library(http tallytree_pipeline)
+find_library(ISAL_LIBRARY isal REQUIRED)
+add_tallytree_library(http tallytree_pipeline ${ISAL_LIBRARY})

@@ -24,6 +24,8 @@ struct ResponseStyle {
   bool is_head = false;
   // Unless it is kTrue, encode_response replaces a 2xx response by 412 or 304.
   PreconditionResult precondition = PreconditionResult::kTrue;
+  // False for any method but GET and HEAD.
+  bool accepts_gzip = false;
 };
 
 // The header fields that only a request for an event stream uses.
@@ -76,9 +78,8 @@ struct Problem {
   int retry_after_ms = kMinRetryAfterMs;
 };
 
-inline constexpr Problem kPreconditionFailed{
-    412, "precondition_failed",
-    "If-Match or If-None-Match is false; no resource has an entity tag"};
+inline constexpr Problem kPreconditionFailed{412, "precondition_failed",
+                                             "If-Match or If-None-Match is false"};
 
 // Adds Retry-After and retry_after_ms to status 429 and 503, and WWW-Authenticate to 401.
 [[nodiscard]] Response create_problem_response(const Problem& problem);

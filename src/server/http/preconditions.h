@@ -1,5 +1,5 @@
-// If-Match and If-None-Match (RFC 9110, section 13). No response has an entity tag, so no listed
-// tag matches, and only "*" depends on the resource.
+// If-Match and If-None-Match (RFC 9110, section 13). Only a tour's availability has an entity tag.
+// It is weak, so it never satisfies If-Match, and its route evaluates cached_tag.
 #pragma once
 
 #include <cstdint>
@@ -17,6 +17,8 @@ struct Preconditions {
   TagList if_none_match = TagList::kAbsent;
   // The Sale-Version header, which the root evaluates.
   std::optional<std::uint64_t> sale_version;
+  // The last tag in If-None-Match that is a hexadecimal number, as this server's are.
+  std::optional<std::uint64_t> cached_tag;
 
   // Follows the order of section 13.2.2.
   [[nodiscard]] PreconditionResult get_result(bool has_representation) const {

@@ -1,4 +1,4 @@
-// The only file that includes Beast.
+// The only file that includes Beast's parser.
 
 // Beast 1.81 asserts that a last chunk has 5 bytes, which valid input violates when it arrives in
 // parts. The code after the assertion handles that case.
@@ -14,6 +14,7 @@
 #include <utility>
 #include <vector>
 
+#include "server/http/gzip.h"
 #include "server/http/request_target.h"
 #include "server/http/request_template.h"
 #include "server/pipeline/text.h"
@@ -89,6 +90,22 @@ std::optional<VariableKind> find_variable_kind(beast::http::field field) {
   }
 }
 
+// `tags` is the value of If-None-Match. No tag contains a quote.
+void update_cached_tag(std::string_view tags, std::optional<std::uint64_t>& cached_tag) {
+  for (std::size_t begin = tags.find('"'); begin != std::string_view::npos;
+       begin = tags.find('"')) {
+    const std::size_t end = tags.find('"', begin + 1);
+    if (end == std::string_view::npos) {
+      return;
+    }
+    if (const auto tag =
+            parse_unsigned(tags.substr(begin + 1, end - begin - 1), 0, UINT64_MAX, 16)) {
+      cached_tag = tag;
+    }
+    tags.remove_prefix(end + 1);
+  }
+}
+
 std::size_t select_body_limit(const LargeBodyPolicy& allows_large_body, const Request& request) {
   return allows_large_body && request.method == Method::kPost && allows_large_body(request.path)
              ? kMaxLargeBodySize
@@ -130,6 +147,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
   [[nodiscard]] Request create_request() const {
     Request request{.method = convert_method(verb_), .is_http_1_0 = is_http_1_0_};
     request.style.is_head = is_head();
+    request.style.accepts_gzip = accepts_gzip_;
     if (!keep_alive()) {
       request.style.persistence = Persistence::kClose;
     } else if (is_http_1_0_) {
@@ -198,6 +216,11 @@ class MessageParser final : public beast::http::basic_parser<true> {
       add_field_line(value, preconditions_.if_match);
     } else if (field == beast::http::field::if_none_match) {
       add_field_line(value, preconditions_.if_none_match);
+      update_cached_tag(value, preconditions_.cached_tag);
+    } else if (field == beast::http::field::accept_encoding &&
+               convert_method(verb_) == Method::kGet) {
+      accepts_gzip_ = accepts_gzip_ || accepts_gzip(value);
+      kind.reset();
     } else if (field == beast::http::field::expect) {
       expects_continue_ = equals_ignoring_case(value, "100-continue");
     } else if (field == beast::http::field::transfer_encoding) {
@@ -267,6 +290,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
   bool has_request_line_ = false;
   bool is_http_1_0_ = false;
   bool expects_continue_ = false;
+  bool accepts_gzip_ = false;
   Preconditions preconditions_;
   StreamHeaders stream_headers_;
   int content_length_count_ = 0;

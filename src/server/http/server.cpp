@@ -107,21 +107,28 @@ void Server::dispatch_request(Request& request, Connection& connection) {
   connection.add_response(create_routing_error(request), request.style);
 }
 
+bool Server::authorize_request(Access access, Request& request, Connection& connection) {
+  const auto refuse_request = [&](const Problem& problem) {
+    connection.add_response(create_problem_response(problem), request.style);
+    return false;
+  };
+  if (!connection.authenticate_token(tokens_, get_bearer_token(request.authorization))) {
+    return refuse_request({401, "unauthorized",
+                           request.authorization.empty()
+                               ? "the header Authorization: Bearer TOKEN is missing"
+                               : "the bearer token is not valid"});
+  }
+  request.credential = connection.get_credential();
+  return request.credential->has_access(access) ||
+         refuse_request({403, "forbidden", "the token's role does not allow this request"});
+}
+
 void Server::call_route(const Route& route, Request& request, Connection& connection) {
   const auto refuse_request = [&](const Problem& problem) {
     connection.add_response(create_problem_response(problem), request.style);
   };
-  if (route.access != Access::kPublic) {
-    if (!connection.authenticate_token(tokens_, get_bearer_token(request.authorization))) {
-      return refuse_request({401, "unauthorized",
-                             request.authorization.empty()
-                                 ? "the header Authorization: Bearer TOKEN is missing"
-                                 : "the bearer token is not valid"});
-    }
-    request.credential = connection.get_credential();
-    if (!request.credential->has_access(route.access)) {
-      return refuse_request({403, "forbidden", "the token's role does not allow this request"});
-    }
+  if (route.access != Access::kPublic && !authorize_request(route.access, request, connection)) {
+    return;
   }
   for (std::size_t index = 0; index + 1 < route.literals.size(); ++index) {
     std::string_view& parameter = request.path_parameters[index];

@@ -37,6 +37,9 @@ class Server {
   // See ClientServer::listen.
   std::uint16_t listen(const net::Endpoint& endpoint, const net::TlsContext* tls,
                        net::PortSharing sharing = net::PortSharing::kExclusive);
+  // Sets request.credential, or adds the refusal and returns false. A route's handler needs this
+  // only if its Access depends on the request.
+  [[nodiscard]] bool authorize_request(Access access, Request& request, Connection& connection);
   // Returns the header line that tells this process from the others behind a shared port.
   [[nodiscard]] const std::string& get_instance_header() const { return instance_header_; }
 

@@ -23,6 +23,7 @@ constexpr auto kClaimOutcomes = std::to_array<std::pair<Status, std::string_view
     {Status::kVoided, "voided"},
     {Status::kNotOpen, "not_open"},
     {Status::kKeyReused, "key_reused"},
+    {Status::kCustomerLimit, "customer_limit"},
     {Status::kUnknownSale, "unknown_sale"},
     {Status::kInvalidQuantity, "invalid_quantity"},
     {Status::kDataLoss, "data_loss"},

@@ -166,6 +166,13 @@ void ClientConnection::add_reply(Bytes reply) {
   dispatcher_.add_complete_reply(std::move(reply));
 }
 
+void ClientConnection::uncharge_delivered_replies() {
+  if (unauthenticated_reply_size_ != 0 && replies_.get_count() == 0 && !has_unwritten_output() &&
+      !stream_->has_unacknowledged_output()) {
+    unauthenticated_reply_size_ = 0;
+  }
+}
+
 void ClientConnection::submit_operation(Operation operation, OperationEncoder encoder) {
   // Claims and the alarm wait for an earlier read on their connection.
   if (auto* read = std::get_if<ReadSale>(&operation)) {

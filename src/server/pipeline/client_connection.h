@@ -25,6 +25,9 @@ class ClientConnection : private net::StreamHandler {
 
   // Has no effect after finish.
   void add_reply(Bytes reply);
+  // For a request that needs no token: stops counting the replies that the client has received
+  // towards ClientLimits::max_unauthenticated_reply_size.
+  void uncharge_delivered_replies();
   // See RequestDispatcher::try_repeat_refusal.
   [[nodiscard]] bool try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding,
                                         std::uint32_t count) {

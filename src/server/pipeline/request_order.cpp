@@ -87,7 +87,8 @@ void RequestOrder::visit_locks(const ReplyQueue::Reply& reply, const Visitor& vi
     visit(kEverySaleLock, LockMode::kClaim);
   }
   if (reply.sale_mode == LockMode::kExclusive) {
-    visit(kEverySaleLock, LockMode::kRead);
+    // The change of a tour has no sale_lock, and waits for the change of any sale.
+    visit(kEverySaleLock, reply.sale_lock ? LockMode::kRead : LockMode::kExclusive);
   }
   if (const auto mode = reply.key_mode) {
     for (ElementId index = 0; index < reply.element_count; ++index) {

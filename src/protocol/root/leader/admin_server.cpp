@@ -36,6 +36,35 @@ std::string describe_edit(const SaleEdit& edit) {
   return text;
 }
 
+std::string describe_tour_edit(const TourEdit& edit) {
+  const auto describe_field = [](std::string_view name, const auto& value) {
+    return value ? fmt::format(" {}={}", name, *value) : "";
+  };
+  return describe_field("max_per_customer", edit.max_per_customer) +
+         describe_field("max_claims_per_customer", edit.max_claims_per_customer) +
+         describe_field("public_availability", edit.has_public_availability);
+}
+
+// Throws DecodeError.
+std::string_view get_action_name(SaleAction action) {
+  const auto index = static_cast<std::size_t>(action);
+  if (index >= kActionNames.size()) {
+    throw DecodeError("control request has an invalid action");
+  }
+  return kActionNames.at(index);
+}
+
+bool is_close(const root_format::Command& command) {
+  return std::visit(
+      [](const auto& alternative) {
+        if constexpr (requires { alternative.action; }) {
+          return alternative.action == SaleAction::kClose;
+        }
+        return false;
+      },
+      command);
+}
+
 }  // namespace
 
 AdminServer::AdminServer(const RootLeaderContext& context) : context_(context) {
@@ -46,17 +75,17 @@ AdminServer::AdminServer(const RootLeaderContext& context) : context_(context) {
 }
 
 void AdminServer::handle_request(const Origin& origin, const Request& request, TimePoint now) {
-  if (std::holds_alternative<SyncRequest>(request)) {
-    sync_requests_.add_item(origin);
-  } else if (const auto* creation = std::get_if<CreateRequest>(&request)) {
-    queue_creation(origin, *creation, now);
-  } else if (const auto* control = std::get_if<ControlRequest>(&request)) {
-    queue_control(origin, *control, now);
-  } else if (const auto* edit = std::get_if<EditRequest>(&request)) {
-    queue_edit(origin, *edit, now);
-  } else {
-    throw DecodeError("the root received a request that is meant for a shard");
-  }
+  std::visit(
+      [&]<class Type>(const Type& alternative) {
+        if constexpr (std::is_same_v<Type, SyncRequest>) {
+          sync_requests_.add_item(origin);
+        } else if constexpr (requires { this->queue_request(origin, alternative, now); }) {
+          queue_request(origin, alternative, now);
+        } else {
+          throw DecodeError("the root received a request that is meant for a shard");
+        }
+      },
+      request);
 }
 
 void AdminServer::handle_command_result(const CommandResult& result) {
@@ -72,13 +101,14 @@ void AdminServer::handle_command_result(const CommandResult& result) {
     const bool is_accepted = status == Status::kOk || status == Status::kCreated;
     spdlog::info("admin action {}: {}", is_accepted ? "accepted" : "refused", command.description);
   }
-  if (status == Status::kCreated) {
+  if (const auto* creation = std::get_if<CreateCommand>(&command.command);
+      creation != nullptr && status == Status::kCreated) {
     used_shard_count_ =
-        std::max(used_shard_count_, std::get<CreateCommand>(command.command).shard_count);
+        std::max(used_shard_count_,
+                 context_.state.get_directory().find_by_name(creation->name)->shard_count);
   }
-  if (is_early_deletion ||
-      (control != nullptr && control->action == SaleAction::kClose && status == Status::kOk)) {
-    deferred_answers_.push_back({control->sale_id, command.origin, status});
+  if (is_early_deletion || (status == Status::kOk && is_close(command.command))) {
+    deferred_answers_.push_back({command.command, command.origin, status});
   } else {
     answer_with_version(command.origin, result);
   }
@@ -95,7 +125,7 @@ void AdminServer::flush_answers(TimePoint now) {
     return;
   }
   std::erase_if(deferred_answers_, [this](const DeferredAnswer& answer) {
-    if (is_alarm_pending(*context_.state.get_directory().find_by_id(answer.sale_id))) {
+    if (has_pending_alarm(answer.control)) {
       return false;
     }
     answer_with_version(answer.origin, {answer.status});
@@ -103,39 +133,34 @@ void AdminServer::flush_answers(TimePoint now) {
   });
 }
 
-void AdminServer::queue_creation(const Origin& origin, const CreateRequest& request,
-                                 TimePoint now) {
+void AdminServer::queue_request(const Origin& origin, const CreateRequest& request, TimePoint now) {
   if (!is_valid_sale_name(request.name) || !is_valid_settings(request.settings)) {
     throw DecodeError("create request has an invalid name or settings");
   }
   queue_command(
       origin,
-      CreateCommand{
-          .name = std::string(request.name),
-          .settings = convert_fields<root_format::Settings>(request.settings),
-          .expected_version = request.expected_version,
-          .hash_key = request.hash_key,
-          // A root that restarts early must not use shards that the tree cannot reach yet.
-          .shard_count =
-              std::min(context_.shard_count, context_.combiners.get_routed_shard_count()),
-          .id_offset = static_cast<std::uint32_t>(context_.environment.generate_random())},
-      "create", fmt::format("sale={} capacity={}", request.name, request.settings.capacity),
+      CreateCommand{.name = std::string(request.name),
+                    .settings = convert_fields<root_format::Settings>(request.settings),
+                    .expected_version = request.expected_version,
+                    .hash_key = request.hash_key,
+                    .shard_count = get_new_shard_count(),
+                    .id_offset = static_cast<std::uint32_t>(context_.environment.generate_random()),
+                    .tour_id = request.tour_id},
+      "create",
+      fmt::format("sale={} capacity={}{}{}", request.name, request.settings.capacity,
+                  request.tour_id == 0 ? "" : " tour=", get_tour_name(request.tour_id)),
       request.actor, now);
 }
 
-void AdminServer::queue_control(const Origin& origin, const ControlRequest& request,
+void AdminServer::queue_request(const Origin& origin, const ControlRequest& request,
                                 TimePoint now) {
-  const auto action_index = static_cast<std::size_t>(request.action);
-  if (action_index >= kActionNames.size()) {
-    throw DecodeError("control request has an invalid action");
-  }
   queue_command(origin,
                 ControlCommand{0, request.sale_id, request.action, request.expected_version},
-                kActionNames.at(action_index),
+                get_action_name(request.action),
                 fmt::format("sale={}", get_sale_name(request.sale_id)), request.actor, now);
 }
 
-void AdminServer::queue_edit(const Origin& origin, const EditRequest& request, TimePoint now) {
+void AdminServer::queue_request(const Origin& origin, const EditRequest& request, TimePoint now) {
   if (!is_valid_edit(request.edit)) {
     throw DecodeError("edit request has invalid settings");
   }
@@ -144,6 +169,49 @@ void AdminServer::queue_edit(const Origin& origin, const EditRequest& request, T
       EditCommand{0, request.sale_id, convert_fields<root_format::Edit>(request.edit),
                   request.expected_version},
       "edit", fmt::format("sale={}{}", get_sale_name(request.sale_id), describe_edit(request.edit)),
+      request.actor, now);
+}
+
+void AdminServer::queue_request(const Origin& origin, const CreateTourRequest& request,
+                                TimePoint now) {
+  const TourSettings& settings = request.settings;
+  if (!is_valid_sale_name(request.name) || !is_valid_tour_settings(settings)) {
+    throw DecodeError("request to create a tour has an invalid name or settings");
+  }
+  queue_command(
+      origin,
+      root_format::CreateTourCommand{
+          std::string(request.name), convert_fields<root_format::TourSettings>(settings),
+          request.hash_key, get_new_shard_count(),
+          static_cast<std::uint32_t>(context_.environment.generate_random())},
+      "create",
+      fmt::format("tour={}{}", request.name,
+                  describe_tour_edit({settings.max_per_customer, settings.max_claims_per_customer,
+                                      settings.has_public_availability})),
+      request.actor, now);
+}
+
+void AdminServer::queue_request(const Origin& origin, const ControlTourRequest& request,
+                                TimePoint now) {
+  queue_command(
+      origin,
+      root_format::ControlTourCommand{0, request.tour_id, request.action, request.expected_version},
+      get_action_name(request.action), fmt::format("tour={}", get_tour_name(request.tour_id)),
+      request.actor, now);
+}
+
+void AdminServer::queue_request(const Origin& origin, const EditTourRequest& request,
+                                TimePoint now) {
+  if (!is_valid_tour_settings(merge_tour_edit({}, request.edit))) {
+    throw DecodeError("request to edit a tour has invalid settings");
+  }
+  queue_command(
+      origin,
+      root_format::EditTourCommand{request.tour_id,
+                                   convert_fields<root_format::TourEdit>(request.edit),
+                                   request.expected_version},
+      "edit",
+      fmt::format("tour={}{}", get_tour_name(request.tour_id), describe_tour_edit(request.edit)),
       request.actor, now);
 }
 
@@ -158,6 +226,26 @@ void AdminServer::queue_command(const Origin& origin, root_format::Command comma
 std::string_view AdminServer::get_sale_name(SaleId sale_id) const {
   const SaleRecord* record = context_.state.get_directory().find_by_id(sale_id);
   return record == nullptr ? std::string_view() : record->name;
+}
+
+std::string_view AdminServer::get_tour_name(TourId tour_id) const {
+  const TourRecord* tour = context_.state.get_directory().find_tour(tour_id);
+  return tour == nullptr ? std::string_view() : tour->name;
+}
+
+// A root that restarts early must not use shards that the tree cannot reach yet.
+std::uint8_t AdminServer::get_new_shard_count() const {
+  return std::min(context_.shard_count, context_.combiners.get_routed_shard_count());
+}
+
+bool AdminServer::has_pending_alarm(const root_format::Command& command) const {
+  const SaleDirectory& directory = context_.state.get_directory();
+  if (const auto* control = std::get_if<ControlCommand>(&command)) {
+    return is_alarm_pending(*directory.find_by_id(control->sale_id));
+  }
+  return std::ranges::any_of(
+      directory.list_tour_sales(std::get<root_format::ControlTourCommand>(command).tour_id),
+      [](const SaleRecord* sale) { return is_alarm_pending(*sale); });
 }
 
 void AdminServer::answer_with_version(const Origin& origin, const CommandResult& result) {

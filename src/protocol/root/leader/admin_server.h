@@ -10,8 +10,8 @@
 
 namespace tallytree {
 
-// Turns the requests that create, edit and control sales into commands, answers them, and writes
-// the audit log. It also confirms a gateway's directory for a SyncRequest.
+// Turns the requests that create, edit and control sales and tours into commands, answers them, and
+// writes the audit log. It also confirms a gateway's directory for a SyncRequest.
 class AdminServer {
  public:
   // `context` must outlive this object.
@@ -50,18 +50,25 @@ class AdminServer {
   };
 
   struct DeferredAnswer {
-    SaleId sale_id = 0;
+    root_format::Command control;
     Origin origin;
     Status status = Status::kOk;
   };
 
-  void queue_creation(const Origin& origin, const CreateRequest& request, TimePoint now);
-  void queue_control(const Origin& origin, const ControlRequest& request, TimePoint now);
-  void queue_edit(const Origin& origin, const EditRequest& request, TimePoint now);
+  void queue_request(const Origin& origin, const CreateRequest& request, TimePoint now);
+  void queue_request(const Origin& origin, const ControlRequest& request, TimePoint now);
+  void queue_request(const Origin& origin, const EditRequest& request, TimePoint now);
+  void queue_request(const Origin& origin, const CreateTourRequest& request, TimePoint now);
+  void queue_request(const Origin& origin, const ControlTourRequest& request, TimePoint now);
+  void queue_request(const Origin& origin, const EditTourRequest& request, TimePoint now);
   // `details` are the audit log's fields between the action and the token.
   void queue_command(const Origin& origin, root_format::Command command, std::string_view action,
                      std::string_view details, ByteView actor, TimePoint now);
   [[nodiscard]] std::string_view get_sale_name(SaleId sale_id) const;
+  [[nodiscard]] std::string_view get_tour_name(TourId tour_id) const;
+  [[nodiscard]] std::uint8_t get_new_shard_count() const;
+  // `command` is an applied ControlCommand or ControlTourCommand.
+  [[nodiscard]] bool has_pending_alarm(const root_format::Command& command) const;
   void answer_with_version(const Origin& origin, const CommandResult& result);
   [[nodiscard]] bool exceeds_memory_budget(const root_format::Command& command) const;
 

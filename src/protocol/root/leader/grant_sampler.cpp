@@ -12,7 +12,8 @@ void GrantSampler::record_blocks(std::span<const SaleBlock> blocks) {
   }
 }
 
-TimePoint GrantSampler::update_table(const RootState& state, bool is_needed, TimePoint now) {
+TimePoint GrantSampler::update_table(const RootState& state, raft::LogIndex applied_index,
+                                     bool is_needed, TimePoint now) {
   table_.set_subscribed(is_needed);
   const bool is_complete = !table_.is_synchronized();
   if (!is_needed || (!is_complete && changed_sales_.empty())) {
@@ -29,8 +30,16 @@ TimePoint GrantSampler::update_table(const RootState& state, bool is_needed, Tim
   }
   Bytes counts;
   for (const SaleId sale_id : std::exchange(changed_sales_, {})) {
-    if (const auto entry = allocations.find(sale_id); entry != allocations.end()) {
-      append_encoded(counts, GrantCount{sale_id, entry->second.granted});
+    if (const auto entry = allocations.find(sale_id);
+        entry != allocations.end() && entry->second.granted != 0) {
+      GrantCount count{
+          .sale_id = sale_id, .granted = entry->second.granted, .root_index = applied_index};
+      if (const SeatTransfers* transfers = entry->second.transfers.get()) {
+        count.returned = transfers->unassigned_seat_count;
+        count.waiting = transfers->position_count - transfers->passed_position -
+                        transfers->vacated_positions.size;
+      }
+      append_encoded(counts, count);
     }
   }
   table_.merge_update({is_complete, counts}, state.get_directory(), now);

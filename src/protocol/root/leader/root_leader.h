@@ -42,6 +42,7 @@ class RootLeader final : private RootObserver {
   void handle_seal(SaleId sale_id) override { sealed_sales_.push_back(sale_id); }
   void handle_transfer_change(SaleId sale_id, std::uint64_t shards) override {
     transfers_.handle_change(sale_id, shards);
+    context_.grants.record_change(sale_id);
   }
   void handle_sale_end(SaleId sale_id) override { transfers_.remove_sale(sale_id); }
   void handle_command_result(const CommandResult& result) override {

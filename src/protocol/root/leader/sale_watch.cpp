@@ -270,6 +270,7 @@ void SaleWatch::answer_reader(const Reader& reader, const Snapshot& snapshot) {
   if (reading.holds.position_count > reading.settings.waitlist_capacity) {
     reading.settings.waitlist_capacity = record_.settings.waitlist_capacity;
   }
+  reading.tour = record_.tour;
   const Bytes body = encode(reading);
   context_.combiners.send_answer(reader.origin, {.status = Status::kOk, .body = body});
 }

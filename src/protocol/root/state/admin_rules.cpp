@@ -119,13 +119,28 @@ Status change_settings(const RootUpdate& update, SaleRecord record, const SaleSe
     transfers.queue_seats(get_last_seat(settings, settings.capacity) - added_count + 1,
                           added_count);
     assign_seats(update, record.id, allocation);
+    // Also if no position has taken a seat.
+    update.observer.handle_transfer_change(record.id, 0);
   }
   return Status::kOk;
 }
 
+// No copy of an earlier request to a tour may undo an accepted request to one of its sales.
+void fence_tour(const RootUpdate& update, TourId tour_id) {
+  if (const TourRecord* tour = update.get_directory().find_tour(tour_id);
+      tour != nullptr && tour->state != TourState::kDeleted) {
+    update.store_tour(*tour);
+  }
+}
+
 CommandResult create_sale(const RootUpdate& update, const CreateCommand& command) {
-  if (update.data.has_lost_commits) {
+  const TourRecord* tour = update.get_directory().find_tour(command.tour_id);
+  if (update.data.has_lost_commits ||
+      (command.tour_id != 0 && (tour == nullptr || tour->state == TourState::kFailed))) {
     return {Status::kDataLoss};
+  }
+  if (tour != nullptr && tour->state == TourState::kDeleted) {
+    return {Status::kUnknownTour};
   }
   if (update.get_directory().get_live_count() >= kMaxLiveSaleCount ||
       update.get_directory().get_name_count() >= kMaxSaleNameCount) {
@@ -135,18 +150,23 @@ CommandResult create_sale(const RootUpdate& update, const CreateCommand& command
     return {Status::kInvalidState,
             SaleConflict{ConflictRule::kNotInFuture, SettingsField::kClosesAt}};
   }
-  update.data.catalog.advance_version(update.get_next_version() - 1 + command.id_offset);
-  const SaleId id(update.get_next_version());
-  Allocation& allocation = update.data.allocations[id];
-  allocation.shards = std::vector<Allocation::ShardPrefix>(command.shard_count);
+  SaleRecord record{.id = SaleId(update.create_id(command.id_offset)),
+                    .name = command.name,
+                    .settings = convert_fields<SaleSettings>(command.settings),
+                    .hash_key = command.hash_key,
+                    .shard_count = command.shard_count,
+                    .can_extend_waitlist = command.can_extend_waitlist};
+  if (tour != nullptr) {
+    update.data.creation_keys[record.id] = std::exchange(record.hash_key, tour->hash_key);
+    record.shard_count = tour->shard_count;
+    record.tour_id = tour->id;
+    record.tour = tour->name;
+  }
+  Allocation& allocation = update.data.allocations[record.id];
+  allocation.shards = std::vector<Allocation::ShardPrefix>(record.shard_count);
   update.data.update_size(allocation);
-  update.change_state({.id = id,
-                       .name = command.name,
-                       .settings = convert_fields<SaleSettings>(command.settings),
-                       .hash_key = command.hash_key,
-                       .shard_count = command.shard_count,
-                       .can_extend_waitlist = command.can_extend_waitlist},
-                      get_initial_state(command));
+  update.change_state(std::move(record), get_initial_state(command));
+  fence_tour(update, command.tour_id);
   return {Status::kCreated};
 }
 
@@ -154,7 +174,8 @@ CommandResult repeat_creation(const RootUpdate& update, const SaleRecord& record
                               const CreateCommand& command) {
   const auto settings = convert_fields<SaleSettings>(command.settings);
   if (command.is_fencing && record.state != SaleState::kDeleted &&
-      record.hash_key == command.hash_key) {
+      (record.tour_id == 0 ? record.hash_key : update.data.creation_keys.at(record.id)) ==
+          command.hash_key) {
     // Another copy of this request has created the sale.
     return {Status::kCreated};
   }
@@ -167,6 +188,11 @@ CommandResult repeat_creation(const RootUpdate& update, const SaleRecord& record
     }
     return {Status::kOk};
   }
+  if (record.state != SaleState::kDeleted && record.tour_id != command.tour_id) {
+    return {Status::kSaleExists, SaleConflict{.rule = ConflictRule::kOtherTour,
+                                              .state = get_seat_state(record),
+                                              .settings = record.settings}};
+  }
   if (const auto conflict = find_repetition_conflict(record, settings, command.time)) {
     return {Status::kSaleExists, conflict};
   }
@@ -178,7 +204,11 @@ CommandResult edit_sale(const RootUpdate& update, const SaleRecord& record,
   if (record.state == SaleState::kDeleted) {
     return {Status::kUnknownSale};
   }
-  const SaleSettings settings = merge_edit(record.settings, convert_fields<SaleEdit>(command.edit));
+  auto edit = convert_fields<SaleEdit>(command.edit);
+  if (record.tour_id != 0 && !has_holds(record.settings)) {
+    add_tour_defaults(edit);
+  }
+  const SaleSettings settings = merge_edit(record.settings, edit);
   if (!command.can_edit_holds && is_edit_of_running_holds(record, settings)) {
     return {Status::kInvalidState};
   }
@@ -190,7 +220,7 @@ CommandResult edit_sale(const RootUpdate& update, const SaleRecord& record,
     return {Status::kInvalidState, conflict};
   }
   if (command.can_edit_holds && !has_holds(record.settings) && settings.hold_seconds != 0 &&
-      !command.edit.waitlist_capacity) {
+      !edit.waitlist_capacity) {
     return {Status::kInvalidState,
             SaleConflict{ConflictRule::kNeedsWaitlistCapacity, SettingsField::kWaitlistCapacity,
                          record.state, record.settings}};
@@ -198,10 +228,21 @@ CommandResult edit_sale(const RootUpdate& update, const SaleRecord& record,
   return {change_settings(update, record, settings, command)};
 }
 
-// Pauses or resumes a sale with holds that has opened.
+// Returns true if `action` pauses or resumes a sale with holds that has opened.
+bool is_hold_pause_action(const SaleRecord& record, SaleAction action) {
+  return (action == SaleAction::kPause || action == SaleAction::kResume) &&
+         has_holds(record.settings) && record.state >= SaleState::kOpen &&
+         record.state <= SaleState::kClosed;
+}
+
+// Precondition: is_hold_pause_action.
+bool is_pause_changed(const SaleRecord& record, SaleAction action) {
+  return action == SaleAction::kPause ? !record.paused_at : is_paused(record);
+}
+
 Status change_pause(const RootUpdate& update, SaleRecord record, const ControlCommand& command) {
   const bool is_pause = command.action == SaleAction::kPause;
-  if (is_pause ? record.paused_at.has_value() : !is_paused(record)) {
+  if (!is_pause_changed(record, command.action)) {
     return Status::kOk;
   }
   if (!has_current_version(update.data, record, command)) {
@@ -220,10 +261,7 @@ CommandResult control_sale(const RootUpdate& update, const SaleRecord& record,
   if (record.state == SaleState::kDeleted && command.action != SaleAction::kDelete) {
     return {Status::kUnknownSale};
   }
-  const bool is_pause_change =
-      command.action == SaleAction::kPause || command.action == SaleAction::kResume;
-  if (is_pause_change && command.can_pause_holds && has_holds(record.settings) &&
-      record.state >= SaleState::kOpen && record.state <= SaleState::kClosed) {
+  if (command.can_pause_holds && is_hold_pause_action(record, command.action)) {
     return {change_pause(update, record, command)};
   }
   const auto state = find_next_state(record, command.action);
@@ -264,10 +302,27 @@ void change_sale(const RootUpdate& update, const SaleRecord* record, const Comma
       update.data.state_versions[record->id] = state_version;
     }
   }
+  if (result.status == Status::kOk) {
+    fence_tour(update, record->tour_id);
+  }
   update.observer.handle_command_result(result);
 }
 
 }  // namespace
+
+bool is_changed_by_action(const SaleRecord& record, SaleAction action) {
+  const SaleState state = get_seat_state(record);
+  return is_hold_pause_action(record, action)
+             ? is_pause_changed(record, action)
+             : find_next_state(record, action).value_or(state) != state;
+}
+
+void apply_action(const RootUpdate& update, const SaleRecord& record, SaleAction action,
+                  WallTime time) {
+  const Status status =
+      control_sale(update, record, {time, record.id, action, record.version}).status;
+  TALLYTREE_ASSERT(status == Status::kOk);
+}
 
 void apply_command(const RootUpdate& update, const CreateCommand& command) {
   if (const SaleRecord* existing = update.get_directory().find_by_name(command.name)) {

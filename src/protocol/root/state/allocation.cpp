@@ -18,4 +18,13 @@ void Allocation::update_limits(const SaleRecord& record) {
   }
 }
 
+std::vector<LedgerIndex> Allocation::list_allocated_lengths() const {
+  std::vector<LedgerIndex> lengths;
+  lengths.reserve(shards.size());
+  for (const ShardPrefix& prefix : shards) {
+    lengths.push_back(prefix.allocated_length);
+  }
+  return lengths;
+}
+
 }  // namespace tallytree

@@ -34,6 +34,7 @@ struct Allocation {
   };
 
   void update_limits(const SaleRecord& record);
+  [[nodiscard]] std::vector<LedgerIndex> list_allocated_lengths() const;
   [[nodiscard]] SeatTransfers& get_or_create_transfers() {
     if (!transfers) {
       transfers = std::make_unique<SeatTransfers>();

@@ -11,6 +11,10 @@ namespace tallytree {
 struct RootUpdate {
   [[nodiscard]] const SaleDirectory& get_directory() const { return data.catalog.get_directory(); }
   [[nodiscard]] std::uint64_t get_next_version() const;
+  // Returns the id of a new sale or tour, which is the next version after skipping `offset`.
+  [[nodiscard]] std::uint64_t create_id(std::uint32_t offset) const;
+  // Gives `tour` the next version and stores it.
+  void store_tour(TourRecord tour) const;
   // Gives `record` the next version and stores it.
   void store_change(SaleRecord record) const;
   // The same with a new state. `time` is that of a close.
@@ -39,7 +43,19 @@ void apply_command(const RootUpdate& update, const root_format::PublishOffersCom
 void assign_seats(const RootUpdate& update, SaleId sale_id, Allocation& allocation,
                   std::uint64_t changed_shards = 0);
 
+// tour_rules.cpp
+void apply_command(const RootUpdate& update, const root_format::CreateTourCommand& command);
+void apply_command(const RootUpdate& update, const root_format::EditTourCommand& command);
+void apply_command(const RootUpdate& update, const root_format::ControlTourCommand& command);
+// Stops the tour and its unfinished sales. Has no effect for tour_id 0.
+void fail_tour(const RootUpdate& update, TourId tour_id);
+
 // admin_rules.cpp
+// Returns true if `record` allows `action`, and is not in the resulting state already.
+[[nodiscard]] bool is_changed_by_action(const SaleRecord& record, SaleAction action);
+// Precondition: is_changed_by_action.
+void apply_action(const RootUpdate& update, const SaleRecord& record, SaleAction action,
+                  WallTime time);
 void apply_command(const RootUpdate& update, const root_format::CreateCommand& command);
 void apply_command(const RootUpdate& update, const root_format::EditCommand& command);
 void apply_command(const RootUpdate& update, const root_format::ControlCommand& command);

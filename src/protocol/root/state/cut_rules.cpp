@@ -136,6 +136,7 @@ class SectionApplier {
     SaleRecord record = *update_.get_directory().find_by_id(sale_id);
     record.has_granted_last_seat = true;
     record.sealed_at = time_;
+    record.seat_lengths = update_.data.allocations.at(sale_id).list_allocated_lengths();
     const SaleState state = record.settings.waitlist_capacity == 0 ? SaleState::kSealed
                             : record.paused_at                     ? SaleState::kPaused
                                                                    : SaleState::kOpen;

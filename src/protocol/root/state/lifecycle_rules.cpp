@@ -11,6 +11,16 @@ std::uint64_t RootUpdate::get_next_version() const {
   return std::max(entry_index.get_value(), get_directory().get_version() + 1);
 }
 
+std::uint64_t RootUpdate::create_id(std::uint32_t offset) const {
+  data.catalog.advance_version(get_next_version() - 1 + offset);
+  return get_next_version();
+}
+
+void RootUpdate::store_tour(TourRecord tour) const {
+  tour.version = get_next_version();
+  data.catalog.store_tour(tour);
+}
+
 void RootUpdate::store_change(SaleRecord record) const {
   record.control_version = record.version = get_next_version();
   data.state_versions.erase(record.id);
@@ -29,9 +39,7 @@ void RootUpdate::change_state(SaleRecord record, SaleState state, WallTime time)
   if (!is_sealed(state)) {
     record.final_lengths.clear();
   } else if (!is_sealed(record.state)) {
-    for (const Allocation::ShardPrefix& prefix : data.allocations.at(record.id).shards) {
-      record.final_lengths.push_back(prefix.allocated_length);
-    }
+    record.final_lengths = data.allocations.at(record.id).list_allocated_lengths();
     record.sealed_at = record.has_granted_last_seat ? record.sealed_at : time;
   }
   if (state == SaleState::kClosed && record.state != SaleState::kClosed) {
@@ -40,8 +48,10 @@ void RootUpdate::change_state(SaleRecord record, SaleState state, WallTime time)
   if (state == SaleState::kDeleted) {
     data.allocation_size -= data.allocations.at(record.id).estimated_size;
     data.allocations.erase(record.id);
+    data.creation_keys.erase(record.id);
   }
   if (state == SaleState::kDeleted || state == SaleState::kFailed) {
+    record.seat_lengths.clear();
     observer.handle_sale_end(record.id);
   }
   // No TickCommand need precede a sale's first keys, or the deletion of the ledgers that Join
@@ -79,6 +89,7 @@ void apply_command(const RootUpdate& update, const root_format::FailSaleCommand&
   const SaleRecord* record = update.get_directory().find_by_id(command.sale_id);
   if (record != nullptr && record->state < SaleState::kDeleted) {
     update.change_state(*record, SaleState::kFailed);
+    fail_tour(update, record->tour_id);
   }
 }
 

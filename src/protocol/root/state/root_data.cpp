@@ -12,8 +12,18 @@ constexpr std::uint64_t kEstimatedRecordSize = 256;
 // With one retained block and a change.
 constexpr std::uint64_t kEstimatedPrefixSize = 50;
 
+static_assert(boost::pfr::tuple_size_v<SaleRecord> ==
+                  boost::pfr::tuple_size_v<root_format::Record> + 3,
+              "create_stored_sale and load_sale copy each further field of SaleRecord");
+
 root_format::Sale create_stored_sale(const RootData& data, const SaleRecord& record) {
-  root_format::Sale sale{convert_fields<root_format::Record>(record)};
+  root_format::Sale sale{convert_leading_fields<root_format::Record>(record)};
+  sale.tour_id = record.tour_id;
+  sale.tour = record.tour;
+  sale.seat_lengths = record.seat_lengths;
+  if (const auto entry = data.creation_keys.find(record.id); entry != data.creation_keys.end()) {
+    sale.creation_key = entry->second;
+  }
   if (const auto entry = data.state_versions.find(record.id); entry != data.state_versions.end()) {
     sale.state_version = entry->second;
   }
@@ -36,7 +46,13 @@ root_format::Sale create_stored_sale(const RootData& data, const SaleRecord& rec
 }
 
 void load_sale(RootData& data, const root_format::Sale& sale) {
-  auto record = convert_fields<SaleRecord>(sale.record);
+  auto record = convert_leading_fields<SaleRecord>(sale.record);
+  record.tour_id = sale.tour_id;
+  record.tour = sale.tour;
+  record.seat_lengths = sale.seat_lengths;
+  if (sale.creation_key) {
+    data.creation_keys[record.id] = *sale.creation_key;
+  }
   if (sale.state_version) {
     data.state_versions[record.id] = *sale.state_version;
   }
@@ -86,7 +102,14 @@ class Loader final : public raft::SnapshotLoader {
     data_.limits_assignments = header.limits_assignments;
   }
 
-  void finish_loading() override { destination_ = std::move(data_); }
+  void finish_loading() override {
+    if (reader_) {
+      for (const root_format::Tour& tour : reader_->tours) {
+        data_.catalog.store_tour(convert_fields<TourRecord>(tour));
+      }
+    }
+    destination_ = std::move(data_);
+  }
 
  private:
   RootData& destination_;
@@ -103,20 +126,28 @@ void RootData::update_size(Allocation& allocation) {
 }
 
 std::vector<SharedBytes> RootData::create_snapshot() const {
+  const auto& tours = catalog.get_directory().get_tours().get_records();
   root_format::SnapshotWriter writer({.directory_version = catalog.get_directory().get_version(),
                                       .increasing_time = increasing_time,
                                       .has_lost_commits = has_lost_commits,
                                       .tick_count = tick.count,
                                       .cut_count = cut_count,
                                       .change_count = change_count,
-                                      .limits_assignments = limits_assignments});
+                                      .limits_assignments = limits_assignments,
+                                      .tour_count = static_cast<std::uint32_t>(tours.size())});
+  for (const auto& [version, tour] : tours) {
+    writer.append_tour(convert_fields<root_format::Tour>(*tour));
+  }
   catalog.get_directory().visit_records(
       [&](const SaleRecord& record) { writer.append_sale(create_stored_sale(*this, record)); });
   return writer.take_pieces();
 }
 
 std::uint64_t RootData::estimate_snapshot_size() const {
-  return catalog.get_directory().get_name_count() * kEstimatedRecordSize + allocation_size;
+  const SaleDirectory& directory = catalog.get_directory();
+  return (directory.get_name_count() + directory.get_tours().get_records().size()) *
+             kEstimatedRecordSize +
+         allocation_size;
 }
 
 std::unique_ptr<raft::SnapshotLoader> RootData::create_loader() {

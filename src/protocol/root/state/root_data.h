@@ -26,6 +26,9 @@ struct RootData {
   // For each sale whose latest requests have only repeated its settings: its control_version
   // before them. No change of its state can undo such a request.
   boost::unordered_flat_map<SaleId, std::uint64_t> state_versions;
+  // For each sale in a tour that is not deleted: the hash_key of its CreateCommand, which
+  // identifies the copies of that request.
+  boost::unordered_flat_map<SaleId, HashKey> creation_keys;
   // Counts the TickCommands and the changes of a sale to kOpen or kDeleted.
   RootTick tick;
   // See Watermark.

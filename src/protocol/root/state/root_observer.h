@@ -27,7 +27,7 @@ class RootObserver {
   virtual void handle_transfer_change(SaleId /*sale_id*/, std::uint64_t /*shards*/) {}
   // Called when the sale is deleted or fails.
   virtual void handle_sale_end(SaleId /*sale_id*/) {}
-  // Called once for each CreateCommand, EditCommand and ControlCommand.
+  // Called once for each command that creates, edits or controls a sale or a tour.
   virtual void handle_command_result(const CommandResult& /*result*/) {}
 };
 

@@ -18,6 +18,10 @@ class SaleCatalog {
     directory_.advance_version(offer.version);
     directory_.store_offer(offer);
   }
+  void store_tour(const TourRecord& tour) {
+    directory_.advance_version(tour.version);
+    directory_.store_tour(tour);
+  }
   void advance_version(std::uint64_t version) { directory_.advance_version(version); }
 
   [[nodiscard]] const SaleDirectory& get_directory() const { return directory_; }

@@ -7,7 +7,8 @@ namespace tallytree {
 void assert_valid_change(const SaleRecord& previous, const SaleRecord& next) {
   TALLYTREE_ASSERT(next.version > previous.version && previous.state != SaleState::kDeleted);
   TALLYTREE_ASSERT(next.settings.first_seat == previous.settings.first_seat &&
-                   next.hash_key == previous.hash_key && next.shard_count == previous.shard_count);
+                   next.hash_key == previous.hash_key && next.shard_count == previous.shard_count &&
+                   next.tour_id == previous.tour_id);
   TALLYTREE_ASSERT(is_unfinished(previous) || !is_unfinished(next));
   TALLYTREE_ASSERT(next.has_granted_last_seat || !previous.has_granted_last_seat);
   TALLYTREE_ASSERT(next.has_alarm_fired || !previous.has_alarm_fired);

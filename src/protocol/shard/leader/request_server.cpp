@@ -216,6 +216,13 @@ std::size_t RequestServer::handle_hold_requests(const Origin& origin,
 void RequestServer::handle_single_request(const Origin& origin, ByteView request,
                                           bool is_directory_confirmed) {
   DecodedRequest decoded{request, decode<Request>(request)};
+  if (std::holds_alternative<SyncTourRequest>(decoded.request)) {
+    // The barrier brings the settings, and every later leader gets them when it joins the root.
+    return is_directory_confirmed ? confirmed_actions_.add_item([this, origin] {
+      context_.combiners.send_answer(origin, {Status::kOk});
+    })
+                                  : defer_request(origin, request);
+  }
   decoded.sale_id = get_request_sale_id(decoded.request);
   decoded.sale = sales_.find_sale(decoded.sale_id);
   if (const auto* claim = std::get_if<ClaimRequest>(&decoded.request);
