@@ -15,6 +15,11 @@ And for the data path of format 6:
 5. Is the plain on-sale no slower than with 0.5.0 on the same machines?
 6. What do alternating runs of both data paths show, and do more shards bring the tour within 50 ms?
 
+And for the waits that remain. A send costs several times more on separate machines than on loopback, and a commit waits for real round trips:
+
+7. What do the leaders and combiners spend their time on at full size?
+8. What does each of these gain by itself: slack between the pacers, Raft frames before answers, a thread for sends, busy polling, and no wait for the block's commit?
+
 ## Method
 
 56 virtual machines with 356 cores: 3 for the root (4 cores each), 12 for 6 shards (8), 40 with 20 gateways, a combiner and a generator each (6), and one
