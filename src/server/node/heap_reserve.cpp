@@ -56,13 +56,23 @@ void HeapReserve::populate_heap(std::size_t free_size) {
   ::operator delete(block);
   set_malloc_option(M_TOP_PAD, free_size);
   make_resident(begin_, get_heap_end());
-  is_populated_ = true;
+  populated_end_ = get_heap_end();
 }
 
-void HeapReserve::advise_growth() {
-  if (char* end = get_heap_end(); std::exchange(advised_end_, end) < end && is_populated_) {
-    madvise(begin_, end - begin_, MADV_HUGEPAGE);
+void HeapReserve::populate_growth(const std::function<void(std::function<void()>)>& submit_task) {
+  char* end = get_heap_end();
+  if (populated_end_ == nullptr || end <= populated_end_) {
+    populated_end_ = std::min(populated_end_, end);
+    return;
   }
+  madvise(begin_, end - begin_, MADV_HUGEPAGE);
+  // Populating changes no contents, and fails harmlessly where the heap has shrunk since. Each call
+  // holds a lock that the main thread needs to map memory, so it covers only one huge page.
+  submit_task([begin = align_to_huge_page(std::exchange(populated_end_, end)), end] {
+    for (char* page = begin; page < end; page += kHugePageSize) {
+      madvise(page, std::min<std::size_t>(kHugePageSize, end - page), MADV_POPULATE_WRITE);
+    }
+  });
 }
 
 void HeapReserve::run_and_release(const std::function<void()>& function) const {
@@ -73,7 +83,7 @@ void HeapReserve::run_and_release(const std::function<void()>& function) const {
   }
   // malloc_trim also discards the free pages inside the heap, including those of the reserve.
   malloc_trim(std::max<std::ptrdiff_t>(previous_end - get_free_space_begin(), 0));
-  if (is_populated_) {
+  if (populated_end_ != nullptr) {
     make_resident(begin_, std::min(previous_end, get_heap_end()));
   }
 }

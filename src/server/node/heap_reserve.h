@@ -16,9 +16,10 @@ class HeapReserve {
 
   // Makes the heap resident, with at least `free_size` free bytes that malloc does not release.
   void populate_heap(std::size_t free_size);
-  // Places what the heap has gained since the last call on huge pages too. Makes no system call
-  // unless it has grown.
-  void advise_growth();
+  // Places what the heap has gained since the last call on huge pages too, and passes `submit_task`
+  // a task for another thread that makes it resident. The heap grows by the reserve at once, so the
+  // main thread then takes few of its page faults. Makes no system call unless it has grown.
+  void populate_growth(const std::function<void(std::function<void()>)>& submit_task);
   // Calls `function`, and returns to the system what its temporary allocations have added to the
   // heap, such as the document tree of a large cluster.toml. The reserve stays resident.
   void run_and_release(const std::function<void()>& function) const;
@@ -26,11 +27,10 @@ class HeapReserve {
  private:
   // The first huge page boundary of the heap, or null if the allocator does not support this.
   char* begin_ = nullptr;
-  // The end of the heap at the last advise_growth.
-  char* advised_end_ = nullptr;
+  // The end of the heap when it was last populated, or null before populate_heap.
+  char* populated_end_ = nullptr;
   // Occupies the addresses below `begin_`, and is never written.
   std::vector<char> padding_;
-  bool is_populated_ = false;
 };
 
 }  // namespace tallytree

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/block_pool.h"
+#include "io/net/background_worker.h"
 #include "io/net/signal_watcher.h"
 #include "server/node/background_log.h"
 #include "server/node/heap_reserve.h"
@@ -31,7 +32,7 @@ std::size_t get_heap_reserve_size(Role role) {
     case Role::kRoot:
       break;
   }
-  return std::size_t{2} << 20U;
+  return std::size_t{8} << 20U;
 }
 
 }  // namespace
@@ -75,11 +76,14 @@ void run_node(const NodeOptions& options) {
   if (!is_replica(options.id)) {
     heap.populate_heap(get_heap_reserve_size(options.id.role));
   }
-  // With many sales most of a shard's state is in small blocks, and a TLB miss costs more than a
-  // cache miss.
-  std::optional<net::BatchHook> heap_advice;
-  if (options.id.role == Role::kShard) {
-    heap_advice.emplace(loop, [&heap] { heap.advise_growth(); });
+  // With many sales most of a replica's state is in small blocks. A TLB miss costs more than a
+  // cache miss, and in a virtual machine the first write to a huge page can take milliseconds.
+  net::BackgroundWorker heap_worker(loop);
+  std::optional<net::BatchHook> heap_hook;
+  if (is_replica(options.id)) {
+    heap_hook.emplace(loop, [&] {
+      heap.populate_growth([&](net::Callback task) { heap_worker.submit_task(std::move(task)); });
+    });
   }
   loop.run();
 }

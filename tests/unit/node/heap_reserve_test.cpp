@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <string>
+#include <thread>
 #include <vector>
 
 namespace tallytree {
@@ -79,6 +80,28 @@ TEST(HeapReserveTest, KeepsOnlyTheReserveAfterTemporaryAllocations) {
       EXPECT_LE(mallinfo2().keepcost, free_size + kPageSize);
       EXPECT_EQ(measure_resident_size(kReserveSize), kReserveSize);
     }
+  });
+}
+
+TEST(HeapReserveTest, AnotherThreadMakesTheGrowthResident) {
+  run_in_new_process([] {
+    HeapReserve heap;
+    heap.populate_heap(kReserveSize);
+    int task_count = 0;
+    const auto run_task = [&task_count](const std::function<void()>& task) {
+      ++task_count;
+      std::jthread thread(task);
+    };
+    heap.populate_growth(run_task);
+    EXPECT_EQ(task_count, 0);
+
+    const std::string allocation(3 * kReserveSize / 2, 'x');
+    heap.populate_growth(run_task);
+    heap.populate_growth(run_task);
+
+    EXPECT_EQ(task_count, 1);
+    EXPECT_EQ(measure_resident_size(kReserveSize), kReserveSize);
+    EXPECT_EQ(allocation.back(), 'x');
   });
 }
 
