@@ -48,7 +48,7 @@ struct Subscription {
     DirectoryUpdate update = parent.create_update(cursor);
     child.extract_deletions(update,
                             [this](const SaleRecord& record) { changes.push_back(record); });
-    for (const SaleRecord& record : link.assemble_update(update)) {
+    for (const SaleRecord& record : link.assemble_update(update).records) {
       if (child.store_record(record) != nullptr) {
         changes.push_back(record);
       }
@@ -92,10 +92,10 @@ TEST(SaleDirectoryTest, ReleasesALargeUpdateOnlyWhenItIsComplete) {
   std::uint64_t cursor = 0;
   DirectoryUpdate update = directory.create_update(cursor);
   EXPECT_FALSE(update.version);
-  EXPECT_TRUE(link.assemble_update(update).empty());
+  EXPECT_TRUE(link.assemble_update(update).records.empty());
   update = directory.create_update(cursor);
   EXPECT_EQ(update.version, kSaleCount);
-  EXPECT_EQ(link.assemble_update(update).size(), kSaleCount);
+  EXPECT_EQ(link.assemble_update(update).records.size(), kSaleCount);
 }
 
 TEST(SaleDirectoryTest, BoundsTheMemoryOfADeletedSaleByRole) {
