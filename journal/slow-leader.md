@@ -72,3 +72,9 @@ syncs of 500 ms then stopped committing.
 Seed 1502 handed over almost 400 ms after the fault. Its first slow sync began late in one period and ended in the next, and the 240 ms counted from the oldest write at the *end* of
 the first slow period, which was already the second sync. They now count from the first slow write. The worst of 1,600 seeds is then back to normal latency 127 ms before
 the limit; before, the worst of 600 had 27 ms left.
+
+## Comparing like with like
+
+After another order of sends, seed 7 handed over after 414 ms. By the third period the backlog had made the leader's iterations 20 ms long, so the longest of each follower's last
+four syncs was 19 ms, and the leader's *current* write had to be three times as old. With syncs of 0 to 60 ms that rarely held. The leader's longest of its last four now counts too.
+Seeds 0 to 199 of `slow_leader` and 0 to 299 of `slow_disks` then passed; before, 1 of 300 failed.

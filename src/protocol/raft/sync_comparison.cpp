@@ -92,10 +92,14 @@ bool SyncComparison::is_leader_slow() const {
   // The slow periods may have been one sync, which has ended.
   const Write* oldest = find_oldest_write(replicas_.back());
   const Duration delay = oldest != nullptr ? progress_time_ - oldest->submit_time : 0ns;
+  // A backlog lengthens the leader's iterations, and so every follower's longest sync. Only the
+  // leader's longest is comparable with that.
+  const Duration longest_delay =
+      std::max(delay, get_sampled_delay(replicas_.size() - 1, kSampleCount));
   std::size_t fast_count = 0;
   for (PeerIndex peer = 0; peer + 1 < replicas_.size(); ++peer) {
     const bool is_fast = is_sampled_since(peer, slow_start_) &&
-                         kSlowFactor * get_sampled_delay(peer, kSampleCount) < delay;
+                         kSlowFactor * get_sampled_delay(peer, kSampleCount) < longest_delay;
     fast_count += is_fast ? 1 : 0;
   }
   return fast_count >= majority_size_ && is_slow_delay(delay);

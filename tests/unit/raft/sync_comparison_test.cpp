@@ -72,6 +72,16 @@ TEST(SyncComparisonTest, DetectsASlowLeaderAtAnyWriteRate) {
   }
 }
 
+TEST(SyncComparisonTest, DetectsASlowLeaderWhoseBacklogDelaysTheFollowersReplies) {
+  // When the third period ends, both followers have just replied late, and the leader's current
+  // syncs are not three times as long.
+  const auto get_leader_latency = [](Duration start) { return start < 200ms ? 100ms : 25ms; };
+  const auto get_follower_latency = [](Duration start) { return start == 219ms ? 19ms : 1ms; };
+  const auto time =
+      find_detection_time({get_leader_latency, get_follower_latency, get_follower_latency, 1ms});
+  EXPECT_EQ(time.value_or(10s) / 1ms, 240);
+}
+
 TEST(SyncComparisonTest, ToleratesASmallDifference) {
   EXPECT_FALSE(find_detection_time({.leader = make_constant_latency(5ms)}));
 }
