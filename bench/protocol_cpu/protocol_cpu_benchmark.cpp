@@ -92,13 +92,13 @@ class Benchmark {
     create_sales();
     run_idle_steps();
     // Expiries reach their steady rate after one hold duration.
-    run_claim_steps(options_.hold_seconds * 1s);
+    run_claim_steps(has_expiries() ? options_.hold_seconds * 1s : 0s);
     const std::uint64_t first_claim_count = requested_.claims;
     take_cpu_times();
     run_claim_steps(options_.duration_ms * 1ms);
     const std::map<std::string, Duration> cpu_times = take_cpu_times();
     const std::uint64_t claim_count = requested_.claims - first_claim_count;
-    run_idle_steps(kSettleDuration + options_.hold_seconds * 1s);
+    run_idle_steps(kSettleDuration + (has_expiries() ? options_.hold_seconds * 1s : 0s));
 
     const Counts completed = state_.completed;
     fmt::print("claims={} granted={} confirmed={} released={} reads={}", requested_.claims,
@@ -119,6 +119,10 @@ class Benchmark {
  private:
   static NodeId create_id(Role role, int index, int shard = 0) {
     return {role, static_cast<std::uint8_t>(shard), static_cast<std::uint16_t>(index)};
+  }
+
+  [[nodiscard]] bool has_expiries() const {
+    return options_.confirm_percent + options_.release_percent < 100;
   }
 
   VirtualHost& add_host(NodeId id, std::vector<NodeId> parents = {}) {
@@ -231,11 +235,7 @@ class Benchmark {
   std::map<std::string, Duration> take_cpu_times() {
     std::map<std::string, Duration> cpu_times;
     for (auto& [id, host] : hosts_) {
-      std::string name(format_role(id.role));
-      if (const auto replica = host.get_node().get_status().replica) {
-        name += replica->state == RaftState::kLeader ? "_leader" : "_followers";
-      }
-      cpu_times[name] += host.take_cpu_time();
+      cpu_times[host.update_role_name()] += host.take_cpu_time();
     }
     return cpu_times;
   }
@@ -270,7 +270,7 @@ int run_main(int argument_count, char** arguments) {
   app.add_option("--key-size", options.key_size)->check(CLI::Range(kMinKeySize, kMaxKeySize));
   CLI::Option* holds = app.add_option("--hold-seconds", options.hold_seconds,
                                       "Holds that are neither confirmed nor released expire")
-                           ->check(CLI::Range(1, 10));
+                           ->check(CLI::Range(1, 600));
   app.add_option("--confirm-percent", options.confirm_percent)
       ->check(CLI::Range(0, 100))
       ->needs(holds);

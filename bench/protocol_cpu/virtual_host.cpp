@@ -1,5 +1,7 @@
 #include "virtual_host.h"
 
+#include <pthread.h>
+
 #include <ctime>
 
 #include "protocol/combiner/combiner.h"
@@ -16,6 +18,15 @@ Duration read_thread_cpu_time() {
   timespec time{};
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+// Lets `perf report --comms` select one role.
+void set_thread_name(const std::string& name) {
+  static std::string current_name;
+  if (name != current_name) {
+    current_name = name;
+    pthread_setname_np(pthread_self(), name.c_str());
+  }
 }
 
 }  // namespace
@@ -44,6 +55,14 @@ VirtualHost::VirtualHost(const TreeConfig& config, const TimePoint& now, std::ui
   }
 }
 
+const std::string& VirtualHost::update_role_name() {
+  role_name_ = format_role(config_.id.role);
+  if (const auto replica = node_->get_status().replica) {
+    role_name_ += replica->state == RaftState::kLeader ? "_leader" : "_followers";
+  }
+  return role_name_;
+}
+
 void VirtualHost::connect_peer(VirtualHost& peer) {
   peers_[peer.config_.id] = &peer;
   node_->handle_connect(peer.config_.id, now_);
@@ -57,6 +76,7 @@ void VirtualHost::run_step(const std::function<void()>& handle_clients) {
     store_.complete_writes(syncing_write_);
     sync_end_time_ = kNever;
   }
+  set_thread_name(role_name_);
   const Duration start_time = read_thread_cpu_time();
   for (const auto& [peer, frame] : received_frames_) {
     node_->handle_frame(peer, frame, now_);

@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 #include <random>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -28,6 +29,8 @@ class VirtualHost final : public Environment {
   [[nodiscard]] ReplicaNode* find_replica() { return dynamic_cast<ReplicaNode*>(node_.get()); }
   // Returns the CPU time since the previous call.
   Duration take_cpu_time() { return std::exchange(cpu_time_, {}); }
+  // Returns the node's current role, such as "shard_leader". Later steps run under that thread name.
+  const std::string& update_role_name();
 
   void connect_peer(VirtualHost& peer);
   // If a frame, a completed write or a deadline is due: handles it, calls `handle_clients` unless
@@ -53,6 +56,7 @@ class VirtualHost final : public Environment {
   TimePoint sync_end_time_ = kNever;
   raft::WriteNumber syncing_write_ = 0;
   Duration cpu_time_{};
+  std::string role_name_ = "setup";
 };
 
 }  // namespace tallytree::bench
