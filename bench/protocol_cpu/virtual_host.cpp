@@ -20,15 +20,6 @@ Duration read_thread_cpu_time() {
   return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
-// Lets `perf report --comms` select one role.
-void set_thread_name(const std::string& name) {
-  static std::string current_name;
-  if (name != current_name) {
-    current_name = name;
-    pthread_setname_np(pthread_self(), name.c_str());
-  }
-}
-
 }  // namespace
 
 VirtualHost::VirtualHost(const TreeConfig& config, const TimePoint& now, std::uint64_t seed,
@@ -76,7 +67,8 @@ void VirtualHost::run_step(const std::function<void()>& handle_clients) {
     store_.complete_writes(syncing_write_);
     sync_end_time_ = kNever;
   }
-  set_thread_name(role_name_);
+  // Lets `perf report --comms` select one role.
+  pthread_setname_np(pthread_self(), role_name_.c_str());
   const Duration start_time = read_thread_cpu_time();
   for (const auto& [peer, frame] : received_frames_) {
     node_->handle_frame(peer, frame, now_);
@@ -86,6 +78,7 @@ void VirtualHost::run_step(const std::function<void()>& handle_clients) {
   }
   deadline_ = node_->flush(now_);
   cpu_time_ += read_thread_cpu_time() - start_time;
+  pthread_setname_np(pthread_self(), "harness");
   received_frames_.clear();
   if (sync_end_time_ == kNever && store_.get_pending_write_count() > 0) {
     sync_end_time_ = now_ + kSyncLatency;

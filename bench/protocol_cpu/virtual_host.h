@@ -29,7 +29,8 @@ class VirtualHost final : public Environment {
   [[nodiscard]] ReplicaNode* find_replica() { return dynamic_cast<ReplicaNode*>(node_.get()); }
   // Returns the CPU time since the previous call.
   Duration take_cpu_time() { return std::exchange(cpu_time_, {}); }
-  // Returns the node's current role, such as "shard_leader". Later steps run under that thread name.
+  // Returns the node's current role, such as "shard_leader". Later steps run under that thread
+  // name.
   const std::string& update_role_name();
 
   void connect_peer(VirtualHost& peer);

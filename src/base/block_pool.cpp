@@ -1,7 +1,12 @@
 #include "base/block_pool.h"
 
+#include <array>
+#include <bit>
+#include <condition_variable>
+#include <cstdint>
 #include <mutex>
 #include <new>
+#include <set>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -20,15 +25,46 @@ constexpr std::size_t kRefillBlockCount = 8;
 
 class BlockPool {
  public:
-  void* allocate() {
+  // In both, the block has 2^size_bits bytes.
+  void* allocate(unsigned size_bits) {
     const std::lock_guard lock(mutex_);
-    is_in_use_ = true;
-    return resident_blocks_.empty() ? take_released_block() : take_last(resident_blocks_);
+    unsigned bits = size_bits;
+    while (bits < kMemoryBlockSizeBits && free_parts_[bits].empty()) {
+      ++bits;
+    }
+    auto* block = static_cast<char*>(
+        bits < kMemoryBlockSizeBits ? free_parts_[bits].extract(free_parts_[bits].begin()).value()
+                                    : take_whole_block());
+    while (bits-- > size_bits) {
+      free_parts_[bits].insert(block + (std::size_t{1} << bits));
+    }
+    return block;
   }
 
-  void deallocate(void* block) {
+  void deallocate(void* memory, unsigned size_bits) {
     const std::lock_guard lock(mutex_);
+    auto* block = static_cast<char*>(memory);
+    for (; size_bits < kMemoryBlockSizeBits; ++size_bits) {
+      const std::size_t size = std::size_t{1} << size_bits;
+      char* buddy =
+          (reinterpret_cast<std::uintptr_t>(block) & size) == 0 ? block + size : block - size;
+      if (free_parts_[size_bits].erase(buddy) == 0) {
+        free_parts_[size_bits].insert(block);
+        return;
+      }
+      block = std::min(block, buddy);
+    }
     resident_blocks_.push_back(block);
+  }
+
+  // Returns after kRebalanceInterval, or when an allocation leaves fewer than `min_count` resident
+  // blocks.
+  void wait_for_shortage(std::size_t min_count) {
+    std::unique_lock lock(mutex_);
+    shortage_count_ = min_count;
+    shortage_.wait_for(lock, kRebalanceInterval,
+                       [this, min_count] { return shortage_count_ != min_count; });
+    shortage_count_ = 0;
   }
 
   std::size_t get_released_size() {
@@ -69,6 +105,15 @@ class BlockPool {
     return block;
   }
 
+  void* take_whole_block() {
+    is_in_use_ = true;
+    if (shortage_count_ > 0 && resident_blocks_.size() <= shortage_count_) {
+      shortage_count_ = 0;
+      shortage_.notify_one();
+    }
+    return resident_blocks_.empty() ? take_released_block() : take_last(resident_blocks_);
+  }
+
   void* take_released_block() {
     if (released_blocks_.empty()) {
       char* region = regions_.emplace_back(kRegionSize).get_bytes().data();
@@ -84,7 +129,13 @@ class BlockPool {
   // The free blocks with and without physical memory.
   std::vector<void*> resident_blocks_;
   std::vector<void*> released_blocks_;
+  // The free parts of split blocks, by the logarithm of their size. This is a buddy allocator that
+  // prefers low addresses, so that the other blocks become whole again.
+  std::array<std::set<char*>, kMemoryBlockSizeBits> free_parts_;
   bool is_in_use_ = false;
+  std::condition_variable shortage_;
+  // The min_count of wait_for_shortage while that waits, and otherwise 0.
+  std::size_t shortage_count_ = 0;
 };
 
 // Each block shares the pool, which therefore outlives it.
@@ -96,12 +147,14 @@ const std::shared_ptr<BlockPool>& get_pool() {
 }  // namespace
 
 MemoryBlock allocate_block(std::size_t size) {
-  if (size != kMemoryBlockSize) {
+  if (!std::has_single_bit(size) || size < kCacheLineSize || size > kMemoryBlockSize) {
     constexpr std::align_val_t kAlignment{kCacheLineSize};
     return {::operator new(size, kAlignment),
             [](void* block) { ::operator delete(block, kAlignment); }};
   }
-  return {get_pool()->allocate(), [pool = get_pool()](void* block) { pool->deallocate(block); }};
+  const auto size_bits = static_cast<unsigned>(std::countr_zero(size));
+  return {get_pool()->allocate(size_bits),
+          [pool = get_pool(), size_bits](void* block) { pool->deallocate(block, size_bits); }};
 }
 
 std::size_t get_released_pool_size() { return get_pool()->get_released_size(); }
@@ -118,7 +171,8 @@ BlockPoolRebalancer::BlockPoolRebalancer(std::size_t reserve_size)
               // A burst needs the CPU time that replacing all its blocks at once would take.
               min_count = get_pool()->poll_use() ? count / 4 : min_count;
               if (!get_pool()->adjust_reserve(min_count, count * 9 / 8)) {
-                std::this_thread::sleep_for(kRebalanceInterval);
+                // The margin below count / 4 limits the number of wakeups.
+                get_pool()->wait_for_shortage(count * 3 / 16);
                 min_count = std::min(min_count + kRefillBlockCount, count);
               }
             }

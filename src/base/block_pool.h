@@ -11,9 +11,9 @@ inline constexpr std::size_t kMemoryBlockSize = std::size_t{1} << kMemoryBlockSi
 // Uninitialized memory at the start of a cache line. The last owner may be on any thread.
 using MemoryBlock = std::shared_ptr<void>;
 
-// A block of kMemoryBlockSize bytes comes from a process-wide pool on transparent huge pages, and
-// any other from the heap. A first touch of ordinary pages costs a shard more than the rest of a
-// claim; see journal/key-index.md.
+// A block whose size is a power of two, from a cache line to kMemoryBlockSize, comes from a
+// process-wide pool on transparent huge pages, and any other from the heap. A first touch of
+// ordinary pages costs a shard more than the rest of a claim; see journal/key-index.md.
 [[nodiscard]] MemoryBlock allocate_block(std::size_t size);
 
 // Returns the size of the pool's free blocks that are mapped and not resident. Thread-safe.

@@ -17,15 +17,28 @@ inline void prefetch_address(const void* address) {
   asm volatile("");
 }
 
+// `size` is at least 1. The range may extend beyond its allocation.
+inline void prefetch_bytes(const void* address, std::size_t size) {
+  const auto* begin = static_cast<const char*>(address);
+  prefetch_address(begin);
+  for (std::size_t offset = kCacheLineSize; offset < size; offset += kCacheLineSize) {
+    prefetch_address(begin + offset);
+  }
+  prefetch_address(begin + size - 1);
+}
+
+// `address` is the start of a cache line.
+inline void prefetch_lines(const void* address, std::size_t line_count) {
+  for (std::size_t line = 0; line < line_count; ++line) {
+    prefetch_address(static_cast<const char*>(address) + line * kCacheLineSize);
+  }
+}
+
 // Prefetches the members of one object from `first` through `last`.
 template <class First, class Last>
 inline void prefetch_members(const First& first, const Last& last) {
-  const auto* end = reinterpret_cast<const char*>(&last + 1);
-  for (const auto* byte = reinterpret_cast<const char*>(&first); byte < end;
-       byte += kCacheLineSize) {
-    prefetch_address(byte);
-  }
-  prefetch_address(end - 1);
+  prefetch_bytes(&first,
+                 reinterpret_cast<const char*>(&last + 1) - reinterpret_cast<const char*>(&first));
 }
 
 template <class T>

@@ -33,8 +33,15 @@ struct NextClaim {
   AttemptId attempt = kUnknownAttempt;
 };
 
-// No effect if the ledger has the block.
+// No effect if the ledger has the block. The blocks between two AdvanceTimers share one timer.
 struct AddBlock {
+  SaleId sale_id = 0;
+  Block block;
+};
+
+// An AddBlock with a timer of its own, which counts towards the max_count of an AdvanceTimers. Only
+// the conversion of disk formats 1 to 5 produces it.
+struct AddTimedBlock {
   SaleId sale_id = 0;
   Block block;
 };
@@ -237,7 +244,8 @@ using ShardOperation =
                  EnableHolds, SetBlockHold, ConfirmRecord, ReleaseRecord, ConfirmKey, ReleaseKey,
                  ReturnVoidedSeats, AdvanceTimers, ExpireByWallTime, AssignSeats, AdminVoid,
                  ClientVoid, CreateLedger, TrackChanges, MarkDeletion, DeleteLedger, SeenTick,
-                 SeenDirectory, RepeatClaim, FailClaim, FailDelivery, CountSeats, NextReceipt>;
+                 SeenDirectory, RepeatClaim, FailClaim, FailDelivery, CountSeats, NextReceipt,
+                 AddTimedBlock>;
 
 // Messages share these types, so a message that needs another field needs a type of its own.
 static_assert(sizeof(IndexRange) == 8 && sizeof(Block) == 24 && sizeof(Assignment) == 12);

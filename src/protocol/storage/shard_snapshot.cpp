@@ -106,7 +106,7 @@ void append_ledger(std::vector<SharedBytes>& pieces, SaleId sale_id, const Ledge
   append_piece(pieces, LedgerHeader{sale_id, ledger.hash_key, ledger.get_allocated_length(),
                                     static_cast<std::uint32_t>(ledger.keys.get_key_count())});
   append_section(pieces, Section::kKeys, ledger.keys.share_chunks());
-  append_section(pieces, Section::kBlocks, ledger.blocks.share_chunks());
+  append_section(pieces, Section::kBlocks, ledger.blocks.get_elements().share_chunks());
   append_section(pieces, Section::kDeliveryWords, ledger.deliveries.get_words().share_chunks());
   append_section(pieces, Section::kVoidedRecords, ledger.voids.get_records().share_leaves());
   if (const VoidList::UnknownKeys* unknown = ledger.voids.find_unknown_keys()) {
@@ -306,7 +306,8 @@ std::vector<SharedBytes> create_shard_snapshot(const ShardData& data) {
 
 std::uint64_t estimate_ledger_size(const Ledger& ledger) {
   return ledger.keys.get_record_size() + ledger.voids.get_unknown_size() +
-         ledger.blocks.get_byte_count() + ledger.deliveries.get_words().get_byte_count() +
+         ledger.blocks.get_elements().get_byte_count() +
+         ledger.deliveries.get_words().get_byte_count() +
          ledger.voids.get_records().size() * kElementSize<VoidList::VoidedRecord> +
          ledger.hold_durations.size() * kElementSize<HoldDuration> +
          (ledger.holds ? estimate_hold_size(*ledger.holds) : 0);

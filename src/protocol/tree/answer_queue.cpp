@@ -88,7 +88,7 @@ void AnswerQueue::close_run(bool is_continued) {
       (is_continued || can_extend_list(run.lane, run.first_sequence, run.answer.status))) {
     prepare_list(run.lane, run.first_sequence, run.answer.status);
     for (std::uint32_t offset = 0; offset < run.count; ++offset) {
-      write_encoded(listed_grants_.emplace_back().data(), run.answer.grant->advance_by(offset));
+      listed_grants_.emplace_back(run.answer.grant->advance_by(offset));
     }
   } else {
     close_list();

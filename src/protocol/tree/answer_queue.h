@@ -27,13 +27,17 @@ class AnswerQueue {
         !can_extend_list(origin.lane, origin.sequence, answer.status)) {
       return false;
     }
-    // A grant that follows the previous one may start a long block.
+    // A grant that follows the previous one, with its quantity, may start a long block.
     const Grant& grant = *answer.grant;
-    if (std::exchange(next_listed_index_, {grant.sale_id, grant.first_index + grant.quantity}) ==
-        std::pair(grant.sale_id, grant.first_index)) {
+    const bool is_next = grant.first_index == next_index_ && grant.sale_id == last_sale_id_ &&
+                         grant.quantity == last_quantity_;
+    last_sale_id_ = grant.sale_id;
+    next_index_ = grant.first_index + grant.quantity;
+    last_quantity_ = grant.quantity;
+    if (is_next) {
       return false;
     }
-    write_encoded(listed_grants_.emplace_back().data(), grant);
+    listed_grants_.emplace_back(grant);
     return true;
   }
   // Appends the answers of one frame to `frame`, and removes them.
@@ -47,7 +51,12 @@ class AnswerQueue {
   [[nodiscard]] std::size_t get_size() const { return full_frame_size_ + runs_.size(); }
 
  private:
-  using EncodedGrant = std::array<char, kEncodedGrantSize>;
+  struct EncodedGrant {
+    explicit EncodedGrant(const Grant& grant) { write_encoded(bytes.data(), grant); }
+
+    // Zeroing it first would take longer than encoding it.
+    std::array<char, kEncodedGrantSize> bytes;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+  };
 
   // Returns true if the next element of listed_grants_ can be for `sequence`.
   [[nodiscard]] bool can_extend_list(LaneIndex lane, SequenceNumber sequence, Status status) const;
@@ -67,8 +76,10 @@ class AnswerQueue {
   // The lane, first sequence number and status of listed_grants_.
   AnswerRun open_list_;
   std::vector<EncodedGrant> listed_grants_;
-  // The end of the last grant that try_list_grant has seen.
-  std::pair<SaleId, LedgerIndex> next_listed_index_;
+  // The sale, end and quantity of the last grant that try_list_grant has seen.
+  SaleId last_sale_id_ = 0;
+  LedgerIndex next_index_ = 0;
+  Quantity last_quantity_ = 0;
   std::optional<AnswerRun> open_run_;
 };
 

@@ -33,5 +33,19 @@ TEST(BlockPoolRebalancerTest, RefillsTheReserveSlowlyAfterABurst) {
   EXPECT_GE(std::chrono::steady_clock::now() - start_time, 500ms);
 }
 
+TEST(BlockPoolTest, SplitsABlockIntoDisjointPartsAndMergesThem) {
+  void* whole_block = allocate_block(kMemoryBlockSize).get();
+  std::vector<MemoryBlock> parts;
+  char* expected_address = static_cast<char*>(whole_block);
+  for (const std::size_t size : {64, 64, 128, 256}) {
+    EXPECT_EQ(parts.emplace_back(allocate_block(size)).get(), expected_address);
+    expected_address += size;
+  }
+  parts.erase(parts.begin(), parts.end() - 1);
+  EXPECT_NE(allocate_block(kMemoryBlockSize).get(), whole_block);
+  parts.clear();
+  EXPECT_EQ(allocate_block(kMemoryBlockSize).get(), whole_block);
+}
+
 }  // namespace
 }  // namespace tallytree

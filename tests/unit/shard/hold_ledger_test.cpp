@@ -28,10 +28,11 @@ class HoldLedgerTest : public testing::Test {
     loader->finish_loading();
   }
 
+  template <class BlockOperation = AddBlock>
   void grant_numbers(ByteView key, Quantity quantity, SeatNumber first_number) {
     const LedgerIndex index = get_ledger().keys.get_length();
     apply_operation(LoggedClaim{kSaleId, quantity, key});
-    apply_operation(AddBlock{kSaleId, {{index, quantity}, first_number, time}});
+    apply_operation(BlockOperation{kSaleId, {{index, quantity}, first_number, time}});
   }
   void advance_timers(std::int64_t service_time_us, SeatCount offered_position = 0) {
     time += service_time_us;
@@ -66,6 +67,31 @@ TEST_F(HoldLedgerTest, NeedsTheWallTimeWhateverTheServiceTime) {
   EXPECT_EQ(get_claim("a").status, kHeld);
   advance_timers(1);
   EXPECT_EQ(get_claim("a").status, kExpired);
+}
+
+TEST_F(HoldLedgerTest, BlocksThatShareATimerExpireByTheirOwnTimes) {
+  grant_numbers("a", 2, 1);
+  time += kHoldUs / 2;
+  grant_numbers("b", 2, 3);
+  advance_timers(0);
+  EXPECT_EQ(get_ledger().holds->get_timers().running.items.size(), 1);
+  time -= kHoldUs / 2;
+  advance_timers(kHoldUs);
+  EXPECT_EQ(get_claim("a").status, kExpired);
+  EXPECT_EQ(get_claim("b").status, kHeld);
+  advance_timers(kHoldUs / 2);
+  EXPECT_EQ(get_claim("b").status, kExpired);
+}
+
+TEST_F(HoldLedgerTest, BlocksWithDifferentHoldSecondsShareNoTimer) {
+  grant_numbers("short", 1, 1);
+  apply_operation(SetBlockHold{kSaleId, 1, 20});
+  grant_numbers("long", 1, 2);
+  time += 100 * kHoldUs;
+  advance_timers(0);
+  advance_timers(kHoldUs);
+  EXPECT_EQ(get_claim("short").status, kExpired);
+  EXPECT_EQ(get_claim("long").status, kHeld);
 }
 
 TEST_F(HoldLedgerTest, TimesAnOfferFromTheEventForItsLastPosition) {
@@ -109,7 +135,7 @@ TEST_F(HoldLedgerTest, TimesAPartialOfferByTheOfferTime) {
 
 TEST_F(HoldLedgerTest, ReportsTheTimersThatOneCommandCouldNotStart) {
   for (SeatNumber seat = 1; seat <= 3; ++seat, ++time) {
-    grant_numbers(std::to_string(seat.get_value()), 1, seat);
+    grant_numbers<AddTimedBlock>(std::to_string(seat.get_value()), 1, seat);
   }
   // A snapshot omits the backlog, so the entry bypasses apply_operation.
   const auto start_two_timers = [this] {
@@ -151,9 +177,9 @@ TEST_F(HoldLedgerTest, ClientVoidsOnlyUnconfirmedKeysAndALimitedNumberOfUnknownO
 }
 
 TEST_F(HoldLedgerTest, ReplaysAnExpiryOfFormat2ByWallTime) {
-  grant_numbers("a", 1, 1);
+  grant_numbers<AddTimedBlock>("a", 1, 1);
   time += kHoldUs;
-  grant_numbers("b", 1, 2);
+  grant_numbers<AddTimedBlock>("b", 1, 2);
   apply_operation(ExpireByWallTime{kSaleId, time});
   EXPECT_EQ(get_claim("a").status, kExpired);
   EXPECT_EQ(get_claim("b").status, kHeld);

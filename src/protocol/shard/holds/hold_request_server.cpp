@@ -1,7 +1,5 @@
 #include "protocol/shard/holds/hold_request_server.h"
 
-#include <boost/container/static_vector.hpp>
-
 #include "base/bit_mask.h"
 #include "protocol/shard/state/hold_queries.h"
 
@@ -146,40 +144,44 @@ void HoldRequestServer::answer_lookup(const SaleServer& sale, const Origin& orig
 
 [[gnu::flatten]] std::uint64_t HoldRequestServer::handle_requests(
     const Origin& origin, std::span<const HoldRequest> requests) {
-  struct Lookup {
-    unsigned index = 0;
-    const SaleServer* sale = nullptr;
-    const Ledger* ledger = nullptr;
-    KeyRecord record;
-  };
-  boost::container::static_vector<Lookup, kMaxRequestRunCount> lookups;
-  boost::container::static_vector<HashedKey, kMaxRequestRunCount> keys;
+  std::size_t count = 0;
   for (unsigned index = 0; index < requests.size(); ++index) {
     if (const SaleTable::Entry* entry = sales_.find_entry(requests[index].sale_id)) {
       entry->server->prefetch_for_claim();
       prefetch_address(&entry->record->state);
       entry->ledger->prefetch_keys();
       entry->ledger->prefetch_blocks();
-      lookups.push_back({index, entry->server.get(), entry->ledger});
-      keys.push_back({&entry->ledger->hash_key, requests[index].key});
+      keys_[count] = {&entry->ledger->keys.get_hash_key(), requests[index].key};
+      lookups_[count].index = index;
+      lookups_[count].sale = entry->server.get();
+      lookups_[count++].ledger = entry->ledger;
     }
   }
-  hash_claim_keys({keys.data(), keys.size()});
-  for (std::size_t rank = 0; rank < lookups.size(); ++rank) {
-    lookups[rank].ledger->keys.prefetch_key(keys[rank].key_hash);
+  hash_claim_keys({keys_.data(), count});
+  const std::span lookups(lookups_.data(), count);
+  for (const HashedKey* key = keys_.data(); RecordLookup & lookup : lookups) {
+    lookup.steps.prefetch_bucket(lookup.ledger->keys, *key++);
   }
-  for (std::size_t rank = 0; rank < lookups.size(); ++rank) {
-    lookups[rank].ledger->keys.prefetch_record(keys[rank].key_hash);
+  for (RecordLookup& lookup : lookups) {
+    lookup.steps.prefetch_chunk();
   }
-  for (std::size_t rank = 0; rank < lookups.size(); ++rank) {
-    auto& [index, sale, ledger, record] = lookups[rank];
-    record = ledger->keys.find_key(keys[rank].key_hash, keys[rank].key)
-                 .value_or(KeyRecord{ledger->get_allocated_length()});
-    ledger->prefetch_block(record.first_index);
+  for (RecordLookup& lookup : lookups) {
+    lookup.steps.prefetch_record();
+  }
+  for (auto& [index, sale, ledger, steps, record] : lookups) {
+    record = steps.find_record().value_or(KeyRecord{ledger->get_allocated_length()});
+    if (record.first_index < ledger->last_block.range.first_index) {
+      ledger->blocks.prefetch_anchor(record.first_index);
+    }
+  }
+  for (const auto& [index, sale, ledger, steps, record] : lookups) {
+    if (record.first_index < ledger->last_block.range.first_index) {
+      ledger->blocks.prefetch_block(record.first_index);
+    }
   }
 
   std::uint64_t other_requests = create_mask(0, requests.size());
-  for (const auto& [index, sale, ledger, record] : lookups) {
+  for (const auto& [index, sale, ledger, steps, record] : lookups) {
     if (record.first_index < ledger->get_allocated_length() && accepts_record_changes(*sale) &&
         log_record_change(origin.advance_by(index), requests[index], *ledger, record)) {
       other_requests &= ~create_mask(index, 1);
@@ -199,7 +201,9 @@ bool HoldRequestServer::log_record_change(const Origin& origin, const HoldReques
       return false;
     }
     context_.entries.append_urgent(ConfirmRecord{request.sale_id, record.get_range()});
-    pending_changes_.push_back({origin, request.expires_at, record.key, grant});
+    pending_changes_.emplace_result([&] {
+      return PendingChange{origin, request.expires_at, record.key, grant};
+    });
   } else if (request.is_probe()) {
     // A key keeps its block, so this answer needs no quorum.
     context_.combiners.send_answer(origin, {Status::kVersionConflict});

@@ -58,6 +58,15 @@ class HoldRequestServer {
     Grant grant;
   };
 
+  // One request of handle_requests.
+  struct RecordLookup {
+    unsigned index = 0;
+    const SaleServer* sale = nullptr;
+    const Ledger* ledger = nullptr;
+    KeyStore::Lookup steps;
+    KeyRecord record;
+  };
+
   // Returns false if `request` needs handle_request. Precondition: `record` has an applied block.
   bool log_record_change(const Origin& origin, const HoldRequest& request, const Ledger& ledger,
                          const KeyRecord& record);
@@ -79,6 +88,9 @@ class HoldRequestServer {
   ReturnBudget return_budget_{replica_};
   // Temporary storage for encoding one answer.
   Bytes body_;
+  // Temporary storage for handle_requests.
+  std::array<HashedKey, kMaxRequestRunCount> keys_;
+  std::array<RecordLookup, kMaxRequestRunCount> lookups_;
 };
 
 }  // namespace tallytree

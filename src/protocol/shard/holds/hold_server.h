@@ -33,7 +33,7 @@ class HoldServer {
     // The first positions can return at once, and so can the seats of a voided key.
     if ((is_position_number(block.first_seat) ? block.first_seat == kPositionBase + 1
                                               : !sale.get_holds().awaits_timer_start) ||
-        !sale.get_ledger().voids.is_empty()) {
+        sale.get_ledger().has_voids) {
       handle_change(sale);
     }
   }

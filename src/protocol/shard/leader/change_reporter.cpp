@@ -13,8 +13,10 @@ void ChangeReporter::send_answer(const Origin& origin, const Answer& answer, std
     return combiners_.send_answer(origin, {Status::kUnavailable}, count);
   }
   const std::uint64_t report_number = next_report_number_ - (changed_sales_.empty() ? 1 : 0);
-  answers_.push_back(
-      {report_number, origin, count, answer.status, !answer.body.empty(), answer.grant});
+  answers_.emplace_result([&] {
+    return DelayedAnswer{report_number,        origin,      count, answer.status,
+                         !answer.body.empty(), answer.grant};
+  });
   if (!answer.body.empty()) {
     body_size_ += bodies_.emplace_back(answer.body).size();
   }

@@ -74,7 +74,7 @@ class ChangeReporter {
   std::deque<PendingReport> pending_reports_;
   bool has_timed_out_ = false;
   BlockQueue<DelayedAnswer> answers_;
-  BlockQueue<Bytes> bodies_;
+  std::deque<Bytes> bodies_;
   std::size_t body_size_ = 0;
   std::uint64_t timeout_count_ = 0;
 };

@@ -13,7 +13,15 @@ class ClaimQueue {
   // The references must outlive this object.
   ClaimQueue(LeaderContext& context, const SaleTable& sales) : context_(context), sales_(sales) {}
 
-  void push_run(const OriginalRun& run) { runs_.push_back(run); }
+  // `claim` is the first of the run. `sale` is nullptr if it is deleted.
+  void push_run(const OriginRun& origins, const AppliedClaim& claim, SaleServer* sale) {
+    runs_.emplace_result([&] {
+      return WaitingRun{
+          {origins, claim.sale_id, claim.record.first_index, claim.quantity, context_.now},
+          sale,
+          sales_.get_removal_count()};
+    });
+  }
   // Answers the claims up to the first that still waits for its block.
   void answer_first_claims();
   // Also answers those behind it, if it has waited for kTargetDelay. A sealed sale's refusals thus
@@ -21,12 +29,18 @@ class ClaimQueue {
   void answer_overtaking_claims();
 
  private:
+  struct WaitingRun : OriginalRun {
+    // Valid while SaleTable::get_removal_count equals `removal_count`.
+    SaleServer* sale = nullptr;
+    std::uint64_t removal_count = 0;
+  };
+
   // Returns true if `run` is answered completely.
-  bool answer_run(OriginalRun& run, SaleServer* sale);
+  bool answer_run(WaitingRun& run);
 
   LeaderContext& context_;
   const SaleTable& sales_;
-  BlockQueue<OriginalRun> runs_;
+  BlockQueue<WaitingRun> runs_;
   // The start_time of the last sample of LeaderContext::root_latency.
   TimePoint sampled_time_ = kNever;
 };

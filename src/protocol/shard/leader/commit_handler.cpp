@@ -8,6 +8,11 @@ namespace {
 template <class Operation, class... Candidates>
 constexpr bool kIsOneOf = (std::is_same_v<Operation, Candidates> || ...);
 
+// Returns nullptr if the sale is deleted.
+SaleServer* find_server(const Ledger* ledger) {
+  return ledger != nullptr ? ledger->server : nullptr;
+}
+
 }  // namespace
 
 [[gnu::flatten]] void CommitHandler::handle_applied(std::span<const AppliedClaim> claims) {
@@ -21,15 +26,14 @@ constexpr bool kIsOneOf = (std::is_same_v<Operation, Candidates> || ...);
     const OriginRun origins = context_.entries.pop_origins(count);
     claims = claims.subspan(origins.count);
 
-    SaleServer* sale = sales_.find_used_sale(claim.sale_id);
+    SaleServer* sale = find_server(claim.ledger);
     if (sale != nullptr) {
       sale->record_applied_seats(std::uint64_t{origins.count} * claim.quantity);
       // After a duplicate, the report releases the claims that were postponed for its seats.
       sales_.schedule_report(*sale);
     }
     if (claim.is_new || sale == nullptr) {
-      claims_.push_run(
-          {origins, claim.sale_id, claim.record.first_index, claim.quantity, context_.now});
+      claims_.push_run(origins, claim, sale);
     } else {
       --context_.waiting_claim_count;
       sale->handle_applied_duplicate(origins.first, claim.quantity, claim.record, claim.attempt);
@@ -39,12 +43,18 @@ constexpr bool kIsOneOf = (std::is_same_v<Operation, Candidates> || ...);
 
 void CommitHandler::handle_applied(std::span<const AppliedOperation<AddBlock>> blocks) {
   for (const auto& [operation, ledger] : blocks) {
-    if (const SaleTable::Entry* entry = sales_.find_entry(operation.sale_id)) {
-      entry->prefetch_for_block();
+    if (const SaleServer* sale = find_server(ledger)) {
+      sale->prefetch_for_block();
+      prefetch_address(&sale->get_record().state);
     }
   }
   for (const auto& [operation, ledger] : blocks) {
-    if (SaleServer* sale = sales_.find_used_sale(operation.sale_id)) {
+    if (SaleServer* sale = find_server(ledger)) {
+      sale->get_deliveries().prefetch_timeouts();
+    }
+  }
+  for (const auto& [operation, ledger] : blocks) {
+    if (SaleServer* sale = find_server(ledger)) {
       sale->handle_applied_block(operation.block);
       holds_.handle_applied_block(*sale, operation.block);
       // In an open sale, the next report of new keys lets the root forget this block.
@@ -58,10 +68,14 @@ void CommitHandler::handle_applied(std::span<const AppliedOperation<AddBlock>> b
 
 void CommitHandler::handle_applied(std::span<const AppliedOperation<AcknowledgeSeats>> receipts) {
   for (const auto& [operation, ledger] : receipts) {
-    if (SaleServer* sale = sales_.find_used_sale(operation.sale_id);
-        sale != nullptr && sale->get_ledger().has_keys(operation.range)) {
-      sale->get_deliveries().handle_applied_receipt(operation.range);
-      sale->mark_counts_changed();
+    if (SaleServer* sale = find_server(ledger)) {
+      prefetch_address(&sale->get_deliveries());
+    }
+  }
+  for (const auto& [operation, ledger] : receipts) {
+    if (SaleServer* sale = find_server(ledger);
+        sale != nullptr && ledger->has_keys(operation.range)) {
+      sale->handle_applied_receipt(operation.range);
     }
   }
   context_.receipts.record_applied(receipts.size(), [this](const Origin& origin) {
@@ -72,7 +86,7 @@ void CommitHandler::handle_applied(std::span<const AppliedOperation<AcknowledgeS
 [[gnu::flatten]] void CommitHandler::handle_applied(
     std::span<const AppliedOperation<ConfirmRecord>> confirmations) {
   for (const auto& [operation, ledger] : confirmations) {
-    if (SaleServer* sale = sales_.find_used_sale(operation.sale_id)) {
+    if (SaleServer* sale = find_server(ledger)) {
       sale->mark_counts_changed();
     }
     hold_requests_.answer_confirmation(operation, ledger);

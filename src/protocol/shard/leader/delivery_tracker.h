@@ -45,7 +45,7 @@ class DeliveryTracker {
 
   void prefetch_timeouts() const {
     if (!timeouts_.empty()) {
-      prefetch_object(timeouts_.back());
+      prefetch_bytes(&timeouts_.back(), 2 * sizeof(timeouts_.back()));
     }
   }
   // Starts the delivery timeout of the seats whose blocks the ledger has newly logged.

@@ -95,7 +95,7 @@ bool SaleServer::try_log_claim(const ClaimRequest& claim, std::uint64_t key_hash
 
 std::optional<Status> SaleServer::find_sealed_refusal(ByteView key, std::uint64_t key_hash) const {
   if (!is_sealed(record_.state) || is_suspect_ || ledger_->is_deletion_prepared ||
-      ledger_->voids.contains(key, key_hash) || ledger_->keys.find_key(key_hash, key)) {
+      ledger_->is_voided(key, key_hash) || ledger_->keys.find_key(key_hash, key)) {
     return std::nullopt;
   }
   return find_final_refusal(kEndOfLedger);
@@ -141,7 +141,7 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
                               std::uint64_t key_hash, bool is_state_confirmed) {
   if (context_.failed_attempts.contains(key_hash, claim.attempt)) {
     context_.combiners.send_answer(origin, {Status::kUnavailable});
-  } else if (ledger_->voids.contains(claim.key, key_hash)) {
+  } else if (ledger_->is_voided(claim.key, key_hash)) {
     answer_unlogged(origin, Status::kVoided);
   } else if (const auto known = ledger_->keys.find_key(key_hash, claim.key)) {
     const Status status =
@@ -353,7 +353,7 @@ SeatNumber SaleServer::get_proposed_number(LedgerIndex index) const {
   return block.first_seat + (index - block.range.first_index);
 }
 
-void SaleServer::handle_applied_block(const Block& block) {
+[[gnu::flatten]] void SaleServer::handle_applied_block(const Block& block) {
   proposed_blocks_.erase(proposed_blocks_.begin());
   deliveries_.record_allocated_length(context_.now);
   // Duplicates go before the originals, so that a dead original does not make a gap of a seat that
@@ -523,7 +523,7 @@ void SaleServer::add_waiter(Waiter waiter) {
   duplicates_.emplace(waiter.record.first_index, std::move(waiter));
 }
 
-void SaleServer::resume_waiter(const Waiter& waiter) {
+[[gnu::noinline]] void SaleServer::resume_waiter(const Waiter& waiter) {
   if (const auto* claim = std::get_if<WaitingClaim>(&waiter.request)) {
     answer_known_key(claim->origin, waiter.record, claim->attempt);
   } else if (const auto* failure = std::get_if<WaitingFailure>(&waiter.request)) {

@@ -102,6 +102,10 @@ class SaleServer {
   void answer_void(const Origin& origin, ByteView key);
   // Logs a ClientVoid that preceded the block of `record` again, behind that block or the seal.
   void repeat_client_void(const Origin& origin, const KeyRecord& record, WallTime time);
+  void handle_applied_receipt(IndexRange range) {
+    deliveries_.handle_applied_receipt(range);
+    mark_counts_changed();
+  }
   void handle_applied_gap(IndexRange range);
   void handle_applied_revocation(IndexRange range);
 

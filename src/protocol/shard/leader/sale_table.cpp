@@ -2,9 +2,17 @@
 
 namespace tallytree {
 
+void SaleTable::remove_sale(SaleId sale_id) {
+  if (const Ledger* ledger = state_.find_ledger(sale_id)) {
+    ledger->server = nullptr;
+  }
+  removal_count_ += entries_.erase(sale_id);
+}
+
 void SaleTable::handle_created_ledger(SaleId sale_id, const Ledger& ledger) {
   if (const auto entry = entries_.find(sale_id); entry != entries_.end()) {
     entry->second.ledger = &ledger;
+    ledger.server = entry->second.server.get();
     entry->second.server->handle_created_ledger(ledger);
   }
 }
@@ -43,6 +51,9 @@ SaleServer* SaleTable::create_server(SaleId sale_id) {
   entry.server = std::make_unique<SaleServer>(context_, *record, ledger);
   entry.ledger = &entry.server->get_ledger();
   entry.record = record;
+  if (ledger != nullptr) {
+    ledger->server = entry.server.get();
+  }
   return entry.server.get();
 }
 

@@ -20,13 +20,11 @@ class SaleTable {
     void prefetch_for_claim() const {
       server->prefetch_for_claim();
       prefetch_address(ledger);
-      prefetch_address(&ledger->keys);
-      prefetch_members(record->settings, record->opening_count);
+      prefetch_members(record->settings, record->added_count);
     }
     void prefetch_for_block() const {
       server->prefetch_for_block();
       prefetch_address(ledger);
-      prefetch_address(&ledger->keys);
       prefetch_members(record->settings, record->state);
       prefetch_address(&record->former_holds);
     }
@@ -52,7 +50,9 @@ class SaleTable {
     return entry == entries_.end() ? nullptr : &entry->second;
   }
   // Must be called when the sale is deleted.
-  void remove_sale(SaleId sale_id) { entries_.erase(sale_id); }
+  void remove_sale(SaleId sale_id);
+  // A pointer to a SaleServer is valid while this value stays the same.
+  [[nodiscard]] std::uint64_t get_removal_count() const { return removal_count_; }
   void handle_created_ledger(SaleId sale_id, const Ledger& ledger);
 
   // These two take time in proportion to the busy sales.
@@ -88,6 +88,7 @@ class SaleTable {
   const ShardState& state_;
   boost::unordered_flat_map<SaleId, Entry> entries_;
   std::vector<SaleId> unreported_sales_;
+  std::uint64_t removal_count_ = 0;
 };
 
 }  // namespace tallytree

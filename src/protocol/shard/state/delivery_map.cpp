@@ -23,23 +23,6 @@ DeliveryState DeliveryMap::get_state(LedgerIndex index) const {
   return (word.gaps & bit) != 0 ? DeliveryState::kGap : DeliveryState::kUnconfirmed;
 }
 
-void DeliveryMap::set_state(IndexRange range, DeliveryState state) {
-  for (LedgerIndex index = range.first_index; index < range.get_end();) {
-    const std::size_t word_index = get_word_index(index);
-    const SeatCount count = std::min(range.get_end() - index, kWordBits - get_bit_index(index));
-    const std::uint64_t mask = kAllBits >> (kWordBits - count) << get_bit_index(index);
-    index += count;
-    while (words_.size() <= word_index) {
-      words_.push_back({});
-    }
-    const Word word = words_[word_index];
-    const std::uint64_t acknowledged =
-        word.acknowledged | (state == DeliveryState::kAcknowledged ? mask : 0);
-    const std::uint64_t gaps = state == DeliveryState::kGap ? word.gaps | mask : word.gaps & ~mask;
-    replace_word(word_index, {acknowledged, gaps & ~acknowledged});
-  }
-}
-
 DeliveryMap::Counts DeliveryMap::count_prefix(LedgerIndex end) const {
   Counts counts = totals_;
   std::uint64_t mask = get_mask_from(end);
@@ -51,10 +34,7 @@ DeliveryMap::Counts DeliveryMap::count_prefix(LedgerIndex end) const {
   return counts;
 }
 
-void DeliveryMap::append_word(Word word) {
-  words_.push_back({});
-  replace_word(words_.size() - 1, word);
-}
+void DeliveryMap::append_word(Word word) { words_.push_back(count_change({}, word)); }
 
 LedgerIndex DeliveryMap::find(LedgerIndex begin, bool skips_gaps, std::size_t word_count) const {
   LedgerIndex index = begin;
@@ -71,11 +51,10 @@ LedgerIndex DeliveryMap::find(LedgerIndex begin, bool skips_gaps, std::size_t wo
   return index;
 }
 
-void DeliveryMap::replace_word(std::size_t word_index, Word value) {
-  const Word word = words_[word_index];
-  totals_.acknowledged += std::popcount(value.acknowledged) - std::popcount(word.acknowledged);
-  totals_.gaps += std::popcount(value.gaps) - std::popcount(word.gaps);
-  words_.set_element(word_index, value);
+[[gnu::noinline]] void DeliveryMap::add_empty_words(std::size_t total_count) {
+  while (words_.size() < total_count) {
+    words_.push_back({});
+  }
 }
 
 }  // namespace tallytree

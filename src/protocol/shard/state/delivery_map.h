@@ -1,8 +1,10 @@
 #pragma once
 
 #include <algorithm>
+#include <bit>
 #include <cstdint>
 
+#include "base/bit_mask.h"
 #include "protocol/shard/state/chunked_array.h"
 #include "protocol/wire/requests.h"
 
@@ -28,7 +30,25 @@ class DeliveryMap {
     words_.prefetch_element(index.get_value() / kWordBits);
   }
   [[nodiscard]] DeliveryState get_state(LedgerIndex index) const;
-  void set_state(IndexRange range, DeliveryState state);
+  void set_state(IndexRange range, DeliveryState state) {
+    for (LedgerIndex index = range.first_index; index < range.get_end();) {
+      const std::size_t word_index = index.get_value() / kWordBits;
+      const SeatCount first_bit = index.get_value() % kWordBits;
+      const SeatCount count = std::min(range.get_end() - index, kWordBits - first_bit);
+      const std::uint64_t mask = create_mask(first_bit, count);
+      index += count;
+      if (words_.size() <= word_index) [[unlikely]] {
+        add_empty_words(word_index + 1);
+      }
+      words_.update_elements(word_index, 1, [&](const Word& word) {
+        const std::uint64_t acknowledged =
+            word.acknowledged | (state == DeliveryState::kAcknowledged ? mask : 0);
+        const std::uint64_t gaps =
+            state == DeliveryState::kGap ? word.gaps | mask : word.gaps & ~mask;
+        return count_change(word, {acknowledged, gaps & ~acknowledged});
+      });
+    }
+  }
 
   // Returns the counts of the indexes below `end`. Takes time in proportion to the indexes above.
   [[nodiscard]] Counts count_prefix(LedgerIndex end) const;
@@ -50,10 +70,17 @@ class DeliveryMap {
  private:
   [[nodiscard]] LedgerIndex find(LedgerIndex begin, bool skips_gaps, std::size_t word_count) const;
 
-  void replace_word(std::size_t word_index, Word value);
+  void add_empty_words(std::size_t total_count);
+  // Returns `value`.
+  Word count_change(const Word& previous, const Word& value) {
+    totals_.acknowledged +=
+        std::popcount(value.acknowledged) - std::popcount(previous.acknowledged);
+    totals_.gaps += std::popcount(value.gaps) - std::popcount(previous.gaps);
+    return value;
+  }
 
-  ChunkedArray<Word> words_;
   Counts totals_;
+  ChunkedArray<Word> words_;
 };
 
 }  // namespace tallytree

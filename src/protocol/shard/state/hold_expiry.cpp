@@ -83,7 +83,11 @@ void HoldLedger::apply_operation(const AdvanceTimers& operation) {
       continue;
     }
     LedgerIndex end = range.first_index + std::min(range.count, operation.max_count - count);
-    if (end < range.get_end()) {
+    if (const LedgerIndex expired_end =
+            find_expired_end({range.first_index, end - range.first_index}, time);
+        expired_end < end) {
+      end = expired_end;
+    } else if (end < range.get_end()) {
       // A key's seats expire together.
       const KeyRecord record = KeyStore::Cursor(ledger_.keys).seek_index(end - 1);
       end = std::min(range.get_end(), record.first_index + record.quantity);
@@ -94,6 +98,18 @@ void HoldLedger::apply_operation(const AdvanceTimers& operation) {
       timers_.running.push_range(deadline_us, {end, range.get_end() - end});
     }
   }
+}
+
+LedgerIndex HoldLedger::find_expired_end(IndexRange range, WallTime time) const {
+  // The seats of an offer have one expires_at.
+  if (range.first_index >= get_seat_length()) {
+    return range.get_end();
+  }
+  LedgerIndex end = range.first_index;
+  while (end < range.get_end() && find_expiry_time(ledger_, end) <= time) {
+    end = ledger_.find_block(end).range.get_end();
+  }
+  return std::min(end, range.get_end());
 }
 
 void HoldLedger::start_timers(const AdvanceTimers& operation) {

@@ -29,7 +29,7 @@ HoldLedger::HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog retur
   }
 }
 
-void HoldLedger::add_block(const Block& block) {
+[[gnu::flatten]] void HoldLedger::add_block(const Block& block, bool can_share_timer) {
   const bool is_waitlist = is_position_number(block.first_seat);
   TALLYTREE_ASSERT(block.range.first_index == get_length() &&
                    (is_waitlist || data_.position_count == 0));
@@ -38,7 +38,7 @@ void HoldLedger::add_block(const Block& block) {
   counts_[status] += block.range.count;
   if (is_waitlist) {
     add_positions(block);
-  } else {
+  } else if (!can_share_timer || !try_extend_timer(block.range)) {
     add_timer(block.range, block.granted_at);
   }
   std::erase_if(data_.pending_voids, [this](const TimedRange& pending) {
@@ -48,6 +48,20 @@ void HoldLedger::add_block(const Block& block) {
     }
     return has_block;
   });
+}
+
+// The order of a heap with more items can differ between replicas that have loaded old snapshots.
+bool HoldLedger::try_extend_timer(IndexRange range) {
+  ChunkedArray<RangeQueue::Item>& items = data_.new_ranges.items;
+  if (items.size() != 1) {
+    return false;
+  }
+  const auto [key, last] = items[0];
+  if (last.get_end() != range.first_index || last.first_index < ledger_.last_hold_index) {
+    return false;
+  }
+  items.set_element(0, {key, {last.first_index, last.count + range.count}});
+  return true;
 }
 
 void HoldLedger::count_voided_key(const KeyRecord& record) {
@@ -84,17 +98,23 @@ void HoldLedger::apply_operation(const SetBlockHold& operation) {
   ledger_.set_hold_seconds(operation.first_index, operation.hold_seconds);
 }
 
-void HoldLedger::apply_operation(const ConfirmRecord& operation) {
+[[gnu::flatten]] void HoldLedger::apply_operation(const ConfirmRecord& operation) {
   const LedgerIndex first_index = operation.range.first_index;
   if (first_index >= get_length() || !is_expirable(data_.statuses[first_index.get_value()])) {
     return;
   }
-  const LedgerIndex end = get_allocated_range(operation.range).get_end();
-  for (LedgerIndex index = first_index; index < end; ++index) {
-    if (is_expirable(data_.statuses[index.get_value()])) {
-      set_status(index, HoldStatus::kConfirmed);
-    }
-  }
+  SeatCount held_count = 0;
+  SeatCount offered_count = 0;
+  data_.statuses.update_elements(
+      first_index.get_value(), get_allocated_range(operation.range).count, [&](HoldStatus status) {
+        held_count += status == HoldStatus::kHeld ? 1 : 0;
+        offered_count += status == HoldStatus::kOffered ? 1 : 0;
+        return is_expirable(status) ? HoldStatus::kConfirmed : status;
+      });
+  counts_[HoldStatus::kHeld] -= held_count;
+  counts_[HoldStatus::kOffered] -= offered_count;
+  counts_[HoldStatus::kConfirmed] += held_count + offered_count;
+  ledger_.has_new_change = true;
 }
 
 void HoldLedger::apply_operation(const ReleaseRecord& operation) {

@@ -27,7 +27,7 @@ class HoldLedger {
     // By ledger index. The last position_count indexes are positions.
     ChunkedArray<HoldStatus> statuses;
     SeatCount position_count = 0;
-    // The blocks and offers that no AdvanceTimers has seen, by expires_at.
+    // The blocks and offers that no AdvanceTimers has seen, by their first expires_at.
     RangeQueue new_ranges;
     // The voided keys that have no block yet.
     std::vector<TimedRange> pending_voids;
@@ -71,16 +71,17 @@ class HoldLedger {
   void apply_operation(const AdvanceTimers& operation);
   void apply_operation(const ExpireByWallTime& operation);
   void apply_operation(const AssignSeats& operation);
-  // Must be called for each block that the ledger has added.
-  void add_block(const Block& block);
+  // Must be called for each block that the ledger has added. With `can_share_timer`, its holds may
+  // join the timer of the previous block, if that has not started.
+  void add_block(const Block& block, bool can_share_timer);
   // Must be called before `key` enters the ledger's VoidList.
   void void_claim(ByteView key, WallTime time);
   // Must be called once when the key of `record` enters the ledger's VoidList.
   void count_voided_key(const KeyRecord& record);
 
   // These two prefetch the members that a change of a status reads, and that a block reads.
-  void prefetch_statuses() const { prefetch_members(counts_, data_.position_count); }
-  void prefetch_new_ranges() const { prefetch_members(counts_, data_.pending_voids); }
+  void prefetch_statuses() const { prefetch_lines(this, 2); }
+  void prefetch_new_ranges() const { prefetch_lines(this, 4); }
 
   [[nodiscard]] const Data& get_data() const { return data_; }
   [[nodiscard]] const Timers& get_timers() const { return timers_; }
@@ -118,6 +119,12 @@ class HoldLedger {
   // Offers the entry the seats that it has, and vacates its other positions.
   void offer_entry(IndexRange range, WallTime time);
   void add_timer(IndexRange range, WallTime start_time);
+  // Returns false, with no effect, unless the only timer that has not started can cover `range`
+  // too.
+  [[nodiscard]] bool try_extend_timer(IndexRange range);
+  // Returns the end of the prefix of `range` whose expires_at is not after `time`. Precondition:
+  // `range` is that of a timer, and that prefix has its first index.
+  [[nodiscard]] LedgerIndex find_expired_end(IndexRange range, WallTime time) const;
   void start_timers(const AdvanceTimers& operation);
   void expire_range(IndexRange range, WallTime time);
   // Gives `status` to the indexes that have not returned, and returns their seats or positions.

@@ -7,6 +7,10 @@
 #include <optional>
 #include <vector>
 
+#ifdef __SSE2__
+#include <emmintrin.h>
+#endif
+
 #include "base/block_pool.h"
 #include "base/prefetch.h"
 
@@ -113,6 +117,23 @@ class KeyIndex {
   // Returns a mask of the entries with the hash bits of `probe`, and the number of all entries.
   [[nodiscard]] static std::pair<unsigned, unsigned> scan_bucket(const Bucket& bucket,
                                                                  Entry probe) {
+#ifdef __SSE2__
+    // A quarter of the instructions of the loop below.
+    const auto probe_bits = _mm_set1_epi32(static_cast<int>(probe >> kLocationBits));
+    const auto scan_half = [probe_bits](const Entry* slots) {
+      const __m128 first = _mm_load_ps(reinterpret_cast<const float*>(slots));
+      const __m128 second = _mm_load_ps(reinterpret_cast<const float*>(slots + 2));
+      const __m128i low = _mm_castps_si128(_mm_shuffle_ps(first, second, 0x88));
+      const __m128i high = _mm_castps_si128(_mm_shuffle_ps(first, second, 0xDD));
+      // The matches, then the empty slots, in 16 bits each.
+      return _mm_packs_epi32(_mm_cmpeq_epi32(_mm_srli_epi32(high, kLocationBits - 32), probe_bits),
+                             _mm_cmpeq_epi32(_mm_or_si128(low, high), _mm_setzero_si128()));
+    };
+    const __m128i bytes = _mm_packs_epi16(scan_half(bucket.data()), scan_half(&bucket[4]));
+    const auto masks = static_cast<unsigned>(_mm_movemask_epi8(_mm_shuffle_epi32(bytes, 0xD8)));
+    const unsigned matches = masks & 0xFFU;
+    const unsigned empty_slots = masks >> kBucketSlotCount;
+#else
     unsigned matches = 0;
     unsigned empty_slots = 0;
 #pragma GCC unroll 8
@@ -120,8 +141,8 @@ class KeyIndex {
       matches |= ((bucket[slot] ^ probe) <= kLocationMask ? 1U : 0U) << slot;
       empty_slots |= (bucket[slot] == 0 ? 1U : 0U) << slot;
     }
-
-    return {matches & ~empty_slots, kBucketSlotCount - std::popcount(empty_slots)};
+#endif
+    return {matches & ~empty_slots, std::countr_zero(empty_slots | 1U << kBucketSlotCount)};
   }
 
   // The tables fill at the same rate. Load limits from 9/16 to 13/16 keep them from all growing,

@@ -39,24 +39,14 @@ void KeyStore::reserve_index(std::size_t key_count) {
   index_ = KeyIndex(key_count > kMaxSmallKeyCount ? KeyIndex::kLargeTableCount : 1, key_count);
 }
 
-void KeyStore::prefetch_record(std::uint64_t key_hash) const {
-  if (const auto location = index_.find(key_hash, [](KeyIndex::Location) { return true; })) {
-    const Chunk& chunk = chunks_[*location >> kMemoryBlockSizeBits];
-    const std::size_t offset = *location % kMemoryBlockSize;
-    prefetch_address(chunk.get_data() + offset);
-    prefetch_address(chunk.get_data() +
-                     std::min<std::size_t>(offset + kCacheLineSize - 1, chunk.capacity));
-  }
-}
-
 std::optional<KeyRecord> KeyStore::find_key(std::uint64_t key_hash, ByteView key) const {
   const auto location = index_.find(
       key_hash, [this, key](KeyIndex::Location other) { return read_record(other).key == key; });
   return location ? std::optional(read_record(*location)) : std::nullopt;
 }
 
-std::pair<KeyRecord, bool> KeyStore::insert_key(std::uint64_t key_hash, ByteView key,
-                                                Quantity quantity) {
+[[gnu::flatten]] std::pair<KeyRecord, bool> KeyStore::insert_key(std::uint64_t key_hash,
+                                                                 ByteView key, Quantity quantity) {
   if (key_count_ == kMaxSmallKeyCount && !index_.is_split()) {
     split_index();
   }
@@ -139,12 +129,6 @@ std::vector<SharedBytes> KeyStore::share_chunks() const {
     }
     chunk_start += kMemoryBlockSize;
   }
-}
-
-KeyRecord KeyStore::read_record(KeyIndex::Location location) const {
-  const Chunk& chunk = chunks_[location >> kMemoryBlockSizeBits];
-  const std::size_t offset = location % kMemoryBlockSize;
-  return Decoder(get_records(chunk).substr(offset)).read<KeyRecord>();
 }
 
 }  // namespace tallytree

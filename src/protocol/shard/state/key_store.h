@@ -7,6 +7,7 @@
 
 #include "base/prefetch.h"
 #include "protocol/shard/state/key_index.h"
+#include "protocol/wire/key_hasher.h"
 #include "protocol/wire/requests.h"
 
 namespace tallytree {
@@ -31,6 +32,7 @@ class KeyStore {
   KeyStore(const KeyStore&) = delete;
   KeyStore& operator=(const KeyStore&) = delete;
 
+  [[nodiscard]] const HashKey& get_hash_key() const { return hash_key_; }
   // Returns the next ledger index.
   [[nodiscard]] LedgerIndex get_length() const { return length_; }
   [[nodiscard]] std::size_t get_key_count() const { return key_count_; }
@@ -42,20 +44,59 @@ class KeyStore {
   // Takes time in proportion to the later keys.
   [[nodiscard]] std::optional<std::uint32_t> compute_prefix_checksum(LedgerIndex length) const;
 
-  void prefetch_next_record() const {
-    prefetch_address(free_space_.data());
-    prefetch_address(free_space_.data() + std::min(kCacheLineSize, free_space_.size()));
+  void prefetch_next_record(std::size_t key_size) const {
+    if (!free_space_.empty()) {
+      prefetch_bytes(free_space_.data(), kRecordHeaderSize + key_size);
+    }
   }
 
   // Each `key_hash` below is hash_claim_key of the store's hash key and the key.
   void prefetch_key(std::uint64_t key_hash) const { index_.prefetch_slots(key_hash); }
-  // Reads the index entry that prefetch_key has prefetched.
-  void prefetch_record(std::uint64_t key_hash) const;
   [[nodiscard]] std::optional<KeyRecord> find_key(std::uint64_t key_hash, ByteView key) const;
   // Sizes the index for `key_count` keys. Precondition: the store is empty.
   void reserve_index(std::size_t key_count);
   // Appends a record unless the key has one. Returns the key's record, and whether it is new.
   std::pair<KeyRecord, bool> insert_key(std::uint64_t key_hash, ByteView key, Quantity quantity);
+
+  // The steps of find_key. Each prefetches what the next one reads, so the cache misses of many
+  // lookups overlap if each step is a loop over all of them.
+  class Lookup {
+   public:
+    void prefetch_bucket(const KeyStore& store, const HashedKey& key) {
+      store_ = &store;
+      key_ = &key;
+      store.prefetch_key(key.key_hash);
+    }
+    void prefetch_chunk() {
+      location_ = store_->index_.find(key_->key_hash, [](KeyIndex::Location) { return true; })
+                      .value_or(kNoLocation);
+      if (location_ != kNoLocation) {
+        prefetch_address(&store_->chunks_[location_ >> kMemoryBlockSizeBits]);
+      }
+    }
+    void prefetch_record() {
+      if (location_ != kNoLocation) {
+        record_ = store_->get_address(location_);
+        prefetch_bytes(record_, kRecordHeaderSize + key_->key.size());
+      }
+    }
+    [[nodiscard]] std::optional<KeyRecord> find_record() const {
+      if (location_ == kNoLocation) {
+        return std::nullopt;
+      }
+      const KeyRecord record = read_record(record_);
+      return record.key == key_->key ? record : store_->find_key(key_->key_hash, key_->key);
+    }
+
+   private:
+    static constexpr KeyIndex::Location kNoLocation = UINT64_MAX;
+
+    const KeyStore* store_ = nullptr;
+    const HashedKey* key_ = nullptr;
+    // Of the first record with the key's hash bits.
+    KeyIndex::Location location_ = kNoLocation;
+    const char* record_ = nullptr;
+  };
 
   // Finds the records of increasing ledger indexes.
   class Cursor {
@@ -75,6 +116,9 @@ class KeyStore {
   [[nodiscard]] std::vector<SharedBytes> share_chunks() const;
 
  private:
+  // The most bytes that precede the key in an encoded KeyRecord.
+  static constexpr std::size_t kRecordHeaderSize = 8;
+
   struct Chunk {
     MemoryBlock memory;
     // Of the records. That of the last chunk is its capacity less free_space_.
@@ -87,22 +131,31 @@ class KeyStore {
 
   [[nodiscard]] ByteView get_records(const Chunk& chunk) const;
   void add_chunk();
-  [[nodiscard]] KeyRecord read_record(KeyIndex::Location location) const;
+  [[nodiscard]] const char* get_address(KeyIndex::Location location) const {
+    return chunks_[location >> kMemoryBlockSizeBits].get_data() + location % kMemoryBlockSize;
+  }
+  // This store has encoded the record, so its decoding needs no bound.
+  [[nodiscard]] static KeyRecord read_record(const char* address) {
+    return Decoder({address, kMemoryBlockSize}).read<KeyRecord>();
+  }
+  [[nodiscard]] KeyRecord read_record(KeyIndex::Location location) const {
+    return read_record(get_address(location));
+  }
   // Points record.key to its stored copy.
   KeyIndex::Location append_record(KeyRecord& record);
   void split_index();
 
-  // First, next to what its Ledger prefetches for a new claim.
+  // In the order of use. The first two end the first cache line of a Ledger.
   LedgerIndex length_ = 0;
   std::uint32_t checksum_ = 0;
+  HashKey hash_key_;
   std::size_t key_count_ = 0;
   std::size_t record_size_ = 0;
   // The unused end of the last chunk, and its location, so that an insertion reads no Chunk.
   std::span<char> free_space_;
   KeyIndex::Location next_location_ = 0;
-  KeyIndex index_{1};
   std::vector<Chunk> chunks_;
-  HashKey hash_key_;
+  KeyIndex index_{1};
 };
 
 }  // namespace tallytree

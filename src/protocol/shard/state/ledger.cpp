@@ -43,7 +43,7 @@ bool Ledger::add_block(const Block& block) {
       block.range.get_end() > keys.get_length()) {
     return false;
   }
-  blocks.push_back(block);
+  blocks.append_block(block);
   last_block = block;
   return true;
 }
@@ -75,40 +75,19 @@ void Ledger::void_unconfirmed_key(const ClientVoid& operation) {
   void_key(operation.key, operation.time);
 }
 
-Block Ledger::find_earlier_block(LedgerIndex index) const {
-  if (index < found_block.range.first_index || index >= found_block.range.get_end()) {
-    found_block = blocks[blocks.find_partition_point(
-        estimate_block_index(index),
-        [index](const Block& other) { return other.range.get_end() <= index; })];
-  }
-  return found_block;
-}
-
 SeatNumber Ledger::get_number(LedgerIndex index) const {
   const Block block = find_block(index);
   return block.first_seat + (index - block.range.first_index);
 }
 
-Grant Ledger::create_grant(SaleId sale_id, const KeyRecord& record, const Block& block) const {
-  const LedgerIndex index = record.first_index;
-  // Only the block that takes a sale's last seat or last position ends inside a record.
-  const auto quantity =
-      static_cast<Quantity>(std::min<SeatCount>(record.quantity, block.range.get_end() - index));
-  return {.sale_id = sale_id,
-          .granted_at = block.granted_at,
-          .first_seat = block.first_seat + (index - block.range.first_index),
-          .first_index = index,
-          .quantity = quantity,
-          .hold_seconds = get_hold_seconds(index)};
-}
-
 LedgerIndex Ledger::find_index_after(SeatNumber number) const {
-  const std::size_t block_index = blocks.find_partition_point(
+  const ChunkedArray<Block>& elements = blocks.get_elements();
+  const std::size_t block_index = elements.find_partition_point(
       [number](const Block& other) { return other.first_seat + other.range.count - 1 <= number; });
-  if (block_index == blocks.size()) {
+  if (block_index == elements.size()) {
     return get_allocated_length();
   }
-  const Block block = blocks[block_index];
+  const Block block = elements[block_index];
   return block.range.first_index + (number < block.first_seat ? 0 : number + 1 - block.first_seat);
 }
 

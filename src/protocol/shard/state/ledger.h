@@ -4,8 +4,8 @@
 #include <map>
 #include <memory>
 
+#include "protocol/shard/state/block_list.h"
 #include "protocol/shard/state/change_history.h"
-#include "protocol/shard/state/chunked_array.h"
 #include "protocol/shard/state/delivery_map.h"
 #include "protocol/shard/state/hold_ledger.h"
 #include "protocol/shard/state/key_store.h"
@@ -16,10 +16,12 @@
 
 namespace tallytree {
 
+class SaleServer;
+
 // One shard's part of one sale: key -> ledger index -> seat. Only ShardState changes it.
 struct Ledger {
   explicit Ledger(const HashKey& sale_hash_key)
-      : hash_key(sale_hash_key), keys(sale_hash_key), voids(hash_key, keys) {}
+      : keys(sale_hash_key), voids(hash_key, keys, has_voids) {}
 
   // Returns the length of the prefix that has blocks.
   [[nodiscard]] LedgerIndex get_allocated_length() const { return last_block.range.get_end(); }
@@ -37,40 +39,36 @@ struct Ledger {
     return range.count > 0 && std::uint64_t{range.first_index.get_value()} + range.count <=
                                   keys.get_length().get_value();
   }
-  [[nodiscard]] bool is_voided(ByteView key) const { return voids.contains(key); }
+  [[nodiscard]] bool is_voided(ByteView key) const { return has_voids && voids.contains(key); }
+  [[nodiscard]] bool is_voided(ByteView key, std::uint64_t key_hash) const {
+    return has_voids && voids.contains(key, key_hash);
+  }
   // Returns the first index of `range` whose key is voided, or the end of `range`.
   [[nodiscard]] LedgerIndex find_voided_index(IndexRange range) const {
-    return voids.is_empty() ? range.get_end()
-                            : voids.find_index(range.first_index, range.get_end());
+    return has_voids ? voids.find_index(range.first_index, range.get_end()) : range.get_end();
   }
   [[nodiscard]] std::optional<KeyRecord> find_record(ByteView key) const {
     return keys.find_key(hash_claim_key(hash_key, key), key);
   }
 
   // Each of these prefetches the members that one kind of work reads.
-  void prefetch_keys() const {
-    prefetch_members(hash_key, voids.is_empty());
-    prefetch_address(&attempts);
-  }
+  void prefetch_keys() const { prefetch_lines(this, 4); }
   void prefetch_blocks() const {
     prefetch_address(this);
-    prefetch_members(blocks, changes.is_enabled);
+    prefetch_lines(&blocks, 2);
   }
   void prefetch_deliveries() const {
     prefetch_address(this);
-    prefetch_address(&keys);
-    prefetch_object(deliveries);
+    prefetch_lines(&deliveries, 1);
   }
-  // Reads the members of prefetch_blocks.
-  void prefetch_block(LedgerIndex index) const {
-    if (index < last_block.range.first_index) {
-      blocks.prefetch_element(estimate_block_index(index));
-    }
+  void prefetch_changes() const {
+    prefetch_address(this);
+    prefetch_address(&changes);
   }
 
   // These three require that `index` is in the allocated prefix.
   [[nodiscard]] Block find_block(LedgerIndex index) const {
-    return index >= last_block.range.first_index ? last_block : find_earlier_block(index);
+    return index >= last_block.range.first_index ? last_block : blocks.find_block(index);
   }
   // Returns the seat of `index`, or the number of its position.
   [[nodiscard]] SeatNumber get_number(LedgerIndex index) const;
@@ -85,7 +83,18 @@ struct Ledger {
   }
   // `block` is that of record.first_index.
   [[nodiscard]] Grant create_grant(SaleId sale_id, const KeyRecord& record,
-                                   const Block& block) const;
+                                   const Block& block) const {
+    const LedgerIndex index = record.first_index;
+    // Only the block that takes a sale's last seat or last position ends inside a record.
+    const auto quantity =
+        static_cast<Quantity>(std::min<SeatCount>(record.quantity, block.range.get_end() - index));
+    return {.sale_id = sale_id,
+            .granted_at = block.granted_at,
+            .first_seat = block.first_seat + (index - block.range.first_index),
+            .first_index = index,
+            .quantity = quantity,
+            .hold_seconds = get_hold_seconds(index)};
+  }
   // Returns the encoded PagePart for `request`.
   [[nodiscard]] Bytes encode_page(const PageRequest& request) const;
   // Returns the first index with a number above `number`, or the allocated length.
@@ -99,17 +108,21 @@ struct Ledger {
   // Returns false, with no effect, if `block` does not continue the ledger.
   [[nodiscard]] bool add_block(const Block& block);
 
-  // In the order of use: each frequent operation reads the first cache line.
-  alignas(kCacheLineSize) HashKey hash_key;
-  // A copy of blocks.back(), which saves a cache miss; empty while there is none.
-  Block last_block{.first_seat = 1};
+  // In the order of use: each frequent operation reads the first cache line, which ends with the
+  // length and checksum of `keys`.
+  // A copy of the last of `blocks`, which saves a cache miss; empty while there is none.
+  alignas(kCacheLineSize) Block last_block{.first_seat = 1};
   // Null unless the sale has holds.
   std::unique_ptr<HoldLedger> holds;
+  // Not replicated: the leader's server of the sale, if it has one.
+  mutable SaleServer* server = nullptr;
   // A copy of the last element of hold_durations.
   LedgerIndex last_hold_index = 0;
   std::uint32_t last_hold_seconds = 0;
   // True if hold_durations has a value other than 0.
   bool has_expiry = false;
+  // Set by `voids`.
+  bool has_voids = false;
   // Set by a void and by a change of a HoldStatus, until ShardState adds the entry to `changes`.
   bool has_new_change = false;
   // Set by MarkDeletion: the root may have deleted the sale without this shard's knowledge.
@@ -117,25 +130,16 @@ struct Ledger {
   // False from an operation until ShardState updates `measured_memory`.
   bool is_measured = true;
   KeyStore keys;
-  VoidList voids;
-  // Ascending in both ledger index and seat.
-  ChunkedArray<Block> blocks;
-  // The last result of a search in `blocks`. Keys that act together are often neighbors.
-  mutable Block found_block;
+  OpenAttempts attempts{*this};
+  alignas(kCacheLineSize) BlockList blocks;
+  alignas(kCacheLineSize) DeliveryMap deliveries;
   ChangeHistory changes;
-  DeliveryMap deliveries;
-  alignas(32) OpenAttempts attempts{*this};
+  const HashKey& hash_key = keys.get_hash_key();
+  VoidList voids;
   // Maps a ledger index to the hold_seconds of the blocks or offers from there on.
   std::map<LedgerIndex, std::uint32_t> hold_durations;
   // This ledger's part of the shard's totals.
   LedgerMemory measured_memory;
-
- private:
-  // Precondition: there is a block.
-  [[nodiscard]] std::size_t estimate_block_index(LedgerIndex index) const {
-    return std::uint64_t{index.get_value()} * blocks.size() / get_allocated_length().get_value();
-  }
-  [[nodiscard]] Block find_earlier_block(LedgerIndex index) const;
 };
 
 using LedgerMap = boost::unordered_flat_map<SaleId, std::unique_ptr<Ledger>>;

@@ -94,9 +94,17 @@ std::size_t OpenAttempts::find_original(LedgerIndex index) const {
 }
 
 [[gnu::noinline]] void OpenAttempts::compact_originals() {
-  std::erase_if(originals_, [this](const Attempt& attempt) {
-    return attempt.id == kUnknownAttempt || !is_tracked(attempt.index);
-  });
+  // Receipts arrive nearly in order, so removing the acknowledged prefix mostly suffices.
+  if (!originals_.empty()) {
+    const LedgerIndex end = ledger_.deliveries.find_unacknowledged(originals_.front().index);
+    originals_.erase(originals_.begin(),
+                     std::ranges::lower_bound(originals_, end, {}, &Attempt::index));
+  }
+  if (2 * originals_.size() > originals_.capacity()) {
+    std::erase_if(originals_, [this](const Attempt& attempt) {
+      return attempt.id == kUnknownAttempt || !is_tracked(attempt.index);
+    });
+  }
   const std::size_t capacity = std::max(kMinCapacity, 2 * originals_.size());
   if (originals_.capacity() > 4 * capacity) {
     originals_.shrink_to_fit();

@@ -49,15 +49,14 @@ constexpr int kPrefetchPassCount = 3;
 void prefetch_state(const Ledger& ledger, const AddBlock& /*operation*/, int pass) {
   if (pass == 0) {
     ledger.prefetch_blocks();
-    prefetch_address(&ledger.keys);
   } else if (pass == 1) {
-    ledger.blocks.prefetch_back();
+    ledger.blocks.get_elements().prefetch_back();
     if (ledger.holds) {
       ledger.holds->prefetch_new_ranges();
     }
   } else if (ledger.holds) {
     ledger.holds->get_data().statuses.prefetch_back();
-    ledger.holds->get_data().new_ranges.items.prefetch_back();
+    ledger.holds->get_data().new_ranges.items.prefetch_element(0);
   }
 }
 
@@ -71,14 +70,16 @@ void prefetch_state(const Ledger& ledger, const AcknowledgeSeats& operation, int
 
 void prefetch_state(const Ledger& ledger, const ConfirmRecord& operation, int pass) {
   if (pass == 0) {
-    prefetch_address(&ledger);
-    prefetch_address(&ledger.changes);
+    ledger.prefetch_changes();
   } else if (ledger.holds && pass == 1) {
     ledger.holds->prefetch_statuses();
   } else if (ledger.holds) {
     ledger.holds->get_data().statuses.prefetch_element(operation.range.first_index.get_value());
   }
 }
+
+// The observer reads the first cache line for each operation.
+void prefetch_server(const Ledger& ledger) { prefetch_address(ledger.server); }
 
 // Sets claim.is_new and claim.record.
 void insert_claim(Ledger& ledger, const HashedKey& key, AppliedClaim& claim) {
@@ -92,13 +93,21 @@ void insert_claim(Ledger& ledger, const HashedKey& key, AppliedClaim& claim) {
   }
 }
 
-void apply_operation(Ledger& ledger, const AddBlock& operation) {
-  if (operation.block.range.get_end() > ledger.get_allocated_length()) {
-    TALLYTREE_ASSERT(ledger.add_block(operation.block));
+void add_block(Ledger& ledger, const Block& block, bool can_share_timer) {
+  if (block.range.get_end() > ledger.get_allocated_length()) {
+    TALLYTREE_ASSERT(ledger.add_block(block));
     if (ledger.holds) {
-      ledger.holds->add_block(operation.block);
+      ledger.holds->add_block(block, can_share_timer);
     }
   }
+}
+
+void apply_operation(Ledger& ledger, const AddBlock& operation) {
+  add_block(ledger, operation.block, true);
+}
+
+void apply_operation(Ledger& ledger, const AddTimedBlock& operation) {
+  add_block(ledger, operation.block, false);
 }
 
 void apply_operation(Ledger& ledger, const AcknowledgeSeats& operation) {
@@ -176,6 +185,14 @@ void apply_operation(Ledger& ledger, const MarkDeletion& /*operation*/) {
 }
 
 }  // namespace
+
+void ShardState::set_observer(ShardObserver* observer) {
+  if (std::exchange(observer_, observer) != nullptr) {
+    for (const auto& [sale_id, ledger] : data_.ledgers) {
+      ledger->server = nullptr;
+    }
+  }
+}
 
 const LedgerMemory& ShardState::measure_memory() {
   for (const SaleId sale_id : unmeasured_sales_) {
@@ -263,7 +280,7 @@ void ShardState::apply_operations(ByteView operations) {
     }
     // A LoggedClaim ends with the fields of a NextClaim.
     keys[count].key = input.read<ByteView>();
-    keys[count].hash_key = ledger != nullptr ? &ledger->hash_key : &kUnusedHashKey;
+    keys[count].hash_key = ledger != nullptr ? &ledger->keys.get_hash_key() : &kUnusedHashKey;
     claims[count].attempt = input.read<AttemptId>();
     claims[count].sale_id = sale_id;
     claims[count].quantity = quantity;
@@ -285,14 +302,16 @@ void ShardState::apply_operations(ByteView operations) {
   }
   for (std::size_t index = 0; index < count; ++index) {
     if (ledgers[index] != nullptr && (index == 0 || ledgers[index] != ledgers[index - 1])) {
-      ledgers[index]->keys.prefetch_next_record();
+      ledgers[index]->keys.prefetch_next_record(keys[index].key.size());
       ledgers[index]->attempts.prefetch_next_original();
+      prefetch_server(*ledgers[index]);
     }
   }
   for (std::size_t index = 0; index < count; ++index) {
     AppliedClaim& claim = claims[index];
+    claim.ledger = ledgers[index];
     if (ledgers[index] != nullptr &&
-        !ledgers[index]->voids.contains(keys[index].key, keys[index].key_hash)) {
+        !ledgers[index]->is_voided(keys[index].key, keys[index].key_hash)) {
       insert_claim(*ledgers[index], keys[index], claim);
       record_operation(claim.sale_id, *ledgers[index]);
     } else {
@@ -319,6 +338,9 @@ template <class Operation>
     for (const auto& [operation, ledger] : batch) {
       if (ledger != nullptr) {
         prefetch_state(*ledger, operation, pass);
+        if (pass == 1) {
+          prefetch_server(*ledger);
+        }
       }
     }
   }
@@ -368,7 +390,7 @@ void ShardState::apply_single_operation(Decoder& decoder) {
   }
 }
 
-void ShardState::record_operation(SaleId sale_id, Ledger& ledger) {
+inline void ShardState::record_operation(SaleId sale_id, Ledger& ledger) {
   if (ledger.is_measured) {
     ledger.is_measured = false;
     unmeasured_sales_.push_back(sale_id);

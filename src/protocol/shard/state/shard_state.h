@@ -27,6 +27,8 @@ struct AppliedClaim {
   AttemptId attempt = kUnknownAttempt;
   // Its key is empty if that is voided, or the ledger is deleted.
   KeyRecord record;
+  // nullptr if it is deleted.
+  const Ledger* ledger = nullptr;
 };
 
 // Told about the operations of the leader's own term, after they are applied and in the order in
@@ -55,7 +57,8 @@ class ShardObserver {
 // happens here.
 class ShardState final : public raft::StateMachine {
  public:
-  void set_observer(ShardObserver* observer) { observer_ = observer; }
+  // Replacing an observer resets each Ledger::server.
+  void set_observer(ShardObserver* observer);
 
   [[nodiscard]] const LedgerMap& get_ledgers() const { return data_.ledgers; }
   [[nodiscard]] const Ledger* find_ledger(SaleId sale_id) const {

@@ -17,14 +17,14 @@ void VoidList::add_key(ByteView key, std::uint64_t key_hash, std::optional<WallT
 }
 
 void VoidList::add_record(const VoidedRecord& record) {
-  is_empty_ = false;
+  has_voids_ = true;
   records_.insert_element(record);
   index_count_ += record.quantity;
 }
 
 VoidList::UnknownKeys& VoidList::get_unknown_keys() {
   if (!unknown_keys_) {
-    is_empty_ = false;
+    has_voids_ = true;
     unknown_keys_ = std::make_unique<UnknownKeys>(hash_key_);
   }
   return *unknown_keys_;
@@ -32,7 +32,7 @@ VoidList::UnknownKeys& VoidList::get_unknown_keys() {
 
 std::optional<WallTime> VoidList::find_time(ByteView key) const {
   const auto time =
-      is_empty_ ? std::nullopt : find_stored_time(key, hash_claim_key(hash_key_, key));
+      !has_voids_ ? std::nullopt : find_stored_time(key, hash_claim_key(hash_key_, key));
   return time == kNoTime ? std::nullopt : time;
 }
 

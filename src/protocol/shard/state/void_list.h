@@ -33,8 +33,9 @@ class VoidList {
     ChunkedArray<WallTime> times;
   };
 
-  // Both belong to the ledger that owns this object.
-  VoidList(const HashKey& hash_key, const KeyStore& keys) : hash_key_(hash_key), keys_(keys) {}
+  // All three belong to the ledger that owns this object. The first void sets `has_voids`.
+  VoidList(const HashKey& hash_key, const KeyStore& keys, bool& has_voids)
+      : has_voids_(has_voids), hash_key_(hash_key), keys_(keys) {}
 
   // `range` is that of the key's record, or empty. No effect on a key that is already voided.
   void add_key(ByteView key, std::uint64_t key_hash, std::optional<WallTime> time,
@@ -45,15 +46,14 @@ class VoidList {
   UnknownKeys& get_unknown_keys();
 
   [[nodiscard]] bool contains(ByteView key) const {
-    return !is_empty_ && contains(key, hash_claim_key(hash_key_, key));
+    return has_voids_ && contains(key, hash_claim_key(hash_key_, key));
   }
   [[nodiscard]] bool contains(ByteView key, std::uint64_t key_hash) const {
-    return !is_empty_ && find_stored_time(key, key_hash);
+    return has_voids_ && find_stored_time(key, key_hash);
   }
   // Returns nullopt if the key is not voided, or its void has no time.
   [[nodiscard]] std::optional<WallTime> find_time(ByteView key) const;
-  // The only member that a claim reads in a ledger without voids.
-  [[nodiscard]] const bool& is_empty() const { return is_empty_; }
+  [[nodiscard]] bool is_empty() const { return !has_voids_; }
   [[nodiscard]] const SortedArray<VoidedRecord>& get_records() const { return records_; }
   [[nodiscard]] const UnknownKeys* find_unknown_keys() const { return unknown_keys_.get(); }
   // Return the number of keys without a record, and the size of those keys and their times.
@@ -72,7 +72,7 @@ class VoidList {
     return records_.seek_key(std::uint64_t{index.get_value()} + 1);
   }
 
-  bool is_empty_ = true;
+  bool& has_voids_;
   const HashKey& hash_key_;
   const KeyStore& keys_;
   SortedArray<VoidedRecord> records_;

@@ -106,7 +106,7 @@ struct ReceiptMask {
 
 // An entry is a sequence of these.
 using Operation =
-    std::variant<Claim, AcknowledgeSeats, AddBlock, DeclareGap, RevokeGap, UntimedVoid,
+    std::variant<Claim, AcknowledgeSeats, AddTimedBlock, DeclareGap, RevokeGap, UntimedVoid,
                  CreateLedger, DeleteLedger, SeenTick, NextKey, MarkDeletion, HoldOperation,
                  TimedVoid, ReceiptMask, ClientVoid, TrackChanges, SeenDirectory>;
 
