@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstddef>
 #include <deque>
@@ -25,6 +26,11 @@ class BlockQueue {
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] T& front() { return *front_; }
   [[nodiscard]] const T& front() const { return *front_; }
+  // Returns the element `offset` positions behind the first, or nullptr if that is in no block or
+  // in a later one.
+  [[nodiscard]] const T* peek_element(std::size_t offset) const {
+    return offset < std::min<std::size_t>(size_, front_limit_ - front_) ? front_ + offset : nullptr;
+  }
   [[nodiscard]] T& back() { return back_end_[-1]; }
 
   // Appends the result of create(), which is constructed in place. Copying a temporary would load

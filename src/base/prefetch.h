@@ -5,6 +5,8 @@
 // journal/many-sales.md.
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <cstddef>
 
 namespace tallytree {
@@ -44,6 +46,22 @@ inline void prefetch_members(const First& first, const Last& last) {
 template <class T>
 inline void prefetch_object(const T& object) {
   prefetch_members(object, object);
+}
+
+// For each batch of `keys`, calls each of `passes` with every result of find(key) that is not null.
+template <class Keys, class Find, class... Pass>
+void visit_in_passes(const Keys& keys, Find&& find, Pass&&... passes) {
+  // The objects of one batch fit the first-level cache.
+  constexpr std::size_t kBatchSize = 16;
+  for (auto key = keys.begin(); key != keys.end();) {
+    std::array<decltype(find(*key)), kBatchSize> objects{};
+    std::size_t count = 0;
+    for (; key != keys.end() && count < kBatchSize; ++key) {
+      objects[count] = find(*key);
+      count += objects[count] != nullptr ? 1 : 0;
+    }
+    (std::for_each_n(objects.begin(), count, passes), ...);
+  }
 }
 
 }  // namespace tallytree

@@ -6,6 +6,10 @@
 namespace tallytree {
 
 std::uint64_t SessionWindow::update_stream(SaleId sale_id, const Lengths& lengths) {
+  if (lengths.sendable <= lengths.sent && lengths.sent <= lengths.acknowledged &&
+      !streams_.contains(sale_id)) {
+    return lengths.sent;
+  }
   Stream& stream = streams_[sale_id];
   const auto set_sent_length = [&](std::uint64_t length) {
     // The peer can acknowledge items of an earlier session that this one has yet to repeat.

@@ -106,10 +106,7 @@ TimePoint HoldServer::flush() {
       handle_change(*sale);
     }
   });
-  for (const SaleId sale_id : changed_sales_) {
-    update_sale(sale_id);
-  }
-  changed_sales_.clear();
+  update_changed_sales();
   while (const auto sale_id = root_.get_return_window().find_ready_stream()) {
     update_sale(*sale_id);
   }
@@ -121,6 +118,36 @@ TimePoint HoldServer::send_probes() {
   const auto propose_probe = [this] { return replica_.propose_command(encode_shard_entry()); };
   return std::min(prober_.send_probe(context_.now),
                   commit_prober_.send_probe(context_.now, propose_probe));
+}
+
+void HoldServer::update_changed_sales() {
+  visit_in_passes(
+      changed_sales_,
+      [this](SaleId sale_id) {
+        const SaleTable::Entry* entry = sales_.find_entry(sale_id);
+        if (entry == nullptr) {
+          update_sale(sale_id);
+        }
+        return entry;
+      },
+      [](const SaleTable::Entry* entry) {
+        entry->server->prefetch_for_block();
+        prefetch_address(entry->ledger);
+        prefetch_object(*entry->record);
+      },
+      [this](const SaleTable::Entry* entry) {
+        timers_.prefetch_sale(entry->record->id);
+        if (entry->ledger->holds) {
+          prefetch_object(*entry->ledger->holds);
+        }
+      },
+      [](const SaleTable::Entry* entry) {
+        if (entry->ledger->holds) {
+          entry->ledger->holds->prefetch_timers();
+        }
+      },
+      [this](const SaleTable::Entry* entry) { update_sale(entry->record->id); });
+  changed_sales_.clear();
 }
 
 void HoldServer::update_sale(SaleId sale_id) {
@@ -173,6 +200,7 @@ void HoldServer::report_streams(SaleId sale_id, const HoldLedger& holds, HoldPro
       sale_id,
       {progress.logged_return_count, progress.reported_return_count,
        std::min(holds.get_returns().get_length(), progress.logged_return_count + kStreamWindow)});
+  report.returns.reserve(end - std::min(end, progress.reported_return_count));
   for (; progress.reported_return_count < end; ++progress.reported_return_count) {
     report.returns.push_back(holds.get_returns().get_return(progress.reported_return_count).number);
   }
@@ -212,6 +240,11 @@ void HoldServer::propose_timers() {
   const WallTime confirmed_time = replica_.get_clock().get_confirmed_time(context_.now);
   const WallTime offer_time =
       std::min(root_.get_root_time().value_or(0), replica_.get_clock().estimate_time(context_.now));
+  for (const TimerScheduler::DueSale& due_sale : due_sales) {
+    if (const SaleTable::Entry* entry = sales_.find_entry(due_sale.sale_id)) {
+      entry->prefetch_for_block();
+    }
+  }
   SeatCount spare_count = kBacklogIndexCount;
   for (const auto& [sale_id, service_time, extension] : due_sales) {
     SaleServer* sale = sales_.find_used_sale(sale_id);

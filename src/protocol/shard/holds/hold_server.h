@@ -61,6 +61,7 @@ class HoldServer {
   // Returns nullptr if the sale is failed or suspect.
   [[nodiscard]] static const HoldLedger* find_holds(const SaleServer* sale);
   void report_streams(SaleId sale_id, const HoldLedger& holds, HoldProgress& progress);
+  void update_changed_sales();
   void update_sale(SaleId sale_id);
   // Returns the time of the next probe.
   [[nodiscard]] TimePoint send_probes();

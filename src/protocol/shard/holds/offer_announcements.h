@@ -13,7 +13,7 @@ namespace tallytree {
 class OfferAnnouncements {
  public:
   void record_sale(const SaleRecord& record) {
-    if (record.offered_position > positions_[record.id]) {
+    if (record.offered_position > 0 && record.offered_position > positions_[record.id]) {
       pending_positions_.try_emplace({record.version, record.id}, record.offered_position);
     }
   }

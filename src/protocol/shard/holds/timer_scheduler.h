@@ -1,10 +1,12 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <memory_resource>
 #include <optional>
 #include <set>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/shard/holds/service_clock.h"
 #include "protocol/wire/sale.h"
 
@@ -44,6 +46,11 @@ class TimerScheduler {
   // Must be called when `timers` change, and when the sale's AdvanceTimers is applied.
   void update_sale(SaleId sale_id, const SaleTimers& timers);
   void remove_sale(SaleId sale_id);
+  void prefetch_sale(SaleId sale_id) const {
+    if (const auto entry = sales_.find(sale_id); entry != sales_.end()) {
+      prefetch_object(entry->second);
+    }
+  }
 
   // Returns whether any sale waits for service time, or for a gateway's report.
   [[nodiscard]] bool has_running_timers() const { return running_count_ > 0; }
@@ -85,7 +92,9 @@ class TimerScheduler {
   const ServiceClock& clock_;
   std::size_t running_count_ = 0;
   boost::unordered_flat_map<SaleId, Sale> sales_;
-  std::set<std::pair<Duration, SaleId>> due_times_;
+  // Keeps the nodes of due_times_ together.
+  std::pmr::unsynchronized_pool_resource node_pool_;
+  std::pmr::set<std::pair<Duration, SaleId>> due_times_{&node_pool_};
 };
 
 }  // namespace tallytree

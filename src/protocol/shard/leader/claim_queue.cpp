@@ -1,9 +1,19 @@
 #include "protocol/shard/leader/claim_queue.h"
 
 namespace tallytree {
+namespace {
+
+constexpr std::size_t kPrefetchDistance = 8;
+
+}  // namespace
 
 [[gnu::flatten]] void ClaimQueue::answer_first_claims() {
   for (; !runs_.empty() && answer_run(runs_.front()); runs_.pop_front()) {
+    // A pointer may dangle, which a prefetch allows.
+    if (const WaitingRun* run = runs_.peek_element(kPrefetchDistance)) {
+      prefetch_address(run->sale);
+      prefetch_address(run->ledger);
+    }
   }
 }
 

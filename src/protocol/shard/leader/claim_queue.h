@@ -19,6 +19,7 @@ class ClaimQueue {
       return WaitingRun{
           {origins, claim.sale_id, claim.record.first_index, claim.quantity, context_.now},
           sale,
+          claim.ledger,
           sales_.get_removal_count()};
     });
   }
@@ -30,8 +31,9 @@ class ClaimQueue {
 
  private:
   struct WaitingRun : OriginalRun {
-    // Valid while SaleTable::get_removal_count equals `removal_count`.
+    // These two are valid while SaleTable::get_removal_count equals `removal_count`.
     SaleServer* sale = nullptr;
+    const Ledger* ledger = nullptr;
     std::uint64_t removal_count = 0;
   };
 

@@ -2,7 +2,7 @@
 
 #include "base/block_queue.h"
 #include "protocol/shard/leader/entry_builder.h"
-#include "protocol/wire/packed_list.h"
+#include "protocol/shard/state/element_codec.h"
 
 namespace tallytree {
 
@@ -27,7 +27,7 @@ class ReceiptLog {
       return false;
     }
     Batch batch{origin, now};
-    visit_packed_list<WrittenReceipt>(receipts, [&](const WrittenReceipt& receipt) {
+    visit_elements<WrittenReceipt>(receipts, [&](const WrittenReceipt& receipt) {
       entries_.append_receipt({receipt.sale_id, receipt.range});
       batch.seat_count += receipt.range.count;
       ++appended_count_;

@@ -72,7 +72,7 @@ void ShardLeader::handle_root_message(const BlockSet& set) {
   for (Decoder decoder(set.blocks); !decoder.is_empty();) {
     boost::container::static_vector<SaleBlock, kPrefetchCount> batch;
     while (!decoder.is_empty() && batch.size() < batch.capacity()) {
-      batch.push_back(decoder.read<SaleBlock>());
+      batch.push_back(take_element<SaleBlock>(decoder));
       if (const auto* entry = sales_.find_entry(batch.back().sale_id)) {
         entry->prefetch_for_block();
       }

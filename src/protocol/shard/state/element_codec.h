@@ -44,11 +44,17 @@ template <class T>
   }
 }
 
+// Like Decoder::read, with one check of the size.
+template <class T>
+[[nodiscard, gnu::always_inline]] inline T take_element(Decoder& decoder) {
+  return read_element<T>(decoder.read_bytes(kElementSize<T>).data());
+}
+
 // Calls visit(element) for each element of `piece`.
 template <class T, class Visitor>
 void visit_elements(ByteView piece, Visitor&& visit) {
   for (Decoder decoder(piece); !decoder.is_empty();) {
-    visit(decoder.read<T>());
+    visit(take_element<T>(decoder));
   }
 }
 

@@ -82,6 +82,15 @@ class HoldLedger {
   // These two prefetch the members that a change of a status reads, and that a block reads.
   void prefetch_statuses() const { prefetch_lines(this, 2); }
   void prefetch_new_ranges() const { prefetch_lines(this, 4); }
+  // Reads this whole object, and prefetches what starting or checking the timers reads.
+  void prefetch_timers() const {
+    data_.new_ranges.items.prefetch_element(0);
+    data_.statuses.prefetch_element(data_.assigned_length.get_value() - std::size_t{1});
+    timers_.unannounced.items.prefetch_element(0);
+    timers_.running.items.prefetch_element(0);
+    timers_.running.items.prefetch_element((timers_.running.items.size() - 1) / 2);
+    timers_.running.items.prefetch_back();
+  }
 
   [[nodiscard]] const Data& get_data() const { return data_; }
   [[nodiscard]] const Timers& get_timers() const { return timers_; }

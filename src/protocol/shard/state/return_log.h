@@ -16,6 +16,14 @@ class ReturnLog {
 
   void append_return(const Return& item);
 
+  // Prefetches most of what a Return of `index` writes.
+  void prefetch_return(LedgerIndex index) const {
+    events_.get_runs().prefetch_back();
+    if (const std::size_t page = index.get_value() / kPageLength;
+        page < run_pages_.size() && !run_pages_[page].empty()) {
+      prefetch_address(&run_pages_[page][index.get_value() % kPageLength]);
+    }
+  }
   [[nodiscard]] std::uint64_t get_length() const { return prefix_.length; }
   [[nodiscard]] Return get_return(std::uint64_t offset) const { return events_.get_event(offset); }
   [[nodiscard]] const NumberRuns& get_events() const { return events_; }

@@ -30,15 +30,20 @@ Operation read_operation(Decoder& decoder, SaleId& receipt_sale_id) {
   const auto tag = decoder.read<std::uint8_t>();
   if constexpr (std::is_same_v<Operation, AcknowledgeSeats>) {
     if (tag == kVariantTag<ShardOperation, NextReceipt>) {
-      const auto receipt = decoder.read<NextReceipt>();
+      const auto receipt = take_element<NextReceipt>(decoder);
       return {receipt_sale_id, {receipt.first_index, receipt.count}};
     }
-    receipt_sale_id = decoder.read<SaleId>();
-    return {receipt_sale_id, decoder.read<IndexRange>()};
-  } else {
-    return decoder.read<Operation>();
   }
+  const auto operation = take_element<Operation>(decoder);
+  if constexpr (std::is_same_v<Operation, AcknowledgeSeats>) {
+    receipt_sale_id = operation.sale_id;
+  }
+  return operation;
 }
+
+template <class Operation>
+constexpr bool kIsObservedInBatches =
+    !std::is_same_v<Operation, ReleaseRecord> && !std::is_same_v<Operation, AdvanceTimers>;
 
 // In bytes: one batch of claims with typical keys.
 constexpr std::size_t kEntryPrefetchSize = kPrefetchCount * 64;
@@ -75,6 +80,31 @@ void prefetch_state(const Ledger& ledger, const ConfirmRecord& operation, int pa
     ledger.holds->prefetch_statuses();
   } else if (ledger.holds) {
     ledger.holds->get_data().statuses.prefetch_element(operation.range.first_index.get_value());
+  }
+}
+
+void prefetch_state(const Ledger& ledger, const ReleaseRecord& operation, int pass) {
+  const LedgerIndex index = operation.range.first_index;
+  if (pass == 0) {
+    ledger.prefetch_blocks();
+    ledger.prefetch_changes();
+  } else if (ledger.holds && index < ledger.get_allocated_length() && pass == 1) {
+    prefetch_object(*ledger.holds);
+    ledger.blocks.prefetch_anchor(index);
+  } else if (ledger.holds && index < ledger.get_allocated_length()) {
+    ledger.blocks.prefetch_block(index);
+    ledger.holds->get_data().statuses.prefetch_element(index.get_value());
+    ledger.holds->get_returns().prefetch_return(index);
+  }
+}
+
+void prefetch_state(const Ledger& ledger, const AdvanceTimers& /*operation*/, int pass) {
+  if (pass == 0) {
+    prefetch_address(&ledger);
+  } else if (ledger.holds && pass == 1) {
+    prefetch_object(*ledger.holds);
+  } else if (ledger.holds) {
+    ledger.holds->prefetch_timers();
   }
 }
 
@@ -195,13 +225,19 @@ void ShardState::set_observer(ShardObserver* observer) {
 }
 
 const LedgerMemory& ShardState::measure_memory() {
-  for (const SaleId sale_id : unmeasured_sales_) {
-    if (Ledger* ledger = find_mutable_ledger(sale_id)) {
-      const LedgerMemory memory = measure_ledger(*ledger);
-      memory_.replace_part(std::exchange(ledger->measured_memory, memory), memory);
-      ledger->is_measured = true;
-    }
-  }
+  visit_in_passes(
+      unmeasured_sales_, [this](SaleId sale_id) { return find_mutable_ledger(sale_id); },
+      [](const Ledger* ledger) { prefetch_object(*ledger); },
+      [](const Ledger* ledger) {
+        if (ledger->holds) {
+          prefetch_object(*ledger->holds);
+        }
+      },
+      [this](Ledger* ledger) {
+        const LedgerMemory memory = measure_ledger(*ledger);
+        memory_.replace_part(std::exchange(ledger->measured_memory, memory), memory);
+        ledger->is_measured = true;
+      });
   unmeasured_sales_.clear();
   return memory_;
 }
@@ -252,6 +288,10 @@ void ShardState::apply_operations(ByteView operations) {
       apply_batch<AcknowledgeSeats>(decoder, receipt_sale_id);
     } else if (starts_with_operation<ConfirmRecord>(next)) {
       apply_batch<ConfirmRecord>(decoder, receipt_sale_id);
+    } else if (starts_with_operation<ReleaseRecord>(next)) {
+      apply_batch<ReleaseRecord>(decoder, receipt_sale_id);
+    } else if (starts_with_operation<AdvanceTimers>(next)) {
+      apply_batch<AdvanceTimers>(decoder, receipt_sale_id);
     } else {
       apply_single_operation(decoder);
     }
@@ -349,9 +389,16 @@ template <class Operation>
       apply_operation(*ledgers[index], batch[index].operation);
       record_operation(batch[index].operation.sale_id, *ledgers[index]);
     }
+    if (!kIsObservedInBatches<Operation> && entry_observer_ != nullptr) {
+      entry_observer_->handle_applied(
+          AppliedOperation<ShardOperation>{batch[index].operation, ledgers[index]});
+    }
   }
-  if (entry_observer_ != nullptr) {
-    entry_observer_->handle_applied({batch.data(), batch.size()});
+  if constexpr (kIsObservedInBatches<Operation>) {
+    if (entry_observer_ != nullptr) {
+      entry_observer_->handle_applied(
+          std::span<const AppliedOperation<Operation>>(batch.data(), batch.size()));
+    }
   }
 }
 
