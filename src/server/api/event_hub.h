@@ -56,7 +56,7 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
                           const ErrorEncoder& encode_error) {
     const TourRecord* tour = clients_.get_port().find_tour(tour_name);
     if (auto* document = find_availability(tour, false)) {
-      return connection.add_reply(encode_document(*tour, *document));
+      return connection.add_large_reply(encode_document(*tour, *document));
     }
     connection.submit_exclusive_operation(
         ResolveTour{std::string(tour_name)},

@@ -166,6 +166,12 @@ void ClientConnection::add_reply(Bytes reply) {
   dispatcher_.add_complete_reply(std::move(reply));
 }
 
+void ClientConnection::add_large_reply(Bytes reply) {
+  add_reply(std::move(reply));
+  is_output_deferred_ = true;
+  server_.parse_budget_.add_waiter(parse_waiter_);
+}
+
 void ClientConnection::uncharge_delivered_replies() {
   if (unauthenticated_reply_size_ != 0 && replies_.get_count() == 0 && !has_unwritten_output() &&
       !stream_->has_unacknowledged_output()) {
@@ -220,6 +226,10 @@ void ClientConnection::process_replies() {
     if (is_finish_deferred_) {
       close_unless_subscribed();
     }
+  }
+  is_output_deferred_ = is_output_deferred_ && parse_waiter_.is_waiting();
+  if (is_output_deferred_) {
+    return;
   }
   ReplySender::ReplyEditor edit_last_reply;
   if (is_finishing_) {

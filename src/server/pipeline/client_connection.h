@@ -25,6 +25,9 @@ class ClientConnection : private net::StreamHandler {
 
   // Has no effect after finish.
   void add_reply(Bytes reply);
+  // For a reply that costs far more to write than its request to parse. The connection writes and
+  // parses nothing before its turn in the ParseBudget, so that claims pass a burst of such replies.
+  void add_large_reply(Bytes reply);
   // For a request that needs no token: stops counting the replies that the client has received
   // towards ClientLimits::max_unauthenticated_reply_size.
   void uncharge_delivered_replies();
@@ -173,6 +176,8 @@ class ClientConnection : private net::StreamHandler {
   bool is_batch_parsed_ = false;
   bool is_client_shut_down_ = false;
   bool is_paused_ = false;
+  // Set from add_large_reply until parse_waiter_ has had its turn.
+  bool is_output_deferred_ = false;
   bool is_paused_by_refusals_ = false;
   bool was_paused_by_refusals_ = false;
   // Set during a drain, while the connection waits for the request whose reply announces the close.

@@ -17,12 +17,18 @@ void ParseBudget::charge_request(Duration duration, Waiter& waiter) {
   }
   used_time_ += duration;
   if (used_time_ >= kIterationBudget) {
-    waiters_.push_back(waiter);
-    if (resume_timer_.get_deadline() == kNever) {
-      resume_timer_.set_timeout(Duration::zero());
-    }
-    loop_.skip_deferral();
+    add_waiter(waiter);
   }
+}
+
+void ParseBudget::add_waiter(Waiter& waiter) {
+  if (!waiter.is_waiting()) {
+    waiters_.push_back(waiter);
+  }
+  if (resume_timer_.get_deadline() == kNever) {
+    resume_timer_.set_timeout(Duration::zero());
+  }
+  loop_.skip_deferral();
 }
 
 void ParseBudget::resume_waiters() {

@@ -29,8 +29,10 @@ class ParseBudget {
   explicit ParseBudget(net::EventLoop& loop)
       : loop_(loop), resume_timer_(loop, [this] { resume_waiters(); }) {}
 
-  // Charges a request that took `duration`. Precondition: !waiter.is_waiting().
+  // Charges a request that took `duration`.
   void charge_request(Duration duration, Waiter& waiter);
+  // Makes `waiter` wait for its turn in a later iteration, unless it already does.
+  void add_waiter(Waiter& waiter);
 
  private:
   void resume_waiters();
