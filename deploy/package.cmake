@@ -15,8 +15,8 @@ install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md
         DESTINATION share/doc/tallytree)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION share/doc/tallytree RENAME copyright)
 # The notices of the libraries whose code the binary contains: static and header-only ones.
-foreach(package libboost-json1.81-dev libcli11-dev libfmt-dev libipsec-mb-dev libsodium-dev
-        libspdlog-dev libssl-dev libtomlplusplus-dev)
+foreach(package libboost-json1.81-dev libcli11-dev libfccp-dev libfmt-dev libipsec-mb-dev
+        libsodium-dev libspdlog-dev libssl-dev libtomlplusplus-dev)
   file(REAL_PATH /usr/share/doc/${package}/copyright notice)
   if(EXISTS ${notice})
     install(FILES ${notice} DESTINATION share/doc/tallytree/notices RENAME ${package})

@@ -27,31 +27,17 @@ struct SaleOptions {
   std::optional<std::uint32_t> hold_seconds;
   std::optional<std::uint32_t> waitlist_capacity;
   std::string expires_at;
+  std::string tour;
 };
 
 using RequestFactory = std::function<HttpRequest(const SaleOptions&)>;
 
-std::string format_sale_list(const boost::json::array& sales) {
-  std::vector<TableRow> rows = {
-      {"SALE", "STATE", "CAPACITY", "MAX QUANTITY", "OPENS AT", "CLOSES AT"}};
-  for (const boost::json::value& sale : sales) {
-    TableRow& row = rows.emplace_back();
-    for (const char* key : {"sale", "state", "capacity", "max_quantity", "opens_at", "closes_at"}) {
-      row.push_back(format_field(sale.as_object(), key));
-    }
-  }
-  return format_table(rows);
-}
-
 std::string format_response(const boost::json::object& response) {
-  if (const boost::json::value* sales = response.if_contains("sales")) {
-    return format_sale_list(sales->as_array());
-  }
-  std::vector<TableRow> rows;
-  for (const boost::json::key_value_pair& field : response) {
-    rows.push_back({std::string(field.key()), format_field(response, field.key())});
-  }
-  return format_table(rows);
+  const boost::json::value* sales = response.if_contains("sales");
+  return sales == nullptr
+             ? format_fields(response)
+             : format_objects(sales->as_array(), {"sale", "state", "capacity", "max_quantity",
+                                                  "opens_at", "closes_at"});
 }
 
 boost::json::value send_request(const SaleOptions& options, const HttpRequest& request) {
@@ -60,7 +46,7 @@ boost::json::value send_request(const SaleOptions& options, const HttpRequest& r
         .call_api(request);
   }
   const ClusterClient client = create_client(options.connection, "admin");
-  return options.key.empty() ? change_sale(client, options.sale, request)
+  return options.key.empty() ? change_resource(client, "sale", options.sale, request)
                              : change_key(client, request);
 }
 
@@ -109,6 +95,9 @@ HttpRequest create_settings_request(const std::string& method, const SaleOptions
   if (options.waitlist_capacity) {
     body["waitlist_capacity"] = *options.waitlist_capacity;
   }
+  if (!options.tour.empty()) {
+    body["tour"] = options.tour;
+  }
   if (body.empty()) {
     throw ConfigError(
         "expected at least one of --capacity, --opens-at, --closes-at, --hold-seconds and "
@@ -125,7 +114,7 @@ void add_hold_options(Command& command, SaleOptions& options) {
   command
       .add_option("--waitlist-capacity", options.waitlist_capacity,
                   "The number of waitlist positions, which get the seats that return; a new sale "
-                  "needs it with --hold-seconds")
+                  "outside a tour needs it with --hold-seconds")
       .set_range(0, kMaxWaitlistCapacity);
 }
 
@@ -145,6 +134,7 @@ void add_create_command(Command command) {
       "--opens-at", options.opens_at,
       "An RFC 3339 time such as 2030-05-01T09:00:00Z; a new sale opens at once by default");
   command.add_option("--closes-at", options.closes_at, "An RFC 3339 time; never by default");
+  command.add_option("--tour", options.tour, "The name of an existing tour; it never changes");
   add_hold_options(command, options);
 }
 

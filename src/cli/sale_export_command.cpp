@@ -7,6 +7,7 @@
 #include <system_error>
 
 #include "admin/client/ledger_export.h"
+#include "admin/client/tour_client.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
 #include "cli/signal_cleanup.h"
@@ -18,7 +19,7 @@ namespace {
 
 constexpr int kDataLossExitCode = 3;
 
-enum class ExportKind : std::uint8_t { kSeats, kGaps, kWaitlist };
+enum class ExportKind : std::uint8_t { kSeats, kGaps, kWaitlist, kTour };
 
 struct ExportCommandOptions {
   ExportKind kind = ExportKind::kSeats;
@@ -32,7 +33,7 @@ struct ExportCommandOptions {
 // Reports progress on stderr: in place on a terminal, and otherwise as occasional lines.
 class ExportProgress {
  public:
-  // `unit` is "seats" or "positions".
+  // `unit` is "seats", "positions" or "sales".
   explicit ExportProgress(std::string_view unit) : unit_(unit) {}
 
   void update_progress(std::uint64_t last_seat, std::uint64_t granted) {
@@ -79,13 +80,16 @@ int run_export(const ExportCommandOptions& options) {
     remove_file_on_signal(file->get_temporary_path());
   }
   const bool is_waitlist = options.kind == ExportKind::kWaitlist;
-  ExportProgress progress(is_waitlist ? "positions" : "seats");
-  const ExportResult result = (is_waitlist ? export_waitlist : export_ledger)(
-      client, selection,
-      [&](std::string_view text, std::uint64_t last_seat, std::uint64_t granted) {
-        file ? file->append_text(text) : write_standard_output(text);
-        progress.update_progress(last_seat, granted);
-      });
+  const bool is_tour = options.kind == ExportKind::kTour;
+  ExportProgress progress(is_tour ? "sales" : is_waitlist ? "positions" : "seats");
+  const auto write_output = [&](std::string_view text, std::uint64_t last_seat,
+                                std::uint64_t granted) {
+    file ? file->append_text(text) : write_standard_output(text);
+    progress.update_progress(last_seat, granted);
+  };
+  const ExportResult result =
+      is_tour ? export_tour(client, selection.sale, selection, write_output)
+              : (is_waitlist ? export_waitlist : export_ledger)(client, selection, write_output);
   if (file) {
     file->commit_file(FileSync::kDurable);
   }
@@ -104,7 +108,8 @@ void add_export_command(Command command, ExportKind kind) {
   const auto options = std::make_shared<ExportCommandOptions>();
   options->kind = kind;
   options->selection.is_gap_report = kind == ExportKind::kGaps;
-  command.add_option("sale", options->selection.sale, "The sale's name").set_required();
+  const std::string noun = kind == ExportKind::kTour ? "tour" : "sale";
+  command.add_option(noun, options->selection.sale, "The " + noun + "'s name").set_required();
   command.add_option("--status", options->selection.statuses,
                      fmt::format("Only rows with one of these comma-separated statuses, of which a "
                                  "sale without holds has only the last: {}. With unsold, `export` "
@@ -128,6 +133,12 @@ void add_sale_export_commands(Command& sale) {
       ExportKind::kGaps);
   add_export_command(sale.add_subcommand("waitlist", "Write every waitlist position with its key"),
                      ExportKind::kWaitlist);
+}
+
+void add_tour_export_command(Command& tour) {
+  add_export_command(
+      tour.add_subcommand("export", "Write every granted seat with its sale and key"),
+      ExportKind::kTour);
 }
 
 }  // namespace tallytree

@@ -13,11 +13,10 @@ constexpr unsigned kNotFound = 404;
 constexpr unsigned kGone = 410;
 constexpr unsigned kPreconditionFailed = 412;
 
-// Returns 0 if the sale does not exist. A failure is reported as one of `change`.
-std::uint64_t read_version(const ClusterClient& client, const std::string& sale,
+// Returns 0 if the sale or tour at `path` does not exist. A failure is reported as one of `change`.
+std::uint64_t read_version(const ClusterClient& client, const std::string& path,
                            const HttpRequest& change) {
-  const HttpResponse response =
-      client.send_to_gateway({.target = format_sale_path(sale) + "/version"});
+  const HttpResponse response = client.send_to_gateway({.target = path + "/version"});
   if (response.status == kNotFound) {
     return 0;
   }
@@ -48,18 +47,18 @@ boost::json::value parse_reply(const HttpRequest& request, const HttpResponse& r
 
 }  // namespace
 
-boost::json::value change_sale(const ClusterClient& client, const std::string& sale,
-                               HttpRequest request) {
+boost::json::value change_resource(const ClusterClient& client, const std::string& kind,
+                                   const std::string& name, HttpRequest request) {
   const TimePoint deadline = std::chrono::steady_clock::now() + ClusterClient::kRetryTimeout;
   while (true) {
-    request.sale_version = read_version(client, sale, request);
+    request.sale_version = read_version(client, format_resource_path(kind, name), request);
     const auto [response, has_unknown_attempt] = client.send_attempts(request);
     // With version 0, only a creation has an effect.
     const bool may_have_effect =
         has_unknown_attempt && (request.sale_version != 0 || request.method == "PUT");
     if (may_have_effect && request.method == "DELETE" &&
-        get_problem_field(response, "code") == "unknown_sale") {
-      return boost::json::object{{"sale", sale}, {"state", "deleted"}};
+        get_problem_field(response, "code") == "unknown_" + kind) {
+      return boost::json::object{{kind, name}, {"state", "deleted"}};
     }
     if (response.status != kPreconditionFailed || may_have_effect ||
         std::chrono::steady_clock::now() >= deadline) {

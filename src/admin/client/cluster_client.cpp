@@ -64,6 +64,16 @@ void repeat_reads_with_tls(const HttpClient& client, std::span<const HttpCall> c
   }
 }
 
+std::vector<std::string> extract_bodies(std::span<const HttpRequest> requests,
+                                        std::vector<HttpResponse> responses) {
+  std::vector<std::string> bodies;
+  for (HttpResponse& response : responses) {
+    check_success(requests[bodies.size()], response);
+    bodies.push_back(std::move(response.body));
+  }
+  return bodies;
+}
+
 }  // namespace
 
 ClusterClient::ClusterClient(ClusterConfig cluster, std::string token)
@@ -103,33 +113,50 @@ NodeId ClusterClient::select_gateway(std::size_t index) const {
   return gateways[index / host_gateways_.size() % gateways.size()];
 }
 
+std::vector<HttpResponse> ClusterClient::send_pipeline(std::span<const HttpRequest> requests,
+                                                       Duration timeout) const {
+  const NodeConfig& gateway = get_node_config(cluster_, select_gateway(pipeline_count_++));
+  std::vector<HttpResponse> responses =
+      http_client_.send_pipeline(get_http_endpoint(cluster_, gateway), requests, kAttemptTimeout);
+  for (std::size_t index = 0; index < responses.size(); ++index) {
+    if (is_retryable(responses[index])) {
+      responses[index] = send_to_gateway(requests[index], timeout);
+    }
+    if (is_retryable(responses[index])) {
+      break;
+    }
+  }
+  return responses;
+}
+
+std::vector<HttpResponse> ClusterClient::send_all(std::span<const HttpRequest> requests) const {
+  std::vector<HttpResponse> responses(
+      requests.size(),
+      {.body = "not sent, because other requests got no answer", .was_sent = false});
+  std::atomic<bool> is_unavailable = false;
+  run_concurrently((requests.size() + kMaxPipelineSize - 1) / kMaxPipelineSize,
+                   kMaxConcurrentPipelineCount, [&](std::size_t index) {
+                     if (is_unavailable) {
+                       return;
+                     }
+                     const std::size_t begin = index * kMaxPipelineSize;
+                     std::vector<HttpResponse> part = send_pipeline(requests.subspan(
+                         begin, std::min(kMaxPipelineSize, requests.size() - begin)));
+                     if (std::ranges::any_of(part, is_retryable)) {
+                       is_unavailable = true;
+                     }
+                     std::ranges::move(part, &responses[begin]);
+                   });
+  return responses;
+}
+
 std::vector<std::string> ClusterClient::call_pipeline(std::span<const HttpRequest> requests,
                                                       Duration timeout) const {
-  const NodeConfig& gateway = get_node_config(cluster_, select_gateway(pipeline_count_++));
-  std::vector<std::string> bodies;
-  for (HttpResponse& response : http_client_.send_pipeline(get_http_endpoint(cluster_, gateway),
-                                                           requests, kAttemptTimeout)) {
-    const HttpRequest& request = requests[bodies.size()];
-    if (is_retryable(response)) {
-      response = send_to_gateway(request, timeout);
-    }
-    check_success(request, response);
-    bodies.push_back(std::move(response.body));
-  }
-  return bodies;
+  return extract_bodies(requests, send_pipeline(requests, timeout));
 }
 
 std::vector<std::string> ClusterClient::call_all(std::span<const HttpRequest> requests) const {
-  std::vector<std::string> bodies(requests.size());
-  run_concurrently((requests.size() + kMaxPipelineSize - 1) / kMaxPipelineSize,
-                   kMaxConcurrentPipelineCount, [&](std::size_t index) {
-                     const std::size_t begin = index * kMaxPipelineSize;
-                     std::ranges::move(
-                         call_pipeline(requests.subspan(
-                             begin, std::min(kMaxPipelineSize, requests.size() - begin))),
-                         &bodies[begin]);
-                   });
-  return bodies;
+  return extract_bodies(requests, send_all(requests));
 }
 
 AttemptResult ClusterClient::send_attempts(const HttpRequest& request, Duration timeout) const {

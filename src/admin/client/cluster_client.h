@@ -52,11 +52,15 @@ class ClusterClient {
     return send_attempts(request, timeout).response;
   }
   // Sends up to kMaxPipelineSize requests on one connection, to another gateway than the previous
-  // call's, and repeats those that fail as send_to_gateway does. Returns the bodies. Throws
-  // std::runtime_error unless every status is 2xx.
+  // call's, and repeats those that fail as send_to_gateway does. Once one has failed for `timeout`,
+  // it repeats no other.
+  [[nodiscard]] std::vector<HttpResponse> send_pipeline(std::span<const HttpRequest> requests,
+                                                        Duration timeout = kRetryTimeout) const;
+  // Like send_pipeline for any number of requests, in concurrent pipelines.
+  [[nodiscard]] std::vector<HttpResponse> send_all(std::span<const HttpRequest> requests) const;
+  // Like those two, but return the bodies. Throw std::runtime_error unless every status is 2xx.
   [[nodiscard]] std::vector<std::string> call_pipeline(std::span<const HttpRequest> requests,
                                                        Duration timeout = kRetryTimeout) const;
-  // Like call_pipeline for any number of requests, in concurrent pipelines.
   std::vector<std::string> call_all(std::span<const HttpRequest> requests) const;
   // Like send_to_gateway, but returns the parsed body (null if empty). Throws std::runtime_error
   // unless the status is 2xx.

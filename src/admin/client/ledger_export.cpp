@@ -35,10 +35,21 @@ bool has_void_time_column(const ExportOptions& options) {
   return options.format == SeatFormat::kCsv && !options.statuses.empty();
 }
 
+std::string get_header(const ExportOptions& options, bool has_holds) {
+  return options.statuses == kUnsoldFilter && options.format == SeatFormat::kCsv
+             ? "seat\n"
+             : get_seat_header(options.format, has_holds, has_void_time_column(options));
+}
+
+std::string_view get_sale_column(const ExportOptions& options) {
+  return options.is_tour_part ? options.sale : std::string_view();
+}
+
 ExportRow convert_row(const PageRow& source, const ExportOptions& options) {
   const bool is_csv = options.format == SeatFormat::kCsv;
   ExportRow row{source.seat, source.key, source.granted_at, source.delivery, source.is_voided};
-  if (!source.status.empty()) {
+  row.sale = get_sale_column(options);
+  if (!source.status.empty() || (options.is_tour_part && is_csv)) {
     row.hold = {source.status, source.position, source.returned_at};
   }
   if (is_csv ? has_void_time_column(options) : source.is_voided) {
@@ -62,7 +73,7 @@ void append_page(const ClusterClient& client, const ExportOptions& options, Page
           options.format);
       output.last_number = row.position;
     } else if (options.statuses == kUnsoldFilter) {
-      append_unsold_row(output.text, row.seat, options.format);
+      append_unsold_row(output.text, row.seat, options.format, get_sale_column(options));
     } else {
       append_seat_row(output.text, convert_row(row, options), options.format);
     }
@@ -114,11 +125,7 @@ ExportResult export_ledger(const ClusterClient& client, const ExportOptions& opt
                            const ExportSink& write_output) {
   const SaleSummary summary = read_summary(client, options);
   const std::uint64_t total_count = summary.granted ? summary.seat_count : 0;
-  const bool is_csv_list = options.statuses == kUnsoldFilter && options.format == SeatFormat::kCsv;
-  write_output(is_csv_list ? "seat\n"
-                           : get_seat_header(options.format, summary.has_holds,
-                                             has_void_time_column(options)),
-               0, total_count);
+  write_output(options.is_tour_part ? "" : get_header(options, summary.has_holds), 0, total_count);
   ExportResult result{.has_data_loss = !summary.granted};
   const auto write_range = [&](const RangeOutput& output) {
     write_output(output.text, output.last_number - summary.offset, total_count);
@@ -169,13 +176,17 @@ ExportResult export_waitlist(const ClusterClient& client, const ExportOptions& o
   return result;
 }
 
-std::string format_sale_path(const std::string& sale) {
-  if (!is_valid_sale_name(sale)) {
+std::string get_tour_header(const ExportOptions& options) {
+  return options.format == SeatFormat::kCsv ? "sale," + get_header(options, true) : "";
+}
+
+std::string format_resource_path(std::string_view kind, const std::string& name) {
+  if (!is_valid_sale_name(name)) {
     throw ConfigError(fmt::format(
-        "invalid sale name '{}'; expected 1 to {} characters of A-Za-z0-9._:- other than . and ..",
-        sale, kMaxSaleNameSize));
+        "invalid {} name '{}'; expected 1 to {} characters of A-Za-z0-9._:- other than . and ..",
+        kind, name, kMaxSaleNameSize));
   }
-  return "/v1/sales/" + sale;
+  return fmt::format("/v1/{}s/{}", kind, name);
 }
 
 }  // namespace tallytree

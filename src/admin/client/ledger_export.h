@@ -20,6 +20,8 @@ struct ExportOptions {
   std::string statuses;
   // Exports the surviving seats of a sale that stopped with data_loss, instead of throwing.
   bool accepts_data_loss = false;
+  // Writes no header, and the columns of get_tour_header.
+  bool is_tour_part = false;
 };
 
 struct ExportResult {
@@ -42,7 +44,14 @@ ExportResult export_ledger(const ClusterClient& client, const ExportOptions& opt
 ExportResult export_waitlist(const ClusterClient& client, const ExportOptions& options,
                              const ExportSink& write_output);
 
-// Returns "/v1/sales/<sale>". Throws ConfigError if `sale` is not a valid name.
-[[nodiscard]] std::string format_sale_path(const std::string& sale);
+// Returns the text that precedes the rows of a tour. They start with `sale`, and in CSV have the
+// columns of a sale with holds.
+[[nodiscard]] std::string get_tour_header(const ExportOptions& options);
+
+// Returns "/v1/<kind>s/<name>" for a "sale" or a "tour". Throws ConfigError if `name` is not valid.
+[[nodiscard]] std::string format_resource_path(std::string_view kind, const std::string& name);
+[[nodiscard]] inline std::string format_sale_path(const std::string& sale) {
+  return format_resource_path("sale", sale);
+}
 
 }  // namespace tallytree

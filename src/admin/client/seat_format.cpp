@@ -71,8 +71,13 @@ void append_csv_key(std::string& output, std::string_view key) {
 // Writes the fields of one line.
 class LineWriter {
  public:
-  LineWriter(std::string& output, SeatFormat format)
-      : output_(output), is_csv_(format == SeatFormat::kCsv) {}
+  // Starts with `sale` unless it is empty.
+  LineWriter(std::string& output, SeatFormat format, std::string_view sale = {})
+      : output_(output), is_csv_(format == SeatFormat::kCsv) {
+    if (!sale.empty()) {
+      add_key(sale, "sale");
+    }
+  }
 
   // 0 is null.
   LineWriter& add_number(std::string_view name, std::uint64_t number) {
@@ -88,8 +93,8 @@ class LineWriter {
     output_.append(text).push_back('"');
     return *this;
   }
-  LineWriter& add_key(std::string_view key) {
-    add_literal("key", is_csv_ ? "" : boost::json::serialize(boost::json::string_view(key)));
+  LineWriter& add_key(std::string_view key, std::string_view name = "key") {
+    add_literal(name, is_csv_ ? "" : boost::json::serialize(boost::json::string_view(key)));
     if (is_csv_) {
       append_csv_key(output_, key);
     }
@@ -132,7 +137,7 @@ std::string_view get_waitlist_header(SeatFormat format) {
 }
 
 void append_seat_row(std::string& output, const ExportRow& row, SeatFormat format) {
-  LineWriter line(output, format);
+  LineWriter line(output, format, row.sale);
   line.add_number("seat", row.seat).add_key(row.key).add_text("granted_at", row.granted_at);
   line.add_text("delivery", row.delivery).add_literal("voided", row.is_voided ? "true" : "false");
   if (row.hold) {
@@ -147,8 +152,9 @@ void append_seat_row(std::string& output, const ExportRow& row, SeatFormat forma
   line.end_line();
 }
 
-void append_unsold_row(std::string& output, std::uint64_t seat, SeatFormat format) {
-  LineWriter(output, format).add_number("seat", seat).end_line();
+void append_unsold_row(std::string& output, std::uint64_t seat, SeatFormat format,
+                       std::string_view sale) {
+  LineWriter(output, format, sale).add_number("seat", seat).end_line();
 }
 
 void append_waitlist_row(std::string& output, const WaitlistRow& row, SeatFormat format) {

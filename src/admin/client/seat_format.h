@@ -30,6 +30,8 @@ struct ExportRow {
   std::optional<std::string_view> voided_at;
   // Likewise.
   std::optional<std::string_view> expires_at;
+  // The first column, unless it is empty.
+  std::string_view sale;
 };
 
 // One element of GET /v1/sales/{sale}/waitlist.
@@ -47,7 +49,8 @@ struct WaitlistRow {
 // Appends one line. In CSV, a key that a spreadsheet would evaluate or convert to a number, date or
 // boolean gets a leading apostrophe, as does a key that starts with one.
 void append_seat_row(std::string& output, const ExportRow& row, SeatFormat format);
-void append_unsold_row(std::string& output, std::uint64_t seat, SeatFormat format);
+void append_unsold_row(std::string& output, std::uint64_t seat, SeatFormat format,
+                       std::string_view sale = {});
 void append_waitlist_row(std::string& output, const WaitlistRow& row, SeatFormat format);
 
 }  // namespace tallytree
