@@ -561,3 +561,31 @@ def test_percentage_is_exact_and_a_paused_sold_out_sale_counts_as_paused(cluster
     assert "1 open, 1 paused, 1 sold out" in list_texts(browser, "#sales-note")[0]
     Select(browser.find_element(By.ID, "sale-state")).select_by_value("paused")
     assert list_texts(browser, ".name") == [sale]
+
+
+def test_seats_of_a_tour_and_of_a_filter_and_many_alarms_on_a_phone(cluster, dashboard, browser):
+    cluster.run_command("tour", "create", "summer")
+    names = [f"summer-2030-wembley-stadium-block-{index}" for index in range(300)]
+    create_sales(cluster, names, "TOUR", "summer")
+    outsider = cluster.create_sale(100)
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride",
+                            {"width": 360, "height": 640, "deviceScaleFactor": 2, "mobile": True})
+    sign_in(browser, cluster, dashboard)
+    wait_for_text(browser, "#seats", "0 of 400 granted in 301 sales")
+    cluster.claim_seat(outsider, "a")
+    for index, name in enumerate(names[:240]):
+        cluster.claim_seat(name, f"{{fan-{index}}}1")
+    wait_for_text(browser, "#seats", "241 of 400 granted in 301 sales")
+    Select(browser.find_element(By.ID, "sale-tour")).select_by_value("summer")
+    wait_for_text(browser, "#seats", "240 of 300 granted in 300 sales")
+    # The chart rises from 0 to 80% of its height, whose unit is 1%.
+    assert re.fullmatch(r"M\S+ 100 H\S+ V100 .* V20 H100 V100",
+                        browser.find_element(By.ID, "seat-area").get_attribute("d"))
+    browser.find_element(By.ID, "sale-name").send_keys("block-29")
+    wait_for_text(browser, "#seats", "1 of 11 granted in 11 sales")
+
+    wait_for_text(browser, "#alarm-summary", "240 SOLD OUT")
+    assert is_in_viewport(browser, "#alarms")
+    assert browser.execute_script("""
+        const box = document.querySelector("#alarm-list button").getBoundingClientRect();
+        return box.width > 250 && box.right <= innerWidth""")

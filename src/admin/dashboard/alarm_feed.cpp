@@ -69,9 +69,19 @@ std::string AlarmFeed::format_alarms() const {
   return serialize(boost::json::object{{"alarms", std::move(alarms)}});
 }
 
+std::string AlarmFeed::format_seats() const {
+  const std::lock_guard lock(mutex_);
+  boost::json::object counts;
+  for (const auto& [name, count] : granted_counts_) {
+    counts[name] = count.first;
+  }
+  return serialize(boost::json::object{{"granted", std::move(counts)}});
+}
+
 void AlarmFeed::describe_alarms(boost::json::object& overview) const {
   const std::lock_guard lock(mutex_);
   overview["alarms_version"] = has_snapshot_ ? version_.get_value() : 0;
+  overview["seats_version"] = has_snapshot_ ? seats_version_.get_value() : 0;
   if (!error_.empty()) {
     overview["alarms_error"] = error_;
   }
@@ -81,8 +91,12 @@ void AlarmFeed::apply_block(std::string_view block) {
   const std::string_view type = find_field(block, "event");
   if (type == "synchronized") {
     finish_snapshot();
-  } else if (!type.empty() && type != "remaining") {
-    apply_event(type, boost::json::parse(find_field(block, "data")));
+  } else if (!type.empty()) {
+    const boost::json::value data = boost::json::parse(find_field(block, "data"));
+    apply_count(data.as_object());
+    if (type != "remaining") {
+      apply_event(type, data);
+    }
   }
   if (const std::string_view id = find_field(block, "id"); !id.empty()) {
     last_event_id_ = id;
@@ -114,6 +128,21 @@ void AlarmFeed::apply_event(std::string_view type, const boost::json::value& dat
   }
 }
 
+void AlarmFeed::apply_count(const boost::json::object& data) {
+  const std::string name(data.at("sale").as_string());
+  const boost::json::value* state = data.if_contains("state");
+  if (state != nullptr && *state == "deleted") {
+    granted_counts_.erase(name);
+  } else if (data.contains("remaining") && data.at("remaining") != data.at("capacity")) {
+    granted_counts_[name] = {data.at("capacity").to_number<std::uint64_t>() -
+                                 data.at("remaining").to_number<std::uint64_t>(),
+                             feed_count_};
+  } else {
+    return;
+  }
+  seats_version_.record_change();
+}
+
 // A sale that the snapshot has not named is deleted.
 void AlarmFeed::finish_snapshot() {
   std::vector<SaleMap::value_type*> absent_sales;
@@ -125,6 +154,9 @@ void AlarmFeed::finish_snapshot() {
   for (SaleMap::value_type* entry : absent_sales) {
     mark_deleted(*entry);
   }
+  std::erase_if(granted_counts_,
+                [this](const auto& entry) { return entry.second.second != feed_count_; });
+  seats_version_.record_change();
   has_snapshot_ = true;
   version_.record_change();
   error_.clear();

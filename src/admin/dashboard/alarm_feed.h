@@ -13,8 +13,8 @@
 
 namespace tallytree {
 
-// Collects the alarms of all sales from a gateway's live feed, and keeps them after a sale's
-// deletion. One thread calls follow_feed; any may call the other methods.
+// Collects the alarms and the granted seats of all sales from a gateway's live feed, and keeps the
+// alarms after a sale's deletion. One thread calls follow_feed; any may call the other methods.
 class AlarmFeed {
  public:
   // Reads the feed of `gateway`, continuing the previous call's. Returns when it ends or a stop is
@@ -24,8 +24,11 @@ class AlarmFeed {
 
   // Returns {"alarms": [{"sale", "sale_id", "state"}]}, where `state` is sold_out or failed.
   [[nodiscard]] std::string format_alarms() const;
+  // Returns {"granted": {SALE: count}} for the sales that have granted a seat.
+  [[nodiscard]] std::string format_seats() const;
   // Adds these fields to `overview`:
   //   alarms_version  changes with the alarms; 0 until a feed has covered every sale
+  //   seats_version   the same for the granted seats
   //   alarms_error    why no feed is open, if none is
   void describe_alarms(boost::json::object& overview) const;
 
@@ -42,6 +45,7 @@ class AlarmFeed {
   // These require `mutex_`. `block` is the lines of one event, without the empty line.
   void apply_block(std::string_view block);
   void apply_event(std::string_view type, const boost::json::value& data);
+  void apply_count(const boost::json::object& data);
   void finish_snapshot();
   void mark_deleted(SaleMap::value_type& entry);
 
@@ -56,6 +60,9 @@ class AlarmFeed {
   std::deque<std::string> deleted_names_;
   bool has_snapshot_ = false;
   DocumentVersion version_;
+  // By name: the granted seats, and the value of `feed_count_` at the last event with a count.
+  std::map<std::string, std::pair<std::uint64_t, std::uint64_t>, std::less<>> granted_counts_;
+  DocumentVersion seats_version_;
   std::string error_ = "the live feed has not started";
 };
 

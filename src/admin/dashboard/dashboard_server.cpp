@@ -61,6 +61,9 @@ DashboardServer::DashboardServer(DashboardOptions options)
   server_.add_route(http::Method::kGet, "/v1/alarms", Access::kMonitor, [this](const auto&) {
     return http::Response{.body = alarms_.format_alarms(), .extra_headers = kSecurityHeaders};
   });
+  server_.add_route(http::Method::kGet, "/v1/seats", Access::kMonitor, [this](const auto&) {
+    return http::Response{.body = alarms_.format_seats(), .extra_headers = kSecurityHeaders};
+  });
   port_ = server_.listen(options_.endpoint, tls_ ? &*tls_ : nullptr);
   reload_timer_.set_timeout(kTokenReloadInterval);
   node_thread_ = std::jthread([this](const std::stop_token& token) { poll_nodes(token); });

@@ -1,6 +1,8 @@
 // The banner of alarms. They stay in the tab's storage until they are dismissed.
 
-import { createElement, getElement, renderExpandableList } from "./elements.js";
+import {
+  createElement, formatCount, getElement, groupBy, renderExpandableList, setText,
+} from "./elements.js";
 
 /**
  * @typedef {Pick<import("./sales.js").Sale, "sale" | "sale_id" | "state">} Alarm
@@ -47,7 +49,15 @@ export function hasAlarms() {
 }
 
 export function renderAlarms() {
-  renderExpandableList("alarm-list", alarmState.alarms, MAX_LISTED_ALARM_COUNT, (alarm) => {
+  const groups = groupBy(alarmState.alarms, ({ state }) => state);
+  const failures = groups.get("failed") ?? [];
+  const sellOuts = groups.get("sold_out") ?? [];
+  const counts = Object.entries({ FAILED: failures, "SOLD OUT": sellOuts })
+    .filter(([, alarms]) => alarms.length > 0)
+    .map(([label, alarms]) => `${formatCount(alarms.length)} ${label}`);
+  setText("alarm-summary", alarmState.alarms.length > MAX_LISTED_ALARM_COUNT ? counts.join(" · ") : "");
+  // Hundreds of sell-outs must not hide a failure.
+  renderExpandableList("alarm-list", [...failures, ...sellOuts], MAX_LISTED_ALARM_COUNT, (alarm) => {
     const button = createElement("button", "", `${alarm.sale}: ${ALARM_LABELS[alarm.state]}`);
     button.dataset.id = alarm.sale;
     return button;

@@ -4,6 +4,7 @@ import { dismissAlarms, hasAlarms, recordAlarms, renderAlarms } from "./alarms.j
 import { formatDuration, getElement, getInput, setText } from "./elements.js";
 import { renderHealth } from "./health.js";
 import { SaleView } from "./sales.js";
+import { recordSeats } from "./seats.js";
 import { addTreeListeners, renderTree } from "./tree.js";
 
 /**
@@ -19,6 +20,7 @@ import { addTreeListeners, renderTree } from "./tree.js";
  * @property {number} [sales_age_ms]
  * @property {string} [sales_error]
  * @property {number} alarms_version
+ * @property {number} seats_version
  * @property {string} [alarms_error]
  */
 
@@ -103,7 +105,7 @@ async function watchCluster(token) {
   sessionStorage.setItem(TOKEN_STORAGE_KEY, token);
   getElement("login").hidden = true;
   getElement("sign-out").hidden = false;
-  for (let salesVersion = 0, alarmsVersion = 0; ; ) {
+  for (let salesVersion = 0, alarmsVersion = 0, seatsVersion = 0; ; ) {
     try {
       const names = saleView.listVisibleSales().map(({ sale }) => sale);
       /** @type {Overview} */
@@ -117,6 +119,10 @@ async function watchCluster(token) {
       if (alarmsVersion !== 0 && overview.sales_version !== 0 && overview.sales_version !== salesVersion) {
         saleView.replaceSales((await fetchDocument("v1/sales", token)).sales);
         salesVersion = overview.sales_version;
+      }
+      if (overview.seats_version !== 0 && overview.seats_version !== seatsVersion) {
+        recordSeats((await fetchDocument("v1/seats", token)).granted);
+        seatsVersion = overview.seats_version;
       }
       showError("");
     } catch (error) {

@@ -5,6 +5,7 @@ import {
   createBar, createElement, createField, formatCount, formatDuration, getElement, getInput,
   getViewSetting, setFraction, setText, setViewSetting, updateChildren,
 } from "./elements.js";
+import { renderSeats } from "./seats.js";
 
 /**
  * @typedef {object} Sale
@@ -16,6 +17,7 @@ import {
  * @property {string | null} closes_at
  * @property {number} [hold_seconds] Present in a sale with holds.
  * @property {string | null} [paused_at]
+ * @property {string} [tour]
  *
  * @typedef {object} Reading
  * @property {string} sale
@@ -176,6 +178,10 @@ export class SaleView {
     getInput("sale-state").value = getViewSetting("state");
     addListener("sale-name", "input", () => this.#applyFilter());
     addListener("sale-state", "change", () => this.#applyFilter());
+    addListener("sale-tour", "change", () => {
+      setViewSetting("tour", getInput("sale-tour").value);
+      this.#applyFilter();
+    });
     addListener("sort-sales", "click", () => this.#applyFilter());
     addListener("previous-page", "click", () => this.#selectPage(this.#pageIndex - 1));
     addListener("next-page", "click", () => this.#selectPage(this.#pageIndex + 1));
@@ -183,6 +189,8 @@ export class SaleView {
       if (target instanceof HTMLButtonElement) {
         getInput("sale-name").value = target.dataset.id ?? "";
         getInput("sale-state").value = "";
+        setViewSetting("tour", "");
+        getInput("sale-tour").value = "";
         this.#applyFilter();
         getElement("sale-name").scrollIntoView();
       }
@@ -192,6 +200,7 @@ export class SaleView {
   /** @param {Sale[]} sales */
   replaceSales(sales) {
     this.#sales = new Map(sales.map((sale) => [sale.sale, sale]));
+    renderTourOptions(sales);
     this.#updateMatches();
     this.#selectPage(this.#pageIndex);
   }
@@ -210,6 +219,7 @@ export class SaleView {
       createCard(sale, readingsByName.get(sale.sale), elapsedTime),
     );
     updateChildren(getElement("sales"), cards);
+    renderSeats(this.#matches);
     getInput("previous-page").disabled = this.#pageIndex === 0;
     getInput("next-page").disabled = (this.#pageIndex + 1) * PAGE_SIZE >= this.#matches.length;
     getInput("sort-sales").disabled = this.#matches.every(
@@ -264,6 +274,17 @@ export class SaleView {
   }
 }
 
+/** @param {Sale[]} sales */
+function renderTourOptions(sales) {
+  const selectedTour = getViewSetting("tour");
+  const tours = [...new Set(["", selectedTour, ...sales.map(({ tour }) => tour ?? "")])];
+  const options = tours.sort(NAME_COLLATOR.compare).map((tour) => new Option(tour || "all tours", tour));
+  const select = getInput("sale-tour");
+  updateChildren(select, options);
+  select.value = selectedTour;
+  select.hidden = tours.length === 1;
+}
+
 /**
  * Returns Infinity for a sale that does not match the filter, and -1 for the exact name.
  * @param {Sale} sale
@@ -271,7 +292,9 @@ export class SaleView {
 function findRank(sale) {
   const name = getInput("sale-name").value.trim();
   const state = getInput("sale-state").value;
-  if (!sale.sale.toLowerCase().includes(name.toLowerCase()) || (state !== "" && !hasState(sale, state))) {
+  const tour = getInput("sale-tour").value;
+  if (!sale.sale.toLowerCase().includes(name.toLowerCase()) ||
+      (state !== "" && !hasState(sale, state)) || (tour !== "" && sale.tour !== tour)) {
     return Infinity;
   }
   return sale.sale === name ? -1 : STATE_RANKS[continuesAfterSellOut(sale) ? "open" : sale.state];
