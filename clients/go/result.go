@@ -79,6 +79,8 @@ type Reading struct {
 	Gaps        int64     `json:"gaps"`
 	Unconfirmed int64     `json:"unconfirmed"`
 	Voided      int64     `json:"voided"`
+	// Tour is empty outside a tour.
+	Tour string `json:"tour"`
 
 	// The fields below are zero in a sale without holds.
 	HoldSeconds      int64     `json:"hold_seconds"`

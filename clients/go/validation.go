@@ -34,10 +34,13 @@ func isSaleCharacter(c byte) bool {
 
 func isPrintable(c byte) bool { return ' ' <= c && c <= '~' }
 
-func validateSale(sale string) error {
-	if !isValidName(sale, maxSaleLength, isSaleCharacter) {
-		return newArgumentError(`sale is %q; expected 1 to %d characters of A-Za-z0-9._:-, not "." or ".."`,
-			sale, maxSaleLength)
+func validateSale(sale string) error { return validateName("sale", sale) }
+
+// validateName checks the name of a "sale" or a "tour".
+func validateName(kind, name string) error {
+	if !isValidName(name, maxSaleLength, isSaleCharacter) {
+		return newArgumentError(`%s is %q; expected 1 to %d characters of A-Za-z0-9._:-, not "." or ".."`,
+			kind, name, maxSaleLength)
 	}
 	return nil
 }

@@ -411,3 +411,19 @@ def test_load_program_accepts_a_capacity_edit(shared_cluster):
         report = json.loads(process.communicate(timeout=TIMEOUT_SECONDS)[0])
     assert process.returncode == 0, report
     assert report["granted_count"] == read_sale(shared_cluster, sale)["granted"] >= 500
+
+
+def test_tour_and_availability(shared_cluster, client):
+    tour = f"tour-{os.urandom(6).hex()}"
+    assert client.run_call("read_tour", tour) == {"error": "unknown_tour"}
+    assert client.run_call("availability", "a/b") == {"error": "invalid_request"}
+    shared_cluster.send_with_retries("PUT", f"/v1/tours/{tour}", {"max_per_customer": 4})
+    sale = shared_cluster.create_sale(3, tour=tour, hold_seconds=600)
+    assert client.run_call("claim", sale, "{ann}1")["status"] == "granted"
+    assert client.run_call("read", sale)["tour"] == tour
+    reading = shared_cluster.send_with_retries("GET", f"/v1/tours/{tour}").body
+    assert reading["held"] == 1 and client.run_call("read_tour", tour) == normalize_fields(reading)
+    expected = [{"sale": sale, "state": "open", "capacity": 3, "remaining": 2, "returned": 0,
+                 "waiting": 0}]
+    wait_until(lambda: client.run_call("availability", tour)["sales"] == expected,
+               "the availability has the claim")

@@ -166,6 +166,23 @@ export class Client {
     return (await this.#fetchDocument(request, sale, "", options)) as unknown as types.Reading;
   }
 
+  /** Returns the settings of a tour and the sums of an exact read of each of its sales. */
+  async readTour(tour: string, options: CallOptions = {}): Promise<types.TourReading> {
+    return (await this.#fetchTourDocument(tour, "", options)) as unknown as types.TourReading;
+  }
+
+  /**
+   * Returns the sales of a tour in the order of their names. The gateway answers from its own copy,
+   * which is as old as the live feed.
+   */
+  async readAvailability(
+    tour: string,
+    options: CallOptions = {},
+  ): Promise<types.SaleAvailability[]> {
+    const document = await this.#fetchTourDocument(tour, "/availability", options);
+    return document.sales as types.SaleAvailability[];
+  }
+
   /**
    * Yields the current state of `sale` and then each event, until the sale is deleted. Reconnects
    * through any gateway, and omits the events that a reconnection repeats.
@@ -189,11 +206,17 @@ export class Client {
     return this.#queues[operation].submitCall(values, options.signal) as Promise<Result>;
   }
 
+  #fetchTourDocument(tour: string, suffix: string, options: CallOptions) {
+    validateSale(tour, "tour");
+    const request = { method: "GET", path: `/v1/tours/${tour}${suffix}` } as const;
+    return this.#fetchDocument(request, "", "", options);
+  }
+
   async #fetchDocument(request: Request, sale: string, key: string, options: CallOptions) {
     let document: Fields = {};
     const handleBody = (body: string) => {
       document = convertFields(parseObject(body));
-      return document.sale
+      return "sale" in document || "sales" in document
         ? undefined
         : createTransientFailure(new Error("the reply names no sale"));
     };

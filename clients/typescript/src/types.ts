@@ -88,6 +88,8 @@ export interface Reading {
   gaps: number;
   unconfirmed: number;
   voided: number;
+  /** Absent outside a tour. */
+  tour?: string;
   // Only a sale with holds has the fields below.
   holdSeconds?: number;
   waitlistCapacity?: number;
@@ -102,6 +104,49 @@ export interface Reading {
   positions?: number;
   waiting?: number;
   throughPosition?: number;
+}
+
+/** The settings of a tour and the sums of its sales' counts, as the HTTP API defines them. */
+export interface TourReading {
+  tour: string;
+  tourId: number;
+  maxPerCustomer: number;
+  maxClaimsPerCustomer: number;
+  publicAvailability: boolean;
+  sales: number;
+  scheduledSales: number;
+  openSales: number;
+  pausedSales: number;
+  soldOutSales: number;
+  closedSales: number;
+  capacity: number;
+  count: number;
+  granted: number;
+  remaining: number;
+  gaps: number;
+  unconfirmed: number;
+  voided: number;
+  added: number;
+  held: number;
+  confirmed: number;
+  offered: number;
+  returned: number;
+  released: number;
+  expired: number;
+  positions: number;
+  waiting: number;
+}
+
+/** The recent counts of one sale of a tour. */
+export interface SaleAvailability {
+  sale: string;
+  state: SaleState;
+  capacity: number;
+  remaining: number;
+  /** Returned seats that await a waitlist position. */
+  returned: number;
+  /** Waitlist positions that await a seat. */
+  waiting: number;
 }
 
 /** The event "sold_out" is the alarm. */

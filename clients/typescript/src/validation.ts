@@ -18,8 +18,8 @@ function validateName(name: string, value: unknown, pattern: RegExp, expected: s
   }
 }
 
-export function validateSale(sale: string): void {
-  validateName("sale", sale, /^[\w.:-]{1,64}$/, "1 to 64 characters of A-Za-z0-9._:-");
+export function validateSale(sale: string, kind: "sale" | "tour" = "sale"): void {
+  validateName(kind, sale, /^[\w.:-]{1,64}$/, "1 to 64 characters of A-Za-z0-9._:-");
 }
 
 export function validateKey(sale: string, key: string): void {

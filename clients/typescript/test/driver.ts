@@ -7,7 +7,17 @@ import { ApiError, Client, UnknownOutcomeError } from "tallytree";
 
 interface Command {
   id: number;
-  operation: "claim" | "confirm" | "release" | "lookup" | "void" | "read" | "subscribe" | "feed";
+  operation:
+    | "claim"
+    | "confirm"
+    | "release"
+    | "lookup"
+    | "void"
+    | "read"
+    | "subscribe"
+    | "feed"
+    | "read_tour"
+    | "availability";
   sale: string;
   key: string;
   quantity: number;
@@ -34,6 +44,10 @@ async function runCommand(client: Client, command: Command): Promise<object> {
       return client.confirm(sale, key, command.expires_at, options);
     case "read":
       return client.read(sale, options);
+    case "read_tour":
+      return client.readTour(sale, options);
+    case "availability":
+      return { sales: await client.readAvailability(sale, options) };
     case "subscribe":
     case "feed":
       for await (const event of client[operation === "feed" ? "subscribeFeed" : operation](

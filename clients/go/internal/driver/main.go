@@ -71,6 +71,11 @@ func runCommand(client *tallytree.Client, c command) (any, error) {
 		return describeResult(client.Void(ctx, c.Sale, c.Key))
 	case "read":
 		return client.Read(ctx, c.Sale)
+	case "read_tour":
+		return client.ReadTour(ctx, c.Sale)
+	case "availability":
+		sales, err := client.ReadAvailability(ctx, c.Sale)
+		return map[string]any{"sales": sales}, err
 	case "subscribe":
 		return struct{}{}, client.Subscribe(ctx, c.Sale, writeEvent)
 	case "feed":
