@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "simulation/context.h"
@@ -87,6 +88,7 @@ class Checker {
   void check_result(const CreateSale& request, Step start, const OperationResult& result);
   void check_result(const EditSale& request, Step start, const OperationResult& result);
   void check_result(const ControlSale& request, Step start, const OperationResult& result);
+  void check_result(const ControlTour& request, Step start, const OperationResult& result);
   void check_result(const ResolveSale& request, Step start, const OperationResult& result);
   void check_result(const ReadSale& request, Step start, const OperationResult& result);
   void check_result(const ListSales& request, Step start, const OperationResult& result);
@@ -112,6 +114,8 @@ class Checker {
   Context& context_;
   std::function<WallTime()> get_root_wall_time_;
   std::map<std::string, SaleHistory> sales_;
+  // The names of the sales, by that of their tour.
+  std::map<std::string, std::set<std::string>> tour_sales_;
   Step step_ = 0;
   Fact clock_agreement_;
   std::optional<Duration> wrong_clock_round_trip_;

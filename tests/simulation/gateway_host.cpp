@@ -426,7 +426,11 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
   get_context().statistics.record_event(
       fmt::format("{}.{}", get_operation_name(request->operation), result.status));
   OperationResult renumbered = result;
-  if (result.status == Status::kIndeterminate) {
+  if (result.status == Status::kIndeterminate && find_sale_name(request->operation) == nullptr) {
+    require(token <= last_fallible_token_.value_or(token), "request #{} for a tour got {}", token,
+            result.status);
+    renumbered.status = Status::kUnavailable;
+  } else if (result.status == Status::kIndeterminate) {
     const std::string* sale = find_changed_sale(request->operation);
     // Only a failover resends a request. A single fault needs no new leader for that.
     require(sale != nullptr && (token <= last_fallible_token_.value_or(token) ||

@@ -46,6 +46,25 @@ const Value& get_value(const OperationResult& result, std::string_view operation
   return std::get<Value>(result.value);
 }
 
+void begin_control(SaleHistory& sale, SaleAction action, Step step) {
+  if (is_toggle(action)) {
+    sale.toggles.push_back({action == SaleAction::kPause, step});
+  } else if (action == SaleAction::kClose) {
+    sale.close_requested.record_step(step);
+  } else if (action == SaleAction::kOpen) {
+    sale.open_requested.record_step(step);
+  } else {
+    sale.delete_requested.record_step(step);
+    ++sale.possible_deletion_count;
+  }
+}
+
+void end_toggle(SaleHistory& sale, Step start, Step end, Status status) {
+  Toggle& toggle = *std::ranges::find(sale.toggles, start, &Toggle::start);
+  toggle.end = end;
+  toggle.is_confirmed = status == Status::kOk;
+}
+
 }  // namespace
 
 const std::string* find_sale_name(const Operation& operation) {
@@ -64,6 +83,7 @@ Step Checker::begin_operation(const Operation& operation) {
   if (const auto* create = std::get_if<CreateSale>(&operation)) {
     SaleHistory& sale = sales_.at(create->sale);
     sale.create_requested.record_step(step_);
+    tour_sales_[create->tour].insert(create->sale);
     sale.has_edit |= create->settings.opens_at != sale.settings.opens_at;
     if (create->settings.opens_at > kPastWallTime || !sale.created.is_known()) {
       sale.settings.opens_at = std::min(sale.settings.opens_at, create->settings.opens_at);
@@ -85,16 +105,10 @@ Step Checker::begin_operation(const Operation& operation) {
   } else if (const auto* change = std::get_if<ChangeHold>(&operation)) {
     holds_.begin_change(sales_.at(change->sale), *change);
   } else if (const auto* control = std::get_if<ControlSale>(&operation)) {
-    SaleHistory& sale = sales_.at(control->sale);
-    if (is_toggle(control->action)) {
-      sale.toggles.push_back({control->action == SaleAction::kPause, step_});
-    } else if (control->action == SaleAction::kClose) {
-      sale.close_requested.record_step(step_);
-    } else if (control->action == SaleAction::kOpen) {
-      sale.open_requested.record_step(step_);
-    } else {
-      sale.delete_requested.record_step(step_);
-      ++sale.possible_deletion_count;
+    begin_control(sales_.at(control->sale), control->action, step_);
+  } else if (const auto* tour_control = std::get_if<ControlTour>(&operation)) {
+    for (const std::string& sale : tour_sales_[tour_control->tour]) {
+      begin_control(sales_.at(sale), tour_control->action, step_);
     }
   }
   return step_;
@@ -281,10 +295,7 @@ void Checker::check_result(const EditSale& request, Step start, const OperationR
 void Checker::check_result(const ControlSale& request, Step start, const OperationResult& result) {
   SaleHistory& sale = sales_.at(request.sale);
   if (is_toggle(request.action)) {
-    Toggle& toggle = *std::find_if(sale.toggles.begin(), sale.toggles.end(),
-                                   [start](const Toggle& other) { return other.start == start; });
-    toggle.end = step_;
-    toggle.is_confirmed = result.status == Status::kOk;
+    end_toggle(sale, start, step_, result.status);
   }
   if (check_common_status(sale, start, result.status)) {
     return;
@@ -319,6 +330,18 @@ void Checker::check_result(const ControlSale& request, Step start, const Operati
               (has_holds(sale.settings) ? reading.state == SaleState::kClosed
                                         : sale.is_finished_before(kNoStep)),
           "{} is {} after close", sale.name, format_sale_state(reading.state));
+}
+
+// Precondition: every sale of the tour has opened, and none is created during the request.
+void Checker::check_result(const ControlTour& request, Step start, const OperationResult& result) {
+  for (const std::string& name : tour_sales_.at(request.tour)) {
+    SaleHistory& sale = sales_.at(name);
+    if (is_toggle(request.action)) {
+      end_toggle(sale, start, step_, result.status);
+    } else if (request.action == SaleAction::kDelete && result.status == Status::kOk) {
+      check_state(sale, start, SaleState::kDeleted);
+    }
+  }
 }
 
 void Checker::check_result(const ResolveSale& request, Step start, const OperationResult& result) {

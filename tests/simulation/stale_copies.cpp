@@ -86,6 +86,35 @@ class StaleCopyTrial {
         [](const SaleRecord& record) { return record.settings.closes_at.has_value(); });
   }
 
+  // A resume of a tour or of its sale, followed by a pause of the tour or of the sale.
+  void check_tour_resume() {
+    const std::string tour = "stale_tour";
+    const std::string sale = "stale_section";
+    run_with_retries(first_gateway_, CreateTour{tour, {}, kActor});
+    const Duration latency = create_sale(sale, {.capacity = 1}, tour);
+    create_sale("stale_other_section", {.capacity = 1, .hold_seconds = 3600}, tour);
+    const OperationResult pause =
+        run_with_retries(first_gateway_, ControlTour{tour, SaleAction::kPause, kActor});
+    require(std::ranges::count(std::get<TourReading>(pause.value).sales, SaleState::kPaused,
+                               &SaleReading::state) == 2,
+            "a pause of {} left a sale open", tour);
+    const auto create_control = [&](bool is_tour, SaleAction action) {
+      return is_tour ? Operation(ControlTour{tour, action, kActor})
+                     : Operation(ControlSale{sale, action, kActor});
+    };
+    const bool is_tour_resume = context_.random.draw_chance(60);
+    const bool is_tour_pause = !is_tour_resume || context_.random.draw_chance(50);
+    schedule_fault(latency);
+    check_overwrite(create_control(is_tour_resume, SaleAction::kResume),
+                    create_control(is_tour_pause, SaleAction::kPause), sale,
+                    [](const SaleRecord& record) { return record.state == SaleState::kOpen; });
+    for (const SaleAction action : {SaleAction::kClose, SaleAction::kDelete}) {
+      run_with_retries(second_gateway_, ControlTour{tour, action, kActor});
+    }
+    const Status status = run_with_retries(first_gateway_, LookUpKey{sale, "{a}1"}).status;
+    require(status == Status::kUnknownSale, "a lookup in a deleted tour got {}", status);
+  }
+
  private:
   // Claims a key whose release has got no_seat.
   void check_later_hold(GatewayHost& gateway, const std::string& sale) {
@@ -128,10 +157,12 @@ class StaleCopyTrial {
   }
 
   // Returns the latency of the request.
-  Duration create_sale(const std::string& sale, const SaleSettings& settings) {
+  Duration create_sale(const std::string& sale, const SaleSettings& settings,
+                       const std::string& tour = {}) {
     cluster_.get_checker().add_sale(sale, settings);
     const TrueTime start_time = context_.get_time();
-    run_with_retries(first_gateway_, CreateSale{sale, settings, kActor});
+    run_with_retries(first_gateway_,
+                     CreateSale{.sale = sale, .settings = settings, .actor = kActor, .tour = tour});
     return context_.get_time() - start_time;
   }
 
@@ -221,6 +252,7 @@ void check_stale_copies(Context& context, Cluster& cluster) {
   trial.check_resume(context.random.draw_element({SaleAction::kPause, SaleAction::kClose}));
   trial.check_edit();
   trial.check_expired_release();
+  trial.check_tour_resume();
 }
 
 }  // namespace tallytree::simulation
