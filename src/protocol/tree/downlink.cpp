@@ -129,7 +129,11 @@ TimePoint Downlink::flush(const Offer& offer, TimePoint now) {
   const bool has_claims = claim_time_ > now - kIdleHeartbeatInterval;
   bool needs_heartbeats = offer.needs_heartbeats;
   flushed_record_count_ = 0;
+  std::optional<std::size_t> exhausted_index;
   for (Child& child : children_) {
+    if (!exhausted_index && flushed_record_count_ >= SaleDirectory::kMaxUpdateRecordCount) {
+      exhausted_index = child.key % kMaxChildCount;
+    }
     // During a sale, an idle combiner must detect a cut before its children fail over to it.
     const bool verifies_path = has_claims && child.id.role == Role::kCombiner;
     child.link.needs_heartbeats = (needs_heartbeats || verifies_path) && child.link.is_active;
@@ -162,6 +166,7 @@ TimePoint Downlink::flush(const Offer& offer, TimePoint now) {
       demands_.replace_demands(child.demands, {});
     }
   }
+  next_updated_index_ = exhausted_index.value_or(0);
   return deadline;
 }
 
@@ -269,7 +274,8 @@ bool Downlink::needs_update(const Child& child, const SaleDirectory* directory) 
 
 // A shard's messages wait for its directory, so its updates are never deferred.
 bool Downlink::should_defer_update(const Child& child, const SaleDirectory* directory) const {
-  return flushed_record_count_ >= SaleDirectory::kMaxUpdateRecordCount &&
+  return (flushed_record_count_ >= SaleDirectory::kMaxUpdateRecordCount ||
+          child.key % kMaxChildCount < next_updated_index_) &&
          child.id.role != Role::kShard && needs_update(child, directory) &&
          directory->has_long_backlog(child.link.directory_cursor);
 }
@@ -320,10 +326,12 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
                     .cut_count = watermark_.cut_count,
                     .change_count = watermark_.change_count};
   if (needs_update(child, offer.directory) && !link.is_update_deferred) {
+    const bool is_long = offer.directory->has_long_backlog(link.directory_cursor);
     header.directory_update =
         offer.directory->create_update(link.directory_cursor, link.has_directory);
     flushed_record_count_ +=
-        header.directory_update->records.size() + header.directory_update->tours.size();
+        is_long ? header.directory_update->records.size() + header.directory_update->tours.size()
+                : 0;
     link.has_directory = header.directory_update->version.has_value();
   }
   const bool sends_messages = !needs_update(child, offer.directory);

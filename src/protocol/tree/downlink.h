@@ -162,8 +162,10 @@ class Downlink {
   std::size_t connected_count_ = 0;
   // The sum of the sizes of the children's answer queues.
   std::size_t unsent_answer_size_ = 0;
-  // The directory records that the current flush has sent.
+  // The records of the long directory updates that the current flush has sent.
   std::size_t flushed_record_count_ = 0;
+  // The children before this one have had their turn for a long directory update.
+  std::size_t next_updated_index_ = 0;
   std::size_t active_count_ = 0;
   std::size_t grant_subscriber_count_ = 0;
   DemandTable demands_;

@@ -25,6 +25,7 @@ class DownlinkLimitsTest : public testing::Test, public CpuEnvironment, public D
     Decoder decoder(frame);
     if (const auto update = decoder.read<DownHeader>().directory_update) {
       record_count += update->records.size();
+      versions[peer.index] = update->version.value_or(versions[peer.index]);
     }
     while (!decoder.is_empty()) {
       const auto run = decoder.read<AnswerRun>();
@@ -41,6 +42,8 @@ class DownlinkLimitsTest : public testing::Test, public CpuEnvironment, public D
   std::size_t record_count = 0;
   std::size_t answer_count = 0;
   std::map<std::uint16_t, std::size_t> body_sizes;
+  // The directory version that each child has.
+  std::map<std::uint16_t, std::uint64_t> versions;
 };
 
 TEST_F(DownlinkLimitsTest, BoundsLargeAnswersWithoutDisplacingOtherChildren) {
@@ -80,6 +83,24 @@ TEST_F(DownlinkLimitsTest, SendsOnePartOfALongDirectoryPerFlush) {
   }
   EXPECT_EQ(record_count, kChildCount * kDeletionCount);
   EXPECT_LT(max_record_count, kDeletionCount / 2);
+}
+
+TEST_F(DownlinkLimitsTest, UpdatesEveryChildWhileChangesExceedTheRecordsPerFlush) {
+  constexpr std::uint64_t kSaleCount = 2000;
+  constexpr int kFlushCount = 20;
+  SaleDirectory directory;
+  std::uint64_t version = 0;
+  for (int flush_count = 0; flush_count < kFlushCount; ++flush_count, now += 20ms) {
+    for (std::uint64_t sale = 1; sale <= kSaleCount; ++sale) {
+      directory.store_record(
+          {.id = SaleId(sale), .version = ++version, .name = std::to_string(sale)});
+    }
+    directory.advance_version(version);
+    std::ignore = flush(&directory);
+  }
+  for (std::uint16_t index = 0; index < kChildCount; ++index) {
+    EXPECT_GE(versions[index], version - 3 * kSaleCount) << index;
+  }
 }
 
 }  // namespace
