@@ -22,6 +22,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [stale-answers](stale-answers.md) | No reply rests on a stale copy of the directory | Yes |
 | [delayed-claims](delayed-claims.md) | A delayed copy of a refused claim takes no seat | Yes |
 | [live-feed](live-feed.md) | Counts are pushed on the path to a subscriber | Yes |
+| [commit-waits](commit-waits.md) | No change of pacing, order or threads shortens a commit measurably | Yes |
 
 ## Replication and failures
 
