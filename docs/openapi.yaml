@@ -138,7 +138,9 @@ paths:
               additionalProperties: false
               properties:
                 quantity: {$ref: "#/components/schemas/Quantity", default: 1}
-      responses:
+                min_quantity: {$ref: "#/components/schemas/MinQuantity"}
+                waitlist: {$ref: "#/components/schemas/Waitlist"}
+      responses: &claimResponses
         "200": {$ref: "#/components/responses/Claim"}
         "202":
           description: The key's waitlist positions. Identical on every retry.
@@ -153,8 +155,8 @@ paths:
                   position: {type: integer, minimum: 1, description: The first of `quantity`.}
                   quantity: {$ref: "#/components/schemas/Quantity"}
                   granted_at: {$ref: "#/components/schemas/Time"}
-        "404": {$ref: "#/components/responses/UnknownSale"}
-        "409": {$ref: "#/components/responses/Problem", description: not_open.}
+        "404": {$ref: "#/components/responses/Problem", description: unknown_sale or unknown_tour.}
+        "409": {$ref: "#/components/responses/Problem", description: "not_open, customer_limit or no_holds."}
         "410":
           $ref: "#/components/responses/Problem"
           description: sold_out, closed, voided, released or expired; final for this key.
@@ -228,13 +230,15 @@ paths:
                 additionalProperties: false
                 required: [sale, key, voided, seat, quantity, granted_at]
                 properties:
-                  sale: {$ref: "#/components/schemas/SaleName"}
+                  sale:
+                    oneOf: [{$ref: "#/components/schemas/SaleName"}, {type: "null"}]
+                    description: Null only if the request lists sales, and the key has nothing in any of them.
                   key: {$ref: "#/components/schemas/Key"}
                   voided: {const: true}
                   seat: {type: [integer, "null"], minimum: 1}
                   quantity: {type: [integer, "null"], minimum: 1}
                   granted_at: {$ref: "#/components/schemas/OptionalTime"}
-        "404": {$ref: "#/components/responses/UnknownSale"}
+        "404": {$ref: "#/components/responses/Problem", description: unknown_sale or unknown_tour.}
         "409": {$ref: "#/components/responses/Problem", description: "For the client role, confirmed or too_many_voids."}
         default: {$ref: "#/components/responses/Problem"}
 
@@ -309,10 +313,9 @@ paths:
               required: [keys]
               properties:
                 keys: {$ref: "#/components/schemas/Keys"}
-                quantities:
-                  description: One for each key. By default, all are 1.
-                  type: array
-                  items: {$ref: "#/components/schemas/Quantity"}
+                quantities: {$ref: "#/components/schemas/Quantities"}
+                min_quantities: {$ref: "#/components/schemas/Quantities"}
+                waitlist: {type: array, items: {$ref: "#/components/schemas/Waitlist"}, description: One for each key.}
       responses:
         "200": {$ref: "#/components/responses/Batch"}
         default: {$ref: "#/components/responses/Problem"}
@@ -391,12 +394,15 @@ paths:
               additionalProperties: false
               required: [sales, keys]
               properties:
-                sales: {$ref: "#/components/schemas/SaleNames"}
-                keys: {$ref: "#/components/schemas/Keys"}
-                quantities:
-                  description: One for each key. By default, all are 1.
+                sales:
+                  description: For each key, a sale, or a sale list for the best available seats.
                   type: array
-                  items: {$ref: "#/components/schemas/Quantity"}
+                  items:
+                    oneOf: [{$ref: "#/components/schemas/SaleName"}, {$ref: "#/components/schemas/SaleList"}]
+                keys: {$ref: "#/components/schemas/Keys"}
+                quantities: {$ref: "#/components/schemas/Quantities"}
+                min_quantities: {$ref: "#/components/schemas/Quantities"}
+                waitlist: {type: array, items: {$ref: "#/components/schemas/Waitlist"}, description: One for each key.}
       responses:
         "200": {$ref: "#/components/responses/Batch"}
         default: {$ref: "#/components/responses/Problem"}
@@ -838,6 +844,47 @@ paths:
         "404": {$ref: "#/components/responses/UnknownTour"}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/tours/{tour}/claims:
+    parameters: [{$ref: "#/components/parameters/tour"}]
+    post:
+      operationId: claimBestSeats
+      summary: Claims in the first of the sales that has seats, which the reply names. Needs the client or admin role.
+      parameters:
+        - {name: Idempotency-Key, in: header, required: true, description: "Has the form {customer}order.", schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [sales]
+              properties:
+                sales: {$ref: "#/components/schemas/ListedSales"}
+                quantity: {$ref: "#/components/schemas/Quantity", default: 1}
+                min_quantity: {$ref: "#/components/schemas/MinQuantity"}
+                waitlist: {$ref: "#/components/schemas/Waitlist"}
+      responses: *claimResponses
+
+  /v1/tours/{tour}/void:
+    parameters: [{$ref: "#/components/parameters/tour"}]
+    post:
+      operationId: voidListedKey
+      summary: Cancels a key for good in each of the sales. Needs the client or admin role.
+      parameters:
+        - {name: Idempotency-Key, in: header, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [sales]
+              properties:
+                sales: {$ref: "#/components/schemas/ListedSales"}
+      responses: *voidResponses
+
   /v1/tours/{tour}/availability:
     parameters: [{$ref: "#/components/parameters/tour"}]
     get:
@@ -934,9 +981,9 @@ components:
             properties:
               sale: {$ref: "#/components/schemas/SaleName", description: Present if the path names the sale.}
               results:
-                description: For each key, an index into outcomes, and after a success its first seat or position.
+                description: For each key, an index into outcomes, and after a success its first seat or position. With a sale list, the index of its sale follows.
                 type: array
-                items: {type: array, minItems: 1, maxItems: 2, items: {type: integer, format: int64, minimum: 0}}
+                items: {type: array, minItems: 1, maxItems: 3, items: {type: integer, format: int64, minimum: 0}}
               outcomes: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
     UnknownSale:
       description: unknown_sale.
@@ -974,6 +1021,17 @@ components:
     SaleName: {type: string, pattern: "^[A-Za-z0-9._:-]{1,64}$", not: {enum: [".", ".."]}}
     Key: {type: string, pattern: "^[ -~]{1,255}$", not: {enum: [".", ".."]}}
     SaleNames: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/SaleName"}, description: One for each key.}
+    SaleList: {type: string, pattern: "^[A-Za-z0-9._:-]{1,64}/[A-Za-z0-9._:-]{1,64}(,[A-Za-z0-9._:-]{1,64}){0,31}$", description: "TOUR/SALE,SALE,... with different sales."}
+    ListedSales: {type: array, minItems: 1, maxItems: 32, uniqueItems: true, items: {$ref: "#/components/schemas/SaleName"}, description: Sales of the tour.}
+    Quantities: {type: array, items: {$ref: "#/components/schemas/Quantity"}, description: "One for each key. By default, all are 1."}
+    MinQuantity:
+      type: [integer, "null"]
+      minimum: 1
+      maximum: 1000
+      description: At most quantity; 1 by default. The claim gets sold_out instead of fewer seats. Above 1, it needs a sale with holds.
+    Waitlist:
+      type: [boolean, "null"]
+      description: Whether the claim takes a position after the last seat. The default is false in a tour, and true otherwise. It cannot be true with several sales.
     Keys: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Key"}}
     Outcome:
       description: The fields of the single request's reply, without sale, seat and position.

@@ -9,7 +9,8 @@
 #include "cli/commands.h"
 #include "cli/connection_options.h"
 #include "cli/table.h"
-#include "protocol/wire/sale.h"
+#include "protocol/gateway/sale_list.h"
+#include "server/api/errors.h"
 
 namespace tallytree {
 namespace {
@@ -28,6 +29,10 @@ struct SaleOptions {
   std::optional<std::uint32_t> waitlist_capacity;
   std::string expires_at;
   std::string tour;
+  std::uint32_t quantity = 1;
+  std::uint32_t min_quantity = 1;
+  bool joins_waitlist = false;
+  bool skips_waitlist = false;
 };
 
 using RequestFactory = std::function<HttpRequest(const SaleOptions&)>;
@@ -153,13 +158,70 @@ void add_edit_command(Command command) {
   add_hold_options(command, options);
 }
 
-HttpRequest create_key_request(const SaleOptions& options, const std::string& method,
-                               const std::string& suffix) {
-  if (!is_valid_key(options.key)) {
+void check_key(const std::string& key) {
+  if (!is_valid_key(key)) {
     throw ConfigError(
         fmt::format("invalid key; expected 1 to {} printable ASCII characters other than . and ..",
                     kMaxKeySize));
   }
+}
+
+// Returns a POST with the key in its header, to a sale or to the tour of a sale list.
+HttpRequest create_header_key_request(const SaleOptions& options, const std::string& suffix,
+                                      boost::json::object body) {
+  check_key(options.key);
+  HttpRequest request{
+      .method = "POST",
+      .headers = {{"Idempotency-Key", serialize(boost::json::string(options.key))}}};
+  if (options.sale.find('/') == std::string::npos) {
+    request.target = format_sale_path(options.sale) + suffix;
+  } else if (const auto list = split_sale_list(options.sale); list && is_valid_sale_list(*list)) {
+    request.target = fmt::format("/v1/tours/{}{}", list->tour, suffix);
+    body["sales"] = boost::json::array(list->sales.begin(), list->sales.end());
+  } else {
+    throw ConfigError(std::string(kInvalidSaleList));
+  }
+  request.body = serialize(body);
+  return request;
+}
+
+void add_key_argument(Command& command, SaleOptions& options) {
+  command.add_option("key", options.key, "The claim's idempotency key").set_required();
+}
+
+void add_claim_command(Command command) {
+  SaleOptions& options = bind_sale_request(command, [](const SaleOptions& values) {
+    boost::json::object body{{"quantity", values.quantity}, {"min_quantity", values.min_quantity}};
+    if (values.joins_waitlist || values.skips_waitlist) {
+      body["waitlist"] = values.joins_waitlist;
+    }
+    return create_header_key_request(values, "/claims", std::move(body));
+  });
+  add_key_argument(command, options);
+  command.add_option("--quantity", options.quantity, "The number of adjacent seats")
+      .set_range(1, kMaxQuantity);
+  command
+      .add_option("--min-quantity", options.min_quantity,
+                  "Get sold_out instead of fewer seats; needs a sale with holds")
+      .set_range(1, kMaxQuantity);
+  const CommandOption waitlist =
+      command.add_flag("--waitlist", options.joins_waitlist,
+                       "Take a position after the last seat; the default outside a tour");
+  command
+      .add_flag("--no-waitlist", options.skips_waitlist,
+                "Get sold_out after the last seat; the default in a tour")
+      .exclude_option(waitlist);
+}
+
+void add_void_command(Command command) {
+  add_key_argument(command, bind_sale_request(command, [](const SaleOptions& values) {
+                     return create_header_key_request(values, "/void", {});
+                   }));
+}
+
+HttpRequest create_key_request(const SaleOptions& options, const std::string& method,
+                               const std::string& suffix) {
+  check_key(options.key);
   return {.method = method,
           .target = fmt::format("{}/claims/{}{}", format_sale_path(options.sale),
                                 encode_path_segment(options.key), suffix),
@@ -173,7 +235,7 @@ SaleOptions& add_key_command(Command command, const std::string& method,
   SaleOptions& options = bind_sale_request(command, [method, suffix](const SaleOptions& values) {
     return create_key_request(values, method, suffix);
   });
-  command.add_option("key", options.key, "The claim's idempotency key").set_required();
+  add_key_argument(command, options);
   return options;
 }
 
@@ -204,13 +266,15 @@ void add_sale_command(Command& program) {
   add_simple_command(sale.add_subcommand("delete", "Delete a finished sale and its ledger"),
                      "DELETE", "");
   add_sale_export_commands(sale);
+  add_claim_command(sale.add_subcommand(
+      "claim", "Claim seats in a sale, or in the first of TOUR/SALE,SALE,... that has some"));
   add_key_command(sale.add_subcommand("lookup", "Show a key's seats or position"), "GET", "");
   add_confirm_command(sale.add_subcommand("confirm", "Make a key's hold or offer permanent"));
   add_key_command(
       sale.add_subcommand("release", "Return a key's held or offered seats, or its position"),
       "POST", "/release");
-  add_key_command(sale.add_subcommand("void", "Cancel a key for good, with its seats"), "POST",
-                  "/void");
+  add_void_command(sale.add_subcommand(
+      "void", "Cancel a key for good, with its seats, in a sale or in each of TOUR/SALE,SALE,..."));
 }
 
 }  // namespace tallytree

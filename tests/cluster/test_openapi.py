@@ -103,6 +103,19 @@ def test_every_documented_response_occurs_and_matches_its_schema(shared_cluster)
     call("editTour", "tour", body={"public_availability": True})
     call("createSale", "section", body={"capacity": 1, "tour": "tour"})
     call("readSale", "section")
+    call("createSale", "box", body={"capacity": 1, "max_quantity": 2, "waitlist_capacity": 1,
+                                    "tour": "tour"})
+    box = {"sales": ["box"]}
+    for key, options in (("{a}1", {}), ("{a}1", {"quantity": 2}), ("{b}1", {"waitlist": True}),
+                         ("{c}1", {})):
+        call("claimBestSeats", "tour", key=key, body=box | options)
+    call("pauseSale", "section")
+    call("claimBestSeats", "tour", key="{c}1", body={"sales": ["box", "section"]})
+    call("claimInSales", body={"sales": ["tour/box,section"], "keys": ["{a}1"]})
+    for operation_id in ("claimBestSeats", "voidListedKey"):
+        call(operation_id, "missing", key="{a}1", body=box)
+    for key in ("{a}1", "{d}1"):
+        call("voidListedKey", "tour", key=key, body=box, token="client")
     path = "/v1/tours/tour/availability"
     tag = shared_cluster.send_with_retries("GET", path).headers["ETag"]
     cached = shared_cluster.send_with_retries("GET", path, headers={"If-None-Match": tag})

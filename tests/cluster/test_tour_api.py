@@ -131,7 +131,7 @@ def test_availability_follows_the_seats(shared_cluster: Cluster) -> None:
     wait_for_availability(shared_cluster, tour, sale, remaining=1, returned=1)
     shared_cluster.claim_seat(sale, "{b}1")
     for key in ("{c}1", "{d}1", "{e}1"):
-        assert shared_cluster.claim_seat(sale, key).status == 202
+        assert shared_cluster.claim_seat(sale, key, body={"waitlist": True}).status == 202
     wait_for_availability(shared_cluster, tour, sale, state="sold_out", remaining=0, returned=0,
                           waiting=2)
     release_key("{e}1")

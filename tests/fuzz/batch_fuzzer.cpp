@@ -4,6 +4,7 @@
 
 #include "base/invariant.h"
 #include "fuzzer.h"
+#include "protocol/gateway/sale_list.h"
 #include "server/api/batch_parser.h"
 #include "server/api/http_requests.h"
 #include "server/api/timestamp.h"
@@ -12,8 +13,11 @@ namespace tallytree::fuzz {
 
 std::vector<Bytes> create_seeds() {
   return {R"(0{"keys":["a","b\"\u0041","a"],"quantities":[1,2.0,1e3]})",
-          R"(1{"expires_at":["2030-05-01T09:00:00.25+01:00"],"keys":["a"]})", R"(2{"keys":["a"]})",
+          R"(1{"expires_at":["2030-05-01T09:00:00.25+01:00"],"keys":["a"]})",
+          R"(2{"keys":["a"]})",
           R"(4{"sales":["s","\u0074"],"keys":["a","b"],"quantities":[1,2]})",
+          R"(4{"sales":["t/a,b","s"],"keys":["{c}1","b"],"waitlist":[null,true]})",
+          R"(0{"keys":["a","b"],"quantities":[2,2],"min_quantities":[1,2]})",
           R"(7{"keys":["a"],"sales":["s"]})"};
 }
 
@@ -40,10 +44,22 @@ void run_input(ByteView input) {
     const BatchElement& element = elements[index];
     TALLYTREE_ASSERT(is_valid_key(element.key) &&
                      body.at("keys").at(index).as_string() == element.key);
-    TALLYTREE_ASSERT(is_valid_sale_name(element.sale) &&
-                     element.sale == (sales != nullptr ? sales->at(index).as_string() : path_sale));
+    TALLYTREE_ASSERT(
+        (element.has_sale_list
+             ? selector % 4 == 0 && is_valid_sale_list(split_sale_list(element.sale).value())
+             : is_valid_sale_name(element.sale)) &&
+        element.sale == (sales != nullptr ? sales->at(index).as_string() : path_sale));
     if (const auto* quantities = body.if_contains("quantities")) {
       TALLYTREE_ASSERT(element.quantity == quantities->at(index).to_number<Quantity>());
+    }
+    if (const auto* minimums = body.if_contains("min_quantities")) {
+      TALLYTREE_ASSERT(element.min_quantity == minimums->at(index).to_number<Quantity>() &&
+                       element.min_quantity <= element.quantity);
+    }
+    if (const auto* waitlist = body.if_contains("waitlist")) {
+      TALLYTREE_ASSERT(
+          waitlist->at(index) ==
+          (element.waitlist ? boost::json::value(*element.waitlist) : boost::json::value()));
     }
     if (const auto* times = body.if_contains("expires_at")) {
       TALLYTREE_ASSERT(parse_timestamp(times->at(index).as_string()) ==

@@ -17,7 +17,8 @@ constexpr Duration kRetryAfter = 50ms;
 std::string_view get_operation_name(const Operation& operation) {
   static constexpr auto kNames = std::to_array<std::string_view>(
       {"create", "control", "resolve", "read", "list", "lookup", "void", "page", "edit", "hold",
-       "create_tour", "edit_tour", "control_tour", "resolve_tour", "read_tour", "list_tours"});
+       "create_tour", "edit_tour", "control_tour", "resolve_tour", "read_tour", "list_tours",
+       "void_list"});
   static constexpr auto kActionNames =
       std::to_array<std::string_view>({"pause", "resume", "close", "delete", "open"});
   const auto* control = std::get_if<ControlSale>(&operation);
@@ -27,7 +28,7 @@ std::string_view get_operation_name(const Operation& operation) {
 
 template <typename Request>
 std::string format_arguments(const Request& request) {
-  if constexpr (requires { request.key; }) {
+  if constexpr (requires { request.sale + request.key; }) {
     return request.sale + "/" + request.key;
   } else if constexpr (requires { request.sale; }) {
     return request.sale;

@@ -17,6 +17,8 @@ struct RecordingPort : ClientPort {
     std::string sale;
     std::string key;
     Quantity quantity;
+    Quantity min_quantity = 1;
+    std::optional<bool> waitlist;
     TimePoint start_time;
   };
   struct SubmittedOperation {
@@ -33,7 +35,8 @@ struct RecordingPort : ClientPort {
       const std::string sale(element.sale);
       const std::string key(element.key);
       if (batch.action == KeyAction::kClaim) {
-        claims.push_back({token++, sale, key, element.quantity, start_time});
+        claims.push_back({token++, sale, key, element.quantity, element.min_quantity,
+                          element.waitlist, start_time});
       } else if (batch.action == KeyAction::kLookUp) {
         operations.push_back({token++, LookUpKey{sale, key}});
       } else {

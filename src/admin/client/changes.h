@@ -12,7 +12,7 @@ namespace tallytree {
 // it had before the first, so at most one changes it, and none after a success.
 boost::json::value change_resource(const ClusterClient& client, const std::string& kind,
                                    const std::string& name, HttpRequest request);
-// Sends a confirmation, release or void, whose success is final.
+// Sends a claim, confirmation, release or void, whose success is final.
 boost::json::value change_key(const ClusterClient& client, const HttpRequest& request);
 
 }  // namespace tallytree

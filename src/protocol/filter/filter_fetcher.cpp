@@ -35,13 +35,14 @@ FilterFetcher::FilterFetcher(RequestSubmitter submit_request, const FilterLimits
 }
 
 std::optional<Status> FilterFetcher::find_sealed_refusal(const SaleRecord& record,
-                                                         std::uint64_t key_hash) {
+                                                         std::uint64_t key_hash,
+                                                         std::uint8_t shard) {
   const auto [entry, is_new] = sales_.try_emplace(record.id);
   Sale& sale = entry->second;
   if (is_new) {
-    sale.final_lengths = record.final_lengths;
+    sale.final_lengths = get_filter_lengths(record);
     sale.size = WinnerFilter::compute_sale_size(record);
-    for (const LedgerIndex final_length : record.final_lengths) {
+    for (const LedgerIndex final_length : sale.final_lengths) {
       sale.chunk_count +=
           (WinnerFilter::compute_block_count(final_length) - 1) / limits_.chunk_block_count + 1;
     }
@@ -55,8 +56,7 @@ std::optional<Status> FilterFetcher::find_sealed_refusal(const SaleRecord& recor
   }
   sale.credit += limits_.size_per_claim;
   update_rank(record.id, sale);
-  if (!sale.stores[select_shard(key_hash, record.shard_count)].get_filter().excludes_key(
-          key_hash)) {
+  if (!sale.stores[shard].get_filter().excludes_key(key_hash)) {
     return std::nullopt;
   }
   ++refusal_count_;
@@ -64,9 +64,9 @@ std::optional<Status> FilterFetcher::find_sealed_refusal(const SaleRecord& recor
 }
 
 void FilterFetcher::handle_sale_change(const SaleRecord& record) {
-  // A deleted or failed sale has no final lengths.
+  // The seal can extend the filters of the first grants, and a deleted or failed sale has none.
   if (const auto entry = sales_.find(record.id);
-      entry != sales_.end() && entry->second.final_lengths != record.final_lengths) {
+      entry != sales_.end() && entry->second.final_lengths != get_filter_lengths(record)) {
     remove_sale(record.id);
   }
 }
@@ -171,7 +171,7 @@ SharedSegment FilterFetcher::map_memory(const SaleRecord& record, std::size_t si
     // distinguishes two clusters that were restored from one backup.
     const Bytes identity = encode(kWireVersion) + encode(limits_.chunk_block_count) +
                            encode(record.id) + encode(record.sealed_at) +
-                           encode(record.final_lengths);
+                           encode(get_filter_lengths(record));
     if (auto segment = map_shared_memory_(hash_claim_key(record.hash_key, identity), size);
         segment.memory || segment.is_pending) {
       return segment;

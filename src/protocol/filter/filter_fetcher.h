@@ -31,6 +31,11 @@ struct FilterLimits {
   std::uint32_t min_rate_block_count = WinnerFilter::kMaxChunkBlockCount;
 };
 
+// Returns whether the sale has filters that decide a claim with `options`.
+[[nodiscard]] inline bool has_filter(const SaleRecord& record, ClaimOptions options) {
+  return is_sealed(record.state) || (!options.waitlist && !record.seat_lengths.empty());
+}
+
 // Fetches and holds the WinnerFilters of the finished sales that have traffic at a gateway. A sale
 // has traffic if it gets as many claims in a retention period as it has chunks, so a stray retry
 // costs no transfer. Beyond a full chunk per kMaxChunkInterval, a sale is fetched in proportion to
@@ -46,10 +51,14 @@ class FilterFetcher {
                          SharedMemoryMapper map_shared_memory = {});
 
   // Counts a claim, and returns kSoldOut or kClosed if its key is known to be no winner.
-  [[nodiscard]] std::optional<Status> find_refusal(const SaleRecord& record,
-                                                   std::uint64_t key_hash) {
+  [[nodiscard]] std::optional<Status> find_refusal(const SaleRecord& record, std::uint64_t key_hash,
+                                                   std::optional<std::uint8_t> shard = {},
+                                                   ClaimOptions options = {}) {
     const std::optional<Status> refusal =
-        is_sealed(record.state) ? find_sealed_refusal(record, key_hash) : std::nullopt;
+        has_filter(record, options)
+            ? find_sealed_refusal(record, key_hash,
+                                  shard.value_or(select_shard(key_hash, record.shard_count)))
+            : std::nullopt;
     refusal_balance_ = std::clamp(refusal_balance_ + (refusal ? 1 : -1), -kMaxBalance, kMaxBalance);
     return refusal;
   }
@@ -114,7 +123,8 @@ class FilterFetcher {
   };
 
   [[nodiscard]] std::optional<Status> find_sealed_refusal(const SaleRecord& record,
-                                                          std::uint64_t key_hash);
+                                                          std::uint64_t key_hash,
+                                                          std::uint8_t shard);
   void start_transfer(const SaleRecord& record, Sale& sale);
   [[nodiscard]] SharedSegment map_memory(const SaleRecord& record, std::size_t size) const;
   // Moves the sale in every queue if the rank of its credit has changed.

@@ -54,7 +54,7 @@ std::uint32_t WinnerFilter::compute_block_count(LedgerIndex final_length) {
 
 std::size_t WinnerFilter::compute_sale_size(const SaleRecord& record) {
   std::size_t size = 0;
-  for (const LedgerIndex final_length : record.final_lengths) {
+  for (const LedgerIndex final_length : get_filter_lengths(record)) {
     size += compute_block_count(final_length) * kBlockSize;
   }
   return size;

@@ -11,6 +11,12 @@ namespace tallytree {
 // The bound on the filters at one gateway, and so on those of one sale: 23 million seats.
 inline constexpr std::size_t kFilterBudgetSize = std::size_t{40} << 20U;
 
+// Returns, by shard, the ledger lengths that the sale's filters cover; empty if it has none. Before
+// the seal those are the first grants, which decide only the claims that skip the waitlist.
+[[nodiscard]] inline const std::vector<LedgerIndex>& get_filter_lengths(const SaleRecord& record) {
+  return is_sealed(record.state) ? record.final_lengths : record.seat_lengths;
+}
+
 // A homogeneous ribbon filter (Dillinger and Walzer, 2021) of the keys that start below one shard's
 // final ledger length. It is a bit matrix, stored column by column. A key selects some of 64
 // consecutive rows, and a winner's rows have even parity in every column. There are no false

@@ -57,13 +57,19 @@ void send_to_shards(TaskRunner& runner, const TaskPointer& task, std::uint8_t sh
   }
 }
 
-const TourRecord* find_tour_or_finish(TaskRunner& runner, Task& task, std::string_view name) {
-  const TourRecord* tour = runner.get_directory().find_tour_by_name(name);
-  if (tour == nullptr) {
-    runner.finish_task(task,
-                       {task.is_directory_incomplete ? Status::kDataLoss : Status::kUnknownTour});
+std::optional<Status> find_tour_refusal(const Task& task, const SaleDirectory& directory,
+                                        std::string_view name) {
+  if (directory.find_tour_by_name(name) != nullptr) {
+    return std::nullopt;
   }
-  return tour;
+  return task.is_directory_incomplete ? Status::kDataLoss : Status::kUnknownTour;
+}
+
+const TourRecord* find_tour_or_finish(TaskRunner& runner, Task& task, std::string_view name) {
+  if (const auto refusal = find_tour_refusal(task, runner.get_directory(), name)) {
+    runner.finish_task(task, {*refusal});
+  }
+  return runner.get_directory().find_tour_by_name(name);
 }
 
 }  // namespace tallytree

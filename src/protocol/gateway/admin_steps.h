@@ -29,6 +29,11 @@ template <class AdminOperation, class Record>
   return version <= record.version ? version : 0;
 }
 
+// Returns the status of a request for a tour that does not exist. The directory must be
+// synchronized.
+[[nodiscard]] std::optional<Status> find_tour_refusal(const Task& task,
+                                                      const SaleDirectory& directory,
+                                                      std::string_view name);
 // Returns the tour, or finishes `task` and returns nullptr. The directory must be synchronized.
 [[nodiscard]] const TourRecord* find_tour_or_finish(TaskRunner& runner, Task& task,
                                                     std::string_view name);

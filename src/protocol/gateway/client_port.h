@@ -45,6 +45,8 @@ struct ClaimResult {
   Delivery delivery;
   // With kOverloaded: the time that the gateway's backlog takes to drain.
   std::uint16_t retry_after_ms = 0;
+  // For a request with a sale list: the index of the sale that has the seats or positions.
+  std::optional<std::uint8_t> sale_index;
   // Unless 0, the seats expire this long after granted_at.
   std::uint32_t hold_seconds = 0;
 };
@@ -66,8 +68,14 @@ enum class KeyAction : std::uint8_t { kClaim, kConfirm, kRelease, kLookUp };
 struct BatchElement {
   std::string_view sale;
   std::string_view key;
-  // With kClaim.
+  // The next four apply to kClaim.
   Quantity quantity = 1;
+  // At most `quantity`.
+  Quantity min_quantity = 1;
+  // The default is false in a tour, and true otherwise.
+  std::optional<bool> waitlist;
+  // `sale` is a valid sale list, and the claim takes the best available seats; see sale_list.h.
+  bool has_sale_list = false;
   // With kConfirm: that of the hold or offer.
   WallTime expires_at = 0;
 };
@@ -130,6 +138,13 @@ struct VoidKey {  // kOk, with a ClaimResult that has no delivery if the key hol
   // Gets kConfirmed for a key with confirmed seats, and kTooManyVoids beyond the limit.
   bool is_conditional = false;
 };
+// A VoidKey for each sale that exists. The ClaimResult has a sale_index.
+struct VoidListedKey {
+  std::string sale_list;
+  std::string key;
+  std::string actor;
+  bool is_conditional = false;
+};
 struct ChangeHold {  // kOk, with a ClaimState.
   std::string sale;
   std::string key;
@@ -181,7 +196,7 @@ struct ReadTour {  // kOk, with a TourReading.
 struct ListTours {};  // kOk, with the TourRecords of the tours that are not deleted.
 using Operation = std::variant<CreateSale, ControlSale, ResolveSale, ReadSale, ListSales, LookUpKey,
                                VoidKey, ListSeats, EditSale, ChangeHold, CreateTour, EditTour,
-                               ControlTour, ResolveTour, ReadTour, ListTours>;
+                               ControlTour, ResolveTour, ReadTour, ListTours, VoidListedKey>;
 
 // One row per seat and holder, in the order of is_earlier_row. With a filter, a page may be short
 // or empty before the end. It exceeds its limit if that would split the rows of a seat.

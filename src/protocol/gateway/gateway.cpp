@@ -5,6 +5,7 @@
 #include <bit>
 #include <functional>
 
+#include "protocol/gateway/key_routing.h"
 #include "protocol/gateway/lane_selection.h"
 #include "protocol/gateway/request_source.h"
 #include "protocol/wire/key_hasher.h"
@@ -51,13 +52,17 @@ Gateway::Gateway(const TreeConfig& config, Environment& environment,
           [this](LaneIndex lane, ByteView request, TimePoint now) {
             uplink_.submit_request(lane, {.link = kReceiptSource, .lane = lane}, request, now);
           },
-          filter_limits, std::bind_front(&Environment::map_shared_memory, &environment)) {
+          filter_limits, std::bind_front(&Environment::map_shared_memory, &environment)),
+      best_available_(tasks_, filters_, std::bind_front(&Gateway::route_elements, this)) {
   uplink_.set_tracer(tracer_);
 }
 
 void Gateway::set_client_handler(ClientHandler& handler) {
   client_handler_ = &handler;
-  tasks_.set_client_handler(handler);
+  best_available_.set_client_handler(handler);
+  tasks_.set_client_handler(handler, [this](RequestToken token, const ClaimResult& result) {
+    best_available_.complete_claims(token, 1, {&result, 1});
+  });
 }
 
 void Gateway::handle_connect(NodeId peer, TimePoint /*now*/) {
@@ -87,13 +92,15 @@ TimePoint Gateway::flush(TimePoint now) {
   }
   filter_queued_claims();
   tasks_.flush();
+  best_available_.flush();
   receipts_.flush(now);
   uplink_.set_grants_subscribed(client_handler_->needs_grants());
   update_evidence(now);
   const TimePoint uplink_deadline = uplink_.flush(now);
   fail_pending_claims(outages_.update_groups(uplink_.get_reachable_groups(), now));
   return std::min({uplink_deadline, tasks_.get_deadline(), receipts_.get_deadline(),
-                   is_draining_ ? kNever : filters_.get_deadline(now)});
+                   is_draining_ ? kNever : filters_.get_deadline(now),
+                   best_available_.needs_flush() ? now + 1ns : kNever});
 }
 
 void Gateway::update_evidence(TimePoint now) {
@@ -106,7 +113,7 @@ void Gateway::update_evidence(TimePoint now) {
 void Gateway::begin_drain(TimePoint /*now*/) { is_draining_ = true; }
 
 bool Gateway::is_drained() const {
-  return is_draining_ && tasks_.is_idle() && receipts_.is_empty() &&
+  return is_draining_ && tasks_.is_idle() && best_available_.is_idle() && receipts_.is_empty() &&
          uplink_.count_pending_requests() == 0;
 }
 
@@ -124,7 +131,7 @@ void Gateway::submit_batch(RequestToken first_token, const KeyBatch& batch, Time
   claims_received_ += batch.action == KeyAction::kClaim ? batch.elements.size() : 0;
   for (std::size_t offset = 0; offset < batch.elements.size(); offset += kMaxRequestRunCount) {
     const std::size_t count = std::min(kMaxRequestRunCount, batch.elements.size() - offset);
-    route_elements(first_token + offset,
+    route_elements(first_token + offset, create_mask(0, count),
                    {batch.action, batch.elements.subspan(offset, count), batch.is_list},
                    start_time);
   }
@@ -132,8 +139,9 @@ void Gateway::submit_batch(RequestToken first_token, const KeyBatch& batch, Time
 
 bool Gateway::try_refuse_claim(std::string_view sale, Quantity quantity, std::size_t claim_count) {
   const SaleRecord* record = find_sale(sale);
-  // The filter of a sealed sale answers most keys without a shard.
-  if (record == nullptr || is_sealed(record->state) || find_claim_refusal(*record, quantity)) {
+  // A filter answers most keys without a shard.
+  if (record == nullptr || !get_filter_lengths(*record).empty() ||
+      find_claim_refusal(*record, quantity)) {
     return false;
   }
   for (std::size_t index = 0; index < claim_count; ++index) {
@@ -145,16 +153,23 @@ bool Gateway::try_refuse_claim(std::string_view sale, Quantity quantity, std::si
   return true;
 }
 
-void Gateway::route_elements(RequestToken token, const KeyBatch& batch, TimePoint start_time) {
+void Gateway::route_elements(RequestToken token, ElementMask selection, const KeyBatch& batch,
+                             TimePoint start_time) {
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): find_records sets the used ones.
   std::array<const SaleRecord*, kMaxRequestRunCount> records;
-  const ElementMask known_elements = find_records(uplink_.get_directory(), batch.elements, records);
-  if (const ElementMask unknown_elements = create_mask(0, batch.elements.size()) ^ known_elements) {
-    start_unresolved_batch(tasks_, token, unknown_elements, start_time, batch);
+  const ElementMask known_elements =
+      selection & find_records(uplink_.get_directory(), batch.elements, records);
+  // A sale list is not the name of a sale.
+  if (ElementMask unknown_elements = selection ^ known_elements) {
+    unknown_elements = best_available_.start_claims(token, unknown_elements, batch, start_time);
+    if (unknown_elements != 0) {
+      start_unresolved_batch(tasks_, token, unknown_elements, start_time, batch);
+    }
   }
   boost::container::static_vector<HashedKey, kMaxRequestRunCount> keys;
   visit_bits(known_elements, [&](unsigned index) {
-    keys.push_back({&records[index]->hash_key, batch.elements[index].key});
+    keys.push_back(
+        {&records[index]->hash_key, get_routing_text(*records[index], batch.elements[index].key)});
   });
   hash_claim_keys({keys.data(), keys.size()});
 
@@ -172,12 +187,14 @@ void Gateway::route_elements(RequestToken token, const KeyBatch& batch, TimePoin
   const HashedKey* next_key = keys.data();
   visit_bits(known_elements, [&](unsigned index) {
     const SaleRecord& record = *records[index];
-    const std::uint64_t key_hash = next_key++->key_hash;
-    const GroupIndex group = get_shard_group(select_shard(key_hash, record.shard_count));
+    const HashedKey& routing = *next_key++;
+    const GroupIndex group = get_shard_group(select_shard(routing.key_hash, record.shard_count));
     if (record.state == SaleState::kDeleted) {
       refuse_element(Status::kUnknownSale, index);
+    } else if (routing.key.empty()) {
+      refuse_element(Status::kUntaggedKey, index);
     } else if (const auto refusal =
-                   is_claim ? find_local_refusal(record, batch.elements[index].quantity, key_hash)
+                   is_claim ? find_local_refusal(record, batch.elements[index], routing.key_hash)
                             : std::nullopt) {
       refuse_element(*refusal, index);
     } else if ((skipped_groups & get_group_bit(group)) != 0) {
@@ -203,7 +220,7 @@ void Gateway::route_elements(RequestToken token, const KeyBatch& batch, TimePoin
 void Gateway::refuse_elements(RequestToken token, ElementMask elements, KeyAction action,
                               std::span<const ClaimResult> refusals) {
   if (action == KeyAction::kClaim) {
-    return client_handler_->complete_claims(token, elements, refusals);
+    return best_available_.complete_claims(token, elements, refusals);
   }
   unsigned rank = 0;
   visit_bits(elements, [&](unsigned index) {
@@ -211,16 +228,22 @@ void Gateway::refuse_elements(RequestToken token, ElementMask elements, KeyActio
   });
 }
 
-std::optional<Status> Gateway::find_local_refusal(const SaleRecord& record, Quantity quantity,
-                                                  std::uint64_t key_hash) {
-  if (const auto refusal = find_claim_refusal(record, quantity)) {
+std::optional<Status> Gateway::find_local_refusal(const SaleRecord& record,
+                                                  const BatchElement& claim,
+                                                  std::uint64_t routing_hash) {
+  if (const auto refusal = find_claim_refusal(record, claim.quantity)) {
     return refusal;
   }
+  const ClaimOptions options = resolve_options(record, claim);
+  const std::uint8_t shard = select_shard(routing_hash, record.shard_count);
+  const std::uint64_t key_hash = record.tour_id != 0 && has_filter(record, options)
+                                     ? hash_claim_key(record.hash_key, claim.key)
+                                     : routing_hash;
   // The alarm alone decides nothing: the key may belong to a winner who retries.
-  if (const auto refusal = filters_.find_refusal(record, key_hash)) {
+  if (const auto refusal = filters_.find_refusal(record, key_hash, shard, options)) {
     return refusal;
   }
-  return should_fail_fast(record.id, select_shard(key_hash, record.shard_count))
+  return has_filter(record, options) && should_fail_fast(record.id, shard)
              ? std::optional(Status::kUnavailable)
              : std::nullopt;
 }
@@ -240,8 +263,12 @@ void Gateway::submit_members(Origin origin, MemberMask members,
       tracer_.start_claim(origin, uplink_.get_next_trace_id(origin.lane), records.front()->name);
     }
     submit_set([this](const SaleRecord& record, const BatchElement& element) {
-      return ClaimRequest{record.id, element.quantity, element.key, record.opening_count,
-                          tasks_.create_attempt_id()};
+      return ClaimRequest{record.id,
+                          element.quantity,
+                          element.key,
+                          record.opening_count,
+                          tasks_.create_attempt_id(),
+                          resolve_options(record, element)};
     });
   } else if (batch.action == KeyAction::kLookUp) {
     submit_set([](const SaleRecord& record, const BatchElement& element) {
@@ -345,7 +372,7 @@ void Gateway::handle_answer_set(const Origin& origin, MemberMask members, const 
     first.delivery.trace_number = tracer_.finish_claim(
         origin, answer.status == Status::kGranted ? first.seat : 0, tasks_.get_time());
   }
-  client_handler_->complete_claims(origin.sequence, members, {results.data(), results.size()});
+  best_available_.complete_claims(origin.sequence, members, {results.data(), results.size()});
 }
 
 void Gateway::complete_key_requests(const Origin& origin, MemberMask members,
@@ -377,10 +404,11 @@ void Gateway::complete_key_requests(const Origin& origin, MemberMask members,
 
 std::optional<Status> Gateway::find_filter_refusal(const ClaimRequest& claim) {
   const SaleRecord* record = uplink_.get_directory().find_by_id(claim.sale_id);
-  if (record == nullptr || !is_sealed(record->state)) {
+  if (record == nullptr || !has_filter(*record, claim.options)) {
     return std::nullopt;
   }
-  return filters_.find_refusal(*record, hash_claim_key(record->hash_key, claim.key));
+  return filters_.find_refusal(*record, hash_claim_key(record->hash_key, claim.key),
+                               select_key_shard(*record, claim.key), claim.options);
 }
 
 void Gateway::filter_queued_claims() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/filter/filter_fetcher.h"
+#include "protocol/gateway/best_available.h"
 #include "protocol/gateway/client_port.h"
 #include "protocol/gateway/operations.h"
 #include "protocol/gateway/receipt_queue.h"
@@ -57,12 +58,14 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
  private:
   // Sets the GatewayEvidence of the next frames.
   void update_evidence(TimePoint now);
-  // Adds one set of requests to each lane that the elements select, or answers them here.
+  // Adds one set of requests to each lane that the selected elements need, or answers them here.
   // Precondition: `batch` has at most kMaxRequestRunCount elements.
-  void route_elements(RequestToken token, const KeyBatch& batch, TimePoint start_time);
+  void route_elements(RequestToken token, ElementMask selection, const KeyBatch& batch,
+                      TimePoint start_time);
   // Returns the status of a claim that needs no shard.
   [[nodiscard]] std::optional<Status> find_local_refusal(const SaleRecord& record,
-                                                         Quantity quantity, std::uint64_t key_hash);
+                                                         const BatchElement& claim,
+                                                         std::uint64_t routing_hash);
   // Bit N of `members` selects batch.elements[N] and records[N], and bit 0 is set.
   void submit_members(Origin origin, MemberMask members, std::span<const SaleRecord* const> records,
                       const KeyBatch& batch, TimePoint start_time);
@@ -96,6 +99,7 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   ReceiptQueue receipts_;
   TaskRunner tasks_;
   FilterFetcher filters_;
+  BestAvailable best_available_;
   OutageTracker outages_;
   bool is_draining_ = false;
   TimePoint throttle_time_ = TimePoint::min();

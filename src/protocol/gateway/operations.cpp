@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "protocol/gateway/admin_steps.h"
+#include "protocol/gateway/key_routing.h"
+#include "protocol/gateway/list_void.h"
 #include "protocol/gateway/page_collector.h"
 #include "protocol/gateway/tour_operations.h"
 
@@ -11,15 +13,6 @@ namespace tallytree {
 namespace {
 
 using RecordStep = std::function<void(const SaleRecord&)>;
-
-// Returns the status of a request of `task` for a sale that does not exist. `record` may be
-// nullptr.
-std::optional<Status> find_absence_status(const Task& task, const SaleRecord* record) {
-  if (record == nullptr) {
-    return task.is_directory_incomplete ? Status::kDataLoss : Status::kUnknownSale;
-  }
-  return record->state == SaleState::kDeleted ? std::optional(Status::kUnknownSale) : std::nullopt;
-}
 
 // Calls `step` with this gateway's record of the sale, or finishes with kUnknownSale.
 void use_record(TaskRunner& runner, const TaskPointer& task, const std::string& sale,
@@ -43,6 +36,20 @@ void use_any_record(TaskRunner& runner, const TaskPointer& task, const std::stri
                     const RecordStep& step) {
   const bool is_known = runner.get_directory().find_by_name(sale) != nullptr;
   (is_known ? use_record : use_current_record)(runner, task, sale, step);
+}
+
+// The same for an operation on a key, which must have a tag in a tour.
+template <class KeyOperation>
+void use_key_record(TaskRunner& runner, const TaskPointer& task, const KeyOperation& operation,
+                    const RecordStep& step) {
+  use_any_record(runner, task, operation.sale,
+                 [&runner, task, key = operation.key, step](const SaleRecord& record) {
+                   if (get_routing_text(record, key).empty()) {
+                     runner.finish_task(*task, {Status::kUntaggedKey});
+                   } else {
+                     step(record);
+                   }
+                 });
 }
 
 // Finishes `task` with a reading, or with `deleted_status` if the sale has been deleted.
@@ -269,22 +276,21 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ListSales&
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const LookUpKey& operation) {
-  use_any_record(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
+  use_key_record(runner, task, operation, [&runner, task, operation](const auto& record) {
     send_key_request(runner, task, record, operation.key, LookupRequest{record.id, operation.key});
   });
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const VoidKey& operation) {
-  use_any_record(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
-    send_key_request(runner, task, record, operation.key,
-                     operation.is_conditional
-                         ? Request(ClientVoidRequest{record.id, operation.key})
-                         : Request(VoidRequest{record.id, operation.key, operation.actor}));
+  use_key_record(runner, task, operation, [&runner, task, operation](const auto& record) {
+    send_key_request(
+        runner, task, record, operation.key,
+        create_void_request(record.id, operation.key, operation.actor, operation.is_conditional));
   });
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const ChangeHold& operation) {
-  use_any_record(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
+  use_key_record(runner, task, operation, [&runner, task, operation](const auto& record) {
     send_hold_request(
         runner, task, select_key_group(record, operation.key),
         HoldRequest{record.id, operation.action, operation.key, operation.expires_at});
@@ -310,12 +316,14 @@ void start_element(TaskRunner& runner, RequestToken token, TimePoint start_time,
         ChangeHold{record.name, key, get_hold_action(action), element.expires_at});
   }
   const TaskPointer task = runner.start_task(token, true, start_time);
-  if (const auto refusal = find_claim_refusal(record, element.quantity)) {
+  if (const auto refusal = get_routing_text(record, key).empty()
+                               ? Status::kUntaggedKey
+                               : find_claim_refusal(record, element.quantity)) {
     runner.finish_task(*task, {*refusal});
   } else {
-    send_claim(
-        runner, task, select_key_group(record, key),
-        {record.id, element.quantity, key, record.opening_count, runner.create_attempt_id()});
+    send_claim(runner, task, select_key_group(record, key),
+               {record.id, element.quantity, key, record.opening_count, runner.create_attempt_id(),
+                resolve_options(record, element)});
   }
 }
 
@@ -359,6 +367,19 @@ void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time
 void resubmit_release(TaskRunner& runner, RequestToken token, TimePoint start_time,
                       GroupIndex group, const HoldRequest& probe) {
   send_release(runner, runner.start_task(token, false, start_time), group, probe);
+}
+
+std::optional<Status> find_absence_status(const Task& task, const SaleRecord* record) {
+  if (record == nullptr) {
+    return task.is_directory_incomplete ? Status::kDataLoss : Status::kUnknownSale;
+  }
+  return record->state == SaleState::kDeleted ? std::optional(Status::kUnknownSale) : std::nullopt;
+}
+
+Request create_void_request(SaleId sale_id, std::string_view key, std::string_view actor,
+                            bool is_conditional) {
+  return is_conditional ? Request(ClientVoidRequest{sale_id, key})
+                        : Request(VoidRequest{sale_id, key, actor});
 }
 
 std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quantity) {

@@ -20,6 +20,12 @@ void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time
 void resubmit_release(TaskRunner& runner, RequestToken token, TimePoint start_time,
                       GroupIndex group, const HoldRequest& probe);
 
+// Returns the status of a request of `task` for a sale that does not exist. `record` may be
+// nullptr.
+[[nodiscard]] std::optional<Status> find_absence_status(const Task& task, const SaleRecord* record);
+// The result refers to `key` and `actor`.
+[[nodiscard]] Request create_void_request(SaleId sale_id, std::string_view key,
+                                          std::string_view actor, bool is_conditional);
 // Returns the reason for which every claim of `quantity` on `record` fails, if there is one.
 [[nodiscard]] std::optional<Status> find_claim_refusal(const SaleRecord& record, Quantity quantity);
 [[nodiscard]] GroupIndex select_key_group(const SaleRecord& record, std::string_view key);

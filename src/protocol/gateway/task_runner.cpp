@@ -41,9 +41,9 @@ void TaskRunner::complete_element(const Task& task, unsigned index, const Operat
   if (!task.is_claim) {
     client_handler_->complete_operation(token, result);
   } else if (const auto* claim = std::get_if<ClaimResult>(&result.value)) {
-    client_handler_->complete_claim(token, *claim);
+    complete_claim_(token, *claim);
   } else {
-    client_handler_->complete_claim(token, {.status = result.status});
+    complete_claim_(token, {.status = result.status});
   }
 }
 

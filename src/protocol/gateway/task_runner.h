@@ -37,6 +37,7 @@ class TaskRunner {
  public:
   using AnswerStep = std::function<void(const Answer&)>;
   using Step = std::function<void()>;
+  using ClaimCompleter = std::function<void(RequestToken, const ClaimResult&)>;
 
   // One flush resumes no further task once the sum of Task::item_count has reached this. One
   // directory update can release every request of a gateway, and claims wait for the flush.
@@ -46,7 +47,12 @@ class TaskRunner {
                       AttemptId last_attempt = 0)
       : uplink_(uplink), size_limits_(size_limits), last_attempt_(last_attempt) {}
 
-  void set_client_handler(ClientHandler& handler) { client_handler_ = &handler; }
+  // If set, `complete_claim` gets the results of claims instead of `handler`.
+  void set_client_handler(ClientHandler& handler, ClaimCompleter complete_claim = {}) {
+    client_handler_ = &handler;
+    complete_claim_ = complete_claim ? std::move(complete_claim)
+                                     : std::bind_front(&ClientHandler::complete_claim, &handler);
+  }
   [[nodiscard]] const SaleDirectory& get_directory() const { return uplink_.get_directory(); }
   [[nodiscard]] const SizeLimits& get_size_limits() const { return size_limits_; }
   [[nodiscard]] bool is_idle() const { return unfinished_count_ == 0; }
@@ -106,6 +112,7 @@ class TaskRunner {
   SizeLimits size_limits_;
   AttemptId last_attempt_;
   ClientHandler* client_handler_ = nullptr;
+  ClaimCompleter complete_claim_;
   TimePoint now_;
   // By deadline. A resubmitted claim expires before the tasks that started after its arrival.
   std::multimap<TimePoint, TaskPointer> tasks_;

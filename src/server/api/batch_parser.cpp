@@ -10,6 +10,7 @@
 #include <functional>
 #include <vector>
 
+#include "server/api/claim_options.h"
 #include "server/api/errors.h"
 #include "server/api/http_requests.h"
 #include "server/api/timestamp.h"
@@ -57,14 +58,18 @@ class BatchHandler {
   bool on_string(Text text, std::size_t /*size*/, error_code& /*error*/) {
     BatchElement& element = get_next_element();
     if (field_ == kSales) {
-      element.sale = finish_string(text);
-      return check_condition(is_valid_sale_name(element.sale), kInvalidSaleName);
+      const std::string_view error = assign_claim_sale(finish_string(text), element);
+      return check_condition(action_ == KeyAction::kClaim || !element.has_sale_list,
+                             kInvalidSaleName) &&
+             check_condition(error.empty(), error);
     }
     if (field_ == kKeys) {
       element.key = finish_string(text);
       return check_condition(is_valid_key(element.key), kInvalidKey);
     }
-    check_condition(action_ == KeyAction::kConfirm, kInvalidQuantity);
+    if (action_ != KeyAction::kConfirm) {
+      throw InvalidRequest(get_value_error());
+    }
     const std::string_view time_text = finish_string(text);
     // The keys of one cut share their time.
     if (time_text != std::exchange(previous_time_text_, time_text)) {
@@ -76,12 +81,11 @@ class BatchHandler {
   // As in JSON Schema, 2.0 is an integer.
   bool on_double(double number, Text /*text*/, error_code& /*error*/) {
     BatchElement& element = get_next_element();
-    check_condition(field_ != kKeys, kInvalidKey);
-    check_condition(field_ != kSales, kInvalidSaleName);
-    check_condition(action_ == KeyAction::kClaim, kInvalidExpiresAt);
-    check_condition(number >= 1 && number <= kMaxQuantity && number == std::floor(number),
-                    kInvalidQuantity);
-    element.quantity = static_cast<Quantity>(number);
+    if (action_ != KeyAction::kClaim || (field_ != kValues && field_ != kMinQuantities) ||
+        number < 1 || number > kMaxQuantity || number != std::floor(number)) {
+      throw InvalidRequest(get_value_error());
+    }
+    (field_ == kValues ? element.quantity : element.min_quantity) = static_cast<Quantity>(number);
     return true;
   }
   bool on_document_end(error_code& /*error*/) const {
@@ -93,18 +97,29 @@ class BatchHandler {
     };
     check_count(kSales, sale_.empty());
     check_count(kValues, action_ == KeyAction::kConfirm);
+    check_count(kMinQuantities, false);
+    check_count(kWaitlist, false);
+    if (counts_[kMinQuantities] || counts_[kWaitlist]) {
+      for (const BatchElement& element : elements_) {
+        const std::string_view error = find_option_error(element);
+        check_condition(error.empty(), error);
+      }
+    }
     return true;
   }
 
   bool on_int64(std::int64_t number, Text text, error_code& error) {
     return on_double(static_cast<double>(number), text, error);
   }
-  // Like 0, these three are valid nowhere.
+  // Like 0, this is valid nowhere.
   bool on_uint64(std::uint64_t /*number*/, Text text, error_code& error) {
     return on_double(0, text, error);
   }
-  bool on_bool(bool /*value*/, error_code& error) { return on_double(0, {}, error); }
-  bool on_null(error_code& error) { return on_double(0, {}, error); }
+  bool on_bool(std::optional<bool> value, error_code& /*error*/) {
+    get_next_element().waitlist = value;
+    return check_condition(field_ == kWaitlist, get_value_error());
+  }
+  bool on_null(error_code& error) { return on_bool(std::nullopt, error); }
   bool on_string_part(Text text, std::size_t /*size*/, error_code& /*error*/) {
     partial_string_.append(text.data(), text.size());
     return true;
@@ -119,7 +134,7 @@ class BatchHandler {
   static bool on_comment(Text /*text*/, error_code& /*error*/) { return true; }
 
  private:
-  enum Field : std::uint8_t { kKeys, kSales, kValues, kFieldCount };
+  enum Field : std::uint8_t { kKeys, kSales, kValues, kMinQuantities, kWaitlist, kFieldCount };
 
   static bool check_condition(bool condition, std::string_view detail) {
     if (!condition) {
@@ -135,6 +150,17 @@ class BatchHandler {
     return action_ == KeyAction::kClaim     ? "quantities"
            : action_ == KeyAction::kConfirm ? "expires_at"
                                             : "";
+  }
+  [[nodiscard]] std::string_view get_option_name(std::string_view name) const {
+    return action_ == KeyAction::kClaim ? name : "";
+  }
+  // Returns the message for an invalid element of the current field.
+  [[nodiscard]] std::string_view get_value_error() const {
+    const std::array<std::string_view, kFieldCount> errors{
+        kInvalidKey, kInvalidSaleName,
+        action_ == KeyAction::kClaim ? kInvalidQuantity : kInvalidExpiresAt, kInvalidMinQuantity,
+        kInvalidWaitlist};
+    return errors[field_];
   }
 
   BatchElement& get_next_element() {
@@ -165,8 +191,9 @@ class BatchHandler {
   ByteView body_;
   std::vector<BatchElement>& elements_;
   // By Field. Empty for a field that this request does not have.
-  std::array<std::string_view, kFieldCount> field_names_{"keys", sale_.empty() ? "sales" : "",
-                                                         get_value_name()};
+  std::array<std::string_view, kFieldCount> field_names_{
+      "keys", sale_.empty() ? "sales" : "", get_value_name(), get_option_name("min_quantities"),
+      get_option_name("waitlist")};
   // The elements so far of each field that has begun.
   std::array<std::optional<std::size_t>, kFieldCount> counts_;
   Field field_ = kKeys;

@@ -3,6 +3,7 @@
 
 #include <string_view>
 
+#include "protocol/gateway/sale_list.h"
 #include "server/api/document_writers.h"
 #include "server/pipeline/reply_queue.h"
 
@@ -53,11 +54,17 @@ void write_shared_fields(const KeyResult& result, Writer& writer) {
   }
 }
 
+// Returns the sale that has the seats of `claim`. `sale` is a sale list if `claim` has an index.
+[[nodiscard]] inline std::string_view get_result_sale(std::string_view sale,
+                                                      const ClaimResult& claim) {
+  return claim.sale_index ? split_sale_list(sale).value().sales.at(*claim.sale_index) : sale;
+}
+
 // `result` is a success.
 template <class Writer>
 [[gnu::flatten]] void write_claim(std::string_view sale, const KeyResult& result, Writer writer) {
   const std::optional<std::uint64_t> number = get_first_number(result);
-  writer.add_text("sale", sale);
+  writer.add_text("sale", get_result_sale(sale, result.claim));
   if (result.state != nullptr) {
     writer.add_number("seat", has_position(result) ? std::nullopt : number);
     writer.add_number("position", has_position(result) ? number : std::nullopt);
@@ -69,14 +76,18 @@ template <class Writer>
   writer.finish_document();
 }
 
-// `result` is the success of a VoidKey.
+// `result` is the success of a VoidKey, or of a VoidListedKey whose list is `sale`.
 template <class Writer>
 void write_voided_key(std::string_view sale, std::string_view key, const OperationResult& result,
                       Writer writer) {
   const auto* claim = std::get_if<ClaimResult>(&result.value);
   const bool has_seat =
       claim != nullptr && claim->seat != 0 && claim->status != Status::kWaitlisted;
-  writer.add_text("sale", sale);
+  if (is_valid_sale_name(sale) || (claim != nullptr && claim->sale_index)) {
+    writer.add_text("sale", claim != nullptr ? get_result_sale(sale, *claim) : sale);
+  } else {
+    writer.add_number("sale", std::nullopt);
+  }
   writer.add_key("key", key);
   writer.add_true("voided");
   writer.add_number("seat", has_seat ? std::optional(claim->seat) : std::nullopt);

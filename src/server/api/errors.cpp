@@ -37,7 +37,8 @@ ApiError describe_error(Status status) {
     case Status::kNotOpen:
       return {"NOTOPEN", {409, "not_open", "the sale is scheduled or paused"}};
     case Status::kKeyReused:
-      return {"KEYREUSED", {422, "key_reused", "the key was used with another quantity"}};
+      return {"KEYREUSED",
+              {422, "key_reused", "the key was used with another quantity or options"}};
     case Status::kUnknownSale:
       return {"NOSALE", {404, "unknown_sale", "no sale has this name"}};
     case Status::kSaleExists:

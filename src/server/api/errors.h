@@ -17,6 +17,11 @@ inline constexpr std::string_view kInvalidBatchSize = "a batch must have 1 to 10
 inline constexpr std::string_view kInvalidCapacity =
     "capacity must be an integer from 1 to 2000000000";
 inline constexpr std::string_view kInvalidQuantity = "quantity must be an integer from 1 to 1000";
+inline constexpr std::string_view kInvalidMinQuantity =
+    "min_quantity must be an integer from 1 to the claim's quantity";
+inline constexpr std::string_view kInvalidWaitlist = "waitlist must be true, false or null";
+inline constexpr std::string_view kInvalidSaleList =
+    "a sale list must be TOUR/SALE,SALE,... with 1 to 32 different sales and valid names";
 inline constexpr std::string_view kInvalidMaxQuantity =
     "max_quantity must be an integer from 1 to 1000";
 inline constexpr std::string_view kInvalidOpensAt =

@@ -151,7 +151,7 @@ void append_outcome(const KeyResult& result, KeyAction action, Bytes& output) {
                                          Bytes& output) {
   constexpr std::size_t kMaxNumberSize = std::numeric_limits<SeatCount>::digits10 + 1;
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only the written part is read.
-  std::array<char, kMaxBatchSize * sizeof("[999,4294967295],") + kMaxNumberSize> text;
+  std::array<char, kMaxBatchSize * sizeof("[999,4294967295,31],") + kMaxNumberSize> text;
   char* end = text.data();
   for (ElementId index = 0, count = results.size(); index < count; ++index) {
     const KeyResult& result = results[index];
@@ -160,6 +160,10 @@ void append_outcome(const KeyResult& result, KeyAction action, Bytes& output) {
     if (result.is_success()) {
       *end++ = ',';
       end = std::to_chars(end, end + kMaxNumberSize, get_first_number(result)).ptr;
+      if (result.claim.sale_index) {
+        *end++ = ',';
+        end = std::to_chars(end, end + kMaxNumberSize, *result.claim.sale_index).ptr;
+      }
     }
     *end++ = ']';
     *end++ = ',';

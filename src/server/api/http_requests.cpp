@@ -8,6 +8,7 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
 
+#include "server/api/claim_options.h"
 #include "server/api/errors.h"
 #include "server/api/timestamp.h"
 #include "server/http/percent_encoding.h"
@@ -75,6 +76,51 @@ std::string_view check_key(std::string_view key) {
     throw InvalidRequest(kInvalidKey);
   }
   return key;
+}
+
+void check_no_error(std::string_view error) {
+  if (!error.empty()) {
+    throw InvalidRequest(error);
+  }
+}
+
+// Returns false for an unknown field.
+bool parse_claim_field(std::string_view name, const json::value& value, BatchElement& claim) {
+  if (name == "quantity") {
+    claim.quantity = get_positive_integer(value, kMaxQuantity, kInvalidQuantity);
+  } else if (name == "min_quantity") {
+    claim.min_quantity =
+        value.is_null() ? 1 : get_positive_integer(value, kMaxQuantity, kInvalidMinQuantity);
+  } else if (name == "waitlist") {
+    check_no_error(value.is_bool() || value.is_null() ? "" : kInvalidWaitlist);
+    claim.waitlist = value.is_bool() ? std::optional(value.get_bool()) : std::nullopt;
+  } else {
+    return false;
+  }
+  return true;
+}
+
+// Sets `list` from the path's tour and the body's `sales`. parse_field gets the other fields.
+template <class FieldParser>
+void parse_sale_list(const http::Request& request, std::string& list,
+                     const FieldParser& parse_field) {
+  constexpr std::string_view kInvalidSales = "sales must be an array of 1 to 32 different names";
+  const std::string_view tour = get_tour_name(request);
+  list.clear();
+  parse_object(request.body, [&](std::string_view name, const json::value& value) {
+    if (name != "sales") {
+      return parse_field(name, value);
+    }
+    check_no_error(value.is_array() ? "" : kInvalidSales);
+    list.assign(tour);
+    for (const json::value& sale : value.get_array()) {
+      const std::string_view text = sale.is_string() ? sale.get_string().subview() : "";
+      check_no_error(is_valid_sale_name(text) ? "" : kInvalidSaleName);
+      list.append(list.size() == tour.size() ? "/" : ",").append(text);
+    }
+    return true;
+  });
+  check_no_error(find_sale_list_error(list).empty() ? "" : kInvalidSales);
 }
 
 SeatCount parse_query_number(std::string_view name, std::string_view text, SeatCount min,
@@ -162,16 +208,29 @@ std::string_view get_idempotency_key(const http::Request& request, std::string& 
   return check_key(buffer);
 }
 
-Quantity parse_claim_body(ByteView body) {
-  Quantity quantity = 1;
-  parse_object(body, [&](std::string_view name, const json::value& value) {
-    if (name != "quantity") {
-      return false;
-    }
-    quantity = get_positive_integer(value, kMaxQuantity, kInvalidQuantity);
-    return true;
+void parse_claim_body(ByteView body, BatchElement& claim) {
+  if (!body.empty()) {
+    parse_object(body, [&](std::string_view name, const json::value& value) {
+      return parse_claim_field(name, value, claim);
+    });
+    check_no_error(find_option_error(claim));
+  }
+}
+
+BatchElement parse_tour_claim(const http::Request& request, std::string& buffer) {
+  BatchElement claim{.has_sale_list = true};
+  parse_sale_list(request, buffer, [&](std::string_view name, const json::value& value) {
+    return parse_claim_field(name, value, claim);
   });
-  return quantity;
+  claim.sale = buffer;
+  check_no_error(find_option_error(claim));
+  return claim;
+}
+
+std::string parse_tour_void(const http::Request& request) {
+  std::string list;
+  parse_sale_list(request, list, [](std::string_view, const json::value&) { return false; });
+  return list;
 }
 
 SaleEdit parse_edit_body(ByteView body, std::string* tour) {
@@ -222,9 +281,7 @@ SaleSettings parse_settings_body(ByteView body, std::string* tour) {
   if (!edit.capacity) {
     throw InvalidRequest("the body must be a JSON object with the field capacity");
   }
-  if (const std::string_view error = find_creation_error(edit); !error.empty()) {
-    throw InvalidRequest(error);
-  }
+  check_no_error(find_creation_error(edit));
   return merge_edit({}, edit);
 }
 

@@ -25,7 +25,12 @@ class InvalidRequest : public std::runtime_error {
 // Accepts a structured-field string or a bare key. The result may refer to `buffer`.
 [[nodiscard]] std::string_view get_idempotency_key(const http::Request& request,
                                                    std::string& buffer);
-[[nodiscard]] Quantity parse_claim_body(ByteView body);
+// Sets the quantity and the options of `claim`.
+void parse_claim_body(ByteView body, BatchElement& claim);
+// Returns a claim without its key. It refers to `buffer` for its sale list.
+[[nodiscard]] BatchElement parse_tour_claim(const http::Request& request, std::string& buffer);
+// Returns the sale list.
+[[nodiscard]] std::string parse_tour_void(const http::Request& request);
 // These two store the field "tour" in `tour`, and refuse it if that is nullptr.
 [[nodiscard]] SaleEdit parse_edit_body(ByteView body, std::string* tour = nullptr);
 [[nodiscard]] SaleSettings parse_settings_body(ByteView body, std::string* tour = nullptr);

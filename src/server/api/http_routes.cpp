@@ -40,9 +40,17 @@ void submit_element(KeyAction action, const BatchElement& element, const Request
 void claim_seats(const Request& request, Connection& connection) {
   static thread_local std::string key_buffer;
   const std::string_view sale = get_sale_name(request);
-  const std::string_view key = get_idempotency_key(request, key_buffer);
-  submit_element(KeyAction::kClaim, {sale, key, parse_claim_body(request.body)}, request,
-                 connection);
+  BatchElement claim{sale, get_idempotency_key(request, key_buffer)};
+  parse_claim_body(request.body, claim);
+  submit_element(KeyAction::kClaim, claim, request, connection);
+}
+
+void claim_best_seats(const Request& request, Connection& connection) {
+  static thread_local std::string list_buffer;
+  static thread_local std::string key_buffer;
+  BatchElement claim = parse_tour_claim(request, list_buffer);
+  claim.key = get_idempotency_key(request, key_buffer);
+  submit_element(KeyAction::kClaim, claim, request, connection);
 }
 
 void read_sale(const Request& request, Connection& connection) {
@@ -166,6 +174,17 @@ void void_key(const Request& request, Connection& connection) {
                               }));
 }
 
+void void_listed_key(const Request& request, Connection& connection) {
+  std::string key_buffer;
+  const VoidListedKey operation{
+      parse_tour_void(request), std::string(get_idempotency_key(request, key_buffer)),
+      request.credential->get_name(), !request.credential->has_access(Access::kAdmin)};
+  connection.submit_operation(
+      operation, create_encoder(request, [operation](const OperationResult& result) {
+        return format_voided_key(operation.sale_list, operation.key, result);
+      }));
+}
+
 void list_seats(const Request& request, Connection& connection) {
   const ListSeats operation = parse_seats_request(request, false);
   const auto format_page = operation.is_unsold_only ? format_unsold_page : format_seat_page;
@@ -236,6 +255,8 @@ void add_sale_routes(http::Server& server, ClientServer& clients, EventHub& even
             void_key<true>);
   // A proxy can refuse or rewrite a path whose key has dot segments.
   add_route(server, Method::kPost, "/v1/sales/{sale}/void", Access::kClient, void_key<false>);
+  add_route(server, Method::kPost, "/v1/tours/{tour}/claims", Access::kClient, claim_best_seats);
+  add_route(server, Method::kPost, "/v1/tours/{tour}/void", Access::kClient, void_listed_key);
   add_route(server, Method::kGet, "/v1/sales/{sale}/seats", Access::kAuditor, list_seats,
             Query::kAllowed);
   add_route(server, Method::kGet, "/v1/sales/{sale}/waitlist", Access::kAuditor, list_waitlist,

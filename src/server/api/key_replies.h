@@ -11,8 +11,8 @@ namespace tallytree {
 [[nodiscard]] BatchEncoding create_http_encoding(http::ResponseStyle style, bool is_list,
                                                  bool has_sale_name = true);
 
-// What a success is in RESP: an integer, an array or a map.
-enum class RespShape : std::uint8_t { kSeat, kSeatRange, kDocument };
+// What a success is in RESP: an integer, an array, an array that starts with the sale, or a map.
+enum class RespShape : std::uint8_t { kSeat, kSeatRange, kNamedSeatRange, kDocument };
 [[nodiscard]] BatchEncoding create_resp_encoding(RespShape shape, resp::Version version,
                                                  bool is_list);
 

@@ -28,8 +28,8 @@ const RespConnection::Command* RespConnection::find_command(std::string_view nam
   using enum KeyList;
   constexpr std::size_t kAny = resp::kMaxArgumentCount;
   static constexpr auto kCommands = std::to_array<Command>({
-      {"sale.claim", 3, 3, Access::kClient, &Self::submit_keys<kClaim, false, kOneKey>},
-      {"sale.claimn", 4, 4, Access::kClient, &Self::submit_keys<kClaim, true, kOneKey>},
+      {"sale.claim", 3, 7, Access::kClient, &Self::submit_keys<kClaim, false, kOneKey>},
+      {"sale.claimn", 4, 8, Access::kClient, &Self::submit_keys<kClaim, true, kOneKey>},
       {"sale.mclaim", 3, kAny, Access::kClient, &Self::submit_keys<kClaim, false, kOneSale>},
       {"sale.mclaimn", 4, kAny, Access::kClient, &Self::submit_keys<kClaim, true, kOneSale>},
       {"sale.get", 2, 2, Access::kAnyToken, &Self::read_sale},
@@ -43,6 +43,9 @@ const RespConnection::Command* RespConnection::find_command(std::string_view nam
       {"sales.mlookup", 3, kAny, Access::kLookup, &Self::submit_keys<kLookUp, false, kManySales>},
       {"sales.mconfirm", 4, kAny, Access::kClient, &Self::submit_keys<kConfirm, true, kManySales>},
       {"sales.mrelease", 3, kAny, Access::kClient, &Self::submit_keys<kRelease, false, kManySales>},
+      {"sales.mclaimx", 6, kAny, Access::kClient, &Self::claim_with_option_columns},
+      {"tour.claim", 4, 8, Access::kClient, &Self::claim_best_seats},
+      {"tour.void", 3, 3, Access::kClient, &Self::void_listed_key},
       {"sale.void", 3, 3, Access::kClient, &Self::void_key},
       {"sale.create", 3, 17, Access::kAdmin, &Self::create_sale},
       {"sale.edit", 4, 16, Access::kAdmin, &Self::edit_sale},

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "server/api/event_hub.h"
+#include "server/api/key_replies.h"
 #include "server/auth/token_store.h"
 #include "server/pipeline/client_connection.h"
 #include "server/resp/command_parser.h"
@@ -79,7 +80,15 @@ class RespConnection final : public ClientConnection {
   // Consumes and refuses the next commands that equal the current one, `claim`, but for the key.
   void refuse_similar_claims(const KeyBatch& claim, const BatchEncoding& encoding);
   void submit_key_command(KeyAction action, bool has_value, KeyList list);
+  // Submits one claim, whose options start at the argument `option_index`.
+  void claim_with_options(std::size_t option_index, RespShape shape);
+  void claim_best_seats() { claim_with_options(4, RespShape::kNamedSeatRange); }
+  void claim_with_option_columns();
   void void_key();
+  void void_listed_key();
+  // `sale` is a valid sale name or sale list.
+  template <class VoidOperation>
+  void submit_void(std::string_view sale);
   void subscribe_channels();
   // Returns the reply of SUBSCRIBE.
   [[nodiscard]] Bytes add_channels(const std::vector<std::string>& channels);

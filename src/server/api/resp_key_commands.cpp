@@ -1,7 +1,9 @@
 // The RESP commands that name keys.
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 
 #include "server/api/claim_documents.h"
+#include "server/api/claim_options.h"
 #include "server/api/errors.h"
 #include "server/api/key_replies.h"
 #include "server/api/resp_connection.h"
@@ -23,6 +25,36 @@ std::string_view parse_value(KeyAction action, std::string_view text, BatchEleme
   return expires_at ? "" : kInvalidExpiresAt;
 }
 
+std::string_view parse_min_quantity(std::string_view text, BatchElement& claim) {
+  claim.min_quantity = static_cast<Quantity>(parse_unsigned(text, 1, kMaxQuantity).value_or(0));
+  return claim.min_quantity == 0 ? kInvalidMinQuantity : "";
+}
+
+std::string_view parse_waitlist(std::string_view text, BatchElement& claim) {
+  claim.waitlist = text == "0" || text == "1" ? std::optional(text == "1") : std::nullopt;
+  return claim.waitlist || equals_ignoring_case(text, "default")
+             ? ""
+             : "waitlist must be 1, 0 or default";
+}
+
+std::string_view parse_claim_option(std::string_view name, std::string_view value,
+                                    BatchElement& claim) {
+  return equals_ignoring_case(name, "minquantity") ? parse_min_quantity(value, claim)
+         : equals_ignoring_case(name, "waitlist")  ? parse_waitlist(value, claim)
+                                                   : "the options are MINQUANTITY and WAITLIST";
+}
+
+// Returns the first message that is not empty.
+std::string_view find_first_error(std::initializer_list<std::string_view> errors) {
+  const auto* error = std::ranges::find_if_not(errors, &std::string_view::empty);
+  return error == errors.end() ? "" : *error;
+}
+
+std::string_view assign_key(std::string_view key, BatchElement& element) {
+  element.key = key;
+  return is_valid_key(key) ? "" : kInvalidKey;
+}
+
 }  // namespace
 
 void RespConnection::submit_key_command(KeyAction action, bool has_value, KeyList list) {
@@ -31,6 +63,10 @@ void RespConnection::submit_key_command(KeyAction action, bool has_value, KeyLis
   const std::size_t first_index = has_many_sales ? 1 : 2;
   const std::size_t stride = 1 + (has_many_sales ? 1 : 0) + (has_value ? 1 : 0);
   const std::size_t argument_count = get_argument_count();
+  if (list == KeyList::kOneKey && argument_count > first_index + stride) {
+    return claim_with_options(first_index + stride,
+                              has_value ? RespShape::kSeatRange : RespShape::kSeat);
+  }
   if (argument_count > first_index + stride * kMaxBatchSize) {
     return add_error("ERR", kInvalidBatchSize);
   }
@@ -80,22 +116,85 @@ void RespConnection::refuse_similar_claims(const KeyBatch& claim, const BatchEnc
   }
 }
 
-void RespConnection::void_key() {
-  const VoidKey operation{std::string(get_argument(1)), std::string(get_argument(2)),
-                          get_credential()->get_name(),
-                          !get_credential()->has_access(Access::kAdmin)};
-  if (!check_sale_name(operation.sale)) {
-    return;
+void RespConnection::claim_with_options(std::size_t option_index, RespShape shape) {
+  const bool has_sale_list = shape == RespShape::kNamedSeatRange;
+  BatchElement claim{.sale = get_argument(1), .has_sale_list = has_sale_list};
+  std::string_view error = find_first_error(
+      {has_sale_list                    ? find_sale_list_error(claim.sale)
+       : is_valid_sale_name(claim.sale) ? ""
+                                        : kInvalidSaleName,
+       assign_key(get_argument(2), claim),
+       shape == RespShape::kSeat ? "" : parse_value(KeyAction::kClaim, get_argument(3), claim),
+       (get_argument_count() - option_index) % 2 == 0
+           ? ""
+           : "wrong number of arguments: the last option has no value"});
+  for (std::size_t index = option_index; error.empty() && index < get_argument_count();
+       index += 2) {
+    error = parse_claim_option(get_argument(index), get_argument(index + 1), claim);
   }
+  error = find_first_error({error, find_option_error(claim)});
+  if (!error.empty()) {
+    return add_error("ERR", error);
+  }
+  submit_batch({KeyAction::kClaim, {&claim, 1}}, create_resp_encoding(shape, version_, false));
+}
+
+void RespConnection::claim_with_option_columns() {
+  constexpr std::size_t kStride = 5;
+  const std::size_t argument_count = get_argument_count();
+  if ((argument_count - 1) % kStride != 0) {
+    return add_error("ERR",
+                     "wrong number of arguments: each element is sale key quantity min_quantity "
+                     "waitlist");
+  }
+  if (argument_count - 1 > kStride * kMaxBatchSize) {
+    return add_error("ERR", kInvalidBatchSize);
+  }
+  boost::container::static_vector<BatchElement, kMaxBatchSize> claims;
+  for (std::size_t index = 1; index < argument_count; index += kStride) {
+    BatchElement& claim = claims.emplace_back();
+    // The elements of a braced list are evaluated in order.
+    const std::string_view error = find_first_error(
+        {assign_claim_sale(get_argument(index), claim), assign_key(get_argument(index + 1), claim),
+         parse_value(KeyAction::kClaim, get_argument(index + 2), claim),
+         parse_min_quantity(get_argument(index + 3), claim),
+         parse_waitlist(get_argument(index + 4), claim), find_option_error(claim)});
+    if (!error.empty()) {
+      return add_error("ERR", error);
+    }
+  }
+  submit_batch({KeyAction::kClaim, {claims.data(), claims.size()}},
+               create_resp_encoding(RespShape::kNamedSeatRange, version_, true));
+}
+
+void RespConnection::void_key() {
+  if (check_sale_name(get_argument(1))) {
+    submit_void<VoidKey>(get_argument(1));
+  }
+}
+
+void RespConnection::void_listed_key() {
+  if (const std::string_view error = find_sale_list_error(get_argument(1)); !error.empty()) {
+    return add_error("ERR", error);
+  }
+  submit_void<VoidListedKey>(get_argument(1));
+}
+
+template <class VoidOperation>
+void RespConnection::submit_void(std::string_view sale) {
+  const VoidOperation operation{std::string(sale), std::string(get_argument(2)),
+                                get_credential()->get_name(),
+                                !get_credential()->has_access(Access::kAdmin)};
   if (!is_valid_key(operation.key)) {
     return add_error("ERR", kInvalidKey);
   }
-  submit_operation(operation, [operation, version = version_](const OperationResult& result) {
+  submit_operation(operation, [sale = std::string(sale), key = operation.key,
+                               version = version_](const OperationResult& result) {
     if (result.status != Status::kOk && result.status != Status::kGranted) {
       return encode_resp_error(describe_error(result.status));
     }
     Bytes output;
-    write_voided_key(operation.sale, operation.key, result, RespDocumentWriter(output, version));
+    write_voided_key(sale, key, result, RespDocumentWriter(output, version));
     return output;
   });
 }

@@ -1,3 +1,5 @@
+#include <array>
+
 #include "server/api/claim_documents.h"
 #include "server/api/errors.h"
 #include "server/api/key_replies.h"
@@ -23,13 +25,20 @@ void write_error_element(const ClaimResult& claim, resp::ReplyWriter& writer) {
   writer.add_string(ByteView(error).substr(1, error.size() - ByteView("-\r\n").size()));
 }
 
-void write_seat_range(const ClaimResult& claim, resp::ReplyWriter& writer) {
+// Omits `sale` if it is empty.
+void write_seat_range(ByteView sale, const ClaimResult& claim, resp::ReplyWriter& writer) {
   const auto expires_at = compute_expiry_time(claim.granted_at, claim.hold_seconds);
-  writer.add_array_header(expires_at ? 3 : 2).add_integer(claim.seat).add_integer(claim.quantity);
+  writer.add_array_header((expires_at ? 3 : 2) + (sale.empty() ? 0 : 1));
+  if (!sale.empty()) {
+    writer.add_string(get_result_sale(sale, claim));
+  }
+  writer.add_integer(claim.seat).add_integer(claim.quantity);
   if (expires_at) {
     writer.add_string(format_timestamp(*expires_at));
   }
 }
+
+constexpr bool has_sale_names(RespShape shape) { return shape >= RespShape::kNamedSeatRange; }
 
 template <RespShape kShape>
 void append_reply(const BatchResults& results, Bytes& output) {
@@ -43,7 +52,7 @@ void append_reply(const BatchResults& results, Bytes& output) {
   for (ElementId index = 0; index < results.size(); ++index) {
     const KeyResult& result = results[index];
     const Status status = result.claim.status;
-    const ByteView sale = kShape == RespShape::kDocument ? sale_names.read<ByteView>() : "";
+    const ByteView sale = has_sale_names(kShape) ? sale_names.read<ByteView>() : "";
     if (kShape == RespShape::kDocument && result.is_success()) {
       visit_success(results.get_action(), result, [&](const KeyResult& element) {
         write_claim(sale, element, RespDocumentWriter(output, version));
@@ -51,7 +60,7 @@ void append_reply(const BatchResults& results, Bytes& output) {
     } else if (kShape == RespShape::kSeat && status == Status::kGranted) {
       writer.add_integer(result.claim.seat);
     } else if (status == Status::kGranted) {
-      write_seat_range(result.claim, writer);
+      write_seat_range(sale, result.claim, writer);
     } else if (kShape != RespShape::kDocument && status == Status::kSoldOut) {
       kShape == RespShape::kSeat ? writer.add_null() : writer.add_null_array();
     } else if (encoding.is_list) {
@@ -65,11 +74,13 @@ void append_reply(const BatchResults& results, Bytes& output) {
 }  // namespace
 
 BatchEncoding create_resp_encoding(RespShape shape, resp::Version version, bool is_list) {
-  return {.append_reply = shape == RespShape::kSeat        ? append_reply<RespShape::kSeat>
-                          : shape == RespShape::kSeatRange ? append_reply<RespShape::kSeatRange>
-                                                           : append_reply<RespShape::kDocument>,
+  using enum RespShape;
+  // By RespShape.
+  static constexpr std::array kEncoders{append_reply<kSeat>, append_reply<kSeatRange>,
+                                        append_reply<kNamedSeatRange>, append_reply<kDocument>};
+  return {.append_reply = kEncoders[static_cast<std::size_t>(shape)],
           .style = static_cast<std::uint8_t>(version),
-          .sale_names = shape == RespShape::kDocument ? SaleNames::kAll : SaleNames::kNone,
+          .sale_names = has_sale_names(shape) ? SaleNames::kAll : SaleNames::kNone,
           .is_list = is_list};
 }
 

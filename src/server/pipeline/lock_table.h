@@ -23,8 +23,9 @@ enum class LockMode : std::uint8_t { kClaim, kConfirm, kRelease, kRead, kExclusi
   static const LockId kSeed = generate_lock_seed();
   return hash_text(sale, kSeed);
 }
+// A key of a tour has one lock for all sales, because a request with a sale list can reach any.
 [[nodiscard]] inline LockId hash_key_lock(LockId sale_lock, std::string_view key) {
-  return hash_text(key, sale_lock);
+  return key.starts_with('{') ? hash_sale_lock(key) : hash_text(key, sale_lock);
 }
 
 // Locks that are granted in the order of their requests. If each owner requests all of its locks

@@ -5,10 +5,12 @@
 #include <bit>
 #include <boost/circular_buffer.hpp>
 #include <cstdint>
+#include <tuple>
 #include <utility>
 #include <vector>
 
 #include "base/bytes.h"
+#include "protocol/wire/codec.h"
 
 namespace tallytree {
 
@@ -92,23 +94,29 @@ class NumberedQueue {
 
 class ByteQueue {
  public:
-  // Precondition: `bytes` has fewer than 128 bytes.
   void append_string(ByteView bytes) {
     if (offset_ > bytes_.size() / 2) {
       bytes_.erase(0, std::exchange(offset_, 0));
     }
-    bytes_.push_back(static_cast<char>(bytes.size()));
-    bytes_.append(bytes);
+    if (bytes.size() < kMinLongSize) [[likely]] {
+      bytes_.push_back(static_cast<char>(bytes.size()));
+      bytes_.append(bytes);
+    } else {
+      append_encoded(bytes_, bytes);
+    }
   }
 
   // Removes the first `count` strings, and returns them with their length prefixes. The result is
   // valid until the next call of another method.
   ByteView take_strings(std::size_t count) {
-    const std::size_t begin_offset = offset_;
+    const ByteView strings = ByteView(bytes_).substr(offset_);
+    Decoder decoder(strings);
     for (; count > 0; --count) {
-      offset_ += 1 + static_cast<unsigned char>(bytes_[offset_]);
+      std::ignore = decoder.read<ByteView>();
     }
-    return {bytes_.data() + begin_offset, offset_ - begin_offset};
+    const std::size_t size = strings.size() - decoder.get_remainder().size();
+    offset_ += size;
+    return strings.substr(0, size);
   }
 
   // Frees the capacity that an earlier burst left behind.
@@ -120,6 +128,9 @@ class ByteQueue {
   }
 
  private:
+  // The length prefix of a shorter string is one byte.
+  static constexpr std::size_t kMinLongSize = 128;
+
   Bytes bytes_;
   std::size_t offset_ = 0;
 };

@@ -18,14 +18,16 @@ class RequestMerger {
   void add_request(ClientPort& port, RequestToken token, KeyAction action,
                    const BatchElement& element, TimePoint start_time) {
     if (token != first_token_ + elements_.size() || action != action_ ||
-        start_time != start_time_ || elements_.empty()) {
+        start_time != start_time_ || elements_.empty() ||
+        text_size_ + element.sale.size() + element.key.size() > text_.size()) {
       flush(port);
       first_token_ = token;
       action_ = action;
       start_time_ = start_time;
     }
-    elements_.push_back(
-        {copy_text(element.sale), copy_text(element.key), element.quantity, element.expires_at});
+    BatchElement& copy = elements_.emplace_back(element);
+    copy.sale = copy_text(element.sale);
+    copy.key = copy_text(element.key);
     if (elements_.size() == elements_.capacity()) {
       flush(port);
     }

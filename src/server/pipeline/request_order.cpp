@@ -19,7 +19,7 @@ bool RequestOrder::admit_batch(ReplyId id, const KeyBatch& batch) {
   reply.key_mode = kKeyLockModes.at(static_cast<std::size_t>(batch.action));
   std::string_view sale = batch.elements.front().sale;
   LockId sale_lock = hash_sale_lock(sale);
-  reply.sale_lock = sale_lock;
+  reply.sale_lock = batch.elements.front().has_sale_list ? std::nullopt : std::optional(sale_lock);
   ElementId element_id = reply.first_element_id;
   for (const BatchElement& element : batch.elements) {
     if (element.sale.data() != sale.data() || element.sale.size() != sale.size()) {
@@ -48,7 +48,7 @@ bool RequestOrder::admit_operation(ReplyId id, const Operation& operation) {
         if constexpr (requires { request.key; }) {
           reply.key_mode = LockMode::kExclusive;
           replies_.get_element(reply.first_element_id).key_lock =
-              hash_key_lock(*reply.sale_lock, request.key);
+              hash_key_lock(reply.sale_lock.value_or(0), request.key);
         } else if constexpr (requires { request.actor; }) {
           reply.sale_mode = LockMode::kExclusive;
         }
@@ -83,7 +83,7 @@ template <class Visitor>
 void RequestOrder::visit_locks(const ReplyQueue::Reply& reply, const Visitor& visit) {
   if (reply.sale_lock) {
     visit(*reply.sale_lock, reply.sale_mode);
-  } else if (reply.is_batch()) {
+  } else if (reply.key_mode) {
     visit(kEverySaleLock, LockMode::kClaim);
   }
   if (reply.sale_mode == LockMode::kExclusive) {

@@ -16,12 +16,15 @@ TEST(HttpRequestsTest, AcceptsAnIntegerWithAZeroFraction) {
     }
   }
   EXPECT_EQ(parse_settings_body(R"({"capacity":2e6})").capacity, 2'000'000);
-  EXPECT_EQ(parse_claim_body(R"({"quantity":2.0})"), 2);
+  BatchElement claim;
+  parse_claim_body(R"({"quantity":2.0})", claim);
+  EXPECT_EQ(claim.quantity, 2);
 }
 
 TEST(HttpRequestsTest, RefusesOtherNumbers) {
+  BatchElement claim;
   for (const char* number : {"2.5", "0.0", "-2.0", "65537.0", "1e19", "1e400", "1e-400", "true"}) {
-    EXPECT_THROW(std::ignore = parse_claim_body(fmt::format(R"({{"quantity":{}}})", number)),
+    EXPECT_THROW(parse_claim_body(fmt::format(R"({{"quantity":{}}})", number), claim),
                  InvalidRequest)
         << number;
   }

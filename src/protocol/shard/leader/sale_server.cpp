@@ -75,7 +75,9 @@ void SaleServer::mark_busy() {
 }
 
 void SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t key_hash) const {
-  if (!is_valid_key(claim.key) || select_shard(key_hash, record_.shard_count) != context_.shard ||
+  if (!is_valid_key(claim.key) ||
+      (record_.tour_id == 0 ? select_shard(key_hash, record_.shard_count)
+                            : select_key_shard(record_, claim.key)) != context_.shard ||
       claim.quantity == 0 || claim.quantity > record_.settings.max_quantity) {
     throw DecodeError("claim has an invalid key or quantity, or belongs to another shard");
   }

@@ -1,0 +1,98 @@
+// Best available: a claim with a sale list takes the seats of the first sale that has some.
+//
+// It needs no transaction. The claim advances only on kSoldOut or kClosed, which are final for a
+// key with its options, so every attempt through any gateway stops at the same sale. Each step is
+// an ordinary claim with the client's token, and this object intercepts its result.
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "protocol/filter/filter_fetcher.h"
+#include "protocol/gateway/sale_list.h"
+#include "protocol/gateway/task_runner.h"
+
+namespace tallytree {
+
+class BestAvailable {
+ public:
+  // Submits the selected elements of a batch of claims, none of which has a sale list.
+  using ClaimRouter = std::function<void(RequestToken, ElementMask, const KeyBatch&, TimePoint)>;
+
+  // The references must outlive this object.
+  BestAvailable(TaskRunner& tasks, FilterFetcher& filters, ClaimRouter route_claims)
+      : tasks_(tasks), filters_(filters), route_claims_(std::move(route_claims)) {}
+
+  void set_client_handler(ClientHandler& handler) { client_handler_ = &handler; }
+
+  // Starts those `elements` of `batch` that have a sale list, and returns the others.
+  [[nodiscard]] ElementMask start_claims(RequestToken token, ElementMask elements,
+                                         const KeyBatch& batch, TimePoint start_time);
+  // Receives the results of all claims of the gateway, and passes the final ones to the client.
+  void complete_claims(RequestToken token, ElementMask elements,
+                       std::span<const ClaimResult> results) {
+    if (claims_.empty()) [[likely]] {
+      client_handler_->complete_claims(token, elements, results);
+    } else {
+      intercept_results(token, elements, results);
+    }
+  }
+  // Submits the next step of each claim that has advanced.
+  void flush();
+  [[nodiscard]] bool needs_flush() const { return !advanced_tokens_.empty(); }
+  [[nodiscard]] bool is_idle() const { return claims_.empty(); }
+
+ private:
+  struct Progress {
+    // Of the current sale.
+    std::uint8_t sale_index = 0;
+    // The result after the last sale: kClosed if every sale was closed, and otherwise kSoldOut. Any
+    // other status means that the list has an invalid or absent sale. The claim then takes no new
+    // seat, and only searches the remaining sales for the seats of an earlier attempt.
+    Status final_status = Status::kClosed;
+
+    [[nodiscard]] bool is_searching() const {
+      return final_status != Status::kClosed && final_status != Status::kSoldOut;
+    }
+    void skip_sale(Status refusal);
+  };
+  struct Claim {
+    std::string sale_list;
+    std::string key;
+    // Refers to those two.
+    BatchElement element;
+    // Its elements are empty.
+    KeyBatch batch;
+    TimePoint start_time;
+    Progress progress;
+  };
+
+  // Skips the sales that their filters rule out. Returns the record of the next one, or nullptr
+  // if the list has ended or that sale needs start_task.
+  [[nodiscard]] const SaleRecord* select_sale(const SaleList& list, const BatchElement& element,
+                                              Progress& progress);
+  void intercept_results(RequestToken token, ElementMask elements,
+                         std::span<const ClaimResult> results);
+  // Returns the record of the sale for the next step, or nullptr if this call has finished the
+  // claim or started a task for it.
+  [[nodiscard]] const SaleRecord* continue_claim(RequestToken token, Claim& claim);
+  // Continues `claim` with a current directory.
+  void start_task(RequestToken token, Claim& claim);
+  void search_next_sale(const TaskPointer& task, Claim& claim);
+  // Sends the claim to its current sale.
+  void resume_claim(Task& task, const Claim& claim, const SaleRecord& record);
+  void finish_claim(RequestToken token, Status status);
+
+  TaskRunner& tasks_;
+  FilterFetcher& filters_;
+  ClaimRouter route_claims_;
+  ClientHandler* client_handler_ = nullptr;
+  boost::unordered_flat_map<RequestToken, std::unique_ptr<Claim>> claims_;
+  // A lane that delivers a result may not take a request, and the steps of a batch share their set.
+  std::vector<RequestToken> advanced_tokens_;
+};
+
+}  // namespace tallytree
