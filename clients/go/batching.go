@@ -9,13 +9,29 @@ import (
 	"time"
 )
 
-const maxBatchSize = 1000
+const (
+	maxBatchSize = 1000
+	// With this total length of its sales and sale lists, a batch of the longest keys is below 1 MiB.
+	maxTotalSaleLength = 400_000
+)
+
+// countFirstBatch returns how many of calls fit into one batch.
+func countFirstBatch(calls []*call) int {
+	length := 0
+	for index, call := range calls {
+		if length += len(call.sale); index == maxBatchSize || length > maxTotalSaleLength {
+			return index
+		}
+	}
+	return len(calls)
+}
 
 // sendBatches makes one attempt for each call that is not cancelled, and returns once that of the
 // last batch has ended. It avoids the gateway previous, which may be nil.
 func (c *Client) sendBatches(operation string, calls []*call, previous *gateway) {
-	for ; len(calls) > maxBatchSize; calls = calls[maxBatchSize:] {
-		go c.sendBatches(operation, calls[:maxBatchSize], previous)
+	for count := countFirstBatch(calls); count < len(calls); count = countFirstBatch(calls) {
+		go c.sendBatches(operation, calls[:count], previous)
+		calls = calls[count:]
 	}
 	if c.lifetime.Err() != nil {
 		for _, call := range calls {
@@ -71,17 +87,26 @@ func markSent(calls []*call) []*call {
 
 func encodeBatch(calls []*call) []byte {
 	var batch struct {
-		Sales      []string    `json:"sales"`
-		Keys       []string    `json:"keys"`
-		Quantities []int       `json:"quantities,omitempty"`
-		ExpiresAt  []time.Time `json:"expires_at,omitempty"`
+		Sales         []string         `json:"sales"`
+		Keys          []string         `json:"keys"`
+		Quantities    []int            `json:"quantities,omitempty"`
+		MinQuantities []int            `json:"min_quantities,omitempty"`
+		Waitlist      []WaitlistOption `json:"waitlist,omitempty"`
+		ExpiresAt     []time.Time      `json:"expires_at,omitempty"`
 	}
 	batch.Sales, batch.Keys = make([]string, len(calls)), make([]string, len(calls))
-	quantities := make([]int, len(calls))
+	quantities, minQuantities := make([]int, len(calls)), make([]int, len(calls))
+	waitlist := make([]WaitlistOption, len(calls))
 	for index, call := range calls {
-		batch.Sales[index], batch.Keys[index], quantities[index] = call.sale, call.key, call.quantity
-		if call.quantity > 1 {
+		batch.Sales[index], batch.Keys[index] = call.sale, call.key
+		if quantities[index] = call.options.Quantity; quantities[index] > 1 {
 			batch.Quantities = quantities
+		}
+		if minQuantities[index] = call.options.MinQuantity; minQuantities[index] > 1 {
+			batch.MinQuantities = minQuantities
+		}
+		if waitlist[index] = call.options.Waitlist; waitlist[index] != DefaultWaitlist {
+			batch.Waitlist = waitlist
 		}
 		if !call.expiresAt.IsZero() {
 			batch.ExpiresAt = append(batch.ExpiresAt, call.expiresAt.UTC())
@@ -98,15 +123,15 @@ func encodeBatch(calls []*call) []byte {
 }
 
 type batchReply struct {
-	// An index into Outcomes, and the seat or position.
-	Results  [][2]int64 `json:"results"`
+	// An index into Outcomes, the seat or position, and an index into the call's sale list.
+	Results  [][3]int64 `json:"results"`
 	Outcomes []outcome  `json:"outcomes"`
 }
 
 // decodeBatchReply returns a valid result for each call, a *transientError or an *APIError.
 func decodeBatchReply(response response) (batchReply, error) {
 	callCount := len(response.request.calls)
-	reply := batchReply{Results: make([][2]int64, 0, callCount)}
+	reply := batchReply{Results: make([][3]int64, 0, callCount)}
 	if response.err != nil {
 		return reply, response.err
 	} else if err := json.Unmarshal(response.body, &reply); err != nil {
@@ -145,8 +170,14 @@ func (c *Client) completeAttempts(response response, startTime time.Time) {
 			call.failedGateway, call.attemptStartTime, hasRetries = response.gateway, startTime, true
 		}
 		hasSeats := operation == "claim" && result.Seat+result.Position != 0
+		sale := call.sale
+		if hasSeats {
+			if result.Sale = findListedSale(sale, reply.Results[index][2]); result.Sale != "" {
+				sale = result.Sale
+			}
+		}
 		if !call.completeAttempt(result, attachKey(err, call.sale, call.key)) && hasSeats {
-			go c.onAbandonedClaim(call.sale, call.key, result)
+			go c.onAbandonedClaim(sale, call.key, result)
 		}
 	}
 }

@@ -16,8 +16,10 @@ const (
 )
 
 type arguments struct {
+	// sale is a sale list for ClaimBest.
 	sale, key string
-	quantity  int
+	// options is zero except in a claim.
+	options   ClaimOptions
 	expiresAt time.Time
 }
 
@@ -64,8 +66,16 @@ func (c *call) waitForAttempt(ctx context.Context, closed <-chan struct{}) int32
 	return state
 }
 
+func (c *Client) submitSaleCall(ctx context.Context, queue *callQueue, arguments arguments) (Result, error) {
+	if err := validateSale(arguments.sale); err != nil {
+		return Result{}, err
+	}
+	return c.submitCall(ctx, queue, arguments)
+}
+
+// submitCall requires that arguments.sale is valid.
 func (c *Client) submitCall(ctx context.Context, queue *callQueue, arguments arguments) (Result, error) {
-	if err := validateKey(arguments.sale, arguments.key); err != nil {
+	if err := validateKey(arguments.key); err != nil {
 		return Result{}, err
 	}
 	if err := c.checkContext(ctx); err != nil {

@@ -86,10 +86,10 @@ func (c *Client) Claim(ctx context.Context, sale, key string) (Result, error) {
 
 // ClaimN claims quantity adjacent seats. The claim that takes the last seat can get fewer.
 func (c *Client) ClaimN(ctx context.Context, sale, key string, quantity int) (Result, error) {
-	if quantity < 1 || quantity > maxQuantity {
-		return Result{}, newArgumentError("quantity is %d; expected 1 to %d", quantity, maxQuantity)
+	if err := validateQuantity("quantity", quantity, maxQuantity); err != nil {
+		return Result{}, err
 	}
-	return c.submitCall(ctx, &c.claims, arguments{sale: sale, key: key, quantity: quantity})
+	return c.ClaimWith(ctx, sale, key, ClaimOptions{Quantity: quantity})
 }
 
 // Confirm makes the hold or offer with the given Result.ExpiresAt permanent.
@@ -97,35 +97,42 @@ func (c *Client) Confirm(ctx context.Context, sale, key string, expiresAt time.T
 	if year := expiresAt.UTC().Year(); year < minYear || year > maxYear {
 		return Result{}, newArgumentError("expiresAt is %v; expected that of a hold or offer", expiresAt)
 	}
-	return c.submitCall(ctx, &c.confirmations, arguments{sale: sale, key: key, expiresAt: expiresAt})
+	return c.submitSaleCall(ctx, &c.confirmations, arguments{sale: sale, key: key, expiresAt: expiresAt})
 }
 
 // Release returns held or offered seats, or leaves the waitlist. Confirmed seats stay Confirmed.
 func (c *Client) Release(ctx context.Context, sale, key string) (Result, error) {
-	return c.submitCall(ctx, &c.releases, arguments{sale: sale, key: key})
+	return c.submitSaleCall(ctx, &c.releases, arguments{sale: sale, key: key})
 }
 
 // Lookup returns the current state of key without claiming a seat.
 func (c *Client) Lookup(ctx context.Context, sale, key string) (Result, error) {
-	return c.submitCall(ctx, &c.lookups, arguments{sale: sale, key: key})
+	return c.submitSaleCall(ctx, &c.lookups, arguments{sale: sale, key: key})
 }
 
 // Void cancels key permanently, including a claim that is still in flight. With a client token,
 // a key whose seats are confirmed, or need no confirmation, keeps them and returns Confirmed.
 func (c *Client) Void(ctx context.Context, sale, key string) (Result, error) {
-	if err := validateKey(sale, key); err != nil {
+	if err := validateSale(sale); err != nil {
 		return Result{}, err
 	}
-	if err := c.checkContext(ctx); err != nil {
-		return Result{}, err
-	}
-	reply := outcome{Code: string(Voided)}
-	message := request{method: http.MethodPost, operation: "void",
-		path: "/v1/sales/" + sale + "/claims/" + url.PathEscape(key) + "/void"}
+	message := request{method: http.MethodPost, path: "/v1/sales/" + sale + "/claims/" + url.PathEscape(key) + "/void"}
 	if strings.Contains(key, "../") {
 		// A proxy such as nginx decodes the path, and refuses dot segments that leave its root.
 		message.path, message.header = "/v1/sales/"+sale+"/void", map[string]string{"Idempotency-Key": strconv.Quote(key)}
 	}
+	result, err := c.sendVoid(ctx, sale, key, message)
+	result.Sale = ""
+	return result, err
+}
+
+// sendVoid takes a valid sale name or sale list.
+func (c *Client) sendVoid(ctx context.Context, sale, key string, message request) (Result, error) {
+	if err := validateKey(key); err != nil {
+		return Result{}, err
+	}
+	reply := outcome{Code: string(Voided)}
+	message.operation = "void"
 	err := c.fetchDocument(ctx, message, &reply)
 	var refusal *APIError
 	if err == nil {

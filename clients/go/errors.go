@@ -29,6 +29,7 @@ func (e *APIError) Error() string {
 // UnknownOutcomeError reports a call that ended after its request was sent, so the key may hold a
 // seat. Repeat the call with the same key, or void the key.
 type UnknownOutcomeError struct {
+	// Sale is TOUR/SALE,SALE,... after ClaimBest and VoidAll.
 	Sale, Key string
 	// Cause is the context's error, ErrClosed, or the failure of the last attempt.
 	Cause error

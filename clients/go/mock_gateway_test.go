@@ -29,6 +29,8 @@ type mockRequest struct {
 	Sales         []string `json:"sales"`
 	Keys          []string `json:"keys"`
 	Quantities    []int    `json:"quantities"`
+	MinQuantities []int    `json:"min_quantities"`
+	Waitlist      []*bool  `json:"waitlist"`
 	ExpiresAt     []string `json:"expires_at"`
 	path          string
 	remoteAddress string

@@ -12,6 +12,8 @@ const (
 	SoldOut    Status = "sold_out"
 	Closed     Status = "closed"
 	NotOpen    Status = "not_open"
+	// CustomerLimit means that the claim exceeds a limit of the sale's tour.
+	CustomerLimit Status = "customer_limit"
 )
 
 // The states of a key. A claim can also return the last three, which are final.
@@ -35,6 +37,8 @@ const (
 // Result is the reply for one key. Fields that do not apply to its Status are zero.
 type Result struct {
 	Status Status `json:"status"`
+	// Sale is the listed sale that has the seats or positions. Only ClaimBest and VoidAll set it.
+	Sale string `json:"sale"`
 	// Seat is the first of Quantity adjacent seats of a first grant.
 	Seat int64 `json:"seat"`
 	// Position is the first of Quantity waitlist positions.
@@ -118,8 +122,8 @@ func (o *outcome) buildResult(number int64) (Result, error) {
 		if result.Status == "" {
 			result.Status = Granted
 		}
-	case Granted, Waitlisted, SoldOut, Closed, NotOpen, Confirmed, Released, Expired, Voided, NoSeat,
-		HoldMismatch:
+	case Granted, Waitlisted, SoldOut, Closed, NotOpen, CustomerLimit, Confirmed, Released, Expired,
+		Voided, NoSeat, HoldMismatch:
 		result.Status = status
 	default:
 		return Result{}, &APIError{o.Code, o.Detail}

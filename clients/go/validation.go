@@ -34,8 +34,6 @@ func isSaleCharacter(c byte) bool {
 
 func isPrintable(c byte) bool { return ' ' <= c && c <= '~' }
 
-func validateSale(sale string) error { return validateName("sale", sale) }
-
 // validateName checks the name of a "sale" or a "tour".
 func validateName(kind, name string) error {
 	if !isValidName(name, maxSaleLength, isSaleCharacter) {
@@ -45,10 +43,28 @@ func validateName(kind, name string) error {
 	return nil
 }
 
-func validateKey(sale, key string) error {
+func validateSale(sale string) error { return validateName("sale", sale) }
+
+func validateQuantity(parameter string, quantity, limit int) error {
+	if quantity < 1 || quantity > limit {
+		return newArgumentError("%s is %d; expected 1 to %d", parameter, quantity, limit)
+	}
+	return nil
+}
+
+func validateClaimOptions(options ClaimOptions) error {
+	if options.Waitlist < DefaultWaitlist || options.Waitlist > SkipWaitlist {
+		return newArgumentError("Waitlist is %d; expected a constant of WaitlistOption", options.Waitlist)
+	} else if err := validateQuantity("Quantity", options.Quantity, maxQuantity); err != nil {
+		return err
+	}
+	return validateQuantity("MinQuantity", options.MinQuantity, options.Quantity)
+}
+
+func validateKey(key string) error {
 	if !isValidName(key, maxKeyLength, isPrintable) {
 		return newArgumentError(`key is %q; expected 1 to %d printable ASCII characters, not "." or ".."`,
 			key, maxKeyLength)
 	}
-	return validateSale(sale)
+	return nil
 }

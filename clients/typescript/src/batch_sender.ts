@@ -5,9 +5,12 @@ import type { Attempt, GatewayPool } from "./gateways.js";
 import { type Gateway, Health } from "./health.js";
 import { type Fields, Outcome } from "./results.js";
 import { RetrySchedule } from "./retry_schedule.js";
+import { findListedSale } from "./sale_list.js";
 import { parseObject, type Request, type Response } from "./transport.js";
 
 export const MAX_BATCH_SIZE = 1000;
+/** With this total length of its sales and sale lists, a batch of the longest keys is below 1 MiB. */
+const MAX_TOTAL_SALE_LENGTH = 400_000;
 
 export type AbandonedClaimHandler = (sale: string, key: string, result: Fields) => void;
 
@@ -17,7 +20,7 @@ interface BatchRequest extends Request {
 }
 
 interface BatchReply {
-  results: [outcomeIndex: number, number?: number][];
+  results: [outcomeIndex: number, number?: number, saleIndex?: number][];
   outcomes: Outcome[];
 }
 
@@ -32,10 +35,14 @@ function buildRequest(operation: Operation, candidates: Call[]): BatchRequest | 
   }
   const listArguments = (name: keyof Arguments) => calls.map((call) => call.values[name]);
   const hasQuantities = calls.some((call) => (call.values.quantity ?? 1) > 1);
+  const hasMinQuantities = calls.some((call) => (call.values.minQuantity ?? 1) > 1);
+  const hasWaitlist = calls.some((call) => call.values.waitlist !== undefined);
   const body = JSON.stringify({
     sales: listArguments("sale"),
     keys: listArguments("key"),
     quantities: hasQuantities ? listArguments("quantity") : undefined,
+    min_quantities: hasMinQuantities ? listArguments("minQuantity") : undefined,
+    waitlist: hasWaitlist ? listArguments("waitlist") : undefined,
     expires_at: operation === "confirm" ? listArguments("expiresAt") : undefined,
   });
   return { method: "POST", path: `/v1/batch/${operation}`, body, calls };
@@ -94,6 +101,13 @@ export class BatchSender {
       calls.forEach((call) => call.throwError(pool.lifetime.reason));
       return;
     }
+    let saleLength = 0;
+    const fittingCount = calls.findIndex(
+      (call) => (saleLength += call.values.sale.length) > MAX_TOTAL_SALE_LENGTH,
+    );
+    if (fittingCount >= 0) {
+      void this.sendBatch(calls.splice(fittingCount), previous);
+    }
     const target = pool.selectGateway(previous);
     // If `previous` is selected, it has no alternative.
     if (previous && previous !== target && calls.some((call) => call.retry?.gateway === target)) {
@@ -145,7 +159,7 @@ export class BatchSender {
         const result = reply.results[index] as BatchReply["results"][number];
         const outcome = reply.outcomes[result[0]] as Outcome;
         if (outcome.retryAfterMs === undefined) {
-          this.#completeCall(call, outcome, result[1], hasOtherAttempts);
+          this.#completeCall(call, outcome, result, hasOtherAttempts);
         } else {
           retryCall(call, outcome.error, outcome.retryAfterMs);
         }
@@ -159,19 +173,24 @@ export class BatchSender {
   #completeCall(
     call: Call,
     outcome: Outcome,
-    number: number | undefined,
+    [, number, saleIndex]: BatchReply["results"][number],
     hasOtherAttempts: boolean,
   ) {
     const { sale, key } = call.values;
+    const listedSale = findListedSale(sale, saleIndex);
+    const buildResult = () =>
+      listedSale
+        ? { ...outcome.buildResult(number), sale: listedSale }
+        : outcome.buildResult(number);
     if (!outcome.isFinal && !isConclusive(outcome.code, this.operation, hasOtherAttempts)) {
       call.throwError(outcome.error ?? new ApiError(outcome.code), true);
     } else if (outcome.error) {
       call.throwError(outcome.error, false);
     } else if (call.state !== "ended") {
-      call.returnResult(outcome.buildResult(number));
+      call.returnResult(buildResult());
     } else if (this.operation === "claim" && number !== undefined) {
       // An exception of the handler must not affect the batch's other calls.
-      queueMicrotask(() => this.onAbandonedClaim(sale, key, outcome.buildResult(number)));
+      queueMicrotask(() => this.onAbandonedClaim(listedSale ?? sale, key, buildResult()));
     }
   }
 }

@@ -5,9 +5,12 @@ import type { Fields } from "./results.js";
 export type Operation = "claim" | "confirm" | "release" | "lookup";
 
 export interface Arguments {
+  /** A sale's name, or in a claim a sale list. */
   sale: string;
   key: string;
   quantity?: number;
+  minQuantity?: number;
+  waitlist?: boolean | undefined;
   expiresAt?: string;
 }
 

@@ -8,6 +8,7 @@ import { followFeed, followSale } from "./events.js";
 import { GatewayPool } from "./gateways.js";
 import { convertFields, type Fields, Outcome } from "./results.js";
 import { retryExchange } from "./retry.js";
+import { formatSaleList } from "./sale_list.js";
 import { parseObject, type Request, Transport } from "./transport.js";
 import type * as types from "./types.js";
 import {
@@ -41,9 +42,14 @@ export interface CallOptions {
   signal?: AbortSignal;
 }
 
+/** Every call with one key must have the same quantity, minQuantity and waitlist. */
 export interface ClaimOptions extends CallOptions {
   /** The number of adjacent seats; 1 by default. The claim that takes the last seat can get fewer. */
   quantity?: number;
+  /** Makes the claim get "sold_out" instead of fewer seats. It needs a sale with holds. */
+  minQuantity?: number;
+  /** Whether to take a position after the last seat. By default false in a tour, and else true. */
+  waitlist?: boolean;
 }
 
 function warnOfAbandonedClaim(sale: string, key: string, result: Fields): void {
@@ -102,9 +108,25 @@ export class Client {
 
   /** Store `key` before the call; a repeated claim gets the same seats. */
   async claim(sale: string, key: string, options: ClaimOptions = {}): Promise<types.ClaimResult> {
-    const { quantity = 1 } = options;
-    validateQuantity(quantity);
-    return this.#submitCall("claim", { sale, key, quantity }, options);
+    validateSale(sale);
+    return this.#submitClaim(sale, key, options);
+  }
+
+  /**
+   * Claims in the first of 1 to 32 sales of `tour` that has seats. A repeated call must have the
+   * same sales. `key` has the form {customer}order.
+   */
+  async claimBest(
+    tour: string,
+    sales: readonly string[],
+    key: string,
+    options: ClaimOptions = {},
+  ): Promise<types.BestClaimResult> {
+    const list = formatSaleList(tour, sales);
+    if (options.waitlist && sales.length > 1) {
+      throw createArgumentError("waitlist", options.waitlist, "false with several sales");
+    }
+    return this.#submitClaim(list, key, options);
   }
 
   /** Makes the hold or offer with the given `expiresAt` permanent. */
@@ -137,26 +159,33 @@ export class Client {
    * key whose seats are confirmed, or need no confirmation, keeps them and returns "confirmed".
    */
   async void(sale: string, key: string, options: CallOptions = {}): Promise<types.VoidResult> {
-    validateKey(sale, key);
+    validateSale(sale);
+    validateKey(key);
     // A proxy such as nginx decodes the path, and refuses dot segments that leave its root.
     const target = key.includes("../")
       ? { path: `/v1/sales/${sale}/void`, headers: { "Idempotency-Key": JSON.stringify(key) } }
       : { path: `/v1/sales/${sale}/claims/${encodeURIComponent(key)}/void` };
-    try {
-      const { seat, quantity, grantedAt } = await this.#fetchDocument(
-        { method: "POST", ...target },
-        sale,
-        key,
-        options,
-      );
-      const outcome = new Outcome({ code: "voided", quantity: seat ? quantity : null, grantedAt });
-      return outcome.buildResult(seat as number | undefined) as unknown as types.VoidResult;
-    } catch (error) {
-      if (error instanceof ApiError && error.code === "confirmed") {
-        return { status: "confirmed" };
-      }
-      throw error;
-    }
+    const result = await this.#sendVoid({ method: "POST", ...target }, sale, key, options);
+    delete result.sale;
+    return result;
+  }
+
+  /** Voids `key` in each of the sales, and so abandons a claimBest. */
+  async voidAll(
+    tour: string,
+    sales: readonly string[],
+    key: string,
+    options: CallOptions = {},
+  ): Promise<types.VoidAllResult> {
+    const list = formatSaleList(tour, sales);
+    validateKey(key);
+    const request = {
+      method: "POST",
+      path: `/v1/tours/${tour}/void`,
+      headers: { "Idempotency-Key": JSON.stringify(key) },
+      body: JSON.stringify({ sales }),
+    } as const;
+    return this.#sendVoid(request, list, key, options);
   }
 
   /** Returns the exact counts of a sale. It takes a round trip through every shard. */
@@ -202,7 +231,8 @@ export class Client {
   }
 
   #submitCall<Result>(operation: Operation, values: Arguments, options: CallOptions) {
-    validateKey(values.sale, values.key);
+    validateSale(values.sale);
+    validateKey(values.key);
     return this.#queues[operation].submitCall(values, options.signal) as Promise<Result>;
   }
 
@@ -212,11 +242,44 @@ export class Client {
     return this.#fetchDocument(request, "", "", options);
   }
 
+  /** `sale` is a valid name or sale list. */
+  #submitClaim<Result>(sale: string, key: string, options: ClaimOptions) {
+    const { quantity = 1, minQuantity = 1, waitlist, signal } = options;
+    validateKey(key);
+    validateQuantity("quantity", quantity);
+    validateQuantity("minQuantity", minQuantity, quantity);
+    if (waitlist !== undefined && typeof waitlist !== "boolean") {
+      throw createArgumentError("waitlist", waitlist, "a boolean");
+    }
+    const values = { sale, key, quantity, minQuantity, waitlist };
+    return this.#queues.claim.submitCall(values, signal) as Promise<Result>;
+  }
+
+  async #sendVoid(
+    request: Request,
+    list: string,
+    key: string,
+    options: CallOptions,
+  ): Promise<types.VoidAllResult> {
+    try {
+      const document = await this.#fetchDocument(request, list, key, options);
+      const { sale = null, seat, grantedAt } = document;
+      const quantity = seat ? document.quantity : null;
+      const outcome = new Outcome({ code: "voided", sale, quantity, grantedAt });
+      return outcome.buildResult(seat as number | undefined) as unknown as types.VoidAllResult;
+    } catch (error) {
+      if (error instanceof ApiError && error.code === "confirmed") {
+        return { status: "confirmed" };
+      }
+      throw error;
+    }
+  }
+
   async #fetchDocument(request: Request, sale: string, key: string, options: CallOptions) {
     let document: Fields = {};
     const handleBody = (body: string) => {
       document = convertFields(parseObject(body));
-      return "sale" in document || "sales" in document
+      return "sale" in document || "sales" in document || "voided" in document
         ? undefined
         : createTransientFailure(new Error("the reply names no sale"));
     };

@@ -17,6 +17,7 @@ export class ApiError extends Error {
 /**
  * The call ended after its request was sent, so the key may hold a seat. Repeat the call with the
  * same key, or void the key. `cause` is the signal's reason, a ClosedError or the last failure.
+ * `sale` is TOUR/SALE,SALE,... after claimBest and voidAll.
  */
 export class UnknownOutcomeError extends Error {
   override readonly name = "UnknownOutcomeError";

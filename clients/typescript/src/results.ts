@@ -4,7 +4,7 @@ export type Fields = Record<string, unknown>;
 
 /** The codes that are results of a call, not errors. */
 const STATUS_CODES = new Set([
-  ...["granted", "waitlisted", "sold_out", "closed", "not_open"],
+  ...["granted", "waitlisted", "sold_out", "closed", "not_open", "customer_limit"],
   ...["confirmed", "released", "expired", "voided", "no_seat", "hold_mismatch"],
 ]);
 

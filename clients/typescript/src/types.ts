@@ -61,14 +61,23 @@ export interface Refusal<Status extends string> {
   status: Status;
 }
 
-/** "not_open" means scheduled or paused; the other refusals are final for the key. */
+/**
+ * "not_open" means scheduled or paused, and "customer_limit" a limit of the sale's tour. The other
+ * refusals are final for the key.
+ */
 export type ClaimResult =
-  Grant | WaitlistEntry | Returned | Refusal<"sold_out" | "closed" | "not_open">;
+  Grant | WaitlistEntry | Returned | Refusal<"sold_out" | "closed" | "not_open" | "customer_limit">;
+/** `sale` is the listed sale that has the seats or positions. */
+export type BestClaimResult =
+  ((Grant | WaitlistEntry) & { sale: string }) | Exclude<ClaimResult, Grant | WaitlistEntry>;
 /** A Grant is the state of a key in a sale without holds. */
 export type LookupResult = Grant | Hold | Confirmed | Waiting | Returned | NoSeat;
 export type ConfirmResult = Confirmed | Returned | NoSeat | Refusal<"hold_mismatch">;
 export type ReleaseResult = Returned | NoSeat | Refusal<"confirmed">;
 export type VoidResult = (Returned & { status: "voided" }) | Refusal<"confirmed">;
+
+/** `sale` is set if the key had seats. */
+export type VoidAllResult = VoidResult & { sale?: string };
 
 export type SaleState = "scheduled" | "open" | "paused" | "sold_out" | "closed" | "failed";
 

@@ -22,14 +22,13 @@ export function validateSale(sale: string, kind: "sale" | "tour" = "sale"): void
   validateName(kind, sale, /^[\w.:-]{1,64}$/, "1 to 64 characters of A-Za-z0-9._:-");
 }
 
-export function validateKey(sale: string, key: string): void {
-  validateSale(sale);
+export function validateKey(key: string): void {
   validateName("key", key, /^[ -~]{1,255}$/, "1 to 255 printable ASCII characters");
 }
 
-export function validateQuantity(quantity: number): void {
-  if (!Number.isInteger(quantity) || quantity < 1 || quantity > MAX_QUANTITY) {
-    throw createArgumentError("quantity", quantity, `an integer from 1 to ${MAX_QUANTITY}`);
+export function validateQuantity(name: string, quantity: number, limit = MAX_QUANTITY): void {
+  if (!Number.isInteger(quantity) || quantity < 1 || quantity > limit) {
+    throw createArgumentError(name, quantity, `an integer from 1 to ${limit}`);
   }
 }
 

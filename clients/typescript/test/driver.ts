@@ -8,6 +8,9 @@ import { ApiError, Client, UnknownOutcomeError } from "tallytree";
 interface Command {
   id: number;
   operation:
+    | "claim_with"
+    | "claim_best"
+    | "void_all"
     | "claim"
     | "confirm"
     | "release"
@@ -21,6 +24,10 @@ interface Command {
   sale: string;
   key: string;
   quantity: number;
+  min_quantity?: number;
+  waitlist?: boolean;
+  /** With these, `sale` is the tour. */
+  sales: string[];
   expires_at: string;
   timeout_ms: number;
 }
@@ -39,7 +46,14 @@ function describeError(error: unknown): object {
 async function runCommand(client: Client, command: Command): Promise<object> {
   const { operation, sale, key, quantity } = command;
   const options = { signal: AbortSignal.timeout(command.timeout_ms), quantity };
+  const { sales, waitlist, min_quantity: minQuantity } = command;
   switch (operation) {
+    case "claim_with":
+      return client.claim(sale, key, { ...options, minQuantity, waitlist });
+    case "claim_best":
+      return client.claimBest(sale, sales, key, { ...options, minQuantity, waitlist });
+    case "void_all":
+      return client.voidAll(sale, sales, key, options);
     case "confirm":
       return client.confirm(sale, key, command.expires_at, options);
     case "read":

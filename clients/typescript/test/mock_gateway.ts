@@ -14,6 +14,7 @@ export class MockRequest {
     readonly sales: string[],
     readonly keys: string[],
     readonly response: ServerResponse,
+    readonly fields: Record<string, unknown>,
   ) {}
 
   sendReply(status: number, body: string | object): void {
@@ -40,8 +41,9 @@ export class MockGateway {
   async #handleRequest(message: IncomingMessage, response: ServerResponse): Promise<void> {
     if (message.url !== "/readyz/gateway") {
       const body = await text(message).catch(() => "");
-      const { sales = [], keys = [] } = JSON.parse(body || "{}") as Record<string, string[]>;
-      this.requests.emit("request", new MockRequest(this, sales, keys, response));
+      const fields = JSON.parse(body || "{}") as Record<string, string[]>;
+      const { sales = [], keys = [] } = fields;
+      this.requests.emit("request", new MockRequest(this, sales, keys, response, fields));
     } else if (this.probeStatus !== 0) {
       response.writeHead(this.probeStatus, { "Gateway-Instance": "probed" }).end();
     }

@@ -21,8 +21,12 @@ type command struct {
 	ID                   int
 	Operation, Sale, Key string
 	Quantity             int
-	ExpiresAt            time.Time `json:"expires_at"`
-	TimeoutMs            int       `json:"timeout_ms"`
+	MinQuantity          int `json:"min_quantity"`
+	Waitlist             *bool
+	// With Sales, Sale is the tour.
+	Sales     []string
+	ExpiresAt time.Time `json:"expires_at"`
+	TimeoutMs int       `json:"timeout_ms"`
 }
 
 var outputMutex sync.Mutex
@@ -58,7 +62,17 @@ func runCommand(client *tallytree.Client, c command) (any, error) {
 		writeMessage(c.ID, event)
 		return true
 	}
+	options := tallytree.ClaimOptions{Quantity: c.Quantity, MinQuantity: c.MinQuantity}
+	if c.Waitlist != nil {
+		options.Waitlist = map[bool]tallytree.WaitlistOption{true: tallytree.JoinWaitlist, false: tallytree.SkipWaitlist}[*c.Waitlist]
+	}
 	switch c.Operation {
+	case "claim_with":
+		return describeResult(client.ClaimWith(ctx, c.Sale, c.Key, options))
+	case "claim_best":
+		return describeResult(client.ClaimBest(ctx, c.Sale, c.Sales, c.Key, options))
+	case "void_all":
+		return describeResult(client.VoidAll(ctx, c.Sale, c.Sales, c.Key))
 	case "claim":
 		return describeResult(client.ClaimN(ctx, c.Sale, c.Key, c.Quantity))
 	case "confirm":
