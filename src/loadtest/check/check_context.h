@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -33,6 +34,8 @@ struct SaleEvidence {
   RunTime first_sold_out_reply_at = kNoTime;
   RunTime first_closed_reply_at = kNoTime;
   RunTime first_alarm_at = kNoTime;
+  // The key of the last seats, if those are fewer than its min_quantity. They are not its seats.
+  std::optional<KeyId> declined_key;
 };
 
 struct CheckContext {
@@ -69,5 +72,6 @@ void check_claims(CheckContext& context);
 void check_alarms(CheckContext& context);
 void check_reads(CheckContext& context);
 void check_holds(CheckContext& context);
+void check_customers(CheckContext& context);
 
 }  // namespace tallytree

@@ -8,14 +8,15 @@ namespace tallytree {
 
 std::string_view format_violation(Violation violation) {
   static constexpr std::array<std::string_view, kViolationKindCount> kNames = {
-      "lost_seat",         "key_applied_twice", "refused_key_has_seat",
-      "unclaimed_seat",    "duplicate_seat",    "seat_out_of_range",
-      "wrong_quantity",    "order_inversion",   "early_sold_out",
-      "ledger_not_dense",  "false_gap",         "unreported_gap",
-      "early_alarm",       "late_alarm",        "read_too_low",
-      "read_too_high",     "read_decreased",    "read_inconsistent",
-      "two_holders",       "confirmation_lost", "wrong_status",
-      "entry_passed_over", "returned_seat_lost"};
+      "lost_seat",         "key_applied_twice",  "refused_key_has_seat",
+      "unclaimed_seat",    "duplicate_seat",     "seat_out_of_range",
+      "wrong_quantity",    "order_inversion",    "early_sold_out",
+      "ledger_not_dense",  "false_gap",          "unreported_gap",
+      "early_alarm",       "late_alarm",         "read_too_low",
+      "read_too_high",     "read_decreased",     "read_inconsistent",
+      "two_holders",       "confirmation_lost",  "wrong_status",
+      "entry_passed_over", "returned_seat_lost", "limit_exceeded",
+      "false_limit",       "option_ignored"};
   return kNames.at(static_cast<std::size_t>(violation));
 }
 
@@ -55,6 +56,12 @@ std::string format_check_result(const CheckResult& result) {
         "holds        {} seats returned, {} offers; p99 from the return {:.1f} ms to the offer, "
         "{:.1f} ms to its event\n",
         result.returned_count, result.offer_count, result.offer_p99_ms, result.offer_event_p99_ms);
+  }
+  if (result.has_tour) {
+    text += fmt::format(
+        "tour         {} refusals with customer_limit; {} keys got seats after the first sale of "
+        "their list\n",
+        result.limit_refusal_count, result.later_sale_grant_count);
   }
   if (!result.is_history_complete) {
     text += "  The history is partial: seats of keys outside it are assumed to be valid.\n";

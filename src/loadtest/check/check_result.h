@@ -38,9 +38,13 @@ enum class Violation : std::uint8_t {
   kWrongStatus,
   kEntryPassedOver,
   kReturnedSeatLost,
+  // Tours.
+  kLimitExceeded,
+  kFalseLimit,
+  kOptionIgnored,
 };
 inline constexpr std::size_t kViolationKindCount =
-    static_cast<std::size_t>(Violation::kReturnedSeatLost) + 1;
+    static_cast<std::size_t>(Violation::kOptionIgnored) + 1;
 
 [[nodiscard]] std::string_view format_violation(Violation violation);
 
@@ -63,6 +67,10 @@ struct CheckResult {
   // From an offer's last returned_at to its offered_at, and to its first event at a generator.
   double offer_p99_ms = 0;
   double offer_event_p99_ms = 0;
+  bool has_tour = false;
+  std::uint64_t limit_refusal_count = 0;
+  // The grants from a sale that is not the first of its list.
+  std::uint64_t later_sale_grant_count = 0;
 };
 
 // Counts `violation`. `describe` returns its description and is called for the first few only.

@@ -35,6 +35,7 @@ CheckResult check_history(const History& history, const std::vector<ExportedLedg
   check_alarms(context);
   check_reads(context);
   check_holds(context);
+  check_customers(context);
   return std::move(context.result);
 }
 

@@ -1,6 +1,7 @@
 // Promises 1 and 2: replies against each other and against the ledger.
 #include <algorithm>
 #include <stdexcept>
+#include <utility>
 
 #include "loadtest/check/check_context.h"
 #include "loadtest/check/key_text.h"
@@ -12,18 +13,22 @@ namespace {
 struct KeySummary {
   SeatTimes times{kNoTime, kNoTime, kNoTime};
   SeatCount seat = 0;  // From the replies; 0 if none carried a seat.
+  // With a sale list: that of the key's seats if has_known_sale, or else any of the list.
   SaleIndex sale = 0;
   Quantity quantity = 0;  // 0 if the key was never sent.
   Quantity granted_quantity = 0;
   bool is_refused = false;
   bool is_in_ledger = false;
   bool has_voided_reply = false;
+  bool has_known_sale = false;
+  // Released, expired or voided, in reply to a claim with a sale list.
+  bool has_list_return = false;
 };
 
 // By source, then by index.
 using KeyTable = std::vector<std::vector<KeySummary>>;
 
-// After add_claims, a check of a sale changes only the keys of that sale, and a check of a source
+// After assign_sales, a check of a sale changes only the keys of that sale, and a check of a source
 // none.
 class ClaimChecker {
  public:
@@ -32,6 +37,17 @@ class ClaimChecker {
   void add_claims() {
     allocate_keys();
     visit_records(context_.history.claims, [this](const ClaimRecord& claim) { add_claim(claim); });
+  }
+
+  // Finds the declined key of each sale, and the sale of each key with a sale list.
+  void assign_sales() {
+    const History& history = context_.history;
+    for (std::size_t sale = 0; history.tour.is_enabled && sale < history.sales.size(); ++sale) {
+      find_declined_key(static_cast<SaleIndex>(sale));
+      if (history.tour.best_available_fraction != 0) {
+        assign_listed_keys(static_cast<SaleIndex>(sale));
+      }
+    }
   }
 
   void check_sale(SaleIndex sale) {
@@ -75,7 +91,7 @@ class ClaimChecker {
   void report_key(Violation violation, SaleIndex sale, KeyId key, Describe describe) {
     add_violation(context_.result, violation, [&] {
       return fmt::format("sale {}, key {}: {}", context_.history.sales[sale].name,
-                         format_key(context_.history.run_id, key), describe());
+                         format_key(context_.history, key), describe());
     });
   }
 
@@ -91,7 +107,7 @@ class ClaimChecker {
       return;
     }
     KeySummary& key = keys_[claim.key_source][claim.key_index];
-    key.sale = claim.sale;
+    key.sale = key.has_known_sale ? key.sale : claim.sale;
     key.quantity = claim.quantity;
     key.times.first_sent_at = std::min(key.times.first_sent_at, claim.sent_at);
     if (may_have_delivered_seat(claim.outcome)) {
@@ -101,13 +117,24 @@ class ClaimChecker {
       add_grant(claim, key);
     } else if (claim.outcome == Outcome::kSoldOut || claim.outcome == Outcome::kWaitlisted) {
       key.is_refused = true;
-      SaleEvidence& sale = context_.sales[claim.sale];
-      sale.first_sold_out_reply_at = std::min(sale.first_sold_out_reply_at, claim.completed_at);
-      sale.sold_out_by = std::min(sale.sold_out_by, claim.completed_at);
+      if (claim.has_sale_list != 0) {
+        add_skipped_sales(get_claimed_sales(context_.history, claim), claim.completed_at);
+      } else {
+        add_sell_out(claim.sale, claim.completed_at);
+      }
+      if (claim.outcome == Outcome::kWaitlisted && !get_traits(get_key_id(claim)).joins_waitlist) {
+        report_key(Violation::kOptionIgnored, claim.sale, get_key_id(claim),
+                   [] { return "received a position although waitlist is false"; });
+      }
     } else if (claim.outcome == Outcome::kClosed) {
       key.is_refused = true;
-      SaleEvidence& sale = context_.sales[claim.sale];
-      sale.first_closed_reply_at = std::min(sale.first_closed_reply_at, claim.completed_at);
+      for (auto [sale, end] = get_claimed_sales(context_.history, claim); sale < end; ++sale) {
+        RunTime& time = context_.sales[sale].first_closed_reply_at;
+        time = std::min(time, claim.completed_at);
+      }
+    } else if (claim.has_sale_list != 0) {
+      key.has_list_return |=
+          claim.outcome == Outcome::kVoided || claim.outcome == Outcome::kReturned;
     } else if (!context_.ledgers[claim.sale].holds) {
       // check_holds verifies both outcomes in the other sales.
       key.has_voided_reply |= claim.outcome == Outcome::kVoided;
@@ -115,6 +142,68 @@ class ClaimChecker {
         report_key(Violation::kWrongStatus, claim.sale, get_key_id(claim),
                    [] { return "received released or expired in a sale without holds"; });
       }
+    }
+  }
+
+  [[nodiscard]] KeyTraits get_traits(KeyId key) const {
+    return derive_key_traits(context_.history.tour, key);
+  }
+
+  void add_sell_out(std::size_t sale, RunTime time) {
+    SaleEvidence& evidence = context_.sales[sale];
+    evidence.first_sold_out_reply_at = std::min(evidence.first_sold_out_reply_at, time);
+    evidence.sold_out_by = std::min(evidence.sold_out_by, time);
+  }
+
+  // A claim with a sale list has passed `sales` by `time`, so each was sold out or closed.
+  void add_skipped_sales(SaleRange sales, RunTime time) {
+    for (std::size_t sale = sales.begin; sale < sales.end; ++sale) {
+      if (!context_.ledgers[sale].is_closed) {
+        add_sell_out(sale, time);
+      }
+    }
+  }
+
+  void find_declined_key(SaleIndex sale) {
+    const std::vector<LedgerRow>& rows = context_.ledgers[sale].rows;
+    if (rows.empty() || rows.size() != context_.history.sales[sale].capacity) {
+      return;
+    }
+    const KeyId id = rows.back().key;
+    const KeySummary* key = find_sent_key(rows.back());
+    const auto other_row =
+        std::find_if(rows.rbegin(), rows.rend(), [id](const auto& row) { return row.key != id; });
+    // Without its attempts, the key's quantity is unknown.
+    if (!rows.back().is_foreign && get_traits(id).has_min_quantity &&
+        (key != nullptr ? other_row - rows.rbegin() < key->quantity
+                        : rows.back().delivery == DeliveryState::kGap)) {
+      context_.sales[sale].declined_key = id;
+    }
+  }
+
+  void assign_listed_keys(SaleIndex sale) {
+    const History& history = context_.history;
+    const SaleRange list = get_sale_list(history.tour, sale, history.sales.size());
+    const KeySummary* previous_key = nullptr;
+    for (const LedgerRow& row : context_.ledgers[sale].rows) {
+      KeySummary* key = find_sent_key(row);
+      if (key == std::exchange(previous_key, key) || key == nullptr ||
+          !get_traits(row.key).has_sale_list || !list.contains(key->sale) ||
+          context_.sales[sale].declined_key == row.key) {
+        continue;
+      }
+      if (key->has_known_sale && key->sale != sale) {
+        report_key(Violation::kKeyAppliedTwice, sale, row.key, [&] {
+          return fmt::format("holds seat {}, and has seats in sale {}", row.seat,
+                             history.sales[key->sale].name);
+        });
+        continue;
+      }
+      key->sale = sale;
+      key->has_known_sale = true;
+      // Seats without a reply prove only that the earlier sales sold out at some time.
+      add_skipped_sales({list.begin, sale}, std::min(key->times.received_at, kNoTime - 1));
+      context_.result.later_sale_grant_count += sale != list.begin ? 1 : 0;
     }
   }
 
@@ -132,6 +221,9 @@ class ClaimChecker {
     if (!is_valid_quantity(claim.granted_quantity, claim.quantity, last_seat == capacity)) {
       report_key(Violation::kWrongQuantity, claim.sale, get_key_id(claim), describe_reply);
     }
+    if (claim.granted_quantity < claim.quantity && get_traits(get_key_id(claim)).has_min_quantity) {
+      report_key(Violation::kOptionIgnored, claim.sale, get_key_id(claim), describe_reply);
+    }
     if (last_seat == capacity) {
       SaleEvidence& sale = context_.sales[claim.sale];
       sale.sold_out_by = std::min(sale.sold_out_by, claim.completed_at);
@@ -139,7 +231,9 @@ class ClaimChecker {
     if (key.seat == 0) {
       key.seat = claim.seat;
       key.granted_quantity = claim.granted_quantity;
-    } else if (key.seat != claim.seat || key.granted_quantity != claim.granted_quantity) {
+      key.has_known_sale = true;
+    } else if (key.sale != claim.sale || key.seat != claim.seat ||
+               key.granted_quantity != claim.granted_quantity) {
       report_key(Violation::kKeyAppliedTwice, claim.sale, get_key_id(claim), [&] {
         return fmt::format("received {} seats from seat {}, and {} from seat {}",
                            key.granted_quantity, key.seat, claim.granted_quantity, claim.seat);
@@ -152,14 +246,20 @@ class ClaimChecker {
     return granted == requested || (has_last_seat && granted > 0 && granted < requested);
   }
 
-  // Returns nullptr unless the history has an attempt with the row's key in `sale`.
-  KeySummary* find_key(SaleIndex sale, const LedgerRow& row) {
+  // Returns nullptr unless the history has an attempt with the row's key.
+  KeySummary* find_sent_key(const LedgerRow& row) {
     if (row.is_foreign || row.key.source >= keys_.size() ||
         row.key.index >= keys_[row.key.source].size()) {
       return nullptr;
     }
     KeySummary& key = keys_[row.key.source][row.key.index];
-    return key.quantity != 0 && key.sale == sale ? &key : nullptr;
+    return key.quantity != 0 ? &key : nullptr;
+  }
+
+  // The same for an attempt in `sale`.
+  KeySummary* find_key(SaleIndex sale, const LedgerRow& row) {
+    KeySummary* key = find_sent_key(row);
+    return key != nullptr && key->sale == sale ? key : nullptr;
   }
 
   void check_ledger(SaleIndex sale) {
@@ -172,11 +272,26 @@ class ClaimChecker {
              rows[end].key == rows[begin].key) {
         ++end;
       }
-      if (KeySummary* key = find_key(sale, rows[begin])) {
+      if (end == rows.size() && context_.sales[sale].declined_key) {
+        check_declined_rows(sale, begin);
+      } else if (KeySummary* key = find_key(sale, rows[begin])) {
         check_key_rows(sale, begin, end, *key);
       } else if (context_.result.is_history_complete) {
         report_sale(Violation::kUnclaimedSeat, sale, [&] {
           return fmt::format("seat {} belongs to a key that no client sent", rows[begin].seat);
+        });
+      }
+    }
+  }
+
+  // The rows from `begin` on are those of SaleEvidence::declined_key.
+  void check_declined_rows(SaleIndex sale, std::size_t begin) {
+    const std::vector<LedgerRow>& rows = context_.ledgers[sale].rows;
+    for (std::size_t index = begin; index < rows.size(); ++index) {
+      if (rows[index].delivery != DeliveryState::kGap) {
+        report_key(Violation::kOptionIgnored, sale, rows[index].key, [&] {
+          return fmt::format("seat {} is no gap, although the grant is below min_quantity",
+                             rows[index].seat);
         });
       }
     }
@@ -308,6 +423,10 @@ class ClaimChecker {
       report_key(Violation::kWrongStatus, key.sale, key_id,
                  [] { return "received voided and is not in the ledger"; });
     }
+    if (key.has_list_return && !key.is_in_ledger && context_.result.is_history_complete) {
+      report_key(Violation::kWrongStatus, key.sale, key_id,
+                 [] { return "received a return and is in no ledger of its list"; });
+    }
   }
 
   void check_received_seats(KeyId key_id, const KeySummary& key) {
@@ -348,7 +467,9 @@ class ClaimChecker {
 
 void check_claims(CheckContext& context) {
   KeyTable keys;
-  ClaimChecker(context, keys).add_claims();
+  ClaimChecker checker(context, keys);
+  checker.add_claims();
+  checker.assign_sales();
   check_concurrently(context, context.sales.size(), [&keys](CheckContext& part, std::size_t sale) {
     ClaimChecker(part, keys).check_sale(static_cast<SaleIndex>(sale));
   });

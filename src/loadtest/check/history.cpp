@@ -35,8 +35,9 @@ std::vector<bool> find_failed_gateways(const History& history) {
 
 std::string_view format_outcome(Outcome outcome) {
   static constexpr std::array<std::string_view, kOutcomeCount> kNames = {
-      "granted",  "sold_out", "closed",    "voided",       "not_open",  "overloaded", "unavailable",
-      "rejected", "not_sent", "timed_out", "disconnected", "abandoned", "waitlisted", "returned"};
+      "granted",      "sold_out",    "closed",     "voided",   "not_open",
+      "overloaded",   "unavailable", "rejected",   "not_sent", "timed_out",
+      "disconnected", "abandoned",   "waitlisted", "returned", "customer_limit"};
   return kNames.at(static_cast<std::size_t>(outcome));
 }
 
@@ -45,10 +46,10 @@ void merge_history(History& target, History source) {
     throw std::runtime_error(fmt::format("cannot merge histories of runs {:016x} and {:016x}",
                                          target.run_id, source.run_id));
   }
-  if (target.sales != source.sales || target.duration != source.duration ||
-      target.generator_count != source.generator_count) {
+  if (target.sales != source.sales || target.tour != source.tour ||
+      target.duration != source.duration || target.generator_count != source.generator_count) {
     throw std::runtime_error(
-        "cannot merge histories whose sales, duration or generator count differ");
+        "cannot merge histories whose sales, tour, duration or generator count differ");
   }
   for (const GeneratorRecord& existing : target.generators) {
     for (const GeneratorRecord& added : source.generators) {

@@ -8,6 +8,7 @@
 
 #include "base/metrics/usage_sample.h"
 #include "base/time.h"
+#include "loadtest/check/tour_traffic.h"
 #include "protocol/wire/sale.h"
 
 namespace tallytree {
@@ -20,17 +21,6 @@ inline constexpr RunTime kRunTimePerSecond = 1'000'000;
 
 using SaleIndex = std::uint16_t;     // Into History::sales.
 using GatewayIndex = std::uint16_t;  // The N of gateway-N.
-
-// Each generator thread is a source that numbers its keys from 0. A key belongs to one sale and has
-// one quantity.
-struct KeyId {
-  std::uint32_t index = 0;
-  std::uint16_t source = 0;
-
-  friend bool operator==(const KeyId&, const KeyId&) = default;
-};
-// The source of the keys that all threads of all generators share.
-inline constexpr std::uint16_t kHotKeySource = 0;
 
 enum class Outcome : std::uint8_t {
   kGranted,  // For a read: answered.
@@ -49,10 +39,12 @@ enum class Outcome : std::uint8_t {
   // In a sale with holds.
   kWaitlisted,
   kReturned,  // released or expired.
+  // In a tour. It ends a request, and a later one with the key can succeed.
+  kCustomerLimit,
 };
-inline constexpr std::size_t kOutcomeCount = static_cast<std::size_t>(Outcome::kReturned) + 1;
+inline constexpr std::size_t kOutcomeCount = static_cast<std::size_t>(Outcome::kCustomerLimit) + 1;
 
-// Returns whether `outcome` is the final answer for its key.
+// Returns whether `outcome` is the answer to its request.
 [[nodiscard]] inline bool is_answer(Outcome outcome) {
   return outcome <= Outcome::kVoided || outcome >= Outcome::kWaitlisted;
 }
@@ -75,13 +67,15 @@ struct ClaimRecord {
   SeatCount seat = 0;
   std::uint32_t key_index = 0;
   std::uint16_t key_source = 0;
+  // With has_sale_list: the sale of the grant, or else any sale of the list.
   SaleIndex sale = 0;
   // The gateway of the request's first attempt.
   GatewayIndex first_gateway = 0;
   Quantity quantity = 1;
   Quantity granted_quantity = 0;
   Outcome outcome = Outcome::kTimedOut;
-  std::uint8_t retry_count : 7 = 0;
+  std::uint8_t retry_count : 6 = 0;
+  std::uint8_t has_sale_list : 1 = 0;
   std::uint8_t is_retried : 1 = 0;
 };
 static_assert(sizeof(ClaimRecord) == 32);
@@ -127,16 +121,10 @@ struct HoldRecord {
   HoldStatus status = HoldStatus::kHeld;
   std::uint8_t retry_count : 7 = 0;
   bool is_retried : 1 = false;
-  // The sum of hash_seat over the reply's `seats`, with first_seat's offset; 0 if it had none.
+  // The sum of hash_number over the reply's `seats`, with first_seat's offset; 0 if it had none.
   std::uint64_t seat_checksum = 0;
 };
 static_assert(sizeof(HoldRecord) == 40);
-
-[[nodiscard]] inline std::uint64_t hash_seat(std::uint64_t seat) {
-  constexpr std::uint64_t kOddMultiplier = 0x9E3779B97F4A7C15;
-  const std::uint64_t product = seat * kOddMultiplier;
-  return (product ^ (product >> 32U)) * kOddMultiplier;
-}
 
 // One subscription to one sale's alarm, from its confirmation to the end of its connection.
 struct SubscriptionRecord {
@@ -223,6 +211,7 @@ struct History {
   // Whether the run created its sales, so that no other client claims seats in them.
   bool has_own_sales = true;
   std::vector<HistorySale> sales;
+  TourTraffic tour;
   std::vector<GeneratorRecord> generators;
   std::vector<FaultRecord> faults;
   std::vector<std::string> stage_names;
@@ -239,6 +228,12 @@ struct History {
 // Returns whether `history` holds every claim that its sales have received.
 [[nodiscard]] inline bool is_complete(const History& history) {
   return history.has_own_sales && history.generators.size() == history.generator_count;
+}
+
+// Returns the sales that `claim` names.
+[[nodiscard]] inline SaleRange get_claimed_sales(const History& history, const ClaimRecord& claim) {
+  return claim.has_sale_list != 0 ? get_sale_list(history.tour, claim.sale, history.sales.size())
+                                  : SaleRange{claim.sale, claim.sale + std::size_t{1}};
 }
 
 // Returns whether each GatewayIndex is named in `faults` or `declared_failed_gateways`.

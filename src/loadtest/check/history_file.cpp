@@ -13,6 +13,10 @@ namespace tallytree {
 
 BOOST_DESCRIBE_STRUCT(FaultRecord, (), (action, node, began_at, ended_at))
 BOOST_DESCRIBE_STRUCT(HistorySale, (), (name, capacity, hold_seconds))
+BOOST_DESCRIBE_STRUCT(TourTraffic, (),
+                      (is_enabled, max_per_customer, max_claims_per_customer, bot_fraction,
+                       bot_count, waitlist_fraction, min_quantity_fraction, best_available_fraction,
+                       list_size))
 BOOST_DESCRIBE_STRUCT(UsageRecord, (), (sent_at, received_at, sample))
 BOOST_DESCRIBE_STRUCT(NodeUsage, (), (node, records))
 BOOST_DESCRIBE_STRUCT(TraceRecord, (), (gateway, durations))
@@ -22,8 +26,8 @@ BOOST_DESCRIBE_STRUCT(GeneratorRecord, (),
 // The JSON header. The records follow it in binary form.
 BOOST_DESCRIBE_STRUCT(History, (),
                       (run_id, start_time, duration, peak_began_at, peak_ended_at, flush_interval,
-                       max_schedule_lag, generator_count, has_own_sales, sales, generators, faults,
-                       stage_names, traces))
+                       max_schedule_lag, generator_count, has_own_sales, sales, tour, generators,
+                       faults, stage_names, traces))
 
 namespace {
 
@@ -109,7 +113,11 @@ History parse_history(std::istream& file, std::uintmax_t file_size) {
   }
   fields.as_object().emplace("stage_names", boost::json::array());
   fields.as_object().emplace("traces", boost::json::array());
+  fields.as_object().emplace("tour", boost::json::value_from(TourTraffic()));
   auto history = boost::json::value_to<History>(fields);
+  if (history.tour.list_size == 0) {
+    throw std::runtime_error("the tour's list_size is 0");
+  }
   for (const TraceRecord& trace : history.traces) {
     if (trace.durations.size() != history.stage_names.size()) {
       throw std::runtime_error(fmt::format("a trace has {} durations for {} stages",

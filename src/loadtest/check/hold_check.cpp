@@ -29,8 +29,6 @@ struct KeyEvidence {
   std::uint64_t seat_checksum = 0;
 };
 
-std::uint64_t pack_key(KeyId key) { return (std::uint64_t{key.source} << 32U) | key.index; }
-
 double get_p99_ms(std::vector<WallTime> delays) {
   if (delays.empty()) {
     return 0;
@@ -73,7 +71,7 @@ class HoldChecker {
   void report_key(Violation violation, KeyId key, std::string_view description) {
     add_violation(context_.result, violation, [&] {
       return fmt::format("sale {}, key {}: {}", context_.history.sales[sale_].name,
-                         format_key(context_.history.run_id, key), description);
+                         format_key(context_.history, key), description);
     });
   }
 
@@ -81,6 +79,13 @@ class HoldChecker {
     add_violation(context_.result, violation, [&] {
       return fmt::format("sale {}: {}", context_.history.sales[sale_].name, description);
     });
+  }
+
+  [[nodiscard]] bool joins_waitlist(KeyId key) const {
+    return derive_key_traits(context_.history.tour, key).joins_waitlist;
+  }
+  [[nodiscard]] bool is_declined(KeyId key) const {
+    return context_.sales[sale_].declined_key == key;
   }
 
   void collect_evidence(std::span<const ClaimRecord* const> claims,
@@ -127,6 +132,14 @@ class HoldChecker {
                     fmt::format("row {} has position {}", index + 1, row.position));
       }
       if (row.is_foreign) {
+        continue;
+      }
+      if (!joins_waitlist(row.key) || is_declined(row.key)) {
+        // The key was in flight at the last seat, and the shard has vacated its position.
+        if (!is_returned(row.status) || row.seat != 0) {
+          report_key(Violation::kOptionIgnored, row.key,
+                     fmt::format("keeps position {} against its options", row.position));
+        }
         continue;
       }
       KeyEvidence& key = keys_.at(pack_key(row.key));
@@ -182,9 +195,13 @@ class HoldChecker {
                    fmt::format("holds seat {}, which position {} of the waitlist lacks", row.seat,
                                row.position));
       }
-      if (!row.is_foreign) {
+      if (!row.is_foreign && is_declined(row.key)) {
+        if (!is_returned(row.status)) {
+          report_key(Violation::kOptionIgnored, row.key, "keeps fewer seats than min_quantity");
+        }
+      } else if (!row.is_foreign) {
         check_status(row);
-        keys_.at(pack_key(row.key)).seat_checksum += hash_seat(row.seat + holds_.seat_offset);
+        keys_.at(pack_key(row.key)).seat_checksum += hash_number(row.seat + holds_.seat_offset);
       }
     }
     context_.result.returned_count += holds_.holders.size() - live_count;
@@ -201,7 +218,7 @@ class HoldChecker {
     const std::uint32_t former_seconds = context_.history.sales[sale_].hold_seconds;
     bool has_edited_grant = false;
     for (const HolderRow& row : holds_.holders) {
-      if (row.is_foreign) {
+      if (row.is_foreign || is_declined(row.key)) {
         continue;
       }
       const bool is_first_grant = row.position == 0;
@@ -273,6 +290,10 @@ class HoldChecker {
   }
 
   void check_claim(const ClaimRecord& claim) {
+    // Only a grant names its sale, so check_claims verifies the other replies.
+    if (claim.has_sale_list != 0) {
+      return;
+    }
     if (claim.outcome == Outcome::kVoided || claim.outcome == Outcome::kReturned) {
       check_return(get_key_id(claim), claim.outcome == Outcome::kVoided);
     }
@@ -289,7 +310,8 @@ class HoldChecker {
     } else if (position != 0) {
       report_key(Violation::kRefusedKeyHasSeat, get_key_id(claim),
                  "has a position and received sold_out");
-    } else if (holds_.waitlist.size() < holds_.waitlist_capacity) {
+    } else if (holds_.waitlist.size() < holds_.waitlist_capacity &&
+               joins_waitlist(get_key_id(claim)) && !is_declined(get_key_id(claim))) {
       report_key(Violation::kEarlySoldOut, get_key_id(claim),
                  "received sold_out while positions remained");
     }

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
 
 namespace tallytree {
@@ -11,7 +12,22 @@ std::string format_key(std::uint64_t run_id, KeyId key) {
                      (run_id >> 16U) & 0xFFFFU, run_id & 0xFFFFU, key.source, key.index);
 }
 
+std::string format_tag(KeyId customer) {
+  return fmt::format("{{{:04x}{:08x}}}", customer.source, customer.index);
+}
+
+std::string format_key(const History& history, KeyId key) {
+  return (history.tour.is_enabled ? format_tag(derive_key_traits(history.tour, key).customer)
+                                  : "") +
+         format_key(history.run_id, key);
+}
+
+std::string format_tour_name(std::uint64_t run_id) {
+  return fmt::format("load-{:08x}", run_id >> 32U);
+}
+
 std::optional<KeyId> KeyParser::parse_key(std::string_view text) const {
+  text.remove_prefix(text.starts_with('{') ? std::min(kTagTextSize, text.size()) : 0);
   text = text.substr(0, text.find_last_not_of(kKeyPadding) + 1);
   if (text.size() != kKeyTextSize) {
     return std::nullopt;

@@ -116,6 +116,10 @@ void BatchReplyParser<Record>::read_results(ByteView text, std::span<Record* con
     skip_character(text, index == 0 ? '[' : ',');
     const SeatCount outcome_index = take_number(text, '[');
     set_result(*records[index], outcome_index, text.starts_with(',') ? take_number(text, ',') : 0);
+    if (text.starts_with(',')) {
+      // A claim with a sale list starts with its first sale.
+      records[index]->sale += static_cast<SaleIndex>(take_number(text, ','));
+    }
     skip_character(text, ']');
   }
   skip_character(text, ']');

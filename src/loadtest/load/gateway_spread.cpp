@@ -59,7 +59,7 @@ void GatewaySpread::add_claims() {
     const double end_ms = to_milliseconds(claim.completed_at - start_time_);
     ++unit.claim_count;
     unit.last_reply_ms = std::fmax(unit.last_reply_ms, end_ms);
-    if (counts_as_granted(claim, sell_out_times)) {
+    if (counts_as_granted(history_, claim, sell_out_times)) {
       unit.last_grant_ms = std::fmax(unit.last_grant_ms, end_ms);
       latencies[index].push_back(get_latency(claim));
     }

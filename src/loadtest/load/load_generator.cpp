@@ -93,6 +93,7 @@ History create_history_header(const Scenario& scenario, const LoadPlan& plan) {
   history.generator_count = plan.generator_count;
   history.has_own_sales = plan.has_own_sales;
   history.sales = plan.sales;
+  history.tour = scenario.tour;
   history.generators.push_back({.index = plan.generator_index});
   double peak_rate = -1;
   for (const LoadPhase& phase : scenario.phases) {
@@ -150,7 +151,7 @@ class LoadRun {
         observer_(observer),
         context_{scenario, plan.token, plan.sales,
                  RequestEncoder(scenario.generator.protocol, plan.token, plan.run_id, plan.sales,
-                                scenario.sales, scenario.traffic.max_key_size),
+                                scenario.sales, scenario.traffic.max_key_size, scenario.tour),
                  std::vector<std::atomic<bool>>(plan.sales.size())},
         assignments_(assign_connections(scenario, plan)),
         workers_(assignments_.size()),

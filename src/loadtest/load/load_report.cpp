@@ -112,9 +112,9 @@ class ReportBuilder {
     RunTime stall = 0;
     visit_requests(history_, [&](const ClaimRecord& claim) {
       count_request(claim);
-      (counts_as_granted(claim, sell_out_times_) ? granted
-       : claim.outcome == Outcome::kWaitlisted   ? waitlisted
-                                                 : sold_out)
+      (counts_as_granted(history_, claim, sell_out_times_) ? granted
+       : claim.outcome == Outcome::kWaitlisted             ? waitlisted
+                                                           : sold_out)
           .push_back(get_latency(claim));
       if (!is_failed_gateway_[claim.first_gateway]) {
         stall = std::max(stall, get_latency(claim));

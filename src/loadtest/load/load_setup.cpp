@@ -115,7 +115,7 @@ std::vector<GatewayTarget> select_gateways(const ClusterConfig& cluster, double 
 std::vector<HistorySale> list_sales(const SaleOptions& options, std::uint64_t run_id) {
   std::vector<HistorySale> sales;
   for (const SeatCount capacity : list_capacities(options)) {
-    sales.push_back({fmt::format("load-{:08x}-{}", run_id >> 32U, sales.size()), capacity,
+    sales.push_back({fmt::format("{}-{}", format_tour_name(run_id), sales.size()), capacity,
                      options.hold_seconds});
   }
   return sales;
@@ -138,6 +138,9 @@ LoadPlan prepare_load(const ClusterClient& client, const std::string& token,
   if (!options.sale.empty() && scenario.sales.count != 1) {
     throw ConfigError(fmt::format("--sale requires sales.count = 1, got {}", scenario.sales.count));
   }
+  if (!options.sale.empty() && scenario.tour.is_enabled) {
+    throw ConfigError("--sale cannot be combined with a [tour] table");
+  }
   LoadPlan plan{
       .run_id = select_run_id(options),
       .token = token,
@@ -153,8 +156,8 @@ LoadPlan prepare_load(const ClusterClient& client, const std::string& token,
     create_sales(client, scenario, plan);
     if (!plan.start_time && scenario.sales.opening_count > 1) {
       plan.preparation_time = 2 * (std::chrono::steady_clock::now() - began_at);
-      plan.prepare_start =
-          std::bind_front(schedule_openings, std::cref(client), std::cref(scenario), plan.sales);
+      plan.prepare_start = std::bind_front(schedule_openings, std::cref(client),
+                                           std::cref(scenario), plan.run_id, plan.sales);
     }
   } else {
     const boost::json::value reading = client.call_api({.target = format_sale_path(options.sale)});

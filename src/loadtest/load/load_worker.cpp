@@ -327,6 +327,9 @@ void LoadWorker::retry_claim(ClaimRecord& claim, GatewayIndex previous_gateway) 
 
 void LoadWorker::handle_completion(ClaimRecord& claim, GatewayIndex gateway, ByteView reply) {
   const bool is_granted = claim.outcome == Outcome::kGranted;
+  if (claim.sale >= thread_.run.sales.size()) {
+    throw_malformed_reply(fmt::format("a grant names the sale with index {}", claim.sale));
+  }
   claim.seat -= is_granted ? scenario_.sales.first_seat - 1 : 0;
   if (is_granted || claim.outcome == Outcome::kSoldOut || claim.outcome == Outcome::kWaitlisted) {
     if (checkout_clients_ && claim.outcome != Outcome::kSoldOut) {
@@ -341,7 +344,7 @@ void LoadWorker::handle_completion(ClaimRecord& claim, GatewayIndex gateway, Byt
     }
     return;
   }
-  ++progress_.error_count;
+  ++(claim.outcome == Outcome::kCustomerLimit ? progress_.sold_out_count : progress_.error_count);
   if (is_transient(claim.outcome) && claim.retry_count + 1U < scenario_.retry.max_attempts &&
       claim.completed_at - claim.scheduled_at < to_run_time(scenario_.retry.deadline)) {
     retry_claim(claim, gateway);

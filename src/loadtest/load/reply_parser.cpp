@@ -90,7 +90,7 @@ struct ErrorCode {
   ByteView http_code;
   Outcome outcome;
 };
-constexpr std::array<ErrorCode, 7> kErrorCodes = {{
+constexpr std::array<ErrorCode, 8> kErrorCodes = {{
     {"OVERLOADED", "\"overloaded\"", Outcome::kOverloaded},
     {"TRYAGAIN", "\"unavailable\"", Outcome::kUnavailable},
     {"CLOSED", "\"closed\"", Outcome::kClosed},
@@ -98,6 +98,7 @@ constexpr std::array<ErrorCode, 7> kErrorCodes = {{
     {"NOTOPEN", "\"not_open\"", Outcome::kNotOpen},
     {"RELEASED", "\"released\"", Outcome::kReturned},
     {"EXPIRED", "\"expired\"", Outcome::kReturned},
+    {"CUSTOMERLIMIT", "\"customer_limit\"", Outcome::kCustomerLimit},
 }};
 
 Outcome classify_error(ByteView text, ByteView ErrorCode::*prefix) {
@@ -142,6 +143,13 @@ bool parse_common_resp_claim(ByteView& input, ClaimRecord& claim) {
   return true;
 }
 
+// The name of a generated sale ends with its index.
+void read_granted_sale(ByteView name, ClaimRecord& claim) {
+  if (claim.has_sale_list != 0) {
+    claim.sale = parse_integer<SaleIndex>(name.substr(name.rfind('-') + 1));
+  }
+}
+
 bool parse_resp_claim(ByteView& input, ClaimRecord& claim) {
   ByteView remainder = input;
   RespToken head;
@@ -161,14 +169,18 @@ bool parse_resp_claim(ByteView& input, ClaimRecord& claim) {
     claim.seat = parse_retry_after(head.text, " retry_after_ms=");
   } else if (head.number == -1) {
     claim.outcome = Outcome::kSoldOut;
-  } else if (head.type == '*' && (head.number == 2 || head.number == 3)) {
+  } else if (head.type == '*' && head.number >= 2 && head.number <= 4) {
+    const bool has_sale = remainder.starts_with('$');
+    RespToken sale;
     RespToken seat;
     RespToken quantity;
     RespToken expiry;
-    if (!parse_resp_token(remainder, seat) || !parse_resp_token(remainder, quantity) ||
-        (head.number == 3 && !parse_resp_token(remainder, expiry))) {
+    if ((has_sale && !parse_resp_token(remainder, sale)) || !parse_resp_token(remainder, seat) ||
+        !parse_resp_token(remainder, quantity) ||
+        (head.number == (has_sale ? 4 : 3) && !parse_resp_token(remainder, expiry))) {
       return false;
     }
+    read_granted_sale(sale.text, claim);
     claim.seat = get_integer<SeatCount>(seat);
     claim.granted_quantity = get_integer<Quantity>(quantity);
     claim.outcome = Outcome::kGranted;
@@ -254,6 +266,11 @@ ByteView get_json_field(ByteView body, ByteView quoted_name) {
   return value.starts_with(' ') ? value.substr(1) : value;
 }
 
+ByteView get_json_string(ByteView object, ByteView quoted_name) {
+  const ByteView value = get_json_field(object, quoted_name);
+  return value.starts_with('"') ? value.substr(1, value.find('"', 1) - 1) : ByteView();
+}
+
 Outcome classify_http_error(ByteView body) {
   const ByteView code = get_json_field(body, "\"code\":");
   return code.starts_with("\"sold_out\"") ? Outcome::kSoldOut
@@ -261,6 +278,7 @@ Outcome classify_http_error(ByteView body) {
 }
 
 void read_json_fields(ByteView body, ClaimRecord& claim) {
+  read_granted_sale(claim.has_sale_list != 0 ? get_json_string(body, "\"sale\":") : "", claim);
   claim.seat = parse_integer<SeatCount>(get_json_field(body, "\"seat\":"));
   claim.granted_quantity = parse_integer<Quantity>(get_json_field(body, "\"quantity\":"));
 }
@@ -331,11 +349,6 @@ bool parse_single_resp_reply(ByteView& input, Record& record) {
   return parse_resp_element(input, record);
 }
 
-ByteView get_json_string(ByteView object, ByteView quoted_name) {
-  const ByteView value = get_json_field(object, quoted_name);
-  return value.starts_with('"') ? value.substr(1, value.find('"', 1) - 1) : ByteView();
-}
-
 // Returns HoldRecord::seat_checksum for the `seats` of `object`.
 std::uint64_t hash_json_seats(ByteView object) {
   constexpr ByteView kPrefix = "\"seats\":[";
@@ -348,7 +361,7 @@ std::uint64_t hash_json_seats(ByteView object) {
     if (std::from_chars(field.data(), field.data() + field.size(), seat).ec != std::errc{}) {
       throw_malformed_reply(object);
     }
-    checksum += hash_seat(seat);
+    checksum += hash_number(seat);
     text.remove_prefix(std::min(text.size(), field.size() + 1));
   }
   return checksum;
@@ -478,7 +491,7 @@ bool parse_resp_element(ByteView& input, HoldRecord& record) {
       unread_seat_count = name == "seats" ? token.number : 0;
     } else if (unread_seat_count > 0) {
       --unread_seat_count;
-      result.seat_checksum += hash_seat(static_cast<std::uint64_t>(token.number));
+      result.seat_checksum += hash_number(static_cast<std::uint64_t>(token.number));
     } else if (name == "status") {
       read_hold_status(token.text, result);
     } else if (name == "expires_at") {

@@ -27,7 +27,7 @@ BOOST_DESCRIBE_STRUCT(TimelineRow, (), (time_ms, granted_count, backlog, latency
 BOOST_DESCRIBE_STRUCT(CheckResult, (),
                       (examples, is_history_complete, claim_count, read_count, seat_count, capacity,
                        gap_count, unconfirmed_count, returned_count, offer_count, offer_p99_ms,
-                       offer_event_p99_ms))
+                       offer_event_p99_ms, limit_refusal_count, later_sale_grant_count))
 
 namespace {
 

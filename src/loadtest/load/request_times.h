@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <limits>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "loadtest/check/history.h"
@@ -33,10 +34,15 @@ void visit_requests(const History& history, Visitor visit) {
 [[nodiscard]] inline std::vector<RunTime> find_sell_out_times(const History& history) {
   std::vector<RunTime> times(history.sales.size(), kNoTime);
   visit_records(history.claims, [&](const ClaimRecord& claim) {
-    if (claim.outcome == Outcome::kSoldOut || claim.outcome == Outcome::kWaitlisted ||
-        (claim.outcome == Outcome::kGranted &&
-         claim.seat + claim.granted_quantity > history.sales[claim.sale].capacity)) {
-      times[claim.sale] = std::min(times[claim.sale], claim.completed_at);
+    auto [sale, end] = get_claimed_sales(history, claim);
+    if (claim.outcome == Outcome::kGranted) {
+      const bool is_last = claim.seat + claim.granted_quantity > history.sales[claim.sale].capacity;
+      end = claim.sale + (is_last ? 1 : 0);
+    } else if (claim.outcome != Outcome::kSoldOut && claim.outcome != Outcome::kWaitlisted) {
+      return;
+    }
+    for (; sale < end; ++sale) {
+      times[sale] = std::min(times[sale], claim.completed_at);
     }
   });
   visit_records(history.subscriptions, [&](const SubscriptionRecord& subscription) {
@@ -46,10 +52,14 @@ void visit_requests(const History& history, Visitor visit) {
 }
 
 // A failed claim counts with the granted ones if it was scheduled while seats remained.
-[[nodiscard]] inline bool counts_as_granted(const ClaimRecord& claim,
+[[nodiscard]] inline bool counts_as_granted(const History& history, const ClaimRecord& claim,
                                             const std::vector<RunTime>& sell_out_times) {
-  return is_answer(claim.outcome) ? claim.outcome == Outcome::kGranted
-                                  : claim.scheduled_at < sell_out_times[claim.sale];
+  if (is_answer(claim.outcome)) {
+    return claim.outcome == Outcome::kGranted;
+  }
+  const auto [begin, end] = get_claimed_sales(history, claim);
+  return claim.scheduled_at <
+         std::ranges::max(std::span(sell_out_times).subspan(begin, end - begin));
 }
 
 // Returns nullopt if the subscription ended before its alarm was due, and kNoTime if none arrived.

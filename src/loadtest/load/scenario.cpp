@@ -6,6 +6,8 @@
 
 #include "loadtest/check/key_text.h"
 #include "loadtest/load/scenario_override.h"
+#include "protocol/gateway/sale_list.h"
+#include "protocol/wire/tour.h"
 #include "server/config/cluster_config.h"
 #include "server/config/text_file.h"
 #include "server/config/toml_reader.h"
@@ -93,6 +95,30 @@ void read_sales(const TomlReader& table, SaleOptions& sales) {
   sales.capacity_ratio = table.get_number("capacity_ratio", 1, 1e6, sales.capacity_ratio);
   read_integer(table, "openings", 1, sales.count, sales.opening_count);
   read_milliseconds(table, "opening_interval_ms", 1, 1000 * kMaxSeconds, sales.opening_interval);
+}
+
+void read_tour(const TomlReader& table, Scenario& scenario) {
+  table.check_keys({"max_per_customer", "max_claims_per_customer", "bot_fraction", "bots",
+                    "waitlist_fraction", "min_quantity_fraction", "best_available_fraction",
+                    "list_size"});
+  TourTraffic& tour = scenario.tour;
+  tour.is_enabled = true;
+  read_integer(table, "max_per_customer", 0, kMaxCustomerLimit, tour.max_per_customer);
+  tour.max_claims_per_customer = tour.max_per_customer == 0 ? 0 : kDefaultClaimLimit;
+  read_integer(table, "max_claims_per_customer", 0, kMaxCustomerLimit,
+               tour.max_claims_per_customer);
+  read_number(table, "bot_fraction", 1, tour.bot_fraction);
+  read_integer(table, "bots", 1, 100'000'000, tour.bot_count);
+  read_number(table, "waitlist_fraction", 1, tour.waitlist_fraction);
+  read_number(table, "min_quantity_fraction", 1, tour.min_quantity_fraction);
+  read_number(table, "best_available_fraction", 1, tour.best_available_fraction);
+  read_integer(table, "list_size", 1, kMaxSaleListCount, tour.list_size);
+  if (tour.min_quantity_fraction != 0 && scenario.sales.hold_seconds == 0 &&
+      scenario.sales.waitlist_capacity == 0) {
+    table.throw_error(
+        "min_quantity_fraction",
+        "'min_quantity_fraction' needs sales.hold_seconds or sales.waitlist_capacity");
+  }
 }
 
 void read_checkout(const TomlReader& table, CheckoutOptions& checkout) {
@@ -232,8 +258,8 @@ ScheduledFault read_fault(const TomlReader& table, Duration load_duration) {
 }
 
 Scenario read_scenario(const TomlReader& root) {
-  root.check_keys(
-      {"cluster", "sales", "checkout", "traffic", "retry", "generator", "cores", "phase", "fault"});
+  root.check_keys({"cluster", "sales", "tour", "checkout", "traffic", "retry", "generator", "cores",
+                   "phase", "fault"});
   Scenario scenario;
   scenario.phases = read_phases(root);
   scenario.cluster.peak_rate = std::max(1.0, get_peak_rate(scenario.phases));
@@ -251,6 +277,7 @@ Scenario read_scenario(const TomlReader& root) {
       get_duration(scenario.phases)) {
     root.throw_error("sales", "the last of sales.openings is after the end of the last phase");
   }
+  read_table("tour", read_tour, scenario);
   read_table("checkout", read_checkout, scenario.checkout);
   read_table("traffic", read_traffic, scenario.traffic);
   read_table("retry", read_retry, scenario.retry);

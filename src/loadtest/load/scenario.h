@@ -11,6 +11,7 @@
 
 #include "admin/plan/plan_options.h"
 #include "base/time.h"
+#include "loadtest/check/tour_traffic.h"
 #include "loadtest/load/core_list.h"
 #include "protocol/wire/sale.h"
 
@@ -122,6 +123,7 @@ struct Scenario {
   // Whether `bench` gives each node its own loopback address, as a container has.
   bool has_own_addresses = false;
   SaleOptions sales;
+  TourTraffic tour;
   CheckoutOptions checkout;
   TrafficOptions traffic;
   RetryOptions retry;

@@ -38,7 +38,10 @@ std::vector<SeatCount> list_capacities(const SaleOptions& options) {
 }
 
 TrafficModel::TrafficModel(const Scenario& scenario, std::uint16_t key_source)
-    : traffic_(scenario.traffic), sales_(scenario.sales), key_source_(key_source) {
+    : traffic_(scenario.traffic),
+      sales_(scenario.sales),
+      tour_(scenario.tour),
+      key_source_(key_source) {
   const std::vector<double> weights = create_zipf_weights(sales_.count, sales_.skew);
   double cumulative_weight = 0;
   for (std::uint32_t group = 0; group < sales_.opening_count; ++group) {

@@ -42,6 +42,10 @@ class TrafficModel {
     if (sales_.max_quantity > 1) {
       claim.quantity = static_cast<Quantity>(1 + claim.key_index % sales_.max_quantity);
     }
+    claim.has_sale_list = derive_key_traits(tour_, get_key_id(claim)).has_sale_list ? 1 : 0;
+    if (claim.has_sale_list != 0) {
+      claim.sale = static_cast<SaleIndex>(get_sale_list(tour_, claim.sale, sales_.count).begin);
+    }
     return claim;
   }
 
@@ -58,6 +62,7 @@ class TrafficModel {
 
   TrafficOptions traffic_;
   SaleOptions sales_;
+  TourTraffic tour_;
   std::vector<OpeningGroup> groups_;
   std::uint16_t key_source_;
   std::uint32_t next_key_index_ = 0;

@@ -144,9 +144,9 @@ TEST_F(HoldCheckTest, DetectsTheFormerHoldSecondsAfterAFirstGrantWithTheEditedOn
 
 TEST_F(HoldCheckTest, DetectsAnOfferReplyWithOtherSeats) {
   holds.seat_offset = 1000;
-  history.holds[0][1].seat_checksum = hash_seat(1001);
+  history.holds[0][1].seat_checksum = hash_number(1001);
   EXPECT_THAT(find_violations(), IsEmpty());
-  history.holds[0][1].seat_checksum = hash_seat(1002);
+  history.holds[0][1].seat_checksum = hash_number(1002);
   EXPECT_THAT(find_violations(), ElementsAre("lost_seat"));
 }
 

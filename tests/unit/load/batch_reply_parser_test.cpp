@@ -75,7 +75,7 @@ TEST(BatchReplyParserTest, RecordsTheSeatsOfAnOffer) {
                                         R"("seats":[311,12],"status":"confirmed"},)"
                                         R"({"code":"expired"}]})"))}) {
     EXPECT_EQ(records[0].status, HoldStatus::kConfirmed);
-    EXPECT_EQ(records[0].seat_checksum, hash_seat(12) + hash_seat(311));
+    EXPECT_EQ(records[0].seat_checksum, hash_number(12) + hash_number(311));
     EXPECT_EQ(records[1].seat_checksum, 0);
   }
 }
