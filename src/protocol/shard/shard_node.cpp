@@ -90,6 +90,10 @@ void ShardNode::change_leadership(std::optional<raft::Term> term, TimePoint now)
 
 TimePoint ShardNode::flush_role(TimePoint now) {
   controller_.observe_log(state_.get_applied_claim_count(), now);
+  if (auto ledgers = state_.take_discarded_ledgers(); !ledgers.empty()) {
+    environment_.run_in_background(
+        [owner = std::make_shared<decltype(ledgers)>(std::move(ledgers))] { owner->clear(); });
+  }
   measure_memory(now);
   TimePoint deadline = kNever;
   if (leader_) {

@@ -42,9 +42,11 @@ class CurrentSaleReader final : public SaleReader {
 
 }  // namespace
 
-SnapshotWriter::SnapshotWriter(SnapshotHeader header) {
+SnapshotWriter::SnapshotWriter(SnapshotHeader header, std::vector<SharedBytes> tombstone_pieces)
+    : pieces_(std::move(tombstone_pieces)) {
   header.format = kSnapshotFormat;
-  pieces_.push_back(share_bytes(encode(header)));
+  header.tombstone_piece_count = static_cast<std::uint32_t>(pieces_.size());
+  pieces_.insert(pieces_.begin(), share_bytes(encode(header)));
 }
 
 template <class Record>

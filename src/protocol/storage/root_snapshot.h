@@ -30,6 +30,8 @@ struct SnapshotHeader {
   std::uint8_t format = 0;
   bool limits_assignments = false;
   std::uint32_t tour_count = 0;
+  // The pieces after the header that are chunks of a TombstoneList.
+  std::uint32_t tombstone_piece_count = 0;
 };
 
 // The stored TourRecord.
@@ -160,8 +162,8 @@ struct Sale {
 
 class SnapshotWriter {
  public:
-  // Sets header.format.
-  explicit SnapshotWriter(SnapshotHeader header);
+  // Sets header.format and header.tombstone_piece_count.
+  SnapshotWriter(SnapshotHeader header, std::vector<SharedBytes> tombstone_pieces);
 
   // Must be called header.tour_count times before append_sale.
   void append_tour(const Tour& tour);
@@ -180,7 +182,7 @@ class SnapshotWriter {
 
 using SaleVisitor = std::function<void(Sale)>;
 
-// Reads the pieces after the header. Its methods throw DecodeError.
+// Reads the pieces after the header and the tombstones. Its methods throw DecodeError.
 class SaleReader {
  public:
   virtual ~SaleReader() = default;

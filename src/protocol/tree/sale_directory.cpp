@@ -8,8 +8,6 @@ namespace tallytree {
 namespace {
 
 constexpr std::size_t kMaxShortBacklog = 512;
-// Small, because the heap does not shrink after a snapshot.
-constexpr std::size_t kVisitBatchSize = 256;
 
 const SaleRecord* get_compacted_record() {
   static const SaleRecord kRecord{.state = SaleState::kDeleted};
@@ -59,14 +57,6 @@ std::vector<const SaleRecord*> SaleDirectory::list_tour_sales(TourId id) const {
     }
   }
   return records;
-}
-
-void SaleDirectory::visit_records(const RecordVisitor& visit) const {
-  DirectoryUpdate update;
-  for (std::uint64_t cursor = 0; !update.version;) {
-    update = list_changes(cursor, kVisitBatchSize);
-    std::for_each(update.records.begin(), update.records.end(), visit);
-  }
 }
 
 const SaleRecord* SaleDirectory::store_record(SaleRecord record) {
@@ -150,7 +140,7 @@ void SaleDirectory::advance_version(std::uint64_t version) {
   version_ = std::max(version_, version);
   is_synchronized_ |= by_version_.empty() || by_version_.rbegin()->first <= version_;
   if (!keeps_deleted_ids() && !deleted_ids_.empty() && compacted_version_ <= version_) {
-    deleted_ids_ = boost::unordered_flat_set<SaleId>();
+    deleted_ids_ = PartitionedSet<SaleId>();
   }
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <boost/unordered/unordered_flat_set.hpp>
 #include <cstdint>
 #include <deque>
 #include <functional>
@@ -11,6 +10,7 @@
 #include <string_view>
 
 #include "base/node_id.h"
+#include "base/partitioned_set.h"
 #include "base/text_hash.h"
 #include "protocol/tree/tombstone_list.h"
 #include "protocol/tree/tour_table.h"
@@ -59,8 +59,7 @@ class SaleDirectory {
   // Returns the tour's sales that are not deleted, in the order of their last change. It scans
   // every sale.
   [[nodiscard]] std::vector<const SaleRecord*> list_tour_sales(TourId id) const;
-  // Visits every record and tombstone, in the order of their last change.
-  void visit_records(const RecordVisitor& visit) const;
+  [[nodiscard]] const TombstoneList& get_tombstones() const { return tombstones_; }
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
   [[nodiscard]] std::size_t get_live_count() const { return live_count_; }
   // Includes the deleted sales. Precondition: the role is kRoot.
@@ -129,9 +128,9 @@ class SaleDirectory {
   std::uint64_t compacted_version_ = 0;
   TombstoneList tombstones_;
   // Unless keeps_deleted_ids(), only those whose deletion is after version_.
-  boost::unordered_flat_set<SaleId> deleted_ids_;
+  PartitionedSet<SaleId> deleted_ids_;
   // Views into tombstones_.
-  boost::unordered_flat_set<std::string_view> deleted_names_;
+  PartitionedSet<std::string_view> deleted_names_;
 };
 
 }  // namespace tallytree

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <string_view>
 #include <vector>
 
@@ -22,11 +23,16 @@ class TombstoneList {
                                                      std::size_t max_count) const;
   // Returns at least the number of records after `version`, and at most one chunk's more.
   [[nodiscard]] std::size_t count_records(std::uint64_t version) const;
+  // Returns the encoded tombstones, in order, for the root's snapshot. Later calls of append_record
+  // do not affect the result.
+  [[nodiscard]] std::vector<SharedBytes> share_chunks() const;
+  // Returns the records of one result of share_chunks, as list_records does. Throws DecodeError.
+  [[nodiscard]] static std::vector<SaleRecord> decode_chunk(ByteView chunk);
 
  private:
   struct Chunk {
     // Never reallocated.
-    Bytes tombstones;
+    std::shared_ptr<Bytes> tombstones = std::make_shared<Bytes>();
     std::uint64_t last_version = 0;
     // The number of records in the earlier chunks.
     std::size_t first_index = 0;

@@ -278,7 +278,10 @@ TEST_F(RootStateTest, KeepsTheNamesOfCompactedSalesAcrossASnapshot) {
       apply(ControlCommand{0, get_sale(name).id, action, get_sale(name).version});
     }
   }
-  load_snapshot(state.create_snapshot());
+  const std::vector<SharedBytes> pieces = state.create_snapshot();
+  // The tombstones are shared, because encoding a million of them would stall the event loop.
+  EXPECT_EQ(pieces.at(1).view.data(), state.create_snapshot().at(1).view.data());
+  load_snapshot(pieces);
   EXPECT_EQ(state.get_directory().get_records().size(), SaleDirectory::kRetainedDeletionCount);
   for (std::size_t number = 0; number < kSaleCount; ++number) {
     ASSERT_EQ(create_sale(std::to_string(number), {2}), Status::kSaleExists);

@@ -1,6 +1,6 @@
 #include "protocol/shard/state/shard_state.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace tallytree {
 namespace {
@@ -142,7 +142,10 @@ TEST_F(ShardStateTest, KeepsTheTotalsOfItsLedgers) {
   EXPECT_EQ(state.measure_memory().key_count, 3);
   EXPECT_EQ(state.measure_memory().gap_count, 2);
   apply(LoggedClaim{kSaleId, 1, "c"});
+  const Ledger* ledger = state.find_ledger(kSaleId);
   apply(DeleteLedger{kSaleId});
+  // The node destroys it on another thread.
+  EXPECT_THAT(state.take_discarded_ledgers(), testing::ElementsAre(testing::Pointer(ledger)));
   EXPECT_EQ(state.measure_memory().key_count, 1);
   EXPECT_EQ(state.estimate_snapshot_size(), estimate_ledger_size(*state.find_ledger(kSaleId + 1)));
 }

@@ -87,12 +87,20 @@ class Loader final : public raft::SnapshotLoader {
   explicit Loader(RootData& destination) : destination_(destination) {}
 
   void add_piece(ByteView piece) override {
+    if (tombstone_piece_count_ != 0) {
+      --tombstone_piece_count_;
+      for (SaleRecord& record : TombstoneList::decode_chunk(piece)) {
+        data_.catalog.store_record(std::move(record));
+      }
+      return;
+    }
     if (reader_) {
       reader_->read_piece(piece, [this](const root_format::Sale& sale) { load_sale(data_, sale); });
       return;
     }
     auto [header, reader] = root_format::open_snapshot(piece);
     reader_ = std::move(reader);
+    tombstone_piece_count_ = header.tombstone_piece_count;
     data_.catalog.advance_version(header.directory_version);
     data_.increasing_time = header.increasing_time;
     data_.has_lost_commits = header.has_lost_commits;
@@ -115,6 +123,8 @@ class Loader final : public raft::SnapshotLoader {
   RootData& destination_;
   RootData data_;
   std::unique_ptr<root_format::SaleReader> reader_;
+  // Those that remain to be added.
+  std::uint32_t tombstone_piece_count_ = 0;
 };
 
 }  // namespace
@@ -134,12 +144,14 @@ std::vector<SharedBytes> RootData::create_snapshot() const {
                                       .cut_count = cut_count,
                                       .change_count = change_count,
                                       .limits_assignments = limits_assignments,
-                                      .tour_count = static_cast<std::uint32_t>(tours.size())});
+                                      .tour_count = static_cast<std::uint32_t>(tours.size())},
+ catalog.get_directory().get_tombstones().share_chunks());
   for (const auto& [version, tour] : tours) {
     writer.append_tour(convert_fields<root_format::Tour>(*tour));
   }
-  catalog.get_directory().visit_records(
-      [&](const SaleRecord& record) { writer.append_sale(create_stored_sale(*this, record)); });
+  for (const auto& [version, record] : catalog.get_directory().get_records()) {
+    writer.append_sale(create_stored_sale(*this, *record));
+  }
   return writer.take_pieces();
 }
 

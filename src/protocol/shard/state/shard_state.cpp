@@ -256,6 +256,9 @@ void ShardState::apply_entry(const raft::LogEntry& entry) {
 
 std::unique_ptr<raft::SnapshotLoader> ShardState::create_loader() {
   return create_shard_loader([this](ShardData data) {
+    for (auto& [sale_id, ledger] : data_.ledgers) {
+      discarded_ledgers_.push_back(std::move(ledger));
+    }
     data_ = std::move(data);
     memory_ = {};
     unmeasured_sales_.clear();
@@ -418,6 +421,7 @@ void ShardState::apply_single_operation(Decoder& decoder) {
     } else if constexpr (std::is_same_v<Operation, DeleteLedger>) {
       if (ledger != nullptr) {
         memory_.replace_part(std::exchange(ledger, nullptr)->measured_memory, {});
+        discarded_ledgers_.push_back(std::move(data_.ledgers.at(operation.sale_id)));
         data_.ledgers.erase(operation.sale_id);
         ++deletion_count_;
       }

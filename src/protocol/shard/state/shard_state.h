@@ -3,6 +3,7 @@
 #include <array>
 #include <memory>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "protocol/raft/state_machine.h"
@@ -70,6 +71,12 @@ class ShardState final : public raft::StateMachine {
   // the last call.
   const LedgerMemory& measure_memory();
 
+  // Returns the ledgers that a deletion or a snapshot has removed since the last call. Destroying
+  // one takes time in proportion to its keys.
+  [[nodiscard]] std::vector<std::unique_ptr<Ledger>> take_discarded_ledgers() {
+    return std::exchange(discarded_ledgers_, {});
+  }
+
   // Counts from the start of this process.
   [[nodiscard]] std::uint64_t get_applied_claim_count() const { return applied_claim_count_; }
 
@@ -121,6 +128,7 @@ class ShardState final : public raft::StateMachine {
   LedgerMemory memory_;
   std::vector<SaleId> unmeasured_sales_;
   std::uint64_t applied_claim_count_ = 0;
+  std::vector<std::unique_ptr<Ledger>> discarded_ledgers_;
   // The ledgers that this process has deleted.
   std::uint64_t deletion_count_ = 0;
 };
