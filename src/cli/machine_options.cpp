@@ -14,6 +14,16 @@ namespace {
 constexpr double kGibibyte = 1 << 30U;
 constexpr double kMaxMachineSize = 100'000;
 
+Workload get_workload(const MachineOptions& options, bool is_plaintext) {
+  return {options.has_many_sales ? BusySales::kMany : BusySales::kFew,
+          options.connection_percent / 100, !is_plaintext};
+}
+
+Workload spread_over_many_sales(Workload workload) {
+  workload.sales = BusySales::kMany;
+  return workload;
+}
+
 // Keeps two significant digits, since an estimate has no more.
 double round_down(double value) {
   const double unit = std::pow(10, std::floor(std::log10(std::max(value, 10.0))) - 1);
@@ -22,16 +32,18 @@ double round_down(double value) {
 
 double round_up_to_tenths(double value) { return std::ceil(10 * value) / 10; }
 
-std::string describe_thread_limit(const ClusterConfig& cluster, double peak_rate, BusySales sales) {
+std::string describe_thread_limit(const ClusterConfig& cluster, double peak_rate,
+                                  const Workload& workload) {
   return fmt::format(
       "the nodes of this plan serve about {:.0f} attempts/s on any hosts, not {:.0f}, because each "
       "has one thread; raise --gateways, --combiners or --shards",
-      round_down(estimate_thread_rate(cluster, sales)), peak_rate);
+      round_down(estimate_thread_rate(cluster, workload)), peak_rate);
 }
 
-double estimate_served_rate(const ClusterConfig& cluster, double core_count, BusySales sales) {
-  return round_down(std::min(estimate_thread_rate(cluster, sales),
-                             estimate_host_rate(cluster, core_count, sales)));
+double estimate_served_rate(const ClusterConfig& cluster, double core_count,
+                            const Workload& workload) {
+  return round_down(std::min(estimate_thread_rate(cluster, workload),
+                             estimate_host_rate(cluster, core_count, workload)));
 }
 
 }  // namespace
@@ -47,14 +59,20 @@ void add_machine_options(Command& command, MachineOptions& options) {
       .set_range(0.1, kMaxMachineSize);
   command.add_flag("--many-sales", options.has_many_sales,
                    "Refuse hosts that cannot serve a load that is spread over about 1,000 sales");
+  command
+      .add_option("--connection-percent", options.connection_percent,
+                  "The attempts that open their own connection; 100 if each fan has one")
+      .set_range(0, 100);
 }
 
 std::uint32_t select_gateway_count(const MachineOptions& options, PlanOptions plan,
                                    ClusterConfig cluster) {
   const std::uint32_t existing_count = get_shape(cluster).gateway_count;
-  const std::uint32_t min_count =
-      std::max(existing_count, derive_gateway_count(plan, get_busy_sales(options)));
-  plan.gateway_count = std::max(existing_count, derive_gateway_count(plan, BusySales::kMany));
+  const Workload workload =
+      get_workload(options, plan.plaintext_clients || cluster.plaintext_clients);
+  const std::uint32_t min_count = std::max(existing_count, derive_gateway_count(plan, workload));
+  plan.gateway_count =
+      std::max(existing_count, derive_gateway_count(plan, spread_over_many_sales(workload)));
   try {
     extend_plan(cluster, plan);
     MachineOptions strict_options = options;
@@ -68,18 +86,18 @@ std::uint32_t select_gateway_count(const MachineOptions& options, PlanOptions pl
 }
 
 void check_machines(const MachineOptions& options, const ClusterConfig& cluster, double peak_rate) {
-  const BusySales sales = get_busy_sales(options);
+  const Workload workload = get_workload(options, cluster.plaintext_clients);
   if (options.core_count > 0) {
-    if (const double rate = estimate_host_rate(cluster, options.core_count, sales);
+    if (const double rate = estimate_host_rate(cluster, options.core_count, workload);
         rate < peak_rate) {
       throw ConfigError(fmt::format(
           "hosts with {} cores cannot serve {:.0f} attempts/s: with room for the loss of one, they "
           "serve about {:.0f} with these {} nodes. Add hosts, or use hosts with {} cores",
           options.core_count, peak_rate, round_down(rate), cluster.nodes.size(),
-          std::ceil(estimate_core_count(cluster, peak_rate, sales))));
+          std::ceil(estimate_core_count(cluster, peak_rate, workload))));
     }
-    if (estimate_thread_rate(cluster, sales) < peak_rate) {
-      throw ConfigError(describe_thread_limit(cluster, peak_rate, sales));
+    if (estimate_thread_rate(cluster, workload) < peak_rate) {
+      throw ConfigError(describe_thread_limit(cluster, peak_rate, workload));
     }
   }
   if (const double base_gib = estimate_base_memory_size(cluster) / kGibibyte;
@@ -92,22 +110,24 @@ void check_machines(const MachineOptions& options, const ClusterConfig& cluster,
 
 std::string format_capacity(const MachineOptions& options, const ClusterConfig& cluster,
                             double peak_rate) {
-  const BusySales sales = get_busy_sales(options);
-  const double thread_rate = estimate_thread_rate(cluster, sales);
+  const Workload workload = get_workload(options, cluster.plaintext_clients);
+  const double thread_rate = estimate_thread_rate(cluster, workload);
   std::string text = fmt::format(
-      "With batched requests and room for the loss of one host, the busiest needs about {} cores,\n"
+      "With {} and room for the loss of one host, the busiest needs about {} cores,\n"
       "and {} GiB before it stores a key.\n",
-      round_up_to_tenths(estimate_core_count(cluster, peak_rate, sales)),
+      options.connection_percent > 0 ? "these connections" : "batched requests",
+      round_up_to_tenths(estimate_core_count(cluster, peak_rate, workload)),
       round_up_to_tenths(estimate_base_memory_size(cluster) / kGibibyte));
   if (thread_rate < peak_rate) {
-    text += fmt::format("warning: {}\n", describe_thread_limit(cluster, peak_rate, sales));
+    text += fmt::format("warning: {}\n", describe_thread_limit(cluster, peak_rate, workload));
   }
   if (options.core_count > 0) {
-    text +=
-        fmt::format("With {} cores each, this plan serves about {:.0f} attempts/s.\n",
-                    options.core_count, estimate_served_rate(cluster, options.core_count, sales));
-    if (sales == BusySales::kFew) {
-      const double rate = estimate_served_rate(cluster, options.core_count, BusySales::kMany);
+    text += fmt::format("With {} cores each, this plan serves about {:.0f} attempts/s.\n",
+                        options.core_count,
+                        estimate_served_rate(cluster, options.core_count, workload));
+    if (workload.sales == BusySales::kFew) {
+      const double rate =
+          estimate_served_rate(cluster, options.core_count, spread_over_many_sales(workload));
       text +=
           rate >= round_down(peak_rate)
               ? fmt::format("Spread over 1,000 sales, about {:.0f}.\n", rate)

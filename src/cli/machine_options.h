@@ -13,11 +13,8 @@ struct MachineOptions {
   double core_count = 0;
   double memory_gib = 0;
   bool has_many_sales = false;
+  double connection_percent = 0;
 };
-
-[[nodiscard]] inline BusySales get_busy_sales(const MachineOptions& options) {
-  return options.has_many_sales ? BusySales::kMany : BusySales::kFew;
-}
 
 void add_machine_options(Command& command, MachineOptions& options);
 // Returns the gateways that many sales need, unless such hosts could serve only a few sales and

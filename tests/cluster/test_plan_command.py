@@ -183,6 +183,7 @@ def test_old_ca_stays_trusted_while_a_certificate_needs_it(directory):
     ("--cores 2 --peak-rate 3e6 --hosts a,b,c", "hosts with 2 cores cannot serve 3000000"),
     ("--cores 8 --peak-rate 3e6 --hosts a,b,c --gateways 800", "with these 861 nodes"),
     ("--cores 8 --peak-rate 3e6 --hosts a,b,c --many-sales", "8 cores cannot serve 3000000"),
+    ("--cores 16 --peak-rate 4e4 --hosts a,b,c --connection-percent 100", "cannot serve 40000"),
     ("--cores 64 --peak-rate 3e6 --hosts a,b,c --shards 1", "each has one thread"),
     ("--memory-gib 4 --hosts a,b,c --gateways 800", "GiB before they store a key"),
     ("--gateways 2 --combiners 1", "--combiners must be from 2 to 1000, got 1"),
@@ -196,6 +197,14 @@ def test_invalid_option_writes_nothing(tmp_path, arguments, cause):
     assert result.returncode in (1, 2)
     assert cause in result.stderr
     assert not list(tmp_path.iterdir())
+
+
+def test_plan_sizes_for_one_connection_per_fan(tmp_path):
+    arguments = ["plan", "--peak-rate", "4e4", "--hosts", "a,b,c", "--connection-percent", 100]
+    arguments += ["--cores", 24, "--out"]
+    assert "Gateways: 15," in run_tallytree(*arguments, tmp_path / "tls").stdout
+    output = run_tallytree(*arguments, tmp_path / "plaintext", "--plaintext-clients").stdout
+    assert "Gateways: 6," in output
 
 
 def test_plan_states_and_meets_the_cost_of_many_sales(tmp_path):

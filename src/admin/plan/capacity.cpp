@@ -23,6 +23,11 @@ constexpr double kManySalesGatewayCost = 2 * kMicrosecond;
 constexpr double kCombinerCost = 0.3 * kMicrosecond;
 constexpr double kLeaderCost = 0.7 * kMicrosecond;
 constexpr double kFollowerCost = 0.5 * kMicrosecond;
+// The CPU seconds per connection: on a gateway's event loop without and with TLS, and on its
+// handshake threads. See journal/one-connection-per-fan.md.
+constexpr double kPlaintextConnectionCost = 60 * kMicrosecond;
+constexpr double kTlsConnectionCost = 175 * kMicrosecond;
+constexpr double kHandshakeThreadCost = 275 * kMicrosecond;
 // The share of a host's cores that its nodes can use. The kernel's network and disk work takes
 // some of the rest, and queues grow quickly above it.
 constexpr double kMaxHostUtilization = 0.5;
@@ -55,21 +60,27 @@ struct NodePool {
   double active_cost = 0;
   double passive_cost = 0;
   bool is_raft_group = false;
+  // On other threads than the event loop.
+  double background_cost = 0;
 };
 
-double get_gateway_cost(BusySales sales) {
-  return sales == BusySales::kMany ? kManySalesGatewayCost : kGatewayCost;
+double get_gateway_cost(const Workload& workload) {
+  return (workload.sales == BusySales::kMany ? kManySalesGatewayCost : kGatewayCost) +
+         workload.connection_fraction *
+             (workload.has_tls ? kTlsConnectionCost : kPlaintextConnectionCost);
 }
 
-std::vector<NodePool> list_pools(const ClusterConfig& cluster, BusySales sales) {
+std::vector<NodePool> list_pools(const ClusterConfig& cluster, const Workload& workload) {
   std::vector<NodePool> pools;
   for (const std::vector<NodeId>& level : list_levels(cluster)) {
-    NodePool pool{.active_cost = pools.empty() ? get_gateway_cost(sales) : kCombinerCost};
+    NodePool pool{.active_cost = pools.empty() ? get_gateway_cost(workload) : kCombinerCost};
     for (const NodeId id : level) {
       pool.hosts.push_back(get_node_config(cluster, id).host);
     }
     pools.push_back(std::move(pool));
   }
+  pools.front().background_cost =
+      workload.has_tls ? workload.connection_fraction * kHandshakeThreadCost : 0;
   const std::size_t level_count = pools.size();
   const std::uint8_t shard_count = count_shards(cluster);
   pools.resize(level_count + shard_count,
@@ -110,7 +121,7 @@ void add_host_loss(const std::vector<NodePool>& pools, std::string_view lost_hos
         pool.share * (pool.active_cost + (live_count - 1) * pool.passive_cost) / live_count;
     thread_cost = std::max(thread_cost, pool.is_raft_group ? pool.share * pool.active_cost : cost);
     for (const std::string_view host : pool.hosts) {
-      costs[host] += host == lost_host ? 0 : cost;
+      costs[host] += host == lost_host ? 0 : cost + pool.background_cost / live_count;
     }
   }
   usage.thread_cost = std::max(usage.thread_cost, thread_cost);
@@ -119,7 +130,7 @@ void add_host_loss(const std::vector<NodePool>& pools, std::string_view lost_hos
   }
 }
 
-ClusterUsage estimate_usage(const ClusterConfig& cluster, BusySales sales = BusySales::kFew) {
+ClusterUsage estimate_usage(const ClusterConfig& cluster, const Workload& workload = {}) {
   ClusterUsage usage;
   for (const NodeConfig& node : cluster.nodes) {
     HostUsage& host = usage.hosts[node.host];
@@ -127,7 +138,7 @@ ClusterUsage estimate_usage(const ClusterConfig& cluster, BusySales sales = Busy
     host.base.memory_size += get_base_usage(node.id.role).memory_size;
     host.shard_replica_count += node.id.role == Role::kShard ? 1 : 0;
   }
-  const std::vector<NodePool> pools = list_pools(cluster, sales);
+  const std::vector<NodePool> pools = list_pools(cluster, workload);
   add_host_loss(pools, {}, usage);
   for (const auto& [name, host] : usage.hosts) {
     add_host_loss(pools, name, usage);
@@ -137,17 +148,18 @@ ClusterUsage estimate_usage(const ClusterConfig& cluster, BusySales sales = Busy
 
 }  // namespace
 
-double estimate_core_count(const ClusterConfig& cluster, double rate, BusySales sales) {
+double estimate_core_count(const ClusterConfig& cluster, double rate, const Workload& workload) {
   double core_count = 0;
-  for (const auto& [name, host] : estimate_usage(cluster, sales).hosts) {
+  for (const auto& [name, host] : estimate_usage(cluster, workload).hosts) {
     core_count = std::max(core_count, host.base.core_count + host.cost * rate);
   }
   return core_count / kMaxHostUtilization;
 }
 
-double estimate_host_rate(const ClusterConfig& cluster, double core_count, BusySales sales) {
+double estimate_host_rate(const ClusterConfig& cluster, double core_count,
+                          const Workload& workload) {
   double rate = kInfinity;
-  for (const auto& [name, host] : estimate_usage(cluster, sales).hosts) {
+  for (const auto& [name, host] : estimate_usage(cluster, workload).hosts) {
     const double free_count = kMaxHostUtilization * core_count - host.base.core_count;
     if (free_count <= 0) {
       return 0;
@@ -157,8 +169,8 @@ double estimate_host_rate(const ClusterConfig& cluster, double core_count, BusyS
   return rate;
 }
 
-double estimate_thread_rate(const ClusterConfig& cluster, BusySales sales) {
-  return kMaxThreadUtilization / estimate_usage(cluster, sales).thread_cost;
+double estimate_thread_rate(const ClusterConfig& cluster, const Workload& workload) {
+  return kMaxThreadUtilization / estimate_usage(cluster, workload).thread_cost;
 }
 
 double estimate_base_memory_size(const ClusterConfig& cluster) {
@@ -185,8 +197,8 @@ double estimate_key_count(const ClusterConfig& cluster, double memory_size,
   return key_count;
 }
 
-std::uint32_t derive_gateway_count(const PlanOptions& options, BusySales sales) {
-  const double gateway_rate = kAttemptsPerGateway * (kGatewayCost / get_gateway_cost(sales));
+std::uint32_t derive_gateway_count(const PlanOptions& options, const Workload& workload) {
+  const double gateway_rate = kAttemptsPerGateway * (kGatewayCost / get_gateway_cost(workload));
   const auto host_count = static_cast<double>(get_role_hosts(options, Role::kGateway).size());
   const double count_per_host =
       std::ceil(options.peak_rate / gateway_rate / std::max(host_count - 1, 1.0));
