@@ -106,6 +106,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | Entry | Decision | Still holds |
 |-|-|-|
 | [event-loop](event-loop.md) | The event loop and the peer transport | Yes |
+| [long-event-loop-steps](long-event-loop-steps.md) | Snapshots share the tombstones, their sets are partitioned, and another thread frees deleted keys | Yes |
 | [runtime-cpu](runtime-cpu.md) | CPU time outside the protocol | Partly: see plumbing.md |
 | [frame-cost](frame-cost.md) | The cost of a frame and of a wakeup | Partly: see plumbing.md |
 | [plumbing](plumbing.md) | Which hand-written plumbing stays | Yes |

@@ -145,7 +145,7 @@ std::vector<SharedBytes> RootData::create_snapshot() const {
                                       .change_count = change_count,
                                       .limits_assignments = limits_assignments,
                                       .tour_count = static_cast<std::uint32_t>(tours.size())},
- catalog.get_directory().get_tombstones().share_chunks());
+                                     catalog.get_directory().get_tombstones().share_chunks());
   for (const auto& [version, tour] : tours) {
     writer.append_tour(convert_fields<root_format::Tour>(*tour));
   }
