@@ -159,7 +159,7 @@ struct AdvanceTimers {
   std::int64_t pending_time_us = 0;
   // That of the latest `offered` event that a gateway has sent.
   SeatCount offered_position = 0;
-  // Bounds the timers that start, and the indexes that expire apart from those of the last key.
+  // Bounds the timers that start, and the indexes that expire apart from the last key or block.
   SeatCount max_count = 0;
   // False after the close.
   bool can_offer = false;

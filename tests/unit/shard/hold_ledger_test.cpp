@@ -94,6 +94,37 @@ TEST_F(HoldLedgerTest, BlocksWithDifferentHoldSecondsShareNoTimer) {
   EXPECT_EQ(get_claim("long").status, kHeld);
 }
 
+TEST_F(HoldLedgerTest, ReturnsTheUnconfirmedSeatsOfSeveralBlocksInOrderAndWithTheirTimes) {
+  grant_numbers("released", 40, 1);
+  grant_numbers("confirmed", 2, 41);
+  grant_numbers("first", 70, 51);
+  grant_numbers("second", 3, 201);
+  grant_numbers("third", 1, 204);
+  apply_operation(ConfirmKey{kSaleId, "confirmed", time + kHoldUs});
+  apply_operation(ReleaseKey{kSaleId, "released", 5});
+  advance_timers(0);
+  advance_timers(kHoldUs);
+  EXPECT_EQ(get_claim("first").returned_at, time);
+  EXPECT_EQ(get_claim("second").status, kHeld);
+  advance_timers(1);
+  EXPECT_EQ(get_claim("released").returned_at, 5);
+  EXPECT_EQ(get_claim("second").returned_at, time);
+  EXPECT_EQ(get_claim("confirmed").status, kConfirmed);
+
+  std::vector<SeatNumber> expected;
+  for (const auto& [first, last] : {std::pair(1, 40), {51, 120}, {201, 204}}) {
+    for (SeatNumber seat(first); seat <= SeatNumber(last); ++seat) {
+      expected.push_back(seat);
+    }
+  }
+  const NumberRuns& returns = get_ledger().holds->get_returns().get_events();
+  ASSERT_EQ(returns.get_length(), expected.size());
+  for (std::ptrdiff_t begin = 0; begin < std::ssize(expected); ++begin) {
+    ASSERT_THAT(returns.list_numbers(begin, expected.size() - 1),
+                testing::ElementsAreArray(expected.begin() + begin, expected.end() - 1));
+  }
+}
+
 TEST_F(HoldLedgerTest, TimesAnOfferFromTheEventForItsLastPosition) {
   grant_numbers("pair", 2, kPositionBase + 4);
   apply_operation(AssignSeats{kSaleId, 0, {{0, 4, 8}, {1, 5, 9}}, time});

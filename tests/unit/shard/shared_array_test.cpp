@@ -112,7 +112,7 @@ TEST_F(SharedArrayTest, NumberRunsReturnEveryEvent) {
     event.number += random() % 100 == 0 ? 1 : 0;
     event.time += random() % 100 == 0 ? 1 : 0;
     event.index += random() % 100 == 0 ? 1 : 0;
-    runs.append_event(expected.emplace_back(event));
+    runs.append_events(expected.emplace_back(event));
   }
   EXPECT_LT(runs.get_runs().size(), expected.size() / 10);
   EXPECT_FALSE(runs.find_event(0));

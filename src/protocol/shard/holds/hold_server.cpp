@@ -200,9 +200,9 @@ void HoldServer::report_streams(SaleId sale_id, const HoldLedger& holds, HoldPro
       sale_id,
       {progress.logged_return_count, progress.reported_return_count,
        std::min(holds.get_returns().get_length(), progress.logged_return_count + kStreamWindow)});
-  report.returns.reserve(end - std::min(end, progress.reported_return_count));
-  for (; progress.reported_return_count < end; ++progress.reported_return_count) {
-    report.returns.push_back(holds.get_returns().get_return(progress.reported_return_count).number);
+  if (progress.reported_return_count < end) {
+    report.returns = holds.get_returns().get_events().list_numbers(
+        std::exchange(progress.reported_return_count, end), end);
   }
   if (std::exchange(progress.reported_assignment_count, data.assignments.length) !=
           data.assignments.length ||

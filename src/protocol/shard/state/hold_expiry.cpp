@@ -7,11 +7,13 @@
 namespace tallytree {
 namespace {
 
-// Stored log entries depend on these two values.
+// Stored log entries depend on these three values.
 // The longest service time before a range whose expires_at has not passed is checked again.
 constexpr std::int64_t kMaxRecheckDelayUs = 250'000;
 // An ExpireByWallTime starts no further range after this many indexes.
 constexpr SeatCount kMaxWallTimeExpiryCount = 8192;
+// An AdvanceTimers exceeds its max_count by up to this many indexes to reach the end of a block.
+constexpr SeatCount kMaxBlockRemainder = 64;
 
 // Returns the service_time_us at which a timer that `operation` starts has run for `hold_seconds`.
 std::int64_t compute_end_time(const HoldLedger::Timers& timers, const AdvanceTimers& operation,
@@ -88,9 +90,7 @@ void HoldLedger::apply_operation(const AdvanceTimers& operation) {
         expired_end < end) {
       end = expired_end;
     } else if (end < range.get_end()) {
-      // A key's seats expire together.
-      const KeyRecord record = KeyStore::Cursor(ledger_.keys).seek_index(end - 1);
-      end = std::min(range.get_end(), record.first_index + record.quantity);
+      end = find_key_boundary(end, range.get_end());
     }
     expire_range({range.first_index, end - range.first_index}, time);
     count += end - range.first_index;
@@ -110,6 +110,30 @@ LedgerIndex HoldLedger::find_expired_end(IndexRange range, WallTime time) const 
     end = ledger_.find_block(end).range.get_end();
   }
   return std::min(end, range.get_end());
+}
+
+LedgerIndex HoldLedger::find_key_boundary(LedgerIndex index, LedgerIndex limit) const {
+  // The end of a block needs no scan of the records. A timer of an AddTimedBlock has none inside.
+  if (const LedgerIndex end = ledger_.find_block(index - 1).range.get_end();
+      index <= get_seat_length() && end < limit && end - index <= kMaxBlockRemainder) {
+    return end;
+  }
+  const KeyRecord record = KeyStore::Cursor(ledger_.keys).seek_index(index - 1);
+  return std::min(limit, record.first_index + record.quantity);
+}
+
+void HoldLedger::prefetch_expiry(const AdvanceTimers& operation, bool is_anchor_prefetched) const {
+  if (!timers_.running.has_key_up_to(timers_.service_time_us + operation.service_time_us)) {
+    return;
+  }
+  const LedgerIndex index = timers_.running.items[0].range.first_index;
+  if (is_anchor_prefetched) {
+    ledger_.blocks.prefetch_block(index);
+    returns_.prefetch_return(index);
+  } else {
+    ledger_.blocks.prefetch_anchor(index);
+    data_.statuses.prefetch_element(index.get_value());
+  }
 }
 
 void HoldLedger::start_timers(const AdvanceTimers& operation) {
@@ -145,8 +169,12 @@ void HoldLedger::apply_operation(const ExpireByWallTime& operation) {
 
 void HoldLedger::expire_range(IndexRange range, WallTime time) {
   for (LedgerIndex index = range.first_index; index < range.get_end(); ++index) {
-    if (is_expirable(data_.statuses[index.get_value()])) {
-      return_range({index, 1}, HoldStatus::kExpired, time);
+    const LedgerIndex first_index = index;
+    while (index < range.get_end() && is_expirable(data_.statuses[index.get_value()])) {
+      ++index;
+    }
+    if (index > first_index) {
+      return_range({first_index, index - first_index}, HoldStatus::kExpired, time);
     }
   }
 }

@@ -204,13 +204,23 @@ void HoldLedger::offer_entry(IndexRange range, WallTime time) {
   add_timer(range, std::max<WallTime>(time, 1));
 }
 
-[[gnu::noinline]] void HoldLedger::return_range(IndexRange range, HoldStatus status,
-                                                WallTime time) {
-  for (LedgerIndex index = range.first_index; index < range.get_end(); ++index) {
-    if (!is_returned(data_.statuses[index.get_value()])) {
-      set_status(index, status);
-      returns_.append_return({take_number(index), index, time});
+[[gnu::noinline, gnu::flatten]] void HoldLedger::return_range(IndexRange range, HoldStatus status,
+                                                              WallTime time) {
+  for (LedgerIndex index = range.first_index; index < range.get_end();) {
+    if (is_returned(data_.statuses[index.get_value()])) {
+      ++index;
+      continue;
     }
+    // The first grants of one block have consecutive seats.
+    const LedgerIndex limit =
+        index < get_seat_length()
+            ? std::min(range.get_end(), ledger_.find_block(index).range.get_end())
+            : index + 1;
+    const LedgerIndex first_index = index;
+    for (; index < limit && !is_returned(data_.statuses[index.get_value()]); ++index) {
+      set_status(index, status);
+    }
+    returns_.append_return({take_number(first_index), first_index, time}, index - first_index);
   }
 }
 

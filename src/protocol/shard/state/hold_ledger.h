@@ -90,7 +90,10 @@ class HoldLedger {
     timers_.running.items.prefetch_element(0);
     timers_.running.items.prefetch_element((timers_.running.items.size() - 1) / 2);
     timers_.running.items.prefetch_back();
+    returns_.get_events().get_runs().prefetch_back();
   }
+  // Prefetches, in two calls after prefetch_timers, what the first expiry of `operation` reads.
+  void prefetch_expiry(const AdvanceTimers& operation, bool is_anchor_prefetched) const;
 
   [[nodiscard]] const Data& get_data() const { return data_; }
   [[nodiscard]] const Timers& get_timers() const { return timers_; }
@@ -134,6 +137,8 @@ class HoldLedger {
   // Returns the end of the prefix of `range` whose expires_at is not after `time`. Precondition:
   // `range` is that of a timer, and that prefix has its first index.
   [[nodiscard]] LedgerIndex find_expired_end(IndexRange range, WallTime time) const;
+  // Returns an index from `index` to `limit` at which a key ends, since its seats expire together.
+  [[nodiscard]] LedgerIndex find_key_boundary(LedgerIndex index, LedgerIndex limit) const;
   void start_timers(const AdvanceTimers& operation);
   void expire_range(IndexRange range, WallTime time);
   // Gives `status` to the indexes that have not returned, and returns their seats or positions.

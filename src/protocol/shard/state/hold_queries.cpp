@@ -44,6 +44,7 @@ ClaimState describe_claim(const Ledger& ledger, const KeyRecord& record) {
       .granted_at = grant.granted_at,
       .expires_at = find_expiry_time(ledger, index),
       .returned_at = ledger.holds ? ledger.holds->get_returns().find_time(index) : std::nullopt};
+  state.seats.reserve(state.position == 0 ? grant.quantity : 0);
   for (SeatCount offset = 0; offset < grant.quantity; ++offset) {
     if (state.position == 0) {
       state.seats.push_back(grant.first_seat + offset);

@@ -2,19 +2,45 @@
 
 namespace tallytree {
 
-void NumberRuns::append_event(const NumberEvent& event) {
+void NumberRuns::append_events(const NumberEvent& first, SeatCount count) {
+  SeatCount offset = 0;
   if (!runs_.empty()) {
     const std::size_t last_index = runs_.size() - 1;
     const Run last = runs_[last_index];
-    const SeatCount count = last.end_offset - get_first_offset(last_index);
-    if (const NumberEvent next = advance_event(last.first, count);
-        count < kMaxRunLength && next.number == event.number && next.index == event.index &&
-        next.time == event.time) {
-      runs_.set_element(last_index, {last.first, last.end_offset + 1});
-      return;
+    const SeatCount last_count = last.end_offset - get_first_offset(last_index);
+    if (const NumberEvent next = advance_event(last.first, last_count);
+        next.number == first.number && next.index == first.index && next.time == first.time) {
+      offset = std::min(count, kMaxRunLength - last_count);
+      runs_.set_element(last_index, {last.first, last.end_offset + offset});
     }
   }
-  runs_.push_back({event, get_length() + 1});
+  for (; offset < count; offset += kMaxRunLength) {
+    runs_.push_back(
+        {advance_event(first, offset), get_length() + std::min(count - offset, kMaxRunLength)});
+  }
+}
+
+std::vector<SeatNumber> NumberRuns::list_numbers(std::uint64_t begin, std::uint64_t end) const {
+  std::vector<SeatNumber> numbers;
+  numbers.reserve(end - begin);
+  // The events are mostly the latest ones, whose runs are in the cache.
+  std::size_t run_index = runs_.size();
+  if (get_length() - begin <= kMaxRunLength) {
+    while (get_first_offset(run_index) > begin) {
+      --run_index;
+    }
+  } else {
+    run_index =
+        runs_.find_partition_point([begin](const Run& run) { return run.end_offset <= begin; });
+  }
+  for (std::uint64_t offset = begin; offset < end; ++run_index) {
+    const Run run = runs_[run_index];
+    const std::uint32_t first_offset = get_first_offset(run_index);
+    for (; offset < std::min<std::uint64_t>(end, run.end_offset); ++offset) {
+      numbers.push_back(run.first.number + static_cast<SeatCount>(offset - first_offset));
+    }
+  }
+  return numbers;
 }
 
 template <class Predicate>

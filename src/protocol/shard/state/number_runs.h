@@ -1,5 +1,7 @@
 #pragma once
 
+#include <vector>
+
 #include "protocol/shard/state/chunked_array.h"
 #include "protocol/wire/requests.h"
 
@@ -34,7 +36,10 @@ class NumberRuns {
     return run_index == 0 ? 0 : runs_[run_index - 1].end_offset;
   }
 
-  void append_event(const NumberEvent& event);
+  // Appends `count` events with consecutive numbers and indexes.
+  void append_events(const NumberEvent& first, SeatCount count = 1);
+  // Returns the numbers of the events from `begin` to before `end`, which is at most the length.
+  [[nodiscard]] std::vector<SeatNumber> list_numbers(std::uint64_t begin, std::uint64_t end) const;
   // Precondition: `offset` is below the length.
   [[nodiscard]] NumberEvent get_event(std::uint64_t offset) const;
   // Precondition: the indexes of the events ascend.

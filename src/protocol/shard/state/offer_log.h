@@ -19,7 +19,7 @@ class OfferLog {
 
   // Precondition: the index of `offer` is above all earlier ones.
   void append_offer(const NumberEvent& offer) {
-    events_.append_event(offer);
+    events_.append_events(offer);
     holders_.insert_element({offer.number, offer.index});
   }
 

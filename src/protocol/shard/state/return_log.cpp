@@ -4,20 +4,30 @@
 
 namespace tallytree {
 
-void ReturnLog::append_return(const Return& item) {
-  events_.append_event(item);
-  prefix_.append_item(item.number.get_value());
-  if (prefix_.length % kCheckpointInterval == 0) {
-    checkpoints_.push_back(prefix_);
+void ReturnLog::append_return(const Return& first, SeatCount count) {
+  // The last run may take the first of these.
+  std::size_t run_count = std::max<std::size_t>(events_.get_runs().size(), 1);
+  events_.append_events(first, count);
+  for (SeatCount offset = 0; offset < count; ++offset) {
+    prefix_.append_item((first.number + offset).get_value());
+    if (prefix_.length % kCheckpointInterval == 0) {
+      checkpoints_.push_back(prefix_);
+    }
+    run_count += events_.get_first_offset(run_count) < prefix_.length ? 1 : 0;
+    const std::size_t index = (first.index + offset).get_value();
+    if (index / kPageLength >= run_pages_.size() || run_pages_[index / kPageLength].empty()) {
+      add_page(index / kPageLength);
+    }
+    if (std::uint32_t& entry = run_pages_[index / kPageLength][index % kPageLength]; entry == 0) {
+      entry = static_cast<std::uint32_t>(run_count);
+    }
   }
-  const std::size_t index = item.index.get_value();
-  run_pages_.resize(std::max(run_pages_.size(), index / kPageLength + 1));
-  std::vector<std::uint32_t>& page = run_pages_[index / kPageLength];
-  page_count_ += page.empty() ? 1 : 0;
-  page.resize(kPageLength);
-  if (page[index % kPageLength] == 0) {
-    page[index % kPageLength] = static_cast<std::uint32_t>(events_.get_runs().size());
-  }
+}
+
+[[gnu::noinline]] void ReturnLog::add_page(std::size_t page_index) {
+  run_pages_.resize(std::max(run_pages_.size(), page_index + 1));
+  run_pages_[page_index].resize(kPageLength);
+  ++page_count_;
 }
 
 std::optional<WallTime> ReturnLog::find_time(LedgerIndex index) const {

@@ -14,7 +14,8 @@ class ReturnLog {
  public:
   using Return = NumberEvent;
 
-  void append_return(const Return& item);
+  // Appends `count` Returns with consecutive numbers and indexes.
+  void append_return(const Return& first, SeatCount count = 1);
 
   // Prefetches most of what a Return of `index` writes.
   void prefetch_return(LedgerIndex index) const {
@@ -36,6 +37,8 @@ class ReturnLog {
  private:
   static constexpr std::size_t kPageLength = 1024;
   static constexpr std::uint64_t kCheckpointInterval = 16'384;
+
+  void add_page(std::size_t page_index);
 
   NumberRuns events_;
   StreamPrefix prefix_;

@@ -49,7 +49,8 @@ constexpr bool kIsObservedInBatches =
 constexpr std::size_t kEntryPrefetchSize = kPrefetchCount * 64;
 
 // For each frequent operation, pass N prefetches what the memory of pass N - 1 points to.
-constexpr int kPrefetchPassCount = 3;
+template <class Operation>
+constexpr int kPrefetchPassCount = std::is_same_v<Operation, AdvanceTimers> ? 5 : 3;
 
 void prefetch_state(const Ledger& ledger, const AddBlock& /*operation*/, int pass) {
   if (pass == 0) {
@@ -98,13 +99,15 @@ void prefetch_state(const Ledger& ledger, const ReleaseRecord& operation, int pa
   }
 }
 
-void prefetch_state(const Ledger& ledger, const AdvanceTimers& /*operation*/, int pass) {
+void prefetch_state(const Ledger& ledger, const AdvanceTimers& operation, int pass) {
   if (pass == 0) {
-    prefetch_address(&ledger);
+    ledger.prefetch_blocks();
   } else if (ledger.holds && pass == 1) {
     prefetch_object(*ledger.holds);
-  } else if (ledger.holds) {
+  } else if (ledger.holds && pass == 2) {
     ledger.holds->prefetch_timers();
+  } else if (ledger.holds) {
+    ledger.holds->prefetch_expiry(operation, pass == 4);
   }
 }
 
@@ -376,8 +379,8 @@ template <class Operation>
     ledgers[batch.size()] = find_mutable_ledger(operation.sale_id);
     batch.push_back({operation, ledgers[batch.size()]});
   }
-#pragma GCC unroll 3
-  for (int pass = 0; pass < kPrefetchPassCount; ++pass) {
+#pragma GCC unroll 5
+  for (int pass = 0; pass < kPrefetchPassCount<Operation>; ++pass) {
     for (const auto& [operation, ledger] : batch) {
       if (ledger != nullptr) {
         prefetch_state(*ledger, operation, pass);
