@@ -34,7 +34,7 @@ about 10%. It needs a root that assigns blocks before their commit and recompute
 ## Page faults
 
 Zeroing new pages took 8% of the shard leader's samples and 8% of the root leader's, because the first write to a page also faults in the hypervisor. A replica's heap grows by its whole reserve at once, so
-another thread now populates each growth. The root's reserve is 8 MiB instead of 2. In the next profiles, the leaders' loops had 2 to 3% in page faults. Its gain in latency was not measured by itself.
+another thread now populates each growth. The root's reserve is 8 MiB instead of 2. In the next profiles, the root leader's loop had 2% in page faults, and the shard leaders' under 1%. Its gain in latency was not measured by itself.
 
 ## Late alarms with 10,000 sales
 
