@@ -79,7 +79,9 @@ bool has_same_outcome(const KeyResult& left, const KeyResult& right) {
       return std::tie(state.status, state.quantity, state.position, state.granted_at,
                       state.offered_at, state.expires_at, state.returned_at);
     };
-    return list_fields(*left.state) == list_fields(*right.state);
+    // The outcome of a position lists its seats, and two sales can have that position.
+    return list_fields(*left.state) == list_fields(*right.state) &&
+           (left.state->position == 0 || left.state->seats == right.state->seats);
   }
   const auto list_fields = [](const ClaimResult& claim) {
     return std::tie(claim.status, claim.granted_at, claim.quantity, claim.hold_seconds,

@@ -50,6 +50,19 @@ TEST_F(BatchTest, HttpReplyKeepsTheOrderOfKeysAndSharesOutcomes) {
   EXPECT_EQ(port.reports, (Reports{{11, true}, {13, true}}));
 }
 
+TEST_F(BatchTest, OffersToOnePositionOfTwoSalesKeepTheirOwnSeats) {
+  TestClient client = connect_http();
+  client.send_bytes(encode_many_sales_batch("lookup", R"({"keys":["a","b"],"sales":["x","y"]})"));
+  ClaimState offer{.status = HoldStatus::kOffered, .quantity = 1};
+  offer.position = 3;
+  for (const SeatCount index : {0, 1}) {
+    offer.seats = {SeatNumber(7 + index)};
+    complete_operation(index, {Status::kOk, offer});
+  }
+  EXPECT_THAT(client.receive_until("}\n"),
+              testing::ContainsRegex(R"(\[0,3],\[1,3].*"seats":\[7].*"seats":\[8])"));
+}
+
 TEST_F(BatchTest, HttpBatchNamesASaleForEachKeyAndSharesOutcomesBetweenSales) {
   TestClient client = connect_http();
   client.send_bytes(encode_many_sales_batch(
