@@ -245,6 +245,9 @@ class ClientHandler {
   // Called for a new sale and for each later version of its record; states can be skipped. The
   // first record for which has_alarm_fired is true is the alarm.
   virtual void handle_sale_change(const SaleRecord& record) = 0;
+  // Replaces that call for a version that changes only offered_position. A tour has thousands of
+  // them a second, which most gateways have no subscriber for.
+  virtual void handle_offer_change(const SaleRecord& record) { handle_sale_change(record); }
   // While this returns true, the gateway subscribes to the granted seats of all sales. They arrive
   // no later than the result of a ListSales that is submitted afterwards, unless a link fails.
   [[nodiscard]] virtual bool needs_grants() const { return false; }

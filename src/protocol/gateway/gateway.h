@@ -80,6 +80,9 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   void handle_unmatched_grant(GroupIndex group, const Grant& grant) override;
   [[nodiscard]] bool is_abandoned(const Origin& origin) const override;
   void handle_sale_change(const SaleRecord& record) override;
+  void handle_offer_change(const SaleRecord& record) override {
+    client_handler_->handle_offer_change(record);
+  }
   void handle_grant_update() override { client_handler_->handle_grant_update(); }
   [[nodiscard]] std::optional<Status> find_filter_refusal(const ClaimRequest& claim);
   // Applies the filters to the claims that were queued or sent before a chunk of their shard

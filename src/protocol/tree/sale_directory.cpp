@@ -1,6 +1,7 @@
 #include "protocol/tree/sale_directory.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/prefetch.h"
 
@@ -20,7 +21,7 @@ bool is_deleted(const SaleRecord& record) { return record.state == SaleState::kD
 
 const SaleRecord* SaleDirectory::find_by_id(SaleId id) const {
   if (const auto position = by_id_.find(id); position != by_id_.end()) {
-    return position->second.get();
+    return position->second.record.get();
   }
   return deleted_ids_.contains(id) ? get_compacted_record() : nullptr;
 }
@@ -63,20 +64,20 @@ const SaleRecord* SaleDirectory::store_record(SaleRecord record) {
   if (is_compacted(record)) {
     return nullptr;
   }
-  std::unique_ptr<SaleRecord>& stored = by_id_[record.id];
+  Entry& entry = by_id_[record.id];
+  std::unique_ptr<SaleRecord>& stored = entry.record;
   if (!stored) {
     stored = std::make_unique<SaleRecord>();
   } else if (stored->version >= record.version) {
     return nullptr;
   } else {
     by_name_.erase(std::string_view(stored->name));
-    by_version_.erase(stored->version);
     live_count_ -= is_deleted(*stored) ? 0 : 1;
   }
   *stored = std::move(record);
   by_name_.erase(std::string_view(stored->name));
   by_name_.emplace(stored->name, stored.get());
-  by_version_[stored->version] = stored.get();
+  update_order(entry);
   if (is_deleted(*stored)) {
     retained_deletions_.push_back(stored->id);
   } else {
@@ -87,16 +88,23 @@ const SaleRecord* SaleDirectory::store_record(SaleRecord record) {
 
 const SaleRecord* SaleDirectory::store_offer(const OfferUpdate& offer) {
   const auto position = by_id_.find(offer.sale_id);
-  if (position == by_id_.end() || position->second->version >= offer.version ||
-      is_deleted(*position->second)) {
+  SaleRecord* record = position == by_id_.end() ? nullptr : position->second.record.get();
+  if (record == nullptr || record->version >= offer.version || is_deleted(*record)) {
     return nullptr;
   }
-  SaleRecord& record = *position->second;
-  by_version_.erase(record.version);
-  by_version_.insert_or_assign(by_version_.end(), offer.version, &record);
-  record.version = offer.version;
-  record.offered_position = offer.offered_position;
-  return &record;
+  record->version = offer.version;
+  record->offered_position = offer.offered_position;
+  update_order(position->second);
+  return record;
+}
+
+void SaleDirectory::update_order(Entry& entry) {
+  const SaleRecord& record = *entry.record;
+  if (role_ != Role::kGateway || !is_synchronized_ || entry.listed_version == 0 ||
+      is_deleted(record)) {
+    by_version_.erase(std::exchange(entry.listed_version, record.version));
+    by_version_.insert_or_assign(by_version_.end(), record.version, &record);
+  }
 }
 
 bool SaleDirectory::store_tour(const TourRecord& record) {
@@ -149,8 +157,8 @@ void SaleDirectory::fail_forgotten_sales(const RecordVisitor& handle_change) {
     return;
   }
   for (const auto& [version, stored] : by_version_) {
-    if (version < kLostVersionMargin && is_unfinished(*stored)) {
-      SaleRecord& record = *by_id_.at(stored->id);
+    if (stored->version < kLostVersionMargin && is_unfinished(*stored)) {
+      SaleRecord& record = *by_id_.at(stored->id).record;
       record.state = SaleState::kFailed;
       record.final_lengths.clear();
       record.seat_lengths.clear();
@@ -163,9 +171,9 @@ void SaleDirectory::compact_deleted_records() {
   for (; retained_deletions_.size() > kRetainedDeletionCount; retained_deletions_.pop_front()) {
     // Only a root that has lost commits can undo a deletion or repeat a version.
     const auto position = by_id_.find(retained_deletions_.front());
-    if (position != by_id_.end() && is_deleted(*position->second) &&
-        position->second->version > compacted_version_) {
-      compact_record(*position->second);
+    if (position != by_id_.end() && is_deleted(*position->second.record) &&
+        position->second.record->version > compacted_version_) {
+      compact_record(*position->second.record);
       by_id_.erase(position);
     }
   }

@@ -47,7 +47,8 @@ class SaleDirectory {
   // the fields that route a request.
   void find_by_names(std::span<const std::string_view> names,
                      std::span<const SaleRecord*> records) const;
-  // Returns the records that are not compacted, in the order of their last change.
+  // Returns the records that are not compacted, in the order of their last change. A synchronized
+  // gateway has no children to update, and orders only by creation and deletion.
   [[nodiscard]] const std::map<std::uint64_t, const SaleRecord*>& get_records() const {
     return by_version_;
   }
@@ -104,6 +105,14 @@ class SaleDirectory {
     bool operator()(std::size_t /*name_hash*/, std::string_view /*name*/) const { return true; }
   };
 
+  struct Entry {
+    std::unique_ptr<SaleRecord> record;
+    // The record's key in by_version_.
+    std::uint64_t listed_version = 0;
+  };
+
+  // Follows a change of the record's version.
+  void update_order(Entry& entry);
   [[nodiscard]] bool keeps_deleted_ids() const {
     return role_ == Role::kRoot || role_ == Role::kShard;
   }
@@ -114,7 +123,7 @@ class SaleDirectory {
                                              bool has_records = false) const;
 
   Role role_;
-  boost::unordered_flat_map<SaleId, std::unique_ptr<SaleRecord>> by_id_;
+  boost::unordered_flat_map<SaleId, Entry> by_id_;
   boost::unordered_flat_map<std::string_view, const SaleRecord*, NameHash, NameEquality> by_name_;
   std::map<std::uint64_t, const SaleRecord*> by_version_;
   TourTable tours_;

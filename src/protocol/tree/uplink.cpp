@@ -329,9 +329,10 @@ void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
       changed_records.push_back(stored);
     }
   }
+  std::vector<const SaleRecord*> offering_records;
   for (const OfferUpdate& offer : update.offers) {
     if (const SaleRecord* stored = directory_.store_offer(offer)) {
-      changed_records.push_back(stored);
+      offering_records.push_back(stored);
     }
   }
   if (update.version) {
@@ -341,6 +342,9 @@ void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
   }
   for (const SaleRecord* record : changed_records) {
     handler_.handle_sale_change(*record);
+  }
+  for (const SaleRecord* record : offering_records) {
+    handler_.handle_offer_change(*record);
   }
   for (const TourRecord& tour : changes.tours) {
     handler_.handle_tour_change(tour);

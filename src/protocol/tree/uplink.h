@@ -14,6 +14,8 @@ namespace tallytree {
 class UplinkHandler : public AnswerHandler {
  public:
   virtual void handle_sale_change(const SaleRecord& /*record*/) {}
+  // For a version that changes only offered_position.
+  virtual void handle_offer_change(const SaleRecord& record) { handle_sale_change(record); }
   // Called after the changes of the sales in the same update. `tour` is valid only during the call.
   virtual void handle_tour_change(const TourRecord& /*tour*/) {}
   virtual void handle_grant_update() {}

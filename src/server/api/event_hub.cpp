@@ -9,7 +9,7 @@ namespace tallytree {
 EventHub::EventHub(ClientServer& clients)
     : clients_(clients),
       root_monitor_(
-          clients, [this] { return !subscribers_.empty() || needs_grants(); },
+          clients, [this] { return subscription_count_ != 0 || needs_grants(); },
           [this] { finish_waiting_connections(); }),
       catch_up_timer_(clients.get_loop(), [this] { update_feeds(); }),
       ordering_task_(clients.get_loop(), [this] { notification_task_.schedule(); }),
@@ -23,9 +23,18 @@ EventHub::Subscription EventHub::add_subscription(std::string_view sale,
     return nullptr;
   }
   root_monitor_.start_probing();
-  const auto entry =
-      subscribers_.emplace(sale, Subscriber{&connection, std::move(callback), topic});
-  return {this, [hub = shared_from_this(), entry](void*) { hub->subscribers_.erase(entry); }};
+  std::list<Subscriber>& subscribers = get_subscribers(topic)[std::string(sale)];
+  const auto entry = subscribers.insert(subscribers.end(), {&connection, std::move(callback)});
+  ++subscription_count_;
+  return {this, [hub = shared_from_this(), name = std::string(sale), topic, entry](void*) {
+            SubscriberTable& table = hub->get_subscribers(topic);
+            const auto position = table.find(name);
+            position->second.erase(entry);
+            if (position->second.empty()) {
+              table.erase(position);
+            }
+            --hub->subscription_count_;
+          }};
 }
 
 EventHub::Feed EventHub::add_feed(std::string_view prefix, std::uint64_t last_event_id,
@@ -65,22 +74,38 @@ void EventHub::complete_probe(const OperationResult& result) {
 }
 
 void EventHub::publish_record(const SaleRecord& record) {
+  // The alarm is the only event of that topic.
+  if (record.has_alarm_fired) {
+    queue_notification(Topic::kAlarm, record);
+  }
+  publish_offers(record);
+}
+
+void EventHub::publish_offers(const SaleRecord& record) {
   if (record.tour_id != 0 || record.state == SaleState::kDeleted) {
     availability_.record_change();
   }
   if (live_feed_.queue_change(record)) {
     update_feeds();
   }
-  if (subscribers_.contains(record.name)) {
-    pending_records_.push_back(record);
+  queue_notification(Topic::kOffers, record);
+}
+
+void EventHub::queue_notification(Topic topic, const SaleRecord& record) {
+  if (const SubscriberTable& table = get_subscribers(topic);
+      !table.empty() && table.contains(record.name)) {
+    notifications_.push_back({topic, record});
     ordering_task_.schedule();
   }
 }
 
 void EventHub::notify_subscribers() {
-  for (const SaleRecord& record : std::exchange(pending_records_, {})) {
-    for (auto [entry, end] = subscribers_.equal_range(record.name); entry != end; ++entry) {
-      entry->second.callback(record);
+  for (const auto& [topic, record] : std::exchange(notifications_, {})) {
+    const SubscriberTable& table = get_subscribers(topic);
+    if (const auto position = table.find(record.name); position != table.end()) {
+      for (const Subscriber& subscriber : position->second) {
+        subscriber.callback(record);
+      }
     }
   }
   if (has_feeds() && live_feed_.write_events(clients_.get_port().find_grants())) {
@@ -91,11 +116,14 @@ void EventHub::notify_subscribers() {
 void EventHub::finish_waiting_connections() {
   availability_.set_confirmed(false);
   live_feed_.end_streams();
-  for (const auto& [sale, subscriber] : subscribers_) {
-    if (!has_alarm_fired(clients_.get_port(), sale) ||
-        (subscriber.topic == Topic::kOffers &&
-         has_holds(clients_.get_port().find_sale(sale)->settings))) {
-      subscriber.connection->close_after_replies();
+  for (const Topic topic : {Topic::kAlarm, Topic::kOffers}) {
+    for (const auto& [sale, subscribers] : get_subscribers(topic)) {
+      if (!has_alarm_fired(clients_.get_port(), sale) ||
+          (topic == Topic::kOffers && has_holds(clients_.get_port().find_sale(sale)->settings))) {
+        for (const Subscriber& subscriber : subscribers) {
+          subscriber.connection->close_after_replies();
+        }
+      }
     }
   }
 }

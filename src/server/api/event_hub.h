@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <functional>
-#include <map>
+#include <list>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -31,14 +33,15 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
 
   // Like Subscription.
   using Feed = std::shared_ptr<LiveFeed::Handle>;
-  // What a subscriber awaits. kOffers includes the alarm and the close of a sale with holds.
+  // What a subscriber awaits. kAlarm gets only versions whose alarm has fired. kOffers gets every
+  // version, and awaits the alarm and the close of a sale with holds too.
   enum class Topic : std::uint8_t { kAlarm, kOffers };
 
   // `clients` must outlive this object.
   explicit EventHub(ClientServer& clients);
 
   [[nodiscard]] bool can_subscribe(std::size_t count) const {
-    return subscribers_.size() + count <= kMaxSubscriptionCount;
+    return subscription_count_ + count <= kMaxSubscriptionCount;
   }
   // The sale need not exist. Returns null unless can_subscribe(1). `connection` must outlive the
   // subscription.
@@ -72,6 +75,8 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
   void handle_grant_update();
   // Notifies the subscribers after the seats completed so far have been written.
   void publish_record(const SaleRecord& record);
+  // The same for a version that changes only offered_position.
+  void publish_offers(const SaleRecord& record);
   // Takes the result of an operation whose token is RootMonitor::kProbeToken.
   void complete_probe(const OperationResult& result);
 
@@ -79,7 +84,17 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
   struct Subscriber {
     ClientConnection* connection;
     Callback callback;
-    Topic topic;
+  };
+  struct NameHash {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    std::size_t operator()(std::string_view name) const { return hash_sale_lock(name); }
+  };
+  // By sale name. No list is empty.
+  using SubscriberTable =
+      boost::unordered_flat_map<std::string, std::list<Subscriber>, NameHash, std::equal_to<>>;
+  struct Notification {
+    Topic topic = Topic::kAlarm;
+    SaleRecord record;
   };
 
   [[nodiscard]] bool has_feeds() const { return live_feed_.has_subscribers(); }
@@ -88,13 +103,19 @@ class EventHub : public std::enable_shared_from_this<EventHub> {
   // confirmed the directory.
   [[nodiscard]] AvailabilityCache::Document* find_availability(const TourRecord* tour,
                                                                bool is_confirmed);
+  [[nodiscard]] SubscriberTable& get_subscribers(Topic topic) {
+    return subscribers_.at(static_cast<std::size_t>(topic));
+  }
+  void queue_notification(Topic topic, const SaleRecord& record);
   void notify_subscribers();
   void finish_waiting_connections();
 
   ClientServer& clients_;
   RootMonitor root_monitor_;
-  std::multimap<std::string, Subscriber, std::less<>> subscribers_;
-  std::vector<SaleRecord> pending_records_;
+  // By Topic.
+  std::array<SubscriberTable, 2> subscribers_;
+  std::size_t subscription_count_ = 0;
+  std::vector<Notification> notifications_;
   LiveFeed live_feed_;
   AvailabilityCache availability_;
   // Set while a feed's client lags.

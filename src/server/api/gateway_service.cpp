@@ -49,6 +49,10 @@ void GatewayService::handle_sale_change(const SaleRecord& record) {
   events_->publish_record(record);
 }
 
+void GatewayService::handle_offer_change(const SaleRecord& record) {
+  events_->publish_offers(record);
+}
+
 bool GatewayService::needs_grants() const { return events_->needs_grants(); }
 
 void GatewayService::handle_grant_update() { events_->handle_grant_update(); }

@@ -39,6 +39,7 @@ class GatewayService : public ClientHandler {
   }
   void complete_operation(RequestToken token, const OperationResult& result) override;
   void handle_sale_change(const SaleRecord& record) override;
+  void handle_offer_change(const SaleRecord& record) override;
   [[nodiscard]] bool needs_grants() const override;
   [[nodiscard]] bool is_throttling_clients() const override {
     return clients_.is_throttling_clients();

@@ -34,6 +34,9 @@ class AlarmMeter final : public ClientHandler {
     handler_.complete_operation(token, result);
   }
   void handle_sale_change(const SaleRecord& record) override;
+  void handle_offer_change(const SaleRecord& record) override {
+    handler_.handle_offer_change(record);
+  }
   [[nodiscard]] bool needs_grants() const override { return handler_.needs_grants(); }
   void handle_grant_update() override { handler_.handle_grant_update(); }
 
