@@ -1,12 +1,15 @@
 #include "protocol/filter/filter_fetcher.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <boost/container/static_vector.hpp>
 #include <utility>
 
+#include "base/bit_mask.h"
 #include "base/invariant.h"
 #include "base/mapped_memory.h"
+#include "base/prefetch.h"
 
 namespace tallytree {
 namespace {
@@ -34,9 +37,63 @@ FilterFetcher::FilterFetcher(RequestSubmitter submit_request, const FilterLimits
                    limits.chunk_block_count <= WinnerFilter::kMaxChunkBlockCount);
 }
 
-std::optional<Status> FilterFetcher::find_sealed_refusal(const SaleRecord& record,
-                                                         std::uint64_t key_hash,
-                                                         std::uint8_t shard) {
+std::uint64_t FilterFetcher::find_excluded_claims(std::span<const FilteredClaim> claims,
+                                                  std::uint64_t candidates) {
+  std::uint64_t sealed_claims = 0;
+  visit_bits(candidates, [&](unsigned index) {
+    sealed_claims |= std::uint64_t{claims[index].has_filter} << index;
+  });
+  const std::uint64_t excluded_claims =
+      sealed_claims == 0 ? 0 : filter_sealed_claims(claims, sealed_claims);
+  const int excluded_count = std::popcount(excluded_claims);
+  refusal_count_ += excluded_count;
+  refusal_balance_ = std::clamp(refusal_balance_ + 2 * excluded_count - std::popcount(candidates),
+                                -kMaxBalance, kMaxBalance);
+  return excluded_claims;
+}
+
+std::optional<Status> FilterFetcher::find_refusal(const SaleRecord& record, std::uint64_t key_hash,
+                                                  std::optional<std::uint8_t> shard,
+                                                  ClaimOptions options) {
+  const FilteredClaim claim{&record, key_hash,
+                            shard.value_or(select_shard(key_hash, record.shard_count)),
+                            has_filter(record, options)};
+  return find_excluded_claims({&claim, 1}, 1) != 0 ? std::optional(get_filter_refusal(record))
+                                                   : std::nullopt;
+}
+
+std::uint64_t FilterFetcher::filter_sealed_claims(std::span<const FilteredClaim> claims,
+                                                  std::uint64_t candidates) {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only those of filtered_claims are used.
+  std::array<const WinnerFilter*, kMaxRequestRunCount> filters;
+  std::uint64_t filtered_claims = 0;
+  visit_bits(candidates, [&](unsigned index) {
+    const auto entry = sales_.find(claims[index].record->id);
+    if (entry == sales_.end() || entry->second.stores.empty()) {
+      return;
+    }
+    Sale& sale = entry->second;
+    ++sale.claim_count;
+    if (sale.incomplete_store_count != 0) {
+      sale.credit += limits_.size_per_claim;
+      update_rank(entry->first, sale);
+    }
+    filters[index] = &sale.stores[claims[index].shard].get_filter();
+    prefetch_object(*filters[index]);
+    filtered_claims |= create_mask(index, 1);
+  });
+  visit_bits(filtered_claims,
+             [&](unsigned index) { filters[index]->prefetch_key(claims[index].key_hash); });
+  std::uint64_t excluded_claims = 0;
+  visit_bits(filtered_claims, [&](unsigned index) {
+    excluded_claims |= std::uint64_t{filters[index]->excludes_key(claims[index].key_hash)} << index;
+  });
+  visit_bits(candidates ^ filtered_claims,
+             [&](unsigned index) { record_unfiltered_claim(*claims[index].record); });
+  return excluded_claims;
+}
+
+void FilterFetcher::record_unfiltered_claim(const SaleRecord& record) {
   const auto [entry, is_new] = sales_.try_emplace(record.id);
   Sale& sale = entry->second;
   if (is_new) {
@@ -47,20 +104,10 @@ std::optional<Status> FilterFetcher::find_sealed_refusal(const SaleRecord& recor
           (WinnerFilter::compute_block_count(final_length) - 1) / limits_.chunk_block_count + 1;
     }
   }
-  ++sale.claim_count;
-  if (sale.stores.empty()) {
-    if (sale.claim_count >= sale.chunk_count && reserved_size_ + sale.size <= limits_.budget_size) {
-      start_transfer(record, sale);
-    }
-    return std::nullopt;
+  if (++sale.claim_count >= sale.chunk_count && sale.stores.empty() &&
+      reserved_size_ + sale.size <= limits_.budget_size) {
+    start_transfer(record, sale);
   }
-  sale.credit += limits_.size_per_claim;
-  update_rank(record.id, sale);
-  if (!sale.stores[shard].get_filter().excludes_key(key_hash)) {
-    return std::nullopt;
-  }
-  ++refusal_count_;
-  return record.state == SaleState::kClosed ? Status::kClosed : Status::kSoldOut;
 }
 
 void FilterFetcher::handle_sale_change(const SaleRecord& record) {
@@ -149,6 +196,9 @@ void FilterFetcher::start_transfer(const SaleRecord& record, Sale& sale) {
     return;
   }
   sale.memory = std::move(segment.memory);
+  sale.incomplete_store_count = static_cast<int>(sale.final_lengths.size());
+  sale.stores.reserve(sale.final_lengths.size());
+  sale.priorities.reserve(sale.final_lengths.size());
   reserved_size_ += sale.size;
   queues_.resize(std::max(queues_.size(), sale.final_lengths.size()));
   for (std::size_t shard = 0; shard < sale.final_lengths.size(); ++shard) {
@@ -202,8 +252,10 @@ void FilterFetcher::update_filter(SaleId sale_id, std::uint8_t shard) {
   Sale& sale = sales_.at(sale_id);
   FilterStore& store = sale.stores[shard];
   if (store.update_filter()) {
-    updated_groups_ |= get_group_bit(get_shard_group(shard));
+    updates_.groups |= get_group_bit(get_shard_group(shard));
+    updates_.sale_ids.insert(sale_id);
     if (store.is_complete()) {
+      --sale.incomplete_store_count;
       queues_[shard].sale_ids.erase(sale.priorities[shard]);
     }
   }

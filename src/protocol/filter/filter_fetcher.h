@@ -1,11 +1,12 @@
 #pragma once
 
-#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
 #include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -36,6 +37,25 @@ struct FilterLimits {
   return is_sealed(record.state) || (!options.waitlist && !record.seat_lengths.empty());
 }
 
+struct FilteredClaim {
+  const SaleRecord* record;
+  std::uint64_t key_hash;
+  std::uint8_t shard;
+  // The result of has_filter. Otherwise `key_hash` is not used.
+  bool has_filter;
+};
+
+// Returns the answer to a claim that a filter of the sale excludes.
+[[nodiscard]] inline Status get_filter_refusal(const SaleRecord& record) {
+  return record.state == SaleState::kClosed ? Status::kClosed : Status::kSoldOut;
+}
+
+// The filters that have grown.
+struct FilterUpdates {
+  GroupMask groups = 0;
+  boost::unordered_flat_set<SaleId> sale_ids;
+};
+
 // Fetches and holds the WinnerFilters of the finished sales that have traffic at a gateway. A sale
 // has traffic if it gets as many claims in a retention period as it has chunks, so a stray retry
 // costs no transfer. Beyond a full chunk per kMaxChunkInterval, a sale is fetched in proportion to
@@ -50,18 +70,14 @@ class FilterFetcher {
   explicit FilterFetcher(RequestSubmitter submit_request, const FilterLimits& limits = {},
                          SharedMemoryMapper map_shared_memory = {});
 
-  // Counts a claim, and returns kSoldOut or kClosed if its key is known to be no winner.
+  // Counts the claims[N] that `candidates` selects, and returns those whose keys are known to be no
+  // winners. The cache misses of one call overlap.
+  [[nodiscard]] std::uint64_t find_excluded_claims(std::span<const FilteredClaim> claims,
+                                                   std::uint64_t candidates);
+  // The same for one claim. Returns kSoldOut or kClosed if it is excluded.
   [[nodiscard]] std::optional<Status> find_refusal(const SaleRecord& record, std::uint64_t key_hash,
                                                    std::optional<std::uint8_t> shard = {},
-                                                   ClaimOptions options = {}) {
-    const std::optional<Status> refusal =
-        has_filter(record, options)
-            ? find_sealed_refusal(record, key_hash,
-                                  shard.value_or(select_shard(key_hash, record.shard_count)))
-            : std::nullopt;
-    refusal_balance_ = std::clamp(refusal_balance_ + (refusal ? 1 : -1), -kMaxBalance, kMaxBalance);
-    return refusal;
-  }
+                                                   ClaimOptions options = {});
   void handle_sale_change(const SaleRecord& record);
   // `encoded_request` is a Request that this object has submitted.
   void handle_answer(ByteView encoded_request, const Answer& answer);
@@ -70,8 +86,8 @@ class FilterFetcher {
   // Returns the time of the next required flush, which is after `now`.
   [[nodiscard]] TimePoint get_deadline(TimePoint now) const;
 
-  // Returns the shards whose filters have grown since the previous call.
-  [[nodiscard]] GroupMask take_updated_groups() { return std::exchange(updated_groups_, 0); }
+  // Returns the updates since the previous call.
+  [[nodiscard]] FilterUpdates take_updates() { return std::exchange(updates_, {}); }
   // Returns whether every block of that shard's filter has arrived.
   [[nodiscard]] bool has_whole_filter(SaleId sale_id, std::uint8_t shard) const;
   // Returns true if most recent claims were refused. New client input then probably needs no
@@ -93,23 +109,25 @@ class FilterFetcher {
     friend auto operator<=>(const Priority&, const Priority&) = default;
   };
   struct Sale {
+    // Each claim uses the members up to `stores`.
+    // In the current retention period.
+    std::size_t claim_count = 0;
+    // The bytes that its claims have allowed and that are not requested yet. A request may make it
+    // negative, and the next one then waits.
+    std::int64_t credit = 0;
+    int rank = 0;
+    int incomplete_store_count = 0;
+    // Both are empty until the transfer starts. The stores are by shard, and refer to `memory`.
+    std::vector<FilterStore> stores;
+    std::shared_ptr<char> memory;
     std::vector<LedgerIndex> final_lengths;
     // Of all its filters, once they are complete.
     std::size_t size = 0;
     std::size_t chunk_count = 0;
-    // In the current retention period.
-    std::size_t claim_count = 0;
     // Positive while the shared segment is pending.
     int claims_until_retry = 0;
-    // The bytes that its claims have allowed and that are not requested yet. A request may make it
-    // negative, and the next one then waits.
-    std::int64_t credit = 0;
     // By shard: its key in that shard's queue, while the filter is incomplete. The ranks are equal.
     std::vector<Priority> priorities;
-    int rank = 0;
-    // Both are empty until the transfer starts. The stores are by shard, and refer to `memory`.
-    std::shared_ptr<char> memory;
-    std::vector<FilterStore> stores;
   };
   struct ShardQueue {
     // The sales with missing blocks.
@@ -122,9 +140,11 @@ class FilterFetcher {
     TimePoint poll_time = TimePoint::min();
   };
 
-  [[nodiscard]] std::optional<Status> find_sealed_refusal(const SaleRecord& record,
-                                                          std::uint64_t key_hash,
-                                                          std::uint8_t shard);
+  // Precondition: each of `candidates` has a filter.
+  [[nodiscard]] std::uint64_t filter_sealed_claims(std::span<const FilteredClaim> claims,
+                                                   std::uint64_t candidates);
+  // Counts a claim of a sale that had no stores.
+  void record_unfiltered_claim(const SaleRecord& record);
   void start_transfer(const SaleRecord& record, Sale& sale);
   [[nodiscard]] SharedSegment map_memory(const SaleRecord& record, std::size_t size) const;
   // Moves the sale in every queue if the rank of its credit has changed.
@@ -147,7 +167,7 @@ class FilterFetcher {
   TimePoint period_end_time_;
   // By shard.
   std::vector<ShardQueue> queues_;
-  GroupMask updated_groups_ = 0;
+  FilterUpdates updates_;
   std::uint64_t next_turn_ = 0;
   std::size_t next_shard_ = 0;
   TimePoint next_send_time_ = TimePoint::min();

@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/invariant.h"
+#include "base/prefetch.h"
 
 namespace tallytree {
 namespace {
@@ -18,8 +19,8 @@ constexpr std::uint64_t kSeatsPerWord = 58;
 // bits that select_shard has left undetermined over the upper bits of the product.
 constexpr std::uint64_t kRowMultiplier = 0x9E3779B97F4A7C15;
 constexpr std::uint64_t kMaskMultiplier = 0xBF58476D1CE4E5B9;
-// The cache misses of this many columns overlap, and 7 of 8 new keys need no further one.
-constexpr std::size_t kPrefetchColumnCount = 3;
+// This many columns are prefetched and tested together. 15 of 16 new keys need no further one.
+constexpr std::size_t kPrefetchColumnCount = 4;
 
 using Checksum = std::uint64_t;
 
@@ -72,6 +73,14 @@ std::optional<ByteView> WinnerFilter::verify_chunk(const FilterRequest& request,
   return checksum == compute_chunk_checksum(request, blocks) ? std::optional(blocks) : std::nullopt;
 }
 
+void WinnerFilter::prefetch_key(std::uint64_t key_hash) const {
+  const std::size_t word_index = select_rows(key_hash).first_row / kWordBitCount;
+  for (std::size_t column = 0; column < kPrefetchColumnCount; ++column) {
+    const std::size_t offset = (word_index + column * column_word_count_) * sizeof(Word);
+    prefetch_address(blocks_.data() + std::min(offset, blocks_.size()));
+  }
+}
+
 bool WinnerFilter::excludes_key(std::uint64_t key_hash) const {
   const auto [first_row, mask] = select_rows(key_hash);
   const std::size_t shift = first_row % kWordBitCount;
@@ -79,13 +88,24 @@ bool WinnerFilter::excludes_key(std::uint64_t key_hash) const {
   const std::size_t column_size = column_word_count_ * sizeof(Word);
   const std::size_t end_offset = std::min(blocks_.size(), kColumnCount * column_size);
   std::size_t offset = first_row / kWordBitCount * sizeof(Word);
-  for (std::size_t column = 1; column < kPrefetchColumnCount; ++column) {
-    __builtin_prefetch(blocks_.data() + std::min(offset + column * column_size, end_offset));
+  const auto get_parity = [&](std::size_t column) {
+    std::array<Word, 2> words{};
+    std::memcpy(words.data(), blocks_.data() + offset + column * column_size, sizeof(words));
+    return std::popcount((words[0] & masks[0]) ^ (words[1] & masks[1])) & 1;
+  };
+  // A branch on one column's parity would be mispredicted for half of the keys.
+  if (offset + (kPrefetchColumnCount - 1) * column_size + sizeof(masks) <= end_offset) {
+    int parities = 0;
+    for (std::size_t column = 0; column < kPrefetchColumnCount; ++column) {
+      parities |= get_parity(column);
+    }
+    if (parities != 0) {
+      return true;
+    }
+    offset += kPrefetchColumnCount * column_size;
   }
   for (; offset + sizeof(masks) <= end_offset; offset += column_size) {
-    std::array<Word, 2> words{};
-    std::memcpy(words.data(), blocks_.data() + offset, sizeof(words));
-    if (std::popcount((words[0] & masks[0]) ^ (words[1] & masks[1])) % 2 != 0) {
+    if (get_parity(0) != 0) {
       return true;
     }
   }

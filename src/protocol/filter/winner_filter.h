@@ -64,6 +64,8 @@ class WinnerFilter {
   // `key_hash` is hash_claim_key of the sale's hash key and the key. Returns true only if the
   // loaded blocks prove that the key is no winner.
   [[nodiscard]] bool excludes_key(std::uint64_t key_hash) const;
+  // Prefetches the words that decide most calls of excludes_key.
+  void prefetch_key(std::uint64_t key_hash) const;
   [[nodiscard]] RowSelection select_rows(std::uint64_t key_hash) const;
 
   // Returns the body of the answer to `request`, or nullopt if it names blocks that are not loaded.

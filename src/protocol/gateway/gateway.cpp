@@ -38,6 +38,18 @@ ElementMask find_records(const SaleDirectory& directory, std::span<const BatchEl
   return known_elements;
 }
 
+// In a tour the customer's tag selects the shard, but the filters hold whole keys.
+void hash_whole_keys(ElementMask selection, std::span<const BatchElement> elements,
+                     std::span<FilteredClaim> claims) {
+  boost::container::static_vector<HashedKey, kMaxRequestRunCount> keys;
+  visit_bits(selection, [&](unsigned index) {
+    keys.push_back({&claims[index].record->hash_key, elements[index].key});
+  });
+  hash_claim_keys({keys.data(), keys.size()});
+  const HashedKey* next_key = keys.data();
+  visit_bits(selection, [&](unsigned index) { claims[index].key_hash = next_key++->key_hash; });
+}
+
 }  // namespace
 
 Gateway::Gateway(const TreeConfig& config, Environment& environment,
@@ -174,37 +186,49 @@ void Gateway::route_elements(RequestToken token, ElementMask selection, const Ke
   hash_claim_keys({keys.data(), keys.size()});
 
   const bool is_claim = batch.action == KeyAction::kClaim;
-  // A shard with an outage would delay the other shards' results for the batch's whole timeout.
-  // Batches of one key would take all of a client's connections.
-  const GroupMask skipped_groups = batch.is_list ? outages_.get_failed_groups() : 0;
-  ResultList refusals;
-  ElementMask refused_elements = 0;
+  // NOLINTBEGIN(cppcoreguidelines-pro-type-member-init): the masks select the used elements.
+  std::array<FilteredClaim, kMaxRequestRunCount> routes;
+  std::array<Status, kMaxRequestRunCount> refusals;
+  // NOLINTEND(cppcoreguidelines-pro-type-member-init)
+  ElementMask routed_elements = known_elements;
   const auto refuse_element = [&](Status status, unsigned index) {
-    refusals.push_back({.status = status});
-    refused_elements |= create_mask(index, 1);
+    refusals[index] = status;
+    routed_elements ^= create_mask(index, 1);
   };
-  LaneMembers lanes;
+  ElementMask tagged_claims = 0;
   const HashedKey* next_key = keys.data();
   visit_bits(known_elements, [&](unsigned index) {
     const SaleRecord& record = *records[index];
+    const BatchElement& element = batch.elements[index];
     const HashedKey& routing = *next_key++;
-    const GroupIndex group = get_shard_group(select_shard(routing.key_hash, record.shard_count));
-    if (record.state == SaleState::kDeleted) {
-      refuse_element(Status::kUnknownSale, index);
-    } else if (routing.key.empty()) {
+    routes[index] = {&record, routing.key_hash, select_shard(routing.key_hash, record.shard_count),
+                     is_claim && has_filter(record, resolve_options(record, element))};
+    tagged_claims |= ElementMask{routes[index].has_filter && record.tour_id != 0} << index;
+    if (record.state != SaleState::kDeleted && routing.key.empty()) {
       refuse_element(Status::kUntaggedKey, index);
-    } else if (const auto refusal =
-                   is_claim ? find_local_refusal(record, batch.elements[index], routing.key_hash)
-                            : std::nullopt) {
+    } else if (const auto refusal = find_claim_refusal(record, is_claim ? element.quantity : 1)) {
       refuse_element(*refusal, index);
-    } else if ((skipped_groups & get_group_bit(group)) != 0) {
-      refuse_element(Status::kUnavailable, index);
-    } else {
-      lanes.add_element(select_key_lane(group, batch.action, &record), index);
     }
   });
-  if (refused_elements != 0) {
-    refuse_elements(token, refused_elements, batch.action, {refusals.data(), refusals.size()});
+  hash_whole_keys(tagged_claims, batch.elements, routes);
+  // The alarm alone decides nothing: the key may belong to a winner who retries.
+  visit_bits(is_claim ? filters_.find_excluded_claims(routes, routed_elements) : 0,
+             [&](unsigned index) { refuse_element(get_filter_refusal(*records[index]), index); });
+  LaneMembers lanes;
+  visit_bits(routed_elements, [&](unsigned index) {
+    const GroupIndex group = get_shard_group(routes[index].shard);
+    // A shard with an outage would delay the other shards' results for the batch's whole timeout.
+    // Batches of one key would take all of a client's connections.
+    if ((outages_.get_failed_groups() & get_group_bit(group)) != 0 &&
+        (batch.is_list || (routes[index].has_filter &&
+                           filters_.has_whole_filter(records[index]->id, routes[index].shard)))) {
+      refuse_element(Status::kUnavailable, index);
+    } else {
+      lanes.add_element(select_key_lane(group, batch.action, records[index]), index);
+    }
+  });
+  if (routed_elements != known_elements) {
+    refuse_elements(token, known_elements ^ routed_elements, batch.action, refusals);
   }
   for (const auto& [lane, members] : lanes.get_lanes()) {
     const unsigned first = std::countr_zero(members);
@@ -218,34 +242,15 @@ void Gateway::route_elements(RequestToken token, ElementMask selection, const Ke
 }
 
 void Gateway::refuse_elements(RequestToken token, ElementMask elements, KeyAction action,
-                              std::span<const ClaimResult> refusals) {
-  if (action == KeyAction::kClaim) {
-    return best_available_.complete_claims(token, elements, refusals);
+                              std::span<const Status> statuses) {
+  if (action != KeyAction::kClaim) {
+    return visit_bits(elements, [&](unsigned index) {
+      client_handler_->complete_operation(token + index, {statuses[index]});
+    });
   }
-  unsigned rank = 0;
-  visit_bits(elements, [&](unsigned index) {
-    client_handler_->complete_operation(token + index, {refusals[rank++].status});
-  });
-}
-
-std::optional<Status> Gateway::find_local_refusal(const SaleRecord& record,
-                                                  const BatchElement& claim,
-                                                  std::uint64_t routing_hash) {
-  if (const auto refusal = find_claim_refusal(record, claim.quantity)) {
-    return refusal;
-  }
-  const ClaimOptions options = resolve_options(record, claim);
-  const std::uint8_t shard = select_shard(routing_hash, record.shard_count);
-  const std::uint64_t key_hash = record.tour_id != 0 && has_filter(record, options)
-                                     ? hash_claim_key(record.hash_key, claim.key)
-                                     : routing_hash;
-  // The alarm alone decides nothing: the key may belong to a winner who retries.
-  if (const auto refusal = filters_.find_refusal(record, key_hash, shard, options)) {
-    return refusal;
-  }
-  return has_filter(record, options) && should_fail_fast(record.id, shard)
-             ? std::optional(Status::kUnavailable)
-             : std::nullopt;
+  ResultList results;
+  visit_bits(elements, [&](unsigned index) { results.emplace_back().status = statuses[index]; });
+  best_available_.complete_claims(token, elements, {results.data(), results.size()});
 }
 
 void Gateway::submit_members(Origin origin, MemberMask members,
@@ -412,21 +417,18 @@ std::optional<Status> Gateway::find_filter_refusal(const ClaimRequest& claim) {
 }
 
 void Gateway::filter_queued_claims() {
-  const auto find_refusal = [this](const Origin& origin,
-                                   ByteView request) -> std::optional<Status> {
-    if (get_request_source(origin) != kClaimSource) {
+  const FilterUpdates updates = filters_.take_updates();
+  const auto find_refusal = [&](const Origin& origin, ByteView request) -> std::optional<Status> {
+    // In a tour, most pending claims are for other sales. The id is a claim's first field.
+    if (get_request_source(origin) != kClaimSource ||
+        !updates.sale_ids.contains(Decoder(request.substr(1)).read<SaleId>())) {
       return std::nullopt;
     }
     return find_filter_refusal(std::get<ClaimRequest>(decode<Request>(request)));
   };
-  visit_groups(filters_.take_updated_groups(), [&](GroupIndex group) {
+  visit_groups(updates.groups, [&](GroupIndex group) {
     uplink_.answer_queued_requests(get_request_lane(group), find_refusal);
   });
-}
-
-bool Gateway::should_fail_fast(SaleId sale_id, std::uint8_t shard) const {
-  return (outages_.get_failed_groups() & get_group_bit(get_shard_group(shard))) != 0 &&
-         filters_.has_whole_filter(sale_id, shard);
 }
 
 void Gateway::fail_pending_claims(GroupMask groups) {

@@ -62,16 +62,12 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   // Precondition: `batch` has at most kMaxRequestRunCount elements.
   void route_elements(RequestToken token, ElementMask selection, const KeyBatch& batch,
                       TimePoint start_time);
-  // Returns the status of a claim that needs no shard.
-  [[nodiscard]] std::optional<Status> find_local_refusal(const SaleRecord& record,
-                                                         const BatchElement& claim,
-                                                         std::uint64_t routing_hash);
   // Bit N of `members` selects batch.elements[N] and records[N], and bit 0 is set.
   void submit_members(Origin origin, MemberMask members, std::span<const SaleRecord* const> records,
                       const KeyBatch& batch, TimePoint start_time);
-  // The Nth of `elements` gets the status of refusals[N].
+  // Bit N of `elements` gets statuses[N].
   void refuse_elements(RequestToken token, ElementMask elements, KeyAction action,
-                       std::span<const ClaimResult> refusals);
+                       std::span<const Status> statuses);
   // Completes the members of a set of lookups, confirmations or releases.
   void complete_key_requests(const Origin& origin, MemberMask members, const Answer& answer);
   void handle_answer(const Origin& origin, ByteView request, const Answer& answer) override;
@@ -88,11 +84,9 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   // Applies the filters to the claims that were queued or sent before a chunk of their shard
   // arrived. Replies keep their order, so one claim at a slow shard delays its whole connection.
   void filter_queued_claims();
-  // Returns true if a claim that the filter has passed is refused during an outage of
-  // `shard`. Replies keep their order, so it would delay the filter's answers on its connection.
-  [[nodiscard]] bool should_fail_fast(SaleId sale_id, std::uint8_t shard) const;
-  // The same for the pending claims of `groups`, whose outage has just begun. Those that
-  // were sent before the filter arrived get its answer, if it has one.
+  // Refuses the pending claims of `groups`, whose outage has just begun, if their sale's filter is
+  // complete. Replies keep their order, so they would delay the filter's answers on their
+  // connections. Those that were sent before the filter arrived get its answer, if it has one.
   void fail_pending_claims(GroupMask groups);
 
   Environment& environment_;

@@ -81,7 +81,7 @@ TEST_F(SharedFilterTest, HostFetchesEachBlockOnce) {
   EXPECT_EQ(run_gateways(0), sale.get_filter(0).get_loaded_block_count());
   for (FilterFetcher& fetcher : fetchers) {
     EXPECT_GT(claim_new_keys(fetcher, sale), 995);
-    EXPECT_EQ(fetcher.take_updated_groups(), get_group_bit(get_shard_group(0)));
+    EXPECT_EQ(fetcher.take_updates().groups, get_group_bit(get_shard_group(0)));
     EXPECT_TRUE(fetcher.has_whole_filter(sale.record.id, 0));
   }
 }
