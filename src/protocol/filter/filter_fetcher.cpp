@@ -18,12 +18,11 @@ namespace {
 constexpr int kRoundsPerRoundTrip = 4;
 // An attempt to map a pending segment makes five system calls, which this many claims amortize.
 constexpr int kClaimsPerMapAttempt = 32;
+constexpr std::int64_t kBlockSize = WinnerFilter::kBlockSize;
 
-int compute_rank(std::int64_t credit) {
-  return credit < 0 ? 0
-                    : -1 - static_cast<int>(std::bit_width(static_cast<std::uint64_t>(credit) /
-                                                           WinnerFilter::kBlockSize)) /
-                               2;
+std::int8_t compute_rank(std::int64_t credit) {
+  const auto block_count = static_cast<std::uint64_t>(credit) / WinnerFilter::kBlockSize;
+  return static_cast<std::int8_t>(credit < 0 ? 0 : 1 + std::bit_width(block_count) / 2);
 }
 
 }  // namespace
@@ -66,21 +65,24 @@ std::uint64_t FilterFetcher::filter_sealed_claims(std::span<const FilteredClaim>
                                                   std::uint64_t candidates) {
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only those of filtered_claims are used.
   std::array<const WinnerFilter*, kMaxRequestRunCount> filters;
+  std::uint64_t counted_claims = 0;
   std::uint64_t filtered_claims = 0;
   visit_bits(candidates, [&](unsigned index) {
     const auto entry = sales_.find(claims[index].record->id);
-    if (entry == sales_.end() || entry->second.stores.empty()) {
+    if (entry == sales_.end() || !entry->second.has_started) {
       return;
     }
     Sale& sale = entry->second;
     ++sale.claim_count;
-    if (sale.incomplete_store_count != 0) {
-      sale.credit += limits_.size_per_claim;
-      update_rank(entry->first, sale);
+    counted_claims |= create_mask(index, 1);
+    if (sale.transfer_index != kNoTransfer) {
+      set_credit(sale, sale.credit + limits_.size_per_claim);
     }
-    filters[index] = &sale.stores[claims[index].shard].get_filter();
-    prefetch_object(*filters[index]);
-    filtered_claims |= create_mask(index, 1);
+    if (!sale.stores.empty()) {
+      filters[index] = &sale.stores[claims[index].shard].get_filter();
+      prefetch_object(*filters[index]);
+      filtered_claims |= create_mask(index, 1);
+    }
   });
   visit_bits(filtered_claims,
              [&](unsigned index) { filters[index]->prefetch_key(claims[index].key_hash); });
@@ -88,7 +90,7 @@ std::uint64_t FilterFetcher::filter_sealed_claims(std::span<const FilteredClaim>
   visit_bits(filtered_claims, [&](unsigned index) {
     excluded_claims |= std::uint64_t{filters[index]->excludes_key(claims[index].key_hash)} << index;
   });
-  visit_bits(candidates ^ filtered_claims,
+  visit_bits(candidates ^ counted_claims,
              [&](unsigned index) { record_unfiltered_claim(*claims[index].record); });
   return excluded_claims;
 }
@@ -104,7 +106,7 @@ void FilterFetcher::record_unfiltered_claim(const SaleRecord& record) {
           (WinnerFilter::compute_block_count(final_length) - 1) / limits_.chunk_block_count + 1;
     }
   }
-  if (++sale.claim_count >= sale.chunk_count && sale.stores.empty() &&
+  if (++sale.claim_count >= sale.chunk_count && !sale.has_started &&
       reserved_size_ + sale.size <= limits_.budget_size) {
     start_transfer(record, sale);
   }
@@ -157,10 +159,10 @@ void FilterFetcher::flush(TimePoint now) {
   const std::size_t first_shard = next_shard_;
   for (std::size_t offset = 0; offset < queues_.size(); ++offset) {
     const auto shard = static_cast<std::uint8_t>((first_shard + offset) % queues_.size());
-    if (!queues_[shard].sale_ids.empty()) {
-      update_filter(queues_[shard].sale_ids.begin()->second, shard);
+    if (const SaleId sale_id = queues_[shard].polled_sale_id; sale_id != 0) {
+      update_filter(sale_id, shard);
     }
-    if (get_due_time(queues_[shard]) <= now) {
+    if (get_due_time(shard) <= now) {
       submit_round(shard, now);
     }
   }
@@ -168,8 +170,8 @@ void FilterFetcher::flush(TimePoint now) {
 
 TimePoint FilterFetcher::get_deadline(TimePoint now) const {
   TimePoint deadline = sales_.empty() ? kNever : period_end_time_;
-  for (const ShardQueue& queue : queues_) {
-    deadline = std::min(deadline, std::max(get_due_time(queue), queue.poll_time));
+  for (std::size_t shard = 0; shard < queues_.size(); ++shard) {
+    deadline = std::min(deadline, std::max(get_due_time(shard), queues_[shard].poll_time));
   }
   // A request that has completed since the flush can make its queue due at once.
   return deadline > now ? deadline : now + kMinChunkInterval;
@@ -185,37 +187,42 @@ void FilterFetcher::start_transfer(const SaleRecord& record, Sale& sale) {
   if (sale.claims_until_retry > 0 && --sale.claims_until_retry > 0) {
     return;
   }
+  if (is_large(sale)) {
+    SharedSegment segment = map_memory(record, list_offsets(sale).back());
+    if (segment.is_pending) {
+      sale.claims_until_retry = kClaimsPerMapAttempt;
+      return;
+    }
+    sale.memory = std::move(segment.memory);
+    create_stores(sale);
+  }
+  const std::size_t shard_count = sale.final_lengths.size();
+  queues_.resize(std::max(queues_.size(), shard_count));
+  for (ShardQueue& queue : std::span(queues_).first(shard_count)) {
+    ++queue.transfer_count;
+  }
+  const std::uint32_t block_count =
+      std::min(WinnerFilter::compute_block_count(std::ranges::min(sale.final_lengths)),
+               limits_.chunk_block_count);
+  sale.has_started = true;
+  sale.transfer_index = static_cast<std::uint32_t>(transfers_.size());
+  transfers_.push_back({.sale_id = record.id,
+                        .missing_shards = create_mask(0, shard_count),
+                        .chunk_rank = compute_rank(block_count * kBlockSize)});
+  reserved_size_ += sale.size;
+  set_credit(sale, 0);
+}
+
+std::vector<std::size_t> FilterFetcher::list_offsets(const Sale& sale) const {
   std::vector<std::size_t> offsets{0};
   for (const LedgerIndex final_length : sale.final_lengths) {
     offsets.push_back(offsets.back() +
                       FilterStore::compute_memory_size(final_length, limits_.chunk_block_count));
   }
-  SharedSegment segment = map_memory(record, offsets.back());
-  if (segment.is_pending) {
-    sale.claims_until_retry = kClaimsPerMapAttempt;
-    return;
-  }
-  sale.memory = std::move(segment.memory);
-  sale.incomplete_store_count = static_cast<int>(sale.final_lengths.size());
-  sale.stores.reserve(sale.final_lengths.size());
-  sale.priorities.reserve(sale.final_lengths.size());
-  reserved_size_ += sale.size;
-  queues_.resize(std::max(queues_.size(), sale.final_lengths.size()));
-  for (std::size_t shard = 0; shard < sale.final_lengths.size(); ++shard) {
-    sale.stores.emplace_back(sale.final_lengths[shard], limits_.chunk_block_count,
-                             sale.memory.get() + offsets[shard]);
-    sale.priorities.emplace_back();
-    set_priority(record.id, sale, shard, {sale.rank, ++next_turn_});
-  }
-  update_rank(record.id, sale);
+  return offsets;
 }
 
 SharedSegment FilterFetcher::map_memory(const SaleRecord& record, std::size_t size) const {
-  // Filters that fit one chunk cost less to fetch than to share, and are not worth a mapping.
-  if (size <= limits_.chunk_block_count * WinnerFilter::kBlockSize) {
-    const auto bytes = std::make_shared<std::vector<char>>(size);
-    return {.memory = {bytes, bytes->data()}};
-  }
   if (map_shared_memory_) {
     // The hash key is random and secret, so no other sale or user has this id. The seal's time
     // distinguishes two clusters that were restored from one backup.
@@ -233,18 +240,31 @@ SharedSegment FilterFetcher::map_memory(const SaleRecord& record, std::size_t si
   return {.memory = {memory, memory->get_bytes().data()}};
 }
 
-void FilterFetcher::update_rank(SaleId sale_id, Sale& sale) {
-  if (const int rank = compute_rank(sale.credit); rank != std::exchange(sale.rank, rank)) {
-    for (std::size_t shard = 0; shard < sale.stores.size(); ++shard) {
-      set_priority(sale_id, sale, shard, {rank, sale.priorities[shard].turn});
-    }
+void FilterFetcher::create_stores(Sale& sale) const {
+  const std::vector<std::size_t> offsets = list_offsets(sale);
+  if (!sale.memory) {
+    const auto bytes = std::make_shared<std::vector<char>>(offsets.back());
+    sale.memory = {bytes, bytes->data()};
+  }
+  sale.stores.reserve(sale.final_lengths.size());
+  for (std::size_t shard = 0; shard < sale.final_lengths.size(); ++shard) {
+    sale.stores.emplace_back(sale.final_lengths[shard], limits_.chunk_block_count,
+                             sale.memory.get() + offsets[shard]);
   }
 }
 
-void FilterFetcher::set_priority(SaleId sale_id, Sale& sale, std::size_t shard, Priority priority) {
-  if (!sale.stores[shard].is_complete()) {
-    queues_[shard].sale_ids.erase(std::exchange(sale.priorities[shard], priority));
-    queues_[shard].sale_ids.emplace(priority, sale_id);
+void FilterFetcher::set_credit(Sale& sale, std::int64_t credit) {
+  sale.credit = credit;
+  if (const std::int8_t rank = compute_rank(credit); rank != std::exchange(sale.rank, rank)) {
+    Transfer& transfer = transfers_[sale.transfer_index];
+    transfer.rank = rank;
+    credited_shards_ |= rank > 0 ? transfer.missing_shards : 0;
+    visit_bits(is_large(sale) ? transfer.missing_shards : 0, [&](unsigned shard) {
+      if (SaleId& polled_id = queues_[shard].polled_sale_id;
+          polled_id == 0 || sales_.at(polled_id).rank < rank) {
+        polled_id = transfer.sale_id;
+      }
+    });
   }
 }
 
@@ -255,19 +275,35 @@ void FilterFetcher::update_filter(SaleId sale_id, std::uint8_t shard) {
     updates_.groups |= get_group_bit(get_shard_group(shard));
     updates_.sale_ids.insert(sale_id);
     if (store.is_complete()) {
-      --sale.incomplete_store_count;
-      queues_[shard].sale_ids.erase(sale.priorities[shard]);
+      finish_transfer(sale, create_mask(shard, 1));
     }
   }
 }
 
+void FilterFetcher::finish_transfer(Sale& sale, std::uint64_t shards) {
+  Transfer& transfer = transfers_[sale.transfer_index];
+  visit_bits(transfer.missing_shards & shards, [&](unsigned shard) {
+    ShardQueue& queue = queues_[shard];
+    --queue.transfer_count;
+    queue.polled_sale_id = queue.polled_sale_id == transfer.sale_id ? 0 : queue.polled_sale_id;
+  });
+  transfer.missing_shards &= ~shards;
+  if (transfer.missing_shards == 0) {
+    transfer = transfers_.back();
+    sales_.at(transfer.sale_id).transfer_index = sale.transfer_index;
+    transfers_.pop_back();
+    sale.transfer_index = kNoTransfer;
+  }
+}
+
 void FilterFetcher::remove_sale(SaleId sale_id) {
-  if (const Sale& sale = sales_.at(sale_id); !sale.stores.empty()) {
+  Sale& sale = sales_.at(sale_id);
+  if (sale.has_started) {
     TALLYTREE_ASSERT(reserved_size_ >= sale.size);
     reserved_size_ -= sale.size;
-    for (std::size_t shard = 0; shard < sale.stores.size(); ++shard) {
-      queues_[shard].sale_ids.erase(sale.priorities[shard]);
-    }
+  }
+  if (sale.transfer_index != kNoTransfer) {
+    finish_transfer(sale, UINT64_MAX);
   }
   sales_.erase(sale_id);
 }
@@ -284,52 +320,93 @@ void FilterFetcher::remove_idle_sales() {
   }
 }
 
-TimePoint FilterFetcher::get_due_time(const ShardQueue& queue) const {
-  if (queue.pending_count != 0 || queue.sale_ids.empty()) {
+TimePoint FilterFetcher::get_due_time(std::size_t shard) const {
+  const ShardQueue& queue = queues_[shard];
+  if (queue.pending_count != 0 || queue.transfer_count == 0) {
     return kNever;
   }
-  const bool has_credit = queue.sale_ids.begin()->first.rank < 0;
+  const bool has_credit = (credited_shards_ & create_mask(shard, 1)) != 0;
   return std::max(
       {queue.retry_time, next_send_time_, has_credit ? TimePoint::min() : free_send_time_});
 }
 
-std::vector<FilterRequest> FilterFetcher::select_requests(std::uint8_t shard, TimePoint now) {
-  // Charging a sale changes its position in the queue.
-  boost::container::static_vector<SaleId, kMaxRequestRunCount> sale_ids;
-  for (auto entry = queues_[shard].sale_ids.begin();
-       entry != queues_[shard].sale_ids.end() && sale_ids.size() < sale_ids.capacity(); ++entry) {
-    sale_ids.push_back(entry->second);
+std::vector<SaleId> FilterFetcher::select_sales(std::uint8_t shard, TimePoint now) {
+  const std::uint64_t shard_bit = create_mask(shard, 1);
+  ShardQueue& queue = queues_[shard];
+  const Transfer* first = nullptr;
+  std::vector<const Transfer*> selection;
+  const auto split = transfers_.begin() +
+                     static_cast<std::ptrdiff_t>(std::min(queue.next_index, transfers_.size()));
+  for (const auto part :
+       {std::span(split, transfers_.end()), std::span(transfers_.begin(), split)}) {
+    for (const Transfer& transfer : part) {
+      if ((transfer.missing_shards & shard_bit) != 0) {
+        first = first == nullptr || transfer.rank > first->rank ? &transfer : first;
+        if (transfer.rank >= transfer.chunk_rank) {
+          selection.push_back(&transfer);
+        }
+      }
+    }
   }
+  if (first == nullptr || first->rank == 0) {
+    credited_shards_ &= ~shard_bit;
+    if (first == nullptr || now < free_send_time_) {
+      return {};
+    }
+  }
+  queue.next_index = static_cast<std::size_t>(first - transfers_.data()) + 1;
+  std::ranges::stable_sort(selection, std::greater(), &Transfer::rank);
+  std::vector<SaleId> sale_ids{first->sale_id};
+  for (const Transfer* transfer : selection) {
+    if (transfer != first && sale_ids.size() < kMaxRequestRunCount) {
+      sale_ids.push_back(transfer->sale_id);
+    }
+  }
+  return sale_ids;
+}
+
+std::vector<FilterRequest> FilterFetcher::select_requests(std::uint8_t shard,
+                                                          std::span<const SaleId> sale_ids,
+                                                          TimePoint now) {
   std::vector<FilterRequest> requests;
   std::uint32_t round_block_count = 0;
   for (const SaleId sale_id : sale_ids) {
     Sale& sale = sales_.at(sale_id);
-    const std::uint32_t max_block_count = std::min(
-        sale.stores[shard].get_filter().get_missing_block_count(), limits_.chunk_block_count);
+    const std::uint32_t max_block_count =
+        std::min(sale.stores.empty() ? WinnerFilter::compute_block_count(sale.final_lengths[shard])
+                                     : sale.stores[shard].get_filter().get_missing_block_count(),
+                 limits_.chunk_block_count);
     if (sale_id != sale_ids.front() &&
-        (sale.credit < static_cast<std::int64_t>(max_block_count * WinnerFilter::kBlockSize) ||
+        (sale.credit < max_block_count * kBlockSize ||
          round_block_count + max_block_count > limits_.chunk_block_count)) {
       continue;
+    }
+    if (sale.stores.empty()) {
+      create_stores(sale);
+    }
+    if (sale_id == sale_ids.front() && is_large(sale)) {
+      queues_[shard].polled_sale_id = sale_id;
     }
     update_filter(sale_id, shard);
     if (const auto chunk = sale.stores[shard].reserve_chunk(now)) {
       requests.push_back(
           {sale_id, shard, sale.final_lengths[shard], chunk->first_block, chunk->block_count});
       round_block_count += chunk->block_count;
-      sale.credit = std::max<std::int64_t>(sale.credit, 0) -
-                    static_cast<std::int64_t>(chunk->block_count * WinnerFilter::kBlockSize);
-    } else {
+      set_credit(sale, std::max<std::int64_t>(sale.credit, 0) - chunk->block_count * kBlockSize);
+    } else if (sale.transfer_index != kNoTransfer) {
       // Other gateways are fetching the rest, so the next turn goes to another sale.
-      sale.credit = std::min<std::int64_t>(sale.credit, 0);
+      set_credit(sale, std::min<std::int64_t>(sale.credit, 0));
     }
-    set_priority(sale_id, sale, shard, {sale.rank, ++next_turn_});
-    update_rank(sale_id, sale);
   }
   return requests;
 }
 
 void FilterFetcher::submit_round(std::uint8_t shard, TimePoint now) {
-  const std::vector<FilterRequest> requests = select_requests(shard, now);
+  const std::vector<SaleId> sale_ids = select_sales(shard, now);
+  if (sale_ids.empty()) {
+    return;
+  }
+  const std::vector<FilterRequest> requests = select_requests(shard, sale_ids, now);
   ShardQueue& queue = queues_[shard];
   queue.poll_time = requests.empty() ? now + kChunkRetryInterval : TimePoint::min();
   if (requests.empty()) {

@@ -3,7 +3,6 @@
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <functional>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -98,16 +97,8 @@ class FilterFetcher {
 
  private:
   static constexpr int kMaxBalance = 32;
+  static constexpr std::uint32_t kNoTransfer = UINT32_MAX;
 
-  // Orders the transfers: the highest credit first, in powers of four, and equals in turn. It thus
-  // changes only a few times between two requests of a sale.
-  struct Priority {
-    // 0 for a negative credit, and lower for a higher one.
-    int rank = 0;
-    std::uint64_t turn = 0;
-
-    friend auto operator<=>(const Priority&, const Priority&) = default;
-  };
   struct Sale {
     // Each claim uses the members up to `stores`.
     // In the current retention period.
@@ -115,9 +106,12 @@ class FilterFetcher {
     // The bytes that its claims have allowed and that are not requested yet. A request may make it
     // negative, and the next one then waits.
     std::int64_t credit = 0;
-    int rank = 0;
-    int incomplete_store_count = 0;
-    // Both are empty until the transfer starts. The stores are by shard, and refer to `memory`.
+    // In transfers_, while a filter is incomplete.
+    std::uint32_t transfer_index = kNoTransfer;
+    // Equals that of its Transfer.
+    std::int8_t rank = 0;
+    bool has_started = false;
+    // By shard. They refer to `memory`. A small sale has none until its first request.
     std::vector<FilterStore> stores;
     std::shared_ptr<char> memory;
     std::vector<LedgerIndex> final_lengths;
@@ -126,12 +120,25 @@ class FilterFetcher {
     std::size_t chunk_count = 0;
     // Positive while the shared segment is pending.
     int claims_until_retry = 0;
-    // By shard: its key in that shard's queue, while the filter is incomplete. The ranks are equal.
-    std::vector<Priority> priorities;
+  };
+  // A sale with missing blocks. Each round scans these, which costs less than ordering them at
+  // every change: most sales of a tour wait for a long time.
+  struct Transfer {
+    SaleId sale_id = 0;
+    // Bit N is set while the filter of shard N is incomplete.
+    std::uint64_t missing_shards = 0;
+    // 0 for a negative credit, and higher by 1 for each power of four. The highest goes first.
+    std::int8_t rank = 0;
+    // With a lower rank, the credit does not cover a chunk.
+    std::int8_t chunk_rank = 0;
   };
   struct ShardQueue {
-    // The sales with missing blocks.
-    std::map<Priority, SaleId> sale_ids;
+    // The Transfers that miss this shard.
+    std::size_t transfer_count = 0;
+    // Transfers of equal rank take turns, from this index on.
+    std::size_t next_index = 0;
+    // Unless 0, the large sale whose chunks from other gateways each flush looks for.
+    SaleId polled_sale_id = 0;
     // The unanswered requests of the current round.
     std::size_t pending_count = 0;
     TimePoint send_time;
@@ -143,19 +150,34 @@ class FilterFetcher {
   // Precondition: each of `candidates` has a filter.
   [[nodiscard]] std::uint64_t filter_sealed_claims(std::span<const FilteredClaim> claims,
                                                    std::uint64_t candidates);
-  // Counts a claim of a sale that had no stores.
+  // Counts a claim of a sale whose transfer had not started.
   void record_unfiltered_claim(const SaleRecord& record);
+  // Filters that fit one chunk cost less to fetch than to share, and are not worth a mapping.
+  [[nodiscard]] bool is_large(const Sale& sale) const {
+    return sale.size > limits_.chunk_block_count * WinnerFilter::kBlockSize;
+  }
   void start_transfer(const SaleRecord& record, Sale& sale);
+  // Returns the offset of each shard's FilterStore in the sale's memory, and then its size.
+  [[nodiscard]] std::vector<std::size_t> list_offsets(const Sale& sale) const;
   [[nodiscard]] SharedSegment map_memory(const SaleRecord& record, std::size_t size) const;
-  // Moves the sale in every queue if the rank of its credit has changed.
-  void update_rank(SaleId sale_id, Sale& sale);
-  void set_priority(SaleId sale_id, Sale& sale, std::size_t shard, Priority priority);
+  // Allocates `sale.memory` if that is null.
+  void create_stores(Sale& sale) const;
+  // Precondition: the sale has a Transfer.
+  void set_credit(Sale& sale, std::int64_t credit);
+  // Precondition: the sale has stores.
   void update_filter(SaleId sale_id, std::uint8_t shard);
+  // Ends the sale's Transfer for `shards`, and removes it after the last one.
+  void finish_transfer(Sale& sale, std::uint64_t shards);
   void remove_sale(SaleId sale_id);
   void remove_idle_sales();
-  [[nodiscard]] TimePoint get_due_time(const ShardQueue& queue) const;
+  [[nodiscard]] TimePoint get_due_time(std::size_t shard) const;
+  // Returns the sales that may get a request in the next round, in their order, or none if no
+  // round is due after all.
+  [[nodiscard]] std::vector<SaleId> select_sales(std::uint8_t shard, TimePoint now);
   // Reserves the chunks of the next round, and charges their sales.
-  [[nodiscard]] std::vector<FilterRequest> select_requests(std::uint8_t shard, TimePoint now);
+  [[nodiscard]] std::vector<FilterRequest> select_requests(std::uint8_t shard,
+                                                           std::span<const SaleId> sale_ids,
+                                                           TimePoint now);
   void submit_round(std::uint8_t shard, TimePoint now);
 
   RequestSubmitter submit_request_;
@@ -167,8 +189,10 @@ class FilterFetcher {
   TimePoint period_end_time_;
   // By shard.
   std::vector<ShardQueue> queues_;
+  std::vector<Transfer> transfers_;
+  // Bit N is set if a Transfer that misses shard N may have credit.
+  std::uint64_t credited_shards_ = 0;
   FilterUpdates updates_;
-  std::uint64_t next_turn_ = 0;
   std::size_t next_shard_ = 0;
   TimePoint next_send_time_ = TimePoint::min();
   // From this time on, one request needs no credit.
