@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 #include <functional>
 #include <utility>
 
@@ -17,15 +18,16 @@ namespace {
 
 bool is_dot_segment(std::string_view text) { return text == "." || text == ".."; }
 
-// By byte value. Comparisons with the ranges would mispredict on a name of letters and digits.
-constexpr std::array<bool, 256> kIsNameCharacter = [] {
-  std::array<bool, 256> table{};
-  for (const char character :
-       std::string_view("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._:-")) {
-    table.at(static_cast<std::uint8_t>(character)) = true;
-  }
-  return table;
-}();
+// Tests the 16 bytes of two words at once.
+bool has_only_name_characters(std::uint64_t first_word, std::uint64_t second_word) {
+  using ByteVector = std::uint8_t __attribute__((vector_size(16)));
+  using WordVector = std::uint64_t __attribute__((vector_size(16)));
+  const auto bytes = std::bit_cast<ByteVector>(WordVector{first_word, second_word});
+  const auto errors =
+      std::bit_cast<WordVector>(((bytes | 0x20) - 'a' > 'z' - 'a') & (bytes - '0' > ':' - '0') &
+                                (bytes - '-' > '.' - '-') & (bytes != '_'));
+  return (errors[0] | errors[1]) == 0;
+}
 
 }  // namespace
 
@@ -33,14 +35,25 @@ bool is_valid_sale_name(std::string_view name) {
   if (name.empty() || name.size() > kMaxSaleNameSize || is_dot_segment(name)) {
     return false;
   }
-  // Whole blocks, because a loop over the bytes would mispredict its end in a batch of many sales.
-  constexpr std::size_t kBlockSize = 16;
-  bool is_valid = true;
-  for (std::size_t offset = 0; offset < name.size(); offset += kBlockSize) {
-    for (std::size_t index = offset; index < offset + kBlockSize; ++index) {
-      const char character = name[std::min(index, name.size() - 1)];
-      is_valid &= kIsNameCharacter[static_cast<std::uint8_t>(character)];
+  constexpr std::size_t kWordSize = sizeof(std::uint64_t);
+  if (name.size() < kWordSize) {
+    // A repeated byte fills the word.
+    std::uint64_t word = 0;
+    for (std::size_t index = 0; index < kWordSize; ++index) {
+      word = word << 8U | static_cast<std::uint8_t>(name[std::min(index, name.size() - 1)]);
     }
+    return has_only_name_characters(word, word);
+  }
+  // The last words overlap, because a loop over the bytes would mispredict its end in a batch of
+  // many sales.
+  const auto load_word = [name](std::size_t offset) {
+    std::uint64_t word = 0;
+    std::memcpy(&word, &name[std::min(offset, name.size() - kWordSize)], kWordSize);
+    return word;
+  };
+  bool is_valid = true;
+  for (std::size_t offset = 0; offset < name.size(); offset += 2 * kWordSize) {
+    is_valid &= has_only_name_characters(load_word(offset), load_word(offset + kWordSize));
   }
   return is_valid;
 }

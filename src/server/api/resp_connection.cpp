@@ -79,9 +79,6 @@ const RespConnection::Command* RespConnection::find_command(std::string_view nam
       {"discard", 1, 1, Access::kAnyToken, &Self::discard_transaction, Command::kTransaction},
       {"host:", 1, kAny, Access::kPublic, &Self::refuse_http, Command::kEvery},
   });
-  if (name == "SALE.CLAIM") {
-    return kCommands.data();
-  }
   for (const Command& command : kCommands) {
     if (equals_ignoring_case(name, command.name)) {
       return &command;
@@ -109,7 +106,13 @@ ClientConnection::ParseProgress RespConnection::parse_request(ByteView input) {
 }
 
 void RespConnection::execute_command() {
-  const Command* command = find_command(get_argument(0));
+  // Most connections repeat one command.
+  if (const std::string_view name = get_argument(0);
+      last_command_ == nullptr || name != last_command_name_) {
+    last_command_ = find_command(name);
+    last_command_name_ = last_command_ == nullptr ? "" : name;
+  }
+  const Command* command = last_command_;
   if (queued_count_ && (command == nullptr || command->mode < Command::kTransaction)) {
     queue_command();
   } else if (command == nullptr) {

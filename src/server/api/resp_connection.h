@@ -133,6 +133,9 @@ class RespConnection final : public ClientConnection {
   const ClientPort& port_;
   EventHub& events_;
   resp::CommandParser parser_;
+  // The previous command, if it exists, and its name as the client wrote it.
+  const Command* last_command_ = nullptr;
+  std::string last_command_name_;
   // Valid during execute_command: the input from the command on, and the part that is answered.
   ByteView input_;
   std::size_t consumed_size_ = 0;

@@ -2,18 +2,21 @@
 
 #include <algorithm>
 #include <charconv>
+#include <cstring>
 
 namespace tallytree::resp {
 namespace {
 
 constexpr std::size_t kMaxLengthDigitCount = 10;
-constexpr std::size_t kClaimArgumentCount = 3;
-// Enough for a claim with the longest sale name.
-constexpr std::size_t kMaxPrefixSize = 128;
 constexpr std::size_t kMaxIdleBufferSize = 512;
 constexpr std::string_view kTooLargeError = "command is too large";
 
 bool is_space(char character) { return character == ' ' || character == '\t' || character == '\r'; }
+
+// Precondition: `input` has two bytes from `offset` on.
+bool has_line_end(ByteView input, std::size_t offset) {
+  return std::memcmp(&input[offset], "\r\n", 2) == 0;
+}
 
 // Decodes the escape sequence after a backslash in double quotes. `text` is not empty.
 char take_escape(ByteView& text) {
@@ -58,11 +61,6 @@ ParseStatus CommandParser::parse_command(ByteView input, std::size_t max_size) {
   if (input.empty()) {
     return ParseStatus::kIncomplete;
   }
-  if (has_previous_layout(input.substr(0, max_size))) {
-    base_ = input.data();
-    return ParseStatus::kComplete;
-  }
-  previous_prefix_.clear();
   const bool is_array = input.front() == '*';
   max_size = std::min(max_size, is_array ? kMaxCommandSize : kMaxInlineCommandSize);
   input = input.substr(0, max_size);
@@ -70,10 +68,6 @@ ParseStatus CommandParser::parse_command(ByteView input, std::size_t max_size) {
   if (status == ParseStatus::kComplete) {
     command_size_ = offset_;
     offset_ = 0;
-    if (is_array && arguments_.size() == kClaimArgumentCount &&
-        arguments_.back().offset <= kMaxPrefixSize) {
-      previous_prefix_.append(input.data(), arguments_.back().offset);
-    }
   } else if (status == ParseStatus::kIncomplete && input.size() == max_size) {
     return set_error(kTooLargeError);
   }
@@ -83,7 +77,6 @@ ParseStatus CommandParser::parse_command(ByteView input, std::size_t max_size) {
 std::size_t CommandParser::release_memory() {
   if (offset_ == 0 && arguments_.capacity() * sizeof(Argument) > kMaxIdleBufferSize) {
     arguments_ = std::vector<Argument>();
-    previous_prefix_.clear();
   }
   if (inline_bytes_.capacity() > kMaxIdleBufferSize) {
     Bytes().swap(inline_bytes_);
@@ -91,16 +84,20 @@ std::size_t CommandParser::release_memory() {
   return arguments_.capacity() * sizeof(Argument) + inline_bytes_.capacity();
 }
 
-// One client's claims mostly differ only in the bytes of the key. The arguments then have the same
-// offsets and sizes as in the previous command.
-inline bool CommandParser::has_previous_layout(ByteView input) const {
-  return !previous_prefix_.empty() && input.size() >= command_size_ &&
-         input.starts_with(previous_prefix_) && input.substr(command_size_ - 2, 2) == "\r\n";
-}
-
 inline ParseStatus CommandParser::parse_length(ByteView input, std::size_t& offset,
                                                std::size_t& length) {
   const std::size_t begin = offset + 1;
+  // Most lengths have one or two digits. A branch on their number would be mispredicted.
+  if (begin + 4 <= input.size()) {
+    const std::size_t first = static_cast<unsigned char>(input[begin] - '0');
+    const std::size_t second = static_cast<unsigned char>(input[begin + 1] - '0');
+    const std::size_t has_second = second <= 9 ? 1 : 0;
+    if (first <= 9 && has_line_end(input, begin + 1 + has_second)) {
+      offset = begin + 3 + has_second;
+      length = first + has_second * (9 * first + second);
+      return ParseStatus::kComplete;
+    }
+  }
   const std::size_t limit = std::min(input.size(), begin + kMaxLengthDigitCount);
   std::size_t end = begin;
   std::size_t value = 0;
@@ -110,7 +107,7 @@ inline ParseStatus CommandParser::parse_length(ByteView input, std::size_t& offs
   if (end + 2 > input.size()) {
     return ParseStatus::kIncomplete;
   }
-  if (end == begin || input[end] != '\r' || input[end + 1] != '\n') {
+  if (end == begin || !has_line_end(input, end)) {
     return set_error("invalid length");
   }
   offset = end + 2;
@@ -130,14 +127,16 @@ ParseStatus CommandParser::parse_array(ByteView input, std::size_t max_size) {
     arguments_.clear();
     arguments_.reserve(std::min(expected_argument_count_, input.size() / sizeof(Argument)));
   }
-  while (arguments_.size() < expected_argument_count_) {
-    if (offset_ == input.size()) {
+  // Local copies stay in registers.
+  std::size_t offset = offset_;
+  for (std::size_t count = expected_argument_count_ - arguments_.size(); count > 0; --count) {
+    if (offset == input.size()) {
       return ParseStatus::kIncomplete;
     }
-    if (input[offset_] != '$') {
+    if (input[offset] != '$') {
       return set_error("expected a bulk string");
     }
-    std::size_t begin = offset_;
+    std::size_t begin = offset;
     std::size_t size = 0;
     const ParseStatus status = parse_length(input, begin, size);
     if (status != ParseStatus::kComplete) {
@@ -147,11 +146,12 @@ ParseStatus CommandParser::parse_array(ByteView input, std::size_t max_size) {
     if (end + 2 > input.size()) {
       return end + 2 > max_size ? set_error(kTooLargeError) : ParseStatus::kIncomplete;
     }
-    if (input[end] != '\r' || input[end + 1] != '\n') {
+    if (!has_line_end(input, end)) {
       return set_error("expected CRLF after a bulk string");
     }
     arguments_.push_back({static_cast<std::uint32_t>(begin), static_cast<std::uint32_t>(size)});
-    offset_ = end + 2;
+    offset = end + 2;
+    offset_ = offset;
   }
   base_ = input.data();
   return ParseStatus::kComplete;

@@ -42,7 +42,6 @@ class CommandParser {
     std::uint32_t size;
   };
 
-  [[nodiscard]] bool has_previous_layout(ByteView input) const;
   ParseStatus parse_array(ByteView input, std::size_t max_size);
   ParseStatus parse_inline(ByteView input);
   // Parses "<type><digits>\r\n" at `offset`, and advances `offset` if it is complete.
@@ -55,8 +54,6 @@ class CommandParser {
   std::size_t command_size_ = 0;
   const char* base_ = nullptr;
   std::vector<Argument> arguments_;
-  // If the previous command had the shape of a claim, its bytes before the last argument.
-  Bytes previous_prefix_;
   // The unescaped arguments of an inline command.
   Bytes inline_bytes_;
   std::string_view error_;

@@ -48,6 +48,21 @@ TEST(SaleTest, ValidatesKeysAndNames) {
   EXPECT_FALSE(is_valid_sale_name("a/b"));
 }
 
+TEST(SaleTest, ChecksEveryByteOfANameOfEverySize) {
+  constexpr std::string_view kCharacters =
+      "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789._:-";
+  for (std::size_t size = 2; size <= kMaxSaleNameSize; ++size) {
+    for (std::size_t index = 0; index < size; ++index) {
+      std::string name(size, 'a');
+      for (int byte = 0; byte < 256; ++byte) {
+        name[index] = static_cast<char>(byte);
+        ASSERT_EQ(is_valid_sale_name(name), kCharacters.find(name[index]) != ByteView::npos)
+            << "size " << size << ", index " << index << ", byte " << byte;
+      }
+    }
+  }
+}
+
 // Stored ledgers depend on this function. The value is from the SipHash paper's appendix.
 TEST(SaleTest, HashesKeysWithSipHash24) {
   const HashKey hash_key = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
