@@ -1,5 +1,7 @@
 #include "server/pipeline/reply_queue.h"
 
+#include <memory>
+
 #include "base/invariant.h"
 #include "base/prefetch.h"
 
@@ -19,14 +21,17 @@ std::size_t count_sale_names(const ReplyQueue::Reply& reply) {
 ReplyQueue::Reply& ReplyQueue::add_reply(std::size_t element_count, bool is_pending) {
   const ReplyId id = replies_.get_next_id();
   replies_.append_items(1);
-  Reply& reply = replies_[id];
-  reply = {.first_element_id = elements_.get_next_id(),
-           .element_count = static_cast<std::uint16_t>(element_count)};
+  // An assignment would fill a temporary and copy it with wider loads, which stalls.
+  std::destroy_at(&replies_[id]);
+  Reply& reply = *new (&replies_[id]) Reply;
+  const ElementId first_element_id = elements_.get_next_id();
+  reply.first_element_id = first_element_id;
+  reply.element_count = static_cast<std::uint16_t>(element_count);
   reply.pending_count = is_pending ? reply.element_count : 0;
   pending_count_ += reply.pending_count;
   elements_.append_items(reply.element_count);
   for (ElementId index = 0; index < element_count; ++index) {
-    Element& element = elements_[reply.first_element_id + index];
+    Element& element = elements_[first_element_id + index];
     element.reply_id = id;
     element.is_pending = is_pending;
   }

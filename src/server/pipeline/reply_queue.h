@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <forward_list>
 #include <functional>
@@ -90,7 +91,7 @@ class ReplyQueue {
     bool has_success = false;
 
     // For RequestOrder.
-    bool has_locks = false;
+    std::array<bool, 2> has_locks{};
     LockMode sale_mode = LockMode::kRead;
     std::optional<LockMode> key_mode;
     std::uint16_t blocker_count = 0;

@@ -68,19 +68,21 @@ void RequestOrder::lock_request(ReplyId id) {
   if (std::size_t* count = find_mode_count(replies_.get_reply(id))) {
     used_mode_count_ += (*count)++ == 0 ? 1 : 0;
   }
-  ReplyId next_id = std::exchange(first_unlocked_id_, std::nullopt).value_or(id);
-  next_id = replies_.contains(next_id) ? next_id : replies_.get_first_id();
-  if (used_mode_count_ <= 1 && mode_counts_[static_cast<std::size_t>(LockMode::kExclusive)] == 0) {
-    first_unlocked_id_ = next_id;
-    return;
-  }
-  for (; next_id != id + 1; ++next_id) {
-    acquire_locks(next_id);
-  }
+  const bool has_exclusive_request =
+      mode_counts_[static_cast<std::size_t>(LockMode::kExclusive)] != 0;
+  acquire_locks(kSaleLocks, id, has_exclusive_request);
+  acquire_locks(kKeyLocks, id, has_exclusive_request || used_mode_count_ > 1);
 }
 
 template <class Visitor>
-void RequestOrder::visit_locks(const ReplyQueue::Reply& reply, const Visitor& visit) {
+void RequestOrder::visit_locks(LockKind kind, const ReplyQueue::Reply& reply,
+                               const Visitor& visit) {
+  if (kind == kKeyLocks) {
+    for (ElementId index = 0; reply.key_mode && index < reply.element_count; ++index) {
+      visit(replies_.get_element(reply.first_element_id + index).key_lock, *reply.key_mode);
+    }
+    return;
+  }
   if (reply.sale_lock) {
     visit(*reply.sale_lock, reply.sale_mode);
   } else if (reply.key_mode) {
@@ -90,22 +92,25 @@ void RequestOrder::visit_locks(const ReplyQueue::Reply& reply, const Visitor& vi
     // The change of a tour has no sale_lock, and waits for the change of any sale.
     visit(kEverySaleLock, reply.sale_lock ? LockMode::kRead : LockMode::kExclusive);
   }
-  if (const auto mode = reply.key_mode) {
-    for (ElementId index = 0; index < reply.element_count; ++index) {
-      visit(replies_.get_element(reply.first_element_id + index).key_lock, *mode);
-    }
-  }
 }
 
-void RequestOrder::acquire_locks(ReplyId id) {
-  ReplyQueue::Reply* reply = replies_.find_pending(id);
-  if (reply == nullptr) {
+void RequestOrder::acquire_locks(LockKind kind, ReplyId last_id, bool can_conflict) {
+  std::optional<ReplyId>& first_id = first_unlocked_ids_[kind];
+  if (!can_conflict) {
+    if (!first_id || !replies_.contains(*first_id)) {
+      first_id = first_id ? replies_.get_first_id() : last_id;
+    }
     return;
   }
-  reply->has_locks = true;
-  visit_locks(*reply, [&](LockId lock, LockMode mode) {
-    reply->blocker_count += locks_.acquire_lock(lock, mode, id) ? 0 : 1;
-  });
+  ReplyId id = std::exchange(first_id, std::nullopt).value_or(last_id);
+  for (id = replies_.contains(id) ? id : replies_.get_first_id(); id != last_id + 1; ++id) {
+    if (ReplyQueue::Reply* reply = replies_.find_pending(id)) {
+      reply->has_locks[kind] = true;
+      visit_locks(kind, *reply, [&](LockId lock, LockMode mode) {
+        reply->blocker_count += locks_.acquire_lock(lock, mode, id) ? 0 : 1;
+      });
+    }
+  }
 }
 
 void RequestOrder::finish_request(ReplyId id) {
@@ -113,14 +118,17 @@ void RequestOrder::finish_request(ReplyId id) {
   if (std::size_t* count = find_mode_count(reply)) {
     used_mode_count_ -= --*count == 0 ? 1 : 0;
   }
-  if (reply.has_locks) {
-    visit_locks(
-        reply, [this](LockId lock, LockMode /*mode*/) { locks_.release_lock(lock, next_owners_); });
-    for (const ReplyId owner : next_owners_) {
-      remove_blocker(owner);
+  for (const LockKind kind : {kSaleLocks, kKeyLocks}) {
+    if (reply.has_locks[kind]) {
+      visit_locks(kind, reply, [this](LockId lock, LockMode /*mode*/) {
+        locks_.release_lock(lock, next_owners_);
+      });
     }
-    next_owners_.clear();
   }
+  for (const ReplyId owner : next_owners_) {
+    remove_blocker(owner);
+  }
+  next_owners_.clear();
   for (; !barrier_ids_.empty(); barrier_ids_.pop_front()) {
     if (const ReplyQueue::Reply* first = replies_.find_pending(barrier_ids_.front())) {
       if (!first->is_batch()) {

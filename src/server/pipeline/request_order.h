@@ -41,15 +41,18 @@ class RequestOrder {
   void release_memory();
 
  private:
+  enum LockKind : std::uint8_t { kSaleLocks, kKeyLocks };
+
   // Requests take their locks only once some that are pending could conflict, which needs
-  // pipelining and different actions.
+  // pipelining and different actions. For the locks of sales it needs an exclusive request.
   void lock_request(ReplyId id);
   // Returns nullptr for a request that conflicts only with an exclusive one.
   [[nodiscard]] std::size_t* find_mode_count(const ReplyQueue::Reply& reply);
-  // Calls visit(lock, mode) for each lock of `reply`.
+  // Calls visit(lock, mode) for each such lock of `reply`.
   template <class Visitor>
-  void visit_locks(const ReplyQueue::Reply& reply, const Visitor& visit);
-  void acquire_locks(ReplyId id);
+  void visit_locks(LockKind kind, const ReplyQueue::Reply& reply, const Visitor& visit);
+  // If `can_conflict`, takes the missing locks of the requests up to `last_id`.
+  void acquire_locks(LockKind kind, ReplyId last_id, bool can_conflict);
   void remove_blocker(ReplyId id);
 
   ReplyQueue& replies_;
@@ -58,8 +61,8 @@ class RequestOrder {
   std::array<std::size_t, static_cast<std::size_t>(LockMode::kExclusive) + 1> mode_counts_{};
   // The counts that are not 0.
   std::size_t used_mode_count_ = 0;
-  // The oldest request that may not have taken its locks.
-  std::optional<ReplyId> first_unlocked_id_;
+  // By LockKind: the oldest request that may not have taken those locks.
+  std::array<std::optional<ReplyId>, 2> first_unlocked_ids_;
   // Operations and the claims behind them, in order. Invariant: the first is a pending operation.
   RingQueue<ReplyId> barrier_ids_;
   RingQueue<ReplyId> ready_ids_;

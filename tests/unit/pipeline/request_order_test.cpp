@@ -124,7 +124,7 @@ TEST_F(RequestOrderTest, DefersAClaimUntilEveryEarlierOperationIsComplete) {
 TEST_F(RequestOrderTest, DefersAReleaseBehindConfirmationsThatStartedWithoutLocks) {
   const ReplyId first = add_batch(KeyAction::kConfirm, {"a", "b"});
   const ReplyId second = add_batch(KeyAction::kConfirm, {"b"});
-  EXPECT_FALSE(replies.get_reply(second).has_locks);
+  EXPECT_THAT(replies.get_reply(second).has_locks, testing::Each(false));
   const ReplyId release = add_batch(KeyAction::kRelease, {"b"});
   complete_request(second);
   EXPECT_THAT(take_started_ids(), ElementsAre(first, second));
