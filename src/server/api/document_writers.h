@@ -2,6 +2,7 @@
 // protocols. Names and texts need no escaping.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <span>
 #include <string_view>
@@ -41,7 +42,8 @@ class JsonDocumentWriter {
   void add_seats(std::string_view name, std::span<const SeatNumber> seats) {
     add_name(name) << "[";
     for (const SeatNumber& seat : seats) {
-      (buffer_ << (&seat == seats.data() ? "" : ",") << seat.get_value()).move_text(output_);
+      buffer_ << (&seat == seats.data() ? "" : ",") << seat.get_value();
+      buffer_.move_long_text(output_);
     }
     buffer_ << "]";
   }
@@ -80,13 +82,17 @@ class RespDocumentWriter {
   void add_seats(std::string_view name, std::span<const SeatNumber> seats) {
     add_name(name) << "*" << seats.size() << "\r\n";
     for (const SeatNumber seat : seats) {
-      (buffer_ << ":" << seat.get_value() << "\r\n").move_text(output_);
+      buffer_ << ":" << seat.get_value() << "\r\n";
+      buffer_.move_long_text(output_);
     }
   }
   void finish_document() {
-    Bytes header;
-    resp::ReplyWriter(header, version_).add_map_header(field_count_);
-    output_.insert(begin_index_, header);
+    const auto moved_size = static_cast<std::ptrdiff_t>(output_.size() - begin_index_);
+    resp::ReplyWriter(output_, version_).add_map_header(field_count_);
+    if (const auto begin = output_.begin() + static_cast<std::ptrdiff_t>(begin_index_);
+        moved_size != 0) {
+      std::rotate(begin, begin + moved_size, output_.end());
+    }
     buffer_.move_text(output_);
   }
 

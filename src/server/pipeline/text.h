@@ -56,6 +56,12 @@ class TextBuffer {
   [[nodiscard]] std::string_view get_text() const { return {bytes_.data(), size_}; }
   // Appends the text to `output`, and empties this buffer.
   void move_text(Bytes& output) { output.append(bytes_.data(), std::exchange(size_, 0)); }
+  // Does so if under half of the capacity is free.
+  void move_long_text(Bytes& output) {
+    if (size_ > kCapacity / 2) {
+      move_text(output);
+    }
+  }
 
  private:
   std::array<char, kCapacity> bytes_;
