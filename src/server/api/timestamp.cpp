@@ -11,6 +11,8 @@ namespace {
 constexpr WallTime kMicrosecondsPerSecond = 1'000'000;
 constexpr WallTime kMaxWallTime = 253'402'300'800 * kMicrosecondsPerSecond - 1;
 constexpr std::size_t kFractionSize = 6;
+// A prime, so that no usual hold_seconds makes the two times of a reply share an entry.
+constexpr WallTime kCachedSecondCount = 31;
 
 // Consumes the fields of a date-time (RFC 3339, section 5.6). A mismatch is permanent.
 class FieldReader {
@@ -64,12 +66,16 @@ void write_digits(char* output, std::size_t digit_count, std::uint32_t number) {
 // Formatting each with fmt would cost more than the rest of that reply.
 [[gnu::noinline]] std::string_view format_timestamp(WallTime time) {
   namespace chrono = std::chrono;
-  static thread_local std::array<char, kTimestampSize + 1> text{"0000-00-00T00:00:00.000000Z"};
-  // The seats of one cut share their time.
-  static thread_local WallTime text_time = -1;
+  struct CachedSecond {
+    WallTime second = -1;
+    std::array<char, kTimestampSize + 1> text{"0000-00-00T00:00:00.000000Z"};
+  };
+  static thread_local std::array<CachedSecond, kCachedSecondCount> cache;
   time = std::clamp<WallTime>(time, 0, kMaxWallTime);
-  if (std::exchange(text_time, time) != time) {
-    const chrono::sys_time<chrono::microseconds> point{chrono::microseconds(time)};
+  const WallTime second = time / kMicrosecondsPerSecond;
+  auto& [cached_second, text] = cache[second % kCachedSecondCount];
+  if (std::exchange(cached_second, second) != second) {
+    const chrono::sys_seconds point{chrono::seconds(second)};
     const auto day = chrono::floor<chrono::days>(point);
     const chrono::year_month_day date(day);
     const chrono::hh_mm_ss clock(point - day);
@@ -79,8 +85,8 @@ void write_digits(char* output, std::size_t digit_count, std::uint32_t number) {
     write_digits(&text[11], 2, clock.hours().count());
     write_digits(&text[14], 2, clock.minutes().count());
     write_digits(&text[17], 2, clock.seconds().count());
-    write_digits(&text[20], kFractionSize, clock.subseconds().count());
   }
+  write_digits(&text[20], kFractionSize, time % kMicrosecondsPerSecond);
   return {text.data(), kTimestampSize};
 }
 
