@@ -70,7 +70,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [client-batches-across-sales](client-batches-across-sales.md) | The libraries and the generator batch across sales, and retries merge | Yes |
 | [one-connection-per-fan](one-connection-per-fan.md) | Handshakes do not delay claims | Yes |
 | [unauthenticated-connections](unauthenticated-connections.md) | Limits for clients without a token | Yes |
-| [conditional-requests](conditional-requests.md) | Preconditions without entity tags | Yes |
+| [conditional-requests](conditional-requests.md) | Preconditions without entity tags | Yes, except for a tour's availability |
 | [repeated-checkouts](repeated-checkouts.md) | A checkout looks its key up before it takes a payment | Yes |
 
 ## Sales and holds
@@ -78,6 +78,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | Entry | Decision | Still holds |
 |-|-|-|
 | [editing-sales](editing-sales.md) | `PATCH` edits a sale | Yes; inventory.md allows more edits |
+| [tours](tours.md) | A tour is a record in the directory, and its availability is encoded once per update | Yes |
 | [holds](holds.md) | Returned seats go to a waitlist | Yes, with deferred expiry and partial offers |
 | [ledger-pages-and-expiry-promises](ledger-pages-and-expiry-promises.md) | Which promises of 0.3.0 about pages and expiry can be restored | Yes |
 | [deferred-expiry](deferred-expiry.md) | Expiry counts only the time in which a customer could act | Yes |

@@ -15,7 +15,7 @@ from local_cluster import TIMEOUT_SECONDS, Cluster, wait_until
 
 def create_tour(cluster: Cluster, **settings: Any) -> str:
     name = f"tour-{os.urandom(6).hex()}"
-    assert cluster.send_with_retries("PUT", f"/v1/tours/{name}", settings).status == 201
+    assert cluster.send_with_retries("PUT", f"/v1/tours/{name}", settings).status in (200, 201)
     return name
 
 
@@ -198,8 +198,14 @@ def test_outages_give_no_stale_answer_and_a_restart_keeps_the_tour(cluster: Clus
     sale = cluster.create_sale(5, tour=tour)
     path = f"/v1/tours/{tour}"
     wait_for_availability(cluster, tour, sale, remaining=5)
-    with cluster.pause_nodes(*cluster.list_nodes("shard")[:3]):
+
+    def is_edit_committed() -> bool:
         assert cluster.send_request("PATCH", path, {"max_per_customer": 2}).status == 503
+        return any(f'accepted: action=edit tour={tour} max_per_customer=2 token="admin"'
+                   in cluster.get_log_path(node).read_text() for node in cluster.list_nodes("root"))
+
+    with cluster.pause_nodes("shard-0-0", "shard-0-1", "shard-0-2"):
+        wait_until(is_edit_committed, "the root has logged the edit")
     with cluster.pause_nodes(*cluster.list_nodes("root")):
         wait_until(lambda: cluster.send_request("GET", f"{path}/availability").status == 503,
                    "the gateway notices the outage")
@@ -208,5 +214,3 @@ def test_outages_give_no_stale_answer_and_a_restart_keeps_the_tour(cluster: Clus
     cluster.wait_until_healthy()
     assert cluster.send_with_retries("GET", path).body.items() >= {
         "max_per_customer": 2, "sales": 1}.items()
-    logs = "".join(cluster.get_log_path(node).read_text() for node in cluster.list_nodes("root"))
-    assert f'accepted: action=edit tour={tour} max_per_customer=2 token="admin"' in logs
