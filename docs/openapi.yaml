@@ -125,6 +125,7 @@ paths:
       operationId: claimSeats
       summary: Claims adjacent seats, once per key. Needs the client or admin role.
       parameters:
+        - $ref: "#/components/parameters/requestTimeout"
         - name: Idempotency-Key
           in: header
           required: true
@@ -916,6 +917,11 @@ components:
     token: {type: http, scheme: bearer}
 
   parameters:
+    requestTimeout:
+      name: Request-Timeout-Ms
+      in: header
+      description: How long the client waits for the response. Below 2000, it shortens the request's queue and deadline. Every operation accepts it.
+      schema: {type: integer, minimum: 1, maximum: 2147483647}
     heartbeatInterval:
       name: Heartbeat-Interval-Ms
       in: header
@@ -1268,4 +1274,4 @@ components:
           multipleOf: 50
           description: >-
             With overloaded and unavailable; the least time to wait before the retry. For an overloaded
-            claim it is the time that the gateway's queue needs, at most 500; otherwise 50.
+            claim it is at most 5000, and for a confirmation or release at most 500; otherwise 50.

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -92,6 +93,7 @@ func (p *gatewayPool) openResponseWith(ctx context.Context, transport *http.Tran
 		return nil, err
 	}
 	message.Header.Set("Authorization", p.authorization)
+	message.Header.Set("Request-Timeout-Ms", strconv.FormatInt(attemptTimeout.Milliseconds(), 10))
 	for name, value := range request.header {
 		// net/http repeats a request with Idempotency-Key if its connection fails, and hides that
 		// attempt from hasOtherCopies. It recognizes only the name's canonical form.

@@ -430,10 +430,18 @@ class OpenLoopTest {
       return clients_.get_backlog() <=
              count_servable_claims(kResidualBacklogDuration + get_zone_latency());
     };
+    // Clients that obey retry_after_ms wait until they can be served, instead of using up their
+    // attempts, so the spare capacity has to serve their whole backlog.
+    const bool is_backlog_served =
+        plan_.trigger == Trigger::kExcessLoad && !plan_.retry_policy.ignores_retry_after;
+    const Duration service_time =
+        Duration(1s) * clients_.get_backlog() * 100 / (capacity_ * (100 - kBaseLoadPercent));
+    const Duration timeout =
+        std::max(kMaxBacklogDuration, is_backlog_served ? 1s + service_time : 0s);
     const auto wait_for_drain = [&] {
-      const bool has_drained = context_.scheduler.run_until(is_drained, kMaxBacklogDuration);
+      const bool has_drained = context_.scheduler.run_until(is_drained, timeout);
       require(has_drained, "{}: no recovery: the backlog is {} claims after {}",
-              format_open_loop_plan(plan_), clients_.get_backlog(), kMaxBacklogDuration);
+              format_open_loop_plan(plan_), clients_.get_backlog(), timeout);
     };
     if (plan_.trigger == Trigger::kExcessLoad) {
       // Most of this backlog are clients that wait for their last attempt, and it may be refused.

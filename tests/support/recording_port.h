@@ -31,6 +31,7 @@ struct RecordingPort : ClientPort {
   // Records an element that is not a claim as its equivalent operation.
   void submit_batch(RequestToken token, const KeyBatch& batch, TimePoint start_time) override {
     batch_sizes.push_back(batch.elements.size());
+    timeouts.push_back(batch.timeout);
     for (const BatchElement& element : batch.elements) {
       const std::string sale(element.sale);
       const std::string key(element.key);
@@ -45,11 +46,15 @@ struct RecordingPort : ClientPort {
       }
     }
   }
-  [[nodiscard]] bool try_refuse_claim(std::string_view /*sale*/, Quantity /*quantity*/,
-                                      std::size_t claim_count) override {
+  [[nodiscard]] bool try_refuse_claim(const KeyBatch& /*batch*/,
+                                      std::uint32_t claim_count) override {
     refused_counts.push_back(claim_count);
     return is_overloaded;
   }
+  void report_departure(Duration wait, std::size_t count) override {
+    departures.emplace_back(wait, count);
+  }
+  [[nodiscard]] bool has_stalled_shard(Duration /*duration*/) const override { return is_stalled; }
   void submit_operation(RequestToken token, Operation operation, TimePoint /*now*/) override {
     operations.push_back({token, std::move(operation)});
   }
@@ -71,6 +76,9 @@ struct RecordingPort : ClientPort {
   }
 
   std::vector<std::size_t> batch_sizes;
+  // Of each batch.
+  std::vector<ClientTimeout> timeouts;
+  std::vector<std::pair<Duration, std::size_t>> departures;
   std::vector<Claim> claims;
   std::vector<SubmittedOperation> operations;
   Reports reports;
@@ -78,6 +86,7 @@ struct RecordingPort : ClientPort {
   mutable int visit_count = 0;
   GrantTable grants;
   bool is_overloaded = false;
+  bool is_stalled = false;
   // The claim_count of each call of try_refuse_claim.
   std::vector<std::size_t> refused_counts;
 };

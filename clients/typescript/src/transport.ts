@@ -131,7 +131,7 @@ export class Transport {
     const isSecure = url.startsWith("https:");
     const outgoing = (isSecure ? https : http).request(url + request.path, {
       method: request.method,
-      headers: { ...this.#headers, ...request.headers },
+      headers: { ...this.#headers, "Request-Timeout-Ms": timeoutMs, ...request.headers },
       agent: isSecure ? this.#httpsAgent : this.#httpAgent,
     });
     if (!outgoing.reusedSocket && this.#waiters.hasWaiters(url)) {

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "loadtest/load/reply_parser.h"
-
 namespace tallytree {
 namespace {
 
@@ -25,7 +23,20 @@ void open_stream(std::optional<net::Stream>& stream, ThreadContext& thread,
   stream.emplace(thread.loop, options, tls, handler);
   if (is_resp) {
     stream->get_output() += encode_resp_command({"AUTH", thread.run.token});
+    stream->get_output() += encode_resp_command(
+        {"CLIENT", "TIMEOUT", std::to_string(thread.run.scenario.retry.timeout / 1ms)});
   }
+}
+
+bool parse_setup_replies(ByteView& input, RespReply& auth_reply) {
+  ByteView rest = input;
+  RespReply timeout_reply;
+  if (!parse_resp_reply(rest, auth_reply) ||
+      (auth_reply.head.type == '+' && !parse_resp_reply(rest, timeout_reply))) {
+    return false;
+  }
+  input = rest;
+  return true;
 }
 
 GatewayConnection::GatewayConnection(ThreadContext& thread, const GatewayTarget& gateway,
@@ -67,7 +78,7 @@ void GatewayConnection::handle_open() {
 
 void GatewayConnection::read_auth_reply(ByteView& input) {
   RespReply reply;
-  if (!parse_resp_reply(input, reply)) {
+  if (!parse_setup_replies(input, reply)) {
     return;
   }
   if (reply.head.type == '+') {

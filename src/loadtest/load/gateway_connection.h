@@ -5,6 +5,7 @@
 #include <string>
 
 #include "io/net/stream.h"
+#include "loadtest/load/reply_parser.h"
 #include "loadtest/load/run_context.h"
 
 namespace tallytree {
@@ -18,11 +19,13 @@ struct ThreadContext {
   std::map<const net::TlsConfig*, net::TlsContext> tls_contexts;
 };
 
-// Opens a stream to `gateway` and, for RESP, appends the AUTH command. Sets the endpoint and the
-// TLS name of `options`.
+// Opens a stream to `gateway` and, for RESP, appends AUTH and CLIENT TIMEOUT. Sets the endpoint and
+// the TLS name of `options`.
 void open_stream(std::optional<net::Stream>& stream, ThreadContext& thread,
                  const GatewayTarget& gateway, ClientProtocol protocol, net::StreamHandler& handler,
                  net::ConnectOptions options = {});
+// Removes the replies to those commands from `input`. Returns false if they are incomplete.
+[[nodiscard]] bool parse_setup_replies(ByteView& input, RespReply& auth_reply);
 
 // An authenticated connection that reconnects after every failure. Not thread-safe.
 class GatewayConnection : private net::StreamHandler {

@@ -106,7 +106,7 @@ Bytes encode_resp_command(const std::vector<std::string>& arguments) {
 RequestEncoder::RequestEncoder(ClientProtocol protocol, const std::string& token,
                                std::uint64_t run_id, const std::vector<HistorySale>& sales,
                                const SaleOptions& options, std::size_t max_key_size,
-                               const TourTraffic& tour)
+                               const TourTraffic& tour, Duration timeout)
     : tour_(tour),
       is_resp_(protocol == ClientProtocol::kResp),
       has_options_(
@@ -114,7 +114,9 @@ RequestEncoder::RequestEncoder(ClientProtocol protocol, const std::string& token
       has_sale_per_key_(sales.size() > 1 || has_options_),
       has_quantities_(options.max_quantity > 1 ||
                       (is_resp_ && (has_sale_per_key_ || options.hold_seconds != 0))),
-      headers_(fmt::format("Host: tallytree\r\nAuthorization: Bearer {}\r\n", token)),
+      headers_(
+          fmt::format("Host: tallytree\r\nAuthorization: Bearer {}\r\nRequest-Timeout-Ms: {}\r\n",
+                      token, timeout / 1ms)),
       sales_(sales),
       max_quantity_(options.max_quantity),
       key_size_count_(max_key_size > kKeyTextSize ? kKeySizeCount : 1) {

@@ -19,7 +19,8 @@ class RequestEncoder {
  public:
   RequestEncoder(ClientProtocol protocol, const std::string& token, std::uint64_t run_id,
                  const std::vector<HistorySale>& sales, const SaleOptions& options,
-                 std::size_t max_key_size = kKeyTextSize, const TourTraffic& tour = {});
+                 std::size_t max_key_size = kKeyTextSize, const TourTraffic& tour = {},
+                 Duration timeout = RetryOptions().timeout);
 
   void append_request(const ClaimRecord& claim, Bytes& output) const {
     const KeyTraits traits = derive_key_traits(tour_, get_key_id(claim));

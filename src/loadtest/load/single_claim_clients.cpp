@@ -35,7 +35,7 @@ class SingleClaimClients::Client final : private net::StreamHandler {
   void handle_input() override {
     net::Stream& stream = stream_.value();
     ByteView input = stream.get_input();
-    if (RespReply reply; is_awaiting_auth_reply_ && parse_resp_reply(input, reply)) {
+    if (RespReply reply; is_awaiting_auth_reply_ && parse_setup_replies(input, reply)) {
       if (reply.head.type != '+') {
         close(reply.head.text.starts_with("OVERLOADED") ? Outcome::kOverloaded
                                                         : Outcome::kRejected);

@@ -166,7 +166,8 @@ void BestAvailable::flush() {
       StepList steps;
       for (; token != tokens.end() && *token - first_token < kMaxRequestRunCount; ++token) {
         Claim& claim = *claims_.at(*token);
-        if (claim.start_time != start_time || claim.batch.is_list != batch.is_list) {
+        if (claim.start_time != start_time || claim.batch.is_list != batch.is_list ||
+            claim.batch.timeout != batch.timeout) {
           break;
         }
         if (const SaleRecord* record = continue_claim(*token, claim)) {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "base/bit_mask.h"
+#include "protocol/tree/client_timeout.h"
 #include "protocol/wire/holds.h"
 #include "protocol/wire/tour.h"
 
@@ -43,7 +44,7 @@ struct ClaimResult {
   SeatCount seat = 0;
   WallTime granted_at = 0;
   Delivery delivery;
-  // With kOverloaded: the time that the gateway's backlog takes to drain.
+  // With kOverloaded: when the client should retry; see LaneAdmission::schedule_retries.
   std::uint16_t retry_after_ms = 0;
   // For a request with a sale list: the index of the sale that has the seats or positions.
   std::optional<std::uint8_t> sale_index;
@@ -88,6 +89,7 @@ struct KeyBatch {
   // Whether the client used a batch request, and not the form for a single key. Only a single
   // request waits for a shard with an outage.
   bool is_list = elements.size() > 1;
+  ClientTimeout timeout;
 };
 
 // `actor` is the name of the admin token, for the audit log. With an `expected_version`, a request
@@ -273,12 +275,17 @@ class ClientPort {
     const BatchElement element{sale, key, quantity};
     submit_batch(token, {KeyAction::kClaim, {&element, 1}}, start_time);
   }
-  // Returns true if a claim for `quantity` seats of `sale` would get kOverloaded whatever its key.
+  // Returns true if the single claim of `batch` would get kOverloaded whatever its key.
   // Then `claim_count` such claims count as received and refused, and the caller answers them.
-  [[nodiscard]] virtual bool try_refuse_claim(std::string_view /*sale*/, Quantity /*quantity*/,
-                                              std::size_t /*claim_count*/) {
+  [[nodiscard]] virtual bool try_refuse_claim(const KeyBatch& /*batch*/,
+                                              std::uint32_t /*claim_count*/) {
     return false;
   }
+  // A client that stated no timeout has closed its connection with `count` unanswered requests, the
+  // oldest of which had waited for `wait`.
+  virtual void report_departure(Duration /*wait*/, std::size_t /*count*/) {}
+  // Returns true if requests have waited for a shard for `duration`, and it has answered none.
+  [[nodiscard]] virtual bool has_stalled_shard(Duration /*duration*/) const { return false; }
   virtual void submit_operation(RequestToken token, Operation operation, TimePoint start_time) = 0;
   // `is_written` is false only if no client can have received the seat number from this reply. If
   // that is unknown, as after a partial write, the handler makes no call.

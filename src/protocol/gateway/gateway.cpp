@@ -143,23 +143,21 @@ void Gateway::submit_batch(RequestToken first_token, const KeyBatch& batch, Time
   claims_received_ += batch.action == KeyAction::kClaim ? batch.elements.size() : 0;
   for (std::size_t offset = 0; offset < batch.elements.size(); offset += kMaxRequestRunCount) {
     const std::size_t count = std::min(kMaxRequestRunCount, batch.elements.size() - offset);
-    route_elements(first_token + offset, create_mask(0, count),
-                   {batch.action, batch.elements.subspan(offset, count), batch.is_list},
-                   start_time);
+    route_elements(
+        first_token + offset, create_mask(0, count),
+        {batch.action, batch.elements.subspan(offset, count), batch.is_list, batch.timeout},
+        start_time);
   }
 }
 
-bool Gateway::try_refuse_claim(std::string_view sale, Quantity quantity, std::size_t claim_count) {
-  const SaleRecord* record = find_sale(sale);
+bool Gateway::try_refuse_claim(const KeyBatch& batch, std::uint32_t claim_count) {
+  const BatchElement& claim = batch.elements.front();
+  const SaleRecord* record = find_sale(claim.sale);
   // A filter answers most keys without a shard.
   if (record == nullptr || !get_filter_lengths(*record).empty() ||
-      find_claim_refusal(*record, quantity)) {
+      find_claim_refusal(*record, claim.quantity) ||
+      !uplink_.try_refuse_claims(*record, claim_count, batch.timeout)) {
     return false;
-  }
-  for (std::size_t index = 0; index < claim_count; ++index) {
-    if (!uplink_.try_refuse_claim(record->shard_count)) {
-      return false;
-    }
   }
   claims_received_ += claim_count;
   return true;
@@ -237,7 +235,8 @@ void Gateway::route_elements(RequestToken token, ElementMask selection, const Ke
         .lane = lane,
         .sequence = token + first};
     submit_members(origin, members >> first, std::span(records).subspan(first),
-                   {batch.action, batch.elements.subspan(first)}, start_time);
+                   {batch.action, batch.elements.subspan(first), batch.is_list, batch.timeout},
+                   start_time);
   }
 }
 
@@ -260,7 +259,7 @@ void Gateway::submit_members(Origin origin, MemberMask members,
     uplink_.submit_set(
         origin, members,
         [&](unsigned index) { return create_request(*records[index], batch.elements[index]); },
-        start_time);
+        start_time, batch.timeout);
   };
   if (batch.action == KeyAction::kClaim) {
     visit_bits(members, [&](unsigned /*index*/) { origin.is_traced |= tracer_.sample_claim(); });
@@ -367,10 +366,7 @@ void Gateway::handle_answer_set(const Origin& origin, MemberMask members, const 
           create_grant_result(get_lane_group(origin.lane), answer.status, answer.get_grant(rank)));
     }
   } else {
-    const Duration wait =
-        answer.status == Status::kOverloaded ? uplink_.estimate_wait(origin.lane) : Duration();
-    results.assign(
-        count, {.status = answer.status, .retry_after_ms = static_cast<std::uint16_t>(wait / 1ms)});
+    results.assign(count, create_refusal(origin.lane, answer.status, count));
   }
   if (origin.is_traced && members % 2 != 0) {
     ClaimResult& first = results.front();
@@ -380,11 +376,21 @@ void Gateway::handle_answer_set(const Origin& origin, MemberMask members, const 
   best_available_.complete_claims(origin.sequence, members, {results.data(), results.size()});
 }
 
+ClaimResult Gateway::create_refusal(LaneIndex lane, Status status, unsigned count) {
+  const Duration delay =
+      status == Status::kOverloaded ? uplink_.schedule_retries(lane, count) : Duration();
+  return {.status = status, .retry_after_ms = static_cast<std::uint16_t>(delay / 1ms)};
+}
+
 void Gateway::complete_key_requests(const Origin& origin, MemberMask members,
                                     const Answer& answer) {
   const GroupIndex group = get_lane_group(origin.lane);
   if (!answer.has_grants()) {
-    const OperationResult result = create_key_result(group, answer);
+    const OperationResult result =
+        answer.status == Status::kOverloaded
+            ? OperationResult{answer.status,
+                              create_refusal(origin.lane, answer.status, std::popcount(members))}
+            : create_key_result(group, answer);
     return visit_bits(members, [&](unsigned index) {
       client_handler_->complete_operation(origin.sequence + index, result);
     });

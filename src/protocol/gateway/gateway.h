@@ -37,8 +37,13 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   [[nodiscard]] const TraceLog* get_trace_log() const override { return &tracer_.get_log(); }
 
   void submit_batch(RequestToken first_token, const KeyBatch& batch, TimePoint start_time) override;
-  [[nodiscard]] bool try_refuse_claim(std::string_view sale, Quantity quantity,
-                                      std::size_t claim_count) override;
+  [[nodiscard]] bool try_refuse_claim(const KeyBatch& batch, std::uint32_t claim_count) override;
+  void report_departure(Duration wait, std::size_t count) override {
+    uplink_.record_departure(wait, count);
+  }
+  [[nodiscard]] bool has_stalled_shard(Duration duration) const override {
+    return uplink_.has_stalled_lane(duration);
+  }
   void submit_operation(RequestToken token, Operation operation, TimePoint start_time) override;
   void report_delivery(const Delivery& delivery, bool is_written) override;
   [[nodiscard]] const SaleRecord* find_sale(std::string_view name) const override;
@@ -68,6 +73,8 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   // Bit N of `elements` gets statuses[N].
   void refuse_elements(RequestToken token, ElementMask elements, KeyAction action,
                        std::span<const Status> statuses);
+  // Returns the result of `count` requests in `lane` that get `status` without a grant.
+  [[nodiscard]] ClaimResult create_refusal(LaneIndex lane, Status status, unsigned count);
   // Completes the members of a set of lookups, confirmations or releases.
   void complete_key_requests(const Origin& origin, MemberMask members, const Answer& answer);
   void handle_answer(const Origin& origin, ByteView request, const Answer& answer) override;

@@ -13,10 +13,10 @@ namespace tallytree {
 [[nodiscard]] inline LaneIndex select_key_lane(GroupIndex group, KeyAction action,
                                                const SaleRecord* record) {
   // Only a lookup returns the expires_at of an offer, without which it cannot be confirmed.
-  const bool is_hold_lookup =
-      action == KeyAction::kLookUp && record != nullptr && has_holds(record->settings);
-  return action == KeyAction::kConfirm || is_hold_lookup ? get_confirmation_lane(group)
-                                                         : get_request_lane(group);
+  const bool is_checkout = action == KeyAction::kLookUp
+                               ? record != nullptr && has_holds(record->settings)
+                               : action != KeyAction::kClaim;
+  return is_checkout ? get_confirmation_lane(group) : get_request_lane(group);
 }
 
 [[nodiscard]] inline LaneIndex select_request_lane(GroupIndex group, const Request& request,
@@ -24,9 +24,8 @@ namespace tallytree {
   if (const auto* lookup = std::get_if<LookupRequest>(&request)) {
     return select_key_lane(group, KeyAction::kLookUp, directory.find_by_id(lookup->sale_id));
   }
-  const auto* change = std::get_if<HoldRequest>(&request);
-  return change != nullptr && change->action == HoldAction::kConfirm ? get_confirmation_lane(group)
-                                                                     : get_request_lane(group);
+  return std::holds_alternative<HoldRequest>(request) ? get_confirmation_lane(group)
+                                                      : get_request_lane(group);
 }
 
 // Partitions up to kMaxRequestRunCount elements of a batch by lane, in constant time per element.

@@ -55,8 +55,11 @@ void ReceiptQueue::add_undelivered(const Delivery& delivery, bool ends_attempt) 
 }
 
 void ReceiptQueue::add_failed_claim(GroupIndex group, const ClaimRequest& claim) {
-  failed_claims_[get_receipt_lane(group)].unsent_requests.push_back(
-      encode(Request(FailedClaim{claim.sale_id, claim.key, claim.attempt})));
+  std::deque<Bytes>& requests = failed_claims_[get_receipt_lane(group)].unsent_requests;
+  if (requests.size() >= kMaxUnsentFailedClaimCount) {
+    requests.pop_front();
+  }
+  requests.push_back(encode(Request(FailedClaim{claim.sale_id, claim.key, claim.attempt})));
 }
 
 void ReceiptQueue::handle_answer(const Origin& origin, ByteView request, const Answer& answer) {

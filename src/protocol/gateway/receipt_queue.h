@@ -18,6 +18,9 @@ class ReceiptQueue {
   // The most FailedClaims that await one shard's answer. Claims fail when a shard is slow, and each
   // report can add as many bytes to its log as the claim did.
   static constexpr std::size_t kFailedClaimWindow = 64;
+  // The most that wait for that window. Beyond it the oldest is dropped, and a seat that its claim
+  // may have got stays unconfirmed, as after a failure of this gateway.
+  static constexpr std::size_t kMaxUnsentFailedClaimCount = kMaxWindow / 2;
 
   explicit ReceiptQueue(Uplink& uplink) : uplink_(uplink) {}
 

@@ -75,6 +75,18 @@ double LogMeter::get_rate_limit() const {
   return is_confirmed_ ? bandwidth_.value_or(kMaxRate) : kMaxRate;
 }
 
+Duration LogMeter::estimate_latency(TimePoint now) const {
+  // An old measurement must not refuse the claims that would replace it.
+  const Duration latency = now - commit_time_ < kTargetDelay ? commit_latency_ : Duration();
+  if (proposals_.empty()) {
+    return latency;
+  }
+  const Seconds queue_delay(static_cast<double>(uncommitted_count_ + started_count_) /
+                            std::max(bandwidth_.value_or(peak_rate_), 1.0));
+  return std::max(
+      {latency, now - proposals_.front().time, std::chrono::duration_cast<Duration>(queue_delay)});
+}
+
 DelayCause LogMeter::diagnose_round_trip(Duration round_trip, TimePoint now) {
   // A longer queue causes a probe by itself, and an idle log has none.
   if (round_trip > get_latency_limit() || round_trip <= 2 * base_latency_.value_or(round_trip) ||
@@ -95,6 +107,7 @@ void LogMeter::record_commit(const Proposal& proposal, TimePoint now) {
   const Duration latency = now - proposal.time;
   const Duration busy_time = now - std::max(std::exchange(commit_time_, now), proposal.time);
   uncommitted_count_ -= proposal.claim_count;
+  commit_latency_ = latency;
   if (state_ == State::kProbing) {
     return finish_probe(latency, now);
   }

@@ -29,6 +29,10 @@ class LogMeter {
   // Called before each flush. `has_excess_demand` means that the demand exceeds the quota's window.
   void record_commits(raft::LogIndex applied_index, bool has_excess_demand, TimePoint now);
 
+  // Returns the most uncommitted claims.
+  [[nodiscard]] std::uint64_t get_window() const;
+  // Returns true from a late commit until the log is known to have no queue.
+  [[nodiscard]] bool is_late() const { return state_ != State::kOpen || has_queue(); }
   // Returns the most claims that the leader may start before its next proposal.
   [[nodiscard]] std::size_t get_start_limit() const;
   // Returns what a window must cover besides kTargetDelay, so that it limits no commit without a
@@ -37,6 +41,8 @@ class LogMeter {
   // Returns the bandwidth in claims per second, once the log has been saturated for kMaxQueueDelay.
   // Otherwise returns kMaxRate, so a single slow sync causes no refusal.
   [[nodiscard]] double get_rate_limit() const;
+  // Returns how long an entry that is proposed now would probably take to commit.
+  [[nodiscard]] Duration estimate_latency(TimePoint now) const;
   // Returns true from a probe that has revealed a queue until the log is no longer saturated.
   [[nodiscard]] bool has_queue() const { return bandwidth_.has_value(); }
   // A queue that is too short to make a commit late can still delay the round trip to the
@@ -76,8 +82,6 @@ class LogMeter {
   void finish_probe(Duration latency, TimePoint now);
   // Returns the longest latency of a commit that has not queued.
   [[nodiscard]] Duration get_latency_limit() const;
-  // Returns the most uncommitted claims.
-  [[nodiscard]] std::uint64_t get_window() const;
 
   State state_ = State::kOpen;
   // The uncommitted entries with claims, in the order of the log.
@@ -86,7 +90,9 @@ class LogMeter {
   // The claims since the last proposal, and those in proposals_.
   std::uint64_t started_count_ = 0;
   std::uint64_t uncommitted_count_ = 0;
+  // Of the latest commit.
   TimePoint commit_time_;
+  Duration commit_latency_{};
   // When the last probe committed.
   TimePoint probe_time_ = TimePoint::min();
   Period period_;

@@ -20,6 +20,7 @@ void RateController::update_quota(const Inputs& inputs, TimePoint now) {
   log_.record_commits(inputs.applied_index, inputs.demand > quota_.window, now);
   const double rate = std::min(get_cpu_rate(), log_.get_rate_limit());
   const Duration latency = log_.get_window_latency() + inputs.root_latency;
+  root_latency_ = inputs.root_latency;
   quota_ = compute_quota(rate, latency);
   // A committed key waits for its block in no queue, so kMaxQueueDelay must not cut that time off.
   const Duration block_time = std::clamp<Duration>(kTargetDelay + latency - kMaxQueueDelay, 0ns,
@@ -44,6 +45,24 @@ void RateController::observe_log(std::uint64_t applied_claim_count, TimePoint no
     applied_rate_ = applied_rate_ * std::exp(-Seconds(now - *previous_time) / kMaxQueueDelay) +
                     static_cast<double>(count) / Seconds(kMaxQueueDelay).count();
   }
+}
+
+LaneQuota RateController::get_offered_quota() const {
+  LaneQuota quota = quota_;
+  // Until the bandwidth is confirmed, quota_ is that of the CPU or the prior. The excess then waits
+  // in the gateways, which know its sales and clients, and not here.
+  if (log_.is_late()) {
+    quota.window =
+        static_cast<std::uint32_t>(std::min<std::uint64_t>(quota.window, 2 * log_.get_window()));
+  }
+  return quota;
+}
+
+Duration RateController::get_min_remaining_time(TimePoint now) const {
+  // A claim's key and its block each wait for the log's queue. The rest is for jitter and the
+  // answer's way down. The window's duration, with its latencies twice, covers a full queue.
+  return std::min<Duration>(2 * log_.estimate_latency(now) + root_latency_ + kMaxEchoDelay,
+                            2 * quota_.window_ms * 1ms - kTargetDelay);
 }
 
 double RateController::get_cpu_rate() const {

@@ -45,12 +45,17 @@ class RateController {
   void start_term() { log_ = LogMeter(applied_rate_); }
 
   [[nodiscard]] LaneQuota get_quota() const { return quota_; }
+  // Returns get_quota, with a window that follows the log's measured rate while commits are late.
+  [[nodiscard]] LaneQuota get_offered_quota() const;
   // In claims per second.
   [[nodiscard]] double get_cpu_rate() const;
   // Returns the share of the latest sample's time for which the leader waited for a core.
   [[nodiscard]] std::uint8_t get_wait_percent() const { return wait_percent_; }
   // Returns the most claims that the leader may start before its next proposal.
   [[nodiscard]] std::size_t get_start_limit() const { return log_.get_start_limit(); }
+  // Returns the least time that a claim must have left at its start, since a late answer leaves a
+  // gap.
+  [[nodiscard]] Duration get_min_remaining_time(TimePoint now) const;
   [[nodiscard]] bool has_log_queue() const { return log_.has_queue(); }
   [[nodiscard]] DelayCause diagnose_round_trip(Duration round_trip, TimePoint now) {
     return log_.diagnose_round_trip(round_trip, now);
@@ -62,6 +67,7 @@ class RateController {
   CpuSampler sampler_;
   LogMeter log_;
   LaneQuota quota_ = kInitialQuota;
+  Duration root_latency_{};
   std::uint8_t wait_percent_ = 0;
   std::size_t claim_count_ = 0;
   // Moving averages: claims per second, and the fraction of the time that the leader was busy.

@@ -15,7 +15,8 @@ namespace tallytree {
 // delay its heartbeats, receipts and blocks. The others wait here, and start in order of deadline:
 // after a failover every child sends its whole backlog at once, and in arrival order the last
 // child's oldest claims would wait for the others' newest. One child's runs keep their order
-// within their lane. While both lanes have runs, they start equally many requests.
+// within their lane. While both lanes have runs, the confirmations' lane starts kConfirmationWeight
+// requests for each claim.
 class RunBacklog {
  public:
   [[nodiscard]] bool is_empty() const {
@@ -97,6 +98,8 @@ class RunBacklog {
   }
 
  private:
+  // A grant is followed by a confirmation, or by a release of two round trips, and some lookups.
+  static constexpr int kConfirmationWeight = 3;
   static constexpr std::size_t kSlicesPerWindow = 8;
   static constexpr std::size_t kMinSliceCount = kMinWindow / kSlicesPerWindow;
   static constexpr std::size_t kMaxSliceCount = 4096;
@@ -125,7 +128,7 @@ class RunBacklog {
     const bool starts_claims = confirmation_surplus_ > 0;
     Queue& queue = starts_claims ? claims_ : confirmations_;
     const int count = queue.runs.begin()->second.run.count;
-    confirmation_surplus_ += starts_claims ? -count : count;
+    confirmation_surplus_ += starts_claims ? -kConfirmationWeight * count : count;
     return queue;
   }
 
@@ -133,7 +136,8 @@ class RunBacklog {
   Queue confirmations_;
   // Those of started runs, with their buffers. Allocating them costs more than copying a run.
   std::vector<Runs::node_type> spare_nodes_;
-  // The started requests of confirmations_ minus those of claims_, since either was empty.
+  // The started requests of confirmations_ minus the weighted ones of claims_, since either was
+  // empty.
   int confirmation_surplus_ = 0;
   std::size_t slice_count_ = 0;
   std::size_t start_limit_ = SIZE_MAX;

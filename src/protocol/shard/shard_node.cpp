@@ -120,8 +120,9 @@ TimePoint ShardNode::flush_role(TimePoint now) {
   }
   get_combiners().record_watermark(root_.get_watermark());
   const GroupIndex group = get_shard_group(shard_);
-  const std::array quotas{QuotaAssignment{get_request_lane(group), controller_.get_quota()},
-                          QuotaAssignment{get_confirmation_lane(group), controller_.get_quota()}};
+  const LaneQuota quota = controller_.get_offered_quota();
+  const std::array quotas{QuotaAssignment{get_request_lane(group), quota},
+                          QuotaAssignment{get_confirmation_lane(group), quota}};
   Downlink::Offer offer{.message_rate = get_shard_child_rate(shard_count_, group_sizes_)};
   if (leader_ && leader_->is_serving()) {
     offer.service = {get_group_bit(group), leader_->get_term(), root_.get_reachable_groups()};
@@ -207,7 +208,7 @@ void ShardNode::handle_run(const ReceivedRun& run, TimePoint now) {
 }
 
 bool ShardNode::start_run(const ReceivedRun& run, bool is_deferred, TimePoint now) {
-  if (run.deadline - now < get_min_remaining_time(controller_.get_quota())) {
+  if (run.deadline - now < controller_.get_min_remaining_time(now)) {
     get_combiners().send_answer(run.origin, {Status::kOverloaded}, run.count);
     return false;
   }

@@ -3,66 +3,90 @@
 #include <algorithm>
 #include <cstddef>
 #include <cstdint>
-#include <utility>
+#include <span>
 
+#include "base/windowed_minimum.h"
 #include "protocol/tree/quota.h"
+#include "protocol/tree/sale_shares.h"
 
 namespace tallytree {
 
-// Decides whether a gateway queues another request in a shard's lane or refuses it at once.
+// The largest retry_after_ms of a claim.
+inline constexpr Duration kMaxRetryDelay = 5s;
+
+// The admission controller of one claim lane of a gateway. It decides which requests are queued and
+// which are refused at once, and when the refused ones should retry. See journal/admission.md.
 class LaneAdmission {
  public:
-  // Returns false if a request would take longer than kMaxQueueDelay, or if the lane would hold
-  // more than `max_reply_count` replies of clients. Records `quota` for get_pending_limit.
-  [[nodiscard]] bool has_capacity(std::size_t pending_count, LaneQuota quota,
-                                  std::size_t max_reply_count) {
-    min_limit_ = std::min(min_limit_, quota.max_pending_count);
-    // A refusal's reply waits behind the queued claims of its connection. With so many arrivals the
-    // window stays full without a queue, and replies then wait only for the window.
-    const std::size_t queued_refusal_count =
-        pending_count < quota.window ? 0 : refusal_count_ * kMaxQueueDelay / kTargetDelay;
-    return pending_count + queued_refusal_count < max_reply_count &&
-           pending_count < get_pending_limit(quota);
-  }
+  // The lane, and the request that asks for admission.
+  struct Inputs {
+    LaneQuota quota;
+    // The most replies of clients that may wait for the lane.
+    std::size_t max_reply_count = SIZE_MAX;
+    // The age of the oldest pending request.
+    Duration oldest_age{};
+    // How long the client waits for its reply.
+    Duration timeout = kRequestTimeout;
+  };
+  // The numbers of pending requests from which the lane refuses those of a busy and a quiet sale.
+  struct Limits {
+    std::size_t busy = 0;
+    std::size_t quiet = 0;
+  };
+  // Bit N stands for the request of sale_ids[N].
+  struct Decision {
+    std::uint64_t admitted = 0;
+    bool has_quiet_sale = false;
+  };
 
-  // Returns has_capacity, and counts a refusal.
-  [[nodiscard]] bool admit_request(std::size_t pending_count, LaneQuota quota,
-                                   std::size_t max_reply_count) {
-    const bool is_admitted = has_capacity(pending_count, quota, max_reply_count);
-    refusal_count_ += is_admitted ? 0 : 1;
-    return is_admitted;
+  [[nodiscard]] Limits update_limits(const Inputs& inputs);
+  // Only a congested lane needs admit_requests. `pending_count` includes the new requests.
+  [[nodiscard]] static bool is_congested(std::size_t pending_count, std::size_t limit,
+                                         LaneQuota quota) {
+    return pending_count > std::min<std::size_t>(limit / 2, quota.window);
   }
-
+  // Decides on the requests that `members` selects.
+  [[nodiscard]] Decision admit_requests(std::uint64_t members, std::span<const SaleId> sale_ids,
+                                        std::size_t pending_count, Limits limits);
+  [[nodiscard]] bool is_quiet(SaleId sale_id) const { return shares_.is_quiet(sale_id); }
+  // For requests that the caller refuses without admit_requests.
+  void record_refusals(SaleId sale_id, std::uint32_t count);
   void record_refusal() { ++refusal_count_; }
 
-  // Returns how long a request would wait behind `pending_count` others and the recently refused.
-  [[nodiscard]] Duration estimate_wait(std::size_t pending_count, LaneQuota quota) const {
-    const std::size_t count = pending_count + refusal_count_;
-    const std::size_t queued_count = count - std::min<std::size_t>(count, quota.window);
-    return std::min<Duration>(kMaxQueueDelay,
-                              queued_count * Duration(quota.window_ms * 1ms) / quota.window);
-  }
+  // Returns the delay after which `count` refused requests should retry. The delays are such that
+  // retries arrive no faster than `quota` serves them, up to `max_delay`.
+  [[nodiscard]] Duration schedule_retries(std::size_t count, std::size_t pending_count,
+                                          LaneQuota quota, Duration max_delay, TimePoint now);
 
-  // Counting refusals as demand lets a gateway whose queue is full still gain a larger quota.
-  [[nodiscard]] std::size_t count_recent_refusals(TimePoint now) {
-    if (now - refusal_period_start_ >= kTargetDelay) {
-      refusal_count_ = now - refusal_period_start_ < 2 * kTargetDelay ? refusal_count_ / 2 : 0;
-      refusal_period_start_ = now;
-      previous_min_limit_ = std::exchange(min_limit_, UINT32_MAX);
-    }
-    return refusal_count_;
+  // For the requests that a parent has answered with anything but a refusal. The last of them
+  // was submitted at `start_time`.
+  void record_answers(std::size_t count, TimePoint start_time) {
+    answer_count_ += count;
+    answered_start_time_ = start_time;
   }
+  // Called in each flush.
+  void update_rates(TimePoint now);
+  // Returns the time of the first flush after the latest answer.
+  [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
+  // Counting refusals as demand lets a gateway whose queue is full still gain a larger quota.
+  [[nodiscard]] std::size_t get_recent_refusal_count() const { return refusal_count_; }
 
  private:
-  // Under a large excess, arrivals fill each brief rise of the quota at once, and the next fall
-  // refuses them again at several times the cost. The lowest recent limit therefore applies.
-  [[nodiscard]] std::uint32_t get_pending_limit(LaneQuota quota) const {
-    const std::uint32_t recent_limit =
-        std::max(quota.window, std::min(min_limit_, previous_min_limit_));
-    return std::min(quota.max_pending_count,
-                    refusal_count_ < quota.window ? UINT32_MAX : recent_limit);
-  }
+  [[nodiscard]] std::size_t get_timeout_limit(const Inputs& inputs) const;
 
+  SaleShares shares_;
+  // When the retries that are scheduled so far will have been served.
+  TimePoint retry_time_;
+
+  // The answers since the latest flush, and their moving average per second.
+  std::size_t answer_count_ = 0;
+  double answer_rate_ = 0;
+  TimePoint answered_start_time_;
+  TimePoint answer_time_;
+  TimePoint flush_time_;
+  WindowedMinimum base_latency_{kMaxRetryDelay};
+
+  // Halved after each period of kTargetDelay.
   std::size_t refusal_count_ = 0;
   TimePoint refusal_period_start_;
   // The lowest max_pending_count of the current refusal period, and of the previous one.

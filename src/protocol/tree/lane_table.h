@@ -26,6 +26,7 @@ class LaneTable {
     return lanes_[index];
   }
   [[nodiscard]] std::span<RequestLane> get_lanes() { return lanes_; }
+  [[nodiscard]] std::span<const RequestLane> get_lanes() const { return lanes_; }
 
   // Calls visit(lane) for each existing lane of `groups`.
   template <class Visitor>

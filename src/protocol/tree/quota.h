@@ -48,12 +48,6 @@ inline constexpr std::uint32_t kMaxGatewayClaimCount = 384 * 1024;
   return std::max(std::size_t{quota.max_pending_count} * 2 / 3, std::size_t{quota.window} * 3 / 2);
 }
 
-// Returns the least time that a claim must have left when a shard leader starts it, since a late
-// answer leaves a gap. That is the window's duration, and its latencies once more for jitter.
-[[nodiscard]] constexpr Duration get_min_remaining_time(LaneQuota quota) {
-  return 2 * quota.window_ms * 1ms - kTargetDelay;
-}
-
 // Every child gets at least this, so that its first requests need not wait for a quota.
 inline constexpr LaneQuota kMinQuota{8, 8 * kMaxQueueDelay / kTargetDelay, kTargetDelay / 1ms};
 // Applies until a parent has sent a quota: the requests wait for it and are not refused.
@@ -64,13 +58,17 @@ inline constexpr LaneQuota kInitialQuota{kMinQuota.window, 8192, kMinQuota.windo
 //
 // While the window covers every demand, each child gets its own and an equal part of the rest.
 // Otherwise the parts are proportional to demand, so that claims wait equally long at every
-// gateway.
+// gateway. A child whose demand is far below an equal part is exempt, so that the quiet sales that
+// only it serves do not wait.
 [[nodiscard]] constexpr LaneQuota divide_quota(LaneQuota quota, std::uint64_t demand,
                                                std::uint64_t total_demand, std::size_t child_count,
                                                Role child_role) {
   const std::uint64_t total = std::max<std::uint64_t>(total_demand, quota.window);
-  const std::uint64_t part =
-      demand + (total - total_demand) / std::max<std::size_t>(child_count, 1);
+  child_count = std::max<std::size_t>(child_count, 1);
+  const std::uint64_t exempt_demand =
+      std::min<std::uint64_t>(demand, quota.window / child_count / 8);
+  const std::uint64_t part = std::max(demand + (total - total_demand) / child_count,
+                                      (exempt_demand * total + quota.window - 1) / quota.window);
   // Any child may queue what is unused, since its demand may have grown. If all do, the excess
   // waits for the next quota. That takes longer below a combiner, so there the whole window counts
   // as used.

@@ -86,7 +86,8 @@ void RequestLane::submit_run(const ReceivedRun& run, TimePoint now) {
   requests_.append(run.requests);
 }
 
-void RequestLane::add_slot(const Slot& slot, TimePoint now) {
+void RequestLane::add_slot(Slot slot, TimePoint now) {
+  slot.lifetime_ms = get_remaining_ms(slot.deadline, now);
   if (send_position_ == slots_.size()) {
     ready_time_ = now;
     expiry_time_ = std::min(expiry_time_, get_expiry_time(slot));
@@ -210,6 +211,9 @@ void RequestLane::complete_run(const AnswerRun& run, ParentIndex parent) {
     const std::uint32_t slot_offset = offset - first;
     if ((mask & unanswered) != 0 && (!is_refusal || slot.parent == parent)) {
       const Answer answer = slot.was_rewound ? adapt_resent_answer(index_, run.answer) : run.answer;
+      if (!is_refusal) {
+        admission_.record_answers(count, slot.get_start_time());
+      }
       // A void hides that another copy has confirmed or released the key.
       std::uint64_t hidden = 0;
       visit_bits(slot.was_rewound && answer.status == Status::kVoided ? mask & unanswered : 0,
@@ -257,7 +261,7 @@ void RequestLane::trim_queue(std::size_t max_count) {
   }
   for (std::size_t end = slots_.size();
        pending_count_ > max_count && end > send_position_ && !slots_[end - 1].was_sent; --end) {
-    if (const Slot& slot = slots_[end - 1]; slot.parent == kUnsent) {
+    if (const Slot& slot = slots_[end - 1]; slot.parent == kUnsent && !slot.has_quiet_sale) {
       complete_slot(end - 1, slot.unanswered, {Status::kOverloaded});
     }
   }
@@ -324,7 +328,9 @@ Origin RequestLane::get_origin(const Slot& slot, unsigned offset) {
 }
 
 TimePoint RequestLane::get_expiry_time(const Slot& slot) const {
-  return slot.was_sent ? slot.deadline : slot.deadline - min_remaining_time_;
+  return slot.was_sent
+             ? slot.deadline
+             : slot.deadline - std::min<Duration>(min_remaining_time_, slot.lifetime_ms * 500us);
 }
 
 std::size_t RequestLane::find_slot(SequenceNumber sequence) const {

@@ -49,7 +49,8 @@ using ParentIndex = std::uint16_t;
 // origins get consecutive sequence numbers and leave together, and an AnswerRun is split by origin.
 class RequestLane {
  public:
-  // A request that has never been sent is refused once less than `min_remaining_time` is left.
+  // A request that has never been sent is refused once less than `min_remaining_time`, or half of
+  // its lifetime if that is shorter, is left.
   RequestLane(LaneIndex index, AnswerHandler& handler, Duration min_remaining_time = {})
       : index_(index), handler_(&handler), min_remaining_time_(min_remaining_time) {}
 
@@ -66,7 +67,12 @@ class RequestLane {
     return send_position_ < slots_.size() && sent_count_ < window ? ready_time_ : kNever;
   }
   [[nodiscard]] TimePoint get_expiry_time() const { return expiry_time_; }
+  // Returns when the oldest pending request was submitted, or kNever.
+  [[nodiscard]] TimePoint get_oldest_start_time() const {
+    return head_ < slots_.size() ? slots_[head_].get_start_time() : kNever;
+  }
   [[nodiscard]] LaneAdmission& get_admission() { return admission_; }
+  [[nodiscard]] const LaneAdmission& get_admission() const { return admission_; }
 
   // A read shares the slot of an equal read that has not been sent yet. It never shares one that
   // has, because that read may observe a state from before this one started. It expires with
@@ -75,9 +81,10 @@ class RequestLane {
   // Copies the bytes of `run` without looking at its requests.
   void submit_run(const ReceivedRun& run, TimePoint now);
   // Adds the alternative of Request that create_request(N) returns for each bit N of `members`.
+  // With `has_quiet_sale`, trim_queue keeps them.
   template <class Factory>
   void submit_set(const Origin& origin, MemberMask members, const Factory& create_request,
-                  TimePoint deadline, TimePoint now);
+                  TimePoint deadline, TimePoint now, bool has_quiet_sale = false);
   // Appends unsent requests to `frame` as RequestRuns, until `window` requests are unanswered or
   // the frame is full. Returns their number.
   std::size_t append_unsent(Bytes& frame, ParentIndex parent, std::size_t window, TimePoint now);
@@ -107,16 +114,21 @@ class RequestLane {
     std::uint64_t unanswered = 1;
     std::uint8_t count = 1;
     ParentIndex parent = kUnsent;
-    bool is_run = false;
-    bool was_sent = false;
+    bool is_run : 1 = false;
+    bool was_sent : 1 = false;
     // An earlier parent may have logged a copy.
-    bool was_rewound = false;
-    bool has_merged_origins = false;
+    bool was_rewound : 1 = false;
+    bool has_merged_origins : 1 = false;
+    bool has_quiet_sale : 1 = false;
+    // From the submission to `deadline`.
+    std::uint16_t lifetime_ms = 0;
     // Of a set: the members that have no answer, which correspond to the bits of `unanswered`.
     MemberMask members = 0;
+
+    [[nodiscard]] TimePoint get_start_time() const { return deadline - lifetime_ms * 1ms; }
   };
 
-  void add_slot(const Slot& slot, TimePoint now);
+  void add_slot(Slot slot, TimePoint now);
   [[nodiscard]] ByteView get_encoded_requests(std::size_t begin, std::size_t end) const;
   // Precondition: the slot has one request.
   [[nodiscard]] ByteView get_request(std::size_t position) const;
@@ -168,7 +180,8 @@ class RequestLane {
 
 template <class Factory>
 void RequestLane::submit_set(const Origin& origin, MemberMask members,
-                             const Factory& create_request, TimePoint deadline, TimePoint now) {
+                             const Factory& create_request, TimePoint deadline, TimePoint now,
+                             bool has_quiet_sale) {
   using Alternative = decltype(create_request(0U));
   static constexpr std::uint8_t kTag = kVariantTag<Request, Alternative>;
   std::uint8_t count = 0;
@@ -184,6 +197,7 @@ void RequestLane::submit_set(const Origin& origin, MemberMask members,
             .stream_offset = first_stream_offset_ + offset,
             .unanswered = create_mask(0, count),
             .count = count,
+            .has_quiet_sale = has_quiet_sale,
             .members = members},
            now);
   requests_.resize(offset + size);

@@ -65,7 +65,6 @@ void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
   }
   const ParentIndex index = router_.find_parent(parent).value();
   Router::Parent& state = router_.get_parents()[index];
-  full_shard_count_ = 0;
   Decoder decoder(frame);
   auto header = decoder.read<DownHeader>();
   const bool is_new_term = header.service.term != state.link.get_service().term;
@@ -108,11 +107,14 @@ void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
 
 TimePoint Uplink::flush(TimePoint now, const DemandTable* child_demands) {
   record_lateness(now - std::min(flush_deadline_, now), now);
+  flush_time_ = now;
+  inference_.update_timeout(now);
   for (RequestLane& lane : lanes_.get_lanes()) {
     const LaneIndex index = lane.get_index();
     // A burst can be admitted under a quota that is about to shrink. The margin keeps the ordinary
     // variation of quotas from refusing what was admitted.
     if (is_claim_lane(index)) {
+      lane.get_admission().update_rates(now);
       const LaneQuota quota = quotas_[index];
       const std::size_t margin = (quota.max_pending_count - quota.window) / 8;
       lane.trim_queue(quota.max_pending_count + margin);
@@ -130,8 +132,6 @@ TimePoint Uplink::flush(TimePoint now, const DemandTable* child_demands) {
     // The deadlines of a burst are microseconds apart, and share one wakeup.
     deadline = std::min(deadline, std::max(lane.get_expiry_time(), now + kMinLinkInterval));
   }
-  full_shard_count_ = 0;
-  flush_time_ = now;
   flush_deadline_ = std::max(deadline, now);
   return deadline;
 }
@@ -154,62 +154,73 @@ void Uplink::submit_run(const ReceivedRun& run, TimePoint now) {
   }
 }
 
-MemberMask Uplink::admit_members(RequestLane& lane, const Origin& origin, MemberMask members) {
-  MemberMask admitted = 0;
-  std::size_t admitted_count = 0;
-  Status status = Status::kOk;
-  visit_bits(members, [&](unsigned index) {
-    if (const auto refusal = find_refusal(lane, admitted_count)) {
-      status = *refusal;
-    } else {
-      admitted |= create_mask(index, 1);
-      ++admitted_count;
-    }
-  });
-  if (admitted != members) {
-    handler_.handle_answer_set(origin, members ^ admitted, {status});
-  }
-  return admitted;
-}
-
-bool Uplink::try_refuse_claim(std::uint8_t shard_count) {
+bool Uplink::try_refuse_claims(const SaleRecord& record, std::uint32_t count,
+                               ClientTimeout timeout) {
   const auto get_claim_lane = [this](std::uint8_t shard) -> RequestLane& {
     return lanes_.get_or_create_lane(get_request_lane(get_shard_group(shard)));
   };
-  for (; full_shard_count_ < shard_count; ++full_shard_count_) {
-    RequestLane& lane = get_claim_lane(full_shard_count_);
-    const LaneQuota quota = quotas_[lane.get_index()];
+  for (std::uint8_t shard = 0; shard < record.shard_count; ++shard) {
+    RequestLane& lane = get_claim_lane(shard);
     if (!has_path(lane.get_index()) ||
-        lane.get_admission().has_capacity(lane.get_pending_count(), quota, max_claim_count_)) {
+        lane.get_pending_count() < update_limits(lane, timeout).busy ||
+        lane.get_admission().is_quiet(record.id)) {
       return false;
     }
   }
-  refusing_shard_ = refusing_shard_ + 1 < shard_count ? refusing_shard_ + 1 : 0;
-  get_claim_lane(refusing_shard_).get_admission().record_refusal();
+  inference_.record_requests(timeout ? 0 : count);
+  for (std::uint32_t part_count = std::min<std::uint32_t>(count, record.shard_count);
+       part_count > 0; --part_count) {
+    refusing_shard_ = refusing_shard_ + 1 < record.shard_count ? refusing_shard_ + 1 : 0;
+    RequestLane& lane = get_claim_lane(refusing_shard_);
+    const std::uint32_t lane_count = count / part_count;
+    count -= lane_count;
+    lane.get_admission().record_refusals(record.id, lane_count);
+    (void)schedule_retries(lane.get_index(), lane_count);
+  }
   return true;
 }
 
-inline bool Uplink::has_path(LaneIndex lane) const {
+bool Uplink::has_stalled_lane(Duration duration) const {
+  return std::ranges::any_of(lanes_.get_lanes(), [&](const RequestLane& lane) {
+    return is_claim_lane(lane.get_index()) &&
+           std::max(lane.get_oldest_start_time(), lane.get_admission().get_answer_time()) <=
+               flush_time_ - duration;
+  });
+}
+
+bool Uplink::has_path(LaneIndex lane) const {
   const GroupMask cut_groups = is_claim_lane(lane) ? cuts_.get_failed_groups() : 0;
   return (routed_groups_ & ~cut_groups & get_group_bit(get_lane_group(lane))) != 0;
 }
 
-inline std::optional<Status> Uplink::find_refusal(RequestLane& lane, std::size_t added_count) {
-  const std::size_t pending_count = lane.get_pending_count() + added_count;
+inline std::optional<Status> Uplink::find_refusal(RequestLane& lane) {
   if (!has_path(lane.get_index())) {
     return Status::kUnavailable;
   }
   // Claims queue at the gateway, and a combiner holds only what its children's windows allow.
-  const bool is_admitted = is_gateway_ && is_claim_lane(lane.get_index())
-                               ? lane.get_admission().admit_request(
-                                     pending_count, quotas_[lane.get_index()], max_claim_count_)
-                               : pending_count < kMaxPendingCount;
-  return is_admitted ? std::nullopt : std::optional(Status::kOverloaded);
+  const bool is_limited = is_gateway_ && is_claim_lane(lane.get_index());
+  if (lane.get_pending_count() <
+      (is_limited ? update_limits(lane, kDefaultClientTimeout).busy : kMaxPendingCount)) {
+    return std::nullopt;
+  }
+  lane.get_admission().record_refusal();
+  return Status::kOverloaded;
 }
 
-Duration Uplink::estimate_wait(LaneIndex lane) {
+LaneAdmission::Limits Uplink::update_limits(RequestLane& lane, ClientTimeout timeout) {
+  return lane.get_admission().update_limits(
+      {.quota = quotas_[lane.get_index()],
+       .max_reply_count = max_claim_count_,
+       .oldest_age = flush_time_ - std::min(lane.get_oldest_start_time(), flush_time_),
+       .timeout = timeout.value_or(inference_.get_timeout())});
+}
+
+Duration Uplink::schedule_retries(LaneIndex lane, std::size_t count) {
   RequestLane& queue = lanes_.get_or_create_lane(lane);
-  return queue.get_admission().estimate_wait(queue.get_pending_count(), quotas_[lane]);
+  // A hold can expire while its confirmation waits.
+  const Duration max_delay = is_confirmation_lane(lane) ? kMaxQueueDelay : kMaxRetryDelay;
+  return queue.get_admission().schedule_retries(count, queue.get_pending_count(), quotas_[lane],
+                                                max_delay, flush_time_);
 }
 
 bool Uplink::has_responsive_parent(TimePoint now) const {

@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "protocol/tree/client_timeout.h"
 #include "protocol/tree/grant_table.h"
 #include "protocol/tree/outage_tracker.h"
 #include "protocol/tree/tunnel_table.h"
@@ -43,27 +44,29 @@ class Uplink {
   void submit_request(LaneIndex lane, const Origin& origin, ByteView request, TimePoint now);
   // Likewise for each request of a child's run in the request lane of a shard.
   void submit_run(const ReceivedRun& run, TimePoint now);
-  // Likewise for each of `members` in origin.lane; see RequestLane::submit_set.
+  // Likewise for each of `members` in origin.lane, which is a claim lane of a gateway; see
+  // RequestLane::submit_set.
   template <class Factory>
   void submit_set(const Origin& origin, MemberMask members, const Factory& create_request,
-                  TimePoint now) {
-    RequestLane& lane = lanes_.get_or_create_lane(origin.lane);
-    if (const MemberMask admitted = admit_members(lane, origin, members); admitted != 0) {
-      lane.submit_set(origin, admitted, create_request, now + kRequestTimeout - get_reply_margin(),
-                      now);
-    }
+                  TimePoint start_time, ClientTimeout timeout);
+  // Returns true, and counts `count` refusals, if each shard of the sale would refuse its claims
+  // with kOverloaded.
+  [[nodiscard]] bool try_refuse_claims(const SaleRecord& record, std::uint32_t count,
+                                       ClientTimeout timeout);
+  // See TimeoutInference::record_departure.
+  void record_departure(Duration wait, std::size_t count) {
+    inference_.record_departure(wait, count);
   }
-  // Returns true, and counts one refusal, if each of the first `shard_count` shards would refuse a
-  // claim with kOverloaded.
-  [[nodiscard]] bool try_refuse_claim(std::uint8_t shard_count);
+  // Returns true if a claim lane has waited for `duration` without any answer.
+  [[nodiscard]] bool has_stalled_lane(Duration duration) const;
   void answer_queued_requests(LaneIndex lane, const LocalAnswerFinder& find_answer) {
     lanes_.get_or_create_lane(lane).answer_queued_requests(find_answer);
   }
   // Returns how much earlier than kRequestTimeout a new request expires. A gateway that was
   // recently late, for lack of a core, reads a request late and will write its reply late too.
   [[nodiscard]] Duration get_reply_margin() const { return reply_margin_.get_timeout(flush_time_); }
-  // Returns how long a new request would wait in `lane` before it is sent.
-  [[nodiscard]] Duration estimate_wait(LaneIndex lane);
+  // Returns the delay after which `count` requests that `lane` has refused should retry.
+  [[nodiscard]] Duration schedule_retries(LaneIndex lane, std::size_t count);
 
   // `tracer` outlives this object.
   void set_tracer(ClaimTracer& tracer) { sender_.set_tracer(tracer); }
@@ -124,11 +127,10 @@ class Uplink {
   void apply_directory_update(ParentLink& link, DirectoryUpdate& update);
   // Returns false if the requests of `lane` get kUnavailable at once.
   [[nodiscard]] bool has_path(LaneIndex lane) const;
-  // Returns the status with which `lane` refuses a request after `added_count` others, or nullopt.
-  [[nodiscard]] std::optional<Status> find_refusal(RequestLane& lane, std::size_t added_count = 0);
-  // Answers the members that `lane` refuses, and returns the others.
-  [[nodiscard]] MemberMask admit_members(RequestLane& lane, const Origin& origin,
-                                         MemberMask members);
+  // Returns the status with which `lane` refuses a request, or nullopt.
+  [[nodiscard]] std::optional<Status> find_refusal(RequestLane& lane);
+  // See LaneAdmission::update_limits.
+  [[nodiscard]] LaneAdmission::Limits update_limits(RequestLane& lane, ClientTimeout timeout);
   // `lateness` is the time from the deadline of the last flush to this one.
   void record_lateness(Duration lateness, TimePoint now);
   void refuse_claims_without_path(TimePoint now);
@@ -158,10 +160,38 @@ class Uplink {
   // On a gateway, its failed groups are the running shards to which no parent has a path.
   OutageTracker cuts_;
   double message_rate_ = 0;
-  // For try_refuse_claim. The claim lanes of the first full_shard_count_ shards are full until the
-  // next frame or flush. Keys are uniform over the shards, so the lanes count refusals in turn.
-  std::uint8_t full_shard_count_ = 0;
+  TimeoutInference inference_;
+  // For try_refuse_claims. Keys are uniform over the shards, so the lanes count refusals in turn.
   std::uint8_t refusing_shard_ = 0;
 };
+
+template <class Factory>
+void Uplink::submit_set(const Origin& origin, MemberMask members, const Factory& create_request,
+                        TimePoint start_time, ClientTimeout timeout) {
+  RequestLane& lane = lanes_.get_or_create_lane(origin.lane);
+  if (!has_path(origin.lane)) {
+    return handler_.handle_answer_set(origin, members, {Status::kUnavailable});
+  }
+  const std::size_t count = std::popcount(members);
+  inference_.record_requests(timeout ? 0 : count);
+  const LaneAdmission::Limits limits = update_limits(lane, timeout);
+  LaneAdmission::Decision decision{members};
+  if (LaneAdmission::is_congested(lane.get_pending_count() + count, limits.busy,
+                                  quotas_[origin.lane])) {
+    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only those of `members` are read.
+    std::array<SaleId, kMaxRequestRunCount> sale_ids;
+    visit_bits(members, [&](unsigned index) { sale_ids[index] = create_request(index).sale_id; });
+    decision =
+        lane.get_admission().admit_requests(members, sale_ids, lane.get_pending_count(), limits);
+  }
+  if (decision.admitted != members) {
+    handler_.handle_answer_set(origin, members ^ decision.admitted, {Status::kOverloaded});
+  }
+  if (decision.admitted != 0) {
+    const Duration lifetime = compute_lifetime(timeout, kRequestTimeout - get_reply_margin());
+    lane.submit_set(origin, decision.admitted, create_request, start_time + lifetime, start_time,
+                    decision.has_quiet_sale);
+  }
+}
 
 }  // namespace tallytree

@@ -118,15 +118,14 @@ TimePoint UpwardSender::get_data_time(const Router::Parent& parent) {
   return time;
 }
 
-void UpwardSender::encode_demands(GroupMask groups, const DemandTable* child_demands,
-                                  TimePoint now) {
+void UpwardSender::encode_demands(GroupMask groups, const DemandTable* child_demands) {
   demands_.clear();
   lanes_.visit_lanes(groups, [&](RequestLane& lane) {
     if (!is_claim_lane(lane.get_index())) {
       return;
     }
     const std::uint64_t total = std::max<std::uint64_t>(
-        lane.get_pending_count() + lane.get_admission().count_recent_refusals(now),
+        lane.get_pending_count() + lane.get_admission().get_recent_refusal_count(),
         child_demands == nullptr ? 0 : child_demands->get_total(lane.get_index()));
     // The parents' demands add up at the shard.
     const std::uint64_t parent_count =
@@ -144,7 +143,7 @@ std::size_t UpwardSender::send_frame(ParentIndex index, const DemandTable* child
   Router::Parent& parent = router_.get_parents()[index];
   ParentLink& link = parent.link;
   const bool is_active = parent.active_groups != 0 && is_enabled_;
-  encode_demands(parent.active_groups, child_demands, now);
+  encode_demands(parent.active_groups, child_demands);
   Watermark watermark = watermark_;
   watermark.merge_watermark(child_watermark_);
   const UpHeader header{

@@ -54,7 +54,7 @@ class UpwardSender {
   [[nodiscard]] TimePoint get_frame_time(const Router::Parent& parent, GroupMask pending_groups,
                                          TimePoint batch_time);
   [[nodiscard]] TimePoint get_data_time(const Router::Parent& parent);
-  void encode_demands(GroupMask groups, const DemandTable* child_demands, TimePoint now);
+  void encode_demands(GroupMask groups, const DemandTable* child_demands);
   // Returns the number of requests in the frame, without receipts.
   std::size_t send_frame(ParentIndex index, const DemandTable* child_demands, TimePoint now);
 

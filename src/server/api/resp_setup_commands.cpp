@@ -95,6 +95,16 @@ void RespConnection::answer_client() {
   const std::string_view subcommand = get_argument(1);
   if (equals_ignoring_case(subcommand, "setinfo") || equals_ignoring_case(subcommand, "setname")) {
     add_ok();
+  } else if (equals_ignoring_case(subcommand, "timeout")) {
+    const auto timeout_ms = get_argument_count() == 3
+                                ? parse_unsigned(get_argument(2), 0, kMaxClientTimeoutMs)
+                                : std::nullopt;
+    if (!timeout_ms) {
+      return add_error("ERR",
+                       "CLIENT TIMEOUT takes milliseconds from 1 to 2147483647, or 0 for none");
+    }
+    set_client_timeout(timeout_ms == 0U ? ClientTimeout() : std::chrono::milliseconds(*timeout_ms));
+    add_ok();
   } else if (equals_ignoring_case(subcommand, "id")) {
     compose_reply([&](resp::ReplyWriter& writer) { writer.add_integer(get_id()); });
   } else {

@@ -30,6 +30,7 @@ ClientConnection::ParseProgress Connection::parse_request(ByteView input) {
   is_reply_started_ = is_reply_started_ && result.status == ParseStatus::kIncomplete;
   if (result.status == ParseStatus::kComplete) {
     Request request = parser_.get_request();
+    set_client_timeout(request.timeout);
     server_.dispatch_request(request, *this);
     if (request.style.persistence == Persistence::kClose) {
       close_unless_subscribed();

@@ -85,7 +85,8 @@ Response create_problem_response(const Problem& problem) {
   response.body += problem.extra_members;
   if (problem.status == 429 || problem.status == 503) {
     // The header has a resolution of one second.
-    response.extra_headers = "Retry-After: 1\r\n";
+    response.extra_headers =
+        fmt::format("Retry-After: {}\r\n", (problem.retry_after_ms + 999) / 1000);
     response.body += fmt::format(R"(,"retry_after_ms":{})", problem.retry_after_ms);
   } else if (problem.status == 401) {
     response.extra_headers = "WWW-Authenticate: Bearer realm=\"tallytree\"\r\n";

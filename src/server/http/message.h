@@ -49,6 +49,8 @@ struct Request {
   std::optional<std::string_view> idempotency_key;
   Preconditions preconditions;
   StreamHeaders stream_headers;
+  // From Request-Timeout-Ms.
+  std::optional<Duration> timeout;
   ByteView body;
   // The percent-decoded segments that match the placeholders of the route's pattern.
   std::array<std::string_view, 2> path_parameters;
@@ -74,7 +76,7 @@ struct Problem {
   std::string_view detail;
   // Serialized JSON members, each preceded by a comma.
   std::string_view extra_members;
-  // With status 429 or 503; at most 1,000.
+  // With status 429 or 503.
   int retry_after_ms = kMinRetryAfterMs;
 };
 

@@ -14,6 +14,7 @@
 #include <utility>
 #include <vector>
 
+#include "protocol/tree/client_timeout.h"
 #include "server/http/gzip.h"
 #include "server/http/request_target.h"
 #include "server/http/request_template.h"
@@ -162,6 +163,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
     }
     request.preconditions = preconditions_;
     request.stream_headers = stream_headers_;
+    request.timeout = timeout_;
     request.body = storage_.body;
     return request;
   }
@@ -245,6 +247,14 @@ class MessageParser final : public beast::http::basic_parser<true> {
         problem_ = Problem{400, "invalid_request", "Heartbeat-Interval-Ms must be 250 to 15000"};
       }
       kind.reset();
+    } else if (equals_ignoring_case(name, "request-timeout-ms")) {
+      const auto timeout_ms = parse_unsigned(value, 1, kMaxClientTimeoutMs);
+      if (std::exchange(timeout_, std::chrono::milliseconds(timeout_ms.value_or(0))) ||
+          !timeout_ms) {
+        problem_ = Problem{400, "invalid_request",
+                           "Request-Timeout-Ms must be one integer from 1 to 2147483647"};
+      }
+      kind.reset();
     } else if (equals_ignoring_case(name, "prefer")) {
       stream_headers_.is_interval_required = equals_ignoring_case(value, "handling=strict");
       kind.reset();
@@ -293,6 +303,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
   bool accepts_gzip_ = false;
   Preconditions preconditions_;
   StreamHeaders stream_headers_;
+  std::optional<Duration> timeout_;
   int content_length_count_ = 0;
   int host_count_ = 0;
   int authorization_count_ = 0;

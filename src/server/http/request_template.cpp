@@ -43,6 +43,7 @@ void RequestTemplate::assign_request(ByteView header, const Variables& variables
   is_http_1_0_ = request.is_http_1_0;
   preconditions_ = request.preconditions;
   stream_headers_ = request.stream_headers;
+  timeout_ = request.timeout;
 }
 
 std::optional<RequestTemplate::Match> RequestTemplate::match_header(ByteView input,
@@ -80,6 +81,7 @@ std::optional<RequestTemplate::Match> RequestTemplate::match_header(ByteView inp
   request.is_http_1_0 = is_http_1_0_;
   request.preconditions = preconditions_;
   request.stream_headers = stream_headers_;
+  request.timeout = timeout_;
   request.authorization = get_value(VariableKind::kAuthorization);
   request.idempotency_key = key.empty() ? std::nullopt : std::optional(key);
   return Match{input.size() - rest.size() + literals.size(), get_value(VariableKind::kTarget),

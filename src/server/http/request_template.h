@@ -60,6 +60,7 @@ class RequestTemplate {
   bool is_http_1_0_ = false;
   Preconditions preconditions_;
   StreamHeaders stream_headers_;
+  std::optional<Duration> timeout_;
 };
 
 }  // namespace tallytree::http

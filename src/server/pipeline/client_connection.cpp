@@ -294,6 +294,7 @@ void ClientConnection::close_unless_subscribed() {
 }
 
 void ClientConnection::abandon_replies() {
+  dispatcher_.report_departure();
   if (sender_.has_unwritten_seats()) {
     close();
     return;
@@ -359,7 +360,10 @@ void ClientConnection::begin_drain() {
   }
 }
 
-void ClientConnection::handle_close(const std::string& /*error*/) { close(); }
+void ClientConnection::handle_close(const std::string& /*error*/) {
+  dispatcher_.report_departure();
+  close();
+}
 
 void ClientConnection::close() {
   const std::uint64_t written_size = stream_->get_written_size();

@@ -31,6 +31,8 @@ class ClientConnection : private net::StreamHandler {
   // For a request that needs no token: stops counting the replies that the client has received
   // towards ClientLimits::max_unauthenticated_reply_size.
   void uncharge_delivered_replies();
+  // Applies to the following requests.
+  void set_client_timeout(ClientTimeout timeout) { dispatcher_.set_client_timeout(timeout); }
   // See RequestDispatcher::try_repeat_refusal.
   [[nodiscard]] bool try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding,
                                         std::uint32_t count) {

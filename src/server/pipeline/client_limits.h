@@ -42,9 +42,10 @@ struct ClientLimits {
   Duration drain_idle_timeout = 1s;
   // From the arrival of a request that waits for another.
   Duration request_timeout = kRequestTimeout;
-  // From a batch's first success to its reply, so that a failed shard neither delays the other
-  // shards' seats for long nor makes them unconfirmed.
-  Duration batch_timeout = kDeliveryTimeout / 2;
+  // A batch's unanswered keys fail once its first success is this old, and a shard has answered
+  // nothing for this long. A failed shard thus neither delays the other shards' seats for long nor
+  // makes them unconfirmed, and a busy one fails no key.
+  Duration stalled_shard_timeout = kDeliveryTimeout / 2;
   Duration timeout_check_interval = 1s;
 };
 

@@ -33,7 +33,9 @@ void RequestDispatcher::add_complete_reply(Bytes reply) {
 void RequestDispatcher::submit_batch(const KeyBatch& batch, const BatchEncoding& encoding) {
   const ReplyId id = replies_.add_batch(batch, encoding, arrival_time_);
   context_.in_flight_count += batch.elements.size();
-  if (order_.admit_batch(id, batch)) {
+  const bool is_admitted = order_.admit_batch(id, batch);
+  limit_request(id, !is_admitted);
+  if (is_admitted) {
     return start_batch(replies_.get_reply(id), batch);
   }
   Bytes copy;
@@ -46,11 +48,12 @@ void RequestDispatcher::submit_batch(const KeyBatch& batch, const BatchEncoding&
 void RequestDispatcher::start_batch(const ReplyQueue::Reply& reply, const KeyBatch& batch) {
   if (reply.encoding.is_list) {
     flush_requests();
-    context_.port->submit_batch(create_token(reply), {batch.action, batch.elements, true},
+    context_.port->submit_batch(create_token(reply),
+                                {batch.action, batch.elements, true, client_timeout_},
                                 reply.arrival_time);
   } else {
     context_.merger.add_request(*context_.port, create_token(reply), batch.action,
-                                batch.elements.front(), reply.arrival_time);
+                                batch.elements.front(), reply.arrival_time, client_timeout_);
   }
 }
 
@@ -62,7 +65,7 @@ void RequestDispatcher::start_operation(const ReplyQueue::Reply& reply, Operatio
 bool RequestDispatcher::try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding,
                                            std::uint32_t count) {
   if (batch.action != KeyAction::kClaim || !replies_.ends_with_refusal(encoding) ||
-      !context_.port->try_refuse_claim(batch.elements.front().sale, batch.elements.front().quantity,
+      !context_.port->try_refuse_claim({batch.action, batch.elements, false, client_timeout_},
                                        count)) {
     return false;
   }
@@ -77,7 +80,9 @@ void RequestDispatcher::submit_operation(Operation operation, OperationEncoder e
   const ReplyId id = replies_.add_operation(std::move(encoder), arrival_time_);
   ++context_.in_flight_count;
   replies_.charge_request(replies_.get_reply(id), sizeof(Operation) + sizeof(ReplyQueue::Text));
-  if (order_.admit_operation(id, operation)) {
+  const bool is_admitted = order_.admit_operation(id, operation);
+  limit_request(id, !is_admitted);
+  if (is_admitted) {
     start_operation(replies_.get_reply(id), std::move(operation));
   } else {
     defer_request(id, std::make_unique<Operation>(std::move(operation)));
@@ -87,9 +92,22 @@ void RequestDispatcher::submit_operation(Operation operation, OperationEncoder e
 void RequestDispatcher::defer_request(ReplyId id, DeferredRequest request) {
   replies_.charge_request(replies_.get_reply(id), kDeferralOverheadSize);
   deferred_requests_.emplace(id, std::move(request));
-  add_deadline(request_deadlines_, id,
-               context_.limits.request_timeout - context_.port->get_reply_margin() -
-                   (context_.loop.get_now() - arrival_time_));
+}
+
+void RequestDispatcher::limit_request(ReplyId id, bool is_deferred) {
+  if (is_deferred || is_short_timeout(client_timeout_)) {
+    const Duration lifetime = compute_lifetime(
+        client_timeout_, context_.limits.request_timeout - context_.port->get_reply_margin());
+    add_deadline(request_deadlines_, id, replies_.get_reply(id).arrival_time + lifetime);
+  }
+}
+
+void RequestDispatcher::report_departure() {
+  if (client_timeout_ || replies_.get_count() == 0 || !replies_.get_head().is_batch()) {
+    return;
+  }
+  context_.port->report_departure(context_.loop.get_now() - replies_.get_head().arrival_time,
+                                  replies_.get_count());
 }
 
 void RequestDispatcher::start_ready_requests() {
@@ -176,7 +194,9 @@ void RequestDispatcher::complete_operation(RequestToken token, const OperationRe
 void RequestDispatcher::record_results(ReplyId id, unsigned count, bool has_success) {
   ReplyQueue::Reply& reply = replies_.get_reply(id);
   if (reply.encoding.is_list && !reply.has_success && has_success) {
-    add_deadline(batch_deadlines_, id, context_.limits.batch_timeout - kMinExpiryInterval);
+    add_deadline(
+        batch_deadlines_, id,
+        context_.loop.get_now() + context_.limits.stalled_shard_timeout - kMinExpiryInterval);
   }
   replies_.record_results(reply, count, has_success);
   if (reply.pending_count != 0) {
@@ -190,11 +210,11 @@ void RequestDispatcher::record_results(ReplyId id, unsigned count, bool has_succ
   reply_task_.schedule();
 }
 
-void RequestDispatcher::add_deadline(RingQueue<Deadline>& deadlines, ReplyId id, Duration timeout) {
+void RequestDispatcher::add_deadline(RingQueue<Deadline>& deadlines, ReplyId id, TimePoint time) {
   while (!deadlines.empty() && !replies_.contains(deadlines.front().id)) {
     deadlines.pop_front();
   }
-  const TimePoint time = deadlines.append({context_.loop.get_now() + timeout, id}).time;
+  deadlines.append({time, id});
   if (time < deadline_timer_.get_deadline()) {
     deadline_timer_.set_deadline(time);
   }
@@ -216,11 +236,14 @@ void RequestDispatcher::check_deadlines() {
         break;
       }
       // A batch of claims never follows a pending operation, and no other batch makes one fail.
-      if (deadlines == &batch_deadlines_ && order_.has_operation_before(id)) {
+      if (deadlines == &batch_deadlines_ &&
+          (!context_.port->has_stalled_shard(context_.limits.stalled_shard_timeout -
+                                             2 * kMinExpiryInterval) ||
+           order_.has_operation_before(id))) {
         next_time = now;
-      } else {
-        expired_count = std::max(expired_count, id - first_id + 1);
+        break;
       }
+      expired_count = std::max(expired_count, id - first_id + 1);
     }
     while (!deadlines->empty() && (!replies_.contains(deadlines->front().id) ||
                                    deadlines->front().id - first_id < expired_count)) {

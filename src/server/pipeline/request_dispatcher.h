@@ -26,6 +26,12 @@ class RequestDispatcher {
 
   // The deadlines of the requests that are submitted from now on start at `arrival_time`.
   void set_arrival_time(TimePoint arrival_time) { arrival_time_ = arrival_time; }
+  // Applies to the requests that are submitted, or start, from now on.
+  void set_client_timeout(ClientTimeout timeout) { client_timeout_ = timeout; }
+  [[nodiscard]] ClientTimeout get_client_timeout() const { return client_timeout_; }
+  // Tells the port how long the client, which has closed the connection, has waited for its keys.
+  void report_departure();
+
   // For a request that needs no ClientPort.
   void add_complete_reply(Bytes reply);
   // A single request may wait for flush_requests, which must follow in the same callback.
@@ -90,7 +96,9 @@ class RequestDispatcher {
   void start_operation(const ReplyQueue::Reply& reply, Operation operation);
   // Follows the completion of `count` elements of the batch `id`.
   void record_results(ReplyId id, unsigned count, bool has_success);
-  void add_deadline(RingQueue<Deadline>& deadlines, ReplyId id, Duration timeout);
+  // Gives the reply `id` a deadline here if the port would expire it too late.
+  void limit_request(ReplyId id, bool is_deferred);
+  void add_deadline(RingQueue<Deadline>& deadlines, ReplyId id, TimePoint time);
   void check_deadlines();
   void expire_request(ReplyId id);
 
@@ -101,12 +109,13 @@ class RequestDispatcher {
   TimePoint arrival_time_;
   RequestOrder order_{replies_};
   boost::unordered_flat_map<ReplyId, DeferredRequest> deferred_requests_;
-  // Of the requests that were deferred. The port expires requests in the order of their submission,
-  // which can be too late for these.
+  // Of the requests that were deferred or have a short timeout. The port expires requests in the
+  // order of their submission, which can be too late for these.
   RingQueue<Deadline> request_deadlines_;
-  // Of the batches with a success; see ClientLimits::batch_timeout.
+  // Of the batches with a success; see ClientLimits::stalled_shard_timeout.
   RingQueue<Deadline> batch_deadlines_;
   net::Timer deadline_timer_;
+  ClientTimeout client_timeout_;
   bool has_expired_request_ = false;
 };
 

@@ -16,14 +16,15 @@ class RequestMerger {
  public:
   // Copies `element`, after a flush if it does not continue the open batch.
   void add_request(ClientPort& port, RequestToken token, KeyAction action,
-                   const BatchElement& element, TimePoint start_time) {
+                   const BatchElement& element, TimePoint start_time, ClientTimeout timeout) {
     if (token != first_token_ + elements_.size() || action != action_ ||
-        start_time != start_time_ || elements_.empty() ||
+        start_time != start_time_ || timeout != timeout_ || elements_.empty() ||
         text_size_ + element.sale.size() + element.key.size() > text_.size()) {
       flush(port);
       first_token_ = token;
       action_ = action;
       start_time_ = start_time;
+      timeout_ = timeout;
     }
     BatchElement& copy = elements_.emplace_back(element);
     copy.sale = copy_text(element.sale);
@@ -37,7 +38,8 @@ class RequestMerger {
   // Submits the open batch, if there is one.
   void flush(ClientPort& port) {
     if (!elements_.empty()) {
-      port.submit_batch(first_token_, {action_, {elements_.data(), elements_.size()}, false},
+      port.submit_batch(first_token_,
+                        {action_, {elements_.data(), elements_.size()}, false, timeout_},
                         start_time_);
       elements_.clear();
       text_size_ = 0;
@@ -58,6 +60,7 @@ class RequestMerger {
   RequestToken first_token_ = 0;
   KeyAction action_ = KeyAction::kClaim;
   TimePoint start_time_;
+  ClientTimeout timeout_;
   std::size_t text_size_ = 0;
   boost::container::static_vector<BatchElement, kMaxCount> elements_;
   // The names and keys of elements_.

@@ -85,18 +85,18 @@ KeyReply parse_outcome(const boost::json::object& outcome, KeyAction action,
 }  // namespace
 
 Bytes encode_request(KeyAction action, std::string_view sale, std::span<const KeyRequest> keys,
-                     bool is_batch) {
+                     bool is_batch, std::optional<Duration> timeout) {
   const std::string_view action_name = kActionNames.at(static_cast<std::size_t>(action));
   const KeyRequest& key = keys.front();
   std::string path;
-  std::string headers;
+  std::string headers = timeout ? fmt::format("Request-Timeout-Ms: {}\r\n", *timeout / 1ms) : "";
   std::string body;
   if (is_batch) {
     path = fmt::format("batch/{}", action_name);
     body = encode_batch_body(action, keys);
   } else if (action == KeyAction::kClaim) {
     path = "claims";
-    headers = fmt::format("Idempotency-Key: {}\r\n", key.key);
+    headers += fmt::format("Idempotency-Key: {}\r\n", key.key);
     body = key.quantity == 1 ? "" : fmt::format("{{\"quantity\":{}}}", key.quantity);
   } else {
     path = fmt::format("claims/{}/{}", key.key, action_name);

@@ -27,7 +27,8 @@ struct KeyReply {
 
 // Precondition: `is_batch`, or `keys` has one element.
 [[nodiscard]] Bytes encode_request(KeyAction action, std::string_view sale,
-                                   std::span<const KeyRequest> keys, bool is_batch);
+                                   std::span<const KeyRequest> keys, bool is_batch,
+                                   std::optional<Duration> timeout);
 // Removes one response from `input` and returns its outcome for each key, or returns nothing if the
 // response is incomplete.
 [[nodiscard]] std::vector<KeyReply> parse_response(ByteView& input, KeyAction action);

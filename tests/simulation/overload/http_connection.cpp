@@ -64,8 +64,11 @@ void HttpConnection::write_request(std::span<ClientRequest* const> requests) {
                       : StartedClaim{.start = checker_.begin_operation(create_change(*request))}});
   }
   const ClientRequest& first = *requests.front();
+  const ClientPolicy& policy = plan_.policy;
   gateway_.get_kernel().write_request(
-      socket_, encode_request(first.action, first.claim.sale, keys, plan_.policy.uses_batches));
+      socket_,
+      encode_request(first.action, first.claim.sale, keys, policy.uses_batches,
+                     policy.states_timeout ? std::optional(policy.timeout) : std::nullopt));
 }
 
 void HttpConnection::handle_output(ByteView data, TrueTime arrival_time) {

@@ -166,6 +166,7 @@ void plan_short_timeouts(OverloadPlan& plan, Variants& variants) {
   plan.policy = {.connection_count = 0,
                  .group_size = 100,
                  .timeout = variants.take_variant<Duration>({250ms, 500ms, 2500ms}),
+                 .states_timeout = variants.take_variant({false, true}),
                  .max_attempt_count = 100,
                  .backoff = 0ms};
   if (plan.is_tour) {
@@ -303,10 +304,11 @@ OverloadPlan create_plan(const std::string& case_name, std::uint64_t seed) {
   set_shard_cost(plan, kRealClaimCost);
   std::ranges::find(kCases, case_name, &Case::first)->second(plan, variants);
   plan.description = fmt::format(
-      "{}, {}, {} connections, timeout {} ms, retry_after_ms {}", case_name,
+      "{}, {}, {} connections, {} timeout {} ms, retry_after_ms {}", case_name,
       plan.is_tour ? "tour" : "one sale",
       plan.policy.connection_count == 0 ? "new" : std::to_string(plan.policy.connection_count),
-      plan.policy.timeout / 1ms, plan.policy.ignores_retry_after ? "ignored" : "obeyed");
+      plan.policy.states_timeout ? "stated" : "unstated", plan.policy.timeout / 1ms,
+      plan.policy.ignores_retry_after ? "ignored" : "obeyed");
   return plan;
 }
 

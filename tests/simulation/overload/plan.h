@@ -37,6 +37,8 @@ struct ClientPolicy {
   bool uses_batches = true;
   // A timeout closes the connection, and so fails every attempt on it.
   Duration timeout = 2500ms;
+  // In Request-Timeout-Ms.
+  bool states_timeout = true;
   int max_attempt_count = 8;
   // No retry follows a failure this long after the first attempt.
   Duration deadline = 5s;

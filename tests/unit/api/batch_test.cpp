@@ -219,7 +219,8 @@ TEST_F(BatchTest, InFlightLimitCountsElements) {
 }
 
 TEST_F(BatchTest, FirstGrantStartsTheTimeoutOfItsBatchAndOfEarlierOnes) {
-  start_server({.batch_timeout = 20ms});
+  start_server({.stalled_shard_timeout = 20ms});
+  port.is_stalled = true;
   TestClient client = connect_resp();
   client.send_bytes("SALE.MCLAIM show a\nSALE.MCLAIM show b c\nSALE.MCLAIM show d\n");
   wait_for_claims(4);
@@ -236,8 +237,21 @@ TEST_F(BatchTest, FirstGrantStartsTheTimeoutOfItsBatchAndOfEarlierOnes) {
   EXPECT_EQ(port.reports, (Reports{{11, true}, {12, false}, {13, true}}));
 }
 
+TEST_F(BatchTest, BusyShardFailsNoKeyUntilItStalls) {
+  start_server({.stalled_shard_timeout = 20ms});
+  TestClient client = connect_resp();
+  client.send_bytes("SALE.MCLAIM show a b c\n");
+  grant_claim(0, 11);
+  run_loop(60ms);
+  grant_claim(1, 12);
+  port.is_stalled = true;
+  EXPECT_THAT(client.receive_until("TRYAGAIN"),
+              MatchesRegex("[*]3\r\n:11\r\n:12\r\n[$]55\r\nTRYAGAIN.*"));
+}
+
 TEST_F(BatchTest, TimeoutOfABatchDoesNotFailAnEarlierRead) {
-  start_server({.batch_timeout = 20ms});
+  start_server({.stalled_shard_timeout = 20ms});
+  port.is_stalled = true;
   TestClient client = connect_resp();
   client.send_bytes("SALE.GET show\nSALE.MLOOKUP show a b\n");
   complete_operation(1, {Status::kGranted, ClaimResult{Status::kGranted, 1, 5}});
@@ -247,7 +261,7 @@ TEST_F(BatchTest, TimeoutOfABatchDoesNotFailAnEarlierRead) {
 }
 
 TEST_F(BatchTest, ClientThatLeavesMakesEverySeatAGap) {
-  start_server({.batch_timeout = 1h});
+  start_server({.stalled_shard_timeout = 1h});
   TestClient client = connect_resp();
   client.send_bytes("SALE.MCLAIM show a b\n");
   grant_claim(0, 11);

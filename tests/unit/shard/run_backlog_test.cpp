@@ -74,14 +74,14 @@ TEST_F(RunOrderTest, StartsTheOldestRunsOfAllChildrenFirst) {
   EXPECT_TRUE(backlog.is_empty());
 }
 
-TEST_F(RunOrderTest, AlternatesBetweenConfirmationsAndOlderClaims) {
-  for (SequenceNumber sequence = 1; sequence <= 3; ++sequence) {
+TEST_F(RunOrderTest, StartsThreeConfirmationsForEachOlderClaim) {
+  for (SequenceNumber sequence = 1; sequence <= 5; ++sequence) {
     defer_run(sequence, 0, 10ms);
     defer_run(10 + sequence, 0, 200ms, get_confirmation_lane(1));
   }
   EXPECT_THAT(start_runs(1), ElementsAre(11));
   EXPECT_THAT(start_runs(1), ElementsAre(1));
-  EXPECT_THAT(start_runs(4), ElementsAre(12, 2, 13, 3));
+  EXPECT_THAT(start_runs(5), ElementsAre(12, 13, 14, 2, 15));
 }
 
 TEST_F(RunOrderTest, RefusesNoConfirmationForABacklogOfClaims) {

@@ -119,9 +119,9 @@ class ShardNodeTest : public testing::Test {
 };
 
 TEST_F(ShardNodeTest, RefusesClaimsWithoutTimeForTheirAnswer) {
-  send_claims(1, get_min_remaining_time(quota) + 10ms);
+  send_claims(1, kMaxEchoDelay + 10ms);
   EXPECT_EQ(refused_count, 0);
-  send_claims(1, get_min_remaining_time(quota) - 10ms);
+  send_claims(1, kMaxEchoDelay - 10ms);
   EXPECT_EQ(refused_count, kMaxRequestRunCount);
   EXPECT_EQ(leader->get_status().claims_received, kMaxRequestRunCount);
 }

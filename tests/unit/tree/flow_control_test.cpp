@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "protocol/tree/demand_table.h"
-#include "protocol/tree/lane_admission.h"
 
 namespace tallytree {
 namespace {
@@ -48,9 +47,9 @@ TEST(QuotaTest, PendingLimitCoversTheExtendedWindow) {
   EXPECT_EQ(quota.max_pending_count, 8000);
 }
 
-TEST(QuotaTest, ClaimNeedsTimeForTheQueueAndTwiceTheLatency) {
-  EXPECT_EQ(get_min_remaining_time(kQuota), kTargetDelay);
-  EXPECT_EQ(get_min_remaining_time(compute_quota(20'000, 140ms)), kTargetDelay + 280ms);
+TEST(QuotaTest, QuietChildGetsItsDemandUnderOverload) {
+  EXPECT_EQ(divide_quota(kQuota, 30, 30'000, 10, Role::kGateway).window, 30);
+  EXPECT_EQ(divide_quota(kQuota, 300, 30'000, 10, Role::kGateway).window, kQuota.window / 10 / 8);
 }
 
 TEST(DemandTableTest, ReplacesAChildsDemandsAndRejectsUnorderedOnes) {
@@ -64,50 +63,6 @@ TEST(DemandTableTest, ReplacesAChildsDemandsAndRejectsUnorderedOnes) {
   EXPECT_EQ(table.get_total(2), 12);
   EXPECT_THROW(table.replace_demands(first, encode(LaneDemand{2, 1}, LaneDemand{2, 1})),
                DecodeError);
-}
-
-TEST(LaneAdmissionTest, RefusesAtTheLimitAndCountsThatAsDemandForAWhile) {
-  LaneAdmission admission;
-  const TimePoint now(1h);
-  EXPECT_EQ(admission.count_recent_refusals(now), 0);
-  EXPECT_TRUE(admission.admit_request(9999, kQuota, kMaxGatewayClaimCount));
-  EXPECT_FALSE(admission.admit_request(10'000, kQuota, kMaxGatewayClaimCount));
-  EXPECT_EQ(admission.estimate_wait(9999, kQuota), kMaxQueueDelay - kTargetDelay);
-  EXPECT_EQ(admission.count_recent_refusals(now), 1);
-  EXPECT_EQ(admission.count_recent_refusals(now + 1s), 0);
-}
-
-TEST(LaneAdmissionTest, LargeExcessDoesNotFillABriefRiseOfTheQuota) {
-  constexpr LaneQuota kLowQuota{kQuota.window, 6000, kQuota.window_ms};
-  LaneAdmission admission;
-  TimePoint now(1h);
-  const auto run_period = [&](LaneQuota quota) {
-    (void)admission.count_recent_refusals(now += kTargetDelay);
-    for (std::size_t count = 0; count < std::size_t{2} * kQuota.window; ++count) {
-      ASSERT_FALSE(admission.admit_request(10'000, quota, kMaxGatewayClaimCount));
-    }
-  };
-  ASSERT_FALSE(admission.admit_request(6000, kLowQuota, kMaxGatewayClaimCount));
-  EXPECT_TRUE(admission.admit_request(6000, kQuota, kMaxGatewayClaimCount));
-  run_period(kLowQuota);
-  run_period(kQuota);
-  EXPECT_TRUE(admission.admit_request(5999, kQuota, kMaxGatewayClaimCount));
-  EXPECT_FALSE(admission.admit_request(6000, kQuota, kMaxGatewayClaimCount));
-  // A larger window applies at once.
-  EXPECT_TRUE(admission.admit_request(6999, {7000, 20'000, 150}, kMaxGatewayClaimCount));
-  run_period(kQuota);
-  EXPECT_TRUE(admission.admit_request(9999, kQuota, kMaxGatewayClaimCount));
-}
-
-TEST(LaneAdmissionTest, AdmitsOnlyTheWindowWhileRefusalsWouldFillTheReplyQueues) {
-  constexpr std::size_t kMaxReplyCount = 20'000;
-  LaneAdmission admission;
-  EXPECT_TRUE(admission.admit_request(kQuota.window, kQuota, kMaxReplyCount));
-  for (int count = 0; count < 6000; ++count) {
-    ASSERT_FALSE(admission.admit_request(10'000, kQuota, kMaxReplyCount));
-  }
-  EXPECT_FALSE(admission.admit_request(kQuota.window, kQuota, kMaxReplyCount));
-  EXPECT_TRUE(admission.admit_request(kQuota.window - 1, kQuota, kMaxReplyCount));
 }
 
 }  // namespace

@@ -283,8 +283,8 @@ TEST_F(RequestLaneTest, AnOlderRequestDoesNotGetTheDeadlineOfItsRun) {
 TEST_F(RequestLaneTest, SendsTheRemainingTimeAndNoRunThatHasTooLittle) {
   submit_run(0, 2, 600ms);
   submit_run(10, 1, 900ms);
-  EXPECT_THAT(send_frame(0, TimePoint(200ms)), ElementsAre(Pair(2, 1)));
-  EXPECT_EQ(remaining_ms, 700);
+  EXPECT_THAT(send_frame(0, TimePoint(350ms)), ElementsAre(Pair(2, 1)));
+  EXPECT_EQ(remaining_ms, 550);
   EXPECT_THAT(run_answers, ElementsAre(FieldsAre(0, 2, 0)));
 }
 

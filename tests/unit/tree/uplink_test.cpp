@@ -38,6 +38,10 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
                      const Answer& answer) override {
     statuses.push_back(answer.status);
   }
+  void handle_answer_set(const Origin& origin, MemberMask /*members*/,
+                         const Answer& /*answer*/) override {
+    answered_sales.push_back(origin.sequence);
+  }
 
   void run_for(Duration duration) {
     for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
@@ -54,6 +58,14 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
     const LaneIndex lane = get_request_lane(kShardGroup);
     for (; count > 0; --count) {
       uplink.submit_request(lane, {.lane = lane}, encode(Request(ClaimRequest{})), now);
+    }
+  }
+  // Submits each claim as a set, whose Origin::sequence is `sale_id`.
+  void submit_sets(SaleId sale_id, std::size_t count, ClientTimeout timeout = std::nullopt) {
+    for (; count > 0; --count) {
+      uplink.submit_set(
+          {.lane = get_request_lane(kShardGroup), .sequence = sale_id.get_value()}, 1,
+          [sale_id](unsigned /*index*/) { return ClaimRequest{sale_id}; }, now, timeout);
     }
   }
   void silence_preferred_parent() {
@@ -92,23 +104,69 @@ class UplinkTest : public testing::Test, public CpuEnvironment, public UplinkHan
   std::optional<NodeId> silent_parent;
   std::vector<std::pair<NodeId, std::uint64_t>> unechoed_frames;
   std::vector<Status> statuses;
+  std::vector<SequenceNumber> answered_sales;
   Watermark sent_watermark;
   // The last one that each parent has received.
   std::map<NodeId, std::uint32_t> demands;
 };
 
-TEST_F(UplinkTest, RefusesAClaimWithoutItsKeyOnlyWhileEveryShardsLaneIsFull) {
+TEST_F(UplinkTest, RefusesABusySaleWithoutItsKeysOnlyWhileEveryShardsLaneIsFull) {
+  const auto try_refuse_claims = [this](SaleId sale_id, std::uint8_t shard_count) {
+    SaleRecord record;
+    record.id = sale_id;
+    record.shard_count = shard_count;
+    return uplink.try_refuse_claims(record, 100, std::nullopt);
+  };
   run_for(100ms);
-  submit_claims(quota.max_pending_count - 1);
-  EXPECT_FALSE(uplink.try_refuse_claim(1));
-  submit_claims(1);
-  const Duration wait = uplink.estimate_wait(get_request_lane(kShardGroup));
-  EXPECT_TRUE(uplink.try_refuse_claim(1));
-  EXPECT_GT(uplink.estimate_wait(get_request_lane(kShardGroup)), wait);
-  EXPECT_FALSE(uplink.try_refuse_claim(2));
+  submit_sets(1, quota.max_pending_count - 1);
+  EXPECT_FALSE(try_refuse_claims(1, 1));
+  submit_sets(1, 1);
+  const Duration delay = uplink.schedule_retries(get_request_lane(kShardGroup), 0);
+  EXPECT_TRUE(try_refuse_claims(1, 1));
+  EXPECT_GT(uplink.schedule_retries(get_request_lane(kShardGroup), 0), delay);
+  EXPECT_FALSE(try_refuse_claims(1, 2));
+  EXPECT_FALSE(try_refuse_claims(2, 1));
   quota.max_pending_count *= 2;
   run_for(100ms);
-  EXPECT_FALSE(uplink.try_refuse_claim(1));
+  EXPECT_FALSE(try_refuse_claims(1, 1));
+}
+
+TEST_F(UplinkTest, TrimmingKeepsTheClaimsOfAQuietSale) {
+  const LaneQuota small_quota = quota;
+  quota.max_pending_count *= 2;
+  run_for(100ms);
+  submit_sets(1, quota.max_pending_count - 10);
+  submit_sets(2, 10);
+  quota = small_quota;
+  run_for(100ms);
+  EXPECT_THAT(answered_sales, testing::AllOf(testing::Contains(1), testing::Each(1)));
+}
+
+TEST_F(UplinkTest, ClaimExpiresBeforeItsClientsTimeout) {
+  run_for(100ms);
+  submit_sets(1, 1, 200ms);
+  run_for(189ms);
+  EXPECT_THAT(answered_sales, ElementsAre());
+  run_for(3ms);
+  EXPECT_THAT(answered_sales, ElementsAre(1));
+}
+
+TEST_F(UplinkTest, LaneIsStalledOnlyWhileItGetsNoAnswer) {
+  run_for(500ms);
+  submit_sets(1, 2);
+  run_for(200ms);
+  EXPECT_FALSE(uplink.has_stalled_lane(250ms));
+  run_for(100ms);
+  EXPECT_TRUE(uplink.has_stalled_lane(250ms));
+  const AnswerRun answer{get_request_lane(kShardGroup), 0, 1, {Status::kNotOpen}};
+  uplink.handle_frame(kPreferred, encode(DownHeader{.service = {.groups = 0b11}}, answer), now);
+  run_for(200ms);
+  EXPECT_FALSE(uplink.has_stalled_lane(250ms));
+}
+
+TEST_F(UplinkTest, ConfirmationRetriesSoonerThanAClaim) {
+  EXPECT_EQ(uplink.schedule_retries(get_request_lane(kShardGroup), 1000), kMaxRetryDelay);
+  EXPECT_EQ(uplink.schedule_retries(get_confirmation_lane(kShardGroup), 1000), kMaxQueueDelay);
 }
 
 TEST_F(UplinkTest, LeavesASilentCombinerAfterTheHedgeDelay) {
