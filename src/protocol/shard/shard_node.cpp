@@ -231,6 +231,12 @@ void ShardNode::handle_sale_change(const SaleRecord& record) {
   }
 }
 
+void ShardNode::handle_tour_change(const TourRecord& tour) {
+  if (leader_) {
+    leader_->handle_tour_change(tour);
+  }
+}
+
 void ShardNode::handle_root_messages(ByteView messages) {
   if (leader_) {
     leader_->handle_root_messages(messages);

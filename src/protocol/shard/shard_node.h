@@ -45,6 +45,7 @@ class ShardNode final : private boost::base_from_member<ShardState>,
   void handle_answer(const Origin& /*origin*/, ByteView /*request*/,
                      const Answer& /*answer*/) override {}
   void handle_sale_change(const SaleRecord& record) override;
+  void handle_tour_change(const TourRecord& tour) override;
   void handle_root_messages(ByteView messages) override;
 
   ShardState& state_ = member;

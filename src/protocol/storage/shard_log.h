@@ -19,7 +19,8 @@ inline constexpr std::uint8_t kShardEntryMarker = 0x86;
 
 // Claims and their seats.
 
-// Appends the key to the ledger, unless it is there or voided, and opens `attempt`.
+// Appends the key to the ledger, unless it is there, is voided or exceeds a limit of its customer,
+// and opens `attempt`.
 struct LoggedClaim {
   SaleId sale_id = 0;
   Quantity quantity = 0;
@@ -31,6 +32,17 @@ struct LoggedClaim {
 struct NextClaim {
   ByteView key;
   AttemptId attempt = kUnknownAttempt;
+};
+
+// Directly precedes a claim, and applies to the claims from there on in its entry. An entry starts
+// with the default values.
+struct SetClaimOptions {
+  ClaimOptions options;
+  // In a tour, that of the ClaimRequests, and otherwise 0. With it, the leader can handle a claim
+  // again that exceeds a limit.
+  std::uint32_t opening_count = 0;
+
+  friend bool operator==(const SetClaimOptions&, const SetClaimOptions&) = default;
 };
 
 // No effect if the ledger has the block. The blocks between two AdvanceTimers share one timer.
@@ -205,6 +217,49 @@ struct ClientVoid {
   bool can_precede_block = false;
 };
 
+// Tours.
+
+// 0 disables each.
+struct CustomerLimits {
+  std::uint32_t max_seat_count = 0;
+  std::uint32_t max_claim_count = 0;
+
+  friend bool operator==(const CustomerLimits&, const CustomerLimits&) = default;
+};
+
+[[nodiscard]] inline CustomerLimits get_customer_limits(const TourRecord& tour) {
+  return {tour.settings.max_per_customer, tour.settings.max_claims_per_customer};
+}
+
+// Precedes a leader's first key of the tour. No effect after one with a higher `version`.
+struct SetTourLimits {
+  TourId tour_id = 0;
+  // That of the TourRecord.
+  std::uint64_t version = 0;
+  CustomerLimits limits;
+};
+
+// Precedes the first key of a tour's sale. No effect on a ledger that is in the tour.
+struct JoinTour {
+  SaleId sale_id = 0;
+  TourId tour_id = 0;
+};
+
+// Follows the last block of a tour's sale, and frees the reservations of the other keys.
+struct SealLedger {
+  SaleId sale_id = 0;
+};
+
+// Records a SyncTourRequest.
+struct MarkTourEdit {
+  TourId tour_id = 0;
+};
+
+// Drops the counts of the tour's customers.
+struct DeleteTour {
+  TourId tour_id = 0;
+};
+
 // Ledgers, and the evidence of the root's commits.
 
 // Precedes a leader's first key or void of a sale. No effect if the ledger exists.
@@ -245,7 +300,8 @@ using ShardOperation =
                  ReturnVoidedSeats, AdvanceTimers, ExpireByWallTime, AssignSeats, AdminVoid,
                  ClientVoid, CreateLedger, TrackChanges, MarkDeletion, DeleteLedger, SeenTick,
                  SeenDirectory, RepeatClaim, FailClaim, FailDelivery, CountSeats, NextReceipt,
-                 AddTimedBlock>;
+                 AddTimedBlock, SetClaimOptions, SetTourLimits, JoinTour, SealLedger, MarkTourEdit,
+                 DeleteTour>;
 
 // Messages share these types, so a message that needs another field needs a type of its own.
 static_assert(sizeof(IndexRange) == 8 && sizeof(Block) == 24 && sizeof(Assignment) == 12);

@@ -2,6 +2,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "protocol/shard/state/tour_state.h"
 #include "protocol/storage/hold_snapshot.h"
 #include "protocol/storage/legacy/shard_snapshot.h"
 #include "protocol/wire/key_hasher.h"
@@ -29,6 +30,11 @@ enum class Section : std::uint8_t {
   kUnknownVoidTimes,
   kUnknownVoidKeys,
   kDeliveryWords,
+  kOptionRuns,
+  // Follows a SetTourLimits, and precedes the tour's ledgers.
+  kCustomers,
+  // Follows a StoredCustomerLedger.
+  kCustomerKeys,
 };
 
 // The next `piece_count` pieces are sequences of the section's elements, without a tag.
@@ -57,12 +63,19 @@ struct StoredAttempts {
   std::vector<OpenAttempts::Attempt> retries;
 };
 
+// The members of a CustomerLedger that are in no section.
+struct StoredCustomerLedger {
+  TourId tour_id = 0;
+  std::uint32_t settled_count = 0;
+  bool is_sealed = false;
+};
+
 // A new piece or section goes at the end, and leaves the stored snapshots valid.
-using Piece =
-    std::variant<legacy::LedgerHeader, legacy::Blocks, legacy::DeliveryWords, legacy::UntimedVoids,
-                 SeenTick, MarkDeletion, legacy::Format2HoldHeader, legacy::TimedVoids,
-                 legacy::Format4HoldHeader, std::vector<HoldDuration>, SectionHeader, HoldHeader,
-                 StoredChanges, SeenDirectory, LedgerHeader, StoredAttempts>;
+using Piece = std::variant<legacy::LedgerHeader, legacy::Blocks, legacy::DeliveryWords,
+                           legacy::UntimedVoids, SeenTick, MarkDeletion, legacy::Format2HoldHeader,
+                           legacy::TimedVoids, legacy::Format4HoldHeader, std::vector<HoldDuration>,
+                           SectionHeader, HoldHeader, StoredChanges, SeenDirectory, LedgerHeader,
+                           StoredAttempts, SetTourLimits, StoredCustomerLedger>;
 
 void append_piece(std::vector<SharedBytes>& pieces, const Piece& piece) {
   pieces.push_back(share_bytes(encode(piece)));
@@ -127,6 +140,15 @@ void append_ledger(std::vector<SharedBytes>& pieces, SaleId sale_id, const Ledge
     append_piece(pieces, stored);
   }
   append_attempts(pieces, ledger.attempts);
+  if (const auto* runs = ledger.options.find_runs()) {
+    append_section(pieces, Section::kOptionRuns, runs->share_chunks());
+  }
+  if (ledger.customers) {
+    const CustomerLedger::Data& data = ledger.customers->get_data();
+    append_piece(pieces, StoredCustomerLedger{ledger.customers->get_table().get_limits().tour_id,
+                                              data.settled_count, data.is_sealed});
+    append_section(pieces, Section::kCustomerKeys, data.keys.share_chunks());
+  }
   if (ledger.is_deletion_prepared) {
     append_piece(pieces, MarkDeletion{sale_id});
   }
@@ -183,6 +205,9 @@ class ShardLoader final : public raft::SnapshotLoader {
   }
 
   void add_section_piece(ByteView piece) {
+    if (missing_pieces_.section == Section::kCustomers && table_ != nullptr) {
+      return table_->load_customers(piece);
+    }
     Ledger& ledger = get_ledger();
     switch (missing_pieces_.section) {
       case Section::kKeys:
@@ -209,8 +234,19 @@ class ShardLoader final : public raft::SnapshotLoader {
         }
         return;
       }
+      case Section::kOptionRuns:
+        ledger.has_options = true;
+        return visit_elements<OptionRuns::Run>(
+            piece, [&](const OptionRuns::Run& run) { ledger.options.add_run(run); });
+      case Section::kCustomerKeys:
+        if (ledger.customers) {
+          return ledger.customers->load_keys(piece);
+        }
+        break;
+      case Section::kCustomers:
+        break;
     }
-    throw DecodeError("shard snapshot has an unknown section");
+    throw DecodeError("shard snapshot has an unknown section, or one without its header");
   }
 
   void add_keys(ByteView piece, KeyStore& store) const {
@@ -233,6 +269,14 @@ class ShardLoader final : public raft::SnapshotLoader {
     ledger_ = (data_.ledgers[header.sale_id] = std::make_unique<Ledger>(header.hash_key)).get();
     ledger_->keys.reserve_index(header.key_count);
     allocated_length_ = header.allocated_length;
+  }
+  void add_content(const SetTourLimits& limits) {
+    table_ = &get_customer_table(data_, limits.tour_id);
+    table_->set_limits(limits);
+  }
+  void add_content(const StoredCustomerLedger& stored) {
+    get_ledger().join_tour(get_customer_table(data_, stored.tour_id),
+                           {.settled_count = stored.settled_count, .is_sealed = stored.is_sealed});
   }
   void add_content(const SectionHeader& header) { missing_pieces_ = header; }
   void add_content(const HoldHeader& header) { hold_loader_ = create_hold_loader(header); }
@@ -287,6 +331,8 @@ class ShardLoader final : public raft::SnapshotLoader {
   // These two are from the last LedgerHeader.
   Ledger* ledger_ = nullptr;
   LedgerIndex allocated_length_ = 0;
+  // That of the last SetTourLimits.
+  CustomerTable* table_ = nullptr;
   SectionHeader missing_pieces_;
   // Set while the next piece belongs to a HoldLedger.
   std::unique_ptr<HoldLoader> hold_loader_;
@@ -298,6 +344,10 @@ std::vector<SharedBytes> create_shard_snapshot(const ShardData& data) {
   std::vector<SharedBytes> pieces;
   append_piece(pieces, data.tick);
   append_piece(pieces, data.directory);
+  for (const auto& [tour_id, table] : data.tours) {
+    append_piece(pieces, table->get_limits());
+    append_section(pieces, Section::kCustomers, table->get_customers().share_chunks());
+  }
   for (const auto& [sale_id, ledger] : data.ledgers) {
     append_ledger(pieces, sale_id, *ledger);
   }
@@ -305,7 +355,9 @@ std::vector<SharedBytes> create_shard_snapshot(const ShardData& data) {
 }
 
 std::uint64_t estimate_ledger_size(const Ledger& ledger) {
-  return ledger.keys.get_record_size() + ledger.voids.get_unknown_size() +
+  return (ledger.has_options ? ledger.options.find_runs()->get_byte_count() : 0) +
+         (ledger.is_in_tour ? ledger.customers->get_data().keys.get_byte_count() : 0) +
+         ledger.keys.get_record_size() + ledger.voids.get_unknown_size() +
          ledger.blocks.get_elements().get_byte_count() +
          ledger.deliveries.get_words().get_byte_count() +
          ledger.voids.get_records().size() * kElementSize<VoidList::VoidedRecord> +

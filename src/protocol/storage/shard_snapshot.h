@@ -8,8 +8,11 @@
 
 namespace tallytree {
 
+using CustomerTableMap = boost::unordered_flat_map<TourId, std::unique_ptr<CustomerTable>>;
+
 // What a snapshot stores.
 struct ShardData {
+  CustomerTableMap tours;
   LedgerMap ledgers;
   // The highest that are logged.
   SeenTick tick;

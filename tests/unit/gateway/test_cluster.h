@@ -208,6 +208,23 @@ class TestCluster : private ClientHandler {
     EXPECT_EQ(failure_count_, previous_count);
   }
 
+  // Submits `claims` as one batch, and returns their results.
+  std::vector<ClaimResult> run_claims(std::span<const BatchElement> claims) {
+    start_claims(claims);
+    return take_claim_results();
+  }
+  // The same in two steps. Several batches can start, unless another request comes between them.
+  void start_claims(std::span<const BatchElement> claims) {
+    first_claim_token_ = next_token_ - claim_results_.size();
+    claim_results_.resize(claim_results_.size() + claims.size());
+    get_gateway().submit_batch(std::exchange(next_token_, next_token_ + claims.size()),
+                               {KeyAction::kClaim, claims}, now_);
+  }
+  std::vector<ClaimResult> take_claim_results() {
+    wait_for_results();
+    return std::exchange(claim_results_, {});
+  }
+
   // Sends one key, whose client has got kUnavailable before the shard answers.
   void run_expired_request(KeyAction action, std::string_view sale, std::string_view key) {
     const BatchElement element{sale, key, 1};
@@ -285,7 +302,10 @@ class TestCluster : private ClientHandler {
     EXPECT_TRUE(run_until([this] { return result_count_ == next_token_; }));
   }
 
-  void complete_claim(RequestToken /*token*/, const ClaimResult& result) override {
+  void complete_claim(RequestToken token, const ClaimResult& result) override {
+    if (token - first_claim_token_ < claim_results_.size()) {
+      claim_results_[token - first_claim_token_] = result;
+    }
     ++result_count_;
     if (result.status == Status::kGranted) {
       deliveries_.push_back(result.delivery);
@@ -316,6 +336,9 @@ class TestCluster : private ClientHandler {
   std::size_t failure_count_ = 0;
   OperationResult last_result_;
   std::vector<Delivery> deliveries_;
+  // Those of the current run_claims.
+  RequestToken first_claim_token_ = 0;
+  std::vector<ClaimResult> claim_results_;
 };
 
 }  // namespace tallytree

@@ -198,7 +198,7 @@ TEST_F(FilterServerTest, AnswersOnceTheBackgroundTasksHaveRunAndDoesNotPollThem)
   allocate_seats(kFinalLength);
   request_chunk();
   EXPECT_EQ(filters.flush(), context.now + kFilterRetentionPeriod);
-  EXPECT_FALSE(filters.is_built(kSaleId));
+  EXPECT_FALSE(filters.is_built(request));
   run_deferred_tasks();
   EXPECT_TRUE(WinnerFilter::verify_chunk(request, take_answer()));
 }

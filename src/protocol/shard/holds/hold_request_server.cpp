@@ -10,10 +10,13 @@ namespace {
 // so a shard at its memory budget accepts it until such keys take this many bytes.
 constexpr std::uint64_t kUnknownVoidAllowance = std::uint64_t{4} << 20U;
 
-// Returns the record of `key` if its block is applied or proposed.
+// Returns the record of `key` if its block is applied or proposed, unless the key is declined.
 std::optional<KeyRecord> find_allocated_record(const SaleServer& sale, ByteView key) {
   const auto record = sale.get_ledger().find_record(key);
-  return record && record->first_index < sale.get_proposed_length() ? record : std::nullopt;
+  return record && record->first_index < sale.get_proposed_length() &&
+                 !sale.is_declined(record->first_index)
+             ? record
+             : std::nullopt;
 }
 
 // Returns the answer to an applied `action` that has left the key in `state`.
@@ -183,6 +186,8 @@ void HoldRequestServer::answer_lookup(const SaleServer& sale, const Origin& orig
   std::uint64_t other_requests = create_mask(0, requests.size());
   for (const auto& [index, sale, ledger, steps, record] : lookups) {
     if (record.first_index < ledger->get_allocated_length() && accepts_record_changes(*sale) &&
+        !(ledger->has_options &&
+          ledger->is_declined(ledger->find_block(record.first_index), record.get_range())) &&
         log_record_change(origin.advance_by(index), requests[index], *ledger, record)) {
       other_requests &= ~create_mask(index, 1);
     }
@@ -256,7 +261,8 @@ void HoldRequestServer::answer_key(const SaleServer* sale, ByteView key, HoldAct
   }
   const Ledger& ledger = sale->get_ledger();
   if (const auto record = ledger.find_record(key);
-      record && record->first_index < ledger.get_allocated_length()) {
+      record && record->first_index < ledger.get_allocated_length() &&
+      !ledger.is_declined(record->first_index)) {
     answer_record(change, ledger, *record, action);
   } else {
     context_.changes.send_answer(change.origin, {sale->look_up_key(key).status});

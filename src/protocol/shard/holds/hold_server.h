@@ -30,10 +30,13 @@ class HoldServer {
   }
   // Like handle_change. Most blocks only add a timer to others that wait for their start.
   void handle_applied_block(SaleServer& sale, const Block& block) {
-    // The first positions can return at once, and so can the seats of a voided key.
-    if ((is_position_number(block.first_seat) ? block.first_seat == kPositionBase + 1
-                                              : !sale.get_holds().awaits_timer_start) ||
-        sale.get_ledger().has_voids) {
+    // The first positions can return at once, and so can those of a voided or declined key.
+    const Ledger& ledger = sale.get_ledger();
+    if ((is_position_number(block.first_seat)
+             ? block.first_seat == kPositionBase + 1 || ledger.has_options
+             : !sale.get_holds().awaits_timer_start) ||
+        ledger.has_voids ||
+        (ledger.has_options && ledger.options.find_declined_seats(block).count > 0)) {
       handle_change(sale);
     }
   }

@@ -36,7 +36,7 @@ SaleServer* find_server(const Ledger* ledger) {
       claims_.push_run(origins, claim, sale);
     } else {
       --context_.waiting_claim_count;
-      sale->handle_applied_duplicate(origins.first, claim.quantity, claim.record, claim.attempt);
+      sale->handle_applied_duplicate(origins.first, claim);
     }
   }
 }
@@ -64,6 +64,7 @@ void CommitHandler::handle_applied(std::span<const AppliedOperation<AddBlock>> b
     }
   }
   claims_.answer_first_claims();
+  context_.blocked_claims.schedule_check();
 }
 
 void CommitHandler::handle_applied(std::span<const AppliedOperation<AcknowledgeSeats>> receipts) {
@@ -117,7 +118,9 @@ void CommitHandler::handle_operation(const Operation& operation, SaleServer* sal
     } else {
       sale->handle_applied_attempt(origin, operation);
     }
-  } else if constexpr (std::is_same_v<Operation, MarkDeletion>) {
+  } else if constexpr (kIsOneOf<Operation, SealLedger, SetTourLimits, DeleteLedger>) {
+    context_.blocked_claims.schedule_check();
+  } else if constexpr (kIsOneOf<Operation, MarkDeletion, MarkTourEdit>) {
     context_.combiners.send_answer(context_.entries.pop_origin(), {Status::kOk});
   } else if constexpr (std::is_same_v<Operation, AdminVoid>) {
     if (sale != nullptr) {

@@ -35,8 +35,12 @@ class EntryBuilder {
     is_urgent_ = true;
   }
 
-  void append_claim(const LoggedClaim& claim, std::uint64_t key_hash) {
+  void append_claim(const LoggedClaim& claim, std::uint64_t key_hash,
+                    const SetClaimOptions& options = {}) {
     close_full_entry();
+    if (options != claim_options_) [[unlikely]] {
+      append_continuation(claim_options_ = options);
+    }
     if (claim.sale_id == last_claim_.sale_id && claim.quantity == last_claim_.quantity) {
       append_continuation(NextClaim{claim.key, claim.attempt});
     } else {
@@ -97,7 +101,7 @@ class EntryBuilder {
   void set_root_tick(RootTick tick) { unlogged_tick_ = tick; }
 
   // Operations are applied in the order in which they were appended, so one queue holds the origin
-  // of each claim, ended attempt, void and MarkDeletion.
+  // of each claim, ended attempt, void, MarkDeletion and MarkTourEdit.
   void push_origins(const OriginRun& origins) {
     if (origins_.empty() || !origins_.back().try_append(origins)) {
       origins_.push_back(origins);
@@ -163,6 +167,7 @@ class EntryBuilder {
     closed_entries_.emplace_back(get_entry());
     size_ = sizeof(kShardEntryMarker);
     last_claim_ = {};
+    claim_options_ = {};
     receipt_sale_id_ = 0;
     range_offset_ = 0;
     range_end_offset_ = 0;
@@ -177,6 +182,7 @@ class EntryBuilder {
   std::size_t size_ = buffer_.size();
   // Without its key. The sale_id is 0 while the open entry has no claim.
   LoggedClaim last_claim_;
+  SetClaimOptions claim_options_;
   // Of the last receipt in the open entry.
   SaleId receipt_sale_id_ = 0;
   // The bytes of the open entry that append_range wrote last.

@@ -29,6 +29,11 @@ void FilterServer::handle_request(const SaleServer& sale, const Origin& origin,
     context_.combiners.send_answer(origin, {Status::kUnavailable});
     return;
   }
+  // The seal replaces the filter of the first grants.
+  if (const auto known = entries_.find(request.sale_id);
+      known != entries_.end() && known->second.blocks && !is_built(request)) {
+    entries_.erase(known);
+  }
   const auto [position, is_new] =
       entries_.try_emplace(request.sale_id, request.final_length, sale.get_ledger().keys);
   Entry& entry = position->second;
@@ -79,9 +84,12 @@ std::size_t FilterServer::get_memory_size() const {
 
 bool FilterServer::has_final_length(const SaleServer& sale, LedgerIndex final_length) const {
   const SaleRecord& record = sale.get_record();
-  return is_sealed(record.state) && record.final_lengths[context_.shard] == final_length &&
-         !sale.is_suspect() && sale.get_ledger().keys.get_length() >= final_length &&
-         sale.get_proposed_length() <= final_length;
+  const std::vector<LedgerIndex>& lengths = get_filter_lengths(record);
+  const Ledger& ledger = sale.get_ledger();
+  return !lengths.empty() && lengths[context_.shard] == final_length && !sale.is_suspect() &&
+         ledger.keys.get_length() >= final_length &&
+         (is_sealed(record.state) ? sale.get_proposed_length()
+                                  : ledger.get_allocated_seat_length()) <= final_length;
 }
 
 const Ledger* FilterServer::find_final_ledger(SaleId sale_id) const {

@@ -24,9 +24,10 @@ class FilterServer {
       : context_(context), sales_(sales), environment_(environment) {}
 
   // A filter that is built never changes.
-  [[nodiscard]] bool is_built(SaleId sale_id) const {
-    const auto position = entries_.find(sale_id);
-    return position != entries_.end() && position->second.blocks;
+  [[nodiscard]] bool is_built(const FilterRequest& request) const {
+    const auto position = entries_.find(request.sale_id);
+    return position != entries_.end() && position->second.blocks &&
+           position->second.final_length == request.final_length;
   }
   // Precondition: the filter is built, or a ReadIndex that started after the request's arrival is
   // confirmed.
@@ -71,7 +72,8 @@ class FilterServer {
     std::vector<Waiter> waiters;
   };
 
-  // Returns whether the ledger of `sale` has a key at each index below the sealed `final_length`.
+  // Returns whether the ledger of `sale` has a key at each index below `final_length`, and that is
+  // its element of get_filter_lengths.
   [[nodiscard]] bool has_final_length(const SaleServer& sale, LedgerIndex final_length) const;
   // Returns nullptr unless the sale of that entry exists and has its final length.
   [[nodiscard]] const Ledger* find_final_ledger(SaleId sale_id) const;

@@ -2,6 +2,7 @@
 
 #include "base/windowed_minimum.h"
 #include "protocol/replica/read_queue.h"
+#include "protocol/shard/leader/blocked_claims.h"
 #include "protocol/shard/leader/change_reporter.h"
 #include "protocol/shard/leader/failed_attempts.h"
 #include "protocol/shard/leader/receipt_log.h"
@@ -42,7 +43,7 @@ struct LeaderContext {
   ReceiptLog receipts{entries};
   // Sends each answer that can show a void or a change of a HoldStatus.
   ChangeReporter changes{combiners};
-  // The claims that are logged or postponed and not yet answered.
+  // The claims that are logged, postponed or blocked, and not yet answered.
   std::size_t waiting_claim_count = 0;
   // At this many, new keys are refused.
   std::size_t max_waiting_claim_count = SIZE_MAX;
@@ -65,6 +66,7 @@ struct LeaderContext {
   // See SaleServer::watch_counts.
   std::vector<SaleId> changed_sale_ids;
   FailedAttempts failed_attempts;
+  BlockedClaims blocked_claims;
   // Temporary storage for encoding one request.
   Bytes request_buffer;
 };

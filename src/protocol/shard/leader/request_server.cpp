@@ -13,7 +13,7 @@ namespace {
 // Bounds the memory of the encoded pages, and the time for which one flush scans.
 constexpr std::size_t kMaxPendingPageSize = std::size_t{16} << 20U;
 
-// Returns 0, which is no sale's id, for a ReceiptBatch.
+// Returns 0, which is no sale's id, for a ReceiptBatch and a SyncTourRequest.
 SaleId get_request_sale_id(const Request& request) {
   return std::visit(
       [](const auto& alternative) -> SaleId {
@@ -23,7 +23,8 @@ SaleId get_request_sale_id(const Request& request) {
                       std::is_same_v<Type, ClientVoidRequest> ||
                       std::is_same_v<Type, FailedClaim>) {
           return alternative.sale_id;
-        } else if constexpr (std::is_same_v<Type, ReceiptBatch>) {
+        } else if constexpr (std::is_same_v<Type, ReceiptBatch> ||
+                             std::is_same_v<Type, SyncTourRequest>) {
           return 0;
         } else {
           throw DecodeError("a shard received a request that is meant for the root");
@@ -158,17 +159,49 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
 }
 
 [[gnu::flatten]] std::uint64_t RequestServer::log_claims(unsigned count) {
-  const auto& [claims, sales, keys] = claim_batch_;
+  const auto& [claims, sales, keys, ledgers] = claim_batch_;
+  std::uint64_t tour_claims = 0;
   for (unsigned index = 0; index < count; ++index) {
-    sales[index]->validate_claim(claims[index], keys[index].key_hash);
+    if (sales[index]->find_tour() == nullptr) {
+      sales[index]->validate_claim(claims[index], keys[index].key_hash);
+    } else {
+      tour_claims |= create_mask(index, 1);
+    }
   }
+  const std::uint64_t limited_claims = tour_claims == 0 ? 0 : check_customers(count, tour_claims);
   std::uint64_t logged_claims = 0;
   for (unsigned index = 0; index < count; ++index) {
-    logged_claims |= sales[index]->try_log_claim(claims[index], keys[index].key_hash)
+    logged_claims |= (limited_claims >> index & 1U) == 0 &&
+                             sales[index]->try_log_claim(claims[index], keys[index].key_hash)
                          ? create_mask(index, 1)
                          : 0;
   }
   return logged_claims;
+}
+
+[[gnu::noinline, gnu::flatten]] std::uint64_t RequestServer::check_customers(
+    unsigned count, std::uint64_t tour_claims) {
+  const auto& claims = claim_batch_.claims;
+  const auto& sales = claim_batch_.sales;
+  auto& ledgers = claim_batch_.ledgers;
+  for (unsigned index = 0; index < count; ++index) {
+    ledgers[index] = &sales[index]->get_ledger();
+  }
+  customer_batch_.prefetch_customers({ledgers.data(), count}, claim_batch_.keys);
+  std::uint64_t limited_claims = 0;
+  visit_bits(tour_claims, [&](unsigned index) {
+    const TourRecord& tour = *sales[index]->find_tour();
+    // A ledger joins its tour one commit after the sale's first use.
+    const std::uint64_t tag_hash = ledgers[index]->is_in_tour
+                                       ? customer_batch_.get_tag_hash(index)
+                                       : hash_customer_tag(tour, claims[index].key);
+    sales[index]->validate_claim(claims[index], tag_hash);
+    limited_claims |= check_customer(tour, *ledgers[index], tag_hash, claims[index].quantity) ==
+                              Allowance::kAvailable
+                          ? 0
+                          : create_mask(index, 1);
+  });
+  return limited_claims;
 }
 
 [[gnu::flatten]] std::uint64_t RequestServer::refuse_claims(const Origin& origin,
@@ -182,8 +215,9 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
   });
   std::uint64_t sold_out_claims = 0;
   visit_bits(candidates, [&](unsigned index) {
-    const bool is_sold_out = sales[index]->find_sealed_refusal(
-                                 keys[index].key, keys[index].key_hash) == Status::kSoldOut;
+    const bool is_sold_out =
+        sales[index]->find_sealed_refusal(claim_batch_.claims[index], keys[index].key_hash) ==
+        Status::kSoldOut;
     sold_out_claims |= is_sold_out ? create_mask(index, 1) : 0;
   });
   visit_ranges(sold_out_claims, [&](unsigned first, unsigned count) {
@@ -216,19 +250,14 @@ std::size_t RequestServer::handle_hold_requests(const Origin& origin,
 void RequestServer::handle_single_request(const Origin& origin, ByteView request,
                                           bool is_directory_confirmed) {
   DecodedRequest decoded{request, decode<Request>(request)};
-  if (std::holds_alternative<SyncTourRequest>(decoded.request)) {
-    // The barrier brings the settings, and every later leader gets them when it joins the root.
-    return is_directory_confirmed ? confirmed_actions_.add_item([this, origin] {
-      context_.combiners.send_answer(origin, {Status::kOk});
-    })
-                                  : defer_request(origin, request);
-  }
   decoded.sale_id = get_request_sale_id(decoded.request);
   decoded.sale = sales_.find_sale(decoded.sale_id);
   if (const auto* claim = std::get_if<ClaimRequest>(&decoded.request);
       claim != nullptr && decoded.sale != nullptr) {
     decoded.key_hash = hash_claim_key(decoded.sale->get_record().hash_key, claim->key);
-    decoded.sale->validate_claim(*claim, decoded.key_hash);
+    const TourRecord* tour = decoded.sale->find_tour();
+    decoded.sale->validate_claim(
+        *claim, tour != nullptr ? hash_customer_tag(*tour, claim->key) : decoded.key_hash);
   }
   handle_request(origin, decoded, is_directory_confirmed);
 }
@@ -236,7 +265,15 @@ void RequestServer::handle_single_request(const Origin& origin, ByteView request
 void RequestServer::handle_request(const Origin& origin, const DecodedRequest& decoded_request,
                                    bool is_directory_confirmed) {
   const auto& [request, decoded, sale_id, sale, key_hash] = decoded_request;
-  if (sale == nullptr) {
+  if (const auto* edit = std::get_if<SyncTourRequest>(&decoded)) {
+    // The barrier brings the edit, so its SetTourLimits precedes every later claim.
+    if (is_directory_confirmed) {
+      context_.entries.append_urgent(MarkTourEdit{edit->tour_id});
+      context_.entries.push_origin(origin);
+    } else {
+      defer_request(origin, request);
+    }
+  } else if (sale == nullptr) {
     if (directory_.find_by_id(sale_id) != nullptr) {
       context_.combiners.send_answer(origin, {Status::kUnknownSale});
     } else if (is_directory_confirmed) {
@@ -314,7 +351,7 @@ void RequestServer::handle_sale_request(SaleServer& sale, const Origin& origin,
     const auto handle_chunk = [this, origin, chunk = *filter](const SaleServer& current) {
       filters_.handle_request(current, origin, chunk);
     };
-    if (filters_.is_built(filter->sale_id)) {
+    if (filters_.is_built(*filter)) {
       handle_chunk(sale);
     } else {
       answer_after_read(filter->sale_id, origin, handle_chunk);
@@ -380,6 +417,24 @@ void RequestServer::release_confirmed_reads() {
       context_.combiners.send_answer(claim.origins.first, {Status::kUnknownSale});
     }
   });
+}
+
+void RequestServer::release_blocked_claims() {
+  const auto has_expired = [this](const BlockedClaims::Claim& claim) {
+    return claim.start_time + kRequestTimeout <= context_.now;
+  };
+  const auto is_ready = [&](const BlockedClaims::Claim& claim) {
+    const SaleServer* sale = sales_.find_used_sale(claim.sale_id);
+    return sale == nullptr || sale->get_record().state != SaleState::kOpen || has_expired(claim) ||
+           check_customer(*sale->find_tour(), sale->get_ledger(), claim.tag_hash, claim.quantity) !=
+               Allowance::kReserved;
+  };
+  for (const BlockedClaims::Claim& claim : context_.blocked_claims.take_ready_claims(is_ready)) {
+    --context_.waiting_claim_count;
+    if (!has_expired(claim)) {
+      handle_deferred_requests(claim.origin, std::array{ByteView(claim.request)}, false);
+    }
+  }
 }
 
 void RequestServer::release_postponed_claims(SaleServer& sale) {

@@ -36,6 +36,8 @@ class RequestServer {
   // Answers the requests whose ReadIndex is confirmed.
   void release_confirmed_reads();
   void release_postponed_claims(SaleServer& sale);
+  // Handles the claims again that no longer wait for their customers' reservations.
+  void release_blocked_claims();
 
  private:
   struct DecodedRequest {
@@ -51,6 +53,7 @@ class RequestServer {
     std::array<ClaimRequest, kMaxRequestRunCount> claims;
     std::array<SaleServer*, kMaxRequestRunCount> sales{};
     std::array<HashedKey, kMaxRequestRunCount> keys;
+    std::array<const Ledger*, kMaxRequestRunCount> ledgers{};
   };
 
   // Handles at least one of `requests`, and returns their number. Has handled no claim if it
@@ -65,6 +68,9 @@ class RequestServer {
   // Tries to log the first `count` of claim_batch_, and returns a mask of the logged ones. Has
   // logged none if it throws.
   [[nodiscard]] std::uint64_t log_claims(unsigned count);
+  // Validates the `tour_claims` of claim_batch_, and returns those whose customers have no
+  // allowance.
+  [[nodiscard]] std::uint64_t check_customers(unsigned count, std::uint64_t tour_claims);
   // Refuses the `candidates` of claim_batch_ that are unknown keys of sold-out sales, which are
   // most of an on-sale. Returns the others.
   [[nodiscard]] std::uint64_t refuse_claims(const Origin& origin, std::uint64_t candidates);
@@ -90,6 +96,7 @@ class RequestServer {
   ReadQueue<std::function<void()>> confirmed_actions_;
   // Temporary storage for the requests of one call.
   ClaimBatch claim_batch_;
+  CustomerBatch customer_batch_;
   std::array<HoldRequest, kMaxRequestRunCount> hold_batch_;
   std::uint64_t invalid_request_count_ = 0;
   // The sum of max_size over the unanswered PageRequests, which may outlive this object.

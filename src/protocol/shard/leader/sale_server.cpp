@@ -27,13 +27,15 @@ SeatNumber get_last_number(const Block& block) { return block.first_seat + block
 
 }  // namespace
 
-SaleServer::SaleServer(LeaderContext& context, const SaleRecord& record, const Ledger* ledger)
+SaleServer::SaleServer(LeaderContext& context, const SaleRecord& record, const TourRecord* tour,
+                       const Ledger* ledger)
     : context_(context),
       record_(record),
       ledger_(ledger != nullptr ? ledger : &get_empty_ledger()),
       id_(record.id),
       proposed_length_(ledger_->get_allocated_length()),
       last_number_(get_last_number(ledger_->last_block)),
+      tour_(tour),
       holds_(*ledger_),
       deliveries_(record.id, *ledger_, context.entries, context.receipts, context.term,
                   context.start_time) {
@@ -74,12 +76,12 @@ void SaleServer::mark_busy() {
   }
 }
 
-void SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t key_hash) const {
-  if (!is_valid_key(claim.key) ||
-      (record_.tour_id == 0 ? select_shard(key_hash, record_.shard_count)
-                            : select_key_shard(record_, claim.key)) != context_.shard ||
-      claim.quantity == 0 || claim.quantity > record_.settings.max_quantity) {
-    throw DecodeError("claim has an invalid key or quantity, or belongs to another shard");
+void SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t shard_hash) const {
+  if (!is_valid_key(claim.key) || select_shard(shard_hash, record_.shard_count) != context_.shard ||
+      claim.options.min_quantity == 0 || claim.quantity < claim.options.min_quantity ||
+      claim.quantity > record_.settings.max_quantity) {
+    throw DecodeError(
+        "claim has an invalid key, quantity or min_quantity, or belongs to another shard");
   }
 }
 
@@ -87,20 +89,24 @@ bool SaleServer::try_log_claim(const ClaimRequest& claim, std::uint64_t key_hash
   if (record_.state != SaleState::kOpen || is_suspect_ || ledger_->is_deletion_prepared ||
       has_postponed_claims_ || context_.is_memory_full ||
       context_.memory_headroom - get_memory_size(claim) <= context_.lookup_headroom ||
-      context_.waiting_claim_count >= context_.max_waiting_claim_count || must_postpone_claims() ||
-      predates_opening(claim) || context_.failed_attempts.contains(key_hash, claim.attempt)) {
+      context_.waiting_claim_count >= context_.max_waiting_claim_count ||
+      (!claim.options.waitlist && record_.has_granted_last_seat) || lacks_holds(claim) ||
+      must_postpone_claims(!claim.options.waitlist) || predates_opening(claim) ||
+      context_.failed_attempts.contains(key_hash, claim.attempt)) {
     return false;
   }
   log_claim(claim, key_hash);
   return true;
 }
 
-std::optional<Status> SaleServer::find_sealed_refusal(ByteView key, std::uint64_t key_hash) const {
-  if (!is_sealed(record_.state) || is_suspect_ || ledger_->is_deletion_prepared ||
-      ledger_->is_voided(key, key_hash) || ledger_->keys.find_key(key_hash, key)) {
+std::optional<Status> SaleServer::find_sealed_refusal(const ClaimRequest& claim,
+                                                      std::uint64_t key_hash) const {
+  const auto refusal = find_claim_refusal(kEndOfLedger, claim.options);
+  if (!refusal || is_suspect_ || ledger_->is_deletion_prepared ||
+      ledger_->is_voided(claim.key, key_hash) || ledger_->keys.find_key(key_hash, claim.key)) {
     return std::nullopt;
   }
-  return find_final_refusal(kEndOfLedger);
+  return refusal;
 }
 
 bool SaleServer::predates_opening(const ClaimRequest& claim) const {
@@ -121,18 +127,20 @@ void SaleServer::log_claim(const ClaimRequest& claim, std::uint64_t key_hash) {
   ++context_.waiting_claim_count;
   proposed_seat_count_ += claim.quantity;
   context_.memory_headroom -= get_memory_size(claim);
-  context_.entries.append_claim({claim.sale_id, claim.quantity, claim.key, claim.attempt},
-                                key_hash);
+  context_.entries.append_claim({claim.sale_id, claim.quantity, claim.key, claim.attempt}, key_hash,
+                                {claim.options, tour_ != nullptr ? claim.opening_count : 0});
 }
 
 void SaleServer::postpone_claim(const Origin& origin, const ClaimRequest& claim) {
   mark_busy();
   ++context_.waiting_claim_count;
   has_postponed_claims_ = true;
+  const bool skips_waitlist = !claim.options.waitlist;
   if (postponed_claims_.empty() || postponed_claims_.back().start_time != context_.now ||
+      postponed_claims_.back().skips_waitlist != skips_waitlist ||
       postponed_claims_.back().origins.count == kMaxRequestRunCount ||
       !postponed_claims_.back().origins.try_append({origin})) {
-    postponed_claims_.push_back({{origin}, {}, context_.now});
+    postponed_claims_.push_back({{origin}, {}, context_.now, skips_waitlist});
   }
   context_.request_buffer.clear();
   append_alternative<Request>(context_.request_buffer, claim);
@@ -146,29 +154,27 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
   } else if (ledger_->is_voided(claim.key, key_hash)) {
     answer_unlogged(origin, Status::kVoided);
   } else if (const auto known = ledger_->keys.find_key(key_hash, claim.key)) {
-    const Status status =
-        find_final_refusal(known->first_index)
-            .value_or(known->quantity == claim.quantity ? Status::kGranted : Status::kKeyReused);
+    const Status status = classify_duplicate(*known, claim.quantity, claim.options);
     if (status == Status::kGranted && ledger_->attempts.is_tracked(known->first_index)) {
       context_.entries.append_urgent(RepeatClaim{id_, claim.key, claim.attempt});
       context_.entries.push_origin(origin);
     } else {
       answer_unlogged(origin, status, *known);
     }
-  } else if (const auto refusal = find_final_refusal(kEndOfLedger)) {
+  } else if (const auto refusal = find_claim_refusal(kEndOfLedger, claim.options)) {
     answer_unlogged(origin, *refusal);
+  } else if (lacks_holds(claim) && record_.state != SaleState::kScheduled) {
+    // Only a scheduled sale can still get holds.
+    context_.combiners.send_answer(origin, {Status::kNoHolds});
   } else if (context_.waiting_claim_count >= context_.max_waiting_claim_count ||
              awaits_memory_measurement()) {
     context_.combiners.send_answer(origin, {Status::kOverloaded});
-  } else if (must_postpone_claims()) {
+  } else if (must_postpone_claims(!claim.options.waitlist)) {
     postpone_claim(origin, claim);
   } else if (predates_opening(claim)) {
     context_.combiners.send_answer(origin, {Status::kVersionConflict});
-  } else if (record_.state == SaleState::kOpen && context_.is_memory_full) {
-    answer_unlogged(origin, Status::kMemoryFull);
   } else if (record_.state == SaleState::kOpen) {
-    log_claim(claim, key_hash);
-    context_.entries.push_origin(origin);
+    admit_claim(origin, claim, key_hash);
   } else if (is_state_confirmed) {
     answer_unlogged(origin, Status::kNotOpen);
   } else {
@@ -177,17 +183,65 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
   return true;
 }
 
-[[gnu::noinline]] void SaleServer::handle_applied_duplicate(const Origin& origin, Quantity quantity,
-                                                            const KeyRecord& record,
-                                                            AttemptId attempt) {
-  if (record.key.empty()) {
-    context_.changes.send_answer(origin, {Status::kVoided});
-  } else if (const auto refusal = find_final_refusal(record.first_index)) {
-    context_.combiners.send_answer(origin, {*refusal});
-  } else if (record.quantity != quantity) {
-    context_.combiners.send_answer(origin, {Status::kKeyReused});
+void SaleServer::admit_claim(const Origin& origin, const ClaimRequest& claim,
+                             std::uint64_t key_hash) {
+  const Allowance allowance =
+      tour_ == nullptr
+          ? Allowance::kAvailable
+          : check_customer(*tour_, *ledger_, hash_customer_tag(*tour_, claim.key), claim.quantity);
+  if (allowance == Allowance::kExhausted) {
+    answer_unlogged(origin, Status::kCustomerLimit);
+  } else if (allowance == Allowance::kReserved) {
+    block_claim(origin, claim);
+  } else if (context_.is_memory_full) {
+    answer_unlogged(origin, Status::kMemoryFull);
   } else {
-    answer_known_key(origin, record, attempt);
+    log_claim(claim, key_hash);
+    context_.entries.push_origin(origin);
+  }
+}
+
+void SaleServer::block_claim(const Origin& origin, const ClaimRequest& claim) {
+  ++context_.waiting_claim_count;
+  context_.blocked_claims.add_claim({origin, id_, claim.quantity,
+                                     hash_customer_tag(*tour_, claim.key), context_.now,
+                                     encode(Request(claim))});
+}
+
+void SaleServer::log_seal() {
+  if (ledger_->is_in_tour && is_sealed(record_.state) && !is_suspect_ && !awaits_last_block() &&
+      proposed_length_ < ledger_->keys.get_length() && !ledger_->customers->get_data().is_sealed) {
+    context_.entries.append_urgent(SealLedger{id_});
+  }
+}
+
+Status SaleServer::classify_duplicate(const KeyRecord& record, Quantity quantity,
+                                      ClaimOptions options) const {
+  const bool is_retry = ledger_->is_retry(record, quantity, options);
+  // A declined key has a record, so other options cannot give it a position.
+  if (!is_retry && options.waitlist && record_.state < SaleState::kDeleted &&
+      ledger_->is_declined(record.first_index)) {
+    return Status::kKeyReused;
+  }
+  return find_claim_refusal(record.first_index, options)
+      .value_or(is_retry ? Status::kGranted : Status::kKeyReused);
+}
+
+[[gnu::noinline]] void SaleServer::handle_applied_duplicate(const Origin& origin,
+                                                            const AppliedClaim& claim) {
+  if (claim.exceeds_limit) {
+    // handle_claim decides between waiting and the refusals, in their order.
+    block_claim(origin, {id_, claim.quantity, claim.record.key, claim.request.opening_count,
+                         claim.attempt, claim.request.options});
+    context_.blocked_claims.schedule_check();
+  } else if (claim.record.key.empty()) {
+    context_.changes.send_answer(origin, {Status::kVoided});
+  } else if (const Status status =
+                 classify_duplicate(claim.record, claim.quantity, claim.request.options);
+             status != Status::kGranted) {
+    context_.combiners.send_answer(origin, {status});
+  } else {
+    answer_known_key(origin, claim.record, claim.attempt);
   }
 }
 
@@ -329,8 +383,9 @@ bool SaleServer::handle_block(const Block& block) {
   const LedgerIndex index = block.range.first_index;
   if (index < proposed_length_) {
     // A restored root can have given a known index another seat.
+    const Block known = find_proposed_block(index);
     return block.range.get_end() <= proposed_length_ &&
-           get_proposed_number(index) == block.first_seat;
+           known.first_seat + (index - known.range.first_index) == block.first_seat;
   }
   if (index != proposed_length_ || !ledger_->has_keys(block.range)) {
     return false;
@@ -345,18 +400,26 @@ bool SaleServer::handle_block(const Block& block) {
   return true;
 }
 
-SeatNumber SaleServer::get_proposed_number(LedgerIndex index) const {
+Block SaleServer::find_proposed_block(LedgerIndex index) const {
   if (index < ledger_->get_allocated_length()) {
-    return ledger_->get_number(index);
+    return ledger_->find_block(index);
   }
-  const Block& block =
-      *std::partition_point(proposed_blocks_.begin(), proposed_blocks_.end(),
-                            [index](const Block& other) { return other.range.get_end() <= index; });
-  return block.first_seat + (index - block.range.first_index);
+  return *std::partition_point(
+      proposed_blocks_.begin(), proposed_blocks_.end(),
+      [index](const Block& other) { return other.range.get_end() <= index; });
+}
+
+bool SaleServer::is_declined(LedgerIndex first_index) const {
+  return ledger_->has_options && first_index < proposed_length_ &&
+         ledger_->options.is_declined(find_proposed_block(first_index), first_index);
 }
 
 [[gnu::flatten]] void SaleServer::handle_applied_block(const Block& block) {
   proposed_blocks_.erase(proposed_blocks_.begin());
+  if (ledger_->has_options) {
+    // A declined key returns its seats.
+    mark_counts_changed();
+  }
   deliveries_.record_allocated_length(context_.now);
   // Duplicates go before the originals, so that a dead original does not make a gap of a seat that
   // is awaited.
@@ -392,7 +455,7 @@ void SaleServer::handle_state_change() {
 
 std::optional<ReceivedRun> SaleServer::take_unblocked_claims(Bytes& storage) {
   has_postponed_claims_ = !postponed_claims_.empty();
-  if (!has_postponed_claims_ || must_postpone_claims()) {
+  if (!has_postponed_claims_ || must_postpone_claims(postponed_claims_.front().skips_waitlist)) {
     return std::nullopt;
   }
   const OriginRun origins = postponed_claims_.front().origins;
@@ -435,7 +498,8 @@ Answer SaleServer::look_up_key(ByteView key) const {
 
 std::optional<Grant> SaleServer::find_grant(ByteView key) const {
   const auto known = ledger_->keys.find_key(hash_claim_key(record_.hash_key, key), key);
-  if (!known || known->first_index >= ledger_->get_allocated_length()) {
+  if (!known || known->first_index >= ledger_->get_allocated_length() ||
+      ledger_->is_declined(known->first_index)) {
     return std::nullopt;
   }
   return ledger_->create_grant(id_, *known);
@@ -445,7 +509,16 @@ bool SaleServer::awaits_last_block() const {
   return is_sealed(record_.state) && proposed_length_ < record_.final_lengths[context_.shard];
 }
 
-bool SaleServer::must_postpone_claims() const {
+bool SaleServer::awaits_last_seats() const {
+  // A sale whose last seat an earlier release has granted has no seat_lengths.
+  return record_.seat_lengths.empty() ? awaits_last_block()
+                                      : proposed_length_ < record_.seat_lengths[context_.shard];
+}
+
+bool SaleServer::must_postpone_claims(bool skips_waitlist) const {
+  if (skips_waitlist && record_.has_granted_last_seat) {
+    return awaits_last_seats();
+  }
   if (record_.state != SaleState::kOpen) {
     // The key may be among the proposed ones, which a paused sale still serves.
     return (record_.state == SaleState::kPaused && proposed_seat_count_ > 0) || awaits_last_block();
@@ -458,12 +531,15 @@ bool SaleServer::must_postpone_claims() const {
           ? kPositionBase
           : get_last_seat(settings, settings.capacity - record_.added_count);
   return std::max(last_number_, get_last_seat(settings, 0)).get_value() + unallocated_count >=
-         last_seat.get_value() + settings.waitlist_capacity;
+         last_seat.get_value() + (skips_waitlist ? 0 : settings.waitlist_capacity);
 }
 
 std::optional<Status> SaleServer::find_final_refusal(LedgerIndex index) const {
   if (record_.state >= SaleState::kDeleted) {
     return record_.state == SaleState::kDeleted ? Status::kUnknownSale : Status::kDataLoss;
+  }
+  if (ledger_->is_declined(index)) {
+    return Status::kSoldOut;
   }
   // A restored root can publish a final length below the proposed one before it stops the sale.
   if (!is_sealed(record_.state) || index < record_.final_lengths[context_.shard] ||
@@ -471,6 +547,21 @@ std::optional<Status> SaleServer::find_final_refusal(LedgerIndex index) const {
     return std::nullopt;
   }
   return record_.state == SaleState::kClosed ? Status::kClosed : Status::kSoldOut;
+}
+
+std::optional<Status> SaleServer::find_claim_refusal(LedgerIndex index,
+                                                     ClaimOptions options) const {
+  const auto refusal = find_final_refusal(index);
+  if (refusal || options.waitlist || !record_.has_granted_last_seat || awaits_last_seats()) {
+    return refusal;
+  }
+  // A winners' filter gives the same answer, also to a key that has a position.
+  const bool has_no_seat =
+      index < ledger_->get_allocated_length()
+          ? index >= ledger_->get_allocated_seat_length()
+          : index == kEndOfLedger ||
+                (!record_.seat_lengths.empty() && index >= record_.seat_lengths[context_.shard]);
+  return has_no_seat ? std::optional(Status::kSoldOut) : std::nullopt;
 }
 
 void SaleServer::answer_originals(OriginalRun& run) {
@@ -493,14 +584,18 @@ void SaleServer::deliver_originals(OriginalRun& run) {
   const Block block = ledger_->find_block(first_index);
   Grant grant = ledger_->create_grant(id_, {first_index, run.quantity}, block);
   grant.delivery_id = deliveries_.get_original_delivery_id();
-  // A voided key, or one that has only a part of its seats, is answered by itself.
+  // A voided key, one that has only a part of its seats, and one whose options may decline its
+  // position are each answered by themselves.
   const SeatCount seat_count =
       ledger_->find_voided_index({first_index, block.range.get_end() - first_index}) - first_index;
   const auto [origin, count] = take_originals(
-      run, run.origins.count == 1
+      run, run.origins.count == 1 || (ledger_->has_options && is_position_number(block.first_seat))
                ? 1
                : std::clamp<std::uint32_t>(seat_count / run.quantity, 1, run.origins.count));
   const bool is_voided = seat_count == 0;
+  if (!is_voided && ledger_->is_declined(block, {first_index, run.quantity})) {
+    return context_.combiners.send_answer(origin, {Status::kSoldOut});
+  }
   if (!is_voided && context_.combiners.is_connected(origin.link) &&
       context_.now < run.start_time + kRequestTimeout) {
     context_.combiners.send_answer(origin, {Status::kGranted, grant}, count);

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "protocol/shard/holds/hold_progress.h"
+#include "protocol/shard/leader/customer_admission.h"
 #include "protocol/shard/leader/delivery_tracker.h"
 #include "protocol/shard/leader/leader_context.h"
 
@@ -25,11 +26,14 @@ struct OriginalRun {
 // requests that wait for a key's block.
 class SaleServer {
  public:
-  // The references outlive this object. `ledger` is nullptr until a CreateLedger is applied.
-  SaleServer(LeaderContext& context, const SaleRecord& record, const Ledger* ledger);
+  // The references and `tour`, which is nullptr outside a tour, outlive this object. `ledger` is
+  // nullptr until a CreateLedger is applied.
+  SaleServer(LeaderContext& context, const SaleRecord& record, const TourRecord* tour,
+             const Ledger* ledger);
 
   [[nodiscard]] SaleId get_id() const { return id_; }
   [[nodiscard]] const SaleRecord& get_record() const { return record_; }
+  [[nodiscard]] const TourRecord* find_tour() const { return tour_; }
   // Returns an empty ledger while the sale has none.
   [[nodiscard]] const Ledger& get_ledger() const { return *ledger_; }
   void handle_created_ledger(const Ledger& ledger);
@@ -38,6 +42,9 @@ class SaleServer {
   [[nodiscard]] const HoldProgress& get_holds() const { return holds_; }
   // Returns the length of the ledger prefix whose blocks are applied or proposed.
   [[nodiscard]] LedgerIndex get_proposed_length() const { return proposed_length_; }
+
+  // Like Ledger::is_declined, but also for a block that is only proposed.
+  [[nodiscard]] bool is_declined(LedgerIndex first_index) const;
 
   // Returns whether every logged key has its block or never gets one.
   [[nodiscard]] bool is_drained() const;
@@ -65,23 +72,25 @@ class SaleServer {
   void set_report_scheduled(bool is_scheduled) { is_report_scheduled_ = is_scheduled; }
 
   // Throws DecodeError if `claim` is invalid. The next two methods take only valid claims.
-  void validate_claim(const ClaimRequest& claim, std::uint64_t key_hash) const;
+  // `shard_hash` is the hash of the key, or in a tour that of its tag.
+  void validate_claim(const ClaimRequest& claim, std::uint64_t shard_hash) const;
   // Logs `claim` without looking its key up, since applying it does. Returns false, with no effect,
   // if a new key would not be logged or claims are postponed; the claim then needs handle_claim.
   // Otherwise the caller pushes its origin.
   bool try_log_claim(const ClaimRequest& claim, std::uint64_t key_hash);
-  // Returns the status with which handle_claim would refuse an unknown key of a sealed sale, or
-  // nullopt in every other case.
-  [[nodiscard]] std::optional<Status> find_sealed_refusal(ByteView key,
+  // Returns the status with which handle_claim would refuse an unknown key that can get
+  // nothing any more, or nullopt in every other case.
+  [[nodiscard]] std::optional<Status> find_sealed_refusal(const ClaimRequest& claim,
                                                           std::uint64_t key_hash) const;
   // Returns false, with no effect, if the answer is kNotOpen and `is_state_confirmed` is false.
   bool handle_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash,
                     bool is_state_confirmed);
   // Must be called for the seats of each applied claim.
   void record_applied_seats(std::uint64_t seat_count) { proposed_seat_count_ -= seat_count; }
-  // `record` has an empty key if that is voided.
-  void handle_applied_duplicate(const Origin& origin, Quantity quantity, const KeyRecord& record,
-                                AttemptId attempt);
+  // For a claim that has not added its key.
+  void handle_applied_duplicate(const Origin& origin, const AppliedClaim& claim);
+  // Logs a SealLedger if the ledger has reservations that no block ends.
+  void log_seal();
   // Answers and removes the first claims of `run` that have their block or never get one.
   void answer_originals(OriginalRun& run);
 
@@ -181,6 +190,7 @@ class SaleServer {
     // Length-prefixed Requests.
     Bytes claims;
     TimePoint start_time;
+    bool skips_waitlist = false;
   };
 
   [[nodiscard]] bool predates_opening(const ClaimRequest& claim) const;
@@ -193,12 +203,28 @@ class SaleServer {
   // A seal takes effect with the sale's last block in this shard. Until then, a leader that has
   // lost commits could refuse a key that another leader has served.
   [[nodiscard]] bool awaits_last_block() const;
-  [[nodiscard]] bool must_postpone_claims() const;
+  // The same for the sale's last seat, which is the seal for a claim that skips the waitlist.
+  [[nodiscard]] bool awaits_last_seats() const;
+  [[nodiscard]] bool must_postpone_claims(bool skips_waitlist) const;
+  // Returns the answer for a claim whose key has no seat and never gets what its options accept.
+  // `index` is the key's first, or after the ledger's end.
+  [[nodiscard]] std::optional<Status> find_claim_refusal(LedgerIndex index,
+                                                         ClaimOptions options) const;
+  // Returns the answer to a claim whose key has `record`; kGranted if answer_known_key decides it.
+  [[nodiscard]] Status classify_duplicate(const KeyRecord& record, Quantity quantity,
+                                          ClaimOptions options) const;
+  [[nodiscard]] bool lacks_holds(const ClaimRequest& claim) const {
+    return claim.options.min_quantity > 1 && !has_holds(record_.settings);
+  }
+  // Adds `claim` to LeaderContext::blocked_claims. Precondition: the sale is in a tour.
+  void block_claim(const Origin& origin, const ClaimRequest& claim);
+  // Handles the claim of a new key of an open sale.
+  void admit_claim(const Origin& origin, const ClaimRequest& claim, std::uint64_t key_hash);
   // Returns the answer for a ledger index that never gets a seat, or nullopt if it has or may get
   // one.
   [[nodiscard]] std::optional<Status> find_final_refusal(LedgerIndex index) const;
   // Precondition: `index` is below the proposed length.
-  [[nodiscard]] SeatNumber get_proposed_number(LedgerIndex index) const;
+  [[nodiscard]] Block find_proposed_block(LedgerIndex index) const;
   void answer_unlogged(const Origin& origin, Status status, const KeyRecord& record = {}) {
     context_.add_unlogged_claims({{origin}, id_, status, record});
   }
@@ -230,6 +256,7 @@ class SaleServer {
   // True from the first postponed claim until the last one has been handled. A logged duplicate
   // would then occupy one of the last seats for a whole commit, so every key is looked up first.
   bool has_postponed_claims_ = false;
+  const TourRecord* tour_;
   // The blocks that are proposed and not yet applied.
   boost::container::small_vector<Block, 2> proposed_blocks_;
   // The requests that wait for a block, a gap or a revocation, by first ledger index.

@@ -1,5 +1,7 @@
 #include "protocol/shard/leader/sale_table.h"
 
+#include "base/invariant.h"
+
 namespace tallytree {
 
 void SaleTable::remove_sale(SaleId sale_id) {
@@ -14,6 +16,14 @@ void SaleTable::handle_created_ledger(SaleId sale_id, const Ledger& ledger) {
     entry->second.ledger = &ledger;
     ledger.server = entry->second.server.get();
     entry->second.server->handle_created_ledger(ledger);
+  }
+}
+
+void SaleTable::suspect_tour(TourId tour_id) {
+  for (const SaleRecord* record : directory_.list_tour_sales(tour_id)) {
+    if (SaleServer* sale = is_unfinished(*record) ? find_sale(record->id) : nullptr) {
+      sale->mark_suspect();
+    }
   }
 }
 
@@ -47,8 +57,13 @@ SaleServer* SaleTable::create_server(SaleId sale_id) {
   if (ledger == nullptr || !ledger->changes.is_enabled) {
     context_.entries.append_deferrable(TrackChanges{sale_id});
   }
+  const TourRecord* tour = directory_.find_tour(record->tour_id);
+  TALLYTREE_ASSERT((tour != nullptr) == (record->tour_id != 0));
+  if (tour != nullptr) {
+    tours_.log_sale(sale_id, *tour);
+  }
   Entry& entry = entries_[sale_id];
-  entry.server = std::make_unique<SaleServer>(context_, *record, ledger);
+  entry.server = std::make_unique<SaleServer>(context_, *record, tour, ledger);
   entry.ledger = &entry.server->get_ledger();
   entry.record = record;
   if (ledger != nullptr) {

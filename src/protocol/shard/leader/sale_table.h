@@ -55,6 +55,11 @@ class SaleTable {
   [[nodiscard]] std::uint64_t get_removal_count() const { return removal_count_; }
   void handle_created_ledger(SaleId sale_id, const Ledger& ledger);
 
+  [[nodiscard]] TourLogger& get_tours() { return tours_; }
+
+  // Marks the tour's unfinished sales as suspect.
+  void suspect_tour(TourId tour_id);
+
   // These two take time in proportion to the busy sales.
   void expire_claims();
   [[nodiscard]] std::uint64_t compute_pending_memory_size();
@@ -86,6 +91,7 @@ class SaleTable {
   LeaderContext& context_;
   const SaleDirectory& directory_;
   const ShardState& state_;
+  TourLogger tours_{directory_, state_, context_.entries};
   boost::unordered_flat_map<SaleId, Entry> entries_;
   std::vector<SaleId> unreported_sales_;
   std::uint64_t removal_count_ = 0;

@@ -49,6 +49,8 @@ void ShardLeader::handle_sale_change(const SaleRecord& record) {
     sale->handle_state_change();
     requests_.release_postponed_claims(*sale);
     holds_.handle_change(*sale);
+    sale->log_seal();
+    context_.blocked_claims.schedule_check();
   }
   if (record.state == SaleState::kDeleted &&
       (sale != nullptr || state_.find_ledger(record.id) != nullptr)) {
@@ -95,6 +97,7 @@ TimePoint ShardLeader::flush() {
   });
   resolve_majority_loss();
   requests_.release_confirmed_reads();
+  requests_.release_blocked_claims();
   claims_.answer_first_claims();
   reports_.clear();
   const bool has_reports = sales_.drain_scheduled_reports([&](SaleServer& sale) {
@@ -103,6 +106,7 @@ TimePoint ShardLeader::flush() {
       append_encoded(reports_,
                      LedgerReport{sale.get_id(), ledger.keys.get_length(),
                                   ledger.get_allocated_length(), ledger.keys.get_checksum()});
+      sale.log_seal();
       if (sale.has_postponed_claims()) {
         requests_.release_postponed_claims(sale);
       }
@@ -114,6 +118,7 @@ TimePoint ShardLeader::flush() {
   if (context_.now >= next_expiry_time_) {
     next_expiry_time_ = context_.now + kClaimExpiryInterval;
     sales_.expire_claims();
+    context_.blocked_claims.schedule_check();
     context_.failed_attempts.expire_attempts(context_.now);
     claims_.answer_overtaking_claims();
   }
@@ -173,6 +178,7 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
       }
     }
   }
+  sales_.get_tours().log_deletions();
 }
 
 void ShardLeader::handle_root_message(const SaleBlock& block) {
@@ -185,6 +191,8 @@ void ShardLeader::handle_root_message(const SaleBlock& block) {
   } else if (is_sealed(sale->get_record().state)) {
     // The seal takes effect with the last block.
     sale->handle_state_change();
+    requests_.release_postponed_claims(*sale);
+  } else if (sale->has_postponed_claims() && sale->get_record().has_granted_last_seat) {
     requests_.release_postponed_claims(*sale);
   }
 }
@@ -217,6 +225,10 @@ TimePoint ShardLeader::report_changes() {
 }
 
 void ShardLeader::suspect_loss(SaleServer& sale) {
+  // The customers' counts may be too low, and the root stops the tour only after the LossReport.
+  if (const TourRecord* tour = sale.find_tour(); tour != nullptr && !sale.is_suspect()) {
+    sales_.suspect_tour(tour->id);
+  }
   sale.mark_suspect();
   // Only a leader that a quorum still accepts after learning the root's length has lost data.
   suspect_sales_.add_item(sale.get_record().id);

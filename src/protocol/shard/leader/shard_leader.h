@@ -51,6 +51,7 @@ class ShardLeader {
   void record_memory(const LedgerMemory& memory, std::uint64_t headroom);
   [[nodiscard]] RequestServer& get_request_server() { return requests_; }
   void handle_sale_change(const SaleRecord& record);
+  void handle_tour_change(const TourRecord& tour) { sales_.get_tours().handle_tour_change(tour); }
   void handle_root_messages(ByteView messages);
   [[nodiscard]] TimePoint flush();
 

@@ -51,6 +51,30 @@ class ChunkedArray {
                                 [&](std::size_t index) { return is_before((*this)[index]); });
   }
 
+  // Like find_partition_point, but takes time in proportion to the logarithm of the result's
+  // distance from `guess`. Precondition: `guess` is below the size.
+  template <class Predicate>
+  [[nodiscard]] std::size_t find_partition_point(std::size_t guess, Predicate&& is_before) const {
+    std::size_t begin = 0;
+    std::size_t end = size_;
+    std::size_t step = 1;
+    if (is_before((*this)[guess])) {
+      for (begin = guess + 1; begin + step <= size_ && is_before((*this)[begin + step - 1]);
+           step *= 2) {
+        begin += step;
+      }
+      end = std::min(size_, begin + step - 1);
+    } else {
+      for (end = guess; end >= step && !is_before((*this)[end - step]); step *= 2) {
+        end -= step;
+      }
+      begin = end >= step ? end - step + 1 : 0;
+    }
+    return begin + find_partition_index(end - begin, [&](std::size_t offset) {
+             return is_before((*this)[begin + offset]);
+           });
+  }
+
   void set_element(std::size_t index, const T& value) {
     write_encoded(get_mutable_address(index), value);
   }

@@ -48,6 +48,22 @@ HoldLedger::HoldLedger(Ledger& ledger, Data data, Timers timers, ReturnLog retur
     }
     return has_block;
   });
+  if (ledger_.has_options) {
+    return_declined_keys(block);
+  }
+}
+
+[[gnu::noinline]] void HoldLedger::return_declined_keys(const Block& block) {
+  if (is_position_number(block.first_seat)) {
+    for (LedgerIndex index = block.range.first_index; index < block.range.get_end(); ++index) {
+      if (!ledger_.options.find_options(index).waitlist) {
+        return_range({index, 1}, HoldStatus::kReleased, block.granted_at);
+      }
+    }
+  } else if (const IndexRange seats = ledger_.options.find_declined_seats(block); seats.count > 0) {
+    return_range(seats, HoldStatus::kReleased, block.granted_at);
+    ledger_.deliveries.set_state(seats, DeliveryState::kGap);
+  }
 }
 
 // The order of a heap with more items can differ between replicas that have loaded old snapshots.
@@ -221,6 +237,9 @@ void HoldLedger::offer_entry(IndexRange range, WallTime time) {
       set_status(index, status);
     }
     returns_.append_return({take_number(first_index), first_index, time}, index - first_index);
+    if (ledger_.is_in_tour) {
+      ledger_.customers->return_seats({first_index, index - first_index});
+    }
   }
 }
 

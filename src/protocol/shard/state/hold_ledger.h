@@ -124,6 +124,8 @@ class HoldLedger {
     return get_allocated_range(record.get_range());
   }
   void add_positions(const Block& block);
+  // See OptionRuns.
+  void return_declined_keys(const Block& block);
   // Returns the indexes of the entry that has only some of its seats, if it can get a partial
   // offer.
   [[nodiscard]] std::optional<IndexRange> find_incomplete_entry() const;

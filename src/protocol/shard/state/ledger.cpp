@@ -53,6 +53,9 @@ void Ledger::void_key(ByteView key, std::optional<WallTime> time) {
   has_new_change = has_new_change || !is_voided(key);
   if (holds && record && !is_voided(key)) {
     holds->count_voided_key(*record);
+  } else if (is_in_tour && record && !is_voided(key) &&
+             record->first_index < get_allocated_length()) {
+    customers->return_seats({record->first_index, create_grant(0, *record).quantity});
   }
   voids.add_key(key, hash_claim_key(hash_key, key), time,
                 record ? IndexRange{record->first_index, record->quantity} : IndexRange());

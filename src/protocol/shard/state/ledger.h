@@ -6,11 +6,13 @@
 
 #include "protocol/shard/state/block_list.h"
 #include "protocol/shard/state/change_history.h"
+#include "protocol/shard/state/customer_ledger.h"
 #include "protocol/shard/state/delivery_map.h"
 #include "protocol/shard/state/hold_ledger.h"
 #include "protocol/shard/state/key_store.h"
 #include "protocol/shard/state/ledger_memory.h"
 #include "protocol/shard/state/open_attempts.h"
+#include "protocol/shard/state/option_runs.h"
 #include "protocol/shard/state/void_list.h"
 #include "protocol/storage/shard_log.h"
 
@@ -49,6 +51,24 @@ struct Ledger {
   }
   [[nodiscard]] std::optional<KeyRecord> find_record(ByteView key) const {
     return keys.find_key(hash_claim_key(hash_key, key), key);
+  }
+  // These two return whether the key of `range` is declined; see OptionRuns. `block` is that of its
+  // first index.
+  [[nodiscard]] bool is_declined(const Block& block, IndexRange range) const {
+    return has_options &&
+           (is_position_number(block.first_seat) || range.get_end() > block.range.get_end()) &&
+           options.is_declined(block, range.first_index);
+  }
+  [[nodiscard]] bool is_declined(LedgerIndex first_index) const {
+    return has_options && first_index < get_allocated_length() &&
+           options.is_declined(find_block(first_index), first_index);
+  }
+  // Returns whether a claim is a retry of the one that has added `record`.
+  [[nodiscard]] bool is_retry(const KeyRecord& record, Quantity quantity,
+                              ClaimOptions claim_options) const {
+    return record.quantity == quantity &&
+           claim_options ==
+               (has_options ? options.find_options(record.first_index) : ClaimOptions());
   }
 
   // Each of these prefetches the members that one kind of work reads.
@@ -102,6 +122,11 @@ struct Ledger {
 
   // Precondition: the first call has first_index 0.
   void set_hold_seconds(LedgerIndex first_index, std::uint32_t hold_seconds);
+  // Precondition: the ledger has no keys, or `data` describes them.
+  void join_tour(CustomerTable& table, CustomerLedger::Data data = {}) {
+    customers = std::make_unique<CustomerLedger>(*this, table, std::move(data));
+    is_in_tour = true;
+  }
   // No claim adds the key afterwards, so its indexes are final.
   void void_key(ByteView key, std::optional<WallTime> time);
   void void_unconfirmed_key(const ClientVoid& operation);
@@ -129,6 +154,9 @@ struct Ledger {
   bool is_deletion_prepared = false;
   // False from an operation until ShardState updates `measured_memory`.
   bool is_measured = true;
+  // Whether `options` has a run, and whether `customers` is set. Only then are those read.
+  bool has_options = false;
+  bool is_in_tour = false;
   KeyStore keys;
   OpenAttempts attempts{*this};
   alignas(kCacheLineSize) BlockList blocks;
@@ -140,6 +168,9 @@ struct Ledger {
   std::map<LedgerIndex, std::uint32_t> hold_durations;
   // This ledger's part of the shard's totals.
   LedgerMemory measured_memory;
+  // These two share a cache line.
+  alignas(32) OptionRuns options;
+  std::unique_ptr<CustomerLedger> customers;
 };
 
 using LedgerMap = boost::unordered_flat_map<SaleId, std::unique_ptr<Ledger>>;

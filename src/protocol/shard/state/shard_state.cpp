@@ -4,6 +4,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "base/invariant.h"
+#include "protocol/shard/state/tour_state.h"
 #include "protocol/storage/legacy/shard_log.h"
 
 namespace tallytree {
@@ -14,7 +15,8 @@ using Batch = boost::container::static_vector<Element, kPrefetchCount>;
 
 bool starts_with_claim(ByteView operations) {
   return starts_with_operation<NextClaim>(operations) ||
-         starts_with_operation<LoggedClaim>(operations);
+         starts_with_operation<LoggedClaim>(operations) ||
+         starts_with_operation<SetClaimOptions>(operations);
 }
 
 template <class Operation>
@@ -121,14 +123,41 @@ void insert_claim(Ledger& ledger, const HashedKey& key, AppliedClaim& claim) {
   claim.record = {record.first_index, record.quantity, record.key};
   if (is_new) {
     ledger.attempts.add_original({record.first_index, claim.attempt});
-  } else if (record.quantity == claim.quantity) {
+    if (ledger.has_options || claim.request.options != ClaimOptions()) {
+      ledger.has_options = true;
+      ledger.options.add_key(record.get_range(), claim.request.options);
+    }
+  } else if (ledger.is_retry(record, claim.quantity, claim.request.options)) {
     ledger.attempts.add_retry({record.first_index, claim.attempt});
+  }
+}
+
+// Like insert_claim, in a tour. A stored key is a duplicate whatever its customer's allowance.
+[[gnu::noinline, gnu::flatten]] void insert_tour_claim(Ledger& ledger, const HashedKey& key,
+                                                       std::uint64_t tag_hash,
+                                                       AppliedClaim& claim) {
+  const CustomerTable& table = ledger.customers->get_table();
+  const auto customer = table.find_customer(tag_hash);
+  if (table.check_allowance(customer, claim.quantity, table.get_limits().limits) !=
+          Allowance::kAvailable &&
+      !ledger.keys.find_key(key.key_hash, key.key)) {
+    claim.is_new = false;
+    claim.exceeds_limit = true;
+    claim.record = {.key = key.key};
+    return;
+  }
+  insert_claim(ledger, key, claim);
+  if (claim.is_new) {
+    ledger.customers->reserve_seats(customer, tag_hash, claim.record.get_range());
   }
 }
 
 void add_block(Ledger& ledger, const Block& block, bool can_share_timer) {
   if (block.range.get_end() > ledger.get_allocated_length()) {
     TALLYTREE_ASSERT(ledger.add_block(block));
+    if (ledger.is_in_tour) {
+      ledger.customers->add_block(block);
+    }
     if (ledger.holds) {
       ledger.holds->add_block(block, can_share_timer);
     }
@@ -213,6 +242,12 @@ void apply_operation(Ledger& ledger, const TrackChanges& /*operation*/) {
   ledger.has_new_change = ledger.holds || !ledger.voids.is_empty();
 }
 
+void apply_operation(Ledger& ledger, const SealLedger& /*operation*/) {
+  if (ledger.is_in_tour) {
+    ledger.customers->seal_ledger();
+  }
+}
+
 void apply_operation(Ledger& ledger, const MarkDeletion& /*operation*/) {
   ledger.is_deletion_prepared = true;
 }
@@ -240,6 +275,8 @@ const LedgerMemory& ShardState::measure_memory() {
         const LedgerMemory memory = measure_ledger(*ledger);
         memory_.replace_part(std::exchange(ledger->measured_memory, memory), memory);
         ledger->is_measured = true;
+        memory_.stored_size +=
+            ledger->is_in_tour ? ledger->customers->get_table().measure_growth() : 0;
       });
   unmeasured_sales_.clear();
   return memory_;
@@ -270,12 +307,16 @@ std::unique_ptr<raft::SnapshotLoader> ShardState::create_loader() {
       ledger->has_new_change = false;
       unmeasured_sales_.push_back(sale_id);
     }
+    for (const auto& [tour_id, table] : data_.tours) {
+      memory_.stored_size += table->measure_growth();
+    }
     measure_memory();
   });
 }
 
 void ShardState::apply_operations(ByteView operations) {
   LoggedClaim last_claim;
+  SetClaimOptions last_options;
   SaleId receipt_sale_id = 0;
   std::size_t prefetched_size = 0;
   for (Decoder decoder(operations); !decoder.is_empty();) {
@@ -287,7 +328,7 @@ void ShardState::apply_operations(ByteView operations) {
       prefetch_address(&operations[prefetched_size]);
     }
     if (const ByteView next = decoder.get_remainder(); starts_with_claim(next)) {
-      apply_claims(decoder, last_claim);
+      apply_claims(decoder, last_claim, last_options);
     } else if (starts_with_operation<AddBlock>(next)) {
       apply_batch<AddBlock>(decoder, receipt_sale_id);
     } else if (starts_with_kind<AcknowledgeSeats>(next)) {
@@ -304,7 +345,8 @@ void ShardState::apply_operations(ByteView operations) {
   }
 }
 
-[[gnu::flatten]] void ShardState::apply_claims(Decoder& decoder, LoggedClaim& last_claim) {
+[[gnu::flatten]] void ShardState::apply_claims(Decoder& decoder, LoggedClaim& last_claim,
+                                               SetClaimOptions& last_options) {
   static constexpr HashKey kUnusedHashKey{};
   auto& claims = claim_batch_.claims;
   auto& keys = claim_batch_.keys;
@@ -313,10 +355,16 @@ void ShardState::apply_operations(ByteView operations) {
   Decoder input = decoder;
   SaleId sale_id = last_claim.sale_id;
   Quantity quantity = last_claim.quantity;
+  SetClaimOptions options = last_options;
   Ledger* ledger = find_mutable_ledger(sale_id);
   std::size_t count = 0;
   for (; count < kPrefetchCount && starts_with_claim(input.get_remainder()); ++count) {
-    if (input.read<std::uint8_t>() == kVariantTag<ShardOperation, LoggedClaim>) {
+    auto tag = input.read<std::uint8_t>();
+    if (tag == kVariantTag<ShardOperation, SetClaimOptions>) [[unlikely]] {
+      options = input.read<SetClaimOptions>();
+      tag = input.read<std::uint8_t>();
+    }
+    if (tag == kVariantTag<ShardOperation, LoggedClaim>) {
       sale_id = input.read<SaleId>();
       quantity = input.read<Quantity>();
       ledger = find_mutable_ledger(sale_id);
@@ -330,10 +378,13 @@ void ShardState::apply_operations(ByteView operations) {
     claims[count].attempt = input.read<AttemptId>();
     claims[count].sale_id = sale_id;
     claims[count].quantity = quantity;
+    claims[count].exceeds_limit = false;
+    claims[count].request = options;
     ledgers[count] = ledger;
   }
   decoder = input;
   last_claim = {sale_id, quantity};
+  last_options = options;
   applied_claim_count_ += count;
 
   if (entry_observer_ != nullptr) {
@@ -345,6 +396,9 @@ void ShardState::apply_operations(ByteView operations) {
     if (ledgers[index] != nullptr) {
       ledgers[index]->keys.prefetch_key(keys[index].key_hash);
     }
+  }
+  if (!data_.tours.empty()) {
+    claim_batch_.customers.prefetch_customers({ledgers.data(), count}, keys);
   }
   for (std::size_t index = 0; index < count; ++index) {
     if (ledgers[index] != nullptr && (index == 0 || ledgers[index] != ledgers[index - 1])) {
@@ -358,7 +412,12 @@ void ShardState::apply_operations(ByteView operations) {
     claim.ledger = ledgers[index];
     if (ledgers[index] != nullptr &&
         !ledgers[index]->is_voided(keys[index].key, keys[index].key_hash)) {
-      insert_claim(*ledgers[index], keys[index], claim);
+      if (ledgers[index]->is_in_tour) {
+        insert_tour_claim(*ledgers[index], keys[index], claim_batch_.customers.get_tag_hash(index),
+                          claim);
+      } else {
+        insert_claim(*ledgers[index], keys[index], claim);
+      }
       record_operation(claim.sale_id, *ledgers[index]);
     } else {
       claim.is_new = false;
@@ -389,6 +448,9 @@ template <class Operation>
         }
       }
     }
+  }
+  if (std::is_same_v<Operation, AddBlock> && !data_.tours.empty()) {
+    prefetch_reservations({ledgers.data(), batch.size()});
   }
   for (std::size_t index = 0; index < batch.size(); ++index) {
     if (ledgers[index] != nullptr) {
@@ -423,12 +485,22 @@ void ShardState::apply_single_operation(Decoder& decoder) {
       }
     } else if constexpr (std::is_same_v<Operation, DeleteLedger>) {
       if (ledger != nullptr) {
+        if (ledger->is_in_tour) {
+          ledger->customers->free_unconfirmed_seats();
+          memory_.stored_size += ledger->customers->get_table().measure_growth();
+        }
         memory_.replace_part(std::exchange(ledger, nullptr)->measured_memory, {});
         discarded_ledgers_.push_back(std::move(data_.ledgers.at(operation.sale_id)));
         data_.ledgers.erase(operation.sale_id);
         ++deletion_count_;
       }
+    } else if constexpr (TourOperation<Operation>) {
+      if constexpr (std::is_same_v<Operation, DeleteTour>) {
+        memory_.stored_size -= get_customer_table(data_, operation.tour_id).get_measured_size();
+      }
+      apply_tour_operation(data_, operation);
     } else if constexpr (!std::is_same_v<Operation, LoggedClaim> &&
+                         !std::is_same_v<Operation, SetClaimOptions> &&
                          !std::is_same_v<Operation, NextClaim> &&
                          !std::is_same_v<Operation, NextReceipt>) {
       if (ledger != nullptr) {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/raft/state_machine.h"
+#include "protocol/shard/state/customer_batch.h"
 #include "protocol/storage/shard_snapshot.h"
 #include "protocol/wire/key_hasher.h"
 
@@ -25,8 +26,12 @@ struct AppliedClaim {
   Quantity quantity = 0;
   // Whether the claim has added its key to the ledger.
   bool is_new = false;
+  // Whether a limit of its customer has kept its key out of the ledger.
+  bool exceeds_limit = false;
   AttemptId attempt = kUnknownAttempt;
-  // Its key is empty if that is voided, or the ledger is deleted.
+  SetClaimOptions request;
+  // Its key is empty if that is voided, or the ledger is deleted. With exceeds_limit it has only
+  // the key, which is valid while the claim is applied.
   KeyRecord record;
   // nullptr if it is deleted.
   const Ledger* ledger = nullptr;
@@ -65,6 +70,7 @@ class ShardState final : public raft::StateMachine {
   [[nodiscard]] const Ledger* find_ledger(SaleId sale_id) const {
     return find_mutable_ledger(sale_id);
   }
+  [[nodiscard]] const CustomerTableMap& get_tours() const { return data_.tours; }
   [[nodiscard]] RootTick get_root_tick() const { return {data_.tick.count}; }
   [[nodiscard]] std::uint64_t get_directory_version() const { return data_.directory.version; }
   // Returns the totals of all ledgers. Takes time in proportion to those that have changed since
@@ -97,6 +103,7 @@ class ShardState final : public raft::StateMachine {
     std::array<AppliedClaim, kPrefetchCount> claims;
     std::array<HashedKey, kPrefetchCount> keys;
     std::array<Ledger*, kPrefetchCount> ledgers{};
+    CustomerBatch customers;
   };
 
   [[nodiscard]] Ledger* find_mutable_ledger(SaleId sale_id) const {
@@ -108,7 +115,7 @@ class ShardState final : public raft::StateMachine {
   // Each of the next three applies one batch from `decoder`, which starts with an operation of its
   // kind. A NextClaim becomes a LoggedClaim by means of `last_claim`, and a NextReceipt an
   // AcknowledgeSeats by means of `receipt_sale_id`.
-  void apply_claims(Decoder& decoder, LoggedClaim& last_claim);
+  void apply_claims(Decoder& decoder, LoggedClaim& last_claim, SetClaimOptions& last_options);
   template <class Operation>
   void apply_batch(Decoder& decoder, SaleId& receipt_sale_id);
   void apply_single_operation(Decoder& decoder);

@@ -1,0 +1,51 @@
+// A shard leader's side of the limit per customer. Applying a claim decides it, so these checks
+// only keep the claims that it would refuse out of the log.
+#pragma once
+
+#include "protocol/shard/leader/entry_builder.h"
+#include "protocol/shard/state/shard_state.h"
+#include "protocol/tree/sale_directory.h"
+
+namespace tallytree {
+
+[[nodiscard]] inline std::uint64_t hash_customer_tag(const TourRecord& tour, ByteView key) {
+  return hash_claim_key(tour.hash_key, find_customer_tag(key));
+}
+
+// Returns the allowance of a new key as of the applied operations, under the latest limits.
+[[nodiscard]] inline Allowance check_customer(const TourRecord& tour, const Ledger& ledger,
+                                              std::uint64_t tag_hash, Quantity quantity) {
+  if (!ledger.is_in_tour) {
+    return Allowance::kAvailable;
+  }
+  const CustomerTable& table = ledger.customers->get_table();
+  const SetTourLimits& logged = table.get_limits();
+  return table.check_allowance(
+      table.find_customer(tag_hash), quantity,
+      logged.version > tour.version ? logged.limits : get_customer_limits(tour));
+}
+
+// Keeps the tours in a shard's log in step with the directory.
+class TourLogger {
+ public:
+  // The references must outlive this object.
+  TourLogger(const SaleDirectory& directory, const ShardState& state, EntryBuilder& entries)
+      : directory_(directory), state_(state), entries_(entries) {}
+
+  // Must precede the first claim of the sale in each term.
+  void log_sale(SaleId sale_id, const TourRecord& tour);
+  void handle_tour_change(const TourRecord& tour);
+  // Deletes the tours that the root deleted before this term.
+  void log_deletions();
+
+ private:
+  void log_limits(const TourRecord& tour);
+
+  const SaleDirectory& directory_;
+  const ShardState& state_;
+  EntryBuilder& entries_;
+  // The last that this leader has proposed for each tour.
+  boost::unordered_flat_map<TourId, CustomerLimits> proposed_limits_;
+};
+
+}  // namespace tallytree
