@@ -45,6 +45,12 @@ if(NOT TALLYTREE_SANITIZERS)
                    many_sales.successor fault.deletion_partition claim.waitlisted claim.expired
                    claim.data_loss mode.mixed mode.single mode.cut mode.none)
   set_tests_properties(simulation.many_sales PROPERTIES PROCESSORS 4)
+  add_test(NAME simulation.tour
+           COMMAND cluster_simulation --mode tour --count 1000 --jobs 4 --require
+                   claim.customer_limit claim.no_holds claim.data_loss declined.seats
+                   declined.position edit_tour.ok tour.exact_probe tour.bounded_probe entry.partial
+                   filter.sold_out disk.snapshot_installed mode.mixed mode.single mode.cut mode.none)
+  set_tests_properties(simulation.tour PROPERTIES PROCESSORS 4)
   foreach(replica_count 3 5)
     add_test(NAME simulation.majority_loss_${replica_count}
              COMMAND cluster_simulation --mode majority_loss --replicas ${replica_count} --count 100

@@ -19,7 +19,8 @@ Checker::Checker(Context& context, std::function<WallTime()> get_root_wall_time,
       get_root_wall_time_(std::move(get_root_wall_time)),
       holds_(context, step_, std::move(get_shard_wall_time)) {}
 
-void Checker::add_sale(const std::string& name, const SaleSettings& settings) {
+void Checker::add_sale(const std::string& name, const SaleSettings& settings, bool is_in_tour) {
+  sales_[name].is_in_tour = is_in_tour;
   sales_[name].name = name;
   sales_[name].settings = settings;
   sales_[name].requested_capacities = {settings.capacity};
@@ -112,7 +113,8 @@ void Checker::check_grant_time(const SaleHistory& sale, const KeyHistory& key,
           sale.name, key.key, start_time, granted_at - now, *tolerance);
 }
 
-void Checker::record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat) {
+void Checker::record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat,
+                          bool may_be_declined) {
   require(seat >= 1 && seat <= sale.settings.capacity, "seat {} of {} is outside 1 to {}", seat,
           sale.name, sale.settings.capacity);
   if (seat >= sale.seat_owners.size()) {
@@ -123,7 +125,9 @@ void Checker::record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat) {
   require(owner == &key, "issued twice: seat {} of {} belongs to {} and {}", seat, sale.name,
           owner->key, key.key);
   key.seats.insert(seat);
-  key.granted.record_step(step_);
+  if (!may_be_declined) {
+    key.granted.record_step(step_);
+  }
   if (context_.has_lost_data) {
     return;
   }
@@ -131,10 +135,10 @@ void Checker::record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat) {
   require(key.claimed.is_known(), "{}/{} has a seat without a claim", sale.name, key.key);
   require(key.seats.size() <= (key.grant ? key.grant->quantity : *key.quantities.rbegin()),
           "applied twice: {}/{} has {} seats", sale.name, key.key, key.seats.size());
-  require(!key.refused.is_known(), "refusal is not final: {}/{} was refused and has seat {}",
+  require(!key.refused.is_known() || may_be_declined,
+          "refusal is not final: {}/{} was refused and has seat {}", sale.name, key.key, seat);
+  require(!key.is_excluded, "{}/{} was refused and then got seat {} without another claim",
           sale.name, key.key, seat);
-  require(!key.is_excluded, "{}/{} got not_open and then seat {} without another claim", sale.name,
-          key.key, seat);
   const Step start = key.claimed.get_step();
   const SeatCount earlier_seat = sale.granted_count.get_value_before(start);
   require(seat > earlier_seat, "out of order: {}/{} started after seat {} was known and got {}",

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "simulation/context.h"
-#include "simulation/hold_checker.h"
+#include "simulation/tour_checker.h"
 
 namespace tallytree::simulation {
 
@@ -14,6 +14,7 @@ struct Claim {
   std::string sale;
   std::string key;
   Quantity quantity = 1;
+  ClaimOptions options;
   // Set by the first attempt, so that a retry needs no lookup. Reset it with `sale` or `key`.
   mutable const KeyHistory* history = nullptr;
 };
@@ -24,7 +25,12 @@ struct StartedClaim {
   KeyHistory* key = nullptr;
   Step start = 0;
   Quantity quantity = 1;
+  ClaimOptions options;
 };
+
+// Returns a claim of `key` with `options`, as far as `quantity` allows them.
+[[nodiscard]] Claim create_retry(const SaleHistory& sale, const KeyHistory& key, Quantity quantity,
+                                 ClaimOptions options);
 
 // Returns nullptr if `operation` names no sale.
 [[nodiscard]] const std::string* find_sale_name(const Operation& operation);
@@ -40,9 +46,10 @@ class Checker {
   Checker(Context& context, std::function<WallTime()> get_root_wall_time,
           std::function<WallTime()> get_shard_wall_time);
 
-  void add_sale(const std::string& name, const SaleSettings& settings);
+  void add_sale(const std::string& name, const SaleSettings& settings, bool is_in_tour = false);
   [[nodiscard]] const std::map<std::string, SaleHistory>& get_sales() const { return sales_; }
   [[nodiscard]] HoldChecker& get_holds() { return holds_; }
+  [[nodiscard]] const TourChecker& get_tours() const { return tours_; }
 
   // Declares that no earlier pause or resume request can still take effect.
   void declare_quiescence();
@@ -71,9 +78,10 @@ class Checker {
  private:
   // Returns true if `status` is one that any request can get, after checking that it is justified.
   bool check_common_status(SaleHistory& sale, Step start, Status status);
-  void check_refusal(SaleHistory& sale, KeyHistory& key, Step start, Status status);
+  void check_refusal(const StartedClaim& claim, Status status);
   void record_grant(SaleHistory& sale, KeyHistory& key, const ClaimResult& result);
-  void record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat);
+  void record_seat(SaleHistory& sale, KeyHistory& key, SeatCount seat,
+                   bool may_be_declined = false);
   // Returns nullopt if most clocks may have been wrong.
   [[nodiscard]] std::optional<Duration> get_grant_time_tolerance(const KeyHistory& key) const;
   void check_grant_time(const SaleHistory& sale, const KeyHistory& key, WallTime granted_at) const;
@@ -120,6 +128,7 @@ class Checker {
   Fact clock_agreement_;
   std::optional<Duration> wrong_clock_round_trip_;
   HoldChecker holds_;
+  TourChecker tours_{context_, step_, holds_};
 };
 
 }  // namespace tallytree::simulation

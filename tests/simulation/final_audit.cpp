@@ -203,21 +203,27 @@ void FinalAudit::check_filters(const SaleHistory& sale) {
   const bool has_free_positions =
       sale.settings.waitlist_capacity > 0 && !sale.closed.is_known() &&
       !cluster_.get_checker().get_holds().get_history(sale.name).waitlist_full.is_known();
-  if (!sale.is_finished_before(kNoStep) || has_free_positions ||
+  if (!sale.is_finished_before(kNoStep) || (has_free_positions && !context_.scenario.has_tour) ||
       context_.scenario.filter_limits.budget_size < kFilterBudgetSize) {
     return;
   }
   GatewayHost* gateway = context_.random.draw_element(cluster_.get_gateways());
+  std::size_t customer = 0;
+  const auto submit_claim = [&](const std::string& name) {
+    gateway->submit_claim(
+        {sale.name, format_key(sale, ++customer, name), 1, {.waitlist = !has_free_positions}},
+        [](auto) {});
+  };
   for (int batch = 0; batch < kMaxProbeBatchCount; ++batch) {
     const std::uint64_t previous_count = gateway->get_status().filtered_claim_count;
     for (std::uint64_t index = 0; index < kProbeBatchSize; ++index) {
-      gateway->submit_claim({sale.name, fmt::format("probe{}-{}", batch, index)}, [](auto) {});
+      submit_claim(fmt::format("probe{}-{}", batch, index));
     }
     if (gateway->get_status().filtered_claim_count == previous_count + kProbeBatchSize) {
       return;
     }
     for (SeatCount index = 0; index < sale.settings.capacity / kSeatsPerExtraClaim; ++index) {
-      gateway->submit_claim({sale.name, fmt::format("extra{}-{}", batch, index)}, [](auto) {});
+      submit_claim(fmt::format("extra{}-{}", batch, index));
     }
     context_.scheduler.run_for(kProbeInterval);
   }
@@ -236,7 +242,9 @@ void FinalAudit::retry_claims() {
       }
       const KeyHistory* key = keys[index];
       for (const Quantity quantity : SmallSet<Quantity>(key->quantities)) {
-        claims.push_back({sale->name, key->key, quantity, key});
+        for (const ClaimOptions options : key->options) {
+          claims.push_back(create_retry(*sale, *key, quantity, options));
+        }
       }
     }
   }

@@ -17,6 +17,9 @@ class FinalAudit {
   void resume_sales();
   // Compares each ledger with the replies, retries every key, and compares again.
   void check_sales();
+  // These two are in tour_audit.cpp. The second follows check_sales.
+  void create_tour(const TourSettings& settings);
+  void check_tour();
   // In hold_outages.cpp. Checks in a new sale that one outage defers an expiry by its length.
   void check_deferred_expiry();
   // In replaced_leader.cpp. Checks in a new sale that a shard leader whose followers get old disks
@@ -53,6 +56,17 @@ class FinalAudit {
     std::optional<HoldDetails> hold;
   };
 
+  // Bounds what one key, or one customer, adds to the counts of the tour.
+  struct Usage {
+    // The seats or positions that the key got at first.
+    SeatCount first_count = 0;
+    SeatCount min_seat_count = 0;
+    SeatCount max_seat_count = 0;
+    std::uint32_t min_claim_count = 0;
+    std::uint32_t max_claim_count = 0;
+  };
+  using UsageMap = std::map<const KeyHistory*, Usage>;
+
   // The first exceeds a quota only if an overload has just reduced it, and the second never.
   static constexpr std::size_t kRetryBatchSize = 8000;
   static constexpr std::size_t kRefusedBatchSize = kMinQuota.max_pending_count;
@@ -84,6 +98,15 @@ class FinalAudit {
   void check_holds(const SaleHistory& sale);
   // Also for a sale without holds.
   void check_unsold_seats(const SaleHistory& sale);
+
+  // In tour_audit.cpp.
+  // Also checks that no key keeps what its options exclude.
+  void add_usages(const SaleHistory& sale, UsageMap& usages);
+  [[nodiscard]] SeatCount find_max_confirmed_count(const TourChecker::CustomerKey& claim,
+                                                   SeatCount first_count) const;
+  void check_refusal(const TourChecker::Refusal& refusal, const UsageMap& usages) const;
+  // Finds the customer's counts by edits of the limits and new claims in `sale`.
+  void probe_customer(const std::string& sale, const std::string& tag, const Usage& usage);
 
   // In majority_loss.cpp.
   [[nodiscard]] Status submit_new_claim(const SaleRecord& sale, const std::string& key);

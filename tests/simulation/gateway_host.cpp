@@ -66,6 +66,10 @@ const std::string* find_changed_sale(const Operation& operation) {
       operation);
 }
 
+bool is_change(const Operation& operation) {
+  return find_changed_sale(operation) != nullptr || std::holds_alternative<EditTour>(operation);
+}
+
 // The Checker numbers every sale's seats from 1, so these remove the offset of first_seat.
 void remove_offset(ClaimResult& result, SeatCount offset) {
   result.seat -= result.status != Status::kWaitlisted && result.quantity > 0 ? offset : 0;
@@ -160,7 +164,14 @@ void GatewayHost::submit_claim(const Claim& claim, ClaimCallback callback,
       Request{get_active_time(), checker_.begin_claim(claim), std::move(callback),
               open_batch_ ? open_batch_->connection : std::move(connection)});
   add_input_cost(get_context().scenario.cpu_costs.gateway_claim);
-  submit_element(KeyAction::kClaim, {claim.sale, claim.key, claim.quantity});
+  const bool has_default =
+      claim.options.waitlist != pending_requests_.back()->claim.sale->is_in_tour;
+  submit_element(KeyAction::kClaim,
+                 {.sale = claim.sale,
+                  .key = claim.key,
+                  .quantity = claim.quantity,
+                  .min_quantity = claim.options.min_quantity,
+                  .waitlist = has_default ? std::nullopt : std::optional(claim.options.waitlist)});
   request_flush();
 }
 
@@ -232,7 +243,7 @@ void GatewayHost::submit_operation(const Operation& operation, OperationCallback
       Request{.start_time = get_active_time(),
               .operation = std::make_unique<StartedOperation>(StartedOperation{
                   checker_.begin_operation(operation), operation, std::move(callback),
-                  find_changed_sale(operation) == nullptr ? 0 : get_context().sum_terms()})});
+                  is_change(operation) ? get_context().sum_terms() : 0})});
   if (const auto* lookup = std::get_if<LookUpKey>(&operation)) {
     submit_element(KeyAction::kLookUp, {lookup->sale, lookup->key});
   } else if (const auto* change = std::get_if<ChangeHold>(&operation)) {
@@ -298,8 +309,12 @@ GatewayHost::Request GatewayHost::take_request(RequestToken token, Status status
   while (!pending_requests_.empty() && !pending_requests_.front()) {
     pending_requests_.pop_front();
   }
+  // A node that has resent a claim hides its customer_limit.
+  const bool may_hide_limit = get_context().scenario.mode != Mode::kNoFaults &&
+                              request.claim.sale != nullptr && request.claim.sale->is_in_tour &&
+                              checker_.get_tours().may_exceed_limits(*request.claim.key);
   const bool has_failed =
-      status == Status::kUnavailable ||
+      (status == Status::kUnavailable && !may_hide_limit) ||
       (status == Status::kOverloaded && get_context().scenario.mode != Mode::kOverload);
   require(token <= last_fallible_token_.value_or(token) || !has_failed,
           "no progress: request #{} at {} got {}", token, get_id(), status);
@@ -434,10 +449,11 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
   } else if (result.status == Status::kIndeterminate) {
     const std::string* sale = find_changed_sale(request->operation);
     // Only a failover resends a request. A single fault needs no new leader for that.
-    require(sale != nullptr && (token <= last_fallible_token_.value_or(token) ||
-                                get_context().scenario.has_single_fault() ||
-                                get_context().sum_terms() != request->start_term_sum ||
-                                checker_.get_sales().at(*sale).delete_requested.is_known()),
+    require(is_change(request->operation) &&
+                (token <= last_fallible_token_.value_or(token) ||
+                 get_context().scenario.has_single_fault() ||
+                 get_context().sum_terms() != request->start_term_sum ||
+                 (sale != nullptr && checker_.get_sales().at(*sale).delete_requested.is_known())),
             "request #{} at {} got {} without a cause", token, get_id(), result.status);
     if (const auto* change = std::get_if<ChangeHold>(&request->operation)) {
       // Only a void hides the effect of its first copy.

@@ -13,6 +13,7 @@
 
 #include "base/prefetch.h"
 #include "protocol/gateway/client_port.h"
+#include "protocol/wire/claim_options.h"
 #include "simulation/key_table.h"
 #include "simulation/scheduler.h"
 
@@ -77,14 +78,15 @@ struct KeyHistory {
 
   // Prefetches the members that every claim uses.
   void prefetch_claim_members() const { prefetch_members(claim_time, grant); }
+  [[nodiscard]] bool has_mixed_options() const { return options.size() > 1; }
 
   TrueTime claim_time = TrueTime::max();
   SmallSet<Quantity> quantities;
   Fact claimed;
   int pending_claim_count = 0;
-  // The last completion of a claim with a status other than not_open.
+  // The last completion of a claim with a status other than not_open, customer_limit and no_holds.
   Step last_effective_step = 0;
-  // From a not_open that no other claim of the key can outlive, until the next claim starts.
+  // From such a refusal that no other claim of the key can outlive, until the next claim starts.
   bool is_excluded = false;
   Fact granted;
   std::optional<Grant> grant;
@@ -92,6 +94,12 @@ struct KeyHistory {
   std::string key;
   SmallSet<SeatCount> seats;  // From grants and from seat pages.
   Fact refused;               // sold_out, closed or a final no_seat.
+  // The same, without a sold_out that only its options can have caused.
+  Fact refused_position;
+  // The distinct options of all claims, and their summary.
+  boost::container::small_vector<ClaimOptions, 1> options;
+  bool may_skip_waitlist = false;
+  Quantity max_min_quantity = 1;
   Fact void_requested;
   Fact admin_void_requested;
   Fact voided;
@@ -130,6 +138,11 @@ struct SaleHistory {
   [[nodiscard]] bool is_finished_before(Step step) const {
     return sold_out.is_known_before(step) || closed.is_known_before(step);
   }
+  // Returns true if `seat` can be among the last ones, and those can be too few for `key`.
+  [[nodiscard]] bool may_decline_seat(const KeyHistory& key, SeatCount seat) const {
+    return !key.grant && key.max_min_quantity > 1 &&
+           seat + key.max_min_quantity > min_capacity.get_value() + 1;
+  }
   // For a scan in seat order: prefetches a later seat's history, and the key of a closer one.
   void prefetch_owners_after(SeatCount seat) const {
     const std::size_t index = std::size_t{seat} + kPrefetchDistance;
@@ -148,6 +161,9 @@ struct SaleHistory {
   // The highest capacities and hold_seconds that the sale can have by now, and the earliest times
   // that any request can have set.
   SaleSettings settings;
+  bool is_in_tour = false;
+  // Of any claim.
+  Quantity max_min_quantity = 1;
   bool has_edit = false;
   // Without the seats that are added after the last one.
   std::set<SeatCount> requested_capacities;

@@ -18,6 +18,13 @@ bool can_void_confirmed_seats(const SaleHistory& sale, const Holder& holder) {
   return sale.keys.get_value(holder.key).admin_void_requested.is_known();
 }
 
+// Returns true if the key's seats can be a last grant below its min_quantity.
+bool may_be_declined(const SaleHistory& sale, const Holder& holder) {
+  const KeyHistory* key = sale.keys.find_value(holder.key);
+  return key != nullptr && !holder.seats.empty() && holder.offered_seats.empty() &&
+         sale.may_decline_seat(*key, *holder.seats.begin());
+}
+
 // Returns whether a key can have the status `later` after the status `earlier`.
 bool can_follow(HoldStatus earlier, HoldStatus later) {
   if (later == earlier || later == kVoided) {
@@ -35,6 +42,15 @@ Holder& HoldChecker::get_holder(const SaleHistory& sale, std::string_view key) {
   return holder;
 }
 
+const Holder* HoldChecker::find_holder(const SaleHistory& sale, std::string_view key) const {
+  const auto history = sales_.find(sale.name);
+  if (history == sales_.end()) {
+    return nullptr;
+  }
+  const auto holder = history->second.holders.find(key);
+  return holder == history->second.holders.end() ? nullptr : &holder->second;
+}
+
 void HoldChecker::begin_change(const SaleHistory& sale, const ChangeHold& request) {
   Holder& holder = get_holder(sale, request.key);
   if (request.action == HoldAction::kConfirm) {
@@ -45,7 +61,7 @@ void HoldChecker::begin_change(const SaleHistory& sale, const ChangeHold& reques
 }
 
 void HoldChecker::check_claim(const SaleHistory& sale, const std::string& key, Step start,
-                              const ClaimResult& result) {
+                              ClaimOptions options, const ClaimResult& result) {
   Holder& holder = get_holder(sale, key);
   const Status status = result.status;
   if (status == Status::kGranted) {
@@ -67,8 +83,12 @@ void HoldChecker::check_claim(const SaleHistory& sale, const std::string& key, S
   } else if (status == Status::kReleased || status == Status::kExpired) {
     record_status(sale, holder, start, status == Status::kReleased ? kReleased : kExpired);
   } else if (status == Status::kSoldOut || status == Status::kClosed) {
-    require(holder.position == 0, "{}/{} has a position and got {}", sale.name, key, status);
-    if (status == Status::kSoldOut) {
+    require(
+        holder.position == 0 || (!options.waitlist && sale.keys.get_value(key).has_mixed_options()),
+        "{}/{} has a position and got {}", sale.name, key, status);
+    if (status == Status::kSoldOut && options.waitlist &&
+        sale.keys.get_value(key).max_min_quantity == 1 &&
+        !sale.keys.get_value(key).may_skip_waitlist) {
       sales_[sale.name].waitlist_full.record_step(step_);
     }
   }
@@ -220,7 +240,7 @@ void HoldChecker::record_entry(const SaleHistory& sale, Holder& holder, SeatCoun
   }
   const KeyHistory& key = sale.keys.get_value(holder.key);
   require(context_.has_lost_data ||
-              (!key.refused.is_known() && !key.granted.is_known() && !key.is_excluded),
+              (!key.refused_position.is_known() && !key.granted.is_known() && !key.is_excluded),
           "{}/{} has position {} and also a seat or a refusal", sale.name, holder.key, position);
 }
 
@@ -294,7 +314,7 @@ void HoldChecker::check_cause(const SaleHistory& sale, Holder& holder, HoldStatu
     has_cause = holder.expires_at ? holder.accepted_expiries.contains(*holder.expires_at)
                                   : !holder.accepted_expiries.empty();
   } else if (status == kReleased) {
-    has_cause = !holder.releases.empty();
+    has_cause = !holder.releases.empty() || may_be_declined(sale, holder);
   } else if (status == kExpired) {
     has_cause = sale.settings.hold_seconds != 0 && holder.expires_at <= get_shard_wall_time_();
   } else if (status == kVoided) {
@@ -326,6 +346,7 @@ void HoldChecker::check_holders(const SaleHistory& sale, SeatCount seat) {
 
 bool HoldChecker::may_have_returned(const SaleHistory& sale, const Holder& holder) const {
   return !holder.releases.empty() || is_void_requested(sale, holder) ||
+         may_be_declined(sale, holder) ||
          (sale.settings.hold_seconds != 0 && holder.expires_at <= get_shard_wall_time_());
 }
 

@@ -18,11 +18,14 @@ class HoldChecker {
       : context_(context), step_(step), get_shard_wall_time_(std::move(get_shard_wall_time)) {}
 
   [[nodiscard]] const HoldHistory& get_history(const std::string& sale) { return sales_[sale]; }
+  [[nodiscard]] const Holder* find_holder(const SaleHistory& sale, std::string_view key) const;
+  // Returns true if the key has or may have lost its seats by now.
+  [[nodiscard]] bool may_have_returned(const SaleHistory& sale, const Holder& holder) const;
 
   // Each `sale` has holds.
   void begin_change(const SaleHistory& sale, const ChangeHold& request);
   void check_claim(const SaleHistory& sale, const std::string& key, Step start,
-                   const ClaimResult& result);
+                   ClaimOptions options, const ClaimResult& result);
   void check_change(const SaleHistory& sale, const ChangeHold& request, Step start,
                     const OperationResult& result);
   void check_lookup(const SaleHistory& sale, const std::string& key, Step start,
@@ -41,8 +44,6 @@ class HoldChecker {
   void record_status(const SaleHistory& sale, Holder& holder, Step start, HoldStatus status);
   void check_cause(const SaleHistory& sale, Holder& holder, HoldStatus status) const;
   void check_holders(const SaleHistory& sale, SeatCount seat);
-  // Returns true if the key has or may have lost its seats by now.
-  [[nodiscard]] bool may_have_returned(const SaleHistory& sale, const Holder& holder) const;
 
   Context& context_;
   const Step& step_;

@@ -15,6 +15,9 @@ struct Holder {
   [[nodiscard]] Fact& get_fact(HoldStatus status) {
     return statuses.at(static_cast<std::size_t>(status));
   }
+  [[nodiscard]] const Fact& get_fact(HoldStatus status) const {
+    return statuses.at(static_cast<std::size_t>(status));
+  }
 
   std::string key;
   // The first position; 0 for a first grant.

@@ -2,12 +2,6 @@
 #include "simulation/workload.h"
 
 namespace tallytree::simulation {
-namespace {
-
-// A large sale has about this many clients that act. The holds of the others expire.
-constexpr std::size_t kActiveClientCount = 200;
-
-}  // namespace
 
 void Workload::draw_hold_settings(SaleSettings& settings, SeatCount demand) {
   settings.capacity = random_.draw_element<SeatCount>({1, 2, demand / 4 + 1, demand / 2, demand});

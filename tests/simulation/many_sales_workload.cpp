@@ -50,8 +50,9 @@ void Workload::add_short_sale() {
   schedule_operation(random_.draw_duration(lifetime / 2, lifetime),
                      ControlSale{sale, SaleAction::kClose, kActor});
   for (int index = random_.draw_integer(0, 6); index > 0; --index) {
-    schedule_claim(random_.draw_duration(lifetime / 2, lifetime + lifetime / 2),
-                   {sale, fmt::format("last{}", index)});
+    const Claim claim =
+        draw_claim(cluster_.get_checker().get_sales().at(sale), fmt::format("last{}", index));
+    schedule_claim(random_.draw_duration(lifetime / 2, lifetime + lifetime / 2), claim);
   }
 }
 
@@ -104,7 +105,7 @@ void Workload::add_fan_out(int number) {
                                   ? ChangeHold{name, key.key, HoldAction::kConfirm, *expires_at}
                                   : ChangeHold{name, key.key, HoldAction::kRelease});
     } else {
-      schedule_claim(0ns, {name, fmt::format("fan{}", number)});
+      schedule_claim(0ns, {name, format_key(sale, number, fmt::format("fan{}", number))});
     }
   }
 }

@@ -90,6 +90,12 @@ Step Checker::begin_operation(const Operation& operation) {
     }
   } else if (const auto* edit = std::get_if<EditSale>(&operation)) {
     record_edit(sales_.at(edit->sale), edit->edit);
+  } else if (const auto* creation = std::get_if<CreateTour>(&operation)) {
+    tours_.begin_edit(creation->settings.max_per_customer,
+                      creation->settings.max_claims_per_customer);
+  } else if (const auto* limits = std::get_if<EditTour>(&operation)) {
+    tours_.begin_edit(limits->edit.max_per_customer.value(),
+                      limits->edit.max_claims_per_customer.value());
   } else if (const auto* void_key = std::get_if<VoidKey>(&operation)) {
     SaleHistory& sale = sales_.at(void_key->sale);
     KeyHistory& key = sale.keys.get_or_create_value(void_key->key);
@@ -121,6 +127,10 @@ void Checker::check_operation(const Operation& operation, Step start,
       control != nullptr && control->action == SaleAction::kDelete &&
       result.status == Status::kInvalidState) {
     --sales_.at(control->sale).possible_deletion_count;
+  }
+  if (std::holds_alternative<CreateTour>(operation) ||
+      std::holds_alternative<EditTour>(operation)) {
+    return tours_.end_edit(start, result.status);
   }
   check_hold_result(operation, start, result);
   if (!context_.has_lost_data) {
@@ -236,8 +246,10 @@ void Checker::check_winners_informed(const SaleHistory& sale) const {
                            context_.get_time() - key->claim_time >= kDeliveryTimeout;
     seat_count += key->grant && has_ended ? key->grant->quantity : 0;
   }
-  require(seat_count >= sale.min_capacity.get_value(), "the alarm of {} came after {} of {} seats",
-          sale.name, seat_count, sale.min_capacity.get_value());
+  // The last seats can be too few for their claim.
+  require(seat_count + sale.max_min_quantity > sale.min_capacity.get_value(),
+          "the alarm of {} came after {} of {} seats", sale.name, seat_count,
+          sale.min_capacity.get_value());
 }
 
 void Checker::check_result(const CreateSale& request, Step start, const OperationResult& result) {
@@ -405,6 +417,7 @@ void Checker::check_key_result(SaleHistory& sale, KeyHistory& key, Step start,
     require(!key.granted.is_known(), "{}/{} holds a seat and got a final no_seat", sale.name,
             key.key);
     key.refused.record_step(step_);
+    key.refused_position.record_step(step_);
   } else {
     if (state != nullptr && state->status == HoldStatus::kConfirmed) {
       key.confirmed.record_step(step_);
@@ -488,7 +501,9 @@ void Checker::check_result(const ListSeats& request, Step start, const Operation
 void Checker::check_row(SaleHistory& sale, Step start, const SeatRow& row) {
   sale.prefetch_owners_after(row.seat.get_value());
   KeyHistory& key = sale.keys.get_or_create_value(row.key);
-  record_seat(sale, key, row.seat.get_value());
+  record_seat(sale, key, row.seat.get_value(),
+              row.hold && is_returned(row.hold->status) &&
+                  sale.may_decline_seat(key, row.seat.get_value()));
   require(!key.grant || key.grant->granted_at == row.granted_at,
           "granted_at of seat {} of {} differs from the reply", row.seat, sale.name);
   require(row.delivery != DeliveryState::kGap || !key.exposed.is_known_before(start),

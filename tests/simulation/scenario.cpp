@@ -11,6 +11,7 @@ constexpr std::size_t kMaxParentCount = 3;
 // The seeds that detect the mutations are lower, and keep their few sales.
 constexpr std::uint64_t kFirstManySalesSeed = 5001;
 constexpr std::uint64_t kManySalesSeedPeriod = 20;
+constexpr std::uint64_t kTourSeedPeriod = 7;
 
 Mode draw_mode(Random& random) {
   const int permille = random.draw_integer(0, 999);
@@ -136,6 +137,7 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
     case Mode::kOverload:
     case Mode::kDataLoss:
     case Mode::kManySales:
+    case Mode::kTour:
       break;
   }
   const int percent = random.draw_element({15, 40, 80});
@@ -163,7 +165,9 @@ Scenario draw_scenario(std::uint64_t seed, Random& random, std::optional<Mode> m
   const GroupSizes sizes = {draw_size(), draw_size()};
   Scenario scenario;
   scenario.mode = mode.value_or(draw_mode(random));
-  if (mode == Mode::kManySales) {
+  if (mode == Mode::kTour) {
+    scenario.mode = draw_mode(random);
+  } else if (mode == Mode::kManySales) {
     scenario.mode = random.draw_element({Mode::kMixedFaults, Mode::kMixedFaults, Mode::kMixedFaults,
                                          Mode::kMixedFaults, Mode::kDataLoss, Mode::kDataLoss,
                                          Mode::kSingleFault, Mode::kPartialCut, Mode::kNoFaults});
@@ -256,6 +260,13 @@ Scenario draw_scenario(std::uint64_t seed, Random& random, std::optional<Mode> m
   }
   scenario.has_many_sales = mode == Mode::kManySales || (!is_large && seed >= kFirstManySalesSeed &&
                                                          seed % kManySalesSeedPeriod == 0);
+  scenario.has_tour =
+      mode == Mode::kTour || (!mode && seed >= kFirstManySalesSeed && seed % kTourSeedPeriod == 0);
+  if (scenario.has_tour) {
+    scenario.has_many_sales = !is_large && random.draw_chance(3);
+    scenario.sale_count = is_overload ? 2 : random.draw_integer(2, 4);
+    scenario.has_holds = !is_peak && random.draw_chance(80);
+  }
   if (scenario.has_many_sales) {
     scenario.sale_count = random.draw_element({10, 10, 20, 20, 40, 70, 150, 300});
     scenario.has_holds = random.draw_chance(70);

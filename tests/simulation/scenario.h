@@ -32,6 +32,8 @@ enum class Mode : std::uint8_t {
   kDataLoss,
   // Selects one of the modes above that have few claims, with Scenario::has_many_sales.
   kManySales,
+  // Selects one of the modes above, with Scenario::has_tour.
+  kTour,
   // Only FinalAudit::check_majority_loss. No seed selects it.
   kMajorityLoss,
   // The open-loop modes test flow control under a CPU cost; see OpenLoopPlan. No seed selects them.
@@ -71,11 +73,11 @@ enum class Mode : std::uint8_t {
   kHiddenPath,
 };
 inline constexpr auto kModeNames = std::to_array<std::string_view>(
-    {"mixed",        "single",      "cut",           "none",          "peak",         "overload",
-     "loss",         "many_sales",  "majority_loss", "excess",        "recovery",     "crossed",
-     "slow_disks",   "slow_leader", "lost_gateway",  "low_bandwidth", "latency_step", "zones",
-     "shared_cores", "balancing",   "no_path",       "machines",      "expiry",       "host_cuts",
-     "cyclic_cuts",  "slow_host",   "hidden_path"});
+    {"mixed",     "single",       "cut",         "none",          "peak",          "overload",
+     "loss",      "many_sales",   "tour",        "majority_loss", "excess",        "recovery",
+     "crossed",   "slow_disks",   "slow_leader", "lost_gateway",  "low_bandwidth", "latency_step",
+     "zones",     "shared_cores", "balancing",   "no_path",       "machines",      "expiry",
+     "host_cuts", "cyclic_cuts",  "slow_host",   "hidden_path"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,
@@ -182,6 +184,8 @@ struct Scenario {
   bool has_holds = false;
   // Tens to hundreds of sales, of which some are replaced by others throughout the run.
   bool has_many_sales = false;
+  // Most sales are in a tour with limits per customer, and the claims of all sales have options.
+  bool has_tour = false;
 };
 
 // Draws the mode too, unless `mode` is set. Groups have `replica_count` replicas; by default three

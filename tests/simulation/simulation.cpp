@@ -71,8 +71,10 @@ class Simulation {
     require(context_.scenario.mode != Mode::kNoFaults || cluster_.sum_terms() == first_term_sum_,
             "a leader changed without a fault");
     record_maxima();
-    if (context_.scenario.mode == Mode::kMixedFaults && context_.scenario.has_holds &&
-        context_.random.draw_chance(20)) {
+    if (context_.scenario.has_tour) {
+      audit_.check_tour();
+    } else if (context_.scenario.mode == Mode::kMixedFaults && context_.scenario.has_holds &&
+               context_.random.draw_chance(20)) {
       // Faults start again, and a stopped gateway has no alarm.
       available_time_.reset();
       audit_.check_deferred_expiry();
@@ -114,6 +116,9 @@ class Simulation {
     const Mode mode = context_.scenario.mode;
     if (mode == Mode::kNoFaults || context_.scenario.has_single_fault()) {
       require_availability();
+    }
+    if (context_.scenario.has_tour) {
+      audit_.create_tour(workload_.draw_tour_settings());
     }
     workload_.start_clients();
     faults_.start_faults();

@@ -21,10 +21,11 @@ void check_entry_size(Context& context, ByteView entry) {
     if (!std::holds_alternative<SeenTick>(operation)) {
       require(offset < max_size || needs_continuation,
               "an operation starts at byte {} of a log entry, whose limit is {}", offset, max_size);
-      needs_continuation = std::holds_alternative<ReturnVoidedSeats>(operation);
+      needs_continuation = std::holds_alternative<ReturnVoidedSeats>(operation) ||
+                           std::holds_alternative<SetClaimOptions>(operation);
     }
   }
-  require(!needs_continuation, "a log entry ends between a ReturnVoidedSeats and its AdminVoid");
+  require(!needs_continuation, "a log entry ends with a ReturnVoidedSeats or a SetClaimOptions");
 }
 
 }  // namespace tallytree::simulation

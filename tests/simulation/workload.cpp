@@ -16,6 +16,13 @@ bool is_outcome_unknown(Status status) {
 
 }  // namespace
 
+CreateSale Workload::create_request(const SaleHistory& sale, const SaleSettings& settings) {
+  return {.sale = sale.name,
+          .settings = settings,
+          .actor = kActor,
+          .tour = sale.is_in_tour ? kTourName : ""};
+}
+
 Workload::Workload(Context& context, Cluster& cluster, Scheduler::Action handle_last_claim,
                    Scheduler::Action handle_deletion)
     : context_(context),
@@ -28,6 +35,9 @@ void Workload::start_clients() {
   const Scenario& scenario = context_.scenario;
   client_end_time_ = context_.get_time() + scenario.duration;
   checkout_end_time_ = client_end_time_ + kLateClaimDuration;
+  if (scenario.has_tour) {
+    add_tour_edits();
+  }
   if (scenario.has_many_sales) {
     add_many_sales();
   } else {
@@ -75,15 +85,20 @@ void Workload::add_sale(const SalePlan& plan) {
   }
   context_.trace_event("{} has capacity {}, max_quantity {} and demand {}", sale, settings.capacity,
                        settings.max_quantity, demand);
-  cluster_.get_checker().add_sale(sale, settings);
+  const bool is_in_tour = scenario.has_tour && random_.draw_chance(85);
+  cluster_.get_checker().add_sale(sale, settings, is_in_tour);
+  const SaleHistory& history = cluster_.get_checker().get_sales().at(sale);
+  for (Claim& claim : claims) {
+    claim = draw_claim(history, claim.key, claim.quantity);
+  }
 
   const Duration create_time =
       random_.draw_skewed_duration(is_large || short_lifetime_ ? 1ms : scenario.duration / 2);
-  schedule_operation(create_time, CreateSale{sale, settings, kActor});
+  schedule_operation(create_time, create_request(history, settings));
   if (settings.opens_at && random_.draw_chance(50)) {
     settings.opens_at = get_true_wall_time(context_.get_time() + draw_time());
   }
-  schedule_operation(draw_time(), CreateSale{sale, settings, kActor});
+  schedule_operation(draw_time(), create_request(history, settings));
   add_claims(claims, settings.max_quantity);
   add_queries(claims);
   if (plan.has_holds) {
@@ -122,7 +137,8 @@ void Workload::add_edits(const std::string& sale, SaleSettings settings) {
   }
   if (settings.opens_at && random_.draw_chance(50)) {
     settings.opens_at = kPastWallTime;
-    schedule_operation(draw_time(), CreateSale{sale, settings, kActor});
+    schedule_operation(draw_time(),
+                       create_request(cluster_.get_checker().get_sales().at(sale), settings));
   }
 }
 
@@ -139,6 +155,10 @@ void Workload::add_claims(const std::vector<Claim>& claims, Quantity max_quantit
       Claim duplicate = claim;
       if (random_.draw_chance(10)) {
         duplicate.quantity = static_cast<Quantity>(random_.draw_integer(1, max_quantity + 1));
+        duplicate.options.min_quantity = std::min(claim.options.min_quantity, duplicate.quantity);
+      } else if (context_.scenario.has_tour && random_.draw_chance(15)) {
+        duplicate.options =
+            draw_options(cluster_.get_checker().get_sales().at(claim.sale), claim.quantity);
       }
       schedule_claim(
           random_.draw_chance(70) ? time + random_.draw_skewed_duration(200ms) : draw_time(),
@@ -154,11 +174,11 @@ void Workload::add_late_claims(const SaleHistory& sale, int count) {
   std::vector<const KeyHistory*> keys = sale.keys.list_values();
   std::erase_if(keys, [](const KeyHistory* key) { return key->quantities.empty(); });
   for (int index = 0; index < count; ++index) {
-    schedule_claim(random_.draw_skewed_duration(kLateClaimDuration),
-                   {sale.name, fmt::format("late{}", index)});
+    const Claim claim = draw_claim(sale, fmt::format("late{}", index));
+    schedule_claim(random_.draw_skewed_duration(kLateClaimDuration), claim);
     const KeyHistory* key = random_.draw_element(keys);
     schedule_claim(random_.draw_duration(0ns, kLateClaimDuration),
-                   {sale.name, key->key, *key->quantities.begin()});
+                   create_retry(sale, *key, *key->quantities.begin(), key->options.front()));
   }
 }
 
@@ -281,6 +301,8 @@ void Workload::finish_attempt(const Client& client, std::optional<Status> status
   } else if (has_holds(sale.settings) &&
              (status == Status::kGranted || status == Status::kWaitlisted)) {
     start_checkout(sale, client.claim.key);
+  } else if (status == Status::kCustomerLimit) {
+    continue_refused_customer(client.claim);
   }
 }
 

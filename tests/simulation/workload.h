@@ -20,6 +20,7 @@ class Workload {
   Workload(Context& context, Cluster& cluster, Scheduler::Action handle_last_claim,
            Scheduler::Action handle_deletion);
 
+  [[nodiscard]] TourSettings draw_tour_settings();
   // Schedules the requests of the next scenario.duration.
   void start_clients();
   // Schedules new keys, and retries of known ones, on a sale with at least one claim.
@@ -46,12 +47,16 @@ class Workload {
   };
 
   static constexpr const char* kActor = "operator";
+  // A large sale has about this many clients that act. The holds of the others expire.
+  static constexpr std::size_t kActiveClientCount = 200;
   // The number of sales whose last claim or deletion causes a fault.
   static constexpr std::size_t kFaultSaleCount = 3;
   // The number of sales whose seats are listed during the faults. A gateway collects only a few
   // pages at a time, so those of hundreds of sales would miss their deadline without a fault.
   static constexpr std::size_t kListedSaleCount = 20;
 
+  [[nodiscard]] static CreateSale create_request(const SaleHistory& sale,
+                                                 const SaleSettings& settings);
   void add_sale(const SalePlan& plan);
   void add_claims(const std::vector<Claim>& claims, Quantity max_quantity);
   void add_queries(const std::vector<Claim>& claims);
@@ -66,6 +71,15 @@ class Workload {
   // Follows a reply with a seat or a position.
   void start_checkout(const SaleHistory& sale, const std::string& key);
   void continue_checkout(const LookUpKey& lookup, const ClaimState& state);
+
+  // In tour_workload.cpp.
+  void add_tour_edits();
+  // With Scenario::has_tour, draws the customer and the options.
+  [[nodiscard]] Claim draw_claim(const SaleHistory& sale, const std::string& name,
+                                 Quantity quantity = 1);
+  [[nodiscard]] ClaimOptions draw_options(const SaleHistory& sale, Quantity quantity);
+  // Follows kCustomerLimit.
+  void continue_refused_customer(const Claim& claim);
 
   // In many_sales_workload.cpp.
   void add_many_sales();
@@ -105,6 +119,7 @@ class Workload {
   Scheduler::Action handle_deletion_;
   // Callbacks refer to these, and so fit in a std::function without an allocation.
   std::deque<Client> clients_;
+  std::size_t customer_count_ = 0;
   TrueTime client_end_time_{};
   TrueTime checkout_end_time_{};
   // Set while add_sale schedules the requests of a short-lived sale.
