@@ -7,14 +7,26 @@
 #include <utility>
 
 namespace tallytree::bench {
+namespace {
+
+constexpr const char* kTourName = "benchmark";
+constexpr std::size_t kTagSize = 12;
+
+}  // namespace
 
 GatewayClients::GatewayClients(VirtualHost& host, ClientState& state, const TimePoint& now)
     : host_(host), gateway_(dynamic_cast<Gateway&>(host.get_node())), state_(state), now_(now) {
   gateway_.set_client_handler(*this);
 }
 
+void GatewayClients::create_tour() {
+  gateway_.submit_operation(0, CreateTour{kTourName, {kMaxCustomerLimit, kMaxCustomerLimit}}, now_);
+  host_.request_step();
+}
+
 void GatewayClients::create_sale(const std::string& name, const SaleSettings& settings) {
-  gateway_.submit_operation(0, CreateSale{name, settings}, now_);
+  const std::string tour = state_.customer_count == 0 ? "" : kTourName;
+  gateway_.submit_operation(0, CreateSale{.sale = name, .settings = settings, .tour = tour}, now_);
   host_.request_step();
 }
 
@@ -35,7 +47,16 @@ void GatewayClients::queue_retries() {
 
 void GatewayClients::queue_request(const KeyRequest& request) {
   requests_.push_back(request);
-  fmt::format_to(std::back_inserter(keys_), "{:0{}}", request.claim.key_number, state_.key_size);
+  const std::uint32_t number = request.claim.key_number;
+  if (state_.customer_count == 0) {
+    fmt::format_to(std::back_inserter(keys_), "{:0{}}", number, state_.key_size);
+  } else {
+    // The odd factor gives a customer's later keys another order than the first ones.
+    const std::uint64_t round = number / state_.customer_count;
+    const std::uint64_t customer = number * (2 * round * 0x9E3779B1 + 1) % state_.customer_count;
+    fmt::format_to(std::back_inserter(keys_), "{{{:0{}}}}{:0{}}", customer, kTagSize, number,
+                   state_.key_size - kTagSize - 2);
+  }
 }
 
 void GatewayClients::write_requests(bool is_deferrable) {

@@ -34,6 +34,8 @@ struct Counts {
 struct ClientState {
   std::vector<std::string> sale_names;
   std::size_t key_size = 0;
+  // Unless 0, the sales are in a tour, and this many customers take turns.
+  std::uint32_t customer_count = 0;
   // The time from a grant to its confirmation or release.
   Duration checkout_delay{};
   Counts completed;
@@ -47,6 +49,7 @@ class GatewayClients final : public ClientHandler {
   // All three arguments must outlive this object. `host` runs a Gateway.
   GatewayClients(VirtualHost& host, ClientState& state, const TimePoint& now);
 
+  void create_tour();
   void create_sale(const std::string& name, const SaleSettings& settings);
   void queue_claim(ClaimId claim);
   void queue_read(std::size_t sale_index) { reads_.push_back(sale_index); }

@@ -43,6 +43,7 @@ struct Options {
   int release_percent = 10;
   int reads_per_second = 0;
   bool has_gaps = false;
+  std::uint32_t customer_count = 0;
 };
 
 // Draws the index of a sale.
@@ -89,6 +90,10 @@ class Benchmark {
       }
     }
     run_idle_steps();
+    if (options_.customer_count > 0) {
+      clients_.front().create_tour();
+      run_idle_steps();
+    }
     create_sales();
     run_idle_steps();
     // Expiries reach their steady rate after one hold duration.
@@ -243,7 +248,9 @@ class Benchmark {
   Options options_;
   TimePoint now_ = TimePoint() + 1h;
   std::map<NodeId, VirtualHost> hosts_;
-  ClientState state_{.key_size = options_.key_size, .checkout_delay = kCheckoutDelay};
+  ClientState state_{.key_size = options_.key_size,
+                     .customer_count = options_.customer_count,
+                     .checkout_delay = kCheckoutDelay};
   std::deque<GatewayClients> clients_;
   std::mt19937_64 random_{static_cast<std::uint64_t>(options_.sale_count)};
   std::discrete_distribution<std::uint16_t> draw_sale_index_ = create_zipf_distribution(options_);
@@ -267,7 +274,11 @@ int run_main(int argument_count, char** arguments) {
       ->check(CLI::Range(1, 200));
   app.add_option("--max-quantity", options.max_quantity, "Quantities are uniform from 1 to this")
       ->check(CLI::Range(1, 10));
-  app.add_option("--key-size", options.key_size)->check(CLI::Range(kMinKeySize, kMaxKeySize));
+  CLI::Option* key_size =
+      app.add_option("--key-size", options.key_size)->check(CLI::Range(kMinKeySize, kMaxKeySize));
+  app.add_option("--customers", options.customer_count,
+                 "Put the sales in a tour whose limits no customer reaches; 0 is no tour")
+      ->excludes(key_size);
   CLI::Option* holds = app.add_option("--hold-seconds", options.hold_seconds,
                                       "Holds that are neither confirmed nor released expire")
                            ->check(CLI::Range(1, 600));
