@@ -21,9 +21,9 @@ No number was issued twice, and no seat or confirmation was lost within the prom
 | Finding | Evidence | State |
 |-|-|-|
 | If the keys before a pause took the last seat or position, the pause replied with the counts from before them | 10 sales. `paused` with `granted` 1 of 50, all of which were granted. 0.5.0 was right | Fixed in 691259a1: 0 of 1,600 targeted pauses, against 8 of 700 before it under the same load |
-| After the root has lost a control of a closed sale with holds, a pause or deletion of that sale gets `unavailable` for good | Also in 0.5.0. It should get a definite answer | Open |
-| A finished sale whose shard loses most disks can forget a receipt | One sale: 4 received seats became gaps again, and `count` was 517 with 521 acknowledged | Open, and not in "What cannot be detected" |
-| After the root and a shard lost most disks, two deleted sales returned to a feed as `failed`, and one repeated its alarm | One run | Open |
+| After the root has lost a control of a closed sale with holds, a pause or deletion of that sale gets `unavailable` for good | Also in 0.5.0. It should get a definite answer | [Fixed](bugs-finished-sales-after-losses.md) |
+| A finished sale whose shard loses most disks can forget a receipt | One sale: 4 received seats became gaps again, and `count` was 517 with 521 acknowledged | Fixed likewise |
+| After the root and a shard lost most disks, two deleted sales returned to a feed as `failed`, and one repeated its alarm | One run | Fixed likewise |
 | `close` also replies without the counts during a failover of the root | Two replies. `api.md` named only a shard without a leader | Documented |
 
 Of 128 reproductions of earlier bugs, 127 hold at 033290b4. The other requires at most 200 `offered` events a second, a limit that is now 5,000.

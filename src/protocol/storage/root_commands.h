@@ -145,9 +145,12 @@ struct FailSaleCommand {
 };
 
 // The root has lost commits; another node has seen the directory version `seen_version`. Stops
-// every unfinished sale, and refuses new ones, whose names may belong to lost sales.
+// every sale that is unfinished or has holds, and refuses new ones, whose names may belong to lost
+// sales.
 struct FailDirectoryCommand {
   std::uint64_t seen_version = 0;
+  // Replay: if false, a closed sale with holds continues.
+  bool stops_closed_holds = true;
 };
 
 // Increments the tick count.

@@ -273,6 +273,12 @@ struct TrackChanges {
   SaleId sale_id = 0;
 };
 
+// Adds its entry to the ledger's ChangeHistory. Precedes a RevokeGap, which cannot do that itself
+// because the replicas of earlier releases did not.
+struct MarkChange {
+  SaleId sale_id = 0;
+};
+
 // Records a PrepareDeletion.
 struct MarkDeletion {
   SaleId sale_id = 0;
@@ -301,7 +307,7 @@ using ShardOperation =
                  ClientVoid, CreateLedger, TrackChanges, MarkDeletion, DeleteLedger, SeenTick,
                  SeenDirectory, RepeatClaim, FailClaim, FailDelivery, CountSeats, NextReceipt,
                  AddTimedBlock, SetClaimOptions, SetTourLimits, JoinTour, SealLedger, MarkTourEdit,
-                 DeleteTour>;
+                 DeleteTour, MarkChange>;
 
 // Messages share these types, so a message that needs another field needs a type of its own.
 static_assert(sizeof(IndexRange) == 8 && sizeof(Block) == 24 && sizeof(Assignment) == 12);

@@ -68,11 +68,11 @@ const SaleRecord* SaleDirectory::store_record(SaleRecord record) {
   std::unique_ptr<SaleRecord>& stored = entry.record;
   if (!stored) {
     stored = std::make_unique<SaleRecord>();
-  } else if (stored->version >= record.version) {
+  } else if (stored->version >= record.version || is_deleted(*stored)) {
     return nullptr;
   } else {
     by_name_.erase(std::string_view(stored->name));
-    live_count_ -= is_deleted(*stored) ? 0 : 1;
+    --live_count_;
   }
   *stored = std::move(record);
   by_name_.erase(std::string_view(stored->name));
@@ -119,10 +119,12 @@ bool SaleDirectory::store_tour(const TourRecord& record) {
   return true;
 }
 
-// A parent that lags behind another sends such records.
+// A parent that lags behind another sends such records, and so does a root that has lost the
+// deletion. A sale's id is the version of its creation.
 bool SaleDirectory::is_compacted(const SaleRecord& record) const {
-  return record.version <= compacted_version_ &&
-         (deleted_ids_.contains(record.id) || (!keeps_deleted_ids() && record.version <= version_));
+  return deleted_ids_.contains(record.id) ||
+         (!keeps_deleted_ids() && record.id.get_value() <= std::min(compacted_version_, version_) &&
+          !by_id_.contains(record.id));
 }
 
 void SaleDirectory::extract_deletions(DirectoryUpdate& update, const RecordVisitor& handle_change) {
@@ -169,10 +171,9 @@ void SaleDirectory::fail_forgotten_sales(const RecordVisitor& handle_change) {
 
 void SaleDirectory::compact_deleted_records() {
   for (; retained_deletions_.size() > kRetainedDeletionCount; retained_deletions_.pop_front()) {
-    // Only a root that has lost commits can undo a deletion or repeat a version.
+    // Only a root that has lost commits can repeat a version.
     const auto position = by_id_.find(retained_deletions_.front());
-    if (position != by_id_.end() && is_deleted(*position->second.record) &&
-        position->second.record->version > compacted_version_) {
+    if (position->second.record->version > compacted_version_) {
       compact_record(*position->second.record);
       by_id_.erase(position);
     }

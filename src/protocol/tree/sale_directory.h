@@ -68,7 +68,8 @@ class SaleDirectory {
   // Returns false until advance_version has first reached the version of every stored record.
   [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
 
-  // Returns the stored record, or nullptr if the directory has this version or a later one.
+  // Returns the stored record, or nullptr if the directory has this version or a later one, or the
+  // sale's deletion, which even a root that has lost it cannot undo.
   const SaleRecord* store_record(SaleRecord record);
   // The same for a new offered position. Also returns nullptr for an unknown or deleted sale.
   const SaleRecord* store_offer(const OfferUpdate& offer);

@@ -95,7 +95,8 @@ struct Barrier {
   WallTime time = 0;
 };
 
-// The shard's ledger is shorter than the root has served.
+// The shard's ledger lacks something that the root has seen, possibly because the shard has deleted
+// it. The root ignores this for a sale that is deleted or stopped.
 struct LossReport {
   SaleId sale_id = 0;
 };

@@ -35,14 +35,26 @@ class TestCluster : private ClientHandler {
 
   // Starts a new process of every node, with all connections.
   void restart_nodes(bool keeps_gateway = false, bool restores_backups = true) {
+    restart_nodes_except(keeps_gateway ? std::optional(Role::kGateway) : std::nullopt,
+                         restores_backups);
+  }
+  // The nodes of `kept_role` only lose their connections.
+  void restart_nodes_except(std::optional<Role> kept_role, bool restores_backups = true) {
+    for (auto& [id, host] : hosts_) {
+      for (const NodeId peer : list_dialed_peers({.id = id})) {
+        if (id.role == kept_role) {
+          host.node->handle_disconnect(peer, now_);
+        }
+        if (peer.role == kept_role) {
+          hosts_.at(peer).node->handle_disconnect(id, now_);
+        }
+      }
+    }
     for (auto& [id, host] : hosts_) {
       host.sent_frames.clear();
       host.is_isolated = false;
       host.sync.reset();
-      if (keeps_gateway && id == kGateway) {
-        for (const NodeId peer : list_dialed_peers({.id = id})) {
-          host.node->handle_disconnect(peer, now_);
-        }
+      if (id.role == kept_role) {
         continue;
       }
       host.node.reset();
@@ -76,6 +88,15 @@ class TestCluster : private ClientHandler {
     for (auto& [id, host] : hosts_) {
       if (id.role == role) {
         host.backup = host.store.get_disk();
+      }
+    }
+  }
+
+  // The same for one replica of `role`. The others then get empty disks.
+  void back_up_minority(Role role) {
+    for (auto& [id, host] : hosts_) {
+      if (id.role == role) {
+        host.backup = id.index == 0 ? host.store.get_disk() : raft::MemoryLogStore::Disk();
       }
     }
   }
@@ -252,6 +273,7 @@ class TestCluster : private ClientHandler {
   }
   // Covers every sale and every process of the gateway.
   [[nodiscard]] bool has_seen_alarm() const { return has_seen_alarm_; }
+  [[nodiscard]] std::size_t get_sale_change_count() const { return sale_change_count_; }
   [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] Gateway& get_gateway() { return dynamic_cast<Gateway&>(*hosts_.at(kGateway).node); }
 
@@ -323,6 +345,7 @@ class TestCluster : private ClientHandler {
   }
   void handle_sale_change(const SaleRecord& record) override {
     has_seen_alarm_ |= record.has_alarm_fired;
+    ++sale_change_count_;
   }
 
   TimePoint now_{1h};
@@ -330,6 +353,7 @@ class TestCluster : private ClientHandler {
   std::uint8_t root_shard_count_ = 1;
   bool is_root_cut_ = false;
   bool has_seen_alarm_ = false;
+  std::size_t sale_change_count_ = 0;
   RequestToken next_token_ = 0;
   std::optional<RequestToken> expired_token_;
   RequestToken result_count_ = 0;

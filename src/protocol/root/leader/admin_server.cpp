@@ -262,6 +262,16 @@ bool AdminServer::exceeds_memory_budget(const root_format::Command& command) con
          context_.state.get_directory().find_by_name(creation->name) == nullptr;
 }
 
+void AdminServer::replace_lost_version(root_format::Command& command) const {
+  auto* control = std::get_if<ControlCommand>(&command);
+  if (control == nullptr || !context_.state.has_lost_commits()) {
+    return;
+  }
+  if (const SaleRecord* record = context_.state.get_directory().find_by_id(control->sale_id)) {
+    control->expected_version = std::min(control->expected_version, record->version);
+  }
+}
+
 void AdminServer::propose_commands(TimePoint now) {
   const auto set_time = [&](auto& command) {
     if constexpr (requires { command.time; }) {
@@ -276,6 +286,7 @@ void AdminServer::propose_commands(TimePoint now) {
       continue;
     }
     std::visit(set_time, queued_commands_.front().command);
+    replace_lost_version(queued_commands_.front().command);
     context_.propose_command(queued_commands_.front().command);
     proposed_commands_.push_back(std::move(queued_commands_.front()));
   }

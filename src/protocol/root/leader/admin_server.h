@@ -71,6 +71,9 @@ class AdminServer {
   [[nodiscard]] bool has_pending_alarm(const root_format::Command& command) const;
   void answer_with_version(const Origin& origin, const CommandResult& result);
   [[nodiscard]] bool exceeds_memory_budget(const root_format::Command& command) const;
+  // A gateway keeps a version of a finished sale that the root has lost. A control that names it
+  // would get a version conflict at every attempt.
+  void replace_lost_version(root_format::Command& command) const;
 
   const RootLeaderContext& context_;
   ReadQueue<Origin> sync_requests_{context_.replica};

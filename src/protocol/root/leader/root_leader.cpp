@@ -123,9 +123,12 @@ void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
   } else if (const auto* memory = std::get_if<MemoryReport>(&message)) {
     admin_.set_memory_full(get_shard_group(shard), memory->is_full);
   } else if (const auto* loss = std::get_if<LossReport>(&message)) {
-    spdlog::critical("shard {} has lost committed keys of sale_id {}; stopping that sale", shard,
-                     loss->sale_id);
-    context_.propose_command(root_format::FailSaleCommand{loss->sale_id});
+    if (const SaleRecord* record = context_.state.get_directory().find_by_id(loss->sale_id);
+        record != nullptr && record->state < SaleState::kDeleted) {
+      spdlog::critical("shard {} has lost committed keys of sale_id {}; stopping that sale", shard,
+                       loss->sale_id);
+      context_.propose_command(root_format::FailSaleCommand{loss->sale_id});
+    }
     blocks_.record_lost_sale(loss->sale_id);
   }
 }

@@ -55,7 +55,7 @@ class RootLeader final : private RootObserver {
   void propose_detected_loss();
   // Precondition: the LossDetector is not checking.
   void release_withheld_blocks();
-  // A FailDirectoryCommand stops only the unfinished sales.
+  // A FailDirectoryCommand stops no finished sale without holds.
   void stop_finished_sale(SaleId sale_id);
   void start_reads(TimePoint now);
   void start_alarms(TimePoint now);

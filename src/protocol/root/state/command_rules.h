@@ -31,6 +31,12 @@ void apply_command(const RootUpdate& update, const root_format::AlarmCommand& co
 void apply_command(const RootUpdate& update, const root_format::FailSaleCommand& command);
 void apply_command(const RootUpdate& update, const root_format::FailDirectoryCommand& command);
 void apply_command(const RootUpdate& update, const root_format::TickCommand& command);
+// Returns whether a FailDirectoryCommand stops the sale. The holds of a closed one would expire if
+// the root had lost a pause.
+[[nodiscard]] inline bool depends_on_root_log(const SaleRecord& record) {
+  return is_unfinished(record) ||
+         (has_holds(record.settings) && record.state == SaleState::kClosed);
+}
 
 // cut_rules.cpp
 void apply_command(const RootUpdate& update, const root_format::CutCommand& command);

@@ -98,7 +98,10 @@ void apply_command(const RootUpdate& update, const root_format::FailDirectoryCom
     return;
   }
   update.data.catalog.advance_version(command.seen_version + SaleDirectory::kLostVersionMargin);
-  for (SaleRecord& record : update.data.catalog.list_records(is_unfinished)) {
+  using RecordPredicate = bool (*)(const SaleRecord&);
+  const auto must_stop = command.stops_closed_holds ? RecordPredicate{depends_on_root_log}
+                                                    : RecordPredicate{is_unfinished};
+  for (SaleRecord& record : update.data.catalog.list_records(must_stop)) {
     update.change_state(std::move(record), SaleState::kFailed);
   }
 }

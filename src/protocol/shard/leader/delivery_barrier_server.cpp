@@ -129,6 +129,9 @@ void DeliveryBarrierServer::send_reports(WatchIndex index, bool is_final) {
     sale->watch_counts();
     settle_checkpoints(*sale, watch);
     report_deliveries(*sale, index, is_final);
+  } else if (sales_.is_deleted(watch.sale_id)) {
+    // The root reads a deleted sale for good only if it has lost the deletion.
+    root_.send_message(LossReport{watch.sale_id});
   }
 }
 

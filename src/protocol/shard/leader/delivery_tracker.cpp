@@ -64,6 +64,8 @@ std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range,
   if (state == DeliveryState::kGap || tracking.is_gap_proposed) {
     if (!std::exchange(tracking.is_revocation_proposed, true)) {
       ++proposed_revocation_count_;
+      // A shard that lost the revocation unnoticed would lower the sale's count.
+      entries_.append_urgent(MarkChange{sale_id_});
       entries_.append_range(RevokeGap{sale_id_, {range.first_index, tracking.count}});
     }
     return std::nullopt;

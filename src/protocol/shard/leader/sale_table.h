@@ -49,6 +49,10 @@ class SaleTable {
     const auto entry = entries_.find(sale_id);
     return entry == entries_.end() ? nullptr : &entry->second;
   }
+  [[nodiscard]] bool is_deleted(SaleId sale_id) const {
+    const SaleRecord* record = directory_.find_by_id(sale_id);
+    return record != nullptr && record->state == SaleState::kDeleted;
+  }
   // Must be called when the sale is deleted.
   void remove_sale(SaleId sale_id);
   // A pointer to a SaleServer is valid while this value stays the same.

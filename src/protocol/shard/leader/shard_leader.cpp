@@ -9,6 +9,11 @@
 #include "protocol/wire/timing.h"
 
 namespace tallytree {
+namespace {
+
+bool is_in_service(const SaleRecord& record) { return record.state < SaleState::kDeleted; }
+
+}  // namespace
 
 ShardLeader::ShardLeader(const Dependencies& dependencies, std::uint8_t shard, raft::Term term,
                          TimePoint now)
@@ -141,7 +146,7 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
   is_serving_ = true;
   root_.send_message(MemoryReport{context_.is_memory_full});
   barriers_.restart_session();
-  suspect_unfinished_sales();
+  suspect_all_sales();
   for (const ReportedKeys& reported : reply.reported_keys) {
     SaleServer* sale = sales_.find_sale(reported.sale_id);
     if (sale != nullptr && sale->get_ledger().keys.compute_prefix_checksum(
@@ -169,8 +174,7 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
   // The root must have the LossReports by then.
   join_confirmations_.add_item({reply.join_id});
   for (const auto& [sale_id, ledger] : state_.get_ledgers()) {
-    const SaleRecord* record = directory_.find_by_id(sale_id);
-    if (record != nullptr && record->state == SaleState::kDeleted) {
+    if (sales_.is_deleted(sale_id)) {
       context_.entries.append_urgent(DeleteLedger{sale_id});
     } else if (ledger->get_allocated_length() < ledger->keys.get_length()) {
       if (SaleServer* sale = sales_.find_sale(sale_id)) {
@@ -234,13 +238,13 @@ void ShardLeader::suspect_loss(SaleServer& sale) {
   suspect_sales_.add_item(sale.get_record().id);
 }
 
-void ShardLeader::suspect_unfinished_sales() {
+void ShardLeader::suspect_all_sales() {
   if (!replica_.has_majority_loss()) {
     return;
   }
   stopping_sales_.emplace();
   for (const auto& [version, record] : directory_.get_records()) {
-    if (SaleServer* sale = is_unfinished(*record) ? sales_.find_sale(record->id) : nullptr) {
+    if (SaleServer* sale = is_in_service(*record) ? sales_.find_sale(record->id) : nullptr) {
       suspect_loss(*sale);
       stopping_sales_->push_back(record->id);
     }
@@ -250,7 +254,7 @@ void ShardLeader::suspect_unfinished_sales() {
 void ShardLeader::resolve_majority_loss() {
   for (; stopping_sales_ && !stopping_sales_->empty(); stopping_sales_->pop_back()) {
     const SaleRecord* record = directory_.find_by_id(stopping_sales_->back());
-    if (record != nullptr && is_unfinished(*record)) {
+    if (record != nullptr && is_in_service(*record)) {
       return;
     }
   }

@@ -69,8 +69,8 @@ class ShardLeader {
     context_.changes.handle_acknowledgement(acknowledgement);
   }
   void suspect_loss(SaleServer& sale);
-  // After a majority loss, any unfinished sale may lack a commit that the root has not seen.
-  void suspect_unfinished_sales();
+  // After a majority loss, even a finished sale may lack a commit that the root has not seen.
+  void suspect_all_sales();
   void resolve_majority_loss();
   [[nodiscard]] TimePoint report_changes();
 

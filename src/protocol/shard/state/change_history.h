@@ -8,8 +8,8 @@
 namespace tallytree {
 
 // The log entries that have changed a ledger in a way that the root's blocks do not show: a void,
-// or a new HoldStatus. Logs that share an entry share all earlier ones, so the last entry of each
-// term stands for the others.
+// a new HoldStatus, or a revoked gap. Logs that share an entry share all earlier ones, so the last
+// entry of each term stands for the others.
 struct ChangeHistory {
   // Entries are added in log order. Returns false if `entry` is the last one already. Precondition:
   // is_enabled.

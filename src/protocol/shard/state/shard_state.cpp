@@ -248,6 +248,10 @@ void apply_operation(Ledger& ledger, const SealLedger& /*operation*/) {
   }
 }
 
+void apply_operation(Ledger& ledger, const MarkChange& /*operation*/) {
+  ledger.has_new_change = true;
+}
+
 void apply_operation(Ledger& ledger, const MarkDeletion& /*operation*/) {
   ledger.is_deletion_prepared = true;
 }

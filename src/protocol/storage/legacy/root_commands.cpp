@@ -120,7 +120,7 @@ class CommandConverter {
   AlarmCommand operator()(const format5::AlarmCommand& command) { return {{command.sale_id}}; }
   FailSaleCommand operator()(const format5::FailSaleCommand& command) { return {command.sale_id}; }
   FailDirectoryCommand operator()(const format5::FailDirectoryCommand& command) {
-    return {command.seen_version};
+    return {.seen_version = command.seen_version, .stops_closed_holds = false};
   }
   TickCommand operator()(const format5::TickCommand& /*command*/) { return {}; }
   PublishOffersCommand operator()(const format5::PublishOffersCommand& command) {
