@@ -61,13 +61,15 @@ class ExpiryTest {
   }
 
   void run_short_disk_stalls() {
-    start_hold(1s);
-    for (int count = 0; count < 3; ++count) {
+    // Together they last twice as long as degraded time can defer the expiry.
+    constexpr int kStallCount = 2 * kHoldSeconds;
+    start_hold(0s);
+    for (int count = 0; count < kStallCount; ++count) {
+      run_for(400ms);
       stall_disks(1s);
-      run_for(500ms);
     }
     // A stall starts with the first sync after its start time.
-    check_deferral(3 * (1s - kMaxServiceGap / 2), 3s);
+    check_deferral(kStallCount * (1s - kMaxServiceGap / 2), kStallCount * 1s);
   }
 
   void run_slow_disks() {

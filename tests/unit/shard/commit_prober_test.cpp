@@ -49,9 +49,20 @@ TEST_F(CommitProberTest, CountsNoPartOfAStall) {
   EXPECT_GE(get_normal_time(), 9s);
 }
 
-TEST_F(CommitProberTest, ReportsAStallBelowTheRequestTimeoutAsDegraded) {
+TEST_F(CommitProberTest, CountsOnlyTheTimeBetweenStallsBelowTheRequestTimeout) {
+  run_leader(1s, 0s);
+  for (int count = 0; count < 100; ++count) {
+    run_leader(1s, 1h);
+    run_leader(500ms, 0s);
+  }
+  EXPECT_LE(clock.get_service_time(), 51s);
+  EXPECT_GE(get_normal_time(), 40s);
+}
+
+TEST_F(CommitProberTest, ReportsAStallDuringAnOverloadAsDegraded) {
   run_leader(1s, 0s);
   EXPECT_EQ(run_leader(1s, 1h), 0s);
+  clock.record_degradation(now - 500ms);
   EXPECT_LE(run_leader(1s, 0s), 1s);
   EXPECT_GE(clock.get_degraded_time(), 1s);
 }

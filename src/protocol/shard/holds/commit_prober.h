@@ -19,7 +19,7 @@ class CommitProber {
     for (; !probes_.empty() && probes_.front().index <= applied_index; probes_.pop_front()) {
       const Duration latency = now - probes_.front().start_time;
       if (latency > get_latency_limit()) {
-        clock_.record_degradation(now);
+        clock_.record_slow_commit(probes_.front().start_time, now);
       }
       latencies_.push_back(latency);
       clock_.record_commit(now);

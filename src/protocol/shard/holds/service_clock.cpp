@@ -16,6 +16,14 @@ void ServiceClock::Window::record_evidence(TimePoint time, TimePoint now) {
   arrival_time = now;
 }
 
+void ServiceClock::record_slow_commit(TimePoint start_time, TimePoint now) {
+  if (degraded_until_ >= start_time) {
+    record_degradation(now);
+  } else {
+    commits_.start = now;
+  }
+}
+
 void ServiceClock::advance_time(TimePoint now) {
   pending_time_ = {};
   if (!gateways_.is_open(now) || !probes_.is_open(now) || !commits_.is_open(now)) {

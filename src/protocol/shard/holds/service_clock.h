@@ -11,7 +11,7 @@ namespace tallytree {
 // gateway, a quorum and the root all reached this leader, and that its log committed entries. How
 // late an outage is noticed is thus irrelevant.
 //
-// Service time is *degraded* while confirmations are unusually slow, or some are refused.
+// Service time is *degraded* while an overload delays confirmations, or some are refused.
 class ServiceClock {
  public:
   // `gateway_time` is the latest time at which a gateway is known to have been ready.
@@ -24,6 +24,9 @@ class ServiceClock {
   }
   // The log has just committed an entry.
   void record_commit(TimePoint now) { commits_.record_evidence(now, now); }
+  // An entry that was proposed at `start_time` has committed unusually late. Unless clients have
+  // degraded the service meanwhile, the disk or a link has stalled, and that time never counts.
+  void record_slow_commit(TimePoint start_time, TimePoint now);
   // Marks the time up to `end_time` as degraded, unless it has been added already.
   void record_degradation(TimePoint end_time) {
     degraded_until_ = std::max(degraded_until_, end_time);
@@ -52,7 +55,7 @@ class ServiceClock {
 
   Window gateways_;
   Window probes_;
-  // A confirmation outlasts a shorter stall of the log, which CommitProber reports as degraded.
+  // CommitProber reports the shorter stalls of the log, which it can tell from a slow disk.
   Window commits_{.max_gap = kRequestTimeout};
   TimePoint degraded_until_ = TimePoint::min();
   // No earlier time is added any more.
