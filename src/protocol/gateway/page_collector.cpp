@@ -11,6 +11,9 @@ namespace {
 // A page that is this old ends with the rows that it has, so that it and the pages that wait for it
 // meet their deadlines.
 constexpr Duration kMaxCollectionTime = kRequestTimeout / 4;
+// The same for a page whose filter has matched no row yet. A later one could miss its deadline, and
+// so would each retry.
+constexpr Duration kMaxSearchTime = kRequestTimeout * 2 / 3;
 
 // A page of longer rows takes more steps.
 constexpr std::uint32_t kTypicalRowSize = 96;
@@ -116,8 +119,9 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
         [cursor](const SeatRow& row) { return get_row_cursor(row) <= cursor; });
     const auto row_count = static_cast<std::size_t>(complete_end - page_.rows.begin());
     const bool is_full = row_count >= limit_;
-    const bool is_late =
-        !bodies_.empty() && runner_.get_time() - task_->start_time >= kMaxCollectionTime;
+    const Duration max_age =
+        row_count == 0 && !is_unsold_only_ ? kMaxSearchTime : kMaxCollectionTime;
+    const bool is_late = !bodies_.empty() && runner_.get_time() - task_->start_time >= max_age;
     const bool needs_holders = holder_position_ != kAfterEveryPosition &&
                                (!is_full || page_.rows[limit_ - 1].seat == position_);
     if (!needs_holders && (position_ >= last_seat_ || is_full || is_late)) {

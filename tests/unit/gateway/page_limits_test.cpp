@@ -50,6 +50,17 @@ TEST_F(PageLimitsTest, PageOfOneSeatHasThousandsOfHolders) {
   EXPECT_EQ(std::get<SeatPage>(result.value).rows.size(), kHolderCount);
 }
 
+TEST_F(PageLimitsTest, LateFilteredPageContinuesToItsFirstRow) {
+  cluster.run_batch(KeyAction::kRelease, "sale", kKeyCount - 1, 1);
+  const HoldStatusMask statuses = 1U << static_cast<unsigned>(HoldStatus::kReleased);
+  cluster.start_operation(ListSeats{.sale = "sale", .limit = 10, .statuses = statuses},
+                          kRequestTimeout / 2);
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.has_pending_request(); }));
+  const auto& page = std::get<SeatPage>(cluster.get_last_result().value);
+  ASSERT_FALSE(page.rows.empty());
+  EXPECT_EQ(page.rows.front().seat.get_value(), kSeatCount - kMaxQuantity + 1);
+}
+
 TEST_F(PageLimitsTest, FilteredPageFindsRowsBehindManyScans) {
   cluster.run_batch(KeyAction::kRelease, "sale", kKeyCount - 1, 1);
   const auto page = std::get<SeatPage>(

@@ -7,6 +7,24 @@
 namespace tallytree {
 namespace {
 
+// A scan of this many hold statuses takes about as long as one step of any other scan.
+constexpr SeatCount kStatusScanCount = 32;
+
+// Returns the first index from `index` on that has one of `statuses`, or the one at which the scan
+// has ended.
+LedgerIndex find_status_index(const Ledger& ledger, HoldStatusMask statuses, LedgerIndex index) {
+  if (has_status(statuses, get_hold_status(ledger, index))) {
+    return index;
+  }
+  const auto& stored_statuses = ledger.holds->get_data().statuses;
+  const LedgerIndex end = std::min(index + kStatusScanCount, ledger.holds->get_length());
+  ++index;
+  while (index < end && !has_status(statuses, stored_statuses[index.get_value()])) {
+    ++index;
+  }
+  return index;
+}
+
 // Returns `index` if it has a row for `request`. Otherwise returns a later index, before which
 // none has.
 LedgerIndex skip_unlisted_indexes(const Ledger& ledger, const PageRequest& request,
@@ -22,7 +40,7 @@ LedgerIndex skip_unlisted_indexes(const Ledger& ledger, const PageRequest& reque
     return index;
   }
   if (ledger.holds) {
-    return has_status(request.statuses, get_hold_status(ledger, index)) ? index : index + 1;
+    return find_status_index(ledger, request.statuses, index);
   }
   // Without holds, the only filter is that for voided seats.
   return has_status(request.statuses, HoldStatus::kVoided)
