@@ -23,6 +23,12 @@ The times are simulated, in `LateAlarm.FailoverMeetsTheBoundWithASlowDisk`. What
 | Put overdue alarms in the term's first entry | Two syncs instead of three move the limit from 600 to 900 ms, for a command that Raft must take from the state machine |
 | Followers announce the alarm | See below |
 
+## The conflict with a resignation after 300 ms
+
+0.3.0 also promised that a leader whose disk alone stalls resigns after 300 ms. With Raft's elections, both promises cannot hold for syncs of D = 500 ms. Let the slow replica S be the only survivor with the last cut, so that it must win.
+Its vote takes D, and its term's first entry is then being synced. If it resigns 300 ms later, the next leader needs a new vote of S, which follows that sync, and then a commit on S's disk. That is at least 4 D after the failure's detection,
+or over 2 s, even if the alarm were in the term's first entry. Without the resignation it is 3 D. Clients see the alarm and not the resignation, which here gives no group a faster disk, so the alarm's promise was kept.
+
 ## The limit of this commit rule
 
 A leader L sends an entry while its own sync runs. Let F be the fast follower, and S the slow one, which has not synced the last cut.

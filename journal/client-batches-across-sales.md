@@ -55,7 +55,8 @@ The limit on opening connections was the other wrong guess. Presumably it hands 
 
 The last two cannot hold without a limit. An unanswered request occupies a connection for the 3 s of its attempt, and another from 750 ms on. The batching rule alone starts up to 13 batches per 100 ms, so an outage opens up to 260 connections a second, and the retries of a
 backlog of N calls add about N/2,000. A client completes a fixed number of TLS handshakes per second, [200 to 400 in TypeScript](bug-heartbeats-saturate-typescript-client.md). Beyond that, attempts time out in their handshakes and start again, and calls fail on a healthy cluster, as in the second row.
-Voids are not batched, so [N is their request count](bug-concurrent-voids-collapse.md). A shorter attempt would break the promise of more than 2 s, and Node.js and Go have no HTTP pipelining. Only a multiplexed protocol would remove the limits.
+Voids are not batched, so [N is their request count](bug-concurrent-voids-collapse.md). A shorter attempt would break the promise of more than 2 s, and Node.js and Go have no HTTP pipelining. Only a multiplexed protocol would remove the limit on connections. None keeps the delay of every retry, because the application can add calls
+throughout an outage, and a client sends a bounded number of keys per second.
 
 **Cost.** A seat can arrive after its call's retry timeout, because the batch goes on for its other calls. It goes to the handler of abandoned claims.
 

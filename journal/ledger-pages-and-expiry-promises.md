@@ -2,8 +2,8 @@
 
 ## Problem
 
-The documents of 0.5.0 promise less than those of 0.3.0 in two places, and no entry showed that they have to. This one compares the texts and the code. It is reasoning
-only: nothing in it was measured, and only the fix for the root's check is built.
+The documents of 0.5.0 promise less than those of 0.3.0 in two places, and no entry showed that they have to. This one compares the texts and the code. Nothing in it
+was measured. Everything is built except the index for filtered pages.
 
 ## Pages of the ledger
 
@@ -27,7 +27,8 @@ reply's deadline. Scanning on until the first match was [the bug](bug-filtered-e
 3. Let `PageCollector` end a late page only once it has a row, or has reached the last seat. A page without a row at the deadline then gets `unavailable`, which a retry can cure, because the time
    to the first row no longer grows with the sale.
 
-The test is a filtered page of a sale whose only match is its last seat, with a clock that makes every step late.
+**Built so far.** A page without a row continues for 1.27 s instead of 475 ms, and a step of the scan covers 32 hold statuses instead of one (`LateFilteredPageContinuesToItsFirstRow`). It then still ends empty, because
+without the index a retry would fail in the same way. The plan also misses a case: offers are listed by seat and their statuses stored by position, so they need counts per range of seats, and a search for the seat at each change of a status.
 
 ## Time that does not count against a hold
 
@@ -50,6 +51,8 @@ A late expiry loses nothing. The test is `test_holds_expire_only_while_clients_c
 | A flood of confirmations or lookups | No. [The proof](bug-holds-expire-during-overload.md): a client can continue the flood without end, so "no such time counts" and "every hold expires" contradict each other. 0.3.0 counted all of it |
 | A commit that takes 250 ms more than usual, but under 1.9 s | Yes, where the disk or the network is the cause |
 
-That proof does not cover the second row, since no client can make a disk stall. The two share the allowance only because a flood also delays commits. The plan: `CommitProber` reports a slow commit as an outage, which never counts,
+That proof does not cover the second row, since no client can make a disk stall. The two share the allowance only because a flood also delays commits. Now `CommitProber` reports a slow commit as an outage, which never counts,
 unless the confirmation lane exceeded its window or a gateway throttled during that commit. Expiry still progresses on a disk that is always slow, because the limit is relative to the least recent latency, and on one that stalls repeatedly, because the
-time between two stalls counts. A flood of claims must not defer expiry through this path; the flow control bounds the log's queue, and the simulator's `claim_flood` checks it. The test is `short_disk_stalls` for longer than twice `hold_seconds`.
+time between two stalls counts. A flood of claims must not defer expiry through this path; the flow control bounds the log's queue, and the simulator's `claim_flood` checks it. The tests are `short_disk_stalls`, whose stalls now last twice `hold_seconds`, and `CommitProberTest`.
+
+A stall during an overload stays degraded time. The leader cannot tell it from a commit that the flood has delayed, so the first row's proof covers it.
