@@ -12,6 +12,8 @@ holds expire and are paused, and the sale is deleted. `FinishedSaleLossTest` has
 | A deleted sale returned to the feed as `failed`, with a second alarm | The restored root gave the sale a version above that of its deletion | No directory replaces a deletion. A gateway that has compacted it recognizes the sale by its id, which is a version that it has passed |
 | A gateway that had missed such a deletion could not read the sale | The shard, which had seen it, never reported | The shard sends a `LossReport`, and the sale stops |
 
+Tours had the faults of the fourth and fifth row too. A root's loss now stops every tour, which gives it a new version, and no directory replaces a tour's deletion.
+
 ## Rejected
 
 - **Keeping a finished sale after a shard's majority loss if all its surviving seats are acknowledged.** No receipt can then be lost, but a void can, and a large sale nearly always has a gap.

@@ -145,8 +145,8 @@ struct FailSaleCommand {
 };
 
 // The root has lost commits; another node has seen the directory version `seen_version`. Stops
-// every sale that is unfinished or has holds, and refuses new ones, whose names may belong to lost
-// sales.
+// every tour and every sale that is unfinished or has holds, and refuses new ones, whose names may
+// belong to lost ones.
 struct FailDirectoryCommand {
   std::uint64_t seen_version = 0;
   // Replay: if false, a closed sale with holds continues.

@@ -109,8 +109,10 @@ void SaleDirectory::update_order(Entry& entry) {
 
 bool SaleDirectory::store_tour(const TourRecord& record) {
   const bool is_gateway = role_ == Role::kGateway;
-  // A parent that lags behind another could otherwise restore an erased tour.
-  if ((is_gateway && record.version <= version_) || !tours_.store_tour(record)) {
+  // A parent that lags behind another, or a root that has lost the deletion, could otherwise
+  // restore an erased tour. A tour's id is the version of its creation.
+  if ((is_gateway && record.id.get_value() <= version_ && find_tour(record.id) == nullptr) ||
+      !tours_.store_tour(record)) {
     return false;
   }
   if (is_gateway && record.state == TourState::kDeleted) {

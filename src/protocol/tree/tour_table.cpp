@@ -16,7 +16,7 @@ bool TourTable::store_tour(const TourRecord& record) {
   std::unique_ptr<TourRecord>& stored = by_id_[record.id];
   if (!stored) {
     stored = std::make_unique<TourRecord>();
-  } else if (stored->version >= record.version) {
+  } else if (stored->version >= record.version || stored->state == TourState::kDeleted) {
     return false;
   } else {
     remove_from_indexes(*stored);

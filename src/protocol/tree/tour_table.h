@@ -22,7 +22,7 @@ class TourTable {
   }
   [[nodiscard]] std::size_t get_live_count() const { return live_count_; }
 
-  // Returns false if the table has this version or a later one.
+  // Returns false if the table has this version or a later one, or the tour's deletion.
   bool store_tour(const TourRecord& record);
   // Precondition: the table has the tour, which is deleted.
   void erase_tour(TourId id);

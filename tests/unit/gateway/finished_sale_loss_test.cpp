@@ -105,6 +105,21 @@ TEST_F(FinishedSaleLossTest, LostDeletionOfACompactedSaleIsNotUndone) {
   EXPECT_EQ(cluster.get_sale_change_count(), change_count);
 }
 
+TEST_F(FinishedSaleLossTest, LostEditStopsATourAndLostDeletionRestoresNone) {
+  for (const char* tour : {"edited", "deleted"}) {
+    ASSERT_EQ(cluster.run_operation(CreateTour{tour}).status, Status::kCreated);
+  }
+  cluster.run_for(100ms);
+  cluster.back_up_disks(Role::kRoot);
+  ASSERT_EQ(cluster.run_operation(EditTour{"edited", {.max_per_customer = 2}}).status, Status::kOk);
+  ASSERT_EQ(cluster.run_operation(ControlTour{"deleted", SaleAction::kDelete}).status, Status::kOk);
+  restart_replicas();
+  EXPECT_EQ(cluster.run_operation(EditTour{"edited", {.max_per_customer = 3}}).status,
+            Status::kDataLoss);
+  EXPECT_EQ(cluster.run_operation(ControlTour{"edited", SaleAction::kDelete}).status, Status::kOk);
+  EXPECT_TRUE(std::get<std::vector<TourRecord>>(cluster.run_operation(ListTours{}).value).empty());
+}
+
 TEST_F(FinishedSaleLossTest, ReadStopsASaleThatOnlyTheShardKnowsAsDeleted) {
   create_closed_sale({.capacity = 10});
   cluster.back_up_disks(Role::kRoot);

@@ -104,6 +104,16 @@ void apply_command(const RootUpdate& update, const root_format::FailDirectoryCom
   for (SaleRecord& record : update.data.catalog.list_records(must_stop)) {
     update.change_state(std::move(record), SaleState::kFailed);
   }
+  // A tour may have lost an edit or a sale, and a request must name its exact version.
+  std::vector<TourRecord> tours;
+  for (const auto& [version, tour] : update.get_directory().get_tours().get_records()) {
+    if (tour->state != TourState::kDeleted) {
+      tours.emplace_back(*tour).state = TourState::kFailed;
+    }
+  }
+  for (TourRecord& tour : tours) {
+    update.store_tour(std::move(tour));
+  }
 }
 
 void apply_command(const RootUpdate& update, const root_format::TickCommand& /*command*/) {
