@@ -215,6 +215,10 @@ bool ShardNode::start_run(const ReceivedRun& run, bool is_deferred, TimePoint no
   claims_received_ += run.count_requests<ClaimRequest>();
   get_tracer().start_run(run);
   controller_.record_claims(run.count);
+  if (is_deferred) {
+    // The copy has left the cache, and the address of each request depends on the previous one.
+    prefetch_bytes(run.requests.data(), run.requests.size());
+  }
   const auto requests = run.split_requests();
   RequestServer& server = leader_->get_request_server();
   if (is_deferred) {

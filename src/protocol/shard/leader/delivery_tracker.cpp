@@ -7,6 +7,7 @@
 namespace tallytree {
 namespace {
 
+constexpr std::size_t kMinTimeoutCapacity = 8;
 // A delivery id is a counter, followed by an AttemptId.
 constexpr std::uint64_t kDeliveryIdStep = std::uint64_t{1} << 32U;
 
@@ -36,10 +37,13 @@ DeliveryTracker::DeliveryTracker(SaleId sale_id, const Ledger& ledger, EntryBuil
 
 void DeliveryTracker::record_allocated_length(TimePoint now) {
   // Only reads need the expired elements to be removed at once.
-  if (timeouts_.back_free_capacity() == 0) {
+  if (timeouts_.full()) {
     expire_originals(receipts_.get_applied_time(now));
+    if (4 * timeouts_.size() >= 3 * timeouts_.capacity()) {
+      timeouts_.set_capacity(std::max(kMinTimeoutCapacity, 2 * timeouts_.capacity()));
+    }
   }
-  timeouts_.emplace_back(now + kDeliveryTimeout, ledger_->get_allocated_length());
+  timeouts_.push_back({now + kDeliveryTimeout, ledger_->get_allocated_length()});
 }
 
 std::optional<std::uint64_t> DeliveryTracker::begin_redelivery(IndexRange range, TimePoint now,

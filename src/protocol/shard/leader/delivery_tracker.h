@@ -1,6 +1,6 @@
 #pragma once
 
-#include <boost/container/devector.hpp>
+#include <boost/circular_buffer.hpp>
 #include <boost/container/small_vector.hpp>
 #include <optional>
 
@@ -120,7 +120,7 @@ class DeliveryTracker {
   const ReceiptLog& receipts_;
   std::uint64_t original_delivery_id_;
   // Each element gives the time at which the original deliveries below its length time out.
-  boost::container::devector<std::pair<TimePoint, LedgerIndex>> timeouts_;
+  boost::circular_buffer<std::pair<TimePoint, LedgerIndex>> timeouts_;
 
   // Earlier leaders may have delivered the seats below this index.
   LedgerIndex term_start_length_;

@@ -379,7 +379,7 @@ void SaleServer::handle_applied_revocation(IndexRange range) {
   }
 }
 
-bool SaleServer::handle_block(const Block& block) {
+[[gnu::flatten]] bool SaleServer::handle_block(const Block& block) {
   const LedgerIndex index = block.range.first_index;
   if (index < proposed_length_) {
     // A restored root can have given a known index another seat.

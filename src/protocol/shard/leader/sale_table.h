@@ -45,7 +45,7 @@ class SaleTable {
     return entry == nullptr ? nullptr : entry->server.get();
   }
   // Like find_used_sale. The entry is valid until a sale is added or removed.
-  [[nodiscard]] const Entry* find_entry(SaleId sale_id) const {
+  [[nodiscard, gnu::always_inline]] const Entry* find_entry(SaleId sale_id) const {
     const auto entry = entries_.find(sale_id);
     return entry == entries_.end() ? nullptr : &entry->second;
   }
@@ -78,12 +78,19 @@ class SaleTable {
   // Calls send_report(sale) for each scheduled report. Returns false if there was none.
   template <class Callback>
   bool drain_scheduled_reports(Callback&& send_report) {
-    for (const SaleId sale_id : unreported_sales_) {
-      if (SaleServer* sale = find_used_sale(sale_id)) {
-        sale->set_report_scheduled(false);
-        send_report(*sale);
+    const auto prefetch_server = [this](SaleId sale_id) -> SaleServer* {
+      const Entry* entry = find_entry(sale_id);
+      if (entry == nullptr) {
+        return nullptr;
       }
-    }
+      entry->server->prefetch_for_claim();
+      prefetch_address(entry->ledger);
+      return entry->server.get();
+    };
+    visit_in_passes(unreported_sales_, prefetch_server, [&](SaleServer* sale) {
+      sale->set_report_scheduled(false);
+      send_report(*sale);
+    });
     const bool has_reports = !unreported_sales_.empty();
     unreported_sales_.clear();
     return has_reports;

@@ -22,6 +22,10 @@ class BlockList {
     blocks_.push_back(block);
   }
 
+  void prefetch_back() const {
+    blocks_.prefetch_back();
+    prefetch_address(anchors_.data() + anchors_.size());
+  }
   // These three require that a block has `index`. The second reads what the first prefetches.
   void prefetch_anchor(LedgerIndex index) const {
     prefetch_bytes(&anchors_[index.get_value() / kAnchorInterval], 2 * sizeof(anchors_[0]));

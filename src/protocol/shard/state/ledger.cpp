@@ -56,7 +56,7 @@ void Ledger::set_hold_seconds(LedgerIndex first_index, std::uint32_t hold_second
   has_expiry = hold_seconds != 0;
 }
 
-bool Ledger::add_block(const Block& block) {
+[[gnu::flatten]] bool Ledger::add_block(const Block& block) {
   if (block.range.first_index != get_allocated_length() ||
       block.range.get_end() > keys.get_length()) {
     return false;

@@ -58,7 +58,7 @@ void prefetch_state(const Ledger& ledger, const AddBlock& /*operation*/, int pas
   if (pass == 0) {
     ledger.prefetch_blocks();
   } else if (pass == 1) {
-    ledger.blocks.get_elements().prefetch_back();
+    ledger.blocks.prefetch_back();
     if (ledger.holds) {
       ledger.holds->prefetch_new_ranges();
     }

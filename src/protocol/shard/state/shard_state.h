@@ -106,7 +106,7 @@ class ShardState final : public raft::StateMachine {
     CustomerBatch customers;
   };
 
-  [[nodiscard]] Ledger* find_mutable_ledger(SaleId sale_id) const {
+  [[nodiscard, gnu::always_inline]] Ledger* find_mutable_ledger(SaleId sale_id) const {
     const auto entry = data_.ledgers.find(sale_id);
     return entry == data_.ledgers.end() ? nullptr : entry->second.get();
   }
