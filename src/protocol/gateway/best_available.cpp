@@ -10,6 +10,9 @@
 namespace tallytree {
 namespace {
 
+// At most 11 MB with the longest lists.
+constexpr std::size_t kMaxFreeClaimCount = 4096;
+
 using ResultList = boost::container::static_vector<ClaimResult, kMaxRequestRunCount>;
 
 // The claims of up to kMaxRequestRunCount consecutive tokens, each for one sale of its list.
@@ -34,21 +37,30 @@ bool is_live(const SaleRecord* record) {
   return record != nullptr && record->state != SaleState::kDeleted;
 }
 
-// Checks every known sale, so that an invalid list fails before its first sale is sold out.
-std::optional<Status> find_list_refusal(const SaleDirectory& directory, const SaleList& list,
-                                        Quantity quantity) {
-  for (const std::string_view sale : list.sales) {
-    if (const SaleRecord* record = directory.find_by_name(sale); is_live(record)) {
-      if (const auto refusal = record->tour == list.tour ? find_claim_refusal(*record, quantity)
-                                                         : Status::kSaleNotInTour) {
+}  // namespace
+
+ResolvedList::ResolvedList(const SaleDirectory& directory, std::string_view text) {
+  const SaleList list = split_sale_list(text).value();
+  tour = list.tour;
+  records.resize(list.sales.size());
+  directory.find_by_names({list.sales.data(), list.sales.size()}, {records.data(), records.size()});
+}
+
+const SaleRecord* ResolvedList::find_member(std::size_t index) const {
+  return is_live(records[index]) && records[index]->tour == tour ? records[index] : nullptr;
+}
+
+std::optional<Status> ResolvedList::find_refusal(Quantity quantity) const {
+  for (const SaleRecord* record : records) {
+    if (is_live(record)) {
+      if (const auto refusal = record->tour == tour ? find_claim_refusal(*record, quantity)
+                                                    : Status::kSaleNotInTour) {
         return refusal;
       }
     }
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 void BestAvailable::Progress::skip_sale(Status refusal) {
   ++sale_index;
@@ -68,20 +80,23 @@ ElementMask BestAvailable::start_claims(RequestToken token, ElementMask elements
       return;
     }
     elements ^= create_mask(index, 1);
-    const SaleList list = split_sale_list(element.sale).value();
+    const ResolvedList list(tasks_.get_directory(), element.sale);
     const bool has_tag = !find_customer_tag(element.key).empty();
-    const bool is_valid =
-        has_tag && !find_list_refusal(tasks_.get_directory(), list, element.quantity);
+    const bool is_valid = has_tag && !list.find_refusal(element.quantity);
     Progress progress;
     const SaleRecord* record = is_valid ? select_sale(list, element, progress) : nullptr;
-    if (!has_tag || progress.sale_index == list.sales.size()) {
+    if (!has_tag || progress.sale_index == list.records.size()) {
       refusals.push_back({.status = has_tag ? progress.final_status : Status::kUntaggedKey});
       refused_elements |= create_mask(index, 1);
       return;
     }
-    Claim& claim = *(claims_[token + index] = std::make_unique<Claim>());
-    claim = {
-        std::string(element.sale), std::string(element.key), element, batch, start_time, progress};
+    Claim& claim = add_claim(token + index);
+    claim.sale_list = element.sale;
+    claim.key = element.key;
+    claim.element = element;
+    claim.batch = batch;
+    claim.start_time = start_time;
+    claim.progress = progress;
     claim.element.sale = claim.sale_list;
     claim.element.key = claim.key;
     claim.batch.elements = {};
@@ -100,14 +115,14 @@ ElementMask BestAvailable::start_claims(RequestToken token, ElementMask elements
   return elements;
 }
 
-const SaleRecord* BestAvailable::select_sale(const SaleList& list, const BatchElement& element,
+const SaleRecord* BestAvailable::select_sale(const ResolvedList& list, const BatchElement& element,
                                              Progress& progress) {
   // The sales of a tour share their hash key and their shards.
   std::optional<std::uint64_t> key_hash;
   std::uint8_t shard = 0;
-  while (progress.sale_index < list.sales.size()) {
-    const SaleRecord* record = tasks_.get_directory().find_by_name(list.sales[progress.sale_index]);
-    if (!is_live(record) || record->tour != list.tour || progress.is_searching()) {
+  while (progress.sale_index < list.records.size()) {
+    const SaleRecord* record = list.find_member(progress.sale_index);
+    if (record == nullptr || progress.is_searching()) {
       return nullptr;
     }
     const ClaimOptions options = resolve_options(*record, element);
@@ -143,7 +158,7 @@ void BestAvailable::intercept_results(RequestToken token, ElementMask elements,
         return;
       }
       result.sale_index = progress.sale_index;
-      claims_.erase(entry);
+      remove_claim(entry);
     }
     final_results.push_back(result);
     final_elements |= create_mask(index, 1);
@@ -182,9 +197,9 @@ void BestAvailable::flush() {
 }
 
 const SaleRecord* BestAvailable::continue_claim(RequestToken token, Claim& claim) {
-  const SaleList list = split_sale_list(claim.sale_list).value();
+  const ResolvedList list(tasks_.get_directory(), claim.sale_list);
   const SaleRecord* record = select_sale(list, claim.element, claim.progress);
-  if (claim.progress.sale_index == list.sales.size()) {
+  if (claim.progress.sale_index == list.records.size()) {
     finish_claim(token, claim.progress.final_status);
   } else if (record == nullptr) {
     start_task(token, claim);
@@ -196,13 +211,12 @@ void BestAvailable::start_task(RequestToken token, Claim& claim) {
   const TaskPointer task = tasks_.start_task(token, true, claim.start_time);
   tasks_.synchronize_directory(task, [this, task, &claim] {
     const SaleDirectory& directory = tasks_.get_directory();
-    const SaleList list = split_sale_list(claim.sale_list).value();
+    const ResolvedList list(tasks_.get_directory(), claim.sale_list);
     Progress& progress = claim.progress;
-    const SaleRecord* record = directory.find_by_name(list.sales[progress.sale_index]);
+    const SaleRecord* record = list.records[progress.sale_index];
     if (!progress.is_searching()) {
       const auto absence = find_absence_status(*task, record);
-      const auto refusal =
-          absence ? absence : find_list_refusal(directory, list, claim.element.quantity);
+      const auto refusal = absence ? absence : list.find_refusal(claim.element.quantity);
       if (!refusal) {
         return resume_claim(*task, claim, *record);
       }
@@ -213,11 +227,11 @@ void BestAvailable::start_task(RequestToken token, Claim& claim) {
 }
 
 void BestAvailable::search_next_sale(const TaskPointer& task, Claim& claim) {
-  const SaleList list = split_sale_list(claim.sale_list).value();
-  for (Progress& progress = claim.progress; progress.sale_index < list.sales.size();
+  const ResolvedList list(tasks_.get_directory(), claim.sale_list);
+  for (Progress& progress = claim.progress; progress.sale_index < list.records.size();
        ++progress.sale_index) {
-    const SaleRecord* record = tasks_.get_directory().find_by_name(list.sales[progress.sale_index]);
-    if (!is_live(record) || record->tour != list.tour) {
+    const SaleRecord* record = list.find_member(progress.sale_index);
+    if (record == nullptr) {
       continue;
     }
     const auto handle_answer = [this, task, &claim, sale_id = record->id](const Answer& answer) {
@@ -246,8 +260,24 @@ void BestAvailable::resume_claim(Task& task, const Claim& claim, const SaleRecor
   route_claims_(task.token, 1, steps.create_batch(claim.batch), claim.start_time);
 }
 
+BestAvailable::Claim& BestAvailable::add_claim(RequestToken token) {
+  if (free_claims_.empty()) {
+    return *(claims_[token] = std::make_unique<Claim>());
+  }
+  Claim& claim = *(claims_[token] = std::move(free_claims_.back()));
+  free_claims_.pop_back();
+  return claim;
+}
+
+void BestAvailable::remove_claim(ClaimTable::iterator entry) {
+  if (free_claims_.size() < kMaxFreeClaimCount) {
+    free_claims_.push_back(std::move(entry->second));
+  }
+  claims_.erase(entry);
+}
+
 void BestAvailable::finish_claim(RequestToken token, Status status) {
-  claims_.erase(token);
+  remove_claim(claims_.find(token));
   client_handler_->complete_claim(token, {.status = status});
 }
 

@@ -17,6 +17,21 @@
 
 namespace tallytree {
 
+// A sale list with the records of its sales, which are valid until the directory changes.
+struct ResolvedList {
+  // `text` is a valid sale list.
+  ResolvedList(const SaleDirectory& directory, std::string_view text);
+
+  // Returns nullptr unless the sale exists in the list's tour.
+  [[nodiscard]] const SaleRecord* find_member(std::size_t index) const;
+  // Checks every known sale, so that an invalid list fails before its first sale is sold out.
+  [[nodiscard]] std::optional<Status> find_refusal(Quantity quantity) const;
+
+  std::string_view tour;
+  // nullptr for an unknown sale.
+  boost::container::static_vector<const SaleRecord*, kMaxSaleListCount> records;
+};
+
 class BestAvailable {
  public:
   // Submits the selected elements of a batch of claims, none of which has a sale list.
@@ -70,9 +85,11 @@ class BestAvailable {
     Progress progress;
   };
 
+  using ClaimTable = boost::unordered_flat_map<RequestToken, std::unique_ptr<Claim>>;
+
   // Skips the sales that their filters rule out. Returns the record of the next one, or nullptr
   // if the list has ended or that sale needs start_task.
-  [[nodiscard]] const SaleRecord* select_sale(const SaleList& list, const BatchElement& element,
+  [[nodiscard]] const SaleRecord* select_sale(const ResolvedList& list, const BatchElement& element,
                                               Progress& progress);
   void intercept_results(RequestToken token, ElementMask elements,
                          std::span<const ClaimResult> results);
@@ -85,12 +102,16 @@ class BestAvailable {
   // Sends the claim to its current sale.
   void resume_claim(Task& task, const Claim& claim, const SaleRecord& record);
   void finish_claim(RequestToken token, Status status);
+  [[nodiscard]] Claim& add_claim(RequestToken token);
+  void remove_claim(ClaimTable::iterator entry);
 
   TaskRunner& tasks_;
   FilterFetcher& filters_;
   ClaimRouter route_claims_;
   ClientHandler* client_handler_ = nullptr;
-  boost::unordered_flat_map<RequestToken, std::unique_ptr<Claim>> claims_;
+  ClaimTable claims_;
+  // Finished claims, whose strings keep their capacity.
+  std::vector<std::unique_ptr<Claim>> free_claims_;
   // A lane that delivers a result may not take a request, and the steps of a batch share their set.
   std::vector<RequestToken> advanced_tokens_;
 };
