@@ -14,6 +14,7 @@ from client_driver import (ABANDONED_CLAIMS_ID, install_go_driver, install_types
                            normalize_fields, start_driver)
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS, wait_until
 from proxies import run_nginx
+from tour_clients import create_tour
 
 pytestmark = pytest.mark.usefixtures("build_clients")
 SPECIAL_KEY = ' "a/b?c#d%2F\\<&>;+ '
@@ -51,6 +52,30 @@ def fetch_key_state(cluster, sale, key):
 
 def select_fields(message, *names):
     return [message.get(name) for name in names]
+
+
+def test_tour(shared_cluster, client):
+    tour = create_tour(shared_cluster, 3, 4)
+    first, second = tour.sales
+
+    def claim_best(key, **options):
+        return client.run_call("claim_best", tour.name, key, sales=tour.sales, **options)
+
+    assert claim_best("ann") == {"error": "invalid_request"}
+    assert select_fields(claim_best("{ann}1", quantity=2), "sale", "seats") == [first, [1, 2]]
+    assert client.run_call("claim_with", first, "{bob}1", quantity=2, min_quantity=2) == {
+        "status": "sold_out"}
+    grant = claim_best("{ann}2", quantity=2, min_quantity=2)
+    assert select_fields(grant, "status", "sale", "seats") == ["granted", second, [1, 2]]
+    assert claim_best("{ann}2", quantity=2, min_quantity=2) == grant
+    # A call that a slow gateway made the library send twice has an unknown outcome.
+    wait_until(lambda: claim_best("{ann}3") == {"status": "customer_limit"}, "the limit applies")
+    assert client.run_call("claim_with", first, "{bob}2", waitlist=True)["status"] == "waitlisted"
+    voided = client.run_call("void_all", tour.name, "{ann}2", sales=tour.sales)
+    assert select_fields(voided, "status", "sale", "seats") == ["voided", second, [1, 2]]
+    assert client.run_call("void_all", tour.name, "{ann}4", sales=tour.sales) == {
+        "status": "voided"}
+    assert claim_best("{ann}4") == {"status": "voided"}
 
 
 def test_sale_without_holds(shared_cluster, client):
