@@ -79,6 +79,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 |-|-|-|
 | [editing-sales](editing-sales.md) | `PATCH` edits a sale | Yes; inventory.md allows more edits |
 | [tours](tours.md) | A tour is a record in the directory, and its availability is encoded once per update | Yes |
+| [best-available](best-available.md) | The gateway walks a list of sales, and advances only on a final refusal | Yes |
 | [holds](holds.md) | Returned seats go to a waitlist | Yes, with deferred expiry and partial offers |
 | [ledger-pages-and-expiry-promises](ledger-pages-and-expiry-promises.md) | Which promises of 0.3.0 about pages and expiry can be restored | Yes |
 | [deferred-expiry](deferred-expiry.md) | Expiry counts only the time in which a customer could act | Yes |
