@@ -116,6 +116,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [shard-cpu](shard-cpu.md) | A shard handles claims in runs | Yes |
 | [shard-data-path](shard-data-path.md) | The log entry is a shard's unit of work, for all sales | Yes |
 | [many-sales](many-sales.md) | CPU time with many sales | Yes; batches replaced its buffer of claims |
+| [gateway-cpu](gateway-cpu.md) | Leaders pace filter chunks; a gateway scans its transfers and stages its lookups | Yes |
 | [mixed-batches](mixed-batches.md) | Client batches, answers and filter requests cover many sales | Yes |
 | [root-cpu](root-cpu.md) | A cut is the shards' reports concatenated, and offers are published together | Yes |
 | [cpu-per-claim](cpu-per-claim.md) | The roofline of a compact cluster | Yes |

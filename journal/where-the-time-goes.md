@@ -155,7 +155,7 @@ The tables below are of the tour's second run with format 6, its best.
 4. **The tour misses 50 ms.** Its p99 is 7 to 11 times the limit, instead of 33 to 69. It needs 6 shards, whose leaders are still 85% busy.
 5. The on-sale's granted latency is the same within the noise. **Its sold-out p99 is worse in all three runs.** The claims of about 100 ms after the alarm wait for 100 to 200 ms, and in two runs
    that happens again 200 ms later. One run of 0.5.0 above had it too. The cause is unknown, because only granted claims are traced. Refusing a sealed sale's claims in batches did not remove it. Not yet examined: the burst of filter transfers
-   with a retransmission timeout of 200 ms, and page faults of the filter's build beside the heap's huge pages.
+   with a retransmission timeout of 200 ms, and page faults of the filter's build beside the heap's huge pages. [Pacing those transfers](gateway-cpu.md#the-stall-after-the-alarm) has since removed it.
 6. **More shards do not help:** with 10, the queues are as short and the latency is the same. The machines now mostly wait, for three commits in series (21 ms, of which the limit needs 6), for the links, whose
    receivers are busy event loops, and for earlier replies. The next gains must therefore come from coordination: removing the block's commit, and fewer waits for frames.
    The last machines were slower ones, with 28 to 43% steal time. They make up the difference between the p99 of half of the machines, 81 ms, and the overall one.
