@@ -1,11 +1,9 @@
 #pragma once
 
-#include <arpa/inet.h>
-#include <sys/socket.h>
-
 #include <string>
 
 #include "server/api/gateway_service.h"
+#include "support/loopback.h"
 #include "support/temporary_directory.h"
 
 namespace tallytree {
@@ -37,14 +35,5 @@ struct ApiServer {
   std::uint16_t http_port = http_server.listen({"127.0.0.1", 0}, nullptr);
   std::uint16_t resp_port = service.listen_resp({"127.0.0.1", 0}, nullptr);
 };
-
-// Returns a blocking socket.
-inline net::Socket connect_to_loopback(std::uint16_t port) {
-  net::Socket client(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
-  TALLYTREE_ASSERT(connect(client.get_descriptor(), reinterpret_cast<const sockaddr*>(&address),
-                           sizeof(address)) == 0);
-  return client;
-}
 
 }  // namespace tallytree

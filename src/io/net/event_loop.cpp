@@ -172,13 +172,16 @@ void EventLoop::run_iteration(TimePoint deadline) {
   if (is_blocking) {
     poller_->arm_timer(deadline, now_);
   }
-  const bool is_deferring = !std::exchange(has_unread_input_, false) && is_deferring_;
+  const bool had_unread_input = std::exchange(has_unread_input_, false);
+  const bool is_deferring = !had_unread_input && is_deferring_;
   if (is_blocking && is_deferring) {
     poller_->wait_for_urgent_event();
   }
   poller_->collect_events(poller_->epoll, is_blocking && !is_deferring);
-  has_unread_input_ = poller_->event_count == kMaxEventCount;
+  const bool is_truncated = poller_->event_count == kMaxEventCount;
+  has_unread_input_ = is_truncated;
   update_now();
+  drain_time_ = had_unread_input ? drain_time_ : now_;
   const bool is_late = now_ - previous_now > kPauseThreshold;
   // On a starved thread, each read can wait for another turn of the scheduler.
   if (is_deferring || (is_deferring_ && is_late)) {
@@ -189,6 +192,11 @@ void EventLoop::run_iteration(TimePoint deadline) {
   // A deferring loop's peers are urgent, and its deadlines do not wait for more of the other input.
   if (is_late && get_timer_deadline() <= now_) {
     poller_->collect_events(is_deferring_ ? poller_->urgent_epoll : poller_->epoll, false);
+    dispatch_events(poller_->event_count);
+  }
+  // With more ready descriptors than one iteration takes, a peer would wait for all of them.
+  if (is_truncated) {
+    poller_->collect_events(poller_->urgent_epoll, false);
     dispatch_events(poller_->event_count);
   }
   run_timers();

@@ -139,6 +139,8 @@ class EventLoop {
   TimePoint update_now();
   // Returns the number of descriptors that were ready in the current iteration.
   [[nodiscard]] std::size_t get_ready_count() const;
+  // Returns for how long each iteration has ended with unread input; see skip_deferral.
+  [[nodiscard]] Duration get_saturation_duration() const { return now_ - drain_time_; }
   // Makes steps 3 and 4 run once more in the current iteration.
   void request_batch_hooks() { has_hook_request_ = true; }
   // While set, only timers, posted callbacks and urgent descriptors end a wait. Each iteration
@@ -180,6 +182,8 @@ class EventLoop {
   List<DeferredTask> write_tasks_;
   List<BatchHook> batch_hooks_;
   TimePoint now_;
+  // The start of the last iteration whose predecessor left no input unread.
+  TimePoint drain_time_;
   Duration wakeup_interval_{};
   bool is_stopped_ = false;
   bool is_deferring_ = false;

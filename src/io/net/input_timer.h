@@ -13,29 +13,35 @@ class InputTimer {
  public:
   // The first two arguments are those of a SocketInput.
   void record_read(TimePoint arrival_time, bool has_backlog, TimePoint now) {
-    arrival_time_ = std::max(arrival_time_, std::min(arrival_time, now));
-    backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, now) : kNever;
+    arrival_time_ = std::max(arrival_time_, std::min(arrival_time, now) - handshake_wait_);
+    backlog_start_time_ = has_backlog ? std::min(backlog_start_time_, arrival_time_) : kNever;
   }
+  // The server has answered the last read, a part of a TLS handshake. A client that connects for
+  // a request has waited meanwhile, so that time counts until record_delivery.
+  void record_handshake_step(TimePoint now) { handshake_wait_ = now - arrival_time_; }
+  void record_delivery() { handshake_wait_ = {}; }
   void record_pause(TimePoint now) { pause_time_ = now; }
   void record_resume(TimePoint now) {
     arrival_time_ = now;
-    if (backlog_start_time_ != kNever) {
+    if (has_backlog()) {
       backlog_start_time_ += now - std::max(pause_time_, backlog_start_time_);
     }
   }
 
   // Returns the latest time at which the input of the last read can have arrived.
   [[nodiscard]] TimePoint get_arrival_time() const { return arrival_time_; }
-  // Returns for how long every read has left input in the socket. Unlike the arrival time, this
-  // covers the wait in the sender's buffer.
-  [[nodiscard]] Duration get_backlog_duration(TimePoint now) const {
-    return now - std::min(backlog_start_time_, now);
+  [[nodiscard]] bool has_backlog() const { return backlog_start_time_ != kNever; }
+  // Returns the arrival time of the first of the consecutive reads that have left input in the
+  // socket, or else get_arrival_time. Unlike that, it covers the wait in the sender's buffer.
+  [[nodiscard]] TimePoint get_backlog_start_time() const {
+    return std::min(backlog_start_time_, arrival_time_);
   }
 
  private:
   TimePoint arrival_time_;
   TimePoint backlog_start_time_ = kNever;
   TimePoint pause_time_;
+  Duration handshake_wait_{};
 };
 
 }  // namespace tallytree::net

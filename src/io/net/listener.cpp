@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <utility>
 
 #include "io/net/address.h"
 #include "io/net/socket_input.h"
@@ -18,6 +19,8 @@ namespace {
 constexpr int kBacklogSize = 65535;
 // Bounds the length of an iteration. The next one accepts the rest, without a wait.
 constexpr int kMaxAcceptCount = 32;
+// The least time over which resize_queue measures the rate of accepts.
+constexpr Duration kRateInterval = 20ms;
 constexpr Duration kExhaustionDelay = 100ms;
 // Exceeds a round trip between any two regions.
 constexpr Duration kHandshakeTimeout = 500ms;
@@ -57,7 +60,7 @@ Listener::Listener(EventLoop& loop, const Endpoint& endpoint, AcceptCallback cal
     : loop_(loop),
       socket_(create_listening_socket(endpoint, sharing)),
       callback_(std::move(callback)),
-      watcher_(loop, [this](std::uint32_t /*events*/) { accept_connections(); }),
+      watcher_(loop, [this](std::uint32_t /*events*/) { resize_queue(accept_connections()); }),
       resume_timer_(loop, [this] { watcher_.watch(socket_.get_descriptor(), EPOLLIN); }),
       close_timer_(loop, [this] { check_handshakes(); }) {
   watcher_.watch(socket_.get_descriptor(), EPOLLIN);
@@ -102,6 +105,32 @@ void Listener::check_handshakes() {
   watcher_.stop();
   resume_timer_.set_deadline(kNever);
   socket_.close();
+}
+
+// A lower limit keeps the connections that are already queued.
+void Listener::resize_queue(bool has_backlog) {
+  const TimePoint now = loop_.get_now();
+  if (!has_backlog || !get_max_wait_) {
+    backlog_start_time_ = kNever;
+    if (std::exchange(is_queue_limited_, false)) {
+      listen(socket_.get_descriptor(), kBacklogSize);
+    }
+    return;
+  }
+  backlog_accept_count_ += kMaxAcceptCount;
+  if (backlog_start_time_ == kNever) {
+    backlog_start_time_ = now;
+    backlog_accept_count_ = 0;
+  } else if (const Duration elapsed_time = now - backlog_start_time_;
+             elapsed_time >= kRateInterval) {
+    const std::int64_t size =
+        std::exchange(backlog_accept_count_, 0) * get_max_wait_() / elapsed_time;
+    // A queue that one call of accept_connections empties would end the limit.
+    listen(socket_.get_descriptor(),
+           static_cast<int>(std::clamp<std::int64_t>(size, kMaxAcceptCount + 1, kBacklogSize)));
+    is_queue_limited_ = true;
+    backlog_start_time_ = now;
+  }
 }
 
 bool Listener::accept_connections() {

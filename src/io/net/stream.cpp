@@ -76,6 +76,11 @@ void Stream::resume_reading() {
   }
 }
 
+void Stream::stop_reading() {
+  connection_->is_reading_stopped_ = true;
+  pause_reading();
+}
+
 bool Stream::is_record_stalled_since(TimePoint time) const {
   const TlsSession* session = connection_->get_established_session();
   return session != nullptr && session->has_partial_record() && connection_->is_reading() &&

@@ -72,6 +72,8 @@ class Stream {
   // While paused, there is no handle_input and no handle_input_end; a reset is still reported.
   void pause_reading();
   void resume_reading();
+  // Like a pause that never ends, and close_after_output discards no input either.
+  void stop_reading();
   // Returns whether the stream has waited for the rest of one TLS record since `time`.
   [[nodiscard]] bool is_record_stalled_since(TimePoint time) const;
   // Divides the size of a read by the number of ready descriptors. Many such streams with a backlog

@@ -150,6 +150,8 @@ void Stream::Connection::handle_events(std::uint32_t events) {
   }
   if (is_reading() && (events & (EPOLLIN | EPOLLERR | EPOLLHUP)) != 0) {
     read_message();
+  } else if (handshake_step_ && (events & EPOLLRDHUP) != 0 && !is_handshake_answered_) {
+    handle_input_end();
   } else if ((events & (EPOLLERR | EPOLLHUP)) != 0) {
     const int error_number = get_pending_error(socket_);
     close(describe_error(error_number == 0 ? ECONNRESET : error_number));

@@ -39,7 +39,7 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   void update_pool_entry();
   void apply_liveness_timeout();
   [[nodiscard]] bool is_reading() const {
-    return socket_.is_open() && !has_input_ended_ && !handshake_step_ &&
+    return socket_.is_open() && !has_input_ended_ && !handshake_step_ && !is_reading_stopped_ &&
            (!is_paused_ || state_ != State::kOpen);
   }
   [[nodiscard]] bool is_delivering() const { return state_ == State::kOpen && !is_paused_; }
@@ -94,10 +94,13 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   bool is_first_read_due_;
   State state_ = State::kOpening;
   bool is_paused_ = false;
+  bool is_reading_stopped_ = false;
   bool is_read_size_shared_ = false;
   bool has_input_ended_ = false;
   bool is_input_end_reported_ = false;
   bool is_peer_shutdown_reported_ = false;
+  // Unlike TlsSession::has_sent_handshake, this is valid during a step.
+  bool is_handshake_answered_ = false;
   bool is_write_blocked_ = false;
   bool has_write_notification_ = true;
   Duration liveness_timeout_{};

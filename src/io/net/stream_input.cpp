@@ -1,4 +1,5 @@
 // The receiving path of a Stream: reading, the TLS handshake, decryption and delivery.
+#include <poll.h>
 #include <sys/socket.h>
 
 #include <algorithm>
@@ -63,6 +64,9 @@ bool Stream::Connection::read_input() {
   has_input_ended_ = size == 0;
   if (!is_accepted_ || size == 0 || is_established()) {
     process_input(data);
+  } else if (has_backlog && !is_handshake_answered_ && poll_socket(POLLRDHUP)) {
+    // A client that has left gets no public-key operation.
+    handle_input_end();
   } else if (tls_->is_last_step_cheap()) {
     // The two thread switches would cost more than the step.
     Bytes output;
@@ -72,7 +76,7 @@ bool Stream::Connection::read_input() {
     start_handshake_step(data);
   }
   const bool is_full = static_cast<std::size_t>(size) == max_size;
-  if (is_full) {
+  if (is_full || has_backlog) {
     loop_.skip_deferral();
   }
   // Small TLS records and those without data cost far more per byte.
@@ -99,11 +103,13 @@ void Stream::Connection::start_handshake_step(ByteView ciphertext) {
 
 void Stream::Connection::finish_handshake_step() {
   const std::shared_ptr<HandshakeStep> step = std::move(handshake_step_);
+  input_timer_.record_handshake_step(loop_.get_now());
   process_handshake_output(step->output, step->input);
 }
 
 void Stream::Connection::process_handshake_output(ByteView output, ByteView remaining_input) {
   if (!output.empty()) {
+    is_handshake_answered_ = true;
     acquire_buffer(output_.get_ciphertext());
     output_.get_ciphertext() += output;
   }
@@ -178,6 +184,7 @@ void Stream::Connection::deliver_input(ByteView data) {
   if (state_ != State::kOpen || data.empty()) {
     return;
   }
+  input_timer_.record_delivery();
   if (input_.empty()) {
     input_ = data;
   } else {

@@ -143,9 +143,7 @@ bool RespConnection::check_command(const Command& command) {
   return false;
 }
 
-Bytes RespConnection::encode_refusal() const { return encode_overload("too many connections"); }
-
-Bytes RespConnection::encode_overload(std::string_view detail) {
+Bytes RespConnection::encode_refusal(std::string_view detail) const {
   ApiError error = describe_error(Status::kOverloaded);
   error.problem.detail = detail;
   return encode_resp_error(error);

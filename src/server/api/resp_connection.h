@@ -37,7 +37,7 @@ class RespConnection final : public ClientConnection {
   // Like Redis, RESP has no half-close: a client that has stopped sending is gone.
   void handle_input_end() override { abandon_replies(); }
   void withhold_seats() override { abandon_replies(); }
-  [[nodiscard]] Bytes encode_refusal() const override;
+  [[nodiscard]] Bytes encode_refusal(std::string_view detail) const override;
   [[nodiscard]] bool is_bound_to_token() const override { return true; }
   [[nodiscard]] bool is_subscribed() const override { return !subscriptions_.empty(); }
   [[nodiscard]] std::size_t get_channel_count() const override { return subscriptions_.size(); }
@@ -61,7 +61,6 @@ class RespConnection final : public ClientConnection {
   }
   void add_error(std::string_view prefix, std::string_view detail);
   void add_ok();
-  [[nodiscard]] static Bytes encode_overload(std::string_view detail);
 
   // Sale commands.
   void read_sale();

@@ -287,7 +287,7 @@ Bytes RespConnection::add_channels(const std::vector<std::string>& channels) {
     return fmt::format("-ERR the limit is {} channels per connection\r\n", kMaxChannelCount);
   }
   if (!events_.can_subscribe(new_count)) {
-    return encode_overload(kTooManySubscriptions);
+    return encode_refusal(kTooManySubscriptions);
   }
   if (subscriptions_.empty()) {
     enable_liveness_check();

@@ -62,8 +62,8 @@ void Connection::handle_input_end() {
 // The client has closed either the connection or only its sending direction. A write tells which.
 void Connection::withhold_seats() { probe_client("HT"); }
 
-Bytes Connection::encode_refusal() const {
-  return encode_response(create_problem_response({429, "overloaded", "too many connections"}),
+Bytes Connection::encode_refusal(std::string_view detail) const {
+  return encode_response(create_problem_response({429, "overloaded", detail}),
                          {.persistence = Persistence::kClose});
 }
 

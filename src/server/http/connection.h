@@ -39,7 +39,7 @@ class Connection final : public ClientConnection {
   std::size_t release_parser_memory() override { return parser_.release_memory(); }
   void handle_input_end() override;
   void withhold_seats() override;
-  [[nodiscard]] Bytes encode_refusal() const override;
+  [[nodiscard]] Bytes encode_refusal(std::string_view detail) const override;
   [[nodiscard]] Bytes encode_last_bytes() const override;
   void mark_last_reply(Bytes& output, std::size_t begin_index) const override;
   [[nodiscard]] bool needs_last_reply() const override { return !is_subscribed(); }

@@ -26,7 +26,8 @@ ClientConnection::ClientConnection(AcceptedConnection accepted)
       sender_(context_, replies_, reply_task_),
       activity_(context_.loop.get_now()),
       refusal_timer_(context_.loop, [this] { end_refusal_pause(); }),
-      authentication_deadline_(context_.loop.get_now() + context_.limits.authentication_timeout) {
+      authentication_deadline_(context_.loop.get_now() + context_.limits.authentication_timeout),
+      has_unknown_wait_(server_.shedder_.is_overloaded(server_.get_load())) {
   net::StreamHandler& handler = *this;
   stream_.emplace(context_.loop, std::move(accepted.socket), accepted.tls, handler,
                   &server_.unauthenticated_pool_);
@@ -43,7 +44,7 @@ bool ClientConnection::authenticate_token(const TokenStore& tokens, std::string_
   }
   if (credential_ == nullptr) {
     if (!server_.admit_connection(credential->has_access(Access::kMonitor))) {
-      add_reply(encode_refusal());
+      add_reply(encode_refusal("too many connections"));
       close_after_replies();
       return false;
     }
@@ -59,6 +60,7 @@ void ClientConnection::handle_input() {
   const TimePoint now = context_.loop.get_now();
   TimePoint charged_time = std::chrono::steady_clock::now();
   dispatcher_.set_arrival_time(stream_->get_input_timer().get_arrival_time());
+  shed_late_input();
   std::size_t offset = 0;
   while (offset < input.size() && !is_finishing_) {
     if (!can_accept_request()) {
@@ -85,10 +87,13 @@ void ClientConnection::handle_input() {
     }
   }
   dispatcher_.flush_requests();
+  if (offset != 0 && credential_ != nullptr) {
+    server_.shedder_.record_timeout(dispatcher_.get_client_timeout());
+  }
   if (is_paused_ || is_finishing_) {
     activity_.record_input_pause();
   }
-  // A finishing connection keeps reading, to notice a client that leaves.
+  // A finishing connection keeps reading unless it is shed, to notice a client that leaves.
   stream_->consume_input(is_finishing_ ? input.size() : offset);
   parser_size_ = release_parser_memory();
   if (is_client_shut_down_) {
@@ -113,20 +118,29 @@ bool ClientConnection::can_accept_request() const {
 
 bool ClientConnection::has_reply_capacity() const {
   const ClientLimits& limits = context_.limits;
-  const std::size_t count = replies_.get_count();
+  if (replies_.get_count() < limits.min_in_flight_count) {
+    return true;
+  }
   const std::size_t size = replies_.get_request_size();
   const std::size_t total_size = server_.memory_.request_size - memory_.request_size + size;
-  if (count >= limits.reduced_in_flight_count &&
-      (count + context_.in_flight_count >= limits.max_total_in_flight_count ||
-       size + total_size >= limits.max_total_buffered_size / 2)) {
-    return false;
+  // The further claims of a client that does not read would take seats that it never gets.
+  return size + total_size < limits.max_total_buffered_size / 100 * limits.request_memory_percent &&
+         (!replies_.is_head_complete() || stream_->get_unwritten_size() < limits.max_output_size);
+}
+
+void ClientConnection::shed_late_input() {
+  const LoadShedder::Load load = server_.get_load();
+  has_unknown_wait_ = has_unknown_wait_ && server_.shedder_.is_overloaded(load);
+  if (is_finishing_ || context_.port == nullptr || credential_ == nullptr || is_subscribed() ||
+      !server_.shedder_.try_shed_input({id_, dispatcher_.get_client_timeout(), has_unknown_wait_},
+                                       stream_->get_input_timer(), load)) {
+    return;
   }
-  // Complete replies behind a pending one do not count. If they did, one claim at a slow shard
-  // would limit the refusals behind it to max_in_flight_count per round trip, and further requests
-  // would queue in the socket, where flow control cannot refuse them.
-  return count < limits.max_in_flight_count ||
-         (!replies_.is_head_complete() &&
-          replies_.get_pending_count() < limits.max_in_flight_count);
+  ++context_.statistics.shed_connection_count;
+  context_.throttle_end_time = context_.loop.get_now() + kMaxQueueDelay;
+  add_reply(encode_refusal("the gateway cannot keep up with this connection's requests"));
+  close_after_replies();
+  stream_->stop_reading();
 }
 
 void ClientConnection::charge_refusals(std::int64_t count) {
@@ -293,8 +307,13 @@ void ClientConnection::close_unless_subscribed() {
   }
 }
 
+void ClientConnection::report_departure() {
+  const net::InputTimer& timer = stream_->get_input_timer();
+  dispatcher_.report_departure(timer.get_arrival_time() - timer.get_backlog_start_time());
+}
+
 void ClientConnection::abandon_replies() {
-  dispatcher_.report_departure();
+  report_departure();
   if (sender_.has_unwritten_seats()) {
     close();
     return;
@@ -361,7 +380,7 @@ void ClientConnection::begin_drain() {
 }
 
 void ClientConnection::handle_close(const std::string& /*error*/) {
-  dispatcher_.report_departure();
+  report_departure();
   close();
 }
 

@@ -85,8 +85,8 @@ class ClientConnection : private net::StreamHandler {
   // Frees what large requests have left in the parser. Returns the size of what it must keep of a
   // partial request.
   virtual std::size_t release_parser_memory() = 0;
-  // Returns the reply for a connection above ClientLimits::max_connection_count.
-  [[nodiscard]] virtual Bytes encode_refusal() const = 0;
+  // Returns the `overloaded` reply with which the server ends a connection.
+  [[nodiscard]] virtual Bytes encode_refusal(std::string_view detail) const = 0;
   // Returns what to write after the last reply of a finished connection.
   [[nodiscard]] virtual Bytes encode_last_bytes() const { return {}; }
   // May edit the last reply of a finished connection, which starts at `output[begin_index]`.
@@ -126,6 +126,9 @@ class ClientConnection : private net::StreamHandler {
 
   [[nodiscard]] bool can_accept_request() const;
   [[nodiscard]] bool has_reply_capacity() const;
+  // Finishes the connection if the LoadShedder selects it.
+  void shed_late_input();
+  void report_departure();
   void end_refusal_pause();
   // May close the connection.
   void check_client_shutdown();
@@ -172,6 +175,8 @@ class ClientConnection : private net::StreamHandler {
   std::size_t parser_size_ = 0;
   // This connection's share of ClientServer::memory_.
   ConnectionMemory memory_;
+  // See LoadShedder::Client.
+  bool has_unknown_wait_;
   // Set once the TLS handshake, if any, is complete.
   bool is_open_ = false;
   // Whether the request that is being parsed has called submit_batch.

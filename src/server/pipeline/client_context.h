@@ -19,6 +19,7 @@ struct ClientStatistics {
   std::uint64_t accepted_connection_count = 0;
   std::uint64_t refused_connection_count = 0;
   std::uint64_t evicted_connection_count = 0;
+  std::uint64_t shed_connection_count = 0;
   // Indexed by Status.
   std::array<std::uint64_t, static_cast<std::size_t>(Status::kUnavailable) + 1> claim_counts{};
   // From the arrival of a claim to its completion.

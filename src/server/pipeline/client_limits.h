@@ -19,17 +19,15 @@ struct ClientLimits {
   std::size_t max_unauthenticated_memory_size = std::size_t{256} << 20U;
   // A connection without a token ends once its replies have used this much memory in total.
   std::size_t max_unauthenticated_reply_size = std::size_t{64} << 10U;
-  // Elements per connection. Complete replies behind a pending one are exempt.
-  std::size_t max_in_flight_count = 16'384;
-  // A connection may have as many requests in flight as all connections together leave unused of
-  // this, but at least reduced_in_flight_count. Busy connections so converge to equal shares, and
-  // leave one such share for a new one.
-  std::size_t max_total_in_flight_count = 524'288;
-  std::size_t reduced_in_flight_count = 16;
+  // The part of max_total_buffered_size for the requests in flight. A connection may take as much
+  // as all connections together leave unused, and at least min_in_flight_count elements. Busy
+  // connections so converge to equal shares, and leave one such share for a new one.
+  std::size_t request_memory_percent = 50;
+  std::size_t min_in_flight_count = 16;
   // Bounds one connection's unwritten output, and separately its queued replies.
   std::size_t max_output_size = std::size_t{128} << 10U;
   // When the buffers and requests of all connections with a token exceed this, the connections that
-  // hold the most are closed. Requests share half of it as they share max_total_in_flight_count.
+  // hold the most are closed.
   std::size_t max_total_buffered_size = std::size_t{256} << 20U;
   // From the accept, or from the revocation of a token, to the next request with a valid token.
   Duration authentication_timeout = 60s;

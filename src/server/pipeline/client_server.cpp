@@ -36,6 +36,7 @@ std::uint16_t ClientServer::listen(const net::Endpoint& endpoint, const net::Tls
         accept_connection(std::move(socket), tls, sharing, factory);
       },
       sharing));
+  listeners.back()->limit_wait([this] { return shedder_.get_max_accept_wait(get_load()); });
   return listeners.back()->get_port();
 }
 
@@ -88,6 +89,11 @@ bool ClientServer::admit_connection(bool is_operator) {
   }
   ++authenticated_count_;
   return true;
+}
+
+LoadShedder::Load ClientServer::get_load() const {
+  return {context_.loop.get_now(), context_.loop.get_saturation_duration(),
+          context_.port != nullptr ? context_.port->get_inferred_timeout() : kDefaultClientTimeout};
 }
 
 ClientStatistics ClientServer::get_statistics() const {

@@ -12,6 +12,7 @@
 #include "io/net/unauthenticated_pool.h"
 #include "server/pipeline/client_context.h"
 #include "server/pipeline/connection_memory.h"
+#include "server/pipeline/load_shedder.h"
 #include "server/pipeline/parse_budget.h"
 #include "server/pipeline/refusal_limiter.h"
 
@@ -86,6 +87,7 @@ class ClientServer {
   // For ClientConnection.
   // Counts a connection as authenticated, or returns false if its limit is reached.
   [[nodiscard]] bool admit_connection(bool is_operator);
+  [[nodiscard]] LoadShedder::Load get_load() const;
   void replace_memory(const ConnectionMemory& old_memory, const ConnectionMemory& new_memory);
   // Enforces ClientLimits::max_total_buffered_size. May close the calling connection.
   void evict_connections();
@@ -106,6 +108,7 @@ class ClientServer {
   net::UnauthenticatedPool unauthenticated_pool_;
   net::CpuUsageReader cpu_usage_;
   RefusalLimiter refusal_limiter_{[this] { return cpu_usage_.read_usage(); }};
+  LoadShedder shedder_;
   ParseBudget parse_budget_{context_.loop};
   std::size_t authenticated_count_ = 0;
   ConnectionMemory memory_;

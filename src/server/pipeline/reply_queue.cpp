@@ -28,7 +28,6 @@ ReplyQueue::Reply& ReplyQueue::add_reply(std::size_t element_count, bool is_pend
   reply.first_element_id = first_element_id;
   reply.element_count = static_cast<std::uint16_t>(element_count);
   reply.pending_count = is_pending ? reply.element_count : 0;
-  pending_count_ += reply.pending_count;
   elements_.append_items(reply.element_count);
   for (ElementId index = 0; index < element_count; ++index) {
     Element& element = elements_[first_element_id + index];

@@ -140,7 +140,6 @@ class ReplyQueue {
   void record_results(Reply& reply, unsigned count, bool has_success) {
     reply.has_success = reply.has_success || has_success;
     reply.pending_count = static_cast<std::uint16_t>(reply.pending_count - count);
-    pending_count_ -= count;
   }
   // Returns a copy that lives as long as `reply`.
   [[nodiscard]] const ClaimState& store_state(Reply& reply, const ClaimState& state);
@@ -169,9 +168,8 @@ class ReplyQueue {
   [[nodiscard]] ReplyId get_first_id() const { return replies_.get_first_id(); }
   [[nodiscard]] ReplyId get_next_id() const { return replies_.get_next_id(); }
   [[nodiscard]] ElementId get_first_element_id() const { return elements_.get_first_id(); }
-  // These two count elements.
+  // Counts elements.
   [[nodiscard]] std::size_t get_count() const { return elements_.get_count() + repeat_count_; }
-  [[nodiscard]] std::size_t get_pending_count() const { return pending_count_; }
   // Returns the total size of the encoded replies and of long lists of seats. Batches are encoded
   // only when they leave.
   [[nodiscard]] std::size_t get_text_size() const { return text_size_; }
@@ -193,7 +191,6 @@ class ReplyQueue {
   NumberedQueue<Reply> replies_;
   NumberedQueue<Element> elements_;
   ByteQueue sale_names_;
-  std::size_t pending_count_ = 0;
   std::size_t text_size_ = 0;
   std::size_t request_size_ = 0;
   // The sum over replies_.

@@ -102,12 +102,13 @@ void RequestDispatcher::limit_request(ReplyId id, bool is_deferred) {
   }
 }
 
-void RequestDispatcher::report_departure() {
+void RequestDispatcher::report_departure(Duration backlog_duration) {
   if (client_timeout_ || replies_.get_count() == 0 || !replies_.get_head().is_batch()) {
     return;
   }
-  context_.port->report_departure(context_.loop.get_now() - replies_.get_head().arrival_time,
-                                  replies_.get_count());
+  context_.port->report_departure(
+      context_.loop.get_now() - replies_.get_head().arrival_time + backlog_duration,
+      replies_.get_count());
 }
 
 void RequestDispatcher::start_ready_requests() {

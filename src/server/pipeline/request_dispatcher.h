@@ -30,7 +30,7 @@ class RequestDispatcher {
   void set_client_timeout(ClientTimeout timeout) { client_timeout_ = timeout; }
   [[nodiscard]] ClientTimeout get_client_timeout() const { return client_timeout_; }
   // Tells the port how long the client, which has closed the connection, has waited for its keys.
-  void report_departure();
+  void report_departure(Duration backlog_duration);
 
   // For a request that needs no ClientPort.
   void add_complete_reply(Bytes reply);

@@ -179,7 +179,6 @@ void HttpConnection::handle_close() {
     }
   }
   if (is_open()) {
-    socket_.reset();
     close_connection(KeyReply{Status::kUnavailable});
   }
 }

@@ -42,7 +42,8 @@ Kernel::SocketPointer Kernel::connect_client(std::shared_ptr<SocketPeer> peer) {
 void Kernel::send_syn(const SocketPointer& socket) {
   if (socket->is_client_closed) {
     std::exchange(socket->peer, nullptr)->handle_close();
-  } else if (accept_queue_.size() < kAcceptQueueSize) {
+  } else if (accept_queue_.size() < max_accept_queue_size_) {
+    socket->connect_time = context_.get_time();
     accept_queue_.push_back(socket);
     update_readiness(sockets_.front());
   } else {
@@ -102,8 +103,9 @@ int Kernel::accept_connection(int descriptor) {
   }
   const SocketPointer socket = accept_queue_.front();
   accept_queue_.pop_front();
-  process_.charge_cpu(costs_.connection + costs_.handshake);
-  if (!socket->is_established) {
+  process_.charge_cpu(costs_.connection);
+  if (!socket->is_established && !socket->is_client_closed) {
+    process_.charge_cpu(costs_.handshake);
     socket->handshake = std::make_shared<net::HandshakeStep>();
     socket->handshake->handle_completion = [this, socket] { finish_handshake(socket); };
     handshakes_.add_step(socket->handshake, false, 1, process_.read_clock());
@@ -137,8 +139,8 @@ TrueTime Kernel::get_receive_time(const Socket& socket) const {
   }
   const auto last_request = std::ranges::lower_bound(socket.requests, socket.read_offset, {},
                                                      &Socket::Request::end_offset);
-  return (last_request + std::min(kCoalescedCount, socket.requests.end() - last_request) - 1)
-      ->write_time;
+  const auto end = last_request + std::min(kCoalescedCount, socket.requests.end() - last_request);
+  return std::max(std::prev(end)->write_time, socket.connect_time);
 }
 
 net::SocketInput Kernel::receive_input(int descriptor, std::span<char> buffer) {
@@ -189,6 +191,20 @@ ssize_t Kernel::send_output(int descriptor, ByteView data) {
   return std::ssize(data);
 }
 
+void Kernel::resize_accept_queue(int descriptor, std::size_t size) {
+  if (descriptor == kFirstDescriptor) {
+    max_accept_queue_size_ = std::min(size, kAcceptQueueSize);
+  }
+}
+
+void Kernel::shut_down_output(int descriptor) {
+  Socket& socket = *find_socket(descriptor);
+  socket.is_output_shut_down = true;
+  context_.scheduler.schedule_at(
+      process_.charge_cpu({}) + kLatency,
+      [peer = std::exchange(socket.peer, nullptr)] { peer->handle_close(); });
+}
+
 void Kernel::close_socket(int descriptor) {
   const SocketPointer socket = std::move(find_socket(descriptor));
   free_descriptors_.push_back(descriptor);
@@ -206,13 +222,13 @@ std::uint32_t Kernel::get_events(const Socket& socket) const {
   if (socket.is_reset) {
     return EPOLLIN | EPOLLRDHUP | EPOLLERR | EPOLLHUP;
   }
-  if (!socket.is_established) {
+  if (!socket.is_established && !socket.is_client_closed) {
     return 0;
   }
   // The FIN waits behind the input that does not fit into the receive buffer.
   const std::size_t unread_size = socket.input.size() - socket.read_offset;
   if (socket.is_client_closed && unread_size <= buffer_size_) {
-    return EPOLLIN | EPOLLRDHUP;
+    return EPOLLIN | EPOLLRDHUP | (socket.is_output_shut_down ? EPOLLHUP : 0U);
   }
   return unread_size == 0 ? 0U : EPOLLIN;
 }
@@ -222,7 +238,8 @@ std::uint32_t Kernel::get_watched_events(const Socket& socket) const {
                            : 0;
 }
 
-void Kernel::watch_socket(int descriptor, const epoll_event* interest) {
+void Kernel::watch_socket(int epoll, int descriptor, const epoll_event* interest) {
+  epoll_ = epoll;
   const SocketPointer& socket = find_socket(descriptor);
   socket->is_watched = interest != nullptr;
   socket->interest = interest != nullptr ? *interest : epoll_event{};
@@ -245,7 +262,10 @@ bool Kernel::has_ready_sockets() {
   return !ready_list_.empty();
 }
 
-int Kernel::collect_events(std::span<epoll_event> events) {
+int Kernel::collect_events(int epoll, std::span<epoll_event> events) {
+  if (epoll != epoll_) {
+    return 0;
+  }
   std::size_t event_count = 0;
   for (std::size_t count = ready_list_.size(); count > 0 && event_count < events.size(); --count) {
     SocketPointer socket = std::move(ready_list_.front());

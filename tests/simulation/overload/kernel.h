@@ -58,11 +58,14 @@ class Kernel {
     Bytes input;
     std::size_t read_offset = 0;
     std::deque<Request> requests;
+    // When the accept queue admitted the connection. The gateway cannot know of an earlier wait.
+    TrueTime connect_time{};
     std::shared_ptr<net::HandshakeStep> handshake;
     bool is_established = false;
     bool is_client_closed = false;
     bool has_unacknowledged_output = false;
     bool is_reset = false;
+    bool is_output_shut_down = false;
     epoll_event interest{};
     bool is_watched = false;
     bool is_in_ready_list = false;
@@ -105,6 +108,8 @@ class Kernel {
   [[nodiscard]] int accept_connection(int descriptor);
   [[nodiscard]] net::SocketInput receive_input(int descriptor, std::span<char> buffer);
   [[nodiscard]] ssize_t send_output(int descriptor, ByteView data);
+  void resize_accept_queue(int descriptor, std::size_t size);
+  void shut_down_output(int descriptor);
   void close_socket(int descriptor);
   // Returns epoll's event bits.
   [[nodiscard]] std::uint32_t get_events(int descriptor) {
@@ -114,8 +119,8 @@ class Kernel {
     return find_socket(descriptor)->has_unacknowledged_output;
   }
   // `interest` is null to stop watching.
-  void watch_socket(int descriptor, const epoll_event* interest);
-  [[nodiscard]] int collect_events(std::span<epoll_event> events);
+  void watch_socket(int epoll, int descriptor, const epoll_event* interest);
+  [[nodiscard]] int collect_events(int epoll, std::span<epoll_event> events);
 
  private:
   [[nodiscard]] SocketPointer& find_socket(int descriptor) {
@@ -143,6 +148,9 @@ class Kernel {
   std::vector<SocketPointer> sockets_;
   std::vector<int> free_descriptors_;
   std::deque<SocketPointer> accept_queue_;
+  std::size_t max_accept_queue_size_ = 0;
+  // The instance that watches the sockets. The event loop's other one has no simulated descriptor.
+  int epoll_ = -1;
   // As in epoll, each reported socket moves to the end, and one without events leaves.
   std::deque<SocketPointer> ready_list_;
   net::HandshakeQueue handshakes_;

@@ -11,10 +11,7 @@ constexpr Duration kMinIterationInterval = 2us;
 }  // namespace
 
 ServerHost::ServerHost(Context& context, const TreeConfig& config, const OverloadPlan& plan)
-    : NodeHost(context, config), kernel_(context, plan, *this) {
-  // max_total_in_flight_count must stay above kMaxGatewayClaimCount, which is a constant.
-  limits_.max_in_flight_count /= plan.scale;
-}
+    : NodeHost(context, config), kernel_(context, plan, *this) {}
 
 ServerHost::~ServerHost() {
   const Kernel::Scope scope(kernel_);
@@ -28,7 +25,7 @@ std::unique_ptr<ProtocolNode> ServerHost::create_node() {
   auto gateway = std::make_unique<Gateway>(get_config(), *this);
   gateway_ = gateway.get();
   const Kernel::Scope scope(kernel_);
-  ApiServer& server = server_.emplace(*gateway, limits_);
+  ApiServer& server = server_.emplace(*gateway);
   gateway->set_client_handler(server.service);
   flush_hook_.emplace(server.loop, [this, &loop = server.loop] {
     flush_time_ = gateway_->flush(loop.get_now());

@@ -35,7 +35,6 @@ class ServerHost final : public NodeHost, public Process {
   // The result must exist while the gateway can call its ClientHandler.
   [[nodiscard]] std::unique_ptr<Kernel::Scope> enter_process();
 
-  ClientLimits limits_;
   Kernel kernel_;
   Gateway* gateway_ = nullptr;  // Owned by NodeHost.
   std::optional<ApiServer> server_;

@@ -81,7 +81,11 @@ int bind(int descriptor, const sockaddr* address, socklen_t size) noexcept {
 }
 
 int listen(int descriptor, int backlog_size) noexcept {
-  return find_kernel(descriptor) != nullptr ? 0 : call_system(SYS_listen, descriptor, backlog_size);
+  if (Kernel* kernel = find_kernel(descriptor)) {
+    kernel->resize_accept_queue(descriptor, backlog_size);
+    return 0;
+  }
+  return call_system(SYS_listen, descriptor, backlog_size);
 }
 
 int getsockname(int descriptor, sockaddr* address, socklen_t* size) noexcept {
@@ -124,7 +128,11 @@ ssize_t send(int descriptor, const void* data, std::size_t size, int flags) {
 }
 
 int shutdown(int descriptor, int directions) noexcept {
-  return find_kernel(descriptor) != nullptr ? 0 : call_system(SYS_shutdown, descriptor, directions);
+  if (Kernel* kernel = find_kernel(descriptor)) {
+    kernel->shut_down_output(descriptor);
+    return 0;
+  }
+  return call_system(SYS_shutdown, descriptor, directions);
 }
 
 int close(int descriptor) {
@@ -167,7 +175,7 @@ int ioctl(int descriptor, unsigned long request, ...) noexcept {
 
 int epoll_ctl(int epoll, int operation, int descriptor, epoll_event* event) noexcept {
   if (Kernel* kernel = find_kernel(descriptor)) {
-    kernel->watch_socket(descriptor, operation == EPOLL_CTL_DEL ? nullptr : event);
+    kernel->watch_socket(epoll, descriptor, operation == EPOLL_CTL_DEL ? nullptr : event);
     return 0;
   }
   return call_system(SYS_epoll_ctl, epoll, operation, descriptor, event);
@@ -175,8 +183,9 @@ int epoll_ctl(int epoll, int operation, int descriptor, epoll_event* event) noex
 
 int epoll_wait(int epoll, epoll_event* events, int count, int timeout_ms) {
   Kernel* kernel = Kernel::find_current();
-  return kernel != nullptr ? kernel->collect_events({events, static_cast<std::size_t>(count)})
-                           : epoll_pwait(epoll, events, count, timeout_ms, nullptr);
+  return kernel != nullptr
+             ? kernel->collect_events(epoll, {events, static_cast<std::size_t>(count)})
+             : epoll_pwait(epoll, events, count, timeout_ms, nullptr);
 }
 
 // The only file that a gateway's loop reads is /proc/thread-self/schedstat.

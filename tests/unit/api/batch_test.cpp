@@ -209,7 +209,7 @@ TEST_F(BatchTest, MalformedBatchSubmitsNoElement) {
 }
 
 TEST_F(BatchTest, InFlightLimitCountsElements) {
-  start_server({.max_in_flight_count = kMaxBatchSize});
+  start_server({.request_memory_percent = 0, .min_in_flight_count = kMaxBatchSize});
   TestClient client = connect_http();
   client.send_bytes(encode_batch("claim", format_keys(kMaxBatchSize, kMaxKeySize)) +
                     encode_http_claim("a"));

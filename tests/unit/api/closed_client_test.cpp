@@ -72,7 +72,7 @@ TEST_P(ClosedClientProtocolTest, MoreClosesThanOneIterationCollectsLeaveGaps) {
 }
 
 TEST_P(ClosedClientProtocolTest, CloseWhileReadingIsPausedDropsTheClaims) {
-  start_server({.max_in_flight_count = 1});
+  start_server({.request_memory_percent = 0, .min_in_flight_count = 1});
   TestClient client = connect_client();
   client.send_bytes(encode_claim("a") + encode_claim("b"));
   wait_for_claims(1);
@@ -109,7 +109,7 @@ TEST_F(ClosedClientTest, HttpHalfCloseBetweenEncodingAndWritingDeliversTheSeat) 
 }
 
 TEST_F(ClosedClientTest, HttpHalfCloseBehindUnreadRequestsDeliversEverySeat) {
-  start_server({.max_in_flight_count = 1});
+  start_server({.request_memory_percent = 0, .min_in_flight_count = 1});
   TestClient client = connect_http();
   client.send_bytes(encode_http_claim("a") + encode_http_claim("b") + encode_http_claim("c"));
   wait_for_claims(1);

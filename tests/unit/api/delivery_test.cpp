@@ -106,8 +106,7 @@ TEST_F(DeliveryTest, HalfClosedHttpClientGetsEveryReply) {
 // The kernel's buffers fill, and the gateway closes the connection after the stall timeout.
 TEST_F(DeliveryTest, StalledReaderReceivesExactlyTheRepliesReportedAsWritten) {
   constexpr SeatCount kClaimCount = 100'000;
-  start_server(
-      {.max_in_flight_count = kClaimCount, .stall_timeout = 300ms, .timeout_check_interval = 10ms});
+  start_server({.stall_timeout = 300ms, .timeout_check_interval = 10ms});
   TestClient client = connect_http();
   Bytes requests;
   for (SeatCount index = 0; index < kClaimCount; ++index) {

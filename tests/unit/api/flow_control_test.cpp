@@ -40,24 +40,6 @@ TEST_F(FlowControlTest, HoldsClaimsBehindEarlierReadsOnly) {
             "*2\r\n:13\r\n:3\r\n");
 }
 
-TEST_F(FlowControlTest, RepliesBehindAPendingClaimCountOnlyTowardsHalfOfTheTotalLimit) {
-  start_server(
-      {.max_in_flight_count = 2, .max_total_in_flight_count = 10, .reduced_in_flight_count = 1});
-  TestClient client = connect_resp();
-  client.send_bytes(repeat_text("SALE.CLAIM show a\n", 6));
-  for (std::size_t index = 1; index < 5; ++index) {
-    wait_for_claims(index + 1);
-    run_loop();
-    ASSERT_EQ(port.claims.size(), index + 1);
-    grant_claim(index, index + 1);
-  }
-  run_loop();
-  ASSERT_EQ(port.claims.size(), 5);
-  grant_claim(0, 1);
-  grant_claim(5, 6);
-  EXPECT_EQ(client.receive_until("6\r\n"), ":1\r\n:2\r\n:3\r\n:4\r\n:5\r\n:6\r\n");
-}
-
 TEST_F(FlowControlTest, HeldClaimTimesOutFromItsArrival) {
   start_server({.request_timeout = 200ms});
   TestClient client = connect_resp();
@@ -145,32 +127,50 @@ TEST_F(FlowControlTest, HeldOperationTimesOutFromItsArrivalAndIsNeverSubmitted) 
   EXPECT_EQ(port.operations.size(), 1);
 }
 
-TEST_F(FlowControlTest, StopsReadingAtTheInFlightLimit) {
+// Requests that stayed in the socket could be neither refused nor answered before their timeout.
+TEST_F(FlowControlTest, SubmitsADeepPipelineWithoutWaitingForReplies) {
+  constexpr std::size_t kClaimCount = 100'000;
   TestClient client = connect_resp();
-  client.send_bytes(repeat_text("SALE.CLAIM show a\n", 16'384 + 2));
-  wait_for_claims(16'384);
-  run_loop();
-  EXPECT_EQ(port.claims.size(), 16'384);
-  refuse_claim(0, Status::kSoldOut);
-  wait_for_claims(16'385);
-  run_loop();
-  EXPECT_EQ(port.claims.size(), 16'385);
+  client.send_bytes(repeat_text("SALE.CLAIM show a\n", kClaimCount));
+  wait_for_claims(kClaimCount);
+  EXPECT_EQ(server->clients.get_in_flight_count(), kClaimCount);
 }
 
 TEST_F(FlowControlTest, FloodingConnectionDoesNotBlockOthers) {
-  start_server({.max_total_in_flight_count = 100, .reduced_in_flight_count = 3});
-  TestClient flooding_client = connect_resp();
-  flooding_client.send_bytes(repeat_text("SALE.CLAIM show a\n", 200));
-  std::vector<TestClient> other_clients;
-  // Each takes half of what is unused, and the last one only the reduced limit.
-  for (const std::size_t total_count : {50, 75, 88, 94, 97, 100, 103}) {
-    wait_for_claims(total_count);
+  constexpr std::size_t kMinCount = 3;
+  start_server({.request_memory_percent = 1,
+                .min_in_flight_count = kMinCount,
+                .max_total_buffered_size = 2'000'000});
+  std::vector<TestClient> clients;
+  // Each takes half of what is unused, and the last one only kMinCount.
+  for (std::size_t count = 0; count != kMinCount;) {
+    const std::size_t previous_total = port.claims.size();
+    clients.push_back(connect_resp());
+    clients.back().send_bytes(repeat_text("SALE.CLAIM show a\n", 200));
+    wait_for_claims(previous_total + kMinCount);
     run_loop();
-    ASSERT_EQ(port.claims.size(), total_count);
-    other_clients.push_back(connect_resp());
-    other_clients.back().send_bytes(repeat_text("SALE.CLAIM show b\n", 200));
+    const std::size_t previous_count = std::exchange(count, port.claims.size() - previous_total);
+    ASSERT_LE(count, previous_count == 0 ? 199 : std::max(previous_count / 2 + 1, kMinCount));
   }
-  EXPECT_EQ(port.claims.back().key, "b");
+  EXPECT_GT(clients.size(), 3);
+}
+
+TEST_F(FlowControlTest, TakesNoFurtherClaimOfAClientThatDoesNotReadItsReplies) {
+  TestClient client = connect_http();
+  const Bytes claims = repeat_text(encode_http_claim("a"), 1000);
+  std::size_t sent_size = 0;
+  std::size_t granted_count = 0;
+  for (int blocked_count = 0; blocked_count < 20;) {
+    const std::size_t size =
+        client.send_available(ByteView(claims).substr(sent_size % claims.size()));
+    sent_size += size;
+    blocked_count = size == 0 ? blocked_count + 1 : 0;
+    run_loop(size == 0 ? 5ms : 1us);
+    for (; granted_count < port.claims.size(); ++granted_count) {
+      grant_claim(granted_count, 1);
+    }
+  }
+  EXPECT_LT(server->clients.get_in_flight_count(), 100'000);
 }
 
 TEST_F(FlowControlTest, StopsReadingFromClientThatDoesNotReadAndThenResumes) {

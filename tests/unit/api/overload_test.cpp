@@ -141,7 +141,7 @@ TEST_F(OverloadTest, ClosingReleasesTheRepeatedRefusals) {
 }
 
 TEST_F(OverloadTest, RefusalDoesNotEndTheBackpressureOnPendingClaims) {
-  start_server({.max_in_flight_count = 2});
+  start_server({.request_memory_percent = 0, .min_in_flight_count = 3});
   TestClient client = start_resp_overload();
   for (int count = 0; count < 10; ++count) {
     client.send_bytes(kClaim);

@@ -6,7 +6,7 @@ namespace {
 using ThrottlingTest = ApiTest;
 
 TEST_F(ThrottlingTest, ReportsUnreadRequestsOnlyDuringAnOverload) {
-  start_server({.max_total_in_flight_count = 1, .reduced_in_flight_count = 1});
+  start_server({.request_memory_percent = 0, .min_in_flight_count = 1});
   TestClient client = connect_resp();
   client.send_bytes("SALE.CLAIM show a\nSALE.CLAIM show b\nSALE.CLAIM show c\n");
   wait_for_claims(1);

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <csignal>
+#include <list>
 #include <optional>
 #include <thread>
 
@@ -226,6 +227,32 @@ TEST(SignalWatcherTest, DeliversSignalAsEvent) {
   const SignalWatcher watcher(loop, {SIGUSR1}, [&](int number) { received = number; });
   ASSERT_EQ(std::raise(SIGUSR1), 0);
   EXPECT_TRUE(loop.run_until([&] { return received == SIGUSR1; }, kTestTimeout));
+}
+
+TEST(SaturatedEventLoopTest, DeliversUrgentEventsInEveryIteration) {
+  EventLoop loop;
+  std::list<Socket> descriptors;
+  std::list<Watcher> watchers;
+  const auto add_ready_descriptor = [&](int& event_count, Urgency urgency) {
+    const int descriptor = descriptors.emplace_back(eventfd(1, EFD_CLOEXEC)).get_descriptor();
+    watchers
+        .emplace_back(
+            loop, [&event_count](std::uint32_t /*events*/) { ++event_count; }, urgency)
+        .watch(descriptor, EPOLLIN);
+  };
+  int client_event_count = 0;
+  for (int index = 0; index < 800; ++index) {
+    add_ready_descriptor(client_event_count, Urgency::kDeferrable);
+  }
+  int peer_event_count = 0;
+  add_ready_descriptor(peer_event_count, Urgency::kUrgent);
+  int iteration_count = 0;
+  const BatchHook hook(loop, [&] { ++iteration_count; });
+  ASSERT_TRUE(loop.run_until([&] { return iteration_count == 20; }, 10s));
+  EXPECT_GE(peer_event_count, iteration_count);
+  EXPECT_GT(loop.get_saturation_duration(), 0s);
+  watchers.clear();
+  ASSERT_TRUE(loop.run_until([&] { return loop.get_saturation_duration() == 0s; }, 10s));
 }
 
 }  // namespace

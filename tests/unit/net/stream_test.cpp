@@ -10,7 +10,9 @@
 
 #include "certificate_authority.h"
 #include "io/net/listener.h"
+#include "io/net/tls_session.h"
 #include "recording_stream.h"
+#include "support/loopback.h"
 
 namespace tallytree::net {
 namespace {
@@ -181,6 +183,19 @@ TEST_F(StreamFixture, StreamsThatShareTheReadSizeReadAsMuchPerIterationAsOne) {
     EXPECT_THAT(reader.received.size(), testing::AllOf(testing::Gt(0), testing::Le(16 << 10)));
   }
   EXPECT_TRUE(wait_until([&] { return readers.back().received == backlog; }));
+}
+
+TEST_F(StreamFixture, DoesNotAnswerTheHandshakeOfAClientThatHasLeft) {
+  enable_tls();
+  Bytes client_hello;
+  const TlsSession session(*client_tls, "localhost", client_hello, nullptr);
+  const Socket socket = connect_to_loopback(listener->get_port());
+  ASSERT_EQ(send(socket.get_descriptor(), client_hello.data(), client_hello.size(), 0),
+            client_hello.size());
+  shutdown(socket.get_descriptor(), SHUT_WR);
+  ASSERT_TRUE(wait_until([&] { return server.close_error.has_value(); }));
+  char byte = 0;
+  EXPECT_EQ(recv(socket.get_descriptor(), &byte, 1, 0), 0);
 }
 
 TEST_F(StreamFixture, ResolvesNameAndBindsSourceAddress) {
