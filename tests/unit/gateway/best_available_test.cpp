@@ -213,6 +213,7 @@ TEST_F(BestAvailableTest, AClientsVoidOfAListKeepsConfirmedSeatsAndTheirRetry) {
           .status,
       kOk);
   EXPECT_EQ(cluster.run_operation(VoidListedKey{"t/a,b", "{x}1", "", true}).status, kConfirmed);
+  EXPECT_NE(cluster.run_operation(LookUpKey{"a", "{x}1"}).status, kVoided);
   EXPECT_EQ(claim_seats("t/a,b", "{x}1"), Outcome(kGranted, 1));
   const OperationResult result = cluster.run_operation(VoidListedKey{"t/a,b", "{x}1", "admin"});
   EXPECT_EQ(std::get<ClaimResult>(result.value).sale_index, 1);
