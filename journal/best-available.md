@@ -46,6 +46,15 @@ The second version removed a second lookup of each name, which the sold-out colu
 What remains is spread over splitting, validating and hashing the names, and five probes of a filter. A cache of resolved lists would remove the first three;
 it was not tried.
 
+## What limits it at full size
+
+On 56 machines, `tour-best-available` with a paused shard leader passed the checker, but its granted p50 was 1.5 s. Until a gateway has a sale's filter, each
+sold-out sale of a list costs a round trip and a claim at the shard, so a list of five can multiply the shards' load by five.
+
+By estimate, the filters come too late for most sales. A gateway earns 64 bytes of a filter per lookup in it, and that of 2,000 seats has 3.6 KB, so 800 gateways need
+tens of millions of steps to fetch all 1,000. Two remedies were not tried: one request that asks the key's shard about all sales that the gateway knows to be
+sold out, and one filter transfer per host for small sales too.
+
 ## The checker
 
 A key's customer, options and list are functions of its id, so a history's records kept their 32 bytes, and a ledger row alone tells which rules apply.
