@@ -66,10 +66,6 @@ const std::string* find_changed_sale(const Operation& operation) {
       operation);
 }
 
-bool is_change(const Operation& operation) {
-  return find_changed_sale(operation) != nullptr || std::holds_alternative<EditTour>(operation);
-}
-
 // The Checker numbers every sale's seats from 1, so these remove the offset of first_seat.
 void remove_offset(ClaimResult& result, SeatCount offset) {
   result.seat -= result.status != Status::kWaitlisted && result.quantity > 0 ? offset : 0;
@@ -243,7 +239,7 @@ void GatewayHost::submit_operation(const Operation& operation, OperationCallback
       Request{.start_time = get_active_time(),
               .operation = std::make_unique<StartedOperation>(StartedOperation{
                   checker_.begin_operation(operation), operation, std::move(callback),
-                  is_change(operation) ? get_context().sum_terms() : 0})});
+                  find_changed_sale(operation) == nullptr ? 0 : get_context().sum_terms()})});
   if (const auto* lookup = std::get_if<LookUpKey>(&operation)) {
     submit_element(KeyAction::kLookUp, {lookup->sale, lookup->key});
   } else if (const auto* change = std::get_if<ChangeHold>(&operation)) {
@@ -449,11 +445,10 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
   } else if (result.status == Status::kIndeterminate) {
     const std::string* sale = find_changed_sale(request->operation);
     // Only a failover resends a request. A single fault needs no new leader for that.
-    require(is_change(request->operation) &&
-                (token <= last_fallible_token_.value_or(token) ||
-                 get_context().scenario.has_single_fault() ||
-                 get_context().sum_terms() != request->start_term_sum ||
-                 (sale != nullptr && checker_.get_sales().at(*sale).delete_requested.is_known())),
+    require(sale != nullptr && (token <= last_fallible_token_.value_or(token) ||
+                                get_context().scenario.has_single_fault() ||
+                                get_context().sum_terms() != request->start_term_sum ||
+                                checker_.get_sales().at(*sale).delete_requested.is_known()),
             "request #{} at {} got {} without a cause", token, get_id(), result.status);
     if (const auto* change = std::get_if<ChangeHold>(&request->operation)) {
       // Only a void hides the effect of its first copy.

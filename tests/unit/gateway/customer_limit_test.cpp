@@ -79,7 +79,7 @@ TEST_F(CustomerLimitTest, ClaimWaitsForAReservationThatEndsWithFewerSeats) {
 
 TEST_F(CustomerLimitTest, ClaimWaitsForAReservationThatASealEnds) {
   create_sale("sale", kPlainSettings);
-  EXPECT_EQ(run_claim({"sale", "{bob}1"}), kGranted);
+  EXPECT_THAT(run_claims({{"sale", "{bob}1"}, {"other", "{bob}1"}}), Each(kGranted));
   // The shard stores the key while the root commits the close.
   cluster.cut_root_links();
   start_claim({"sale", "{ann}1", 4});
@@ -174,7 +174,7 @@ TEST_F(CustomerLimitTest, DeclinedKeysUseNoAllowance) {
 
 TEST_F(CustomerLimitTest, DeletionFreesOnlyWhatWasNotConfirmed) {
   create_sale("sale", create_hold_settings(3));
-  EXPECT_THAT(run_claims({{"sale", "{ann}1", 2}, {"sale", "{ann}2"}}), Each(kGranted));
+  EXPECT_THAT(run_claims({{"sale", "{ann}2"}, {"sale", "{ann}1", 2}}), Each(kGranted));
   EXPECT_EQ(run_claim({"sale", "{ann}3", 1, 1, true}), kWaitlisted);
   expect_status(ChangeHold{"sale", "{ann}1", HoldAction::kConfirm,
                            look_up_claim("sale", "{ann}1").expires_at.value()});
