@@ -18,6 +18,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [one-barrier-for-all-reads](one-barrier-for-all-reads.md) | One barrier serves the reads of all sales, and shards report only changes | Yes |
 | [gaps-after-lost-answers](gaps-after-lost-answers.md) | Shards log each claim's attempt, and gateways report those that fail | Yes |
 | [winners-filter](winners-filter.md) | Gateways answer sold-out from a filter of the winners | Yes, with a ribbon filter |
+| [customer-limit](customer-limit.md) | Applying a claim decides its customer's limit, and a block returns what a claim's options exclude | Yes |
 | [filter-transfer](filter-transfer.md) | A ribbon filter, fetched once per host | Yes; its pacing now follows the sale's claims |
 | [stale-answers](stale-answers.md) | No reply rests on a stale copy of the directory | Yes |
 | [delayed-claims](delayed-claims.md) | A delayed copy of a refused claim takes no seat | Yes |
