@@ -17,6 +17,7 @@ With few connections, the limit of 16,384 requests each also hid a shard's overl
 
 **The timestamp is only a lower bound on the age.** It starts a request's deadline. The upper bound is the time for which every read has left input in the socket (`TCP_INQ`).
 A bulk job keeps its socket full too, so that bound applies only to clients with a stated or inferred timeout. Both come with the read, in one `recvmsg`.
+A loopback write and read of 200 bytes took 8.2 to 9.1 µs with it, and 7.7 to 8.8 with `recv`, in three alternating runs. A read has up to hundreds of claims.
 
 ## Options
 
@@ -29,6 +30,7 @@ Simulated with one sale, 5 times the capacity and one seed each: the goodput as 
 | Close at 35 to 70% of the timeout; an accept queue of 25% of it; no handshake for a client that has left | 42; 0 | 81; 0.04 | 75; 5.8 | 92; 1.2 | 99; 0 | 79; 0 | 86; 1.8 |
 | From 15%, and 500 ms as the timeout of connections from an overload | 95; 0 | 91; 0.09 | 76; 5.5 | 79; 0 | | 85; 0 | 99; 0 |
 | **A closed connection's input is not even discarded** | | 90; 0 | 92; 4.4 | 99; 0 | | | |
+| That with the finished admission controller | 96; 0 | 86; 0 | 92; 4.1 | 99; 0 | 99; 0 | 86; 0 | 99; 0 |
 
 The 42% was partly the simulator's: its clients did not close a connection that the gateway had closed, which the next row corrects.
 Without the limit of 16,384 requests, `few_connections` has no timeout and no gap, instead of 473,000 and 2%.
