@@ -46,11 +46,14 @@ Checking only the customers that apply has recently refused would remove that pa
 
 ## Tests
 
-`--mode tour` passed 3,000 seeds with 630,000 refusals in the second half alone. `tests/mutations/limit_*` and `options_*` have the rules.
+`--mode tour` has found no wrong answer in about 7,000 seeds. Two of them showed that an edit of a tour could starve for 2 s, because each request to one of its sales raised the version
+that the edit had to name. An edit now conflicts only with later edits. `tests/mutations/limit_*` and `options_*` have the rules.
 No test detects the removal of `SaleTable::suspect_tour`, because the root's stop of the tour has always preceded the next grant.
 
 ## Open
 
+- A tour's pause or close can still lose to a stream of admin requests to its sales, and then gets `unavailable`.
+- One seed with 300 sales and send buffers of 1 KiB had a combiner resend an admin request in a healthy cluster, which the checker reports as `indeterminate` without a cause. The cause of that resend is unknown.
 - The root forgets a deleted sale, so a shard that loses only the commits of deleted sales restores those allowances undetected. The root would need each shard's last change per tour.
 - Deleting a sale scans its keys up to the last unconfirmed one, in one step of the event loop.
 - A customer at the limit costs the shard a hash and two lookups per claim. No gateway remembers the refusal.

@@ -43,6 +43,8 @@ struct Tour {
   TourState state = TourState::kActive;
   HashKey hash_key{};
   std::uint8_t shard_count = 0;
+  // Its element of RootData::settings_versions, or 0.
+  std::uint64_t settings_version = 0;
 };
 
 struct FormerHold {

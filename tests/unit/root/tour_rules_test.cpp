@@ -107,6 +107,14 @@ TEST_F(TourRulesTest, ChangesSettingsOnlyByAnEditWithTheCurrentVersion) {
   EXPECT_EQ(get_tour().settings, (TourSettings{2, 10}));
 }
 
+TEST_F(TourRulesTest, EditConflictsWithALaterEditAndNotWithRequestsToSales) {
+  const std::uint64_t version = get_tour().version;
+  EXPECT_EQ(create_sale("a"), Status::kCreated);
+  EXPECT_EQ(apply(EditTourCommand{get_tour().id, {2}, version}), Status::kOk);
+  reload_snapshot();
+  EXPECT_EQ(apply(EditTourCommand{get_tour().id, {9}, version}), Status::kVersionConflict);
+}
+
 TEST_F(TourRulesTest, ActsOnEachSaleWhoseStateAllowsIt) {
   using State = SaleState;
   const std::vector<std::string> names = {"open", "holds", "scheduled", "closed", "outsider"};

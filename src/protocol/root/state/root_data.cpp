@@ -113,7 +113,8 @@ class Loader final : public raft::SnapshotLoader {
   void finish_loading() override {
     if (reader_) {
       for (const root_format::Tour& tour : reader_->tours) {
-        data_.catalog.store_tour(convert_fields<TourRecord>(tour));
+        data_.catalog.store_tour(convert_leading_fields<TourRecord>(tour));
+        data_.settings_versions[tour.id] = tour.settings_version;
       }
     }
     destination_ = std::move(data_);
@@ -147,7 +148,10 @@ std::vector<SharedBytes> RootData::create_snapshot() const {
                                       .tour_count = static_cast<std::uint32_t>(tours.size())},
                                      catalog.get_directory().get_tombstones().share_chunks());
   for (const auto& [version, tour] : tours) {
-    writer.append_tour(convert_fields<root_format::Tour>(*tour));
+    auto stored = convert_leading_fields<root_format::Tour>(*tour);
+    const auto entry = settings_versions.find(tour->id);
+    stored.settings_version = entry == settings_versions.end() ? 0 : entry->second;
+    writer.append_tour(stored);
   }
   for (const auto& [version, record] : catalog.get_directory().get_records()) {
     writer.append_sale(create_stored_sale(*this, *record));

@@ -29,6 +29,9 @@ struct RootData {
   // For each sale in a tour that is not deleted: the hash_key of its CreateCommand, which
   // identifies the copies of that request.
   boost::unordered_flat_map<SaleId, HashKey> creation_keys;
+  // By tour: the version of the last request that has changed or repeated its settings. Only that
+  // request fences an edit, which the requests to the tour's sales could otherwise starve.
+  boost::unordered_flat_map<TourId, std::uint64_t> settings_versions;
   // Counts the TickCommands and the changes of a sale to kOpen or kDeleted.
   RootTick tick;
   // See Watermark.

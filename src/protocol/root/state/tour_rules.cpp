@@ -21,6 +21,11 @@ std::vector<SaleRecord> copy_tour_sales(const RootUpdate& update, TourId tour_id
   return records;
 }
 
+void store_settings(const RootUpdate& update, TourRecord tour) {
+  update.data.settings_versions[tour.id] = update.get_next_version();
+  update.store_tour(std::move(tour));
+}
+
 Status create_tour(const RootUpdate& update, const CreateTourCommand& command) {
   const TourTable& tours = update.get_directory().get_tours();
   const auto settings = convert_fields<TourSettings>(command.settings);
@@ -35,7 +40,7 @@ Status create_tour(const RootUpdate& update, const CreateTourCommand& command) {
     if (existing->settings != settings) {
       return Status::kTourExists;
     }
-    update.store_tour(*existing);
+    store_settings(update, *existing);
     return Status::kOk;
   }
   if (update.data.has_lost_commits) {
@@ -45,11 +50,11 @@ Status create_tour(const RootUpdate& update, const CreateTourCommand& command) {
       tours.get_records().size() >= kMaxTourNameCount) {
     return Status::kTooManyTours;
   }
-  update.store_tour({.id = TourId(update.create_id(command.id_offset)),
-                     .name = command.name,
-                     .settings = settings,
-                     .hash_key = command.hash_key,
-                     .shard_count = command.shard_count});
+  store_settings(update, {.id = TourId(update.create_id(command.id_offset)),
+                          .name = command.name,
+                          .settings = settings,
+                          .hash_key = command.hash_key,
+                          .shard_count = command.shard_count});
   return Status::kCreated;
 }
 
@@ -59,11 +64,13 @@ Status edit_tour(const RootUpdate& update, TourRecord tour, const EditTourComman
   }
   const TourSettings settings =
       merge_tour_edit(tour.settings, convert_fields<TourEdit>(command.edit));
-  if (settings != tour.settings && command.expected_version != tour.version) {
+  if (settings != tour.settings &&
+      (command.expected_version < update.data.settings_versions[tour.id] ||
+       command.expected_version > tour.version)) {
     return Status::kVersionConflict;
   }
   tour.settings = settings;
-  update.store_tour(std::move(tour));
+  store_settings(update, std::move(tour));
   return Status::kOk;
 }
 
