@@ -48,6 +48,13 @@ These are runs of `bench/availability/run --connections 400 --delay-ms 15` with 
 | Replies at once | 12,200 to 14,300 | 20 to 27 ms | 62 to 420 ms |
 | Replies in turn | 9,300 to 11,600 | 14 to 17 ms | 31 to 42 ms |
 
+Four later runs had the cores nearly to themselves. Each follows a run of the claims alone, whose figure is first. Five runs between them shared the cores again, and resemble the last row above.
+
+| Connections | Availability/s | Gateway cores | Granted p50 | Granted p99 |
+|-|-|-|-|-|
+| 240, three runs | 16,300 to 16,800 | 0.44 to 0.46 | 6.7 to 6.9, then 6.8 to 7.3 ms | 13 to 27, then 14 to 22 ms |
+| 340, one run | 21,700 | 0.57 | 6.1, then 6.9 ms | 12, then 21 ms |
+
 A connection without a token closed after 64 KiB of replies, which is six of these. Giving it an anonymous credential would let anyone take the slots of clients with a token.
 It stays in the evictable pool instead, and the count restarts once the client has acknowledged every byte.
 
