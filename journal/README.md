@@ -55,6 +55,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [overload-simulation](overload-simulation.md) | The simulator runs the client protocols on simulated sockets; what a new controller gains and replaces | Yes |
 | [saturated-gateway](saturated-gateway.md) | A saturated gateway closes late connections and shortens its accept queue | Yes |
 | [flow-control](flow-control.md) | Leaders set the rate, and gateways refuse | From "One controller" on; the earlier sections describe 0.2.0 |
+| [admission](admission.md) | Queues follow the clients' timeouts, busy sales are refused first, and retries are scheduled | Yes |
 | [overload-at-the-sell-out](overload-at-the-sell-out.md) | The filter ends an overload | Yes |
 | [starved-gateway](starved-gateway.md) | Late replies from a starved gateway | Partly: the failover timeouts are now measured |
 | [rounds](rounds.md) | Rounds instead of intervals | No: see batching.md |
