@@ -53,12 +53,11 @@ LaneAdmission::Decision LaneAdmission::admit_requests(std::uint64_t members,
   visit_bits(members, [&](unsigned index) {
     const bool is_quiet = shares_.record_requests(sale_ids[index], 1);
     if (pending_count < (is_quiet ? limits.quiet : limits.busy)) {
-      ++pending_count;
+      shares_.record_admissions(pending_count++ < limits.busy ? 1 : 0);
       decision.admitted |= create_mask(index, 1);
       decision.has_quiet_sale = decision.has_quiet_sale || is_quiet;
     }
   });
-  shares_.record_admissions(std::popcount(decision.admitted));
   refusal_count_ += std::popcount(members ^ decision.admitted);
   return decision;
 }
@@ -88,6 +87,7 @@ void LaneAdmission::update_rates(TimePoint now) {
       std::min(Seconds(now - std::exchange(flush_time_, now)) / kTargetDelay, 1.0);
   answer_rate_ = (1 - weight) * answer_rate_ +
                  static_cast<double>(answer_count_) / Seconds(kTargetDelay).count();
+  shares_.record_answers(answer_count_);
   if (std::exchange(answer_count_, 0) > 0) {
     answer_time_ = now;
     base_latency_.record_sample(now - std::min(answered_start_time_, now), now);

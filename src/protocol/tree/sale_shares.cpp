@@ -25,6 +25,7 @@ void SaleShares::decay_counts(TimePoint now) {
   }
   erase_if(counts_, [](const auto& entry) { return entry.second == 0; });
   admitted_count_ >>= shift;
+  answer_count_ >>= shift;
   fair_count_ >>= shift;
   next_update_count_ = 0;
 }
@@ -40,8 +41,10 @@ void SaleShares::update_fair_share() {
     counts.push_back(count);
   }
   std::ranges::sort(counts);
-  // When an overload begins every request has been admitted, and yet some sale is not quiet.
-  std::size_t capacity = std::min(admitted_count_, total_count_ * 3 / 4);
+  // The quiet sales' own admissions must not raise their share, so it follows the answers. When an
+  // overload begins every request has been admitted, and yet some sale is not quiet.
+  std::size_t capacity =
+      std::min(std::max(admitted_count_, answer_count_ * 3 / 4), total_count_ * 3 / 4);
   fair_count_ = 0;
   for (std::size_t index = 0; index < counts.size(); capacity -= counts[index++]) {
     fair_count_ = static_cast<std::uint32_t>(capacity / (counts.size() - index));

@@ -17,7 +17,9 @@ class SaleShares {
     total_count_ += count;
     return (counts_[sale_id] += count) <= fair_count_;
   }
+  // For the requests that are admitted within the busy sales' limit.
   void record_admissions(std::size_t count) { admitted_count_ += count; }
+  void record_answers(std::size_t count) { answer_count_ += total_count_ > 0 ? count : 0; }
   [[nodiscard]] bool is_quiet(SaleId sale_id) const;
 
   // Halves the counts once per kTargetDelay.
@@ -29,6 +31,7 @@ class SaleShares {
   boost::unordered_flat_map<SaleId, std::uint32_t> counts_;
   std::size_t total_count_ = 0;
   std::size_t admitted_count_ = 0;
+  std::size_t answer_count_ = 0;
   // The largest count of a quiet sale, and the total_count_ from which it is outdated.
   std::uint32_t fair_count_ = 0;
   std::size_t next_update_count_ = 0;
