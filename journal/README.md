@@ -361,7 +361,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 - [A leader whose clock was slightly behind delayed the schedule](bug-slow-leader-clock-delays-close.md)
 - [A leader stayed behind a slow link, and a lossy host caused elections](bug-slow-network-leader.md)
 - [A steady slow reader was disconnected](bug-slow-reader-disconnected.md)
-- [Recovery from starvation is slow (open)](bug-slow-recovery-from-starvation.md)
+- [Recovery from starvation is slow (see admission.md)](bug-slow-recovery-from-starvation.md)
 - [A root failover to a slow disk delays the alarm (open)](bug-slow-root-successor-delays-alarm.md)
 - [A slow follower and a cut-off replica exchanged the lead](bug-slow-successor.md)
 - [A disk with syncs of 2 to 3 s counted as healthy](bug-slow-syncs-pass-disk-probe.md)

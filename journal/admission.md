@@ -19,7 +19,7 @@ The last row also lowered the shard's least remaining time by one root latency, 
 
 A shard leader refused every claim with under 150 ms left, which is more than a client with 250 ms has after its queue. It now uses its current commit latency, and forgets one that is 150 ms old, or refusals would prevent the next measurement.
 
-A client that states nothing gets the timeout after which others have left. That costs the first second of a burst: `short_timeouts` has a goodput of 50% and 0.65% gaps, against 97% and none with the header.
+A client that states nothing gets the timeout after which others have left. That costs the first second of a burst: `short_timeouts` has a goodput of 50% and 0.65% gaps (20% and 1.6% on a later commit), against 97% and none with the header.
 The inferred timeout only limits the queue. As a deadline it would fail clients that wait longer.
 
 ## The window
@@ -31,6 +31,8 @@ With that change and the last row above, `busy_sale` went from 6.4% of the quiet
 
 Only a congested lane counts requests by sale, so a lane without a queue makes one comparison per set, where it made one per request. A limit that falls with a sale's share was rejected on paper: with 1,000 sales the shares differ too little.
 A quiet sale's limit was first 1.5 times the busy one's. Answers come in bursts, so the measured limit varied by a factor of 2.5, and `quiet_sale` with timeouts of 1 s had 28% refused. It is now 1.5 times the quota's limit.
+That alone gave the tour's `shard_cpu` with 250 ms a goodput of 4%: the fair share followed the admissions, so quiet sales raised it until nearly all were quiet. It now follows three quarters of the answers, and the goodput is 100%.
+`quiet_sale` then has no refusal with timeouts of 2.5 s, 0 and 4.8% with 1 s, and 0.5 and 1.4% with 250 ms. We suspect the onset, when a quiet claim waits in one queue behind claims that are then refused; that was not traced.
 
 With a leader that starts as many confirmations as claims, two of three `shard_cpu` tours had failed checkouts: a grant causes 1.05 such requests. With three for each claim, none had.
 
@@ -42,6 +44,17 @@ The reachability of a shard was rejected as the signal, since a leader with a st
 ## Releases
 
 They still take two round trips. Without the first, a delayed copy of a release that got `no_seat` could release the seat of a later claim. A fence by the key's age would make safety depend on time.
+
+## Real processes
+
+On three cores of a busy machine, three runs each, before the fair share followed the answers:
+
+| Case | 0.5.0 | Now |
+|-|-|-|
+| A burst over a slow link, with unstated timeouts of 250 ms | 64 to 77% gaps, and no recovery | 1.4 to 1.6% gaps; every key is served from 10 s after the burst |
+| A quiet sale beside a busy one | 30% refused | None of 1,500. An earlier build had 110 while its cores were saturated |
+| 6 s of starvation at 60% load, with timeouts of 1 s | The backlog grew in one of two runs | It is gone within 20 s |
+| An overloaded tour with batched checkouts | 45,286 checkouts fail at 500,000 attempts/s (one run of the commit before this work) | None fails at 750,000; in one run the generator missed its schedule |
 
 ## Deleted and kept
 
