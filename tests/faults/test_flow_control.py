@@ -147,7 +147,7 @@ def test_cluster_recovers_from_root_outage_under_retries(cluster_directory, core
     latency_ms = load.get_max_latency_ms(start_seconds=0)
     assert load.report["granted"]["failed_count"] == 0
     if latency_ms > 4000:
-        pytest.xfail(f"see journal/bug-retries-outlast-root-outage.md: {latency_ms} ms exceeds 4000")
+        pytest.xfail(f"see journal/bug-retries-outlast-root-outage.md: {latency_ms} > 4000 ms")
 
 
 def test_overload_of_a_shard_ends_at_the_sell_out(cluster_directory, cores):
