@@ -40,7 +40,8 @@ None of these was built.
 | 1,000 sales | 1,015, 1,095, 1,326 | 766, 1,080, 1,190 | 1,311, 1,599, 1,760 | 1,408, 1,549, 1,726 | 30 to 32% |
 | One sale | 275, 279, 374 | 260, 290, 307 | 527, 596, 632 | 538, 633, 675 | 51 to 54% |
 
-An earlier single run of the first row lost 21 to 25%. A sale outside a tour shows no cost. The aim of at most 40% is **missed for one sale without holds** in this benchmark, and is not measured with real processes.
+Three further pairs with new customers, at half that load, lost 39% (1,800 and 2,942 ns), 24% and 44%, so the first row is within the aim by no safe margin.
+A sale outside a tour shows no cost. The aim of at most 40% is **missed for one sale without holds** in this benchmark, and is not measured with real processes.
 In a profile of that case, zeroing new pages is the leader's largest item: a new customer nearly doubles a key's memory. Its own check is the third largest.
 Checking only the customers that apply has recently refused would remove that part.
 
@@ -48,12 +49,13 @@ Checking only the customers that apply has recently refused would remove that pa
 
 `--mode tour` has found no wrong answer in about 7,000 seeds. Two of them showed that an edit of a tour could starve for 2 s, because each request to one of its sales raised the version
 that the edit had to name. An edit now conflicts only with later edits. `tests/mutations/limit_*` and `options_*` have the rules.
+Seed 93 failed twice, with an admin request that was resent or refused in a healthy cluster. Its 300 sales offered more admin requests than the 500 a second that its root could
+replicate in batches of 400 bytes. Tours of many sales now keep the production batch size, and that seed's backlog ends 0.3 s after its faults.
 No test detects the removal of `SaleTable::suspect_tour`, because the root's stop of the tour has always preceded the next grant.
 
 ## Open
 
 - A tour's pause or close can still lose to a stream of admin requests to its sales, and then gets `unavailable`.
-- One seed with 300 sales and send buffers of 1 KiB had a combiner resend an admin request in a healthy cluster, which the checker reports as `indeterminate` without a cause. The cause of that resend is unknown.
 - The root forgets a deleted sale, so a shard that loses only the commits of deleted sales restores those allowances undetected. The root would need each shard's last change per tour.
 - Deleting a sale scans its keys up to the last unconfirmed one, in one step of the event loop.
 - A customer at the limit costs the shard a hash and two lookups per claim. No gateway remembers the refusal.
