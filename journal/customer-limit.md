@@ -53,9 +53,15 @@ Seed 93 failed twice, with an admin request that was resent or refused in a heal
 replicate in batches of 400 bytes. Tours of many sales now keep the production batch size, and that seed's backlog ends 0.3 s after its faults.
 No test detects the removal of `SaleTable::suspect_tour`, because the root's stop of the tour has always preceded the next grant.
 
+## Bugs that the independent check found
+
+| Bug | Fix | Test |
+|-|-|-|
+| A sale's deletion replied after the root's commit, so its holds still counted in 10 of 60 next claims | It waits until every shard has logged it, as an edit of the tour does | `DeletionRepliesOnceEveryShardHasFreedItsHolds` |
+| A shard that had lost only the commits of deleted sales gave every customer a second allowance | The root counts a tour's deletions, and a shard its `MarkDeletion`s. A shard with fewer stops the tour. Stopping every tour after a majority loss would have missed old copies | `DeletedSaleLossTest` |
+
 ## Open
 
 - A tour's pause or close can still lose to a stream of admin requests to its sales, and then gets `unavailable`.
-- The root forgets a deleted sale, so a shard that loses only the commits of deleted sales restores those allowances undetected. The root would need each shard's last change per tour.
 - Deleting a sale scans its keys up to the last unconfirmed one, in one step of the event loop.
 - A customer at the limit costs the shard a hash and two lookups per claim. No gateway remembers the refusal.

@@ -40,7 +40,7 @@ void send_admin_request(TaskRunner& runner, const TaskPointer& task, const Reque
 
 void send_to_shards(TaskRunner& runner, const TaskPointer& task, std::uint8_t shard_count,
                     std::span<const Request> requests, const TaskRunner::Step& step) {
-  if (requests.empty()) {
+  if (requests.empty() || shard_count == 0) {
     return step();
   }
   const auto progress = std::make_shared<std::pair<std::size_t, TaskRunner::Step>>(

@@ -187,10 +187,14 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const EditSale& 
 
 // Finishes a control that the root has accepted. `previous_state` is from after the task's start.
 void finish_control(TaskRunner& runner, const TaskPointer& task, SaleId sale_id, SaleAction action,
-                    SaleState previous_state) {
+                    SaleState previous_state, TourId tour_id) {
   const SaleRecord* record = runner.get_directory().find_by_id(sale_id);
   if (action == SaleAction::kDelete) {
-    runner.finish_task(*task, {Status::kOk});
+    // The shards free the customers' unconfirmed seats when they log the deletion.
+    const TourRecord* tour = runner.get_directory().find_tour(tour_id);
+    const Request request = SyncTourRequest{tour_id};
+    send_to_shards(runner, task, tour != nullptr ? tour->shard_count : 0, {&request, 1},
+                   [&runner, task] { runner.finish_task(*task, {Status::kOk}); });
   } else if (action == SaleAction::kOpen && previous_state == SaleState::kScheduled &&
              record != nullptr && get_seat_state(*record) == SaleState::kOpen) {
     // The sale has opened during this task, and every count was 0 then, so no shard is needed.
@@ -213,12 +217,13 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ControlSal
   // The root accepts the deletion of a deleted sale, since that may be a resent request.
   use_current_record(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
     const auto send_control = [&runner, task, operation, id = record.id, state = record.state,
+                               tour_id = record.tour_id,
                                version = select_version(operation, record)] {
       send_admin_request(
           runner, task, ControlRequest{id, operation.action, version, operation.actor},
           [&runner, task, operation] { handle_version_conflict(runner, task, operation); },
-          [&runner, task, action = operation.action, id, state](Status /*status*/) {
-            finish_control(runner, task, id, action, state);
+          [&runner, task, action = operation.action, id, state, tour_id](Status /*status*/) {
+            finish_control(runner, task, id, action, state, tour_id);
           });
     };
     // A shard answers retries and voids without the root, so it must be prepared before the root

@@ -43,6 +43,7 @@ struct Tour {
   TourState state = TourState::kActive;
   HashKey hash_key{};
   std::uint8_t shard_count = 0;
+  std::uint32_t deleted_sale_count = 0;
   // Its element of RootData::settings_versions, or 0.
   std::uint64_t settings_version = 0;
 };

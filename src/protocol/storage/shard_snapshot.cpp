@@ -70,12 +70,19 @@ struct StoredCustomerLedger {
   bool is_sealed = false;
 };
 
+// CustomerTable::get_deletion_count.
+struct StoredTourDeletions {
+  TourId tour_id = 0;
+  std::uint32_t count = 0;
+};
+
 // A new piece or section goes at the end, and leaves the stored snapshots valid.
-using Piece = std::variant<legacy::LedgerHeader, legacy::Blocks, legacy::DeliveryWords,
-                           legacy::UntimedVoids, SeenTick, MarkDeletion, legacy::Format2HoldHeader,
-                           legacy::TimedVoids, legacy::Format4HoldHeader, std::vector<HoldDuration>,
-                           SectionHeader, HoldHeader, StoredChanges, SeenDirectory, LedgerHeader,
-                           StoredAttempts, SetTourLimits, StoredCustomerLedger>;
+using Piece =
+    std::variant<legacy::LedgerHeader, legacy::Blocks, legacy::DeliveryWords, legacy::UntimedVoids,
+                 SeenTick, MarkDeletion, legacy::Format2HoldHeader, legacy::TimedVoids,
+                 legacy::Format4HoldHeader, std::vector<HoldDuration>, SectionHeader, HoldHeader,
+                 StoredChanges, SeenDirectory, LedgerHeader, StoredAttempts, SetTourLimits,
+                 StoredCustomerLedger, StoredTourDeletions>;
 
 void append_piece(std::vector<SharedBytes>& pieces, const Piece& piece) {
   pieces.push_back(share_bytes(encode(piece)));
@@ -274,6 +281,9 @@ class ShardLoader final : public raft::SnapshotLoader {
     table_ = &get_customer_table(data_, limits.tour_id);
     table_->set_limits(limits);
   }
+  void add_content(const StoredTourDeletions& stored) {
+    get_customer_table(data_, stored.tour_id).add_deletions(stored.count);
+  }
   void add_content(const StoredCustomerLedger& stored) {
     get_ledger().join_tour(get_customer_table(data_, stored.tour_id),
                            {.settled_count = stored.settled_count, .is_sealed = stored.is_sealed});
@@ -345,6 +355,7 @@ std::vector<SharedBytes> create_shard_snapshot(const ShardData& data) {
   append_piece(pieces, data.tick);
   append_piece(pieces, data.directory);
   for (const auto& [tour_id, table] : data.tours) {
+    append_piece(pieces, StoredTourDeletions{tour_id, table->get_deletion_count()});
     append_piece(pieces, table->get_limits());
     append_section(pieces, Section::kCustomers, table->get_customers().share_chunks());
   }

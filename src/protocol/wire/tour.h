@@ -56,6 +56,8 @@ struct TourRecord {
   // Those of each of its sales.
   HashKey hash_key{};
   std::uint8_t shard_count = 0;
+  // Each shard has committed a MarkDeletion for each of these, unless it has lost commits.
+  std::uint32_t deleted_sale_count = 0;
 };
 
 // Returns the text between the leading { of `key` and its first }. The result is empty unless that

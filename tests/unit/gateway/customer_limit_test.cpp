@@ -186,6 +186,52 @@ TEST_F(CustomerLimitTest, DeletionFreesOnlyWhatWasNotConfirmed) {
   EXPECT_EQ(take_remaining_seats(), 2);
 }
 
+TEST_F(CustomerLimitTest, DeletionRepliesOnceEveryShardHasFreedItsHolds) {
+  create_sale("sale", create_hold_settings(4));
+  EXPECT_EQ(run_claim({"sale", "{ann}1", 4}), kGranted);
+  expect_status(ControlSale{"sale", SaleAction::kClose});
+  cluster.cut_root_links();
+  cluster.start_operation(ControlSale{"sale", SaleAction::kDelete});
+  cluster.run_for(100ms);
+  EXPECT_TRUE(cluster.has_pending_request());
+
+  cluster.reconnect_root_links();
+  ASSERT_TRUE(cluster.run_until([this] { return !cluster.has_pending_request(); }));
+  EXPECT_EQ(cluster.get_last_result().status, Status::kOk);
+  EXPECT_EQ(take_remaining_seats(), 4);
+}
+
+class DeletedSaleLossTest : public TourFixture {
+ protected:
+  void sell_and_delete_sale() {
+    create_sale("first", kPlainSettings);
+    EXPECT_EQ(run_claim({"first", "{ann}1", 4}), kGranted);
+    expect_status(ControlSale{"first", SaleAction::kClose});
+    expect_status(ControlSale{"first", SaleAction::kDelete});
+  }
+  void restart_replicas() {
+    cluster.restart_nodes(true);
+    cluster.run_for(3s);
+  }
+};
+
+TEST_F(DeletedSaleLossTest, OldCopiesOfAShardStopTheToursNextSale) {
+  cluster.back_up_disks(Role::kShard);
+  sell_and_delete_sale();
+  restart_replicas();
+  create_sale("second", kPlainSettings);
+  cluster.run_for(100ms);
+  EXPECT_EQ(run_claim({"second", "{ann}2", 4}), Status::kDataLoss);
+}
+
+TEST_F(DeletedSaleLossTest, OldCopiesOfAShardStopTheToursUnusedSale) {
+  create_sale("second", kPlainSettings);
+  cluster.back_up_disks(Role::kShard);
+  sell_and_delete_sale();
+  restart_replicas();
+  EXPECT_EQ(run_claim({"second", "{ann}2", 4}), Status::kDataLoss);
+}
+
 TEST_F(CustomerLimitTest, EditAppliesToWhatWasClaimedWithoutALimit) {
   expect_status(EditTour{"tour", {0, 0}});
   EXPECT_THAT(run_claims({{"other", "{ann}1", 4}, {"other", "{ann}2", 2}}), Each(kGranted));

@@ -126,10 +126,12 @@ Status change_settings(const RootUpdate& update, SaleRecord record, const SaleSe
 }
 
 // No copy of an earlier request to a tour may undo an accepted request to one of its sales.
-void fence_tour(const RootUpdate& update, TourId tour_id) {
-  if (const TourRecord* tour = update.get_directory().find_tour(tour_id);
-      tour != nullptr && tour->state != TourState::kDeleted) {
-    update.store_tour(*tour);
+void fence_tour(const RootUpdate& update, TourId tour_id, bool has_deleted_sale = false) {
+  if (const TourRecord* stored = update.get_directory().find_tour(tour_id);
+      stored != nullptr && stored->state != TourState::kDeleted) {
+    TourRecord tour = *stored;
+    tour.deleted_sale_count += has_deleted_sale ? 1 : 0;
+    update.store_tour(std::move(tour));
   }
 }
 
@@ -290,6 +292,7 @@ void change_sale(const RootUpdate& update, const SaleRecord* record, const Comma
     return;
   }
   const std::uint64_t previous_version = update.get_directory().get_version();
+  const bool was_deleted = record->state == SaleState::kDeleted;
   const CommandResult result = execute(update, *record, command);
   // No request can change a deleted sale.
   if (command.is_fencing && result.status == Status::kOk &&
@@ -303,7 +306,7 @@ void change_sale(const RootUpdate& update, const SaleRecord* record, const Comma
     }
   }
   if (result.status == Status::kOk) {
-    fence_tour(update, record->tour_id);
+    fence_tour(update, record->tour_id, !was_deleted && record->state == SaleState::kDeleted);
   }
   update.observer.handle_command_result(result);
 }

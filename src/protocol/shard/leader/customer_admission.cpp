@@ -27,6 +27,16 @@ void TourLogger::log_deletions() {
   }
 }
 
+bool TourLogger::has_lost_counts(const SaleRecord& record) const {
+  const TourRecord* tour = directory_.find_tour(record.tour_id);
+  if (tour == nullptr || tour->state != TourState::kActive) {
+    return false;
+  }
+  const auto table = state_.get_tours().find(tour->id);
+  return tour->deleted_sale_count >
+         (table != state_.get_tours().end() ? table->second->get_deletion_count() : 0);
+}
+
 void TourLogger::log_limits(const TourRecord& tour) {
   const CustomerLimits limits = get_customer_limits(tour);
   if (const auto [entry, is_new] = proposed_limits_.try_emplace(tour.id, limits);

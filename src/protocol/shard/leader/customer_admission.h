@@ -37,6 +37,9 @@ class TourLogger {
   void handle_tour_change(const TourRecord& tour);
   // Deletes the tours that the root deleted before this term.
   void log_deletions();
+  // Returns true if `record` belongs to an active tour, and the root has deleted more of its sales
+  // than this log knows of. The log may then lack the counts that those sales have left.
+  [[nodiscard]] bool has_lost_counts(const SaleRecord& record) const;
 
  private:
   void log_limits(const TourRecord& tour);

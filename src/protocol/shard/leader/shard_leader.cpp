@@ -49,6 +49,7 @@ void ShardLeader::record_memory(const LedgerMemory& memory, std::uint64_t headro
 }
 
 void ShardLeader::handle_sale_change(const SaleRecord& record) {
+  check_tour_counts(record);
   SaleServer* sale = sales_.find_used_sale(record.id);
   if (sale != nullptr) {
     sale->handle_state_change();
@@ -183,6 +184,9 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
     }
   }
   sales_.get_tours().log_deletions();
+  for (const auto& [version, record] : directory_.get_records()) {
+    check_tour_counts(*record);
+  }
 }
 
 void ShardLeader::handle_root_message(const SaleBlock& block) {
@@ -236,6 +240,14 @@ void ShardLeader::suspect_loss(SaleServer& sale) {
   sale.mark_suspect();
   // Only a leader that a quorum still accepts after learning the root's length has lost data.
   suspect_sales_.add_item(sale.get_record().id);
+}
+
+void ShardLeader::check_tour_counts(const SaleRecord& record) {
+  if (is_unfinished(record) && sales_.get_tours().has_lost_counts(record)) {
+    if (SaleServer* sale = sales_.find_sale(record.id)) {
+      suspect_loss(*sale);
+    }
+  }
 }
 
 void ShardLeader::suspect_all_sales() {

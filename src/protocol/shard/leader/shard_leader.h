@@ -69,6 +69,8 @@ class ShardLeader {
     context_.changes.handle_acknowledgement(acknowledgement);
   }
   void suspect_loss(SaleServer& sale);
+  // Suspects the sale if its tour has lost the customers' counts of a deleted sale.
+  void check_tour_counts(const SaleRecord& record);
   // After a majority loss, even a finished sale may lack a commit that the root has not seen.
   void suspect_all_sales();
   void resolve_majority_loss();

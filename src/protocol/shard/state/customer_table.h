@@ -44,6 +44,10 @@ class CustomerTable {
   }
   [[nodiscard]] const ChunkedArray<Customer>& get_customers() const { return customers_; }
 
+  // Returns the number of the tour's sales that have had a MarkDeletion.
+  [[nodiscard]] std::uint32_t get_deletion_count() const { return deletion_count_; }
+  void add_deletions(std::uint32_t count) { deletion_count_ += count; }
+
   // Returns how much the stored size has grown since the last call.
   [[nodiscard]] std::uint64_t measure_growth() {
     return customers_.get_byte_count() - std::exchange(measured_size_, customers_.get_byte_count());
@@ -104,6 +108,7 @@ class CustomerTable {
   KeyIndex index_{KeyIndex::kLargeTableCount};
   ChunkedArray<Customer> customers_;
   std::uint64_t measured_size_ = 0;
+  std::uint32_t deletion_count_ = 0;
 };
 
 }  // namespace tallytree

@@ -253,7 +253,9 @@ void apply_operation(Ledger& ledger, const MarkChange& /*operation*/) {
 }
 
 void apply_operation(Ledger& ledger, const MarkDeletion& /*operation*/) {
-  ledger.is_deletion_prepared = true;
+  if (!std::exchange(ledger.is_deletion_prepared, true) && ledger.is_in_tour) {
+    ledger.customers->get_table().add_deletions(1);
+  }
 }
 
 }  // namespace
