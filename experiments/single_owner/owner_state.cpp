@@ -118,12 +118,8 @@ void OwnerState::apply_operation(const ClaimRequest& claim) {
       ledger.keys.insert_key(hash_claim_key(ledger.hash_key, claim.key), claim.key, claim.quantity);
   if (is_new) {
     const Grant grant = allocate_seats(record, claim.quantity);
-    if (ledger.blocks.empty() || ledger.blocks.back().granted_at != entry_time_) {
-      ledger.blocks.push_back({{grant.first_index, 0}, grant.first_seat, entry_time_});
-    }
-    ledger.last_block = ledger.blocks.back();
-    ledger.last_block.range.count += grant.quantity;
-    ledger.blocks.set_element(ledger.blocks.size() - 1, ledger.last_block);
+    ledger.last_block = {{grant.first_index, grant.quantity}, grant.first_seat, entry_time_};
+    ledger.blocks.append_block(ledger.last_block);
   }
   if (is_own_entry_) {
     report_answer(answer_known_key(ledger, claim, key));
