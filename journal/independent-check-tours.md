@@ -58,3 +58,14 @@ Three behaviors follow the documents, but can surprise a shop:
 - The void of a list skips a sale that does not exist yet, so a later attempt of the key can get seats there once it is created.
 - It also succeeds, with `sale` null, if the key's confirmed seats are in a deleted sale. They still count against the limit.
 - A waiting position counts against the limit after its sale has closed, when no offer can come, until it is released or voided or the sale is deleted.
+
+## After the fixes
+
+f7394e82 fixed both bugs. A build with that change had no violation in 4 further histories, with 158 tours, 451,146 requests for keys and 261 faults.
+Two new scenarios, in which deletions race closes, last seats and faults, caused no false `data_loss`.
+
+One case remains. If a `DELETE` gets `unavailable` because the shards do not hear the root, its retry gets `unknown_sale` without waiting for them.
+The deleted hold then still caused `customer_limit` in 3 of 3 claims during the partition, in which no seat can be granted anyway.
+
+One of those histories first gave two reports of an exceeded limit. Both were errors of the checker, which counted all positions of an entry whose
+partial offer no client had seen before it expired. The export shows that both customers were within their limits, and the checker now uses the offer's size.
