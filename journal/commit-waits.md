@@ -40,3 +40,7 @@ another thread now populates each growth. The root's reserve is 8 MiB instead of
 
 When 10,000 sales sold out within 2 s, 463 of 8 million alarms came later than 2 s, and the printed ones were at a gateway of the last combiner. A parent sends 4,096 records of long directory updates per flush, and
 always started with its first child. The first children thus used up every flush for as long as the changes lasted. They now take turns.
+
+That alone made it worse: on slower machines, 1.55 million alarms were late, at every gateway. The root's flushes were about 25 ms apart, so 4,096 records each were a quarter of what 40 combiners needed,
+and before, the first children had mostly got short updates, which have no limit. The limit now grows with the time between two flushes. A record still costs the root about 0.6 µs per child, mostly for copying it
+and its allocations, and is about 150 bytes where the change of its state would need a few dozen.

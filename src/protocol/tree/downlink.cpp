@@ -35,6 +35,15 @@ TimePoint subtract_age(TimePoint now, std::uint16_t age_ms) {
   return age_ms == kUnknownGatewayAge ? TimePoint::min() : now - age_ms * 1ms;
 }
 
+// Returns the records of long directory updates that one flush may send. A busy node's flushes are
+// rare, so the limit grows with the `wait` of the deferred updates, which keeps their rate.
+std::size_t compute_record_limit(Duration wait) {
+  constexpr Duration kWaitPerUpdate = 4ms;
+  constexpr Duration::rep kMaxUpdateCount = 8;
+  return SaleDirectory::kMaxUpdateRecordCount *
+         std::clamp<Duration::rep>(wait / kWaitPerUpdate, 1, kMaxUpdateCount);
+}
+
 }  // namespace
 
 void Downlink::handle_connect(NodeId child) {
@@ -129,9 +138,11 @@ TimePoint Downlink::flush(const Offer& offer, TimePoint now) {
   const bool has_claims = claim_time_ > now - kIdleHeartbeatInterval;
   bool needs_heartbeats = offer.needs_heartbeats;
   flushed_record_count_ = 0;
+  max_record_count_ =
+      compute_record_limit(now - std::min(std::exchange(deferral_time_, kNever), now));
   std::optional<std::size_t> exhausted_index;
   for (Child& child : children_) {
-    if (!exhausted_index && flushed_record_count_ >= SaleDirectory::kMaxUpdateRecordCount) {
+    if (!exhausted_index && flushed_record_count_ >= max_record_count_) {
       exhausted_index = child.key % kMaxChildCount;
     }
     // During a sale, an idle combiner must detect a cut before its children fail over to it.
@@ -159,6 +170,7 @@ TimePoint Downlink::flush(const Offer& offer, TimePoint now) {
     if (child.link.is_update_deferred && child.link.received_frame_number != 0 &&
         environment_.is_writable(child.id)) {
       deadline = std::min(deadline, std::max(now + 1ns, child.pacer.get_send_time()));
+      deferral_time_ = now;
     }
     deadline = std::min(deadline, frame_time > now ? frame_time : kNever);
     // A silent child's demand would keep a part of each window from the others.
@@ -274,7 +286,7 @@ bool Downlink::needs_update(const Child& child, const SaleDirectory* directory) 
 
 // A shard's messages wait for its directory, so its updates are never deferred.
 bool Downlink::should_defer_update(const Child& child, const SaleDirectory* directory) const {
-  return (flushed_record_count_ >= SaleDirectory::kMaxUpdateRecordCount ||
+  return (flushed_record_count_ >= max_record_count_ ||
           child.key % kMaxChildCount < next_updated_index_) &&
          child.id.role != Role::kShard && needs_update(child, directory) &&
          directory->has_long_backlog(child.link.directory_cursor);

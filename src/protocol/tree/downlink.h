@@ -166,6 +166,10 @@ class Downlink {
   std::size_t flushed_record_count_ = 0;
   // The children before this one have had their turn for a long directory update.
   std::size_t next_updated_index_ = 0;
+  // The time of the previous flush if it has deferred an update, and the current flush's limit on
+  // flushed_record_count_.
+  TimePoint deferral_time_ = kNever;
+  std::size_t max_record_count_ = 0;
   std::size_t active_count_ = 0;
   std::size_t grant_subscriber_count_ = 0;
   DemandTable demands_;

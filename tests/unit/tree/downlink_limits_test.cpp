@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+#include <array>
 #include <map>
 
 #include "cpu_environment.h"
@@ -25,7 +27,7 @@ class DownlinkLimitsTest : public testing::Test, public CpuEnvironment, public D
     Decoder decoder(frame);
     if (const auto update = decoder.read<DownHeader>().directory_update) {
       record_count += update->records.size();
-      versions[peer.index] = update->version.value_or(versions[peer.index]);
+      versions.at(peer.index) = update->version.value_or(versions.at(peer.index));
     }
     while (!decoder.is_empty()) {
       const auto run = decoder.read<AnswerRun>();
@@ -37,13 +39,29 @@ class DownlinkLimitsTest : public testing::Test, public CpuEnvironment, public D
     return downlink.flush({.directory = directory, .message_rate = kMessageBudget}, now);
   }
 
+  // Changes every sale before each flush. Returns how many flushes the most outdated child lacks.
+  std::uint64_t measure_missed_flushes(Duration flush_interval) {
+    constexpr std::uint64_t kSaleCount = 2000;
+    constexpr std::uint64_t kFlushCount = 20;
+    SaleDirectory directory;
+    for (std::uint64_t version = 0; version < kFlushCount * kSaleCount; now += flush_interval) {
+      for (std::uint64_t sale = 1; sale <= kSaleCount; ++sale) {
+        directory.store_record(
+            {.id = SaleId(sale), .version = ++version, .name = std::to_string(sale)});
+      }
+      directory.advance_version(version);
+      std::ignore = flush(&directory);
+    }
+    return kFlushCount - std::ranges::min(versions) / kSaleCount;
+  }
+
   TimePoint now{1h};
   Downlink downlink{*this, *this};
   std::size_t record_count = 0;
   std::size_t answer_count = 0;
   std::map<std::uint16_t, std::size_t> body_sizes;
   // The directory version that each child has.
-  std::map<std::uint16_t, std::uint64_t> versions;
+  std::array<std::uint64_t, kChildCount> versions{};
 };
 
 TEST_F(DownlinkLimitsTest, BoundsLargeAnswersWithoutDisplacingOtherChildren) {
@@ -86,21 +104,11 @@ TEST_F(DownlinkLimitsTest, SendsOnePartOfALongDirectoryPerFlush) {
 }
 
 TEST_F(DownlinkLimitsTest, UpdatesEveryChildWhileChangesExceedTheRecordsPerFlush) {
-  constexpr std::uint64_t kSaleCount = 2000;
-  constexpr int kFlushCount = 20;
-  SaleDirectory directory;
-  std::uint64_t version = 0;
-  for (int flush_count = 0; flush_count < kFlushCount; ++flush_count, now += 20ms) {
-    for (std::uint64_t sale = 1; sale <= kSaleCount; ++sale) {
-      directory.store_record(
-          {.id = SaleId(sale), .version = ++version, .name = std::to_string(sale)});
-    }
-    directory.advance_version(version);
-    std::ignore = flush(&directory);
-  }
-  for (std::uint16_t index = 0; index < kChildCount; ++index) {
-    EXPECT_GE(versions[index], version - 3 * kSaleCount) << index;
-  }
+  EXPECT_LE(measure_missed_flushes(4ms), 3);
+}
+
+TEST_F(DownlinkLimitsTest, SendsMoreRecordsInRareFlushes) {
+  EXPECT_LE(measure_missed_flushes(20ms), 1);
 }
 
 }  // namespace
