@@ -236,15 +236,18 @@ void RequestDispatcher::check_deadlines() {
         next_time = std::min(next_time, time);
         break;
       }
-      // A batch of claims never follows a pending operation, and no other batch makes one fail.
-      if (deadlines == &batch_deadlines_ &&
-          (!context_.port->has_stalled_shard(context_.limits.stalled_shard_timeout -
-                                             2 * kMinExpiryInterval) ||
-           order_.has_operation_before(id))) {
+      const bool is_batch = deadlines == &batch_deadlines_;
+      if (is_batch && !context_.port->has_stalled_shard(context_.limits.stalled_shard_timeout -
+                                                        2 * kMinExpiryInterval)) {
         next_time = now;
         break;
       }
-      expired_count = std::max(expired_count, id - first_id + 1);
+      // A batch of claims never follows a pending operation, and no other batch makes one fail.
+      if (is_batch && order_.has_operation_before(id)) {
+        next_time = now;
+      } else {
+        expired_count = std::max(expired_count, id - first_id + 1);
+      }
     }
     while (!deadlines->empty() && (!replies_.contains(deadlines->front().id) ||
                                    deadlines->front().id - first_id < expired_count)) {
