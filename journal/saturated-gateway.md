@@ -64,3 +64,9 @@ In the third row the gateway granted about 130,000 claims/s during the burst, in
 - Each connection gets an equal share of the reads, so the confirmations on 8 of 2,008 connections fail, as they did before.
 - A dropped SYN is a timeout for its client, so `handshake_backlog` still has timeouts: 31,000 instead of 59,000.
 - A TLS connection takes about 430 µs, 39% of it on the event loop, so more handshake threads would gain nothing. Gateways that share a port use more cores, and `plan --connection-percent` adds them.
+
+## The inferred timeout does not close connections
+
+At first a client without a stated timeout got the one that the gateway infers from departures. In `test_random_faults_during_snapshots`, a flood then stopped getting grants for good. Each of its rounds kills the previous flood
+with requests in flight, which by the code lowers the inferred timeout for about a minute, so that the next flood's full socket counts as late. We did not see the close itself. One job's crash must not disconnect the next job,
+so only a stated timeout counts now. Clients with a short timeout that they do not state lose this protection at a saturated gateway.

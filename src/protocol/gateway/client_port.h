@@ -284,8 +284,6 @@ class ClientPort {
   // A client that stated no timeout has closed its connection with `count` unanswered requests, the
   // oldest of which had waited for `wait`.
   virtual void report_departure(Duration /*wait*/, std::size_t /*count*/) {}
-  // Returns the timeout that those departures indicate; see TimeoutInference.
-  [[nodiscard]] virtual Duration get_inferred_timeout() const { return kDefaultClientTimeout; }
   // Returns true if requests have waited for a shard for `duration`, and it has answered none.
   [[nodiscard]] virtual bool has_stalled_shard(Duration /*duration*/) const { return false; }
   virtual void submit_operation(RequestToken token, Operation operation, TimePoint start_time) = 0;

@@ -41,9 +41,7 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   void report_departure(Duration wait, std::size_t count) override {
     uplink_.record_departure(wait, count);
   }
-  [[nodiscard]] Duration get_inferred_timeout() const override {
-    return uplink_.get_inferred_timeout();
-  }
+
   [[nodiscard]] bool has_stalled_shard(Duration duration) const override {
     return uplink_.has_stalled_lane(duration);
   }

@@ -53,7 +53,6 @@ class Uplink {
   // with kOverloaded.
   [[nodiscard]] bool try_refuse_claims(const SaleRecord& record, std::uint32_t count,
                                        ClientTimeout timeout);
-  [[nodiscard]] Duration get_inferred_timeout() const { return inference_.get_timeout(); }
   // See TimeoutInference::record_departure.
   void record_departure(Duration wait, std::size_t count) {
     inference_.record_departure(wait, count);

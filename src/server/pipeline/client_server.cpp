@@ -92,8 +92,7 @@ bool ClientServer::admit_connection(bool is_operator) {
 }
 
 LoadShedder::Load ClientServer::get_load() const {
-  return {context_.loop.get_now(), context_.loop.get_saturation_duration(),
-          context_.port != nullptr ? context_.port->get_inferred_timeout() : kDefaultClientTimeout};
+  return {context_.loop.get_now(), context_.loop.get_saturation_duration()};
 }
 
 ClientStatistics ClientServer::get_statistics() const {

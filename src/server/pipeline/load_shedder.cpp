@@ -14,8 +14,8 @@ constexpr int kMinWaitPercent = 15;
 constexpr int kMaxWaitPercent = 70;
 constexpr int kAcceptWaitPercent = 20;
 
-Duration select_timeout(ClientTimeout timeout, const LoadShedder::Load& load) {
-  return std::min(timeout.value_or(load.inferred_timeout), kDefaultClientTimeout);
+Duration select_timeout(ClientTimeout timeout) {
+  return std::min(timeout.value_or(kDefaultClientTimeout), kDefaultClientTimeout);
 }
 
 // Connections that closed together would leave the gateway idle until their clients reconnect, so
@@ -35,9 +35,10 @@ bool LoadShedder::try_shed_input(const Client& client, const net::InputTimer& in
   if (load.saturation_duration < kMinSaturationDuration) {
     return false;
   }
-  Duration timeout = select_timeout(client.timeout, load);
-  // A bulk job keeps its socket full and does not time out, so its backlog proves nothing.
-  const bool has_timeout = client.timeout || is_short_timeout(timeout);
+  Duration timeout = select_timeout(client.timeout);
+  // A bulk job keeps its socket full and does not time out, so its backlog proves nothing. Nor
+  // does the departure of other clients.
+  const bool has_timeout = client.timeout.has_value();
   if (has_timeout && client.has_unknown_wait) {
     timeout = std::min(timeout, kRemainingTimeout);
   }
@@ -51,11 +52,11 @@ bool LoadShedder::try_shed_input(const Client& client, const net::InputTimer& in
 
 bool LoadShedder::is_overloaded(const Load& load) const {
   return load.now < overload_end_time_ ||
-         load.saturation_duration > select_timeout(last_timeout_, load) / 2;
+         load.saturation_duration > select_timeout(last_timeout_) / 2;
 }
 
 Duration LoadShedder::get_max_accept_wait(const Load& load) const {
-  const Duration timeout = select_timeout(last_timeout_, load);
+  const Duration timeout = select_timeout(last_timeout_);
   return (is_overloaded(load) ? std::min(timeout, kRemainingTimeout) : timeout) *
          kAcceptWaitPercent / 100;
 }

@@ -18,8 +18,6 @@ class LoadShedder {
     TimePoint now;
     // See EventLoop::get_saturation_duration.
     Duration saturation_duration{};
-    // See ClientPort::get_inferred_timeout.
-    Duration inferred_timeout = kDefaultClientTimeout;
   };
   struct Client {
     std::uint32_t connection_id = 0;

@@ -15,14 +15,13 @@ constexpr TimePoint kStartTime(1h);
 
 // Returns how long a saturated gateway reads a socket that stays full and whose timestamps are new,
 // or nullopt if it does so for a minute.
-std::optional<Duration> measure_backlog_limit(const LoadShedder::Client& client,
-                                              Duration inferred_timeout = kDefaultClientTimeout) {
+std::optional<Duration> measure_backlog_limit(const LoadShedder::Client& client) {
   LoadShedder shedder;
   net::InputTimer input;
   for (Duration duration = 0ms; duration < 1min; duration += 1ms) {
     const TimePoint now = kStartTime + duration;
     input.record_read(now, true, now);
-    if (shedder.try_shed_input(client, input, {now, 1s, inferred_timeout})) {
+    if (shedder.try_shed_input(client, input, {now, 1s})) {
       return duration;
     }
   }
@@ -38,9 +37,8 @@ TEST(LoadShedderTest, ClosesConnectionsWithABacklogAtDifferentTimesBeforeTheirTi
   EXPECT_GT(*limits.rbegin() - *limits.begin(), 100ms);
 }
 
-TEST(LoadShedderTest, KeepsABulkJobUntilClientsWithoutAStatedTimeoutLeave) {
+TEST(LoadShedderTest, KeepsABulkJobThatStatesNoTimeout) {
   EXPECT_EQ(measure_backlog_limit({1}), std::nullopt);
-  EXPECT_EQ(measure_backlog_limit({1}, 250ms), measure_backlog_limit({1, 250ms}));
 }
 
 TEST(LoadShedderTest, AllowsForASynRetransmissionOfAConnectionFromAnOverload) {
