@@ -158,7 +158,8 @@ void GatewayHost::submit_claim(const Claim& claim, ClaimCallback callback,
                             claim.quantity);
   pending_requests_.emplace_back(
       Request{get_active_time(), checker_.begin_claim(claim), std::move(callback),
-              open_batch_ ? open_batch_->connection : std::move(connection)});
+              open_batch_ ? open_batch_->connection : std::move(connection), nullptr,
+              get_context().scenario.has_tour ? get_context().sum_terms() : 0});
   add_input_cost(get_context().scenario.cpu_costs.gateway_claim);
   const bool has_default =
       claim.options.waitlist != pending_requests_.back()->claim.sale->is_in_tour;
@@ -305,9 +306,11 @@ GatewayHost::Request GatewayHost::take_request(RequestToken token, Status status
   while (!pending_requests_.empty() && !pending_requests_.front()) {
     pending_requests_.pop_front();
   }
-  // A node that has resent a claim hides its customer_limit.
-  const bool may_hide_limit = get_context().scenario.mode != Mode::kNoFaults &&
-                              request.claim.sale != nullptr && request.claim.sale->is_in_tour &&
+  // A node that has resent a claim, after a fault or a handover, hides its customer_limit.
+  const bool may_hide_limit = status == Status::kUnavailable && request.claim.sale != nullptr &&
+                              request.claim.sale->is_in_tour &&
+                              (get_context().scenario.has_single_fault() ||
+                               get_context().sum_terms() != request.start_term_sum) &&
                               checker_.get_tours().may_exceed_limits(*request.claim.key);
   const bool has_failed =
       (status == Status::kUnavailable && !may_hide_limit) ||

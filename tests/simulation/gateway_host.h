@@ -104,6 +104,8 @@ class GatewayHost : public NodeHost, public ClientHandler {
     ClaimCallback claim_callback;
     std::shared_ptr<ClientConnection> connection;  // May be null.
     std::unique_ptr<StartedOperation> operation;
+    // 0 unless this is a claim in a run with a tour.
+    std::uint64_t start_term_sum = 0;
   };
 
   [[nodiscard]] std::unique_ptr<ProtocolNode> create_node() override;

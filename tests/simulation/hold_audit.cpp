@@ -156,9 +156,16 @@ void FinalAudit::check_bounded_extension() {
   // Only a sale with a running timer counts degraded time.
   claim_on_shard(sale, 0);
   const Cluster::Group& shard = cluster_.get_groups().at(1);
-  set_sync_latency(shard, kSlowSyncLatency);
+  // A slow commit is degraded time only during an overload.
+  const auto set_degraded = [&](bool is_degraded) {
+    set_sync_latency(shard, is_degraded ? kSlowSyncLatency : 0ns);
+    for (GatewayHost* gateway : cluster_.get_gateways()) {
+      gateway->set_throttling(is_degraded);
+    }
+  };
+  set_degraded(true);
   context_.scheduler.run_for(2 * kSlowSyncLatency);
-  set_sync_latency(shard, 0ns);
+  set_degraded(false);
   cluster_.wait_until_healthy();
   context_.scheduler.run_for(kSlowSyncLatency);
   claim_on_shard(sale, 0);

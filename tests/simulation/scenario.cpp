@@ -266,10 +266,6 @@ Scenario draw_scenario(std::uint64_t seed, Random& random, std::optional<Mode> m
     scenario.has_many_sales = !is_large && random.draw_chance(3);
     scenario.sale_count = is_overload ? 2 : random.draw_integer(2, 4);
     scenario.has_holds = !is_peak && random.draw_chance(80);
-    if (scenario.has_many_sales) {
-      // With 400 bytes per frame, the root replicates fewer admin requests than these sales get.
-      scenario.replica_config.batch_size = raft::ReplicaConfig().batch_size;
-    }
   }
   if (scenario.has_many_sales) {
     scenario.sale_count = random.draw_element({10, 10, 20, 20, 40, 70, 150, 300});

@@ -151,6 +151,7 @@ TEST_F(FlowControlTest, FloodingConnectionDoesNotBlockOthers) {
     run_loop();
     const std::size_t previous_count = std::exchange(count, port.claims.size() - previous_total);
     ASSERT_LE(count, previous_count == 0 ? 199 : std::max(previous_count / 2 + 1, kMinCount));
+    ASSERT_GE(count + 1, previous_count / 2);
   }
   EXPECT_GT(clients.size(), 3);
 }

@@ -86,6 +86,13 @@ TEST_F(RateControllerTest, StepInDemandIsServedWithoutARefusal) {
   EXPECT_EQ(refused_count, 0);
 }
 
+TEST_F(RateControllerTest, ClaimNeedsTimeForTwoCommitsAndTheWayDown) {
+  log_latency = 140ms;
+  run_for(3s, 1000);
+  EXPECT_NEAR(controller.get_min_remaining_time(now) / 1ms, (2 * log_latency + kMaxEchoDelay) / 1ms,
+              4);
+}
+
 TEST_F(RateControllerTest, RateFollowsAStepInTheCpuCost) {
   run_for(1s, 2'000'000);
   claim_cost = 10us;
