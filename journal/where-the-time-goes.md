@@ -21,6 +21,7 @@ And for the waits that remain. A send costs several times more on separate machi
 8. What does each of these gain by itself: slack between the pacers, Raft frames before answers, a thread for sends, busy polling, and no wait for the block's commit?
 9. With the cheaper shards and gateways, what limits the tour, 20 s of its grants, 10,000 sales and 6 million attempts/s? How long does the silent loss of a leader's machine stall it?
 10. What does the tour cost with a limit per customer, and does its history pass with best available, bots and a leader's failure? How many shards sustain its grants?
+11. The last two sets of machines gave higher latencies than the two before. Is that the machines, or the admission controller and the limit?
 
 ## Method
 
