@@ -93,6 +93,24 @@ void ApiTest::wait_for_claims(std::size_t count) {
   wait_until([&] { return port.claims.size() >= count; });
 }
 
+Bytes repeat_text(ByteView text, std::size_t count) {
+  Bytes result;
+  for (std::size_t index = 0; index < count; ++index) {
+    result += text;
+  }
+  return result;
+}
+
+void ApiTest::send_claims(TestClient& client, ByteView claim, std::size_t count) {
+  constexpr std::size_t kStepCount = 1000;
+  for (const std::size_t end = port.claims.size() + count;
+       port.claims.size() < end && !HasFailure();) {
+    const std::size_t step_end = std::min(port.claims.size() + kStepCount, end);
+    client.send_bytes(repeat_text(claim, step_end - port.claims.size()));
+    wait_for_claims(step_end);
+  }
+}
+
 void ApiTest::wait_for_operations(std::size_t count) {
   wait_until([&] { return port.operations.size() >= count; });
 }

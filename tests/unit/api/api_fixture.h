@@ -11,6 +11,8 @@
 
 namespace tallytree {
 
+[[nodiscard]] Bytes repeat_text(ByteView text, std::size_t count);
+
 // 2027-01-15T08:00:00.000123Z.
 inline constexpr WallTime kGrantTime = 1'800'000'000'000'123;
 
@@ -75,6 +77,9 @@ class ApiTest : public testing::Test {
 
   void wait_until(const std::function<bool()>& condition);
   void wait_for_claims(std::size_t count);
+  // Sends `claim` `count` times and waits until all are submitted. None waits long in the socket,
+  // so a server that a sanitizer slows down does not close the connection as late.
+  void send_claims(TestClient& client, ByteView claim, std::size_t count);
   void wait_for_operations(std::size_t count);
   // For checking that something does not happen.
   void run_loop(Duration duration = 30ms);

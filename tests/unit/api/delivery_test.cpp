@@ -106,15 +106,10 @@ TEST_F(DeliveryTest, HalfClosedHttpClientGetsEveryReply) {
 // The kernel's buffers fill, and the gateway closes the connection after the stall timeout.
 TEST_F(DeliveryTest, StalledReaderReceivesExactlyTheRepliesReportedAsWritten) {
   constexpr SeatCount kClaimCount = 100'000;
-  start_server({.stall_timeout = 300ms, .timeout_check_interval = 10ms});
+  start_server({.stall_timeout = 300ms, .request_timeout = 1h, .timeout_check_interval = 10ms});
   TestClient client = connect_http();
-  Bytes requests;
-  for (SeatCount index = 0; index < kClaimCount; ++index) {
-    requests += encode_http_claim(std::to_string(index));
-  }
-  client.send_bytes(requests);
   // Once replies back up, the server stops reading, so every request must arrive first.
-  wait_for_claims(kClaimCount);
+  send_claims(client, encode_http_claim("a"), kClaimCount);
   for (SeatCount index = 0; index < kClaimCount; ++index) {
     grant_claim(index, index + 1);
   }

@@ -10,14 +10,6 @@ using testing::HasSubstr;
 using testing::StartsWith;
 using FlowControlTest = ApiTest;
 
-Bytes repeat_text(ByteView text, std::size_t count) {
-  Bytes result;
-  for (std::size_t index = 0; index < count; ++index) {
-    result += text;
-  }
-  return result;
-}
-
 TEST_F(FlowControlTest, HoldsClaimsBehindEarlierReadsOnly) {
   TestClient client = connect_resp();
   client.send_bytes(
@@ -130,9 +122,9 @@ TEST_F(FlowControlTest, HeldOperationTimesOutFromItsArrivalAndIsNeverSubmitted) 
 // Requests that stayed in the socket could be neither refused nor answered before their timeout.
 TEST_F(FlowControlTest, SubmitsADeepPipelineWithoutWaitingForReplies) {
   constexpr std::size_t kClaimCount = 100'000;
+  start_server({.request_timeout = 1h});
   TestClient client = connect_resp();
-  client.send_bytes(repeat_text("SALE.CLAIM show a\n", kClaimCount));
-  wait_for_claims(kClaimCount);
+  send_claims(client, "SALE.CLAIM show a\n", kClaimCount);
   EXPECT_EQ(server->clients.get_in_flight_count(), kClaimCount);
 }
 
