@@ -125,8 +125,8 @@ A saturated leader spends about 1 µs per claim with its confirmation, and a fol
 
 ## Not done
 
-- `tour-sustained` and the reads with 32 shards have not run with this format, and the restart only with 30 million keys. Apart from one shard's, the figures for one machine in `docs/performance.md` are still those of 0.5.0.
+- The reads with 32 shards have not run with this format, and the restart only with 30 million keys. Apart from one shard's, the figures for one machine in `docs/performance.md` are still those of 0.5.0.
 - `plan` still charges a gateway 2 µs per attempt among many sales. In HTTP batches at 700,000 claims/s and as many confirmations, the gateways took 1.3 µs per request, and the leader 0.6 of the 0.7 that `plan` assumes.
 - `tour-compact` on one machine had a granted p99 of 184 and 381 ms, because its 6 gateways were 82 to 91% busy.
 - In 4 of 5 noisy pairs, the independent check saw 18 to 25% less throughput than 0.5.0 with pyramid routing. That is not measured on a quiet machine.
-- `LogMeter::diagnose_round_trip` has only the simulator's seeds as its tests.
+

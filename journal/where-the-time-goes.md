@@ -161,3 +161,77 @@ The tables below are of the tour's second run with format 6, its best.
 6. **More shards do not help:** with 10, the queues are as short and the latency is the same. The machines now mostly wait, for three commits in series (21 ms, of which the limit needs 6), for the links, whose
    receivers are busy event loops, and for earlier replies. The next gains must therefore come from coordination: removing the block's commit, and fewer waits for frames.
    The last machines were slower ones, with 28 to 43% steal time. They make up the difference between the p99 of half of the machines, 81 ms, and the overall one.
+
+## Cheaper shards and gateways, and the limit
+
+Questions 7 and 8 are answered in [commit-waits](commit-waits.md). The runs below have 3 s of load, and each letter is another set of 56 machines. *Before* is the last build of the previous section.
+*Cheaper* has the first changes to the [shard](shard-data-path.md) and the [gateway](gateway-cpu.md). *All* also has their later ones, the limit and the [admission controller](admission.md); its sets differ by a few fixes.
+A *plain* tour has no `[tour]` table, as in the previous section. With that table, keys have 50 bytes and only 5% of the claims join a waitlist.
+
+Every run is listed, in ms. No node exceeded 17,500 messages/s. Unless a note says otherwise, the history passed `check` and no claim was refused or failed.
+
+| Set | Load; shards | Build | Granted p50 / p99 | Notes |
+|-|-|-|-|-|
+| B | Plain; 6 | Before | 63 / 94 | |
+| | | Cheaper | 80 / 161, 49 / 81, 42 / 68 | With another order of frames, 49 / 73 and 39 / 59 |
+| | The same, a leader's machine paused | Cheaper | Shard 40 / 134; root 48 / 174 | Stalls of 152 and 195 |
+| | `on-sale-peak`; 6 | Cheaper | 31 / 48 | Sold-out p99 29 |
+| | Plain, 10,000 sales; 6 | Cheaper | 184 / 400 | **463 late alarms** |
+| | Plain `tour-sustained`, 12 s; 6 | Cheaper | 946 / infinite | 2.5 million grants/s; 927,000 claims failed; not checked |
+| C | Plain; 6 | All | 42 / 60 | |
+| | `tour`; 6 and 9 | All | 52 / 79, 83 / 127; 45 / 67 | The second was being profiled |
+| | `tour-best-available`, a shard leader's machine paused; 6 | All | 1,496 / 1,724 | 60,715 refusals, 74,207 `customer_limit`, 555 gaps |
+| | `tour-sustained`, 10 s; 12 | All | 818 / 1,994 | 2.6 million grants/s; 163 claims failed; not checked |
+| D | Plain; 6, alternating | 0.5.0 | 157 / 904, 179 / 710, 226 / 821 | 241,000 to 584,000 refusals |
+| | | All | 58 / 94, 67 / 109, 58 / 132 | |
+| | `tour`; 8 | All | 59 / 95, 136 / 202, 68 / 113 | |
+| | The same, a leader's machine paused | All | Shard 58 / 203†; root 109 / 174 | Stalls of 398 and 255 |
+| | `on-sale-peak`; 6 | All | 64 / 112, 48 / 108 | Sold-out p99 70 and 48 |
+| | Plain, 10,000 sales; 6 | All | 294 / 628 | **1.55 million late alarms**; [fixed](commit-waits.md#late-alarms-with-10000-sales) before set E |
+| | `tour-sustained` at 1.5 million/s, 10 s; 8 | All | 101 / 192 | |
+| E | Plain; 6 | All | 52 / 74 | |
+| | `tour`; 8 | All | 81 / 127, 65 / 108 | |
+| | `on-sale`, all 120 s; 6 | All | 40 / 53 | Sold-out p99 22 |
+| | Plain, 10,000 sales; 6 | All | 309 / 823 | 126,600 refusals; no late alarm |
+| F | Plain; 6, alternating | Before | 88 / 136, 94 / 140, 85 / 142 | |
+| | | Cheaper | 62 / 103, 71 / 108, 64 / 96 | |
+| | | All | 65 / 94, 78 / 152, 60 / 105 | |
+
+The tables below are of the second `tour` with its limit in set E, and of the whole on-sale there.
+
+| Stage, ms | The tour near p50 | Near p99 | The on-sale near p50 | The limit |
+|-|-|-|-|-|
+| The generator's write wait, and both sockets of the client | 4.1 | 4.5 | 4.6 | 1.3 |
+| Gateway queue and link | 3.7 | 6.5 | 1.6 | 0.3 |
+| Combiner queues, and to the shard and back | 10.1 | 13.3 | 8.8 | 4.5 |
+| Shard queue | 1.1 | 2.3 | 0.2 | 0 |
+| Commit of the keys | 8.7 | 10.4 | 6.2 | 3.4 |
+| Shard to root and back | 6.3 | 8.1 | 3.6 | 2.0 |
+| Commit of the cut | 4.5 | 4.1 | 3.5 | 2.7 |
+| Commit of the block | **11.1** | 13.4 | 6.3 | 0 |
+| Behind an earlier reply of the connection | **15.3** | **46.5** | 4.8 | 0 |
+| Total | 65.0 | 108.9 | 39.6 | 14.1 |
+
+| The tour's gateway machines, ms | Half | 90% | The last |
+|-|-|-|-|
+| Granted p50 | 64 | 71 | 74 |
+| Granted p99 | 106 | 114 | 116 |
+| The last grant, from the first claim | 2,204 | 2,297 | 2,307 |
+| The slowest alarm, from its sale's sell-out | 180 | 186 | 198 |
+
+| Until 90% had their last grant | % user / kernel / disk wait / steal / idle | MB/s sent | The busiest event loop, % | Cores in all event loops |
+|-|-|-|-|-|
+| Gateway machines | 23 / 22 / 0 / 2 / 54 | 20 | 14; a combiner's 36 | 49; the combiners' 11 |
+| Shard machines | 9 / 20 / 7 / 6 / 57 | 14 | **83** | 9.2 |
+| Root machines | 8 / 23 / 7 / 0 / 62 | 19 | 66, and 17 waiting for a core | 1.1 |
+
+9. **The tour still misses 50 ms, in every run.** In set F, the cheaper shards and gateways lower its p50 and p99 by a quarter, and the gateways' cores from 60 to 49. The gateway machines have no tail in the run above, because all wait for
+   the slowest shard: its leader is 83% busy on a machine that loses up to 15% to the hypervisor, and a connection's replies keep their order. Even the plain on-sale takes 40 / 53 on those machines.
+   20 s of grants need a confirmation for each claim, and a leader then serves about 415,000 claims/s. With 10,000 sales, the root's leader is 81 to 92% busy, a third of that with directory updates, and the shards' leaders 89 to 96%.
+   A lost leader stalls the plain tour for under 200 ms, and the one with a limit, on slower machines, for 255 and 398. Each is one run. 6 million attempts/s were not run.
+10. With the limit, 6 leaders are 91 to 97% busy instead of 83, and the p99 was 79 against 60. The history with best available, bots and a paused leader passes, but [that load overloads the shards](best-available.md).
+    No number of shards that we tried sustains 3 million grants/s with their confirmations: 12 shards on 12 machines reach 2.6 million.
+11. The machines: in set F, the builds with and without the controller are equal in two of three pairs. In the third, a gateway machine had 50% steal time instead of 16.
+
+**What stands in the way** is one thread per shard, the three commits in series, and the ordered replies that pass the slowest shard's delay to every claim. Untried: replies in the order of their completion for batches and the libraries,
+a second thread for a leader's confirmations, and short directory updates for changes of state.
