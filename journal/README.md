@@ -24,6 +24,8 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [delayed-claims](delayed-claims.md) | A delayed copy of a refused claim takes no seat | Yes |
 | [live-feed](live-feed.md) | Counts are pushed on the path to a subscriber | Yes |
 | [commit-waits](commit-waits.md) | No change of pacing, order or threads shortens a commit measurably | Yes |
+| [bugs-finished-sales-after-losses](bugs-finished-sales-after-losses.md) | A loss of commits stops finished sales too | Yes |
+| [independent-check-format-6](independent-check-format-6.md) | An independent check of format 6 | Its findings are fixed |
 
 ## Replication and failures
 
