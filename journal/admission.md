@@ -80,3 +80,17 @@ The clock does not order retries, so around a root outage of 2 s the slowest cla
 so the retries were spread too widely; we suspect that the quota's rate is too low while refusals take the core.
 
 A gateway keeps at most 262,144 unsent reports of failed claims per shard. Refusing claims instead of dropping the oldest was rejected: the reports of one unavailable sale would then stop the shard's other sales.
+
+## The recovery tests
+
+The four tests of a recovery from starvation or a root outage were made mandatory after three or four passes each, and the one of the sell-out too. Repeated beside each other and a compiler, they gave:
+
+| Test | Passes |
+|-|-|
+| `test_overload_of_a_shard_ends_at_the_sell_out` | 16 of 16, and 4 or more earlier ones |
+| `..._from_starvation_at_half_of_its_goodput` | 7 of 7 |
+| `..._from_starvation_after_timeouts` | 6 of 6 |
+| `..._from_starvation_under_retries` | 4 of 5; a claim of the last 3 s took 8.6 s |
+| `..._from_root_outage_under_retries` | 0 of 2 |
+
+Only the first is mandatory. The others keep the expected failures that they had: two still fail, and two lack their 20 runs.
