@@ -69,3 +69,7 @@ The deleted hold then still caused `customer_limit` in 3 of 3 claims during the 
 
 One of those histories first gave two reports of an exceeded limit. Both were errors of the checker, which counted all positions of an entry whose
 partial offer no client had seen before it expired. The export shows that both customers were within their limits, and the checker now uses the offer's size.
+
+## Repetition
+
+The whole check ran again on c583dfee, which has the last change of the product. Its histories under faults had no violation, and its directed scenarios only the open finding about a deletion's retry.
