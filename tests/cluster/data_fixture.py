@@ -1,6 +1,9 @@
-"""Writes and loads the files in tests/fixtures. Usage: data_fixture.py OUTPUT_DIRECTORY
+"""Writes and loads the files in tests/fixtures.
+
+Usage: data_fixture.py OUTPUT_DIRECTORY [VERSION]
 
 Writes data-VERSION.tar.xz and cluster-VERSION.toml with the binary that TALLYTREE_BINARY selects.
+VERSION defaults to that of the binary, and can have a suffix after a hyphen.
 """
 
 import itertools
@@ -198,6 +201,46 @@ def create_format_3_sales(cluster, phase):
     return [retry_claim(cluster, claim) for claim in first_claims]
 
 
+def send_tour_request(cluster, method, path, body=None):
+    response = cluster.send_with_retries(method, f"/v1/tours{path}", body)
+    assert response.status in (200, 201), response.body
+    return response.body
+
+
+def create_tour(cluster, phase):
+    """Like create_sales, with the tour PHASE-tour, whose limits are 3 seats and 3 claims.
+
+    The customer "full" has 3 seats, one of them in a deleted sale. "frequent" has made 3 claims and
+    has no seat. "waiting" has 1 seat and 1 position.
+    """
+    tour = f"{phase}-tour"
+    send_tour_request(cluster, "PUT", f"/{tour}", {"max_per_customer": 2})
+    send_tour_request(cluster, "PATCH", f"/{tour}",
+                      {"max_per_customer": 3, "max_claims_per_customer": 3})
+    for name, capacity in ("large", 100), ("small", 3), ("deleted", 2):
+        send_admin_request(cluster, "PUT", f"/{tour}-{name}", {
+            "tour": tour, "capacity": capacity, "max_quantity": 2, "hold_seconds": 3600})
+    large_sale, small_sale, deleted_sale = (f"{tour}-{name}"
+                                            for name in ("large", "small", "deleted"))
+    for key in "{full}deleted", "{waiting}deleted":
+        send_claim(cluster, deleted_sale, key, 1)
+    confirm_key(cluster, deleted_sale, "{full}deleted")
+    send_admin_request(cluster, "POST", f"/{deleted_sale}/claims/{{waiting}}deleted/release")
+    first_claims = [send_claim(cluster, small_sale, "{full}held", 2),
+                    send_claim(cluster, large_sale, "{waiting}held", 1)]
+    for index in range(3):
+        first_claims.append(send_claim(cluster, large_sale, f"{{frequent}}{index}", 1))
+        send_admin_request(cluster, "POST", f"/{large_sale}/claims/{{frequent}}{index}/release")
+    first_claims.append(send_claim(cluster, small_sale, "{last}held", 1))
+    assert cluster.claim_seat(small_sale, "{waiting}entry", body={"waitlist": True}).status == 202
+    send_admin_request(cluster, "POST", f"/{deleted_sale}/close")
+    send_admin_request(cluster, "DELETE", f"/{deleted_sale}")
+    refused_claims = [send_claim(cluster, large_sale, key, quantity) for key, quantity in (
+        ("{full}refused", 1), ("{frequent}refused", 1), ("{waiting}refused", 2))]
+    assert all(claim["result"] == "customer_limit" for claim in refused_claims), refused_claims
+    return [retry_claim(cluster, claim) for claim in first_claims] + refused_claims
+
+
 def create_failed_sale(cluster, phase):
     """Like create_sales. Gives shard 0 the disks that it had before the sale's second batch."""
     sale = f"{phase}-failed"
@@ -285,6 +328,7 @@ def write_archive(cluster, version, archive_path):
         return (create_failed_sale(cluster, phase)
                 + (create_format_2_sales(cluster, phase) if has_format_2 else [])
                 + (create_format_3_sales(cluster, phase) if version >= "0.3.0" else [])
+                + (create_tour(cluster, phase) if version >= "0.6.0" else [])
                 + create_sales(cluster, phase))
 
     claims = create_all_sales("snapshot")
@@ -294,6 +338,8 @@ def write_archive(cluster, version, archive_path):
     wait_for_receipts(cluster)
     expected = {"cluster_id": read_cluster_id(cluster), "claims": claims,
                 "sales": read_state(cluster)}
+    if version >= "0.6.0":
+        expected["tours"] = send_tour_request(cluster, "GET", "")["tours"]
     if has_format_2:
         expected["incarnations"] = {node_id: read_incarnation(cluster, node_id)
                                     for node_id in list_replicas(cluster)}
@@ -334,10 +380,10 @@ def load_fixture(cluster, archive_path):
 
 
 def main():
-    if len(sys.argv) != 2:
+    if len(sys.argv) not in (2, 3):
         sys.exit(__doc__)
     output_directory = Path(sys.argv[1])
-    version = run_tallytree("--version").stdout.split()[-1]
+    version = sys.argv[2] if sys.argv[2:] else run_tallytree("--version").stdout.split()[-1]
     group_options = ("--root-replicas", 5) if version >= "0.3.0" else ()
     with tempfile.TemporaryDirectory() as directory:
         run_tallytree("plan", "--gateways", 3, "--combiners", 2, "--shards", 2, *group_options,
@@ -345,7 +391,7 @@ def main():
                       "192.0.2.1@a,192.0.2.2@b,192.0.2.3@c", "--base-port", BASE_PORT,
                       "--out", f"{directory}/plan")
         shutil.copyfile(f"{directory}/plan/cluster.toml",
-                        output_directory / f"cluster-{version}.toml")
+                        output_directory / f"cluster-{version.split('-')[0]}.toml")
         cluster = Cluster(Path(directory) / "cluster", *group_options)
         try:
             write_archive(cluster, version, output_directory / f"data-{version}.tar.xz")

@@ -10,7 +10,7 @@ import pytest
 from api_clients import get_error, read_sale, receive_until_closed
 from data_fixture import (confirm_key, load_fixture, look_up_key, read_cluster_id, read_incarnation,
                           read_state, remove_pacing_key, retry_claim, send_admin_request,
-                          wait_for_status)
+                          send_tour_request, wait_for_status)
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS, generate_loopback_address, wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY / "tests" / "fixtures"
@@ -57,7 +57,7 @@ def add_fields_missing_in_0_1_0(sale):
 
 
 @pytest.mark.parametrize("name", ["0.1.0", "0.1.0-failed-sales", "0.2.0", "0.3.0", "0.4.0",
-                                  "0.5.0", "0.6.0-unreleased"])
+                                  "0.5.0", "0.6.0-unreleased", "0.6.0-format-6"])
 def test_data_directories_of_a_release_keep_every_seat(plan_cluster, name):
     cluster = plan_cluster()
     expected = start_fixture(cluster, name)
@@ -124,6 +124,19 @@ def test_edited_holds_and_added_seats_of_a_release_continue(plan_cluster, name):
         assert confirm_key(cluster, sale, "waiting")["seats"] == [1005]
 
 
+@pytest.mark.parametrize("name", ["0.6.0-format-6"])
+def test_customer_limits_of_a_release_continue(plan_cluster, name):
+    cluster = plan_cluster()
+    expected = start_fixture(cluster, name)
+    assert send_tour_request(cluster, "GET", "")["tours"] == expected["tours"]
+    for tour in "snapshot-tour", "log-tour":
+        large_sale, small_sale = f"{tour}-large", f"{tour}-small"
+        assert get_error(cluster.claim_seat(large_sale, "{full}new")) == (409, "customer_limit")
+        send_admin_request(cluster, "POST", f"/{small_sale}/claims/{{full}}held/release")
+        wait_for_status(cluster, small_sale, "{waiting}entry", "offered")
+        assert cluster.claim_seat(large_sale, "{full}new", body={"quantity": 2}).status == 200
+
+
 def test_peer_with_wire_version_1_is_refused_with_the_cause(plan_cluster):
     cluster = plan_cluster()
     cluster.start_nodes("combiner-0")
@@ -140,6 +153,6 @@ def test_peer_with_wire_version_1_is_refused_with_the_cause(plan_cluster):
                              server_hostname=address[0]) as connection:
         connection.sendall(struct.pack("<I", len(hello)) + hello)
         # 0.1.0 reads the version in this reply, and logs the mismatch too.
-        assert struct.unpack_from("<I", receive_until_closed(connection), 4) == (6,)
-    wait_until(lambda: "wire version is 1, expected 6; every node must run the same release"
+        assert struct.unpack_from("<I", receive_until_closed(connection), 4) == (7,)
+    wait_until(lambda: "wire version is 1, expected 7; every node must run the same release"
                in log_path.read_text(), "the combiner logs the cause")

@@ -13,7 +13,7 @@
 
 namespace tallytree::storage {
 
-inline constexpr std::uint32_t kFormatVersion = 6;
+inline constexpr std::uint32_t kFormatVersion = 7;
 // A directory of this or a later version is upgraded by its first write. Its records stay valid.
 inline constexpr std::uint32_t kFirstFormatVersion = 1;
 

@@ -20,7 +20,7 @@
 
 namespace tallytree {
 
-inline constexpr std::uint32_t kWireVersion = 6;
+inline constexpr std::uint32_t kWireVersion = 7;
 // The bound on frames sent plus received by one node in any second.
 inline constexpr std::uint32_t kMessageLimit = 20'000;
 

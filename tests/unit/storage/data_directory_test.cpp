@@ -78,7 +78,8 @@ TEST_F(IdentityTest, KeepsAnOlderFormatUntilTheFirstWrite) {
        {"tallytree format 1, cluster \"cluster\", node shard-2-1\n886c4238\n",
         "tallytree format 2, cluster \"cluster\", node shard-2-1\ndc398efc\n",
         "tallytree format 3, cluster \"cluster\", node shard-2-1\neff53540\n",
-        "tallytree format 4, cluster \"cluster\", node shard-2-1\n74921774\n"}) {
+        "tallytree format 4, cluster \"cluster\", node shard-2-1\n74921774\n",
+        "tallytree format 6, cluster \"cluster\", node shard-2-1\n130b600c\n"}) {
     image["identity"] = identity;
     restore_image(image);
     reopen_store();
@@ -118,7 +119,7 @@ TEST_F(StoreTest, WritesTheDocumentedFormat) {
                  .commit_index = 1});
   const DirectoryImage image = read_image();
   EXPECT_EQ(image.at("identity"),
-            "tallytree format 6, cluster \"cluster\", node shard-2-1\n130b600c\n");
+            "tallytree format 7, cluster \"cluster\", node shard-2-1\n20c7dbb0\n");
   const Bytes& segment = image.at("log-0000000001");
   std::string hex_digits;
   for (const char byte : segment.substr(0, segment.find_last_not_of('\0') + 1)) {
@@ -160,7 +161,7 @@ TEST_F(StoreTest, UpgradesFormat1AndContinuesItsLog) {
   ASSERT_EQ(reopen_store(), model.describe_state());
 
   write_durably(create_append(3, 4, 3));
-  EXPECT_THAT(read_image().at("identity"), HasSubstr("format 6"));
+  EXPECT_THAT(read_image().at("identity"), HasSubstr("format 7"));
   EXPECT_EQ(reopen_store(), model.describe_state());
 }
 
