@@ -304,6 +304,7 @@ paths:
     post:
       operationId: claimBatch
       summary: Claims seats for each key. Needs the client or admin role.
+      parameters: [{$ref: "#/components/parameters/incremental"}]
       requestBody:
         required: true
         content:
@@ -326,6 +327,7 @@ paths:
     post:
       operationId: confirmBatch
       summary: Confirms each key's hold or offer. Needs the client or admin role.
+      parameters: [{$ref: "#/components/parameters/incremental"}]
       requestBody:
         required: true
         content:
@@ -349,6 +351,7 @@ paths:
     post:
       operationId: releaseBatch
       summary: Releases each key's seats or position. Needs the client or admin role.
+      parameters: [{$ref: "#/components/parameters/incremental"}]
       requestBody:
         required: true
         content:
@@ -368,6 +371,7 @@ paths:
     post:
       operationId: lookUpBatch
       summary: Looks up each key. Needs the client, auditor or admin role.
+      parameters: [{$ref: "#/components/parameters/incremental"}]
       requestBody:
         required: true
         content:
@@ -386,6 +390,7 @@ paths:
     post:
       operationId: claimInSales
       summary: Claims seats for each key in its own sale. Needs the client or admin role.
+      parameters: [{$ref: "#/components/parameters/incremental"}]
       requestBody:
         required: true
         content:
@@ -412,6 +417,7 @@ paths:
     post:
       operationId: confirmInSales
       summary: Confirms each key's hold or offer in its own sale. Needs the client or admin role.
+      parameters: [{$ref: "#/components/parameters/incremental"}]
       requestBody:
         required: true
         content:
@@ -435,6 +441,7 @@ paths:
     post:
       operationId: releaseInSales
       summary: Releases each key's seats or position in its own sale. Needs the client or admin role.
+      parameters: [{$ref: "#/components/parameters/incremental"}]
       requestBody:
         required: true
         content:
@@ -454,6 +461,7 @@ paths:
     post:
       operationId: lookUpInSales
       summary: Looks up each key in its own sale. Needs the client, auditor or admin role.
+      parameters: [{$ref: "#/components/parameters/incremental"}]
       requestBody:
         required: true
         content:
@@ -922,6 +930,11 @@ components:
       in: header
       description: How long the client waits for the response. Below 2000, it shortens the request's queue and deadline. Every operation accepts it.
       schema: {type: integer, minimum: 1, maximum: 2147483647}
+    incremental:
+      name: Prefer
+      in: header
+      description: With `incremental`, the results can arrive as they complete.
+      schema: {type: string}
     heartbeatInterval:
       name: Heartbeat-Interval-Ms
       in: header
@@ -991,6 +1004,10 @@ components:
                 type: array
                 items: {type: array, minItems: 1, maxItems: 3, items: {type: integer, format: int64, minimum: 0}}
               outcomes: {type: array, items: {$ref: "#/components/schemas/Outcome"}}
+        application/x-ndjson:
+          schema:
+            type: string
+            description: Only if `Prefer` is `incremental`. Each line is such an object for some of the keys, whose indexes are in its array `indexes`.
     UnknownSale:
       description: unknown_sale.
       content:

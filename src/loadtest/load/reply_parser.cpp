@@ -452,6 +452,24 @@ bool parse_resp_element(ByteView& input, ClaimRecord& claim) {
          parse_repeated_claim<parse_resp_claim>(input, claim);
 }
 
+bool parse_reply_tag(ByteView& input, std::uint32_t& tag) {
+  constexpr ByteView kPairHeader = "*2\r\n";
+  if (input.size() < kPairHeader.size()) {
+    return false;
+  }
+  if (!input.starts_with(kPairHeader)) {
+    throw_malformed_reply(input);
+  }
+  ByteView remainder = input.substr(kPairHeader.size());
+  RespToken token;
+  if (!parse_resp_token(remainder, token)) {
+    return false;
+  }
+  tag = get_integer<std::uint32_t>(token);
+  input = remainder;
+  return true;
+}
+
 bool parse_reply(ClientProtocol protocol, ByteView& input, ClaimRecord& claim) {
   return protocol == ClientProtocol::kResp
              ? parse_single_resp_reply(input, claim)

@@ -30,6 +30,9 @@ struct RespReply {
 
 [[nodiscard]] bool parse_resp_reply(ByteView& input, RespReply& reply);
 
+// Parses what precedes a reply after CLIENT UNORDERED.
+[[nodiscard]] bool parse_reply_tag(ByteView& input, std::uint32_t& tag);
+
 // These set the outcome and the reply's fields in the record.
 [[nodiscard]] bool parse_reply(ClientProtocol protocol, ByteView& input, ClaimRecord& claim);
 [[nodiscard]] bool parse_reply(ClientProtocol protocol, ByteView& input, ReadRecord& read);

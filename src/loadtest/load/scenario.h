@@ -84,6 +84,9 @@ struct GeneratorOptions {
   std::uint32_t connections_per_gateway = 1;
   // The most keys in one batch request; 0 sends single requests.
   std::uint32_t batch_size = 0;
+  // Sends CLIENT UNORDERED. It is off because stock clients cannot; turn it on to measure a client
+  // that matches tagged replies (journal/completion-order.md).
+  bool has_unordered_replies = false;
   Duration flush_interval = 2ms;
   Duration poll_interval = 250us;
   Duration max_lag = 5ms;

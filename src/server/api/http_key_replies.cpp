@@ -173,12 +173,40 @@ void append_outcome(const KeyResult& result, KeyAction action, Bytes& output) {
   output.append(text.data(), end).back() = ']';
 }
 
+void append_index_list(std::span<const std::uint16_t> indexes, Bytes& output) {
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only the written part is read.
+  std::array<char, kMaxBatchSize * sizeof("999,")> text;
+  char* end = text.data();
+  for (const std::uint16_t index : indexes) {
+    end = std::to_chars(end, text.data() + text.size(), index).ptr;
+    *end++ = ',';
+  }
+  output.append(R"("indexes":[)").append(text.data(), end - 1).append("],");
+}
+
+// Appends `line` as one chunk. Its size starts with "00", for Connection::withhold_seats.
+void append_part(const BatchResults& results, ByteView line, Bytes& output) {
+  if (results.is_first_part()) {
+    // Without X-Accel-Buffering, nginx holds the parts until the reply ends.
+    append_response(200, results.get_encoding().style,
+                    "Content-Type: application/x-ndjson\r\nX-Accel-Buffering: no\r\n"
+                    "Transfer-Encoding: chunked\r\n\r\n",
+                    "", output);
+  }
+  fmt::format_to(std::back_inserter(output), "00{:x}\r\n", line.size());
+  output.append(line).append(results.is_last_part() ? "\r\n0\r\n\r\n" : "\r\n");
+}
+
 void append_batch_response(const BatchResults& results, Bytes& output) {
   OutcomeTable table(results.size());
   thread_local Bytes body;
   body.assign("{");
   if (Decoder names = results.get_sale_names(); !names.is_empty()) {
     body.append(R"("sale":")").append(names.read<ByteView>()).append(R"(",)");
+  }
+  const bool is_part = !results.get_indexes().empty();
+  if (is_part) {
+    append_index_list(results.get_indexes(), body);
   }
   body.append(R"("results":[)");
   append_result_list(results, table, body);
@@ -189,7 +217,11 @@ void append_batch_response(const BatchResults& results, Bytes& output) {
   }
   body.back() = ']';
   body.append("}\n");
-  append_json_response(200, results.get_encoding().style, body, output);
+  if (is_part) {
+    append_part(results, body, output);
+  } else {
+    append_json_response(200, results.get_encoding().style, body, output);
+  }
 }
 
 }  // namespace
@@ -201,7 +233,8 @@ BatchEncoding create_http_encoding(http::ResponseStyle style, bool is_list, bool
               (static_cast<unsigned>(style.precondition) << kPreconditionShift) |
               (style.is_head ? kHeadFlag : 0U)),
           .sale_names = has_sale_name ? SaleNames::kFirst : SaleNames::kNone,
-          .is_list = is_list};
+          .is_list = is_list,
+          .is_incremental = is_list && style.is_incremental};
 }
 
 }  // namespace tallytree

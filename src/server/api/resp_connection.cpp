@@ -137,6 +137,8 @@ bool RespConnection::check_command(const Command& command) {
   } else if (is_subscribed() && version_ == resp::Version::kResp2 &&
              !is_allowed_in(Command::kSubscribed)) {
     add_error("ERR", "a RESP2 subscriber may send only SUBSCRIBE, UNSUBSCRIBE, PING and QUIT");
+  } else if (command.mode == Command::kSubscribed && is_tagging() && command.name != "ping") {
+    add_error("ERR", kNoUnorderedSubscriptions);
   } else {
     return true;
   }

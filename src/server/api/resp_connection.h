@@ -28,6 +28,10 @@ class RespConnection final : public ClientConnection {
       : ClientConnection(std::move(accepted)), tokens_(tokens), port_(port), events_(events) {}
 
  private:
+  // A subscription's replies and messages do not correspond to one command each.
+  static constexpr std::string_view kNoUnorderedSubscriptions =
+      "CLIENT UNORDERED and subscriptions need separate connections";
+
   struct Command;
   // The arguments of a key command: `sale key`, `sale key key ...` or `sale key sale key ...`.
   enum class KeyList : std::uint8_t { kOneKey, kOneSale, kManySales };
@@ -118,6 +122,7 @@ class RespConnection final : public ClientConnection {
   void answer_echo();
   void answer_info();
   void answer_client();
+  void enable_unordered_replies();
   void answer_command();
   void answer_config();
   void select_database();

@@ -105,10 +105,27 @@ void RespConnection::answer_client() {
     }
     set_client_timeout(timeout_ms == 0U ? ClientTimeout() : std::chrono::milliseconds(*timeout_ms));
     add_ok();
+  } else if (equals_ignoring_case(subcommand, "unordered")) {
+    enable_unordered_replies();
   } else if (equals_ignoring_case(subcommand, "id")) {
     compose_reply([&](resp::ReplyWriter& writer) { writer.add_integer(get_id()); });
   } else {
     add_error("ERR", fmt::format("unknown subcommand '{}'", subcommand.substr(0, 32)));
+  }
+}
+
+void RespConnection::enable_unordered_replies() {
+  if (get_argument_count() != 2) {
+    return add_error("ERR", "CLIENT UNORDERED takes no arguments");
+  }
+  if (is_subscribed()) {
+    return add_error("ERR", kNoUnorderedSubscriptions);
+  }
+  add_ok();
+  if (!is_tagging()) {
+    begin_tagging([](std::uint32_t tag, Bytes& output) {
+      (TextBuffer<32>() << "*2\r\n:" << tag << "\r\n").move_text(output);
+    });
   }
 }
 

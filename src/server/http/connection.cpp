@@ -60,7 +60,8 @@ void Connection::handle_input_end() {
 }
 
 // The client has closed either the connection or only its sending direction. A write tells which.
-void Connection::withhold_seats() { probe_client("HT"); }
+// The next bytes are those of a status line, or the leading zeros of a chunk's size.
+void Connection::withhold_seats() { probe_client(is_reply_partly_sent() ? "00" : "HT"); }
 
 Bytes Connection::encode_refusal(std::string_view detail) const {
   return encode_response(create_problem_response({429, "overloaded", detail}),

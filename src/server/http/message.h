@@ -26,6 +26,8 @@ struct ResponseStyle {
   PreconditionResult precondition = PreconditionResult::kTrue;
   // False for any method but GET and HEAD.
   bool accepts_gzip = false;
+  // Prefer: incremental, in HTTP/1.1. A batch's results then leave as they complete.
+  bool is_incremental = false;
 };
 
 // The header fields that only a request for an event stream uses.

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <boost/beast/http/basic_parser.hpp>
+#include <boost/beast/http/rfc7230.hpp>
 #include <functional>
 #include <optional>
 #include <string>
@@ -149,6 +150,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
     Request request{.method = convert_method(verb_), .is_http_1_0 = is_http_1_0_};
     request.style.is_head = is_head();
     request.style.accepts_gzip = accepts_gzip_;
+    request.style.is_incremental = prefers_incremental_ && !is_http_1_0_;
     if (!keep_alive()) {
       request.style.persistence = Persistence::kClose;
     } else if (is_http_1_0_) {
@@ -257,6 +259,8 @@ class MessageParser final : public beast::http::basic_parser<true> {
       kind.reset();
     } else if (equals_ignoring_case(name, "prefer")) {
       stream_headers_.is_interval_required = equals_ignoring_case(value, "handling=strict");
+      prefers_incremental_ =
+          prefers_incremental_ || beast::http::token_list(value).exists("incremental");
       kind.reset();
     } else if (equals_ignoring_case(name, "last-event-id")) {
       stream_headers_.last_event_id = parse_unsigned(value, 0, UINT64_MAX).value_or(0);
@@ -301,6 +305,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
   bool is_http_1_0_ = false;
   bool expects_continue_ = false;
   bool accepts_gzip_ = false;
+  bool prefers_incremental_ = false;
   Preconditions preconditions_;
   StreamHeaders stream_headers_;
   std::optional<Duration> timeout_;

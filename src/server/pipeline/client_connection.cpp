@@ -125,7 +125,7 @@ bool ClientConnection::has_reply_capacity() const {
   const std::size_t total_size = server_.memory_.request_size - memory_.request_size + size;
   // The further claims of a client that does not read would take seats that it never gets.
   return size + total_size < limits.max_total_buffered_size / 100 * limits.request_memory_percent &&
-         (!replies_.is_head_complete() || stream_->get_unwritten_size() < limits.max_output_size);
+         (!replies_.has_ready_reply() || stream_->get_unwritten_size() < limits.max_output_size);
 }
 
 void ClientConnection::shed_late_input() {
@@ -269,7 +269,7 @@ void ClientConnection::process_replies() {
 void ClientConnection::handle_write() {
   activity_.record_write(context_.loop.get_now(), stream_->get_unwritten_size() != 0);
   sender_.handle_write(stream_->get_written_size());
-  if (replies_.is_head_complete()) {
+  if (replies_.has_ready_reply()) {
     reply_task_.schedule();
   }
   update_buffered_size();
@@ -369,7 +369,9 @@ bool ClientConnection::is_idle_for(Duration duration) const {
 }
 
 void ClientConnection::begin_drain() {
-  if (needs_last_reply() && replies_.get_count() == 0) {
+  // A reply that has started can no longer announce the close.
+  const std::size_t started_count = is_reply_partly_sent() ? replies_.get_head().element_count : 0;
+  if (needs_last_reply() && replies_.get_count() == started_count) {
     is_last_request_awaited_ = true;
   } else if (stream_ && (!is_open_ || (is_idle_for(context_.limits.drain_idle_timeout) &&
                                        encode_last_bytes().empty()))) {

@@ -111,6 +111,10 @@ class ClientConnection : private net::StreamHandler {
   [[nodiscard]] bool is_probe_due() const { return is_client_shut_down_ && !sender_.has_probed(); }
   // Has no effect unless is_probe_due. Parses no request meanwhile. See ReplySender::probe_client.
   void probe_client(ByteView reply_prefix);
+  [[nodiscard]] bool is_reply_partly_sent() const { return replies_.is_head_partly_sent(); }
+  // See ReplyQueue::begin_tagging.
+  void begin_tagging(ReplyQueue::TagEncoder encoder) { replies_.begin_tagging(encoder); }
+  [[nodiscard]] bool is_tagging() const { return replies_.is_tagging(); }
   // Makes the kernel detect a client that vanishes while it waits for events.
   void enable_liveness_check();
   [[nodiscard]] net::EventLoop& get_loop() const { return context_.loop; }

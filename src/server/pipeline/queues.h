@@ -5,7 +5,6 @@
 #include <bit>
 #include <boost/circular_buffer.hpp>
 #include <cstdint>
-#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -92,11 +91,15 @@ class NumberedQueue {
   Id count_ = 0;
 };
 
+// Holds strings with their length prefixes.
 class ByteQueue {
  public:
+  // Counts the bytes that were ever appended, and wraps around.
+  using Offset = std::uint32_t;
+
   void append_string(ByteView bytes) {
     if (offset_ > bytes_.size() / 2) {
-      bytes_.erase(0, std::exchange(offset_, 0));
+      erase_removed_bytes();
     }
     if (bytes.size() < kMinLongSize) [[likely]] {
       bytes_.push_back(static_cast<char>(bytes.size()));
@@ -106,23 +109,19 @@ class ByteQueue {
     }
   }
 
-  // Removes the first `count` strings, and returns them with their length prefixes. The result is
-  // valid until the next call of another method.
-  ByteView take_strings(std::size_t count) {
-    const ByteView strings = ByteView(bytes_).substr(offset_);
-    Decoder decoder(strings);
-    for (; count > 0; --count) {
-      std::ignore = decoder.read<ByteView>();
-    }
-    const std::size_t size = strings.size() - decoder.get_remainder().size();
-    offset_ += size;
-    return strings.substr(0, size);
+  [[nodiscard]] Offset get_end_offset() const {
+    return erased_size_ + static_cast<Offset>(bytes_.size());
   }
+  // The result is valid until the next call of another method.
+  [[nodiscard]] ByteView get_strings(Offset begin_offset, Offset end_offset) const {
+    return ByteView(bytes_).substr(begin_offset - erased_size_, end_offset - begin_offset);
+  }
+  void remove_strings_before(Offset offset) { offset_ = offset - erased_size_; }
 
   // Frees the capacity that an earlier burst left behind.
   void release_memory() {
     if (bytes_.capacity() > std::max<std::size_t>(1024, 4 * (bytes_.size() - offset_))) {
-      bytes_.erase(0, std::exchange(offset_, 0));
+      erase_removed_bytes();
       bytes_.shrink_to_fit();
     }
   }
@@ -131,8 +130,15 @@ class ByteQueue {
   // The length prefix of a shorter string is one byte.
   static constexpr std::size_t kMinLongSize = 128;
 
+  void erase_removed_bytes() {
+    erased_size_ += offset_;
+    bytes_.erase(0, std::exchange(offset_, 0));
+  }
+
   Bytes bytes_;
-  std::size_t offset_ = 0;
+  Offset erased_size_ = 0;
+  // The index in bytes_ of the first string.
+  Offset offset_ = 0;
 };
 
 }  // namespace tallytree

@@ -1,5 +1,6 @@
 #include "server/pipeline/reply_queue.h"
 
+#include <boost/container/static_vector.hpp>
 #include <memory>
 
 #include "base/invariant.h"
@@ -28,11 +29,14 @@ ReplyQueue::Reply& ReplyQueue::add_reply(std::size_t element_count, bool is_pend
   reply.first_element_id = first_element_id;
   reply.element_count = static_cast<std::uint16_t>(element_count);
   reply.pending_count = is_pending ? reply.element_count : 0;
+  reply.is_tagged = is_tagging();
+  reply.names_begin_offset = reply.names_end_offset = sale_names_.get_end_offset();
   elements_.append_items(reply.element_count);
   for (ElementId index = 0; index < element_count; ++index) {
     Element& element = elements_[first_element_id + index];
     element.reply_id = id;
     element.is_pending = is_pending;
+    element.is_sent = false;
   }
   charge_request(reply, sizeof(Reply) + element_count * sizeof(Element));
   return reply;
@@ -53,6 +57,7 @@ ReplyId ReplyQueue::add_batch(const KeyBatch& batch, const BatchEncoding& encodi
   for (const BatchElement& element : batch.elements.first(count_sale_names(reply))) {
     sale_names_.append_string(element.sale);
   }
+  reply.names_end_offset = sale_names_.get_end_offset();
   return get_next_id() - 1;
 }
 
@@ -66,10 +71,11 @@ ReplyId ReplyQueue::add_operation(OperationEncoder encoder, TimePoint now) {
 void ReplyQueue::add_text(Bytes bytes) {
   text_size_ += bytes.size();
   add_reply(1, false).text = std::make_unique<Text>(Text{.bytes = std::move(bytes)});
+  record_results(get_next_id() - 1, 0, false);
 }
 
 bool ReplyQueue::ends_with_refusal(const BatchEncoding& encoding) const {
-  if (replies_.is_empty()) {
+  if (replies_.is_empty() || is_tagging()) {
     return false;
   }
   const Reply& last = replies_[get_next_id() - 1];
@@ -107,40 +113,72 @@ void ReplyQueue::complete_operation(ReplyId id, const OperationResult& result) {
   Reply* reply = find_pending(id);
   TALLYTREE_ASSERT(reply != nullptr && !reply->is_batch());
   elements_[reply->first_element_id].is_pending = false;
-  record_results(*reply, 1, false);
+  record_results(id, 1, false);
   // The encoder may add replies, which moves `reply` but not `text`.
   Text& text = *reply->text;
   text.bytes = text.encoder(result);
   text_size_ += text.bytes.size();
 }
 
-void ReplyQueue::encode_head(Bytes& output) {
-  const Reply& reply = get_head();
+void ReplyQueue::encode_ready_reply(Bytes& output) {
+  const ReplyId id = get_ready_id();
+  const Reply& reply = replies_[id];
+  if (reply.is_tagged) {
+    tag_encoder_(id - first_tagged_id_, output);
+  }
   if (!repeated_bytes_.empty()) {
     output.append(repeated_bytes_);
   } else if (reply.is_batch()) {
     const std::size_t begin_index = output.size();
-    reply.encoding.append_reply(
-        {reply, elements_, sale_names_.take_strings(count_sale_names(reply))}, output);
+    encode_batch(reply, output);
     if (reply.repeat_count != 0) {
       repeated_bytes_.assign(output, begin_index);
     }
   } else {
     output.append(reply.text->bytes);
-    text_size_ -= reply.text->bytes.size();
   }
+}
+
+void ReplyQueue::encode_batch(const Reply& reply, Bytes& output) const {
+  const ByteView names = sale_names_.get_strings(reply.names_begin_offset, reply.names_end_offset);
+  if (reply.pending_count == 0 && reply.sent_count == 0) {
+    return reply.encoding.append_reply({reply, elements_, names}, output);
+  }
+  boost::container::static_vector<std::uint16_t, kMaxBatchSize> indexes;
+  for (std::uint16_t index = 0; index < reply.element_count; ++index) {
+    if (const Element& element = elements_[reply.first_element_id + index];
+        !element.is_pending && !element.is_sent) {
+      indexes.push_back(index);
+    }
+  }
+  reply.encoding.append_reply({reply, elements_, names, {indexes.data(), indexes.size()}}, output);
+}
+
+std::size_t ReplyQueue::finish_ready_reply() {
+  Reply& reply = replies_[get_ready_id()];
+  reply.sent_count = static_cast<std::uint16_t>(reply.element_count - reply.pending_count);
+  if (reply.is_tagged) {
+    complete_tagged_ids_.pop_front();
+  }
+  std::size_t removed_count = 0;
+  while (!replies_.is_empty() && get_head().sent_count == get_head().element_count) {
+    removed_count += remove_head();
+  }
+  return removed_count;
 }
 
 std::size_t ReplyQueue::remove_head() {
   Reply& reply = replies_[get_first_id()];
   if (reply.repeat_count != 0) {
+    reply.sent_count = 0;
     --reply.repeat_count;
     --repeat_count_;
     return 1;
   }
   repeated_bytes_.clear();
+  sale_names_.remove_strings_before(reply.names_end_offset);
   const ElementId count = reply.element_count;
-  text_size_ -= reply.state_size;
+  text_size_ -= reply.state_size + (reply.is_batch() ? 0 : reply.text->bytes.size());
   request_size_ -= reply.request_size;
   reply.text.reset();
   reply.states.clear();
@@ -178,6 +216,8 @@ void ReplyQueue::clear() {
   ReplyQueue empty_queue;
   empty_queue.replies_ = std::move(replies_);
   empty_queue.elements_ = std::move(elements_);
+  empty_queue.tag_encoder_ = tag_encoder_;
+  empty_queue.first_tagged_id_ = first_tagged_id_;
   *this = std::move(empty_queue);
 }
 
@@ -185,6 +225,7 @@ void ReplyQueue::release_memory() {
   replies_.release_memory();
   elements_.release_memory();
   sale_names_.release_memory();
+  complete_tagged_ids_.release_memory();
   repeated_bytes_.shrink_to_fit();
 }
 

@@ -19,7 +19,7 @@ ReplySender::ReplySender(ClientContext& context, ReplyQueue& replies, net::Defer
       probe_timer_(context.loop, [this] { check_probe(); }) {}
 
 void ReplySender::send_replies(net::Stream& stream, const ReplyEditor& edit_last_reply) {
-  if (!replies_.is_head_complete() || probed_stream_ != nullptr) {
+  if (!replies_.has_ready_reply() || probed_stream_ != nullptr) {
     return;
   }
   const std::uint64_t end_limit = stream.get_written_size() + context_.limits.max_output_size;
@@ -28,25 +28,27 @@ void ReplySender::send_replies(net::Stream& stream, const ReplyEditor& edit_last
   }
   Bytes& output = stream.get_output();
   const std::uint64_t base_offset = stream.get_appended_size() - output.size();
-  while (replies_.is_head_complete() && base_offset + output.size() < end_limit) {
-    if (replies_.get_first_id() == end_id_) {
+  while (replies_.has_ready_reply() && base_offset + output.size() < end_limit) {
+    const ReplyId id = replies_.get_ready_id();
+    if (id == end_id_) {
       return discard_replies();
     }
+    const ReplyQueue::Reply& reply = replies_.get_reply(id);
     const std::size_t begin_index = output.size();
-    replies_.encode_head(output);
-    if (edit_last_reply && replies_.get_count() == replies_.get_head().element_count) {
+    replies_.encode_ready_reply(output);
+    if (edit_last_reply && replies_.get_count() == reply.element_count && reply.sent_count == 0) {
       edit_last_reply(output, begin_index);
     }
     if (probe_size_ != 0) {
       output.erase(begin_index, std::exchange(probe_size_, 0));
     }
-    if (replies_.get_head().has_seats()) {
+    if (reply.has_seats()) {
       stream.guard_output();
     }
-    replies_.visit_deliveries(replies_.get_head(), [&](const Delivery& delivery) {
+    replies_.take_deliveries(reply, [&](const Delivery& delivery) {
       deliveries_.add_delivery(delivery, base_offset + begin_index, base_offset + output.size());
     });
-    context_.in_flight_count -= replies_.remove_head();
+    context_.in_flight_count -= replies_.finish_ready_reply();
     context_.in_flight_count -= replies_.take_repetitions(output, end_limit - base_offset);
   }
 }
@@ -57,17 +59,17 @@ void ReplySender::end_output_at(ReplyId id) {
 }
 
 void ReplySender::send_replies_without_seats(net::Stream& stream) {
-  while (replies_.is_head_complete() && !replies_.get_head().has_seats() &&
-         replies_.get_first_id() != end_id_) {
-    replies_.encode_head(stream.get_output());
-    context_.in_flight_count -= replies_.remove_head();
+  while (replies_.has_ready_reply() && replies_.get_ready_id() != end_id_ &&
+         !replies_.get_reply(replies_.get_ready_id()).has_seats()) {
+    replies_.encode_ready_reply(stream.get_output());
+    context_.in_flight_count -= replies_.finish_ready_reply();
   }
   discard_replies();
 }
 
 void ReplySender::discard_replies() {
   for (ReplyId id = replies_.get_first_id(); id != replies_.get_next_id(); ++id) {
-    replies_.visit_deliveries(replies_.get_reply(id), [this](const Delivery& delivery) {
+    replies_.take_deliveries(replies_.get_reply(id), [this](const Delivery& delivery) {
       context_.port->report_delivery(delivery, false);
     });
   }

@@ -27,10 +27,11 @@ class ReplySender {
   // Discards the queued reply `id` and all later ones, once the earlier ones are sent.
   void end_output_at(ReplyId id);
   // Sends the complete replies before the first that has seats, and discards the rest.
+  // Precondition: no reply is incremental.
   void send_replies_without_seats(net::Stream& stream);
   // Holds the unwritten replies if the client has closed both directions. To find out, writes one
   // byte, and waits for the client's kernel to acknowledge it or to reset the connection. Without
-  // unwritten output, the byte comes from `reply_prefix`, the first two bytes of the next reply.
+  // unwritten output, the byte comes from `reply_prefix`, the next two bytes of the replies.
   //
   // After a close_notify without a FIN, an acknowledgement proves nothing, because a closed TLS
   // session keeps its socket open. A second byte then follows the FIN. If no FIN arrives, the

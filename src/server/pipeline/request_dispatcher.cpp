@@ -199,8 +199,11 @@ void RequestDispatcher::record_results(ReplyId id, unsigned count, bool has_succ
         batch_deadlines_, id,
         context_.loop.get_now() + context_.limits.stalled_shard_timeout - kMinExpiryInterval);
   }
-  replies_.record_results(reply, count, has_success);
+  replies_.record_results(id, count, has_success);
   if (reply.pending_count != 0) {
+    if (reply.encoding.is_incremental) {
+      reply_task_.schedule();
+    }
     return;
   }
   if (reply.is_claim()) {

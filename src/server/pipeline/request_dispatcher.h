@@ -19,8 +19,8 @@ inline ConnectionId get_connection_id(RequestToken token) {
 // in the connection's ReplyQueue, and enforces their deadlines. Not thread-safe.
 class RequestDispatcher {
  public:
-  // Schedules `reply_task` whenever a reply becomes complete. The references must outlive this
-  // object.
+  // Schedules `reply_task` whenever a reply, or a part of one, can leave. The references must
+  // outlive this object.
   RequestDispatcher(ClientContext& context, ConnectionId connection_id, ReplyQueue& replies,
                     net::DeferredTask& reply_task);
 

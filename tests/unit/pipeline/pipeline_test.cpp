@@ -16,17 +16,15 @@ ReplyId add_claim(ReplyQueue& queue, std::string_view sale) {
   return queue.add_batch({KeyAction::kClaim, {&element, 1}}, kEncoding, {});
 }
 
-void complete_claim(ReplyQueue& queue, ReplyId id) {
-  queue.record_results(queue.get_reply(id), 1, false);
-}
+void complete_claim(ReplyQueue& queue, ReplyId id) { queue.record_results(id, 1, false); }
 
 Bytes encode_operation(const OperationResult&) { return "[operation]"; }
 
 Bytes move_complete_replies(ReplyQueue& queue) {
   Bytes output;
-  while (queue.is_head_complete()) {
-    queue.encode_head(output);
-    queue.remove_head();
+  while (queue.has_ready_reply()) {
+    queue.encode_ready_reply(output);
+    queue.finish_ready_reply();
   }
   return output;
 }

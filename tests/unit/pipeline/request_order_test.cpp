@@ -39,7 +39,7 @@ class RequestOrderTest : public testing::Test {
   }
   void complete_request(ReplyId id) {
     ReplyQueue::Reply& reply = replies.get_reply(id);
-    replies.record_results(reply, reply.element_count, false);
+    replies.record_results(id, reply.element_count, false);
     order.finish_request(id);
   }
 
