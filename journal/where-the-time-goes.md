@@ -23,6 +23,10 @@ And for the waits that remain. A send costs several times more on separate machi
 10. What does the tour cost with a limit per customer, and does its history pass with best available, bots and a leader's failure? How many shards sustain its grants?
 11. The last two sets of machines gave higher latencies than the two before. Is that the machines, or the admission controller and the limit?
 
+And for the headroom, which needs 12 to 20 busy leaders and 40 generators, so more cores than one machine has:
+
+12. What breaks first at 10 and 20 million grants/s, and in a tour at 6 and 10 million attempts/s? With how few shards is the on-sale fastest, and where do its 49 cores go?
+
 ## Method
 
 56 virtual machines with 356 cores: 3 for the root (4 cores each), 12 for 6 shards (8), 40 with 20 gateways, a combiner and a generator each (6), and one
