@@ -26,6 +26,7 @@ And for the waits that remain. A send costs several times more on separate machi
 And for the headroom, which needs 12 to 20 busy leaders and 40 generators, so more cores than one machine has:
 
 12. What breaks first at 10 and 20 million grants/s, and in a tour at 6 and 10 million attempts/s? With how few shards is the on-sale fastest, and where do its 49 cores go?
+13. At 20 million grants/s a commit takes 30 ms, although the leaders' loops are half idle. Is that the disk, the network or the page faults? A quarter of the machines, with the same load on each, answers this.
 
 ## Method
 
