@@ -123,7 +123,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/sale"}]
     post:
       operationId: claimSeats
-      summary: Claims adjacent seats, once per key. Needs the client or admin role.
+      summary: Claims adjacent seats, once per key. Needs the client or admin role, or a customer token.
+      security: [{token: []}, {customerToken: []}]
       parameters:
         - $ref: "#/components/parameters/requestTimeout"
         - name: Idempotency-Key
@@ -168,7 +169,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/sale"}, {$ref: "#/components/parameters/key"}]
     get:
       operationId: lookUpKey
-      summary: Returns a key's seats without claiming any. Needs the client, auditor or admin role.
+      summary: Returns a key's seats without claiming any. Needs the client, auditor or admin role, or a customer token.
+      security: [{token: []}, {customerToken: []}]
       responses:
         "200":
           description: A Claim, or in a sale with holds a ClaimState.
@@ -208,7 +210,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/sale"}, {$ref: "#/components/parameters/key"}]
     post:
       operationId: releaseClaim
-      summary: Returns held or offered seats, or a position. Needs the client or admin role.
+      summary: Returns held or offered seats, or a position. Needs the client or admin role, or a customer token.
+      security: [{token: []}, {customerToken: []}]
       responses:
         "200": {$ref: "#/components/responses/ClaimState"}
         "404": {$ref: "#/components/responses/Problem", description: no_seat or unknown_sale.}
@@ -857,7 +860,8 @@ paths:
     parameters: [{$ref: "#/components/parameters/tour"}]
     post:
       operationId: claimBestSeats
-      summary: Claims in the first of the sales that has seats, which the reply names. Needs the client or admin role.
+      summary: Claims in the first of the sales that has seats, which the reply names. Needs the client or admin role, or a customer token.
+      security: [{token: []}, {customerToken: []}]
       parameters:
         - {name: Idempotency-Key, in: header, required: true, description: "Has the form {customer}order.", schema: {type: string}}
       requestBody:
@@ -899,7 +903,7 @@ paths:
     get:
       operationId: readAvailability
       summary: Returns the recent counts of the tour's sales. Needs any token, or none with public_availability.
-      security: [{token: []}, {}]
+      security: [{token: []}, {customerToken: []}, {}]
       parameters:
         - {name: If-None-Match, in: header, schema: {type: string}}
       responses:
@@ -923,6 +927,15 @@ paths:
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
+    customerToken:
+      type: http
+      scheme: bearer
+      bearerFormat: JWT
+      description: >-
+        A JSON Web Token with the alg HS256, a kid that names a signing key, the customer's tag as sub, the tour as aud,
+        exp and optionally nbf. It reaches only keys that start with {sub}, in the sales with hold_seconds of a tour with
+        max_per_customer; anything else gets 403. Beyond 5 requests a second, after a burst of 20, it gets 429 rate_limited.
+        A page can send it from the allowed_origins. See browsers.md.
 
   parameters:
     requestTimeout:
@@ -1031,7 +1044,7 @@ components:
     Problem:
       description: >-
         400 invalid_request, 401 unauthorized, 403 forbidden, 412 precondition_failed, 413, 414 or 431
-        too_large, 429 overloaded, 500 data_loss, 503 unavailable or 507 memory_full.
+        too_large, 429 overloaded or rate_limited, 500 data_loss, 503 unavailable or 507 memory_full.
       headers:
         Retry-After:
           description: Present with status 429 and 503.
@@ -1276,7 +1289,7 @@ components:
                  method_not_allowed, not_open, sale_exists, invalid_state, too_many_sales, sold_out,
                  closed, voided, too_many_voids, too_large, key_reused, overloaded, data_loss, unavailable, memory_full,
                  released, expired, confirmed, hold_mismatch, no_holds, precondition_failed,
-                 unknown_tour, tour_exists, too_many_tours, customer_limit]
+                 unknown_tour, tour_exists, too_many_tours, customer_limit, rate_limited]
         detail: {type: string}
         final: {type: boolean, description: With no_seat; true if the key can never get a seat.}
         state:
@@ -1290,5 +1303,5 @@ components:
           minimum: 50
           multipleOf: 50
           description: >-
-            With overloaded and unavailable; the least time to wait before the retry. For an overloaded
-            claim it is at most 5000, and for a confirmation or release at most 500; otherwise 50.
+            With overloaded, rate_limited and unavailable; the least time to wait before the retry. For an overloaded
+            claim it is at most 5000, and for a confirmation or release at most 500; with rate_limited at most 200; otherwise 50.

@@ -6,6 +6,7 @@
 #include "admin/plan/secrets.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
+#include "server/auth/customer_token.h"
 #include "server/auth/token_file.h"
 #include "server/config/text_file.h"
 
@@ -14,59 +15,76 @@ namespace {
 
 struct SecretsOptions {
   std::filesystem::path config_path;
-  std::string token_name;
+  std::string name;
 };
 
 // Changes the secrets directory and returns a description of the change.
 using SecretsAction = std::string (*)(const ClusterConfig&, const SecretsOptions&);
 
-std::filesystem::path check_token_exists(const ClusterConfig& cluster, const std::string& name,
-                                         bool is_expected) {
-  std::filesystem::path path = get_token_path(cluster, name);
+// What differs between a token and a signing key.
+struct SecretKind {
+  std::filesystem::path (*get_path)(const ClusterConfig&, const std::string& name);
+  void (*generate_secret)(const ClusterConfig&, const std::string& name);
+  // That of its file in a host's directory.
+  const char* host_extension;
+};
+
+constexpr SecretKind kToken{get_token_path, generate_token, kTokenHashExtension};
+constexpr SecretKind kSigningKey{get_signing_key_path, generate_signing_key, kSigningKeyExtension};
+
+void check_file_exists(const std::filesystem::path& path, bool is_expected) {
   if (std::filesystem::exists(path) != is_expected) {
     throw ConfigError(
         fmt::format("{} {}", path.string(), is_expected ? "does not exist" : "already exists"));
   }
-  return path;
 }
 
 std::filesystem::path get_plan_directory(const SecretsOptions& options) {
   return std::filesystem::absolute(options.config_path).parent_path();
 }
 
-// Returns true if the token is already in the state `should_exist`, but was not on every host.
-bool complete_interrupted_change(const ClusterConfig& cluster, const SecretsOptions& options,
-                                 bool should_exist) {
-  return std::filesystem::exists(get_token_path(cluster, options.token_name)) == should_exist &&
+// Returns true if the secret is already in the state `should_exist`, but was not on every host.
+bool complete_interrupted_change(const SecretKind& kind, const ClusterConfig& cluster,
+                                 const SecretsOptions& options, bool should_exist) {
+  return std::filesystem::exists(kind.get_path(cluster, options.name)) == should_exist &&
          write_host_directories(cluster, get_plan_directory(options))
-             .contains(options.token_name + kTokenHashExtension);
+             .contains(options.name + kind.host_extension);
 }
 
-std::string add_token(const ClusterConfig& cluster, const SecretsOptions& options) {
-  if (complete_interrupted_change(cluster, options, true)) {
-    return "Completed the interrupted addition of " + options.token_name;
+template <const SecretKind& kKind>
+std::string add_secret(const ClusterConfig& cluster, const SecretsOptions& options) {
+  if (complete_interrupted_change(kKind, cluster, options, true)) {
+    return "Completed the interrupted addition of " + options.name;
   }
-  const std::filesystem::path path = check_token_exists(cluster, options.token_name, false);
-  generate_token(cluster, options.token_name);
+  const std::filesystem::path path = kKind.get_path(cluster, options.name);
+  check_file_exists(path, false);
+  kKind.generate_secret(cluster, options.name);
   return "Wrote " + path.string();
 }
 
+template <const SecretKind& kKind>
+std::string revoke_secret(const ClusterConfig& cluster, const SecretsOptions& options) {
+  if (complete_interrupted_change(kKind, cluster, options, false)) {
+    return "Completed the interrupted revocation of " + options.name;
+  }
+  const std::filesystem::path path = kKind.get_path(cluster, options.name);
+  check_file_exists(path, true);
+  remove_file_durably(path);
+  return "Removed " + path.string();
+}
+
 std::string rotate_token(const ClusterConfig& cluster, const SecretsOptions& options) {
-  const std::filesystem::path path = check_token_exists(cluster, options.token_name, true);
-  generate_token(cluster, options.token_name);
+  const std::filesystem::path path = get_token_path(cluster, options.name);
+  check_file_exists(path, true);
+  generate_token(cluster, options.name);
   return "Replaced " + path.string();
 }
 
 std::string revoke_token(const ClusterConfig& cluster, const SecretsOptions& options) {
-  if (options.token_name == "admin") {
+  if (options.name == "admin") {
     throw ConfigError("admin.token cannot be removed; use rotate-token to invalidate its value");
   }
-  if (complete_interrupted_change(cluster, options, false)) {
-    return "Completed the interrupted revocation of " + options.token_name;
-  }
-  const std::filesystem::path path = check_token_exists(cluster, options.token_name, true);
-  remove_file_durably(path);
-  return "Removed " + path.string();
+  return revoke_secret<kToken>(cluster, options);
 }
 
 std::string rotate_certificates(const ClusterConfig& cluster, const SecretsOptions& /*options*/) {
@@ -90,8 +108,11 @@ void add_action(Command& parent, const std::string& name, const std::string& des
   Command command = parent.add_subcommand(name, description);
   if (name.ends_with("-token")) {
     command
-        .add_option("name", options->token_name,
+        .add_option("name", options->name,
                     "ROLE or LABEL.ROLE, with a ROLE of client, monitor, auditor or admin")
+        .set_required();
+  } else if (name.ends_with("-signing-key")) {
+    command.add_option("name", options->name, "The kid of the tokens that the key signs")
         .set_required();
   }
   add_config_option(command, options->config_path);
@@ -111,10 +132,15 @@ void add_action(Command& parent, const std::string& name, const std::string& des
 }  // namespace
 
 void add_secrets_command(Command& program) {
-  Command command = program.add_subcommand("secrets", "Rotate tokens and certificates");
-  add_action(command, "add-token", "Create a token", add_token);
+  Command command =
+      program.add_subcommand("secrets", "Rotate tokens, signing keys and certificates");
+  add_action(command, "add-token", "Create a token", add_secret<kToken>);
   add_action(command, "rotate-token", "Replace a token's value", rotate_token);
   add_action(command, "revoke-token", "Remove a token", revoke_token);
+  add_action(command, "add-signing-key", "Create a key that signs customer tokens",
+             add_secret<kSigningKey>);
+  add_action(command, "revoke-signing-key", "Remove a signing key, which invalidates its tokens",
+             revoke_secret<kSigningKey>);
   add_action(command, "rotate-certificates", "Replace every node's key and certificate",
              rotate_certificates);
   add_action(command, "add-ca", "Create a CA that signs from now on, and keep trusting the old one",

@@ -11,10 +11,10 @@ namespace {
 
 std::string describe_request(const http::Request& request) {
   TALLYTREE_ASSERT(request.body.size() <= http::kMaxBodySize);
-  return fmt::format("{} {} {} {}\n{}\n{}\n{}\n{}\n{}", static_cast<int>(request.method),
+  return fmt::format("{} {} {} {}\n{}\n{}\n{}\n{}\n{}\n{}", static_cast<int>(request.method),
                      static_cast<int>(request.style.persistence), request.style.is_head,
                      request.is_http_1_0, request.path, request.query, request.authorization,
-                     request.idempotency_key.value_or("(none)"), request.body);
+                     request.origin, request.idempotency_key.value_or("(none)"), request.body);
 }
 
 std::vector<std::string> parse_requests(ByteView input, std::size_t delivery_size) {
@@ -48,7 +48,7 @@ std::vector<std::string> parse_requests(ByteView input, std::size_t delivery_siz
 
 std::vector<Bytes> create_seeds() {
   return {
-      "\x01POST /v1/sales/a/claims HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer t\r\n"
+      "\x01POST /v1/sales/a/claims HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer t\r\nOrigin: o\r\n"
       "Idempotency-Key: \"k\"\r\nContent-Length: 14\r\n\r\n{\"quantity\":2}"
       "GET /v1/sales?limit=1 HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n",
       "\x05PUT /v1/sales/a HTTP/1.1\r\nHost: h\r\nExpect: 100-continue\r\n"

@@ -35,6 +35,7 @@ struct RecordingPort : ClientPort {
     for (const BatchElement& element : batch.elements) {
       const std::string sale(element.sale);
       const std::string key(element.key);
+      customer_element_count += element.has_customer_token ? 1 : 0;
       if (batch.action == KeyAction::kClaim) {
         claims.push_back({token++, sale, key, element.quantity, element.min_quantity,
                           element.waitlist, start_time});
@@ -65,6 +66,11 @@ struct RecordingPort : ClientPort {
     const auto entry = sales.find(name);
     return entry == sales.end() ? nullptr : &entry->second;
   }
+  [[nodiscard]] const TourRecord* find_tour(std::string_view name) const override {
+    const auto entry = tours.find(name);
+    return entry == tours.end() ? nullptr : &entry->second;
+  }
+  [[nodiscard]] bool is_directory_synchronized() const override { return is_synchronized; }
   void visit_sales(const std::function<void(const SaleRecord&)>& visit) const override {
     ++visit_count;
     for (const auto& [name, record] : sales) {
@@ -83,6 +89,9 @@ struct RecordingPort : ClientPort {
   std::vector<SubmittedOperation> operations;
   Reports reports;
   std::map<std::string, SaleRecord, std::less<>> sales;
+  std::map<std::string, TourRecord, std::less<>> tours;
+  bool is_synchronized = true;
+  int customer_element_count = 0;
   mutable int visit_count = 0;
   GrantTable grants;
   bool is_overloaded = false;

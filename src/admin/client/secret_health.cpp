@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "server/auth/customer_token.h"
 #include "server/auth/secret_digests.h"
 #include "server/auth/token_store.h"
 
@@ -57,11 +58,25 @@ Digest compute_token_digest(const fs::path& directory) {
   }
 }
 
+// Only the directory of a plan or of a gateway's host has the signing keys.
+Digest compute_signing_key_digest(const fs::path& directory) {
+  try {
+    SigningKeyStore keys;
+    keys.load_directory(directory);
+    return !list_signing_key_files(directory).empty() || fs::exists(directory / "ca.key")
+               ? Digest(keys.compute_digest())
+               : Digest();
+  } catch (const TokenError&) {
+    return std::nullopt;  // This user may not read the keys.
+  }
+}
+
 std::vector<ExpectedDigest> list_shared_digests(const ClusterConfig& cluster,
                                                 std::span<const NodeReport> reports) {
   const fs::path& directory = cluster.secrets_directory;
   std::vector<ExpectedDigest> digests = {
       {kTokensKind, compute_token_digest(directory), directory},
+      {kSigningKeysKind, compute_signing_key_digest(directory), directory},
       {kAuthoritiesKind, compute_pem_digest(directory / "ca.crt"), directory}};
   for (ExpectedDigest& expected : digests) {
     if (!expected.digest) {

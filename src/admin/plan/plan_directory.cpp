@@ -8,6 +8,7 @@
 
 #include "admin/plan/prometheus_targets.h"
 #include "admin/plan/secrets.h"
+#include "server/auth/customer_token.h"
 #include "server/auth/token_file.h"
 #include "server/config/cluster_writer.h"
 #include "server/config/host.h"
@@ -37,9 +38,12 @@ void write_plan_files(const ClusterConfig& cluster, const fs::path& directory) {
 
 bool is_token_hash(const fs::path& path) { return path.extension() == kTokenHashExtension; }
 
-// Returns whether `path` is named like a token, its hash, or a node's key or certificate.
+bool is_signing_key(const fs::path& path) { return path.extension() == kSigningKeyExtension; }
+
+// Returns whether `path` is named like a token, its hash, a signing key, or a node's key or
+// certificate.
 bool is_generated_secret(const fs::path& path) {
-  return path.extension() == kTokenExtension || is_token_hash(path) ||
+  return path.extension() == kTokenExtension || is_token_hash(path) || is_signing_key(path) ||
          parse_node_id(path.stem().string()).has_value();
 }
 
@@ -60,22 +64,24 @@ void write_secrets(const fs::path& directory, const Files& files,
     if (!fs::exists(path)) {
       changed_names.insert(name);
     }
-    // A power loss must not restore a replaced token or CA.
-    const bool is_trust_changed = (is_token_hash(path) || name == "ca.crt") && fs::exists(path) &&
-                                  read_text_file(path) != text;
+    // A power loss must not restore a replaced token, signing key or CA.
+    const bool is_trust_changed =
+        (is_token_hash(path) || is_signing_key(path) || name == "ca.crt") && fs::exists(path) &&
+        read_text_file(path) != text;
     write_text_file(path, text, FileAccess::kOwnerOnly,
                     is_trust_changed ? FileSync::kDurable : FileSync::kBuffered);
   }
 }
 
-Files hash_tokens(const fs::path& secrets_directory) {
+// Returns a file with `extension` for each of `paths`, whose line is the result of `read_line`.
+Files convert_secrets(const std::vector<fs::path>& paths, const char* extension,
+                      std::string (*read_line)(const fs::path&)) {
   Files files;
-  for (const fs::path& path : list_token_files(secrets_directory)) {
+  for (const fs::path& path : paths) {
     try {
-      files.emplace(path.filename().replace_extension(kTokenHashExtension),
-                    read_token_hash(path) + "\n");
+      files.emplace(path.filename().replace_extension(extension), read_line(path) + "\n");
     } catch (const TokenError& error) {
-      // An invalid file must not prevent the revocation of another token.
+      // An invalid file must not prevent the revocation of another secret.
       fmt::print(stderr, "tallytree: warning: {}; the hosts do not get it\n", error.what());
     }
   }
@@ -90,7 +96,10 @@ std::map<std::string, Files> collect_host_secrets(const ClusterConfig& cluster) 
       files.emplace(path.filename(), read_text_file(path));
     }
   };
-  Files common_files = hash_tokens(source);
+  const Files signing_keys =
+      convert_secrets(list_signing_key_files(source), kSigningKeyExtension, read_signing_key);
+  Files common_files =
+      convert_secrets(list_token_files(source), kTokenHashExtension, read_token_hash);
   add_file(common_files, source / "ca.crt");
   add_file(common_files, cluster.client_ca_file);
   std::map<std::string, Files> files_by_host;
@@ -99,6 +108,7 @@ std::map<std::string, Files> collect_host_secrets(const ClusterConfig& cluster) 
     add_file(files, source / (format_node_id(node.id) + ".crt"));
     add_file(files, source / (format_node_id(node.id) + ".key"));
     if (node.id.role == Role::kGateway) {
+      files.insert(signing_keys.begin(), signing_keys.end());
       add_file(files, cluster.client_certificate_file);
       add_file(files, cluster.client_key_file);
     }

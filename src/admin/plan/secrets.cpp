@@ -1,12 +1,13 @@
 #include "admin/plan/secrets.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <cctype>
 
 #include "admin/plan/certificate_authority.h"
+#include "server/auth/customer_token.h"
 #include "server/auth/token_file.h"
 #include "server/config/text_file.h"
 
@@ -26,6 +27,17 @@ void write_key_pair(const ClusterConfig& cluster, const std::string& name, const
 CertificateAuthority load_authority(const ClusterConfig& cluster) {
   return CertificateAuthority({read_text_file(cluster.secrets_directory / "ca.crt"),
                                read_text_file(cluster.secrets_directory / "ca.key")});
+}
+
+bool is_valid_label(const std::string& label) {
+  return !label.empty() && std::ranges::all_of(label, [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '-' || character == '_';
+  });
+}
+
+void write_random_secret(const std::filesystem::path& path) {
+  write_text_file(path, generate_random_hex(kTokenByteCount) + "\n", FileAccess::kOwnerOnly,
+                  FileSync::kDurable);
 }
 
 }  // namespace
@@ -74,10 +86,7 @@ std::filesystem::path get_token_path(const ClusterConfig& cluster, const std::st
   const std::size_t separator = name.find('.');
   const std::string label = name.substr(0, separator);
   const std::string role = name.substr(separator + 1);
-  const auto is_label_character = [](unsigned char character) {
-    return std::isalnum(character) != 0 || character == '-' || character == '_';
-  };
-  if (label.empty() || !std::all_of(label.begin(), label.end(), is_label_character) ||
+  if (!is_valid_label(label) ||
       std::find(kTokenRoles.begin(), kTokenRoles.end(), role) == kTokenRoles.end()) {
     throw ConfigError(
         fmt::format("invalid token name '{}'; expected ROLE or LABEL.ROLE, with a "
@@ -88,8 +97,21 @@ std::filesystem::path get_token_path(const ClusterConfig& cluster, const std::st
 }
 
 void generate_token(const ClusterConfig& cluster, const std::string& name) {
-  write_text_file(get_token_path(cluster, name), generate_random_hex(kTokenByteCount) + "\n",
-                  FileAccess::kOwnerOnly, FileSync::kDurable);
+  write_random_secret(get_token_path(cluster, name));
+}
+
+std::filesystem::path get_signing_key_path(const ClusterConfig& cluster, const std::string& name) {
+  constexpr std::size_t kMaxNameSize = 64;
+  if (name.size() > kMaxNameSize || !is_valid_label(name)) {
+    throw ConfigError(
+        fmt::format("invalid signing key name {:?}; expected 1 to {} characters of A-Za-z0-9_-",
+                    name, kMaxNameSize));
+  }
+  return cluster.secrets_directory / (name + kSigningKeyExtension);
+}
+
+void generate_signing_key(const ClusterConfig& cluster, const std::string& name) {
+  write_random_secret(get_signing_key_path(cluster, name));
 }
 
 }  // namespace tallytree

@@ -26,4 +26,10 @@ void remove_old_authorities(const ClusterConfig& cluster);
 // Creates or replaces the token.
 void generate_token(const ClusterConfig& cluster, const std::string& name);
 
+// These throw ConfigError unless `name` is 1 to 64 characters of A-Za-z0-9_-.
+[[nodiscard]] std::filesystem::path get_signing_key_path(const ClusterConfig& cluster,
+                                                         const std::string& name);
+// Creates or replaces the key.
+void generate_signing_key(const ClusterConfig& cluster, const std::string& name);
+
 }  // namespace tallytree

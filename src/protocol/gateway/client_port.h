@@ -77,6 +77,8 @@ struct BatchElement {
   std::optional<bool> waitlist;
   // `sale` is a valid sale list, and the claim takes the best available seats; see sale_list.h.
   bool has_sale_list = false;
+  // The request takes the lane of the claims, so that no flood of them extends a hold.
+  bool has_customer_token = false;
   // With kConfirm: that of the hold or offer.
   WallTime expires_at = 0;
 };
@@ -296,6 +298,8 @@ class ClientPort {
   [[nodiscard]] virtual const TourRecord* find_tour(std::string_view /*name*/) const {
     return nullptr;
   }
+  // Returns false until this gateway has first had a copy of every record.
+  [[nodiscard]] virtual bool is_directory_synchronized() const { return true; }
   // Calls `visit` with this gateway's copy of each sale, and of those deleted last.
   virtual void visit_sales(const std::function<void(const SaleRecord&)>& /*visit*/) const {}
   // Returns this gateway's table, which may be stale, or nullptr if that is not synchronized.

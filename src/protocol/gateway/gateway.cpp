@@ -222,7 +222,10 @@ void Gateway::route_elements(RequestToken token, ElementMask selection, const Ke
                            filters_.has_whole_filter(records[index]->id, routes[index].shard)))) {
       refuse_element(Status::kUnavailable, index);
     } else {
-      lanes.add_element(select_key_lane(group, batch.action, records[index]), index);
+      lanes.add_element(batch.elements[index].has_customer_token
+                            ? get_request_lane(group)
+                            : select_key_lane(group, batch.action, records[index]),
+                        index);
     }
   });
   if (routed_elements != known_elements) {

@@ -51,6 +51,9 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   [[nodiscard]] const TourRecord* find_tour(std::string_view name) const override {
     return uplink_.get_directory().find_tour_by_name(name);
   }
+  [[nodiscard]] bool is_directory_synchronized() const override {
+    return uplink_.get_directory().is_synchronized();
+  }
   void visit_sales(const std::function<void(const SaleRecord&)>& visit) const override {
     for (const auto& [version, record] : uplink_.get_directory().get_records()) {
       visit(*record);

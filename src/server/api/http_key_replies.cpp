@@ -17,10 +17,14 @@ namespace {
 constexpr unsigned kHeadFlag = 0x80;
 constexpr unsigned kPersistenceMask = 0x0f;
 constexpr unsigned kPreconditionShift = 4;
+constexpr unsigned kCorsShift = 8;
 
 http::ResponseStyle decode_style(unsigned style) {
-  return {static_cast<http::Persistence>(style & kPersistenceMask), (style & kHeadFlag) != 0,
-          static_cast<http::PreconditionResult>((style & ~kHeadFlag) >> kPreconditionShift)};
+  return {.persistence = static_cast<http::Persistence>(style & kPersistenceMask),
+          .is_head = (style & kHeadFlag) != 0,
+          .precondition =
+              static_cast<http::PreconditionResult>((style % kHeadFlag) >> kPreconditionShift),
+          .cors_header_id = static_cast<http::CorsHeaderId>(style >> kCorsShift)};
 }
 
 Bytes encode_error_end(const ApiError& error) {
@@ -37,7 +41,7 @@ Bytes encode_error_outcome(const ApiError& error) {
 
 // `headers` ends with the empty line.
 void append_response(int status, unsigned style, ByteView headers, ByteView body, Bytes& output) {
-  http::append_response_start(status, decode_style(style).persistence, output);
+  http::append_response_start(status, decode_style(style), output);
   output.append(headers).append((style & kHeadFlag) == 0 ? body : "");
 }
 
@@ -228,10 +232,10 @@ void append_batch_response(const BatchResults& results, Bytes& output) {
 
 BatchEncoding create_http_encoding(http::ResponseStyle style, bool is_list, bool has_sale_name) {
   return {.append_reply = is_list ? append_batch_response : append_single_response,
-          .style = static_cast<std::uint8_t>(
-              static_cast<unsigned>(style.persistence) |
-              (static_cast<unsigned>(style.precondition) << kPreconditionShift) |
-              (style.is_head ? kHeadFlag : 0U)),
+          .style = static_cast<unsigned>(style.persistence) |
+                   (static_cast<unsigned>(style.precondition) << kPreconditionShift) |
+                   (style.is_head ? kHeadFlag : 0U) |
+                   (unsigned{style.cors_header_id} << kCorsShift),
           .sale_names = has_sale_name ? SaleNames::kFirst : SaleNames::kNone,
           .is_list = is_list,
           .is_incremental = is_list && style.is_incremental};

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "server/api/batch_parser.h"
+#include "server/api/customer_scope.h"
 #include "server/api/errors.h"
 #include "server/api/http_events.h"
 #include "server/api/http_replies.h"
@@ -32,8 +33,14 @@ OperationEncoder create_sale_encoder(const Request& request) {
   });
 }
 
-void submit_element(KeyAction action, const BatchElement& element, const Request& request,
+void submit_element(KeyAction action, BatchElement& element, const Request& request,
                     Connection& connection) {
+  if (request.customer != nullptr) {
+    if (const auto refusal = find_key_refusal(*request.customer, element, connection.get_port())) {
+      return connection.add_response(http::create_problem_response(*refusal), request.style);
+    }
+    element.has_customer_token = true;
+  }
   connection.submit_batch({action, {&element, 1}}, create_http_encoding(request.style, false));
 }
 
@@ -265,6 +272,12 @@ void add_sale_routes(http::Server& server, ClientServer& clients, EventHub& even
     serve_live_feed(request, connection, events);
   };
   add_route(server, Method::kGet, "/v1/events", Access::kAnyToken, stream_feed, Query::kAllowed);
+  // submit_element checks the scope of each.
+  for (const char* pattern :
+       {"/v1/sales/{sale}/claims", "/v1/tours/{tour}/claims", "/v1/sales/{sale}/claims/{key}",
+        "/v1/sales/{sale}/claims/{key}/release"}) {
+    server.allow_customers(pattern);
+  }
 }
 
 }  // namespace tallytree

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "server/api/customer_scope.h"
 #include "server/api/document_writers.h"
 #include "server/api/errors.h"
 #include "server/api/route_helpers.h"
@@ -125,7 +126,7 @@ Bytes encode_availability(const TourRecord& tour, AvailabilityCache::Document& d
   constexpr std::size_t kMaxHeaderSize = 320;
   Bytes output;
   output.reserve(kMaxHeaderSize + (has_body ? body.size() : 0));
-  http::append_response_start(is_cached ? 304 : 200, style.persistence, output);
+  http::append_response_start(is_cached ? 304 : 200, style, output);
   // The tag is weak, because both encodings have it.
   fmt::format_to(std::back_inserter(output),
                  "ETag: W/\"{:x}\"\r\nCache-Control: {}, max-age=1\r\nVary: Accept-Encoding\r\n",
@@ -146,8 +147,14 @@ void read_availability(Request request, Connection& connection, http::Server& se
   const TourRecord* tour = port.find_tour(request.path_parameters[0]);
   if (request.authorization.empty() && tour != nullptr && tour->settings.has_public_availability) {
     connection.uncharge_delivered_replies();
-  } else if (!server.authorize_request(Access::kAnyToken, request, connection)) {
+  } else if (!server.authorize_request(Access::kAnyToken, http::CustomerAccess::kAllowed, request,
+                                       connection)) {
     return;
+  }
+  if (request.customer != nullptr) {
+    if (const auto refusal = find_tour_refusal(*request.customer, get_tour_name(request), port)) {
+      return connection.add_response(http::create_problem_response(*refusal), request.style);
+    }
   }
   events.serve_availability(
       get_tour_name(request), connection,

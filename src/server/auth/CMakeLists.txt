@@ -1,2 +1,2 @@
 find_package(OpenSSL REQUIRED)
-add_tallytree_library(auth tallytree_base OpenSSL::Crypto)
+add_tallytree_library(auth tallytree_wire Boost::json OpenSSL::Crypto)

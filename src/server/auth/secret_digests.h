@@ -14,6 +14,7 @@ namespace tallytree {
 using SecretDigests = std::map<std::string, std::string>;
 
 inline constexpr const char* kTokensKind = "tokens";
+inline constexpr const char* kSigningKeysKind = "signing_keys";
 inline constexpr const char* kAuthoritiesKind = "ca_certificates";
 inline constexpr const char* kNodeCertificateKind = "node_certificate";
 inline constexpr const char* kClientCertificateKind = "client_certificate";

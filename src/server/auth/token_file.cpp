@@ -45,9 +45,6 @@ std::string read_hash_file(const fs::path& path) {
 }
 
 bool is_token_definition(const fs::path& path) {
-  if (path.filename().string().starts_with('.')) {
-    return false;
-  }
   // A host's copy of a token must not stay valid once a rotation has replaced the hash.
   return path.extension() == kTokenHashExtension ||
          (path.extension() == kTokenExtension &&
@@ -56,11 +53,12 @@ bool is_token_definition(const fs::path& path) {
 
 }  // namespace
 
-std::vector<fs::path> list_token_files(const fs::path& directory) {
+std::vector<fs::path> list_secret_files(const fs::path& directory,
+                                        bool (*is_selected)(const fs::path&)) {
   std::vector<fs::path> paths;
   try {
     for (const fs::directory_entry& entry : fs::directory_iterator(directory)) {
-      if (is_token_definition(entry.path())) {
+      if (!entry.path().filename().string().starts_with('.') && is_selected(entry.path())) {
         paths.push_back(entry.path());
       }
     }
@@ -71,14 +69,26 @@ std::vector<fs::path> list_token_files(const fs::path& directory) {
   return paths;
 }
 
-std::string read_token(const fs::path& path) {
-  std::string token = read_trimmed_text(path);
-  if (token.size() < kMinTokenSize || token.size() > kMaxTokenSize || !is_visible_ascii(token)) {
-    throw TokenError(fmt::format("{}: expected one token of {} to {} visible ASCII characters",
-                                 path.string(), kMinTokenSize, kMaxTokenSize));
+std::string read_secret(const fs::path& path, std::string_view kind, std::size_t min_size) {
+  std::string text = read_trimmed_text(path);
+  if (text.size() < min_size || text.size() > kMaxTokenSize || !is_visible_ascii(text)) {
+    throw TokenError(fmt::format("{}: expected one {} of {} to {} visible ASCII characters",
+                                 path.string(), kind, min_size, kMaxTokenSize));
   }
-  return token;
+  return text;
 }
+
+void check_regular_file(const fs::path& path) {
+  if (std::error_code error; !fs::is_regular_file(path, error)) {
+    throw TokenError(fmt::format("{}: not a readable file", path.string()));
+  }
+}
+
+std::vector<fs::path> list_token_files(const fs::path& directory) {
+  return list_secret_files(directory, is_token_definition);
+}
+
+std::string read_token(const fs::path& path) { return read_secret(path, "token", kMinTokenSize); }
 
 std::string hash_token(std::string_view token) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
@@ -89,10 +99,7 @@ std::string hash_token(std::string_view token) {
 }
 
 std::string read_token_hash(const fs::path& path) {
-  // Opening a FIFO would block the node.
-  if (std::error_code error; !fs::is_regular_file(path, error)) {
-    throw TokenError(fmt::format("{}: not a readable file", path.string()));
-  }
+  check_regular_file(path);
   return path.extension() == kTokenHashExtension ? read_hash_file(path)
                                                  : hash_token(read_token(path));
 }

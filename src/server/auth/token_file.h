@@ -20,6 +20,16 @@ class TokenError : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Returns the sorted paths that `is_selected` accepts, without hidden files. Throws TokenError.
+[[nodiscard]] std::vector<std::filesystem::path> list_secret_files(
+    const std::filesystem::path& directory, bool (*is_selected)(const std::filesystem::path&));
+// Returns the file's text, which must be `min_size` to kMaxTokenSize visible ASCII characters.
+// `kind` names it in the message. Throws TokenError.
+[[nodiscard]] std::string read_secret(const std::filesystem::path& path, std::string_view kind,
+                                      std::size_t min_size);
+// Throws TokenError for any other file, because opening a FIFO would block a node.
+void check_regular_file(const std::filesystem::path& path);
+
 // Returns the sorted paths, without a token file that has a hash file beside it. Throws TokenError.
 [[nodiscard]] std::vector<std::filesystem::path> list_token_files(
     const std::filesystem::path& directory);

@@ -39,7 +39,8 @@ struct NodeConfig {
 // The contents of cluster.toml.
 struct ClusterConfig {
   std::string cluster_id;
-  // Holds ca.crt, <node id>.crt, <node id>.key and the *.token or *.token-hash files.
+  // Holds ca.crt, <node id>.crt, <node id>.key, the *.token or *.token-hash files, and the
+  // *.signing-key files.
   std::filesystem::path secrets_directory;
   bool plaintext_clients = false;
   bool tls_on_loopback = false;
@@ -53,6 +54,8 @@ struct ClusterConfig {
   std::filesystem::path client_ca_file;
   // Unless 0, the first of the ports that the gateways of each host share; see get_shared_ports.
   std::uint16_t client_port = 0;
+  // The origins whose pages may read the responses of gateways. If it is empty, CORS is off.
+  std::vector<std::string> allowed_origins;
   Routing routing = Routing::kTree;
   TreeTuning tuning;
   // Of each replica, in bytes. 0 selects the default of MemoryMonitor.

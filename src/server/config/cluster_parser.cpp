@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <regex>
 #include <set>
 
 #include "server/config/cluster_config.h"
@@ -219,6 +220,29 @@ std::set<NodeId> read_removed_gateways(const TomlReader& document, const Cluster
   return ids;
 }
 
+// A gateway compares the Origin header exactly, so no other spelling of an origin would match.
+std::vector<std::string> read_allowed_origins(const TomlReader& document) {
+  constexpr std::string_view kKey = "allowed_origins";
+  constexpr std::size_t kMaxOriginCount = 1000;
+  constexpr std::size_t kMaxOriginSize = 300;
+  std::vector<std::string> origins = document.get_strings(kKey);
+  if (origins.size() > kMaxOriginCount) {
+    document.throw_error(kKey, fmt::format("'{}' has more than {} origins", kKey, kMaxOriginCount));
+  }
+  const std::regex pattern(R"((?!http://.*:80$|https://.*:443$))"
+                           R"([a-z][a-z0-9+.-]*://([a-z0-9._-]+|\[[0-9a-f:]+\])(:[1-9]\d{0,4})?)");
+  for (const std::string& origin : origins) {
+    if (origin.size() > kMaxOriginSize || !std::regex_match(origin, pattern)) {
+      document.throw_error(
+          kKey,
+          fmt::format("'{}' must list origins such as \"https://shop.example\", in lower case "
+                      "and without a path, a wildcard or a default port, got {:?}",
+                      kKey, origin));
+    }
+  }
+  return origins;
+}
+
 }  // namespace
 
 ClusterConfig load_cluster_config(const std::filesystem::path& path) {
@@ -226,7 +250,8 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   document.check_keys({"cluster_id", "secrets_directory", "plaintext_clients", "tls_on_loopback",
                        "routing", "hedge_delay_ms", "commit_interval_us", "client_certificate_file",
                        "client_key_file", "client_tls_name", "client_ca_file", "memory_budget_mib",
-                       "client_port", "drain_period_ms", "removed_gateways", "node"});
+                       "client_port", "allowed_origins", "drain_period_ms", "removed_gateways",
+                       "node"});
   const auto read_path = [&](std::string_view key, const char* default_value) {
     const std::string text = document.get_string(key, default_value);
     std::filesystem::path result = std::filesystem::absolute(path).parent_path();
@@ -274,6 +299,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   cluster.drain_period =
       document.get_integer("drain_period_ms", 0, kMaxDrainPeriod / 1ms, kDefaultDrainPeriod / 1ms) *
       1ms;
+  cluster.allowed_origins = read_allowed_origins(document);
   cluster.nodes = read_nodes(document);
   cluster.removed_gateways = read_removed_gateways(document, cluster);
   cluster.client_port =

@@ -31,6 +31,11 @@ class KeyWriter {
   void write_ids(std::string_view key, const Ids& ids) {
     std::vector<std::string> names(ids.size());
     std::transform(ids.begin(), ids.end(), names.begin(), format_node_id);
+    write_names(key, names);
+  }
+
+  // No name may need an escape sequence.
+  void write_names(std::string_view key, const std::vector<std::string>& names) {
     if (!names.empty()) {
       output_ << fmt::format("{} = [\"{}\"]\n", key, fmt::join(names, "\", \""));
     }
@@ -76,6 +81,7 @@ std::string format_cluster_config(const ClusterConfig& cluster,
   output << fmt::format("plaintext_clients = {}\n", cluster.plaintext_clients);
   output << (cluster.tls_on_loopback ? "tls_on_loopback = true\n" : "");
   writer.write_port("client_port", cluster.client_port);
+  writer.write_names("allowed_origins", cluster.allowed_origins);
   writer.write_string("routing", format_routing(cluster.routing));
   if (cluster.tuning.commit_interval != TreeTuning().commit_interval) {
     output << fmt::format("commit_interval_us = {}\n", cluster.tuning.commit_interval / 1us);

@@ -31,6 +31,8 @@ ClientConnection::ParseProgress Connection::parse_request(ByteView input) {
   if (result.status == ParseStatus::kComplete) {
     Request request = parser_.get_request();
     set_client_timeout(request.timeout);
+    cors_header_id_ = server_.cors_policy_.select_headers(request.origin);
+    request.style.cors_header_id = cors_header_id_;
     server_.dispatch_request(request, *this);
     if (request.style.persistence == Persistence::kClose) {
       close_unless_subscribed();
@@ -65,7 +67,7 @@ void Connection::withhold_seats() { probe_client(is_reply_partly_sent() ? "00" :
 
 Bytes Connection::encode_refusal(std::string_view detail) const {
   return encode_response(create_problem_response({429, "overloaded", detail}),
-                         {.persistence = Persistence::kClose});
+                         {.persistence = Persistence::kClose, .cors_header_id = cors_header_id_});
 }
 
 void Connection::mark_last_reply(Bytes& output, std::size_t begin_index) const {
@@ -77,7 +79,8 @@ void Connection::mark_last_reply(Bytes& output, std::size_t begin_index) const {
 Bytes Connection::encode_event_stream_header(bool is_chunked, Persistence persistence,
                                              std::optional<Duration> requested_interval) const {
   Bytes header;
-  append_response_start(200, persistence, header);
+  append_response_start(200, {.persistence = persistence, .cors_header_id = cors_header_id_},
+                        header);
   header.append("Content-Type: text/event-stream\r\nCache-Control: no-store\r\n");
   // Without this header, nginx holds the events until its proxy buffer is full.
   header.append("X-Accel-Buffering: no\r\n");

@@ -50,6 +50,8 @@ class Connection final : public ClientConnection {
   Server& server_;
   RequestParser parser_;
   std::shared_ptr<void> subscription_;
+  // That of the last request, for the responses that are encoded without it.
+  CorsHeaderId cors_header_id_ = 0;
   bool is_chunked_ = false;
   // Set from a probe before a request until that request is answered.
   bool is_reply_started_ = false;

@@ -13,10 +13,11 @@ namespace {
 constexpr ByteView kCloseHeader = "Connection: close\r\n";
 
 std::string_view get_reason_phrase(int status) {
-  constexpr std::array<std::pair<int, std::string_view>, 22> kPhrases = {{
+  constexpr std::array<std::pair<int, std::string_view>, 23> kPhrases = {{
       {200, "OK"},
       {201, "Created"},
       {202, "Accepted"},
+      {204, "No Content"},
       {304, "Not Modified"},
       {400, "Bad Request"},
       {401, "Unauthorized"},
@@ -95,11 +96,14 @@ Response create_problem_response(const Problem& problem) {
   return response;
 }
 
-void append_response_start(int status, Persistence persistence, Bytes& output) {
+void append_response_start(int status, ResponseStyle style, Bytes& output) {
   output.append(get_response_start(status));
-  if (persistence == Persistence::kKeepAlive) {
+  if (style.cors_header_id != 0) {
+    output.append(get_cors_headers(style.cors_header_id));
+  }
+  if (style.persistence == Persistence::kKeepAlive) {
     output.append("Connection: keep-alive\r\n");
-  } else if (persistence == Persistence::kClose) {
+  } else if (style.persistence == Persistence::kClose) {
     output.append(kCloseHeader);
   }
 }
@@ -126,11 +130,11 @@ Bytes encode_response(const Response& response, ResponseStyle style) {
     if (style.precondition == PreconditionResult::kIfMatchFalse) {
       return encode_response(create_problem_response(kPreconditionFailed), style);
     }
-    append_response_start(304, style.persistence, output);
+    append_response_start(304, style, output);
     return output + "\r\n";
   }
   output.reserve(kTypicalHeaderSize + response.body.size());
-  append_response_start(response.status, style.persistence, output);
+  append_response_start(response.status, style, output);
   output.append(format_remaining_headers(response));
   if (!style.is_head) {
     output.append(response.body);

@@ -9,11 +9,16 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "server/auth/token_store.h"
+#include "server/http/cors.h"
 #include "server/http/preconditions.h"
+
+namespace tallytree {
+struct Customer;
+}  // namespace tallytree
 
 namespace tallytree::http {
 
-enum class Method : std::uint8_t { kGet, kPut, kPost, kDelete, kPatch, kOther };
+enum class Method : std::uint8_t { kGet, kPut, kPost, kDelete, kPatch, kOptions, kOther };
 
 // The Connection header of a response.
 enum class Persistence : std::uint8_t { kImplicit, kKeepAlive, kClose };
@@ -28,6 +33,7 @@ struct ResponseStyle {
   bool accepts_gzip = false;
   // Prefer: incremental, in HTTP/1.1. A batch's results then leave as they complete.
   bool is_incremental = false;
+  CorsHeaderId cors_header_id = 0;
 };
 
 // The header fields that only a request for an event stream uses.
@@ -48,6 +54,7 @@ struct Request {
   std::string_view path;
   std::string_view query;
   std::string_view authorization;
+  std::string_view origin;
   std::optional<std::string_view> idempotency_key;
   Preconditions preconditions;
   StreamHeaders stream_headers;
@@ -56,8 +63,9 @@ struct Request {
   ByteView body;
   // The percent-decoded segments that match the placeholders of the route's pattern.
   std::array<std::string_view, 2> path_parameters;
-  // Null on a route with Access::kPublic.
+  // Exactly one of these is set, except on a route with Access::kPublic.
   const Credential* credential = nullptr;
+  const Customer* customer = nullptr;
 };
 
 struct Response {
@@ -88,8 +96,8 @@ inline constexpr Problem kPreconditionFailed{412, "precondition_failed",
 // Adds Retry-After and retry_after_ms to status 429 and 503, and WWW-Authenticate to 401.
 [[nodiscard]] Response create_problem_response(const Problem& problem);
 
-// Appends the status line, and the Date and Connection headers.
-void append_response_start(int status, Persistence persistence, Bytes& output);
+// Appends the status line, and the Date, Connection and CORS headers.
+void append_response_start(int status, ResponseStyle style, Bytes& output);
 // Adds or replaces the Connection header of the complete response at `output[begin_index]`.
 void set_connection_close(Bytes& output, std::size_t begin_index);
 // Returns what follows append_response_start, for a response that is not to a HEAD request.

@@ -51,6 +51,8 @@ Method convert_method(beast::http::verb verb) {
       return Method::kDelete;
     case beast::http::verb::patch:
       return Method::kPatch;
+    case beast::http::verb::options:
+      return Method::kOptions;
     default:
       return Method::kOther;
   }
@@ -85,6 +87,8 @@ std::optional<VariableKind> find_variable_kind(beast::http::field field) {
       return std::nullopt;
     case Field::authorization:
       return VariableKind::kAuthorization;
+    case Field::origin:
+      return VariableKind::kOrigin;
     case Field::content_length:
       return VariableKind::kContentLength;
     default:
@@ -118,12 +122,13 @@ std::size_t select_body_limit(const LargeBodyPolicy& allows_large_body, const Re
 struct RequestStorage {
   std::string target;
   std::string authorization;
+  std::string origin;
   std::string idempotency_key;
   Bytes body;
 
   [[nodiscard]] std::size_t get_capacity() const {
-    return target.capacity() + authorization.capacity() + idempotency_key.capacity() +
-           body.capacity();
+    return target.capacity() + authorization.capacity() + origin.capacity() +
+           idempotency_key.capacity() + body.capacity();
   }
 };
 
@@ -134,6 +139,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
       : storage_(storage), allows_large_body_(allows_large_body) {
     header_limit(kMaxHeaderSize);
     body_limit(kMaxBodySize);
+    storage_.origin.clear();
     storage_.body.clear();
   }
 
@@ -163,6 +169,7 @@ class MessageParser final : public beast::http::basic_parser<true> {
     if (idempotency_key_count_ != 0) {
       request.idempotency_key = storage_.idempotency_key;
     }
+    request.origin = storage_.origin;
     request.preconditions = preconditions_;
     request.stream_headers = stream_headers_;
     request.timeout = timeout_;
@@ -216,6 +223,8 @@ class MessageParser final : public beast::http::basic_parser<true> {
     } else if (field == beast::http::field::authorization) {
       ++authorization_count_;
       storage_.authorization.assign(value.data(), value.size());
+    } else if (field == beast::http::field::origin) {
+      storage_.origin.assign(value.data(), value.size());
     } else if (field == beast::http::field::if_match) {
       add_field_line(value, preconditions_.if_match);
     } else if (field == beast::http::field::if_none_match) {

@@ -83,6 +83,7 @@ std::optional<RequestTemplate::Match> RequestTemplate::match_header(ByteView inp
   request.stream_headers = stream_headers_;
   request.timeout = timeout_;
   request.authorization = get_value(VariableKind::kAuthorization);
+  request.origin = get_value(VariableKind::kOrigin);
   request.idempotency_key = key.empty() ? std::nullopt : std::optional(key);
   return Match{input.size() - rest.size() + literals.size(), get_value(VariableKind::kTarget),
                *body_size};

@@ -19,6 +19,7 @@ class RequestTemplate {
     kTarget,
     kAuthorization,
     kIdempotencyKey,
+    kOrigin,
     kContentLength,
     kIgnored,
   };

@@ -48,6 +48,11 @@ std::string_view get_bearer_token(std::string_view authorization) {
       std::min(authorization.size(), authorization.find_first_not_of(' ', kScheme.size())));
 }
 
+bool refuse_request(const Problem& problem, const Request& request, Connection& connection) {
+  connection.add_response(create_problem_response(problem), request.style);
+  return false;
+}
+
 }  // namespace
 
 Server::Server(ClientServer& clients, const TokenStore& tokens)
@@ -87,6 +92,12 @@ bool Server::allows_large_body(std::string_view path) const {
   });
 }
 
+void Server::allow_customers(std::string_view pattern) {
+  const auto route = std::ranges::find(routes_, split_pattern(pattern), &Route::literals);
+  TALLYTREE_ASSERT(route != routes_.end());
+  route->customer_access = CustomerAccess::kAllowed;
+}
+
 std::uint16_t Server::listen(const net::Endpoint& endpoint, const net::TlsContext* tls,
                              net::PortSharing sharing) {
   return clients_.listen(
@@ -104,37 +115,84 @@ void Server::dispatch_request(Request& request, Connection& connection) {
       return;
     }
   }
-  connection.add_response(create_routing_error(request), request.style);
+  if (request.method == Method::kOptions && !request.origin.empty() && cors_policy_.is_enabled()) {
+    answer_preflight(request, connection);
+  } else {
+    connection.add_response(create_routing_error(request), request.style);
+  }
 }
 
-bool Server::authorize_request(Access access, Request& request, Connection& connection) {
-  const auto refuse_request = [&](const Problem& problem) {
-    connection.add_response(create_problem_response(problem), request.style);
-    return false;
-  };
-  if (!connection.authenticate_token(tokens_, get_bearer_token(request.authorization))) {
-    return refuse_request({401, "unauthorized",
-                           request.authorization.empty()
+// Succeeds for every path, so that a page can read the refusal of the request itself.
+void Server::answer_preflight(const Request& request, Connection& connection) const {
+  if (!cors_policy_.is_allowed(request.origin)) {
+    refuse_request({403, "forbidden", "the Origin is not in allowed_origins"}, request, connection);
+    return;
+  }
+  Bytes response;
+  append_response_start(204, request.style, response);
+  connection.uncharge_delivered_replies();
+  connection.add_reply(response.append(CorsPolicy::kPreflightHeaders).append("\r\n"));
+}
+
+bool Server::authorize_request(Access access, CustomerAccess customer_access, Request& request,
+                               Connection& connection) {
+  const std::string_view token = get_bearer_token(request.authorization);
+  std::string_view error = request.authorization.empty()
                                ? "the header Authorization: Bearer TOKEN is missing"
-                               : "the bearer token is not valid"});
+                               : "the bearer token is not valid";
+  const bool is_repeated = connection.has_presented_token(token);
+  if (!is_repeated && has_customer_token_form(token)) {
+    auto result = signing_keys_.verify_token(
+        token, std::chrono::system_clock::now().time_since_epoch() / 1us);
+    if (auto* customer = std::get_if<Customer>(&result)) {
+      customer_ = std::move(*customer);
+      return admit_customer(customer_access, request, connection);
+    }
+    // A token of another role can have two dots too.
+    error = std::get<CustomerTokenError>(result);
+  }
+  if (!is_repeated && !connection.authenticate_token(tokens_, token)) {
+    return refuse_request({401, "unauthorized", error}, request, connection);
   }
   request.credential = connection.get_credential();
   return request.credential->has_access(access) ||
-         refuse_request({403, "forbidden", "the token's role does not allow this request"});
+         refuse_request({403, "forbidden", "the token's role does not allow this request"}, request,
+                        connection);
+}
+
+bool Server::admit_customer(CustomerAccess access, Request& request, Connection& connection) {
+  if (!connection.authenticate_customer(customer_.tag)) {
+    return false;
+  }
+  const Duration delay =
+      customer_rate_limiter_.admit_request(customer_.tag, clients_.get_loop().get_now());
+  if (delay != Duration::zero()) {
+    return refuse_request(
+        {.status = 429,
+         .code = "rate_limited",
+         .detail = "a customer may send 5 requests a second, after a burst of 20",
+         .retry_after_ms =
+             kMinRetryAfterMs * static_cast<int>((delay - 1ns) / (kMinRetryAfterMs * 1ms) + 1)},
+        request, connection);
+  }
+  request.customer = &customer_;
+  return access == CustomerAccess::kAllowed ||
+         refuse_request({403, "forbidden", "a customer token does not allow this request"}, request,
+                        connection);
 }
 
 void Server::call_route(const Route& route, Request& request, Connection& connection) {
-  const auto refuse_request = [&](const Problem& problem) {
-    connection.add_response(create_problem_response(problem), request.style);
-  };
-  if (route.access != Access::kPublic && !authorize_request(route.access, request, connection)) {
+  if (route.access != Access::kPublic &&
+      !authorize_request(route.access, route.customer_access, request, connection)) {
     return;
   }
   for (std::size_t index = 0; index + 1 < route.literals.size(); ++index) {
     std::string_view& parameter = request.path_parameters[index];
     if (parameter.find('%') != std::string::npos) {
       if (!decode_percent(parameter, decoded_parameters_[index])) {
-        return refuse_request({400, "invalid_request", "the path has invalid percent-encoding"});
+        refuse_request({400, "invalid_request", "the path has invalid percent-encoding"}, request,
+                       connection);
+        return;
       }
       parameter = decoded_parameters_[index];
     }
@@ -143,7 +201,8 @@ void Server::call_route(const Route& route, Request& request, Connection& connec
     request.style.precondition = request.preconditions.get_result(true);
   } else if (request.method == Method::kPost && !request.preconditions.is_true(false)) {
     // No path with a POST route has a representation.
-    return refuse_request(kPreconditionFailed);
+    refuse_request(kPreconditionFailed, request, connection);
+    return;
   }
   route.handler(request, connection);
 }

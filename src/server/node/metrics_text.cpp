@@ -224,9 +224,10 @@ void add_gateway_metrics(const NodeSnapshot& snapshot, Exposition& output) {
   output.add_counter("tallytree_client_connections_refused_total",
                      "Connections above the connection limit.",
                      to_sample(clients.refused_connection_count));
-  output.add_counter("tallytree_client_connections_evicted_total",
-                     "Connections without a token that were closed at a limit.",
-                     to_sample(clients.evicted_connection_count));
+  output.add_counter(
+      "tallytree_client_connections_evicted_total",
+      "Connections without a token, or with customer tokens, that were closed at a limit.",
+      to_sample(clients.evicted_connection_count));
   output.add_counter("tallytree_client_connections_shed_total",
                      "Connections that were closed because the gateway's thread was saturated.",
                      to_sample(clients.shed_connection_count));

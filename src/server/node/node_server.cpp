@@ -119,6 +119,8 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
 }
 
 void NodeServer::create_gateway() {
+  http_server_.get_signing_keys().load_directory(settings_.secrets_directory);
+  http_server_.get_cors_policy().set_allowed_origins(settings_.allowed_origins);
   GatewayService& service = gateway_service_.emplace(clients_, http_server_, tokens_);
   if (node_config_.resp_port != 0) {
     service.listen_resp({listen_address_, node_config_.resp_port}, get_client_tls());
@@ -315,6 +317,9 @@ NodeSnapshot NodeServer::create_snapshot() const {
   };
   snapshot.status.is_ready = snapshot.status.is_ready && !snapshot.is_draining;
   snapshot.secret_digests[kTokensKind] = tokens_.get_digest();
+  if (gateway_service_) {
+    snapshot.secret_digests[kSigningKeysKind] = http_server_.get_signing_keys().compute_digest();
+  }
   return snapshot;
 }
 
@@ -382,6 +387,11 @@ void NodeServer::reload_configuration() {
   reload_part("the tokens", [this] { tokens_.reload_tokens(); });
   // A failed reload may have revoked tokens too.
   clients_.close_revoked_connections();
+  if (gateway_service_) {
+    reload_part("the signing keys", [this] {
+      http_server_.get_signing_keys().load_directory(settings_.secrets_directory);
+    });
+  }
   reload_part("the configuration", [this] { reload_cluster_config(); });
   reload_part("the certificates", [this] { reload_certificates(); });
 }
@@ -408,6 +418,9 @@ void NodeServer::reload_cluster_config() {
   transport_.set_removed_peers(cluster.removed_gateways);
   settings_.removed_gateways = cluster.removed_gateways;
   settings_.drain_period = cluster.drain_period;
+  if (gateway_service_) {
+    http_server_.get_cors_policy().set_allowed_origins(cluster.allowed_origins);
+  }
   settings_.client_certificate_file = cluster.client_certificate_file;
   settings_.client_key_file = cluster.client_key_file;
   // Peers check this node's certificate against the new host.

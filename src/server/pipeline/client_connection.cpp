@@ -35,7 +35,7 @@ ClientConnection::ClientConnection(AcceptedConnection accepted)
 }
 
 bool ClientConnection::authenticate_token(const TokenStore& tokens, std::string_view token) {
-  if (credential_ != nullptr && !credential_->is_revoked() && credential_->matches_token(token)) {
+  if (has_presented_token(token)) {
     return true;
   }
   std::shared_ptr<const Credential> credential = tokens.authenticate_token(token);
@@ -44,15 +44,41 @@ bool ClientConnection::authenticate_token(const TokenStore& tokens, std::string_
   }
   if (credential_ == nullptr) {
     if (!server_.admit_connection(credential->has_access(Access::kMonitor))) {
-      add_reply(encode_refusal("too many connections"));
-      close_after_replies();
+      refuse_connection();
       return false;
     }
     stream_->mark_authenticated();
+    customer_entry_.reset();
+    server_.customer_pool_.reduce_count(server_.get_customer_quota());
   }
   credential_ = std::move(credential);
   authentication_deadline_ = kNever;
   return true;
+}
+
+bool ClientConnection::authenticate_customer(const std::string& tag) {
+  // A proxy's connection can carry the tokens of servers too, and then counts as theirs.
+  if (credential_ != nullptr) {
+    return true;
+  }
+  if (!customer_entry_) {
+    const std::size_t quota = server_.get_customer_quota();
+    if (quota == 0) {
+      ++context_.statistics.refused_connection_count;
+      refuse_connection();
+      return false;
+    }
+    server_.customer_pool_.reduce_count(quota - 1);
+    customer_entry_.emplace(server_.customer_pool_, tag, [this] { close(); });
+    stream_->mark_authenticated();
+  }
+  authentication_deadline_ = context_.loop.get_now() + context_.limits.authentication_timeout;
+  return true;
+}
+
+void ClientConnection::refuse_connection() {
+  add_reply(encode_refusal("too many connections"));
+  close_after_replies();
 }
 
 void ClientConnection::handle_input() {
@@ -66,7 +92,8 @@ void ClientConnection::handle_input() {
     if (!can_accept_request()) {
       is_paused_ = true;
       stream_->pause_reading();
-      if (now < context_.overload_end_time) {
+      // Without a credential, the unread requests contain no confirmation.
+      if (now < context_.overload_end_time && credential_ != nullptr) {
         context_.throttle_end_time = now + kMaxQueueDelay;
       }
       break;
@@ -100,7 +127,7 @@ void ClientConnection::handle_input() {
     // This task precedes the BatchHook that would send the new claims.
     reply_task_.schedule();
   }
-  if (credential_ == nullptr) {
+  if (is_anonymous()) {
     // Replies stay charged after they are written, because the kernel may still hold them.
     stream_->set_handler_memory_size(parser_size_ + unauthenticated_reply_size_);
   }
@@ -171,7 +198,7 @@ void ClientConnection::add_reply(Bytes reply) {
   if (is_finishing_) {
     return;
   }
-  if (credential_ == nullptr) {
+  if (is_anonymous()) {
     unauthenticated_reply_size_ += kReplyOverheadSize + reply.size();
     if (unauthenticated_reply_size_ >= context_.limits.max_unauthenticated_reply_size) {
       close_after_replies();
@@ -277,12 +304,16 @@ void ClientConnection::handle_write() {
 
 void ClientConnection::update_buffered_size() {
   ConnectionMemory memory;
-  if (stream_ && credential_) {
+  if (stream_ && !is_anonymous()) {
     memory = {.buffer_size = stream_->get_buffer_size() + parser_size_ + replies_.get_text_size(),
               .request_size = replies_.get_request_size(),
               .subscription_size = get_channel_count() * kChannelSize};
   }
-  server_.replace_memory(std::exchange(memory_, memory), memory);
+  if (customer_entry_) {
+    customer_entry_->set_memory_size(memory.get_limited_size());
+  } else {
+    server_.replace_memory(std::exchange(memory_, memory), memory);
+  }
 }
 
 void ClientConnection::release_memory() {
@@ -308,6 +339,10 @@ void ClientConnection::close_unless_subscribed() {
 }
 
 void ClientConnection::report_departure() {
+  // A fan who closes a page says nothing about the timeout of the other clients.
+  if (customer_entry_) {
+    return;
+  }
   const net::InputTimer& timer = stream_->get_input_timer();
   dispatcher_.report_departure(timer.get_arrival_time() - timer.get_backlog_start_time());
 }
@@ -389,6 +424,7 @@ void ClientConnection::handle_close(const std::string& /*error*/) {
 void ClientConnection::close() {
   const std::uint64_t written_size = stream_->get_written_size();
   stream_.reset();
+  customer_entry_.reset();
   server_.authenticated_count_ -= credential_ == nullptr ? 0 : 1;
   is_finishing_ = true;
   end_refusal_pause();

@@ -70,9 +70,18 @@ class ClientConnection : private net::StreamHandler {
   [[nodiscard]] bool is_port_shared() const { return sharing_ == net::PortSharing::kShared; }
   // Returns the last token that the client presented successfully, or nullptr.
   [[nodiscard]] const Credential* get_credential() const { return credential_.get(); }
+  // Returns true if `token` is that of get_credential, and is not revoked.
+  [[nodiscard]] bool has_presented_token(std::string_view token) const {
+    return credential_ != nullptr && !credential_->is_revoked() &&
+           credential_->matches_token(token);
+  }
   // Returns false, with no change, if `token` is not in `tokens`. At the connection limit, also
   // returns false, after it has added the refusal and called finish.
   bool authenticate_token(const TokenStore& tokens, std::string_view token);
+  // For each request with a valid customer token. At the connection limit, returns false like
+  // authenticate_token. May close the connections of any customer, except this one.
+  bool authenticate_customer(const std::string& tag);
+  [[nodiscard]] const ClientPort& get_port() const { return *context_.port; }
 
  protected:
   struct ParseProgress {
@@ -128,6 +137,8 @@ class ClientConnection : private net::StreamHandler {
   void handle_write() override;
   void handle_close(const std::string& error) override;
 
+  [[nodiscard]] bool is_anonymous() const { return credential_ == nullptr && !customer_entry_; }
+  void refuse_connection();
   [[nodiscard]] bool can_accept_request() const;
   [[nodiscard]] bool has_reply_capacity() const;
   // Finishes the connection if the LoadShedder selects it.
@@ -137,6 +148,7 @@ class ClientConnection : private net::StreamHandler {
   // May close the connection.
   void check_client_shutdown();
   void process_replies();
+  // May close connections of customers, including this one.
   void update_buffered_size();
 
   // For ClientServer.
@@ -158,6 +170,8 @@ class ClientConnection : private net::StreamHandler {
   // Empty once the connection is closed.
   std::optional<net::Stream> stream_;
   std::shared_ptr<const Credential> credential_;
+  // Set while the connection is open, and has presented customer tokens and no other.
+  std::optional<net::UnauthenticatedPool::Entry> customer_entry_;
 
   // Runs process_replies.
   net::DeferredTask reply_task_;
@@ -171,7 +185,7 @@ class ClientConnection : private net::StreamHandler {
 
   // Reset by process_replies once the operation is complete.
   std::optional<ReplyId> exclusive_operation_id_;
-  // kNever while the connection has a valid token.
+  // kNever while credential_ is valid.
   TimePoint authentication_deadline_;
   // The total before the first valid token.
   std::size_t unauthenticated_reply_size_ = 0;

@@ -31,12 +31,13 @@ ClientLimits create_gateway_limits(const net::ResourceLimits& process_limits, bo
       descriptor_count - std::min(kGatewayDescriptorReserve, descriptor_count / 2));
   const std::size_t connection_size =
       net::Stream::kBaseMemorySize + (has_tls ? kIdleTlsSessionSize : 0);
-  // These three take at most half of the memory.
+  // These four take at most 9/16 of the memory.
   limits.max_connection_count =
       std::min(limits.max_connection_count, memory_size / 4 / connection_size);
   limits.max_unauthenticated_memory_size =
       std::min(limits.max_unauthenticated_memory_size, memory_size / 8);
   limits.max_total_buffered_size = std::min(limits.max_total_buffered_size, memory_size / 8);
+  limits.max_customer_memory_size = std::min(limits.max_customer_memory_size, memory_size / 16);
   return limits;
 }
 

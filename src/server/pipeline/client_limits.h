@@ -12,6 +12,11 @@ namespace tallytree {
 struct ClientLimits {
   // Connections that have presented a token.
   std::size_t max_connection_count = 100'000;
+  // The part of max_connection_count for connections with only customer tokens, which also yield to
+  // those of other tokens. The rest remains for the handshakes of new connections.
+  std::size_t customer_connection_percent = 75;
+  // For the buffers and requests of those connections, in addition to max_total_buffered_size.
+  std::size_t max_customer_memory_size = std::size_t{128} << 20U;
   // Descriptors in addition to max_connection_count. Monitor and admin tokens may take half of
   // them, and the rest always remain for connections that have not presented a token yet.
   std::size_t reserved_connection_count = 256;
@@ -29,7 +34,8 @@ struct ClientLimits {
   // When the buffers and requests of all connections with a token exceed this, the connections that
   // hold the most are closed.
   std::size_t max_total_buffered_size = std::size_t{256} << 20U;
-  // From the accept, or from the revocation of a token, to the next request with a valid token.
+  // From the accept, the revocation of a token, or a request with a customer token, to the next
+  // request with a valid token.
   Duration authentication_timeout = 60s;
   // Without a request in flight or a subscription.
   Duration idle_timeout = 1h;

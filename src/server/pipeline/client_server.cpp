@@ -21,6 +21,7 @@ constexpr Duration kDrainCheckInterval = 100ms;
 ClientServer::ClientServer(net::EventLoop& loop, const ClientLimits& limits)
     : context_{.loop = loop, .limits = limits},
       unauthenticated_pool_(limits.max_unauthenticated_memory_size),
+      customer_pool_(limits.max_customer_memory_size),
       destruction_task_(loop, [this] { destroy_closed_connections(); }),
       timeout_timer_(loop, [this] { check_connections(); }),
       eviction_timer_(loop, [this] { evict_connections(); }) {}
@@ -66,7 +67,8 @@ void ClientServer::accept_connection(net::Socket socket, const net::TlsContext* 
   ++context_.statistics.accepted_connection_count;
   const ClientLimits& limits = context_.limits;
   unauthenticated_pool_.reduce_count(limits.max_connection_count +
-                                     limits.reserved_connection_count - authenticated_count_ - 1);
+                                     limits.reserved_connection_count - authenticated_count_ -
+                                     customer_pool_.get_count() - 1);
   do {
     ++last_connection_id_;
   } while (connections_.contains(last_connection_id_));
@@ -91,13 +93,20 @@ bool ClientServer::admit_connection(bool is_operator) {
   return true;
 }
 
+std::size_t ClientServer::get_customer_quota() const {
+  const std::size_t max_count = context_.limits.max_connection_count;
+  return std::min(max_count * context_.limits.customer_connection_percent / 100,
+                  max_count - std::min(max_count, authenticated_count_));
+}
+
 LoadShedder::Load ClientServer::get_load() const {
   return {context_.loop.get_now(), context_.loop.get_saturation_duration()};
 }
 
 ClientStatistics ClientServer::get_statistics() const {
   ClientStatistics statistics = context_.statistics;
-  statistics.evicted_connection_count = unauthenticated_pool_.get_eviction_count();
+  statistics.evicted_connection_count =
+      unauthenticated_pool_.get_eviction_count() + customer_pool_.get_eviction_count();
   return statistics;
 }
 

@@ -87,6 +87,8 @@ class ClientServer {
   // For ClientConnection.
   // Counts a connection as authenticated, or returns false if its limit is reached.
   [[nodiscard]] bool admit_connection(bool is_operator);
+  // Returns the number of connections that customer_pool_ may have now.
+  [[nodiscard]] std::size_t get_customer_quota() const;
   [[nodiscard]] LoadShedder::Load get_load() const;
   void replace_memory(const ConnectionMemory& old_memory, const ConnectionMemory& new_memory);
   // Enforces ClientLimits::max_total_buffered_size. May close the calling connection.
@@ -106,6 +108,9 @@ class ClientServer {
 
   ClientContext context_;
   net::UnauthenticatedPool unauthenticated_pool_;
+  // The connections that have presented only customer tokens. Their source is the customer, so one
+  // with many connections loses its own first.
+  net::UnauthenticatedPool customer_pool_;
   net::CpuUsageReader cpu_usage_;
   RefusalLimiter refusal_limiter_{[this] { return cpu_usage_.read_usage(); }};
   LoadShedder shedder_;

@@ -44,7 +44,7 @@ enum class SaleNames : std::uint8_t { kNone, kFirst, kAll };
 struct BatchEncoding {
   void (*append_reply)(const BatchResults& results, Bytes& output) = nullptr;
   // Defined by the protocol.
-  std::uint8_t style = 0;
+  std::uint32_t style = 0;
   SaleNames sale_names = SaleNames::kNone;
   // Whether the client used a batch request, and not the form for a single key.
   bool is_list = false;

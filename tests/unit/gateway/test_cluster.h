@@ -192,6 +192,10 @@ class TestCluster : private ClientHandler {
   void start_claim(std::string_view sale, std::string_view key) {
     get_gateway().submit_claim(next_token_++, sale, key, 1, now_);
   }
+  void start_batch(const KeyBatch& batch) {
+    get_gateway().submit_batch(std::exchange(next_token_, next_token_ + batch.elements.size()),
+                               batch, now_);
+  }
   [[nodiscard]] bool has_pending_request() const { return result_count_ != next_token_; }
   [[nodiscard]] std::size_t get_result_count() const { return result_count_; }
   [[nodiscard]] const OperationResult& get_last_result() const { return last_result_; }
