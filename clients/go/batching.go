@@ -1,11 +1,10 @@
 package tallytree
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
-	"fmt"
+	"errors"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -14,6 +13,8 @@ const (
 	// With this total length of its sales and sale lists, a batch of the longest keys is below 1 MiB.
 	maxTotalSaleLength = 400_000
 )
+
+var errMissingResult = &transientError{cause: errors.New("the reply has no result for the key")}
 
 // countFirstBatch returns how many of calls fit into one batch.
 func countFirstBatch(calls []*call) int {
@@ -35,7 +36,7 @@ func (c *Client) sendBatches(operation string, calls []*call, previous *gateway)
 	}
 	if c.lifetime.Err() != nil {
 		for _, call := range calls {
-			call.completeAttempt(Result{}, ErrClosed)
+			c.completeAttempt(operation, call, &Result{}, ErrClosed)
 		}
 		return
 	}
@@ -44,17 +45,11 @@ func (c *Client) sendBatches(operation string, calls []*call, previous *gateway)
 	if len(excluded) > 0 {
 		go c.sendBatches(operation, excluded, target)
 	}
-	// A copy carries only the calls that are not cancelled.
-	buildRequest := func() (request, bool) {
-		calls = markSent(calls)
-		return request{method: http.MethodPost, path: "/v1/batch/" + operation, body: encodeBatch(calls),
-			operation: operation, calls: calls}, len(calls) > 0
-	}
-	if first, isNeeded := buildRequest(); isNeeded {
-		startTime := time.Now()
+	attempt := &batchAttempt{client: c, operation: operation, startTime: time.Now(), calls: markSent(calls)}
+	if first, isNeeded := attempt.buildRequest(); isNeeded {
 		ctx, cancel := context.WithTimeout(c.lifetime, c.retryTimeout)
 		defer cancel()
-		c.completeAttempts(c.gateways.sendWithFailover(ctx, target, first, buildRequest), startTime)
+		attempt.failRemainingCalls(c.gateways.sendWithFailover(ctx, target, first, attempt.buildRequest))
 	}
 }
 
@@ -74,7 +69,7 @@ func excludeCallsThatFailedAt(target, previous *gateway, calls []*call) (include
 	return included, excluded
 }
 
-// markSent returns the calls that are not cancelled. A copy in flight may still refer to calls.
+// markSent returns the calls that are not cancelled.
 func markSent(calls []*call) []*call {
 	active := make([]*call, 0, len(calls))
 	for _, call := range calls {
@@ -85,99 +80,102 @@ func markSent(calls []*call) []*call {
 	return active
 }
 
-func encodeBatch(calls []*call) []byte {
-	var batch struct {
-		Sales         []string         `json:"sales"`
-		Keys          []string         `json:"keys"`
-		Quantities    []int            `json:"quantities,omitempty"`
-		MinQuantities []int            `json:"min_quantities,omitempty"`
-		Waitlist      []WaitlistOption `json:"waitlist,omitempty"`
-		ExpiresAt     []time.Time      `json:"expires_at,omitempty"`
-	}
-	batch.Sales, batch.Keys = make([]string, len(calls)), make([]string, len(calls))
-	quantities, minQuantities := make([]int, len(calls)), make([]int, len(calls))
-	waitlist := make([]WaitlistOption, len(calls))
-	for index, call := range calls {
-		batch.Sales[index], batch.Keys[index] = call.sale, call.key
-		if quantities[index] = call.options.Quantity; quantities[index] > 1 {
-			batch.Quantities = quantities
-		}
-		if minQuantities[index] = call.options.MinQuantity; minQuantities[index] > 1 {
-			batch.MinQuantities = minQuantities
-		}
-		if waitlist[index] = call.options.Waitlist; waitlist[index] != DefaultWaitlist {
-			batch.Waitlist = waitlist
-		}
-		if !call.expiresAt.IsZero() {
-			batch.ExpiresAt = append(batch.ExpiresAt, call.expiresAt.UTC())
-		}
-	}
-	var body bytes.Buffer
-	encoder := json.NewEncoder(&body)
-	// Escaping <, > and & could take a batch above the gateway's limit of 1 MiB.
-	encoder.SetEscapeHTML(false)
-	if err := encoder.Encode(batch); err != nil {
-		panic(fmt.Sprintf("tallytree: cannot encode validated arguments: %v", err))
-	}
-	return body.Bytes()
+// batchAttempt is one attempt for the calls of a batch. Each call gets the first result that any copy
+// of the request returns for it.
+type batchAttempt struct {
+	client    *Client
+	operation string
+	startTime time.Time
+
+	mutex sync.Mutex
+	// An element is nil once its call has been passed back to its caller.
+	calls     []*call
+	copyCount int
 }
 
-type batchReply struct {
-	// An index into Outcomes, the seat or position, and an index into the call's sale list.
-	Results  [][3]int64 `json:"results"`
-	Outcomes []outcome  `json:"outcomes"`
+var incrementalHeader = map[string]string{"Prefer": "incremental"}
+
+// buildRequest returns a copy with the calls that have no result and are not cancelled.
+func (a *batchAttempt) buildRequest() (request, bool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	calls, callIndexes := make([]*call, 0, len(a.calls)), make([]uint16, 0, len(a.calls))
+	for index, call := range a.calls {
+		if call != nil && call.state.Load() == callSent {
+			calls, callIndexes = append(calls, call), append(callIndexes, uint16(index))
+		}
+	}
+	if len(calls) == 0 {
+		return request{}, false
+	}
+	a.copyCount++
+	return request{method: http.MethodPost, path: "/v1/batch/" + a.operation, body: encodeBatch(calls),
+		header: incrementalHeader, operation: a.operation,
+		readResults: func(source *gateway, reply *http.Response) error {
+			return readBatchReply(reply, len(callIndexes), func(part *replyPart) { a.completeCalls(source, part, callIndexes) })
+		}}, true
 }
 
-// decodeBatchReply returns a valid result for each call, a *transientError or an *APIError.
-func decodeBatchReply(response response) (batchReply, error) {
-	callCount := len(response.request.calls)
-	reply := batchReply{Results: make([][3]int64, 0, callCount)}
-	if response.err != nil {
-		return reply, response.err
-	} else if err := json.Unmarshal(response.body, &reply); err != nil {
-		return reply, &transientError{cause: err}
-	} else if len(reply.Results) != callCount {
-		return reply, &transientError{cause: fmt.Errorf("the reply has %d results; expected %d", len(reply.Results), callCount)}
-	}
-	for _, result := range reply.Results {
-		if result[0] < 0 || result[0] >= int64(len(reply.Outcomes)) {
-			return reply, &transientError{cause: fmt.Errorf("the reply has no outcome with index %d", result[0])}
+// completeCalls takes the index in a.calls of each key of the copy that part answers.
+func (a *batchAttempt) completeCalls(source *gateway, part *replyPart, callIndexes []uint16) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for _, outcome := range part.outcomes {
+		if outcome.isRetryable() {
+			a.client.gateways.checkReadiness(source)
+			break
 		}
 	}
-	return reply, nil
-}
-
-// completeAttempts passes each call of response's request back to its caller.
-func (c *Client) completeAttempts(response response, startTime time.Time) {
-	reply, batchError := decodeBatchReply(response)
-	if failure, isTransient := batchError.(*transientError); isTransient && c.gateways.isEveryGatewayUntrusted() {
-		batchError = &UnknownOutcomeError{Cause: failure.cause}
-	}
-	operation, hasRetries := response.request.operation, false
-	for index, call := range response.request.calls {
-		attempt := attemptContext{operation, response.hasOtherCopies || call.failedGateway != nil}
-		var result Result
-		var err error
-		if batchError != nil {
-			err = attempt.qualifyError(batchError)
-		} else {
-			result, err = attempt.interpretOutcome(&reply.Outcomes[reply.Results[index][0]], reply.Results[index][1])
+	for resultIndex, element := range part.results {
+		index := callIndexes[part.keyIndexes[resultIndex]]
+		call := a.calls[index]
+		if call == nil {
+			continue
 		}
-		if _, isTransient := err.(*transientError); isTransient {
-			if !hasRetries {
-				c.gateways.checkReadiness(response.gateway)
-			}
-			call.failedGateway, call.attemptStartTime, hasRetries = response.gateway, startTime, true
-		}
-		hasSeats := operation == "claim" && result.Seat+result.Position != 0
+		result, err := a.getContext(call).interpretOutcome(part.outcomes[element.outcomeIndex], element.number)
+		hasSeats := a.operation == "claim" && result.Seat+result.Position != 0
 		sale := call.sale
 		if hasSeats {
-			if result.Sale = findListedSale(sale, reply.Results[index][2]); result.Sale != "" {
+			if result.Sale = findListedSale(sale, element.saleIndex); result.Sale != "" {
 				sale = result.Sale
 			}
 		}
-		if !call.completeAttempt(result, attachKey(err, call.sale, call.key)) && hasSeats {
-			go c.onAbandonedClaim(sale, call.key, result)
+		if !a.completeCall(int(index), source, &result, err) && hasSeats {
+			go a.client.onAbandonedClaim(sale, call.key, result)
 		}
 	}
+}
+
+// failRemainingCalls ends the attempt with the last response of its copies.
+func (a *batchAttempt) failRemainingCalls(response response) {
+	err := response.err
+	if err == nil {
+		err = errMissingResult
+	} else if failure, isTransient := err.(*transientError); isTransient {
+		a.client.gateways.checkReadiness(response.gateway)
+		if a.client.gateways.isEveryGatewayUntrusted() {
+			err = &UnknownOutcomeError{Cause: failure.cause}
+		}
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for index, call := range a.calls {
+		if call != nil {
+			a.completeCall(index, response.gateway, &Result{}, a.getContext(call).qualifyError(err))
+		}
+	}
+}
+
+func (a *batchAttempt) getContext(call *call) attemptContext {
+	return attemptContext{a.operation, a.copyCount > 1 || call.failedGateway != nil}
+}
+
+// completeCall returns false if the caller has left. It requires the mutex.
+func (a *batchAttempt) completeCall(index int, source *gateway, result *Result, err error) bool {
+	call := a.calls[index]
+	a.calls[index] = nil
+	if _, isTransient := err.(*transientError); isTransient {
+		call.failedGateway, call.attemptStartTime = source, a.startTime
+	}
+	return a.client.completeAttempt(a.operation, call, result, attachKey(err, call.sale, call.key))
 }

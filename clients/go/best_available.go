@@ -20,10 +20,10 @@ const (
 	SkipWaitlist
 )
 
+var waitlistLiterals = [...]string{"null", "true", "false"}
+
 // MarshalJSON encodes the option as the HTTP API does.
-func (w WaitlistOption) MarshalJSON() ([]byte, error) {
-	return []byte([...]string{"null", "true", "false"}[w]), nil
-}
+func (w WaitlistOption) MarshalJSON() ([]byte, error) { return []byte(waitlistLiterals[w]), nil }
 
 // ClaimOptions must be the same in every call with one key.
 type ClaimOptions struct {
@@ -32,6 +32,16 @@ type ClaimOptions struct {
 	// MinQuantity makes a claim get SoldOut instead of fewer seats. It needs a sale with holds.
 	MinQuantity int
 	Waitlist    WaitlistOption
+}
+
+func (o ClaimOptions) addDefaults() ClaimOptions {
+	if o.Quantity == 0 {
+		o.Quantity = 1
+	}
+	if o.MinQuantity == 0 {
+		o.MinQuantity = 1
+	}
+	return o
 }
 
 // ClaimWith is ClaimN with options.
@@ -71,12 +81,7 @@ func (c *Client) VoidAll(ctx context.Context, tour string, sales []string, key s
 
 // submitClaim takes a valid sale name or sale list.
 func (c *Client) submitClaim(ctx context.Context, sale, key string, options ClaimOptions) (Result, error) {
-	if options.Quantity == 0 {
-		options.Quantity = 1
-	}
-	if options.MinQuantity == 0 {
-		options.MinQuantity = 1
-	}
+	options = options.addDefaults()
 	if err := validateClaimOptions(options); err != nil {
 		return Result{}, err
 	}

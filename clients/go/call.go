@@ -25,27 +25,44 @@ type arguments struct {
 
 // call belongs to a batch from its submission until the end of each attempt, and then to its caller.
 type call struct {
+	// The fields up to callback are adjacent, because a call with a callback touches only those.
 	arguments
 	previous *call
 	state    atomic.Int32
-	done     chan struct{}
+	// failedGateway and attemptStartTime describe the last attempt that failed, if there is one.
+	failedGateway *gateway
+	// callback replaces done for the first attempt of a call that nothing waits for.
+	callback Callback
 
-	result Result
-	// err is a *transientError if the call needs another attempt. The two fields below then describe
-	// the failed one.
+	done chan struct{}
+	// err is a *transientError if the call needs another attempt.
 	err              error
-	failedGateway    *gateway
+	result           Result
 	attemptStartTime time.Time
 }
 
-var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
+var callPool = sync.Pool{New: func() any { return new(call) }}
 
-// completeAttempt passes the call back to its caller. It returns false if the caller has left.
-func (c *call) completeAttempt(result Result, err error) bool {
+func createCall(arguments arguments, callback Callback) *call {
+	pending := callPool.Get().(*call)
+	pending.arguments, pending.callback, pending.failedGateway = arguments, callback, nil
+	pending.state.Store(callQueued)
+	return pending
+}
+
+// prepareWait must precede the submission of a call without a callback.
+func (c *call) prepareWait() {
+	if c.done == nil {
+		c.done = make(chan struct{}, 1)
+	}
+}
+
+// wakeCaller passes the call back to its caller. It returns false if the caller has left.
+func (c *call) wakeCaller(result *Result, err error) bool {
 	if c.state.Swap(callCompleted) == callCancelled {
 		return false
 	}
-	c.result, c.err = result, err
+	c.result, c.err = *result, err
 	c.done <- struct{}{}
 	return true
 }
@@ -81,9 +98,8 @@ func (c *Client) submitCall(ctx context.Context, queue *callQueue, arguments arg
 	if err := c.checkContext(ctx); err != nil {
 		return Result{}, err
 	}
-	pending := callPool.Get().(*call)
-	pending.arguments, pending.failedGateway = arguments, nil
-	pending.state.Store(callQueued)
+	pending := createCall(arguments, nil)
+	pending.prepareWait()
 	c.enqueueCall(queue, pending)
 	// Close ends the batch. A select on one channel for all calls would contend for its lock.
 	switch pending.waitForAttempt(ctx, nil) {

@@ -94,8 +94,8 @@ func (c *Client) ClaimN(ctx context.Context, sale, key string, quantity int) (Re
 
 // Confirm makes the hold or offer with the given Result.ExpiresAt permanent.
 func (c *Client) Confirm(ctx context.Context, sale, key string, expiresAt time.Time) (Result, error) {
-	if year := expiresAt.UTC().Year(); year < minYear || year > maxYear {
-		return Result{}, newArgumentError("expiresAt is %v; expected that of a hold or offer", expiresAt)
+	if err := validateExpiry(expiresAt); err != nil {
+		return Result{}, err
 	}
 	return c.submitSaleCall(ctx, &c.confirmations, arguments{sale: sale, key: key, expiresAt: expiresAt})
 }

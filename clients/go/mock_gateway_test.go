@@ -33,6 +33,7 @@ type mockRequest struct {
 	Waitlist      []*bool  `json:"waitlist"`
 	ExpiresAt     []string `json:"expires_at"`
 	path          string
+	header        http.Header
 	remoteAddress string
 	bodySize      int
 	gateway       *mockGateway
@@ -53,7 +54,7 @@ func (g *mockGateway) ServeHTTP(writer http.ResponseWriter, message *http.Reques
 		}
 		return
 	}
-	request := &mockRequest{path: message.RequestURI, remoteAddress: message.RemoteAddr, bodySize: len(body), gateway: g,
+	request := &mockRequest{path: message.RequestURI, header: message.Header, remoteAddress: message.RemoteAddr, bodySize: len(body), gateway: g,
 		replies: make(chan func(http.ResponseWriter), 1)}
 	_ = json.Unmarshal(body, request)
 	g.requests <- request

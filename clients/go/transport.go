@@ -28,15 +28,13 @@ type request struct {
 	header map[string]string
 	// operation names the call: claim, confirm, release, lookup, void or read.
 	operation string
-	// calls are those of a batch, in the order of its body.
-	calls []*call
+	// readResults, unless nil, consumes the body of a successful reply as it arrives.
+	readResults func(source *gateway, reply *http.Response) error
 }
 
 type response struct {
 	gateway *gateway
-	// request is the copy that this response answers.
-	request request
-	// statusCode is 0 if the gateway did not answer.
+	// statusCode is 0 if the gateway did not answer, or not completely.
 	statusCode int
 	body       []byte
 	// instance is the value of instanceHeader.
@@ -110,11 +108,18 @@ func (p *gatewayPool) sendRequest(parent context.Context, target *gateway, reque
 	defer cancel()
 	reply, err := p.openResponse(ctx, target, request)
 	if err != nil {
-		return response{gateway: target, request: request, err: &transientError{cause: err}}
+		return response{gateway: target, err: &transientError{cause: err}}
 	}
 	defer reply.Body.Close()
-	body, err := readBody(reply)
-	return response{gateway: target, request: request, statusCode: reply.StatusCode, body: body,
+	var body []byte
+	if request.readResults == nil || reply.StatusCode != http.StatusOK {
+		body, err = readBody(reply)
+	} else if cause := request.readResults(target, reply); cause == errMalformedReply {
+		err = &transientError{cause: cause}
+	} else if cause != nil {
+		return response{gateway: target, err: &transientError{cause: cause}}
+	}
+	return response{gateway: target, statusCode: reply.StatusCode, body: body,
 		instance: reply.Header.Get(instanceHeader), err: err}
 }
 

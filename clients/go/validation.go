@@ -1,6 +1,9 @@
 package tallytree
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // One invalid argument would make the gateway refuse the whole batch.
 const (
@@ -15,24 +18,35 @@ func newArgumentError(format string, values ...any) error {
 	return &APIError{Code: "invalid_request", Detail: fmt.Sprintf(format, values...)}
 }
 
-func isValidName(name string, maxLength int, isAllowed func(byte) bool) bool {
+func isValidName(name string, maxLength int, isAllowed *characterSet) bool {
 	if name == "" || name == "." || name == ".." || len(name) > maxLength {
 		return false
 	}
 	for index := 0; index < len(name); index++ {
-		if !isAllowed(name[index]) {
+		if !isAllowed[name[index]] {
 			return false
 		}
 	}
 	return true
 }
 
-func isSaleCharacter(c byte) bool {
-	return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' ||
-		c == '.' || c == '_' || c == ':' || c == '-'
+type characterSet [256]bool
+
+func newCharacterSet(contains func(c byte) bool) *characterSet {
+	set := new(characterSet)
+	for index := range set {
+		set[index] = contains(byte(index))
+	}
+	return set
 }
 
-func isPrintable(c byte) bool { return ' ' <= c && c <= '~' }
+var (
+	isSaleCharacter = newCharacterSet(func(c byte) bool {
+		return 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9' ||
+			c == '.' || c == '_' || c == ':' || c == '-'
+	})
+	isPrintable = newCharacterSet(func(c byte) bool { return ' ' <= c && c <= '~' })
+)
 
 // validateName checks the name of a "sale" or a "tour".
 func validateName(kind, name string) error {
@@ -59,6 +73,13 @@ func validateClaimOptions(options ClaimOptions) error {
 		return err
 	}
 	return validateQuantity("MinQuantity", options.MinQuantity, options.Quantity)
+}
+
+func validateExpiry(expiresAt time.Time) error {
+	if year := expiresAt.UTC().Year(); year < minYear || year > maxYear {
+		return newArgumentError("expiresAt is %v; expected that of a hold or offer", expiresAt)
+	}
+	return nil
 }
 
 func validateKey(key string) error {

@@ -1,6 +1,7 @@
 import type { ConnectionOptions } from "node:tls";
 
-import { type AbandonedClaimHandler, BatchSender } from "./batch_sender.js";
+import type { AbandonedClaimHandler } from "./batch_attempt.js";
+import { BatchSender } from "./batch_sender.js";
 import type { Arguments, Operation } from "./call.js";
 import { CallQueue } from "./call_queue.js";
 import { ApiError, ClosedError, convertFailure, createTransientFailure } from "./errors.js";

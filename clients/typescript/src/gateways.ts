@@ -5,7 +5,7 @@ import { AbortScope } from "./cancellation.js";
 import { BACKGROUND_PROBE_INTERVAL_MS, classifyHealth, Gateway, Health } from "./health.js";
 import { InstanceMonitors } from "./instance_monitor.js";
 import { StreamMonitors } from "./stream_monitor.js";
-import type { Request, Response, Transport } from "./transport.js";
+import { readParts, type Request, type Response, type Transport } from "./transport.js";
 import { createArgumentError } from "./validation.js";
 
 /** A gateway with a pending request is probed once it has been silent for this long. */
@@ -173,7 +173,13 @@ export class GatewayPool {
 
   async #sendCopy(target: Gateway, request: Request, signal: AbortSignal): Promise<Response> {
     target.inFlightCount++;
-    const response = await this.transport.sendRequest(target.url, request, signal);
+    const { handleLine } = request;
+    const response = await this.transport.sendRequest(
+      target.url,
+      request,
+      signal,
+      handleLine && ((message) => readParts(message, (line) => handleLine(line, target))),
+    );
     target.inFlightCount--;
     if (response.statusCode !== 0) {
       target.contactTime = performance.now();

@@ -6,6 +6,7 @@ import { type ConnectionOptions, createSecureContext, type TLSSocket } from "nod
 import { addAbortListener } from "./cancellation.js";
 import { ConnectionWaiters, isDescriptorError } from "./connection_waiters.js";
 import { ApiError, createTransientFailure, type Failure, UNEXPECTED_RESPONSE } from "./errors.js";
+import type { Gateway } from "./health.js";
 import { HostResolver } from "./host_resolver.js";
 
 /** Above the gateway's own deadline of 2 s. */
@@ -16,6 +17,8 @@ export interface Request {
   path: string;
   headers?: http.OutgoingHttpHeaders;
   body?: string;
+  /** Takes each line of an incremental reply. */
+  handleLine?: (line: string, source: Gateway) => void;
 }
 
 /** Has `body` after a success, `refusal` after a definite error, and otherwise `failure`. */
@@ -67,6 +70,25 @@ export async function readResponse(message: http.IncomingMessage): Promise<Respo
         failure: createTransientFailure(refusal, problem.retry_after_ms),
         instance: getInstance(message),
       };
+}
+
+/** Returns no body for an incremental reply, whose lines go to `handleLine` as they arrive. */
+export function readParts(
+  message: http.IncomingMessage,
+  handleLine: (line: string) => void,
+): Promise<Response> {
+  if (message.statusCode !== 200 || message.headers["content-type"] !== "application/x-ndjson") {
+    return readResponse(message);
+  }
+  return new Promise((resolve, reject) => {
+    let partialLine = "";
+    message.setEncoding("utf8").on("data", (chunk: string) => {
+      const lines = (partialLine + chunk).split("\n");
+      partialLine = lines.pop() ?? "";
+      lines.forEach(handleLine);
+    });
+    message.on("error", reject).on("end", () => resolve({ statusCode: 200 }));
+  });
 }
 
 /** The connection pools of a client. Idle connections do not keep the process alive. */

@@ -2,7 +2,7 @@ package main
 
 import (
 	"fmt"
-	"strconv"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -11,7 +11,8 @@ import (
 
 const seatsPerPage = 4096
 
-// seatPage has 1 + the index of the key that got each seat, or 0.
+// seatPage has 1 + the index of the key whose grant starts at each seat, -1 for its further
+// seats, or 0.
 type seatPage [seatsPerPage]atomic.Int64
 
 type lookupFunction func(key string) (tallytree.Result, error)
@@ -39,17 +40,25 @@ type snapshot struct {
 
 // checker verifies that the seats of one process are unique, within the capacity, ordered and saved.
 type checker struct {
+	traffic
+	sale      string
 	firstSeat int64
-	keyPrefix string
+	// customers is nil without a limit per customer.
+	customers *customerChecker
 	// pages maps seat / seatsPerPage to a *seatPage. An edit can change the capacity during the run.
-	pages      sync.Map
-	maxSeat    atomic.Int64
-	isSoldOut  atomic.Bool
-	violations problemLog
+	pages     sync.Map
+	maxSeat   atomic.Int64
+	isSoldOut atomic.Bool
+	// shortGrantEnd is the last seat of a grant with fewer seats than requested, or 0.
+	shortGrantEnd atomic.Int64
+	violations    problemLog
 }
 
-func (c *checker) formatKey(keyIndex int64) string {
-	return c.keyPrefix + strconv.FormatInt(keyIndex, 10)
+// customerChecker verifies the limit of a tour.
+type customerChecker struct {
+	maxSeatCount int
+	// firstQuantities maps a customer with two keys to the seats or positions of the one that got some.
+	firstQuantities sync.Map
 }
 
 func (c *checker) addViolation(format string, values ...any) {
@@ -58,36 +67,75 @@ func (c *checker) addViolation(format string, values ...any) {
 
 func (c *checker) getSnapshot() snapshot { return snapshot{c.maxSeat.Load(), c.isSoldOut.Load()} }
 
-// markSeat returns false if seat was marked before.
-func (c *checker) markSeat(seat, keyIndex int64) bool {
-	page, exists := c.pages.Load(seat / seatsPerPage)
-	if !exists {
-		page, _ = c.pages.LoadOrStore(seat/seatsPerPage, new(seatPage))
+// markSeats returns false if one of the seats was marked before.
+func (c *checker) markSeats(firstSeat, lastSeat, keyIndex int64) bool {
+	var page any
+	for seat, mark := firstSeat, keyIndex+1; seat <= lastSeat; seat, mark = seat+1, -1 {
+		if page == nil || seat%seatsPerPage == 0 {
+			if page, _ = c.pages.Load(seat / seatsPerPage); page == nil {
+				page, _ = c.pages.LoadOrStore(seat/seatsPerPage, new(seatPage))
+			}
+		}
+		if !page.(*seatPage)[seat%seatsPerPage].CompareAndSwap(0, mark) {
+			return false
+		}
 	}
-	return page.(*seatPage)[seat%seatsPerPage].CompareAndSwap(0, keyIndex+1)
+	return true
 }
 
-func (c *checker) checkClaim(keyIndex int64, before snapshot, result tallytree.Result) {
-	switch seat := result.Seat; {
+func (c *checker) checkClaim(keyIndex int64, before snapshot, result *tallytree.Result) {
+	quantity := c.getQuantity(keyIndex)
+	if c.customers != nil && c.checkCustomer(keyIndex, result) {
+		return
+	}
+	switch seat, lastSeat := result.Seat, result.Seat+int64(result.Quantity)-1; {
 	case result.Status == tallytree.SoldOut || result.Status == tallytree.Waitlisted:
 		if !before.isSoldOut {
 			c.isSoldOut.Store(true)
 		}
-	case result.Status != tallytree.Granted || seat < c.firstSeat || result.Quantity != 1:
-		c.addViolation("key %s got %+v; expected one seat from %d", c.formatKey(keyIndex), result, c.firstSeat)
-	case !c.markSeat(seat, keyIndex):
+	case result.Status != tallytree.Granted || seat < c.firstSeat || result.Quantity < 1 || result.Quantity > quantity:
+		c.addViolation("key %s got %+v; expected %d seats from %d", c.formatKey(keyIndex), result, quantity, c.firstSeat)
+	case !c.markSeats(seat, lastSeat, keyIndex):
 		c.addViolation("key %s got seat %d, which another key has", c.formatKey(keyIndex), seat)
 	case seat <= before.maxSeat || before.isSoldOut:
 		c.addViolation("key %s got seat %d, but started after %+v", c.formatKey(keyIndex), seat, before)
+	case result.Quantity < quantity && !c.shortGrantEnd.CompareAndSwap(0, lastSeat):
+		c.addViolation("key %s got fewer than %d seats, as did another key", c.formatKey(keyIndex), quantity)
 	default:
-		storeMaximum(&c.maxSeat, seat)
+		storeMaximum(&c.maxSeat, lastSeat)
 	}
+}
+
+// checkCustomer returns true if result is CustomerLimit.
+func (c *checker) checkCustomer(keyIndex int64, result *tallytree.Result) bool {
+	customer, hasTwoKeys := getCustomer(keyIndex)
+	requestedCount, limit := c.getQuantity(customer), c.customers.maxSeatCount
+	if hasTwoKeys {
+		requestedCount += c.getQuantity(customer + 1)
+	}
+	if result.Status == tallytree.CustomerLimit {
+		if requestedCount <= limit {
+			c.addViolation("key %s got customer_limit, but its customer requested %d seats", c.formatKey(keyIndex), requestedCount)
+		}
+		return true
+	} else if requestedCount > limit && result.Quantity > 0 {
+		total := result.Quantity
+		if first, exists := c.customers.firstQuantities.LoadOrStore(customer, result.Quantity); exists {
+			total += first.(int)
+		}
+		if total > limit {
+			c.addViolation("the customer of key %s has %d seats or positions; the limit is %d", c.formatKey(keyIndex), total, limit)
+		}
+	}
+	return false
 }
 
 // checkReading takes a reading from after the last claim.
 func (c *checker) checkReading(reading tallytree.Reading) {
 	if lastSeat := c.firstSeat + reading.Capacity - reading.Added - 1; c.maxSeat.Load() > lastSeat {
 		c.addViolation("a key got seat %d, but the last seat is %d", c.maxSeat.Load(), lastSeat)
+	} else if end := c.shortGrantEnd.Load(); end != 0 && end != lastSeat {
+		c.addViolation("a key got fewer seats than requested, up to seat %d, but the last seat is %d", end, lastSeat)
 	}
 	if c.isSoldOut.Load() && reading.Remaining > 0 {
 		c.addViolation("a key got sold_out or waitlisted, but %d seats remain", reading.Remaining)
@@ -96,7 +144,7 @@ func (c *checker) checkReading(reading tallytree.Reading) {
 
 // checkSavedSeats looks up every key that got a seat.
 func (c *checker) checkSavedSeats(lookUpKey lookupFunction) {
-	const workerCount = 5000
+	workerCount := int(math.Min(5000, float64(c.maxSeat.Load()/8+1)))
 	type grant struct{ seat, keyIndex int64 }
 	grants := make(chan grant, workerCount)
 	var group sync.WaitGroup
@@ -116,7 +164,7 @@ func (c *checker) checkSavedSeats(lookUpKey lookupFunction) {
 	}
 	c.pages.Range(func(pageIndex, page any) bool {
 		for offset := int64(0); offset < seatsPerPage; offset++ {
-			if value := page.(*seatPage)[offset].Load(); value != 0 {
+			if value := page.(*seatPage)[offset].Load(); value > 0 {
 				grants <- grant{pageIndex.(int64)*seatsPerPage + offset, value - 1}
 			}
 		}

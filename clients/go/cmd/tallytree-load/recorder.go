@@ -24,6 +24,9 @@ type report struct {
 	P99Ms     float64 `json:"p99_ms"`
 	P999Ms    float64 `json:"p999_ms"`
 	SlowestMs float64 `json:"slowest_ms"`
+	// These two are the percentiles of the other answered claims, such as those that got sold_out.
+	RefusedP50Ms float64 `json:"refused_p50_ms"`
+	RefusedP99Ms float64 `json:"refused_p99_ms"`
 	// The open loop's longest delay behind its schedule. Latencies include it.
 	MaxLagMs float64 `json:"max_lag_ms"`
 	// These two include the warm-up.
@@ -38,11 +41,13 @@ type report struct {
 	SlowestMsBySecond []float64 `json:"slowest_ms_by_second"`
 }
 
+type histogram [bucketCount]atomic.Int64
+
 type recorder struct {
-	grantedLatencies [bucketCount]atomic.Int64
-	seconds          []struct{ claimCount, maxLatency atomic.Int64 }
-	warmupClaimCount atomic.Int64
-	failures         problemLog
+	grantedLatencies, refusedLatencies histogram
+	seconds                            []struct{ claimCount, maxLatency atomic.Int64 }
+	warmupClaimCount                   atomic.Int64
+	failures                           problemLog
 }
 
 func newRecorder(duration time.Duration) *recorder {
@@ -59,9 +64,24 @@ func (r *recorder) recordReply(scheduledTime, latency time.Duration, status tall
 	second.claimCount.Add(1)
 	storeMaximum(&second.maxLatency, int64(latency))
 	if status == tallytree.Granted {
-		bucket := math.Ceil(math.Log1p(float64(latency.Microseconds())) / math.Log(bucketRatio))
-		r.grantedLatencies[int(math.Min(bucket, bucketCount-1))].Add(1)
+		r.grantedLatencies.addLatency(latency)
+	} else {
+		r.refusedLatencies.addLatency(latency)
 	}
+}
+
+var bucketsPerLogUnit = 1 / math.Log(bucketRatio)
+
+func (h *histogram) addLatency(latency time.Duration) {
+	// The last bucket exceeds the RetryTimeout many times.
+	h[(int(math.Log(float64(latency.Microseconds()+1))*bucketsPerLogUnit)+1)%bucketCount].Add(1)
+}
+
+func (h *histogram) countLatencies() (count int64) {
+	for bucket := range h {
+		count += h[bucket].Load()
+	}
+	return count
 }
 
 func (r *recorder) recordFailure(scheduledTime time.Duration, err error) {
@@ -72,9 +92,10 @@ func convertToMilliseconds(duration time.Duration) float64 {
 	return float64(duration/(10*time.Microsecond)) / 100
 }
 
-func (r *recorder) findLatencyAtRank(rank float64) float64 {
-	for bucket := range r.grantedLatencies {
-		if rank -= float64(r.grantedLatencies[bucket].Load()); rank <= 0 {
+func (h *histogram) findQuantileMs(fraction float64) float64 {
+	rank := fraction * float64(h.countLatencies())
+	for bucket := range h {
+		if rank -= float64(h[bucket].Load()); rank <= 0 {
 			return convertToMilliseconds(time.Duration(math.Pow(bucketRatio, float64(bucket))) * time.Microsecond)
 		}
 	}
@@ -94,15 +115,16 @@ func (r *recorder) buildReport(duration, maxLag time.Duration) report {
 	}
 	result.ClaimsPerSecond = int64(float64(claimCount) / duration.Seconds())
 	result.TotalClaimCount = claimCount + r.warmupClaimCount.Load()
-	for bucket := range r.grantedLatencies {
-		result.GrantedCount += r.grantedLatencies[bucket].Load()
-	}
-	result.P50Ms = r.findLatencyAtRank(0.5 * float64(result.GrantedCount))
-	result.P99Ms = r.findLatencyAtRank(0.99 * float64(result.GrantedCount))
-	result.P999Ms = r.findLatencyAtRank(0.999 * float64(result.GrantedCount))
-	var usage syscall.Rusage
-	if syscall.Getrusage(syscall.RUSAGE_SELF, &usage) == nil {
-		result.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
-	}
+	granted, refused := &r.grantedLatencies, &r.refusedLatencies
+	result.GrantedCount = granted.countLatencies()
+	result.P50Ms, result.P99Ms, result.P999Ms = granted.findQuantileMs(0.5), granted.findQuantileMs(0.99), granted.findQuantileMs(0.999)
+	result.RefusedP50Ms, result.RefusedP99Ms = refused.findQuantileMs(0.5), refused.findQuantileMs(0.99)
 	return result
+}
+
+// readCPUSeconds returns 0 after an error.
+func readCPUSeconds() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }
