@@ -16,6 +16,7 @@
 #include "cli/machine_options.h"
 #include "cli/shape_options.h"
 #include "protocol/wire/protocol_node.h"
+#include "server/config/leader_placement.h"
 
 namespace tallytree {
 namespace {
@@ -27,6 +28,8 @@ struct PlanCommandOptions {
   std::filesystem::path output_directory;
   // 0 keeps that of the existing plan.
   std::uint16_t client_port = 0;
+  // Empty keeps those of the existing plan.
+  std::vector<std::string> leader_zones;
   bool is_extension = false;
   // ID=HOST entries.
   std::vector<std::string> moves;
@@ -166,7 +169,8 @@ void print_changes(const ClusterConfig& cluster, const ClusterConfig& previous) 
   if (has_moved_node) {
     fmt::print("Make sure that each moved node can never run on its old host again.\n");
   }
-  if (!started_nodes.empty() || !stopped_nodes.empty()) {
+  if (!started_nodes.empty() || !stopped_nodes.empty() ||
+      cluster.leader_zones != previous.leader_zones) {
     fmt::print("Send SIGHUP to every running node.\n");
   }
   if (!started_nodes.empty()) {
@@ -199,6 +203,13 @@ void apply_client_port(const PlanCommandOptions& options, ClusterConfig& cluster
   cluster.client_port = options.client_port != 0 ? options.client_port : cluster.client_port;
   if (const auto conflict = find_shared_port_conflict(cluster)) {
     throw ConfigError(*conflict + "; choose another --client-port or --base-port");
+  }
+}
+
+void apply_leader_zones(const PlanCommandOptions& options, ClusterConfig& cluster) {
+  cluster.leader_zones = options.leader_zones.empty() ? cluster.leader_zones : options.leader_zones;
+  if (const auto error = find_leader_zone_error(cluster)) {
+    throw ConfigError(*error + "; choose other --leader-zones, or give the hosts as HOST@ZONE");
   }
 }
 
@@ -251,6 +262,7 @@ void change_plan(const PlanCommandOptions& options) {
   }
   check_machines(options.machines, cluster, plan.peak_rate);
   apply_client_port(options, cluster);
+  apply_leader_zones(options, cluster);
   write_changed_plan(cluster, previous, options.output_directory);
   report_change(cluster, previous, plan.peak_rate, options);
 }
@@ -273,6 +285,7 @@ int run_plan(const PlanCommandOptions& options) {
   ClusterConfig cluster = create_plan(plan);
   check_machines(options.machines, cluster, plan.peak_rate);
   apply_client_port(options, cluster);
+  apply_leader_zones(options, cluster);
   write_new_plan(cluster, options.output_directory);
   print_plan(cluster, plan.peak_rate, options);
   return 0;
@@ -294,6 +307,8 @@ void add_plan_command(Command& program) {
   command.add_option(
       "--client-port", options->client_port,
       "The gateways of each host also share this port for HTTP, and the next for RESP");
+  command.add_option("--leader-zones", options->leader_zones,
+                     "Comma-separated zones; all leaders gather in the first that is available");
   command.add_flag("--extend", options->is_extension,
                    "Add nodes to the existing plan; counts are the new totals");
   command.add_option("--move", options->moves,

@@ -129,8 +129,9 @@ if(NOT TALLYTREE_SANITIZERS)
     add_test(NAME simulation.low_bandwidth_seed_${seed}
              COMMAND cluster_simulation --mode low_bandwidth --seed ${seed})
   endforeach()
-  # In 0.5.0, each of these seeds missed a target for the goodput or the latency.
-  foreach(seed 441 463)
+  # In 0.5.0, or with a fixed window of frames, each of these seeds missed
+  # a target for the goodput or the latency.
+  foreach(seed 307 441 463)
     add_test(NAME simulation.five_zones_seed_${seed}
              COMMAND cluster_simulation --mode zones --replicas 5 --seed ${seed})
   endforeach()
@@ -139,10 +140,6 @@ if(NOT TALLYTREE_SANITIZERS)
   add_test(NAME simulation.five_slow_leader_seed_202039
            COMMAND cluster_simulation --mode slow_leader --replicas 5 --seed 202039)
   # Expected failures; see the known issues in README.md. Each test requires its missed target.
-  add_test(NAME simulation.known_zones_goodput
-           COMMAND cluster_simulation --mode zones --replicas 5 --seed 307)
-  set_tests_properties(simulation.known_zones_goodput PROPERTIES PASS_REGULAR_EXPRESSION
-                       ": goodput was 8[0-9]% of the capacity for [0-9]+ ms during the excess load\n")
   add_test(NAME simulation.known_zones_latency
            COMMAND cluster_simulation --mode zones --replicas 5 --seed 550)
   set_tests_properties(simulation.known_zones_latency PROPERTIES PASS_REGULAR_EXPRESSION

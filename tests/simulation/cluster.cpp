@@ -131,8 +131,8 @@ void Cluster::wait_until_healthy() {
   const TrueTime deadline = context_.get_time() + kRecoveryTimeout;
   // The news of a leader passes up to three links, and each child polls its parent for it.
   const Scenario& scenario = context_.scenario;
-  const Duration max_outage_delay =
-      3 * (kBusyHeartbeatInterval + 2 * scenario.max_network_latency + scenario.zone_round_trip);
+  const Duration max_outage_delay = 3 * (kBusyHeartbeatInterval + 2 * scenario.max_network_latency +
+                                         std::ranges::max(scenario.zone_round_trips));
   const auto has_outage = [](const GatewayHost* host) { return host->get_status().has_outage; };
   for (TrueTime problem_time = context_.get_time();;) {
     if (const std::string problem = describe_health_problem(); !problem.empty()) {

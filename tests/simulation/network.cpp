@@ -21,9 +21,9 @@ Link::Link(Context& context, Endpoint& dialer, Endpoint& acceptor)
     : context_(context),
       ends_{End(*this, kDialer, dialer), End(*this, kAcceptor, acceptor)},
       base_latency_(context.random.draw_duration(10us, context.scenario.max_network_latency / 2)),
-      zone_latency_((dialer.get_id().index - acceptor.get_id().index) % Scenario::kZoneCount == 0
-                        ? 0ns
-                        : context.scenario.zone_round_trip / 2),
+      zone_latency_(context.scenario.get_round_trip(Scenario::get_zone(dialer.get_id()),
+                                                    Scenario::get_zone(acceptor.get_id())) /
+                    2),
       byte_time_(dialer.get_id().role == Role::kShard && acceptor.get_id().role == Role::kShard
                      ? context.scenario.replication_byte_time
                      : 0ns),

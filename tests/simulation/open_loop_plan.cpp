@@ -56,6 +56,12 @@ void draw_trigger(Random& random, Mode mode, OpenLoopPlan& plan) {
     plan.trigger = random.draw_element({Trigger::kMachineCut, Trigger::kMachinePowerLoss,
                                         Trigger::kGatewayRestart, Trigger::kSchedulingStalls});
     plan.trigger_load_percent = 10;
+  } else if (mode == Mode::kRegions) {
+    plan.trigger = random.draw_chance(65) ? Trigger::kRegionLoss : Trigger::kSlowRegion;
+    plan.trigger_load_percent =
+        plan.trigger == Trigger::kRegionLoss ? 50 : random.draw_element({20, 200});
+    plan.retry_policy.max_attempt_count = 1;
+    plan.gateway_count = 2 * Scenario::kZoneCount;
   } else if (mode == Mode::kExpiry) {
     plan.retry_policy.max_attempt_count = 1;
   } else if (mode == Mode::kSlowDisks) {
@@ -77,6 +83,19 @@ void draw_bandwidth_limit(Random& random, Scenario& scenario) {
   scenario.replica_config.batch_size = 64 << 10;
 }
 
+void draw_regions(Random& random, Scenario& scenario) {
+  const int first_zone = random.draw_integer(0, Scenario::kZoneCount - 1);
+  const int second_zone = (first_zone + random.draw_integer(1, 2)) % Scenario::kZoneCount;
+  const int third_zone = Scenario::kZoneCount - first_zone - second_zone;
+  scenario.leader_zones = {first_zone, second_zone, third_zone};
+  scenario.max_network_latency = 500us;
+  if (scenario.open_loop_plan.trigger == Trigger::kRegionLoss || random.draw_chance(50)) {
+    scenario.zone_round_trips.at(third_zone) = 20ms;
+    scenario.zone_round_trips.at(second_zone) = 50ms;
+    scenario.zone_round_trips.at(first_zone) = 70ms;
+  }
+}
+
 }  // namespace
 
 void draw_open_loop_plan(Random& random, Scenario& scenario) {
@@ -91,10 +110,12 @@ void draw_open_loop_plan(Random& random, Scenario& scenario) {
       (scenario.mode == Mode::kExpiry && random.draw_chance(50))) {
     draw_bandwidth_limit(random, scenario);
   } else if (scenario.mode == Mode::kZones) {
-    scenario.zone_round_trip = random.draw_element<Duration>({1ms, 10ms, 30ms, 70ms});
+    scenario.zone_round_trips.fill(random.draw_element<Duration>({1ms, 10ms, 30ms, 70ms}));
     if (random.draw_chance(25)) {
       draw_bandwidth_limit(random, scenario);
     }
+  } else if (scenario.mode == Mode::kRegions) {
+    draw_regions(random, scenario);
   } else if (scenario.mode == Mode::kLatencyStep) {
     // At 20,000 claims/s, kMinWindow would hide a collapse of the window.
     scenario.cpu_costs.shard_claim /= 5;
@@ -112,6 +133,13 @@ bool has_open_loop_topology(const Scenario& scenario) {
   }
   if (scenario.mode == Mode::kMachines) {
     return !scenario.has_combiners();
+  }
+  if (scenario.mode == Mode::kRegions) {
+    // Each gateway's first parent is then in its own zone.
+    const auto count = std::ranges::count(scenario.nodes, Role::kCombiner,
+                                          [](const TreeConfig& node) { return node.id.role; });
+    return (count == 0 || count == Scenario::kZoneCount) &&
+           (first_node.shard_count == 1 || scenario.open_loop_plan.trigger_load_percent < 100);
   }
   if (scenario.mode == Mode::kCrossedCuts) {
     // A third top-level combiner would reach both shards.

@@ -40,12 +40,16 @@ enum class Trigger : std::uint8_t {
   kMachinePowerLoss,
   kGatewayRestart,
   kSchedulingStalls,
+  kRegionLoss,
+  kSlowRegion,
 };
 inline constexpr auto kTriggerNames = std::to_array<std::string_view>(
-    {"excess_load", "root_pause", "shard_pause", "leader_pause", "combiner_pause", "starvation",
-     "crossed_cuts", "slow_leader_disk", "slow_shard_disks", "gateway_loss", "latency_step",
-     "shared_cores", "leader_restart", "contended_leader", "shard_cut", "machine_cut",
-     "machine_power_loss", "gateway_restart", "scheduling_stalls"});
+    {"excess_load",        "root_pause",       "shard_pause",       "leader_pause",
+     "combiner_pause",     "starvation",       "crossed_cuts",      "slow_leader_disk",
+     "slow_shard_disks",   "gateway_loss",     "latency_step",      "shared_cores",
+     "leader_restart",     "contended_leader", "shard_cut",         "machine_cut",
+     "machine_power_loss", "gateway_restart",  "scheduling_stalls", "region_loss",
+     "slow_region"});
 
 struct RetryPolicy {
   int max_attempt_count = 1;

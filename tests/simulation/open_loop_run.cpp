@@ -9,6 +9,7 @@
 
 #include "simulation/machine_faults.h"
 #include "simulation/open_loop_clients.h"
+#include "simulation/region_faults.h"
 
 namespace tallytree::simulation {
 namespace {
@@ -75,6 +76,9 @@ class OpenLoopTest {
     if (context_.scenario.mode == Mode::kMachines) {
       set_load(plan_.trigger_load_percent);
       return run_machine_fault(context_, cluster_, clients_);
+    }
+    if (context_.scenario.mode == Mode::kRegions) {
+      return run_region_fault(context_, cluster_, clients_);
     }
     if (plan_.trigger == Trigger::kShardCut) {
       run_without_path();
@@ -152,7 +156,9 @@ class OpenLoopTest {
   }
 
   // A claim makes up to five round trips between zones: two links, the root's and two commits.
-  [[nodiscard]] Duration get_zone_latency() const { return 5 * context_.scenario.zone_round_trip; }
+  [[nodiscard]] Duration get_zone_latency() const {
+    return 5 * context_.scenario.zone_round_trips[0];
+  }
 
   OperationResult run_operation(const Operation& operation) {
     std::optional<OperationResult> result;
@@ -378,6 +384,8 @@ class OpenLoopTest {
       case Trigger::kMachinePowerLoss:
       case Trigger::kGatewayRestart:
       case Trigger::kSchedulingStalls:
+      case Trigger::kRegionLoss:
+      case Trigger::kSlowRegion:
         break;
     }
   }

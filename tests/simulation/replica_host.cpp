@@ -35,8 +35,9 @@ std::unique_ptr<ProtocolNode> ReplicaHost::create_node() {
   shard_ = dynamic_cast<const ShardNode*>(replica_);
   // The other modes treat a change of leader without a fault as a failure.
   if (const Mode mode = get_context().scenario.mode;
-      mode == Mode::kBalancing || mode == Mode::kMixedFaults) {
-    replica->enable_balancing(*this, get_preferred_leader(), get_local_time());
+      mode == Mode::kBalancing || mode == Mode::kMixedFaults || mode == Mode::kRegions) {
+    replica->set_ranks(rank_replicas());
+    replica->enable_balancing(*this, get_local_time());
   }
   return replica;
 }
@@ -68,6 +69,18 @@ NodeId ReplicaHost::get_preferred_leader() const {
   NodeId id = get_id();
   id.index = get_replica_group(id) % Scenario::kZoneCount;
   return id;
+}
+
+raft::GroupRanks ReplicaHost::rank_replicas() {
+  const std::vector<int>& zones = get_context().scenario.leader_zones;
+  raft::GroupRanks ranks;
+  for (NodeId id{get_id().role, get_id().shard, 0}; id.index < kMaxReplicaCount; ++id.index) {
+    const auto zone =
+        static_cast<std::uint8_t>(std::ranges::find(zones, Scenario::get_zone(id)) - zones.begin());
+    ranks.at(id.index) = {zone,
+                          zones.empty() && id != get_preferred_leader() ? std::uint8_t{1} : zone};
+  }
+  return ranks;
 }
 
 raft::HostReport ReplicaHost::get_report() const {

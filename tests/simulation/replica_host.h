@@ -66,6 +66,7 @@ class ReplicaHost : public NodeHost, private raft::LogStore, private HostMonitor
   [[nodiscard]] raft::HostReport get_report() const override;
   [[nodiscard]] Duration get_recent_delay() const override { return wakeup_delay_; }
 
+  [[nodiscard]] raft::GroupRanks rank_replicas();
   void start_sync();
 
   ReplicaNode* replica_ = nullptr;    // Owned by NodeHost.

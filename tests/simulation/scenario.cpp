@@ -124,6 +124,7 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
     case Mode::kCyclicCuts:
     case Mode::kSlowHost:
     case Mode::kHiddenPath:
+    case Mode::kRegions:
     case Mode::kMajorityLoss:
       return {};
     case Mode::kSingleFault:

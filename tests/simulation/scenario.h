@@ -71,13 +71,15 @@ enum class Mode : std::uint8_t {
   kSlowHost,
   // The only path between the root and a shard is one that neither leader can see.
   kHiddenPath,
+  // Three regions with leader_zones. The first one is lost, or its links slow down.
+  kRegions,
 };
 inline constexpr auto kModeNames = std::to_array<std::string_view>(
     {"mixed",     "single",       "cut",         "none",          "peak",          "overload",
      "loss",      "many_sales",   "tour",        "majority_loss", "excess",        "recovery",
      "crossed",   "slow_disks",   "slow_leader", "lost_gateway",  "low_bandwidth", "latency_step",
      "zones",     "shared_cores", "balancing",   "no_path",       "machines",      "expiry",
-     "host_cuts", "cyclic_cuts",  "slow_host",   "hidden_path"});
+     "host_cuts", "cyclic_cuts",  "slow_host",   "hidden_path",   "regions"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,
@@ -123,6 +125,10 @@ struct CpuCosts {
 struct Scenario {
   static constexpr int kZoneCount = 3;
 
+  [[nodiscard]] static int get_zone(NodeId id) { return id.index % kZoneCount; }
+  [[nodiscard]] Duration get_round_trip(int left_zone, int right_zone) const {
+    return left_zone == right_zone ? 0ns : zone_round_trips.at(kZoneCount - left_zone - right_zone);
+  }
   [[nodiscard]] bool has_combiners() const { return !nodes.back().parents.empty(); }
   [[nodiscard]] bool is_open_loop() const { return mode >= Mode::kExcessLoad; }
   [[nodiscard]] bool has_host_faults() const {
@@ -142,8 +148,10 @@ struct Scenario {
   int gateways_per_host = 1;
 
   Duration max_network_latency{};
-  // Between two zones. The zone of a node is its index modulo kZoneCount.
-  Duration zone_round_trip{};
+  // At the index of each zone, the round trip between the other two.
+  std::array<Duration, kZoneCount> zone_round_trips{};
+  // Empty except in Mode::kRegions.
+  std::vector<int> leader_zones;
   Duration max_sync_latency{};
   // A connection is unwritable while more bytes than this are in transit.
   std::size_t send_buffer_size = 0;

@@ -124,13 +124,17 @@ class Initializer {
   }
 
   std::string advance_group(Group group) {
+    const std::string name = format_group(group.front().id);
     if (has_quorum(group)) {
-      return {};
+      // A distant follower of a new group needs longer, and `status` would fail meanwhile.
+      const bool is_starting =
+          created_groups_.contains(name) && describe_unreachable(group).empty() &&
+          std::ranges::count(group, group.size(), &NodeReport::healthy_replica_count) == 0;
+      return is_starting ? fmt::format("a follower of the group {} has not caught up", name) : "";
     }
     if (std::string unreachable = describe_unreachable(group); !unreachable.empty()) {
       return unreachable;
     }
-    const std::string name = format_group(group.front().id);
     if (is_empty(group)) {
       // Only the replica that creates the group has a log, so it wins the first election.
       std::vector<NodeId> ids;

@@ -36,9 +36,11 @@ NodeId select_cheapest(const Candidates& candidates, const CostFunction& get_cos
       ->first;
 }
 
-NodeId select_primary(const Candidates& candidates, const NodeConfig& child) {
+NodeId select_primary(const Candidates& candidates, const NodeConfig& child,
+                      std::size_t max_primary_count) {
   return select_cheapest(candidates, [&](const Candidate& candidate) {
-    return std::tuple(candidate.primary_count, candidate.node->zone != child.zone);
+    return std::tuple(candidate.primary_count >= max_primary_count,
+                      candidate.node->zone != child.zone, candidate.primary_count);
   });
 }
 
@@ -110,7 +112,7 @@ void assign_parents(std::span<NodeConfig* const> children,
     }
   }
   for (NodeConfig* child : remote_children) {
-    link_child(*child, select_primary(candidates, *child));
+    link_child(*child, select_primary(candidates, *child, max_primary_count));
   }
 }
 

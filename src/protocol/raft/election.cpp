@@ -34,8 +34,11 @@ std::size_t Election::count_votes() const {
 }
 
 bool Election::is_outranked_by(PeerIndex peer, LogPosition last) const {
-  return std::pair(last, get_own_replica_index(context_.config)) >
-         std::pair(context_.log.get_last(), get_replica_index(context_.config, peer));
+  const auto get_order = [this](std::uint8_t index) {
+    return std::pair(context_.config.ranks.at(index).position, index);
+  };
+  return std::pair(last, get_order(get_own_replica_index(context_.config))) >
+         std::pair(context_.log.get_last(), get_order(get_replica_index(context_.config, peer)));
 }
 
 bool Election::can_campaign(TimePoint now) const {
@@ -200,7 +203,7 @@ void Election::handle_request(PeerIndex peer, Term term, const VoteRequest& requ
 }
 
 // A replica answers only once it has lost the leader itself. Of two replicas that have, exactly one
-// yields: the one with the worse log, or with equal logs the higher replica index. A grant does not
+// yields: the one with the worse log, or with equal logs the later ReplicaRank. A grant does not
 // restart the election timeout, so a requester that cannot receive does not delay the others. A
 // replica whose pre-vote has failed may reach no majority, so it also grants one that it outranks.
 void Election::handle_pre_vote_request(PeerIndex peer, const VoteRequest& request, TimePoint now) {

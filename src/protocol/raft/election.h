@@ -71,8 +71,8 @@ class Election {
   [[nodiscard]] bool has_quorum() const {
     return count_votes() >= get_quorum_peer_count(context_.config);
   }
-  // Returns true if the log `last` of `peer` is better than this replica's, or equal and `peer` has
-  // the lower replica index.
+  // Returns true if the log `last` of `peer` is better than this replica's, or equal and `peer`
+  // comes first in ReplicaConfig::ranks.
   [[nodiscard]] bool is_outranked_by(PeerIndex peer, LogPosition last) const;
   [[nodiscard]] bool can_campaign(TimePoint now) const;
   [[nodiscard]] bool can_vote_for(LogPosition last) const;

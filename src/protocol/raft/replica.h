@@ -75,6 +75,14 @@ class Replica {
   // have to repeat that. Precondition: get_leader_term().
   void resolve_majority_loss();
 
+  // These two change the ReplicaConfig.
+  void set_ranks(const GroupRanks& ranks) { config_.ranks = ranks; }
+  void set_round_trip(Duration round_trip) { config_.round_trip = round_trip; }
+  [[nodiscard]] ReplicaRank get_own_rank() const { return config_.ranks.at(config_.id.index); }
+  [[nodiscard]] ReplicaRank get_peer_rank(PeerIndex peer) const {
+    return config_.ranks.at(get_replica_index(config_, peer));
+  }
+
   [[nodiscard]] std::size_t get_peer_count() const { return raft::get_peer_count(config_); }
   [[nodiscard]] std::optional<PeerIndex> find_peer(NodeId id) const;
   [[nodiscard]] LogIndex get_last_index() const { return log_.get_last_index(); }

@@ -5,6 +5,7 @@
 #include "base/node_id.h"
 #include "base/time.h"
 #include "protocol/raft/memory_account.h"
+#include "protocol/raft/replica_rank.h"
 #include "protocol/wire/timing.h"
 
 namespace tallytree::raft {
@@ -31,6 +32,12 @@ struct ReplicaConfig {
   std::uint64_t window_size = std::uint64_t{8} << 20U;
   // Must outlive the replica. Without one, memory is unlimited.
   MemoryAccount* memory_account = nullptr;
+  // Of two candidates with equal logs, the one with the lower position wins, and then the one with
+  // the lower replica index.
+  GroupRanks ranks{};
+  // The network's round trip to the farthest peer. It extends window_size, and every timeout that
+  // awaits a peer's response.
+  Duration round_trip{};
 };
 
 }  // namespace tallytree::raft

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "protocol/wire/timing.h"
@@ -56,10 +57,8 @@ std::uint64_t get_follower_headroom(const raft::Replica& replica, TimePoint now)
   return headroom;
 }
 
-void LeaderPolicy::enable_balancing(const HostMonitor& monitor,
-                                    std::optional<raft::PeerIndex> preferred_peer, TimePoint now) {
+void LeaderPolicy::enable_balancing(const HostMonitor& monitor, TimePoint now) {
   monitor_ = &monitor;
-  preferred_peer_ = preferred_peer;
   warmup_end_time_ = now + kWakeupAveragingTime;
 }
 
@@ -127,7 +126,7 @@ std::optional<raft::PeerIndex> LeaderPolicy::select_fit_successor(const Neighbor
                                                                   bool needs_faster_network,
                                                                   TimePoint now) const {
   std::optional<raft::PeerIndex> successor;
-  std::pair<bool, std::int64_t> best_cost;
+  std::tuple<bool, std::int64_t, std::uint8_t> best_cost;
   for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
     const bool is_faster = status.peers != nullptr && !status.is_overloaded &&
                            !status.is_delay_unexplained && status.peers->is_peer_faster(peer);
@@ -136,7 +135,8 @@ std::optional<raft::PeerIndex> LeaderPolicy::select_fit_successor(const Neighbor
         replica_.find_follower_link_report(peer, now) == nullptr) {
       continue;
     }
-    const std::pair cost(status.is_peer_slow(peer), cut_policy_.compute_loss(status, peer, now));
+    const std::tuple cost(status.is_peer_slow(peer), cut_policy_.compute_loss(status, peer, now),
+                          replica_.get_peer_rank(peer).zone);
     if (!successor || cost < best_cost) {
       best_cost = cost;
       successor = peer;
@@ -146,7 +146,7 @@ std::optional<raft::PeerIndex> LeaderPolicy::select_fit_successor(const Neighbor
 }
 
 TimePoint LeaderPolicy::balance_leadership(const NeighborStatus& status, TimePoint now) {
-  const std::optional<raft::PeerIndex> peer = find_better_host(now);
+  const std::optional<raft::PeerIndex> peer = find_better_host(status, now);
   if (std::exchange(better_host_, peer) != peer) {
     better_host_time_ = now;
   }
@@ -158,12 +158,21 @@ TimePoint LeaderPolicy::balance_leadership(const NeighborStatus& status, TimePoi
   if (now < transfer_time) {
     return transfer_time;
   }
-  if (replica_.has_follower_replied(*peer, better_host_time_ + kBalancingDelay / 2) &&
-      cut_policy_.compute_loss(status, *peer, now) == 0 && !status.is_peer_slow(*peer) &&
-      !status.lacks_quorum(*peer)) {
+  if (!replica_.has_follower_replied(*peer, better_host_time_ + kBalancingDelay / 2) ||
+      cut_policy_.compute_loss(status, *peer, now) > 0) {
+    return kNever;
+  }
+  const raft::ReplicaRank rank = replica_.get_peer_rank(*peer);
+  const raft::ReplicaRank own_rank = replica_.get_own_rank();
+  if (rank.zone < own_rank.zone) {
+    // This replica has no fault, so it gets no backoff and remains a candidate.
+    is_leader_ = false;
+    start_transfer(peer, "a follower is earlier in leader_zones", now);
+  } else {
     start_limited_transfer(peer,
-                           peer == preferred_peer_ ? "the preferred replica is available"
-                                                   : "a follower's machine is less contended",
+                           rank.position < own_rank.position
+                               ? "the preferred replica is available"
+                               : "a follower's machine is less contended",
                            now);
   }
   return kNever;
@@ -192,7 +201,8 @@ void LeaderPolicy::observe_replica(TimePoint now) {
                                : std::nullopt);
 }
 
-std::optional<raft::PeerIndex> LeaderPolicy::find_better_host(TimePoint now) const {
+std::optional<raft::PeerIndex> LeaderPolicy::find_better_host(const NeighborStatus& status,
+                                                              TimePoint now) const {
   if (!is_leader_ || now < warmup_end_time_) {
     return std::nullopt;
   }
@@ -203,26 +213,33 @@ std::optional<raft::PeerIndex> LeaderPolicy::find_better_host(TimePoint now) con
   const Duration own_delay = std::min(get_wakeup_delay(own_report),
                                       is_idle ? Duration::max() : monitor_->get_recent_delay());
   const bool is_contended = own_delay >= (is_idle ? kMinWakeupDelay : kSevereWakeupDelay);
+  const raft::ReplicaRank own_rank = replica_.get_own_rank();
   std::optional<raft::PeerIndex> successor;
-  Duration successor_delay = own_delay / kContentionFactor;
+  std::tuple best_cost(own_rank.zone, own_delay / kContentionFactor, std::uint8_t{0});
   for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
     const std::optional<raft::HostReport> report = replica_.get_follower_host_report(peer);
-    // Containers on one machine share its cores and its network.
-    if (!report || report->machine_id == own_report.machine_id) {
+    if (!report || replica_.find_follower_link_report(peer, now) == nullptr ||
+        status.is_peer_slow(peer) || status.lacks_quorum(peer)) {
       continue;
     }
+    const raft::ReplicaRank rank = replica_.get_peer_rank(peer);
     const Duration delay = get_wakeup_delay(*report);
     // Half of the delay at which the preferred replica would leave again.
-    const bool is_return = is_idle && peer == preferred_peer_ &&
+    const bool is_return = is_idle && rank.position < own_rank.position &&
                            delay < std::max(kMinWakeupDelay, kContentionFactor * own_delay) / 2;
-    if (is_return || (is_contended && delay < successor_delay)) {
+    // Containers on one machine share its cores and its network.
+    const bool is_better_machine =
+        report->machine_id != own_report.machine_id && (is_return || is_contended);
+    // A round trip between zones delays every claim, so a better zone counts during a sale too.
+    const bool is_better_zone = rank.zone < own_rank.zone;
+    const std::tuple cost(rank.zone, is_return || is_better_zone ? Duration::min() : delay,
+                          rank.position);
+    if ((is_better_zone || is_better_machine) && cost < best_cost) {
+      best_cost = cost;
       successor = peer;
-      successor_delay = is_return ? Duration::zero() : delay;
     }
   }
-  return successor && replica_.get_status().healthy_replica_count > replica_.get_peer_count()
-             ? successor
-             : std::nullopt;
+  return successor;
 }
 
 void LeaderPolicy::start_limited_transfer(std::optional<raft::PeerIndex> successor,

@@ -26,15 +26,15 @@ class HostMonitor {
 
 // Decides when a leader that still has its quorum hands over; Raft alone would never replace it.
 // Followers report their links and their machine with each AppendReply, and the leader hands over
-// to one with better links (CutPolicy), disk, network or machine. See journal/leader-balancing.md.
+// to one with better links (CutPolicy), disk, network, zone or machine. See
+// journal/leader-balancing.md.
 class LeaderPolicy {
  public:
   explicit LeaderPolicy(raft::Replica& replica) : replica_(replica) {}
 
-  // Makes a better machine and the group's preferred replica count as advantages. `monitor` must
-  // outlive this object. `preferred_peer` is unset on the preferred replica itself.
-  void enable_balancing(const HostMonitor& monitor, std::optional<raft::PeerIndex> preferred_peer,
-                        TimePoint now);
+  // Makes a better machine and a better ReplicaRank count as advantages. `monitor` must outlive
+  // this object.
+  void enable_balancing(const HostMonitor& monitor, TimePoint now);
   // May end the replica's leadership. Returns the time of the next required call.
   [[nodiscard]] TimePoint flush(const NeighborStatus& status, TimePoint now);
   [[nodiscard]] const CutPolicy& get_cut_policy() const { return cut_policy_; }
@@ -56,8 +56,9 @@ class LeaderPolicy {
                                                                     TimePoint now) const;
   void observe_replica(TimePoint now);
   [[nodiscard]] TimePoint balance_leadership(const NeighborStatus& status, TimePoint now);
-  // Returns the follower whose machine should lead instead of this one.
-  [[nodiscard]] std::optional<raft::PeerIndex> find_better_host(TimePoint now) const;
+  // Returns the healthy follower whose zone or machine should lead instead of this one.
+  [[nodiscard]] std::optional<raft::PeerIndex> find_better_host(const NeighborStatus& status,
+                                                                TimePoint now) const;
   // Starts a transfer that the exponential backoff limits.
   void start_limited_transfer(std::optional<raft::PeerIndex> successor, const char* reason,
                               TimePoint now);
@@ -80,7 +81,7 @@ class LeaderPolicy {
   TimePoint path_search_time_ = kNever;
 
   const HostMonitor* monitor_ = nullptr;
-  std::optional<raft::PeerIndex> preferred_peer_;
+  // Set while this replica leads, unless it is handing over to a better zone.
   bool is_leader_ = false;
   // The monitor's average is valid from this time on.
   TimePoint warmup_end_time_ = kNever;

@@ -19,11 +19,6 @@ void ReplicaNode::request_bootstrap(TimePoint now) {
   observe_leadership(now);
 }
 
-void ReplicaNode::enable_balancing(const HostMonitor& monitor, NodeId preferred_leader,
-                                   TimePoint now) {
-  leader_policy_.enable_balancing(monitor, replica_.find_peer(preferred_leader), now);
-}
-
 void ReplicaNode::handle_connect(NodeId peer, TimePoint now) {
   if (is_same_group(peer, id_)) {
     prober_.handle_connect(peer, now);

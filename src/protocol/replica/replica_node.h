@@ -19,7 +19,10 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
   // Creates the group if all its replicas are empty.
   void request_bootstrap(TimePoint now);
   // See LeaderPolicy::enable_balancing. `monitor` must outlive this node.
-  void enable_balancing(const HostMonitor& monitor, NodeId preferred_leader, TimePoint now);
+  void enable_balancing(const HostMonitor& monitor, TimePoint now) {
+    leader_policy_.enable_balancing(monitor, now);
+  }
+  void set_ranks(const raft::GroupRanks& ranks) { replica_.set_ranks(ranks); }
   // `check` returns whether this replica is at its memory budget. Every flush calls it.
   void set_memory_check(std::function<bool()> check) { is_memory_full_ = std::move(check); }
   // A shard calls `handler` periodically. It returns the unused part of this replica's budget.

@@ -12,8 +12,8 @@ namespace tallytree {
 // that children take to learn a longer interval.
 inline constexpr double kMessageBudget = 0.9 * kMessageLimit;
 
-// A child stops sending at this many frames without an echo, which bounds what a parent finds
-// queued after a pause.
+// A child stops sending at this many frames without an echo, plus those of one round trip. That
+// bounds what a parent finds queued after a pause.
 inline constexpr std::size_t kMaxUnechoedFrameCount = 24;
 
 // What a parent grants to each child.

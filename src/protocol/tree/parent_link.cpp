@@ -66,6 +66,12 @@ std::uint64_t ParentLink::record_send(bool is_active, Duration interval, TimePoi
   pacer_.record_send(now, interval);
   last_send_time_ = now;
   was_active_ = is_active;
+  max_unechoed_count_ =
+      kMaxUnechoedFrameCount + static_cast<std::size_t>(min_round_trip_.value_or(0ns) /
+                                                        std::max(interval, kMinLinkInterval));
+  if (unechoed_send_times_.capacity() < max_unechoed_count_) {
+    unechoed_send_times_.set_capacity(max_unechoed_count_);
+  }
   unechoed_send_times_.push_back(now);
   return ++sent_frame_count_;
 }

@@ -42,7 +42,9 @@ class ParentLink {
 
   // Returns the earliest time for a frame; kNever while disconnected or out of window.
   [[nodiscard]] TimePoint get_send_time() const {
-    return is_connected_ && !unechoed_send_times_.full() ? pacer_.get_send_time() : kNever;
+    return is_connected_ && unechoed_send_times_.size() < max_unechoed_count_
+               ? pacer_.get_send_time()
+               : kNever;
   }
   // Returns when a frame is due even if there is nothing to carry.
   [[nodiscard]] TimePoint get_heartbeat_time(bool is_active, bool has_requests) const;
@@ -87,6 +89,8 @@ class ParentLink {
   TimeoutEstimator timeout_;
   bool was_active_ = false;
   bool was_seeking_leader_ = false;
+  // kMaxUnechoedFrameCount, plus the frames that are in transit during min_round_trip_.
+  std::size_t max_unechoed_count_ = kMaxUnechoedFrameCount;
   boost::circular_buffer<TimePoint> unechoed_send_times_{kMaxUnechoedFrameCount};
   DirectoryUpdate partial_update_;
 };

@@ -62,6 +62,8 @@ struct ClusterConfig {
   std::uint64_t memory_budget = 0;
   // How long a gateway keeps serving after SIGTERM, while it fails its readiness check.
   Duration drain_period = kDefaultDrainPeriod;
+  // The leaders of all groups gather in the first of these zones that has a healthy replica.
+  std::vector<std::string> leader_zones;
   // Sorted by id.
   std::vector<NodeConfig> nodes;
   // Their certificates stay valid, so nodes refuse them by id, and no new gateway gets such an id.

@@ -8,6 +8,7 @@
 
 #include "server/config/cluster_config.h"
 #include "server/config/host.h"
+#include "server/config/leader_placement.h"
 #include "server/config/toml_reader.h"
 
 namespace tallytree {
@@ -251,7 +252,7 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
                        "routing", "hedge_delay_ms", "commit_interval_us", "client_certificate_file",
                        "client_key_file", "client_tls_name", "client_ca_file", "memory_budget_mib",
                        "client_port", "allowed_origins", "drain_period_ms", "removed_gateways",
-                       "node"});
+                       "leader_zones", "node"});
   const auto read_path = [&](std::string_view key, const char* default_value) {
     const std::string text = document.get_string(key, default_value);
     std::filesystem::path result = std::filesystem::absolute(path).parent_path();
@@ -302,6 +303,10 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   cluster.allowed_origins = read_allowed_origins(document);
   cluster.nodes = read_nodes(document);
   cluster.removed_gateways = read_removed_gateways(document, cluster);
+  cluster.leader_zones = document.get_strings("leader_zones");
+  if (const auto error = find_leader_zone_error(cluster)) {
+    document.throw_error("leader_zones", *error);
+  }
   cluster.client_port =
       static_cast<std::uint16_t>(document.get_integer("client_port", 0, UINT16_MAX - 1, 0));
   if (const auto conflict = find_shared_port_conflict(cluster)) {

@@ -9,6 +9,13 @@
 namespace tallytree {
 namespace {
 
+std::string format_literal(std::string_view text) {
+  const toml::value<std::string> value(text);
+  std::ostringstream output;
+  output << toml::toml_formatter(value, toml::format_flags::none);
+  return output.str();
+}
+
 // Writes keys in call order, unlike toml::table, which sorts them. Omits empty and zero values.
 class KeyWriter {
  public:
@@ -16,8 +23,7 @@ class KeyWriter {
 
   void write_string(std::string_view key, std::string_view text) {
     if (!text.empty()) {
-      const toml::value<std::string> value(text);
-      output_ << key << " = " << toml::toml_formatter(value, toml::format_flags::none) << '\n';
+      output_ << key << " = " << format_literal(text) << '\n';
     }
   }
 
@@ -31,13 +37,14 @@ class KeyWriter {
   void write_ids(std::string_view key, const Ids& ids) {
     std::vector<std::string> names(ids.size());
     std::transform(ids.begin(), ids.end(), names.begin(), format_node_id);
-    write_names(key, names);
+    write_strings(key, names);
   }
 
-  // No name may need an escape sequence.
-  void write_names(std::string_view key, const std::vector<std::string>& names) {
-    if (!names.empty()) {
-      output_ << fmt::format("{} = [\"{}\"]\n", key, fmt::join(names, "\", \""));
+  void write_strings(std::string_view key, const std::vector<std::string>& texts) {
+    std::vector<std::string> literals(texts.size());
+    std::ranges::transform(texts, literals.begin(), format_literal);
+    if (!literals.empty()) {
+      output_ << fmt::format("{} = [{}]\n", key, fmt::join(literals, ", "));
     }
   }
 
@@ -81,7 +88,7 @@ std::string format_cluster_config(const ClusterConfig& cluster,
   output << fmt::format("plaintext_clients = {}\n", cluster.plaintext_clients);
   output << (cluster.tls_on_loopback ? "tls_on_loopback = true\n" : "");
   writer.write_port("client_port", cluster.client_port);
-  writer.write_names("allowed_origins", cluster.allowed_origins);
+  writer.write_strings("allowed_origins", cluster.allowed_origins);
   writer.write_string("routing", format_routing(cluster.routing));
   if (cluster.tuning.commit_interval != TreeTuning().commit_interval) {
     output << fmt::format("commit_interval_us = {}\n", cluster.tuning.commit_interval / 1us);
@@ -100,6 +107,7 @@ std::string format_cluster_config(const ClusterConfig& cluster,
   writer.write_string("client_key_file", format_path(cluster.client_key_file, directory));
   writer.write_string("client_tls_name", cluster.client_tls_name);
   writer.write_string("client_ca_file", format_path(cluster.client_ca_file, directory));
+  writer.write_strings("leader_zones", cluster.leader_zones);
   writer.write_ids("removed_gateways", cluster.removed_gateways);
   for (const NodeConfig& node : cluster.nodes) {
     write_node(output, node);

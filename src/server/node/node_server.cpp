@@ -188,13 +188,10 @@ void NodeServer::create_replica(const ClusterConfig& cluster) {
       .frame_interval = cluster.tuning.commit_interval,
       .trailing_interval = has_shared_machine(cluster, options_.id) ? kSpareFollowerInterval : 0ms,
       .catch_up_interval = kSpareFollowerInterval,
-      .memory_account = &monitor};
+      .memory_account = &monitor,
+      .ranks = rank_replicas(cluster, options_.id)};
   auto replica = create_replica_node(tree_config_, config, transport_, *store_, loop_.update_now());
-  for (const NodeId leader : select_preferred_leaders(cluster)) {
-    if (is_same_group(leader, options_.id)) {
-      replica->enable_balancing(wakeup_monitor_.emplace(), leader, loop_.update_now());
-    }
-  }
+  replica->enable_balancing(wakeup_monitor_.emplace(), loop_.update_now());
   replica->set_memory_check([&monitor] { return monitor.is_full(); });
   replica->set_memory_handler(
       [&monitor](const StateMemory& memory) { return monitor.record_state(memory); });
@@ -414,6 +411,9 @@ void NodeServer::reload_cluster_config() {
   transport_.update_endpoints(list_peer_endpoints(cluster, tree));
   if (memory_monitor_) {
     memory_monitor_->set_configured_budget(cluster.memory_budget);
+  }
+  if (replica_ != nullptr) {
+    replica_->set_ranks(rank_replicas(cluster, options_.id));
   }
   transport_.set_removed_peers(cluster.removed_gateways);
   settings_.removed_gateways = cluster.removed_gateways;

@@ -99,7 +99,7 @@ class NodeServer {
   // The end of the replay, when the node starts to dial its peers.
   TimePoint start_time_;
   // These five only on a replica.
-  const ReplicaNode* replica_ = nullptr;
+  ReplicaNode* replica_ = nullptr;
   std::unique_ptr<raft::LogStore> store_;
   std::optional<storage::DiskProbe> disk_probe_;
   std::optional<MemoryMonitor> memory_monitor_;

@@ -45,10 +45,27 @@ class Shape:
     shard_replica_count: int = DEFAULT_REPLICA_COUNT
 
 
+def write_plan(directory: Path, shape: Shape) -> None:
+    node_count = (shape.gateway_count + sum(shape.combiner_counts) + shape.root_replica_count
+                  + shape.shard_replica_count * shape.shard_count)
+    # Client ports use TLS on any address outside 127.0.0.0/8.
+    prefix = "10.1" if shape.uses_client_tls else "127.1"
+    if shape.uses_client_tls:
+        run_command("ip", "address", "add", f"{prefix}.255.254/16", "dev", "lo")
+    hosts = [f"{prefix}.{index // 250}.{index % 250 + 1}" for index in range(node_count)]
+    run_command(BINARY, "plan", "--gateways", shape.gateway_count, "--peak-rate", 100_000,
+                "--combiners", ",".join(map(str, shape.combiner_counts)),
+                "--shards", shape.shard_count, "--routing", shape.routing,
+                "--root-replicas", shape.root_replica_count,
+                "--shard-replicas", shape.shard_replica_count,
+                "--hosts", ",".join(hosts), "--out", directory)
+
+
 class Cluster:
     """Not thread-safe. Nodes receive SIGKILL when the thread that started them ends."""
 
-    def __init__(self, directory: Path, shape: Shape, firewall: Firewall) -> None:
+    def __init__(self, directory: Path, firewall: Firewall) -> None:
+        """`directory` has the plan."""
         self.directory = directory
         self.firewall = firewall
         self.exit_stack = ExitStack()  # Unwinds after the nodes have stopped.
@@ -56,23 +73,9 @@ class Cluster:
         self.message_peaks: dict[str, int] = {}
         # Each of these nodes starts in its own session; see run_busy_processes.
         self.session_leaders: set[Node] = set()
-        node_count = (shape.gateway_count + sum(shape.combiner_counts) + shape.root_replica_count
-                      + shape.shard_replica_count * shape.shard_count)
-        # Client ports use TLS on any address outside 127.0.0.0/8.
-        prefix = "10.1" if shape.uses_client_tls else "127.1"
-        if shape.uses_client_tls:
-            run_command("ip", "address", "add", f"{prefix}.255.254/16", "dev", "lo")
-        hosts = [f"{prefix}.{index // 250}.{index % 250 + 1}" for index in range(node_count)]
-        run_command(BINARY, "plan", "--gateways", shape.gateway_count, "--peak-rate", 100_000,
-                    "--combiners", ",".join(map(str, shape.combiner_counts)),
-                    "--shards", shape.shard_count, "--routing", shape.routing,
-                    "--root-replicas", shape.root_replica_count,
-                    "--shard-replicas", shape.shard_replica_count,
-                    "--hosts", ",".join(hosts), "--out", directory)
         config_path = directory / "cluster.toml"
         self.deployment = Deployment(config_path)
         self.nodes = self.deployment.nodes
-        assert len({node.host for node in self.nodes}) == node_count, "nodes share an address"
 
     def get_data_directory(self, node: Node) -> Path:
         return self.directory / "data" / node.id
@@ -186,7 +189,10 @@ def run_cluster(directory: Path, shape: Shape = Shape(),
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
     with enter_network_namespace() as firewall:
-        cluster = Cluster(directory, shape, firewall)
+        write_plan(directory, shape)
+        cluster = Cluster(directory, firewall)
+        hosts = {node.host for node in cluster.nodes}
+        assert len(hosts) == len(cluster.nodes), "nodes share an address"
         with cluster.exit_stack:
             cluster.exit_stack.callback(shutil.rmtree, directory / "data", ignore_errors=True)
             try:

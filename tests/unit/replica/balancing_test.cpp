@@ -26,7 +26,11 @@ class BalancingTest : public testing::Test, protected HostMonitor {
 
   // Returns the replica that gets the leadership within `duration`, or kNoSuccessor.
   ReplicaIndex run_leader(std::optional<raft::PeerIndex> preferred_peer, Duration duration = 7s) {
-    policy.enable_balancing(*this, preferred_peer, node.now);
+    for (std::size_t index = 0; index < kDefaultReplicaCount; ++index) {
+      ranks.at(index).position = index == (preferred_peer ? *preferred_peer + 1 : 0) ? 0 : 1;
+    }
+    node.replica->set_ranks(ranks);
+    policy.enable_balancing(*this, node.now);
     for (const TimePoint end = node.now + duration; node.now < end;) {
       for (const ReplicaIndex peer : {1, 2}) {
         const bool is_electable = peer == 1 || is_group_healthy;
@@ -65,6 +69,7 @@ class BalancingTest : public testing::Test, protected HostMonitor {
 
   raft::ScriptedReplica node{raft::make_disk(1, {1})};
   LeaderPolicy policy{*node.replica};
+  raft::GroupRanks ranks{};
   std::uint32_t own_delay_us = 0;
   TimePoint contention_end_time = kNever;
   std::array<std::optional<HostReport>, kDefaultReplicaCount> reports = {
@@ -134,9 +139,35 @@ TEST_F(BalancingTest, IgnoresFollowersOnItsOwnMachineAndThoseWithoutAReport) {
   EXPECT_EQ(run_leader(0), kNoSuccessor);
 }
 
-TEST_F(BalancingTest, LeavesADegradedGroupAlone) {
+TEST_F(BalancingTest, WhileAFollowerCatchesUpOnlyTheOtherIsACandidate) {
   is_group_healthy = false;
-  EXPECT_EQ(run_leader(0), kNoSuccessor);
+  EXPECT_EQ(run_leader(1), kNoSuccessor);
+  busy_time = node.now;
+  own_delay_us = 1100;
+  EXPECT_EQ(run_leader(1), 1);
+}
+
+TEST_F(BalancingTest, ABusyLeaderMovesToTheFirstZoneAndRemainsACandidate) {
+  busy_time = node.now;
+  ranks = {{{.zone = 2}, {.zone = 1}, {.zone = 0}}};
+  EXPECT_EQ(run_leader(1), 2);
+  EXPECT_TRUE(is_candidate_after(0s));
+}
+
+TEST_F(BalancingTest, MovesToTheSecondZoneWhileTheFirstCatchesUp) {
+  busy_time = node.now;
+  is_group_healthy = false;
+  ranks = {{{.zone = 2}, {.zone = 1}, {.zone = 0}}};
+  EXPECT_EQ(run_leader(1), 1);
+}
+
+TEST_F(BalancingTest, AContendedLeaderStaysInItsZone) {
+  own_delay_us = 5000;
+  ranks = {{{.zone = 0}, {.zone = 1}, {.zone = 0}}};
+  reports[2]->wakeup_delay_us = 4000;
+  EXPECT_EQ(run_leader(std::nullopt), kNoSuccessor);
+  reports[2]->wakeup_delay_us = 1000;
+  EXPECT_EQ(run_leader(std::nullopt), 2);
 }
 
 TEST_F(BalancingTest, AFormerLeaderIsNoCandidateDuringItsBackoff) {
