@@ -12,6 +12,7 @@
 
 #include "base/bit_mask.h"
 #include "protocol/tree/client_timeout.h"
+#include "protocol/wire/change_feed.h"
 #include "protocol/wire/holds.h"
 #include "protocol/wire/tour.h"
 
@@ -198,9 +199,20 @@ struct ReadTour {  // kOk, with a TourReading.
   std::string tour;
 };
 struct ListTours {};  // kOk, with the TourRecords of the tours that are not deleted.
-using Operation = std::variant<CreateSale, ControlSale, ResolveSale, ReadSale, ListSales, LookUpKey,
-                               VoidKey, ListSeats, EditSale, ChangeHold, CreateTour, EditTour,
-                               ControlTour, ResolveTour, ReadTour, ListTours, VoidListedKey>;
+struct ReadChanges {  // kOk, with a ChangePage.
+  // kOldest, kLatest, or kPosition with `after`.
+  JournalStart start = JournalStart::kOldest;
+  ChangeCursor after;
+  // Of the sales' names.
+  std::string prefix;
+  std::uint32_t limit = 1;
+  // While there is no change, the operation can last this much longer than any other.
+  Duration max_wait{};
+};
+using Operation =
+    std::variant<CreateSale, ControlSale, ResolveSale, ReadSale, ListSales, LookUpKey, VoidKey,
+                 ListSeats, EditSale, ChangeHold, CreateTour, EditTour, ControlTour, ResolveTour,
+                 ReadTour, ListTours, VoidListedKey, ReadChanges>;
 
 // One row per seat and holder, in the order of is_earlier_row. With a filter, a page may be short
 // or empty before the end. It exceeds its limit if that would split the rows of a seat.
@@ -209,6 +221,14 @@ struct SeatPage {
   std::optional<SeatCount> next_after;
   // The sale has stopped with kDataLoss, so a row may lack the return or void of its seat.
   bool has_data_loss = false;
+};
+
+struct ChangePage {
+  // A packed list of Changes.
+  Bytes changes;
+  ChangeCursor next_after;
+  // False if next_after follows every change that was committed before the operation's start.
+  bool has_more = false;
 };
 
 struct TourReading {
@@ -221,7 +241,8 @@ struct TourReading {
 struct OperationResult {
   Status status = Status::kUnavailable;
   std::variant<std::monostate, SaleRecord, SaleReading, std::vector<SaleRecord>, ClaimResult,
-               SeatPage, SaleConflict, ClaimState, TourRecord, TourReading, std::vector<TourRecord>>
+               SeatPage, SaleConflict, ClaimState, TourRecord, TourReading, std::vector<TourRecord>,
+               ChangePage>
       value;
 };
 

@@ -72,6 +72,7 @@ Gateway::Gateway(const TreeConfig& config, Environment& environment,
 void Gateway::set_client_handler(ClientHandler& handler) {
   client_handler_ = &handler;
   best_available_.set_client_handler(handler);
+  changes_.set_client_handler(handler);
   tasks_.set_client_handler(handler, [this](RequestToken token, const ClaimResult& result) {
     best_available_.complete_claims(token, 1, {&result, 1});
   });
@@ -103,6 +104,7 @@ TimePoint Gateway::flush(TimePoint now) {
     filters_.flush(now);
   }
   filter_queued_claims();
+  changes_.flush(is_draining_);
   tasks_.flush();
   best_available_.flush();
   receipts_.flush(now);
@@ -111,7 +113,7 @@ TimePoint Gateway::flush(TimePoint now) {
   const TimePoint uplink_deadline = uplink_.flush(now);
   fail_pending_claims(outages_.update_groups(uplink_.get_reachable_groups(), now));
   return std::min({uplink_deadline, tasks_.get_deadline(), receipts_.get_deadline(),
-                   is_draining_ ? kNever : filters_.get_deadline(now),
+                   changes_.get_deadline(), is_draining_ ? kNever : filters_.get_deadline(now),
                    best_available_.needs_flush() ? now + 1ns : kNever});
 }
 
@@ -125,8 +127,8 @@ void Gateway::update_evidence(TimePoint now) {
 void Gateway::begin_drain(TimePoint /*now*/) { is_draining_ = true; }
 
 bool Gateway::is_drained() const {
-  return is_draining_ && tasks_.is_idle() && best_available_.is_idle() && receipts_.is_empty() &&
-         uplink_.count_pending_requests() == 0;
+  return is_draining_ && tasks_.is_idle() && changes_.is_idle() && best_available_.is_idle() &&
+         receipts_.is_empty() && uplink_.count_pending_requests() == 0;
 }
 
 NodeStatus Gateway::get_status() const {
@@ -302,6 +304,9 @@ void Gateway::submit_operation(RequestToken token, Operation operation, TimePoin
                            request, start_time);
     return;
   }
+  if (auto* changes = std::get_if<ReadChanges>(&operation)) {
+    return changes_.start_read(token, std::move(*changes), start_time);
+  }
   // Voids are not batched, so those that wait for one shard would take all of a client's
   // connections.
   if (const auto* voiding = std::get_if<VoidKey>(&operation)) {
@@ -474,6 +479,7 @@ bool Gateway::is_abandoned(const Origin& origin) const {
 void Gateway::handle_sale_change(const SaleRecord& record) {
   outages_.expect_groups((get_group_bit(record.shard_count) - 1) << get_shard_group(0));
   filters_.handle_sale_change(record);
+  changes_.handle_sale_change();
   client_handler_->handle_sale_change(record);
 }
 

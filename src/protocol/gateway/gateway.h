@@ -2,6 +2,7 @@
 
 #include "protocol/filter/filter_fetcher.h"
 #include "protocol/gateway/best_available.h"
+#include "protocol/gateway/change_feed.h"
 #include "protocol/gateway/client_port.h"
 #include "protocol/gateway/operations.h"
 #include "protocol/gateway/receipt_queue.h"
@@ -108,6 +109,7 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   TaskRunner tasks_;
   FilterFetcher filters_;
   BestAvailable best_available_;
+  ChangeFeed changes_{tasks_};
   OutageTracker outages_;
   bool is_draining_ = false;
   TimePoint throttle_time_ = TimePoint::min();

@@ -337,7 +337,13 @@ void start_element(TaskRunner& runner, RequestToken token, TimePoint start_time,
 void start_operation(TaskRunner& runner, RequestToken token, TimePoint start_time,
                      const Operation& operation) {
   const TaskPointer task = runner.start_task(token, false, start_time);
-  std::visit([&](const auto& alternative) { run_operation(runner, task, alternative); }, operation);
+  std::visit(
+      [&]<class Type>(const Type& alternative) {
+        if constexpr (!std::is_same_v<Type, ReadChanges>) {
+          run_operation(runner, task, alternative);
+        }
+      },
+      operation);
 }
 
 void start_unresolved_batch(TaskRunner& runner, RequestToken first_token, ElementMask elements,

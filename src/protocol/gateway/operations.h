@@ -7,6 +7,7 @@
 
 namespace tallytree {
 
+// Precondition: `operation` is no ReadChanges, which ChangeFeed runs.
 void start_operation(TaskRunner& runner, RequestToken token, TimePoint start_time,
                      const Operation& operation);
 // Starts those `elements` of `batch` whose sales this gateway does not know yet.

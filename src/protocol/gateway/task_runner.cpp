@@ -38,7 +38,9 @@ void TaskRunner::finish_task(Task& task, const OperationResult& result) {
 
 void TaskRunner::complete_element(const Task& task, unsigned index, const OperationResult& result) {
   const RequestToken token = task.token + index;
-  if (!task.is_claim) {
+  if (task.handle_result) {
+    (*task.handle_result)(result);
+  } else if (!task.is_claim) {
     client_handler_->complete_operation(token, result);
   } else if (const auto* claim = std::get_if<ClaimResult>(&result.value)) {
     complete_claim_(token, *claim);
@@ -65,7 +67,8 @@ void TaskRunner::send_request(const TaskPointer& task, GroupIndex group, const R
   const auto* read = std::get_if<ReadRequest>(&request);
   const bool is_read = (read != nullptr && read->is_urgent) ||
                        std::holds_alternative<SyncRequest>(request) ||
-                       std::holds_alternative<PageRequest>(request);
+                       std::holds_alternative<PageRequest>(request) ||
+                       std::holds_alternative<JournalRequest>(request);
   uplink_.submit_request(origin.lane, origin, encode(request), is_read ? now_ : task->start_time);
 }
 

@@ -15,6 +15,8 @@ namespace tallytree {
 // One client request that takes several steps: everything but a claim on a known sale that its
 // shard decides at the first attempt.
 struct Task {
+  using ResultHandler = std::function<void(const OperationResult&)>;
+
   RequestToken token = 0;
   bool is_claim = false;
   TimePoint start_time;
@@ -29,6 +31,8 @@ struct Task {
   std::uint32_t page_size = 0;
   // If set, it is the result instead of kUnavailable or kOverloaded.
   std::unique_ptr<OperationResult> fallback_result;
+  // If set, it gets the result instead of the ClientHandler.
+  std::unique_ptr<ResultHandler> handle_result;
 };
 using TaskPointer = std::shared_ptr<Task>;
 

@@ -288,7 +288,7 @@ struct DeleteLedger {
   SaleId sale_id = 0;
 };
 
-// A RootTick.
+// A RootTick. It is the stamp of the changes that follow.
 struct SeenTick {
   std::uint64_t count = 0;
 };
@@ -299,6 +299,29 @@ struct SeenDirectory {
   std::uint64_t version = 0;
 };
 
+// The ChangeJournal.
+
+// The first operation of each leader, apart from its entry's SetEntryTime. The id is random.
+struct StartJournalEpoch {
+  std::uint64_t epoch_id = 0;
+};
+
+// In records.
+struct LimitJournal {
+  std::uint32_t capacity = 0;
+};
+
+// Starts each entry. It is the time of the entry's confirmations and deletions.
+struct SetEntryTime {
+  WallTime time = 0;
+};
+
+// Precedes a MarkDeletion in shard 0, whose journal then gets the sale's DeleteLedger.
+struct NameDeletion {
+  SaleId sale_id = 0;
+  ByteView name;
+};
+
 // A new operation goes at the end, and leaves the stored entries valid.
 using ShardOperation =
     std::variant<LoggedClaim, NextClaim, AddBlock, AcknowledgeSeats, DeclareGap, RevokeGap,
@@ -307,7 +330,8 @@ using ShardOperation =
                  ClientVoid, CreateLedger, TrackChanges, MarkDeletion, DeleteLedger, SeenTick,
                  SeenDirectory, RepeatClaim, FailClaim, FailDelivery, CountSeats, NextReceipt,
                  AddTimedBlock, SetClaimOptions, SetTourLimits, JoinTour, SealLedger, MarkTourEdit,
-                 DeleteTour, MarkChange>;
+                 DeleteTour, MarkChange, StartJournalEpoch, LimitJournal, SetEntryTime,
+                 NameDeletion>;
 
 // Messages share these types, so a message that needs another field needs a type of its own.
 static_assert(sizeof(IndexRange) == 8 && sizeof(Block) == 24 && sizeof(Assignment) == 12);

@@ -35,6 +35,8 @@ enum class Section : std::uint8_t {
   kCustomers,
   // Follows a StoredCustomerLedger.
   kCustomerKeys,
+  // Follows a ChangeJournal::Header.
+  kJournalRecords,
 };
 
 // The next `piece_count` pieces are sequences of the section's elements, without a tag.
@@ -77,12 +79,12 @@ struct StoredTourDeletions {
 };
 
 // A new piece or section goes at the end, and leaves the stored snapshots valid.
-using Piece =
-    std::variant<legacy::LedgerHeader, legacy::Blocks, legacy::DeliveryWords, legacy::UntimedVoids,
-                 SeenTick, MarkDeletion, legacy::Format2HoldHeader, legacy::TimedVoids,
-                 legacy::Format4HoldHeader, std::vector<HoldDuration>, SectionHeader, HoldHeader,
-                 StoredChanges, SeenDirectory, LedgerHeader, StoredAttempts, SetTourLimits,
-                 StoredCustomerLedger, StoredTourDeletions>;
+using Piece = std::variant<legacy::LedgerHeader, legacy::Blocks, legacy::DeliveryWords,
+                           legacy::UntimedVoids, SeenTick, MarkDeletion, legacy::Format2HoldHeader,
+                           legacy::TimedVoids, legacy::Format4HoldHeader, std::vector<HoldDuration>,
+                           SectionHeader, HoldHeader, StoredChanges, SeenDirectory, LedgerHeader,
+                           StoredAttempts, SetTourLimits, StoredCustomerLedger, StoredTourDeletions,
+                           ChangeJournal::Header, std::vector<ChangeJournal::Deletion>>;
 
 void append_piece(std::vector<SharedBytes>& pieces, const Piece& piece) {
   pieces.push_back(share_bytes(encode(piece)));
@@ -120,6 +122,18 @@ void append_attempts(std::vector<SharedBytes>& pieces, const OpenAttempts& attem
         pieces, StoredAttempts{attempts.get_first_index(), get_part(originals), get_part(retries)});
     offset += kPieceElementCount;
   } while (offset < std::max(originals.size(), retries.size()));
+}
+
+void append_journal(std::vector<SharedBytes>& pieces, const ChangeJournal& journal) {
+  append_piece(pieces, journal.get_header());
+  append_section(pieces, Section::kJournalRecords, journal.share_chunks());
+  std::vector<ChangeJournal::Deletion> deletions;
+  for (const ChangeJournal::Deletion& deletion : journal.get_deletions()) {
+    deletions.push_back(deletion);
+    if (deletions.size() == kPieceElementCount || &deletion == &journal.get_deletions().back()) {
+      append_piece(pieces, std::exchange(deletions, {}));
+    }
+  }
 }
 
 void append_ledger(std::vector<SharedBytes>& pieces, SaleId sale_id, const Ledger& ledger) {
@@ -215,6 +229,9 @@ class ShardLoader final : public raft::SnapshotLoader {
     if (missing_pieces_.section == Section::kCustomers && table_ != nullptr) {
       return table_->load_customers(piece);
     }
+    if (missing_pieces_.section == Section::kJournalRecords) {
+      return data_.journal->load_records(piece);
+    }
     Ledger& ledger = get_ledger();
     switch (missing_pieces_.section) {
       case Section::kKeys:
@@ -251,6 +268,7 @@ class ShardLoader final : public raft::SnapshotLoader {
         }
         break;
       case Section::kCustomers:
+      case Section::kJournalRecords:
         break;
     }
     throw DecodeError("shard snapshot has an unknown section, or one without its header");
@@ -287,6 +305,14 @@ class ShardLoader final : public raft::SnapshotLoader {
   void add_content(const StoredCustomerLedger& stored) {
     get_ledger().join_tour(get_customer_table(data_, stored.tour_id),
                            {.settled_count = stored.settled_count, .is_sealed = stored.is_sealed});
+  }
+  void add_content(const ChangeJournal::Header& header) {
+    data_.journal = std::make_unique<ChangeJournal>(header);
+  }
+  void add_content(const std::vector<ChangeJournal::Deletion>& deletions) {
+    for (const ChangeJournal::Deletion& deletion : deletions) {
+      data_.journal->load_deletion(deletion);
+    }
   }
   void add_content(const SectionHeader& header) { missing_pieces_ = header; }
   void add_content(const HoldHeader& header) { hold_loader_ = create_hold_loader(header); }
@@ -354,6 +380,7 @@ std::vector<SharedBytes> create_shard_snapshot(const ShardData& data) {
   std::vector<SharedBytes> pieces;
   append_piece(pieces, data.tick);
   append_piece(pieces, data.directory);
+  append_journal(pieces, *data.journal);
   for (const auto& [tour_id, table] : data.tours) {
     append_piece(pieces, StoredTourDeletions{tour_id, table->get_deletion_count()});
     append_piece(pieces, table->get_limits());

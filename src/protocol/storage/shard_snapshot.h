@@ -17,6 +17,8 @@ struct ShardData {
   // The highest that are logged.
   SeenTick tick;
   SeenDirectory directory;
+  // The ledgers point to it.
+  std::unique_ptr<ChangeJournal> journal = std::make_unique<ChangeJournal>();
 };
 
 [[nodiscard]] std::vector<SharedBytes> create_shard_snapshot(const ShardData& data);

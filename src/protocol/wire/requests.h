@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "protocol/wire/change_feed.h"
 #include "protocol/wire/claim_options.h"
 #include "protocol/wire/codec.h"
 #include "protocol/wire/holds.h"
@@ -187,9 +188,15 @@ struct ReadRequest {
   friend auto operator<=>(const ReadRequest&, const ReadRequest&) = default;
 };
 
-// Answered with the directory version, like the requests below. The status is kDataLoss if the
-// root has lost commits.
+// Answered with a SyncAnswer. The status is kDataLoss if the root has lost commits.
 struct SyncRequest {};
+
+// The answers to the requests below start with the directory version too.
+struct SyncAnswer {
+  std::uint64_t directory_version = 0;
+  // That of the RootTick.
+  std::uint64_t tick_count = 0;
+};
 
 // In the answer to each of the next three, a SaleConflict follows the version if the status is
 // kSaleExists or kInvalidState.
@@ -247,7 +254,7 @@ using Request = std::variant<ClaimRequest, UndeliveredReceipt, LookupRequest, Vo
                              PageRequest, PrepareDeletion, ReadRequest, SyncRequest, CreateRequest,
                              ControlRequest, ReceiptBatch, FilterRequest, EditRequest, HoldRequest,
                              ClientVoidRequest, FailedClaim, SyncTourRequest, CreateTourRequest,
-                             ControlTourRequest, EditTourRequest>;
+                             ControlTourRequest, EditTourRequest, JournalRequest>;
 
 inline constexpr std::size_t kMaxRequestSize = 4096;
 

@@ -256,6 +256,7 @@ enum class Status : std::uint8_t {
   kUnknownTour,
   kTourExists,  // With other settings, or deleted.
   kTooManyTours,
+  kCursorExpired,  // A shard's journal lacks a change after the cursor.
   // Another copy of the request may take or have taken effect. Clients see it as kUnavailable.
   kIndeterminate,
   kOverloaded,

@@ -24,6 +24,10 @@ struct SizeLimits {
   std::uint32_t page_step_size = 512U << 10U;
   // For one PageRequest, a shard examines at most this many ledger indexes, and as many offers.
   std::uint32_t page_scan_count = 131'072;
+  // The records of a shard's ChangeJournal, of 32 bytes each.
+  std::uint32_t journal_capacity = std::uint32_t{1} << 22U;
+  // For one JournalRequest, a shard examines about this many records and keys at most.
+  std::uint32_t journal_scan_count = 16'384;
 };
 
 }  // namespace tallytree

@@ -211,6 +211,11 @@ inline constexpr Duration kGrantSampleInterval = 250ms;
 // A parent holds a sample for this long, so that it leaves in a frame that is sent anyway.
 inline constexpr Duration kMaxGrantUpdateDelay = kRecentFrameAge;
 
+// The change feed.
+
+// The time between two polls of a gateway whose consumers wait for a change.
+inline constexpr Duration kChangePollInterval = 20ms;
+
 // Actions at a wall time: openings, closings and expiries.
 
 // Bounds the rate of proposals while one awaits its commit, and of requests for the followers'

@@ -57,6 +57,11 @@ ApiError describe_error(Status status) {
     case Status::kDataLoss:
       return {"DATALOSS",
               {500, "data_loss", "the sale is stopped because replicas lost committed data"}};
+    case Status::kCursorExpired:
+      return {"ERR",
+              {410, "cursor_expired",
+               "the cluster no longer has every change after this cursor; take a cursor with "
+               "after=latest, then export the sales"}};
     case Status::kReleased:
       return {"RELEASED", {410, "released", "the key's seats or position were released"}};
     case Status::kExpired:

@@ -1,5 +1,6 @@
 #include "server/api/gateway_service.h"
 
+#include "server/api/change_routes.h"
 #include "server/api/event_hub.h"
 #include "server/api/http_routes.h"
 #include "server/api/resp_connection.h"
@@ -12,6 +13,7 @@ GatewayService::GatewayService(ClientServer& clients, http::Server& http_server,
     : clients_(clients), tokens_(tokens), events_(std::make_shared<EventHub>(clients)) {
   add_sale_routes(http_server, clients_, *events_);
   add_tour_routes(http_server, clients_, *events_);
+  add_change_routes(http_server);
   // Unlike a public route, this one keeps a probing connection beyond the authentication timeout.
   http_server.add_route(http::Method::kGet, "/v1/instance", Access::kAnyToken,
                         [&http_server](const http::Request& /*request*/) {

@@ -8,6 +8,7 @@
 #include <boost/json/monotonic_resource.hpp>
 #include <boost/json/parse.hpp>
 
+#include "server/api/change_cursor.h"
 #include "server/api/claim_options.h"
 #include "server/api/errors.h"
 #include "server/api/timestamp.h"
@@ -130,6 +131,12 @@ SeatCount parse_query_number(std::string_view name, std::string_view text, SeatC
     throw InvalidRequest(fmt::format("{} must be an integer from {} to {}", name, min, max));
   }
   return static_cast<SeatCount>(*value);
+}
+
+void check_prefix(const std::string& prefix) {
+  if (!is_valid_sale_name(prefix) && !is_valid_sale_name(prefix + "a")) {
+    throw InvalidRequest("prefix must be 0 to 64 characters of A-Za-z0-9._:-");
+  }
 }
 
 HoldStatusMask parse_status_list(std::string_view text) {
@@ -360,10 +367,36 @@ std::string parse_feed_prefix(const http::Request& request) {
     prefix = value;
     return name == "prefix";
   });
-  if (!is_valid_sale_name(prefix) && !is_valid_sale_name(prefix + "a")) {
-    throw InvalidRequest("prefix must be 0 to 64 characters of A-Za-z0-9._:-");
-  }
+  check_prefix(prefix);
   return prefix;
+}
+
+ReadChanges parse_changes_request(const http::Request& request) {
+  ReadChanges operation{.limit = kDefaultSeatLimit};
+  parse_query(request.query, [&](std::string_view name, std::string_view value) {
+    if (name == "after" && value == "latest") {
+      operation.start = JournalStart::kLatest;
+    } else if (name == "after") {
+      auto cursor = parse_change_cursor(value);
+      if (!cursor) {
+        throw InvalidRequest(
+            "after must be latest or the unchanged next_after of an earlier reply");
+      }
+      operation.start = JournalStart::kPosition;
+      operation.after = std::move(*cursor);
+    } else if (name == "prefix") {
+      operation.prefix = value;
+    } else if (name == "limit") {
+      operation.limit = parse_query_number(name, value, 1, kMaxSeatLimit);
+    } else if (name == "wait_ms") {
+      operation.max_wait = parse_query_number(name, value, 0, kMaxChangeWaitMs) * 1ms;
+    } else {
+      return false;
+    }
+    return true;
+  });
+  check_prefix(operation.prefix);
+  return operation;
 }
 
 void check_empty_body(ByteView body) {

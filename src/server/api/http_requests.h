@@ -12,6 +12,7 @@ namespace tallytree {
 
 inline constexpr SeatCount kDefaultSeatLimit = 1000;
 inline constexpr SeatCount kMaxSeatLimit = 100'000;
+inline constexpr std::uint32_t kMaxChangeWaitMs = 30'000;
 
 // The message is the `detail` of a 400 response.
 class InvalidRequest : public std::runtime_error {
@@ -36,6 +37,7 @@ void parse_claim_body(ByteView body, BatchElement& claim);
 [[nodiscard]] SaleSettings parse_settings_body(ByteView body, std::string* tour = nullptr);
 [[nodiscard]] TourEdit parse_tour_body(ByteView body);
 [[nodiscard]] ListSeats parse_seats_request(const http::Request& request, bool is_waitlist);
+[[nodiscard]] ReadChanges parse_changes_request(const http::Request& request);
 // Returns the body's expires_at.
 [[nodiscard]] WallTime parse_confirmation_body(ByteView body);
 // Returns an empty string for all sales.

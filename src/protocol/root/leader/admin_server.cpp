@@ -293,8 +293,11 @@ void AdminServer::propose_commands(TimePoint now) {
 }
 
 void AdminServer::answer_sync_requests(Status status) {
-  sync_requests_.release_confirmed(
-      [&](const Origin& origin) { answer_with_version(origin, {status}); });
+  sync_requests_.release_confirmed([&](const Origin& origin) {
+    const Bytes body = encode(
+        SyncAnswer{context_.state.get_directory().get_version(), context_.state.get_tick().count});
+    context_.combiners.send_answer(origin, {.status = status, .body = body});
+  });
 }
 
 void AdminServer::propose_pause_times(TimePoint now) {

@@ -70,6 +70,8 @@ void TransferRelay::remove_sale(SaleId sale_id) {
 
 TimePoint TransferRelay::flush(TimePoint now) {
   if (!runs_.empty()) {
+    // The offers of these seats get a higher stamp than their returns; see wire/change_feed.h.
+    context_.propose_command(root_format::TickCommand{});
     context_.propose_command(root_format::TransferCommand{runs_});
     runs_.clear();
   }

@@ -97,7 +97,7 @@ class EntryBuilder {
   void mark_due() { deadline_ = is_empty() ? deadline_ : TimePoint::min(); }
   [[nodiscard]] bool is_due(TimePoint now) const { return is_urgent_ || now >= deadline_; }
 
-  // The next urgent entry includes `tick`, so an idle shard writes nothing.
+  // The next urgent entry has `tick` before its other operations, so an idle shard writes nothing.
   void set_root_tick(RootTick tick) { unlogged_tick_ = tick; }
 
   // Operations are applied in the order in which they were appended, so one queue holds the origin
@@ -126,7 +126,9 @@ class EntryBuilder {
     deadline_ = std::min(deadline_, now + kMaxEntryDeferral);
     if (is_due(now)) {
       close_entry();
+      const WallTime time = replica.get_clock().estimate_time(now);
       for (Bytes& entry : closed_entries_) {
+        write_encoded(entry.data(), kShardEntryMarker, ShardOperation(SetEntryTime{time}));
         replica.propose_command(std::move(entry));
       }
       closed_entries_.clear();
@@ -160,11 +162,13 @@ class EntryBuilder {
   }
 
   [[gnu::noinline]] void close_entry() {
+    // The flush sets the time.
+    Bytes& entry = closed_entries_.emplace_back(encode_shard_entry(SetEntryTime()));
     if (is_urgent_ && unlogged_tick_) {
-      append_continuation(SeenTick{unlogged_tick_->count});
+      append_alternative<ShardOperation>(entry, SeenTick{unlogged_tick_->count});
       unlogged_tick_.reset();
     }
-    closed_entries_.emplace_back(get_entry());
+    entry.append(get_entry().substr(sizeof(kShardEntryMarker)));
     size_ = sizeof(kShardEntryMarker);
     last_claim_ = {};
     claim_options_ = {};

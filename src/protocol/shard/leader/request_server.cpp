@@ -13,7 +13,7 @@ namespace {
 // Bounds the memory of the encoded pages, and the time for which one flush scans.
 constexpr std::size_t kMaxPendingPageSize = std::size_t{16} << 20U;
 
-// Returns 0, which is no sale's id, for a ReceiptBatch and a SyncTourRequest.
+// Returns 0, which is no sale's id, for a request that names no sale.
 SaleId get_request_sale_id(const Request& request) {
   return std::visit(
       [](const auto& alternative) -> SaleId {
@@ -24,7 +24,8 @@ SaleId get_request_sale_id(const Request& request) {
                       std::is_same_v<Type, FailedClaim>) {
           return alternative.sale_id;
         } else if constexpr (std::is_same_v<Type, ReceiptBatch> ||
-                             std::is_same_v<Type, SyncTourRequest>) {
+                             std::is_same_v<Type, SyncTourRequest> ||
+                             std::is_same_v<Type, JournalRequest>) {
           return 0;
         } else {
           throw DecodeError("a shard received a request that is meant for the root");
@@ -62,6 +63,7 @@ RequestServer::RequestServer(const Dependencies& dependencies)
       root_(dependencies.root),
       filters_(dependencies.filters),
       holds_(dependencies.holds),
+      journal_(dependencies.journal),
       confirmed_actions_(replica_) {}
 
 void RequestServer::handle_requests(Origin origin, std::span<const ByteView> requests) {
@@ -273,6 +275,15 @@ void RequestServer::handle_request(const Origin& origin, const DecodedRequest& d
     } else {
       defer_request(origin, request);
     }
+  } else if (const auto* reading = std::get_if<JournalRequest>(&decoded)) {
+    if (reading->directory_version <= directory_.get_version()) {
+      journal_.handle_request(origin, *reading);
+    } else if (is_directory_confirmed) {
+      // The root has lost that version.
+      context_.combiners.send_answer(origin, {Status::kUnavailable});
+    } else {
+      defer_request(origin, request);
+    }
   } else if (sale == nullptr) {
     if (directory_.find_by_id(sale_id) != nullptr) {
       context_.combiners.send_answer(origin, {Status::kUnknownSale});
@@ -283,6 +294,9 @@ void RequestServer::handle_request(const Origin& origin, const DecodedRequest& d
       defer_request(origin, request);
     }
   } else if (std::holds_alternative<PrepareDeletion>(decoded)) {
+    if (context_.shard == 0) {
+      context_.entries.append_urgent(NameDeletion{sale_id, sale->get_record().name});
+    }
     context_.entries.append_urgent(MarkDeletion{sale_id});
     context_.entries.push_origin(origin);
   } else if (!is_directory_confirmed && needs_barrier(*sale, origin, decoded)) {

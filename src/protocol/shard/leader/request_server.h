@@ -6,6 +6,7 @@
 
 #include "protocol/shard/holds/hold_request_server.h"
 #include "protocol/shard/leader/filter_server.h"
+#include "protocol/shard/leader/journal_server.h"
 #include "protocol/shard/leader/root_session.h"
 #include "protocol/shard/leader/sale_table.h"
 
@@ -23,6 +24,7 @@ class RequestServer {
     RootSession& root;
     FilterServer& filters;
     HoldRequestServer& holds;
+    JournalServer& journal;
   };
 
   explicit RequestServer(const Dependencies& dependencies);
@@ -93,6 +95,7 @@ class RequestServer {
   RootSession& root_;
   FilterServer& filters_;
   HoldRequestServer& holds_;
+  JournalServer& journal_;
   ReadQueue<std::function<void()>> confirmed_actions_;
   // Temporary storage for the requests of one call.
   ClaimBatch claim_batch_;

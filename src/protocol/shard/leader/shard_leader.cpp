@@ -28,6 +28,7 @@ ShardLeader::ShardLeader(const Dependencies& dependencies, std::uint8_t shard, r
                EntryBuilder(dependencies.environment.get_size_limits().entry_size),
                ReadQueue<UnloggedClaim>(replica_)},
       root_(dependencies.root, dependencies.environment, state_, term),
+      journal_(context_, state_, directory_, replica_, dependencies.environment),
       sales_(context_, directory_, state_),
       filters_(context_, sales_, dependencies.environment),
       suspect_sales_(replica_) {
@@ -49,6 +50,7 @@ void ShardLeader::record_memory(const LedgerMemory& memory, std::uint64_t headro
 }
 
 void ShardLeader::handle_sale_change(const SaleRecord& record) {
+  journal_.record_deletion(record.state == SaleState::kDeleted ? record.version : 0);
   check_tour_counts(record);
   SaleServer* sale = sales_.find_used_sale(record.id);
   if (sale != nullptr) {
@@ -133,11 +135,12 @@ TimePoint ShardLeader::flush() {
     context_.entries.append_urgent(SeenDirectory{logged_directory_version_});
   }
   const TimePoint change_deadline = report_changes();
+  const TimePoint journal_deadline = journal_.flush();
   const TimePoint read_deadline = barriers_.flush(has_reports);
   const TimePoint hold_deadline = holds_.flush();
   root_.flush(state_, sales_, context_.now);
-  return std::min({change_deadline, read_deadline, hold_deadline, filters_.flush(),
-                   context_.entries.flush(replica_, context_.now)});
+  return std::min({change_deadline, journal_deadline, read_deadline, hold_deadline,
+                   filters_.flush(), context_.entries.flush(replica_, context_.now)});
 }
 
 void ShardLeader::handle_root_message(const JoinReply& reply) {
@@ -145,6 +148,7 @@ void ShardLeader::handle_root_message(const JoinReply& reply) {
     return;
   }
   is_serving_ = true;
+  journal_.record_deletion(directory_.get_version());
   root_.send_message(MemoryReport{context_.is_memory_full});
   barriers_.restart_session();
   suspect_all_sales();

@@ -83,12 +83,13 @@ class ShardLeader {
   RootSession root_;
   bool is_serving_ = false;
   bool is_replaced_ = false;
+  JournalServer journal_;
   SaleTable sales_;
   FilterServer filters_;
   HoldServer holds_{context_, sales_, state_, root_, replica_};
   HoldRequestServer hold_requests_{context_, sales_, replica_};
   RequestServer requests_{
-      {context_, sales_, directory_, replica_, root_, filters_, hold_requests_}};
+      {context_, sales_, directory_, replica_, root_, filters_, hold_requests_, journal_}};
   ClaimQueue claims_{context_, sales_};
   CommitHandler commits_{context_, sales_, claims_, holds_, hold_requests_};
   ReadQueue<SaleId> suspect_sales_;

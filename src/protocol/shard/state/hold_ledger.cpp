@@ -130,6 +130,7 @@ void HoldLedger::apply_operation(const SetBlockHold& operation) {
   counts_[HoldStatus::kHeld] -= held_count;
   counts_[HoldStatus::kOffered] -= offered_count;
   counts_[HoldStatus::kConfirmed] += held_count + offered_count;
+  ledger_.journal.append_change(ChangeType::kConfirmed, {first_index, held_count + offered_count});
   ledger_.has_new_change = true;
 }
 
@@ -217,6 +218,7 @@ void HoldLedger::offer_entry(IndexRange range, WallTime time) {
     data_.offers.append_offer({pending.mapped(), index, std::max<WallTime>(time, 1)});
     set_status(index, data_.hold_seconds == 0 ? HoldStatus::kConfirmed : HoldStatus::kOffered);
   }
+  ledger_.journal.append_change(ChangeType::kOffered, range, std::max<WallTime>(time, 1));
   add_timer(range, std::max<WallTime>(time, 1));
 }
 
@@ -237,6 +239,12 @@ void HoldLedger::offer_entry(IndexRange range, WallTime time) {
       set_status(index, status);
     }
     returns_.append_return({take_number(first_index), first_index, time}, index - first_index);
+    // The Ledger records a void, which can also follow a return.
+    if (status != HoldStatus::kVoided) {
+      ledger_.journal.append_change(
+          status == HoldStatus::kExpired ? ChangeType::kExpired : ChangeType::kReleased,
+          {first_index, index - first_index}, time);
+    }
     if (ledger_.is_in_tour) {
       ledger_.customers->return_seats({first_index, index - first_index});
     }

@@ -93,15 +93,18 @@ ByteView KeyStore::get_records(const Chunk& chunk) const {
           &chunk == &chunks_.back() ? chunk.capacity - free_space_.size() : chunk.size};
 }
 
+std::pair<std::size_t, ByteView> KeyStore::find_chunk(LedgerIndex index) const {
+  const auto chunk = std::ranges::upper_bound(chunks_, index, {}, &Chunk::first_index) - 1;
+  return {chunk - chunks_.begin(), get_records(*chunk)};
+}
+
 const KeyRecord& KeyStore::Cursor::seek_index(LedgerIndex index) {
   if (index >= chunk_end_index_) {
-    const auto next_chunk =
-        std::partition_point(store_.chunks_.begin(), store_.chunks_.end(),
-                             [index](const Chunk& chunk) { return chunk.first_index <= index; });
-    const Chunk& chunk = *(next_chunk - 1);
-    chunk_end_index_ =
-        next_chunk == store_.chunks_.end() ? store_.length_ : next_chunk->first_index;
-    decoder_ = Decoder(store_.get_records(chunk));
+    const auto [chunk_index, records] = store_.find_chunk(index);
+    chunk_end_index_ = chunk_index + 1 == store_.chunks_.size()
+                           ? store_.length_
+                           : store_.chunks_[chunk_index + 1].first_index;
+    decoder_ = Decoder(records);
   }
   while (record_.first_index + record_.quantity <= index) {
     record_ = decoder_.read<KeyRecord>();

@@ -112,6 +112,9 @@ class KeyStore {
     LedgerIndex chunk_end_index_ = 0;
   };
 
+  // Returns the index and the encoded KeyRecords of the chunk that has `index`, which is below the
+  // length.
+  [[nodiscard]] std::pair<std::size_t, ByteView> find_chunk(LedgerIndex index) const;
   // Returns the encoded KeyRecords, in order.
   [[nodiscard]] std::vector<SharedBytes> share_chunks() const;
 

@@ -66,9 +66,21 @@ void Ledger::set_hold_seconds(LedgerIndex first_index, std::uint32_t hold_second
   return true;
 }
 
+void Ledger::record_grants(const Block& block) const {
+  journal.append_change(ChangeType::kGranted, block.range, block.granted_at);
+  const LedgerIndex end = block.range.get_end();
+  for (LedgerIndex index = find_voided_index(block.range); index < end;
+       index = find_voided_index({index + 1, end - index - 1})) {
+    journal.append_change(ChangeType::kVoided, {index, 1});
+  }
+}
+
 void Ledger::void_key(ByteView key, std::optional<WallTime> time) {
   const auto record = find_record(key);
   has_new_change = has_new_change || !is_voided(key);
+  if (record && record->first_index < get_allocated_length() && !is_voided(key)) {
+    journal.append_change(ChangeType::kVoided, {record->first_index, 1}, time.value_or(0));
+  }
   if (holds && record && !is_voided(key)) {
     holds->count_voided_key(*record);
   } else if (is_in_tour && record && !is_voided(key) &&

@@ -6,9 +6,11 @@
 
 #include "protocol/shard/state/block_list.h"
 #include "protocol/shard/state/change_history.h"
+#include "protocol/shard/state/change_journal.h"
 #include "protocol/shard/state/customer_ledger.h"
 #include "protocol/shard/state/delivery_map.h"
 #include "protocol/shard/state/hold_ledger.h"
+#include "protocol/shard/state/key_locator.h"
 #include "protocol/shard/state/key_store.h"
 #include "protocol/shard/state/ledger_memory.h"
 #include "protocol/shard/state/open_attempts.h"
@@ -83,6 +85,7 @@ struct Ledger {
   }
   void prefetch_changes() const {
     prefetch_address(this);
+    prefetch_address(&journal);
     prefetch_address(&changes);
   }
 
@@ -132,6 +135,8 @@ struct Ledger {
   void void_unconfirmed_key(const ClientVoid& operation);
   // Returns false, with no effect, if `block` does not continue the ledger.
   [[nodiscard]] bool add_block(const Block& block);
+  // Appends the grants of `block` to the journal, and the voids that have preceded it.
+  void record_grants(const Block& block) const;
 
   // In the order of use: each frequent operation reads the first cache line, which ends with the
   // length and checksum of `keys`.
@@ -160,6 +165,7 @@ struct Ledger {
   KeyStore keys;
   OpenAttempts attempts{*this};
   alignas(kCacheLineSize) BlockList blocks;
+  JournalWriter journal;
   alignas(kCacheLineSize) DeliveryMap deliveries;
   ChangeHistory changes;
   const HashKey& hash_key = keys.get_hash_key();
@@ -171,6 +177,8 @@ struct Ledger {
   // These two share a cache line.
   alignas(32) OptionRuns options;
   std::unique_ptr<CustomerLedger> customers;
+  // Not replicated: the leader's cache for reading the journal.
+  mutable KeyLocator key_locator;
 };
 
 using LedgerMap = boost::unordered_flat_map<SaleId, std::unique_ptr<Ledger>>;

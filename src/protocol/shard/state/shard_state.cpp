@@ -155,6 +155,7 @@ void insert_claim(Ledger& ledger, const HashedKey& key, AppliedClaim& claim) {
 void add_block(Ledger& ledger, const Block& block, bool can_share_timer) {
   if (block.range.get_end() > ledger.get_allocated_length()) {
     TALLYTREE_ASSERT(ledger.add_block(block));
+    ledger.record_grants(block);
     if (ledger.is_in_tour) {
       ledger.customers->add_block(block);
     }
@@ -285,6 +286,8 @@ const LedgerMemory& ShardState::measure_memory() {
             ledger->is_in_tour ? ledger->customers->get_table().measure_growth() : 0;
       });
   unmeasured_sales_.clear();
+  const std::uint64_t journal_size = data_.journal->estimate_size();
+  memory_.stored_size += journal_size - std::exchange(measured_journal_size_, journal_size);
   return memory_;
 }
 
@@ -298,6 +301,7 @@ void ShardState::apply_entry(const raft::LogEntry& entry) {
   } else {
     apply_operations(ByteView(legacy::convert_shard_entry(command)).substr(1));
   }
+  data_.journal->finish_entry([this](SaleId sale_id) { return data_.ledgers.contains(sale_id); });
 }
 
 std::unique_ptr<raft::SnapshotLoader> ShardState::create_loader() {
@@ -306,9 +310,12 @@ std::unique_ptr<raft::SnapshotLoader> ShardState::create_loader() {
       discarded_ledgers_.push_back(std::move(ledger));
     }
     data_ = std::move(data);
+    data_.journal->set_stamp(data_.tick.count);
     memory_ = {};
+    measured_journal_size_ = 0;
     unmeasured_sales_.clear();
     for (const auto& [sale_id, ledger] : data_.ledgers) {
+      ledger->journal = {data_.journal.get(), sale_id};
       ledger->is_measured = false;
       ledger->has_new_change = false;
       unmeasured_sales_.push_back(sale_id);
@@ -482,12 +489,16 @@ void ShardState::apply_single_operation(Decoder& decoder) {
     Ledger* ledger = find_mutable_ledger(get_sale_id(operation));
     if constexpr (std::is_same_v<Operation, SeenTick>) {
       data_.tick.count = std::max(data_.tick.count, operation.count);
+      data_.journal->set_stamp(data_.tick.count);
+    } else if constexpr (JournalOperation<Operation>) {
+      data_.journal->apply_operation(operation);
     } else if constexpr (std::is_same_v<Operation, SeenDirectory>) {
       data_.directory.version = std::max(data_.directory.version, operation.version);
     } else if constexpr (std::is_same_v<Operation, CreateLedger>) {
       if (ledger == nullptr) {
         ledger =
             (data_.ledgers[operation.sale_id] = std::make_unique<Ledger>(operation.hash_key)).get();
+        ledger->journal = {data_.journal.get(), operation.sale_id};
       }
     } else if constexpr (std::is_same_v<Operation, DeleteLedger>) {
       if (ledger != nullptr) {
@@ -498,6 +509,7 @@ void ShardState::apply_single_operation(Decoder& decoder) {
         memory_.replace_part(std::exchange(ledger, nullptr)->measured_memory, {});
         discarded_ledgers_.push_back(std::move(data_.ledgers.at(operation.sale_id)));
         data_.ledgers.erase(operation.sale_id);
+        data_.journal->append_deletion(operation.sale_id);
         ++deletion_count_;
       }
     } else if constexpr (TourOperation<Operation>) {

@@ -71,6 +71,7 @@ class ShardState final : public raft::StateMachine {
     return find_mutable_ledger(sale_id);
   }
   [[nodiscard]] const CustomerTableMap& get_tours() const { return data_.tours; }
+  [[nodiscard]] const ChangeJournal& get_journal() const { return *data_.journal; }
   [[nodiscard]] RootTick get_root_tick() const { return {data_.tick.count}; }
   [[nodiscard]] std::uint64_t get_directory_version() const { return data_.directory.version; }
   // Returns the totals of all ledgers. Takes time in proportion to those that have changed since
@@ -134,6 +135,8 @@ class ShardState final : public raft::StateMachine {
   // The sum of each Ledger::measured_memory, and the sales for which that is outdated.
   LedgerMemory memory_;
   std::vector<SaleId> unmeasured_sales_;
+  // The part of memory_.stored_size that the journal takes.
+  std::uint64_t measured_journal_size_ = 0;
   std::uint64_t applied_claim_count_ = 0;
   std::vector<std::unique_ptr<Ledger>> discarded_ledgers_;
   // The ledgers that this process has deleted.

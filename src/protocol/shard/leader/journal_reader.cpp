@@ -1,0 +1,213 @@
+#include "protocol/shard/leader/journal_reader.h"
+
+namespace tallytree {
+namespace {
+
+using Record = ChangeJournal::Record;
+
+// Uses only what no later operation changes. `seats` is the storage of Change::seats.
+Change describe_change(const Ledger& ledger, const KeyRecord& key, const Record& record,
+                       Bytes& seats) {
+  const Grant grant = ledger.create_grant(0, key);
+  const bool is_entry = is_position_number(grant.first_seat);
+  Change change{.type = record.get_type(),
+                .time = record.time,
+                .key = key.key,
+                .position = is_entry ? grant.first_seat - kPositionBase : 0,
+                .quantity = grant.quantity};
+  if (is_entry && change.type == ChangeType::kGranted) {
+    change.type = ChangeType::kWaitlisted;
+    return change;
+  }
+  if (change.type == ChangeType::kGranted || change.type == ChangeType::kOffered) {
+    change.expires_at = compute_expiry_time(record.time, grant.hold_seconds);
+  }
+  seats.resize(std::max(seats.size(), grant.quantity * sizeof(SeatNumber)));
+  char* end = seats.data();
+  for (SeatCount offset = 0; offset < grant.quantity; ++offset) {
+    if (!is_entry) {
+      end = write_encoded(end, grant.first_seat + offset);
+    } else if (const auto offer = ledger.holds->find_offer(key.first_index + offset)) {
+      end = write_encoded(end, offer->number);
+    }
+  }
+  change.seats = {seats.data(), end};
+  if (!change.seats.empty()) {
+    change.quantity = static_cast<Quantity>(change.seats.size() / sizeof(SeatNumber));
+  }
+  return change;
+}
+
+class JournalReader {
+ public:
+  JournalReader(const JournalSource& source, const JournalRequest& request)
+      : source_(source), journal_(source.state.get_journal()), request_(request) {}
+
+  [[nodiscard]] std::optional<JournalReading> read_part() {
+    const auto start = find_start();
+    if (!start) {
+      return std::nullopt;
+    }
+    part_.start = *start;
+    next_index_ = start->next_index;
+    sequence_ = start->record_count - (next_index_ != 0 ? 1 : 0);
+    while (sequence_ < journal_.get_end_sequence() && try_read_record()) {
+    }
+    part_.end = journal_.create_position(sequence_ + (next_index_ != 0 ? 1 : 0), next_index_);
+    part_.changes = {changes_.data(), size_};
+    return JournalReading{encode(part_), scan_count_};
+  }
+
+ private:
+  [[nodiscard]] std::optional<JournalPosition> find_start() const {
+    const ChangeJournal::Header& header = journal_.get_header();
+    if (request_.start == JournalStart::kPosition) {
+      return journal_.can_continue(request_.position) ? std::optional(request_.position)
+                                                      : std::nullopt;
+    }
+    if (request_.start == JournalStart::kLatest) {
+      const std::uint64_t count =
+          find_partition_index(journal_.get_record_count(), [&](std::size_t offset) {
+            return journal_.get_record(header.first_sequence + offset).get_stamp() <=
+                   request_.max_stamp;
+          });
+      return journal_.create_position(header.first_sequence + count);
+    }
+    if (request_.start == JournalStart::kUnreadSales &&
+        header.expired_sale_id >= request_.oldest_sale_id) {
+      return std::nullopt;
+    }
+    return journal_.create_position(header.expired_count);
+  }
+
+  [[nodiscard]] bool is_full() const {
+    return change_count_ >= request_.max_count || size_ >= request_.max_size ||
+           scan_count_ >= source_.max_scan_count;
+  }
+
+  // Returns false, like each try_ method below if the part ends.
+  bool end_part(std::uint64_t next_stamp, bool has_more) {
+    part_.next_stamp = next_stamp;
+    part_.has_more = has_more;
+    return false;
+  }
+
+  bool try_read_record() {
+    const std::uint64_t first_sequence = journal_.get_header().first_sequence;
+    if (sequence_ < first_sequence || journal_.get_record(sequence_).sale_id == 0) {
+      return try_read_deletion(std::max(first_sequence, sequence_ + 1));
+    }
+    const Record& record = journal_.get_record(sequence_);
+    if (record.get_stamp() > request_.max_stamp ||
+        record.sale_id.get_value() > request_.directory_version) {
+      return end_part(record.get_stamp(), false);
+    }
+    const SaleRecord* sale = source_.directory.find_by_id(record.sale_id);
+    const Ledger* ledger = source_.state.find_ledger(record.sale_id);
+    const bool is_deleted =
+        sale == nullptr || sale->state == SaleState::kDeleted || ledger == nullptr;
+    if (is_full() || (is_deleted && has_later_deletion())) {
+      return end_part(record.get_stamp(), true);
+    }
+    if (!is_deleted && sale->name.starts_with(request_.prefix) &&
+        !try_read_keys(record, *sale, *ledger)) {
+      return false;
+    }
+    ++scan_count_;
+    advance_to(sequence_ + 1);
+    return true;
+  }
+
+  bool try_read_keys(const Record& record, const SaleRecord& sale, const Ledger& ledger) {
+    const std::uint64_t epoch_id = journal_.create_position(sequence_ + 1).epoch_id;
+    const LedgerIndex end = record.range.get_end();
+    Decoder keys({});
+    for (LedgerIndex index = std::max(record.range.first_index, next_index_); index < end;) {
+      if (keys.is_empty()) {
+        keys = ledger.key_locator.seek_index(ledger.keys, index);
+      }
+      const auto key = keys.read<KeyRecord>();
+      // The other indexes of a key are positions that it gives up while it keeps its seats.
+      const bool is_first_index = key.first_index == index;
+      index = key.get_range().get_end();
+      next_index_ = index < end ? index : 0;
+      ++scan_count_;
+      if (is_first_index) {
+        Change change = describe_change(ledger, key, record, seats_);
+        change.sale = sale.name;
+        append_change({record.get_stamp(), {epoch_id, sequence_ + 1, next_index_}, change});
+      }
+      if (index < end && is_full()) {
+        return end_part(record.get_stamp(), true);
+      }
+    }
+    return true;
+  }
+
+  // Reads the next Deletion before the sequence number `end`, or advances to `end`.
+  bool try_read_deletion(std::uint64_t end) {
+    const ChangeJournal::Deletion* deletion = journal_.find_deletion(sequence_);
+    // The removed records may be those of a sale that the other shards still show.
+    if (has_later_deletion() || is_full()) {
+      return end_part(0, true);
+    }
+    if (deletion == nullptr || deletion->sequence >= end) {
+      advance_to(end);
+      return true;
+    }
+    if (deletion->stamp > request_.max_stamp) {
+      return end_part(deletion->stamp, false);
+    }
+    advance_to(deletion->sequence + 1);
+    ++scan_count_;
+    if (deletion->sale.starts_with(request_.prefix)) {
+      append_change({deletion->stamp,
+                     journal_.create_position(sequence_),
+                     {ChangeType::kDeleted, deletion->time, deletion->sale}});
+    }
+    return true;
+  }
+
+  // Returns true if another shard can answer this request with changes of a sale that is deleted
+  // here.
+  [[nodiscard]] bool has_later_deletion() const {
+    return source_.deletion_version > request_.directory_version;
+  }
+
+  void advance_to(std::uint64_t sequence) {
+    sequence_ = sequence;
+    next_index_ = 0;
+  }
+
+  void append_change(const StampedChange& change) {
+    const std::size_t end = size_ + get_encoded_size(change);
+    if (end > changes_.size()) {
+      changes_.resize(2 * end);
+    }
+    write_encoded(changes_.data() + std::exchange(size_, end), change);
+    ++change_count_;
+  }
+
+  const JournalSource& source_;
+  const ChangeJournal& journal_;
+  const JournalRequest& request_;
+  // The first record that is not read completely, and its first unread index or 0.
+  std::uint64_t sequence_ = 0;
+  LedgerIndex next_index_ = 0;
+  JournalPart part_;
+  // The first size_ bytes are JournalPart::changes.
+  Bytes changes_;
+  std::size_t size_ = 0;
+  std::uint32_t change_count_ = 0;
+  std::uint32_t scan_count_ = 0;
+  Bytes seats_;
+};
+
+}  // namespace
+
+std::optional<JournalReading> read_journal(const JournalSource& source,
+                                           const JournalRequest& request) {
+  return JournalReader(source, request).read_part();
+}
+
+}  // namespace tallytree

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/shard/leader/journal_reader.h"
+#include "protocol/shard/leader/leader_context.h"
+
+namespace tallytree {
+
+// Answers the JournalRequests at a shard leader, one at a time and at a bounded rate, so that any
+// number of consumers leave it time for claims. It keeps no state for a consumer.
+class JournalServer {
+ public:
+  // The references must outlive this object. It must append the term's first operation.
+  JournalServer(LeaderContext& context, const ShardState& state, const SaleDirectory& directory,
+                raft::Replica& replica, Environment& environment);
+
+  // Precondition: the directory has request.directory_version.
+  void handle_request(const Origin& origin, const JournalRequest& request);
+  // Must be called with at least the version of each deletion that the directory stores.
+  void record_deletion(std::uint64_t version) {
+    source_.deletion_version = std::max(source_.deletion_version, version);
+  }
+  // Returns the time of the next call.
+  [[nodiscard]] TimePoint flush();
+
+ private:
+  struct PendingRequest {
+    Origin origin;
+    Bytes request;
+    TimePoint deadline;
+    raft::ReadNumber read_number = 0;
+  };
+
+  // The journal stops growing while a replica is at its memory budget.
+  void update_capacity();
+
+  LeaderContext& context_;
+  raft::Replica& replica_;
+  JournalSource source_;
+  SizeLimits limits_;
+  bool is_capacity_reduced_ = false;
+  std::deque<PendingRequest> requests_;
+  TimePoint next_answer_time_;
+};
+
+}  // namespace tallytree
