@@ -18,6 +18,7 @@ endfunction()
 
 add_fuzzer(batch tallytree_api)
 add_fuzzer(customer_token tallytree_auth)
+add_fuzzer(cursor tallytree_api)
 add_fuzzer(frame tallytree_combiner tallytree_gateway tallytree_root tallytree_shard)
 target_sources(frame_fuzzer PRIVATE scripted_node.cpp)
 add_fuzzer(http tallytree_http)

@@ -29,6 +29,8 @@ set(required_events
     claim.waitlisted claim.released claim.expired hold.confirmed hold.extended hold.hold_mismatch entry.offered
     entry.confirmed entry.expired entry.released entry.voided
     stale.ok stale.unavailable
+    change.granted change.waitlisted change.offered change.confirmed change.released change.expired
+    change.voided change.deleted changes.cursor_expired changes.equal_ledger
     outage.pause outage.gateways outage.shard outage.root outage.other_shard outage.flapping
     outage.combiners outage.followers outage.flapping_gateways)
 if(NOT TALLYTREE_SANITIZERS)

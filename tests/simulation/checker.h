@@ -51,6 +51,8 @@ class Checker {
   [[nodiscard]] HoldChecker& get_holds() { return holds_; }
   [[nodiscard]] const TourChecker& get_tours() const { return tours_; }
 
+  // For a request that another class checks.
+  [[nodiscard]] Step create_step() { return ++step_; }
   // Declares that no earlier pause or resume request can still take effect.
   void declare_quiescence();
   // Every wall clock is correct, and each leader has received its followers' readings.

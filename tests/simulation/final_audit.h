@@ -5,6 +5,7 @@
 
 #include "protocol/tree/quota.h"
 #include "simulation/cluster.h"
+#include "simulation/feed_consumer.h"
 
 namespace tallytree::simulation {
 
@@ -17,6 +18,8 @@ class FinalAudit {
   void resume_sales();
   // Compares each ledger with the replies, retries every key, and compares again.
   void check_sales();
+  // In feed_audit.cpp. Follows check_sales, and compares what `consumer` has read with the ledgers.
+  void check_feed(FeedConsumer& consumer);
   // These two are in tour_audit.cpp. The second follows check_sales.
   void create_tour(const TourSettings& settings);
   void check_tour();
@@ -98,6 +101,11 @@ class FinalAudit {
   void check_holds(const SaleHistory& sale);
   // Also for a sale without holds.
   void check_unsold_seats(const SaleHistory& sale);
+
+  // In feed_audit.cpp.
+  static void compare_feed_rows(const std::string& name, const FeedSale& sale,
+                                const std::vector<Row>& seat_rows,
+                                const std::vector<Row>& position_rows);
 
   // In tour_audit.cpp.
   // Also checks that no key keeps what its options exclude.

@@ -43,6 +43,7 @@ inline std::string_view get_status_name(Status status) {
                                                                   "unknown_tour",
                                                                   "tour_exists",
                                                                   "too_many_tours",
+                                                                  "cursor_expired",
                                                                   "indeterminate",
                                                                   "overloaded",
                                                                   "unavailable"});

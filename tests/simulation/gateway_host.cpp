@@ -130,6 +130,9 @@ void GatewayHost::handle_exit(bool is_drained) {
   processes_.back().has_failed = !is_drained;
   records_.clear();
   expired_tokens_.clear();
+  for (const auto& [token, callback] : std::exchange(change_reads_, {})) {
+    callback({Status::kUnavailable});
+  }
   const std::map<RequestToken, Request> writes(std::make_move_iterator(pending_writes_.begin()),
                                                std::make_move_iterator(pending_writes_.end()));
   pending_writes_.clear();
@@ -257,6 +260,12 @@ void GatewayHost::submit_operation(const Operation& operation, OperationCallback
   request_flush();
 }
 
+void GatewayHost::read_changes(const ReadChanges& operation, OperationCallback callback) {
+  change_reads_.emplace(next_change_token_, std::move(callback));
+  port_->submit_operation(next_change_token_--, operation, get_local_time());
+  request_flush();
+}
+
 void GatewayHost::set_availability_required(bool is_required) {
   last_fallible_token_ =
       is_required ? std::optional(last_fallible_token_.value_or(last_token_)) : std::nullopt;
@@ -321,8 +330,8 @@ GatewayHost::Request GatewayHost::take_request(RequestToken token, Status status
 }
 
 bool GatewayHost::is_claim_awaited(RequestToken token) const {
-  if (expired_tokens_.contains(token)) {
-    return false;
+  if (token > last_token_ || expired_tokens_.contains(token)) {
+    return change_reads_.contains(token);
   }
   const auto& connection = pending_requests_[get_request_index(token)]->connection;
   return !connection || !connection->is_closed;
@@ -425,6 +434,9 @@ void GatewayHost::finish_write(RequestToken token, const Delivery& delivery) {
 }
 
 void GatewayHost::complete_operation(RequestToken token, const OperationResult& result) {
+  if (const auto read = change_reads_.extract(token)) {
+    return read.mapped()(result);
+  }
   if (expired_tokens_.erase(token) > 0) {
     return;
   }

@@ -46,6 +46,8 @@ class GatewayHost : public NodeHost, public ClientHandler {
   void submit_claim(const Claim& claim, ClaimCallback callback,
                     std::shared_ptr<ClientConnection> connection = nullptr);
   void submit_operation(const Operation& operation, OperationCallback callback);
+  // Bypasses the Checker, and may take operation.max_wait longer.
+  void read_changes(const ReadChanges& operation, OperationCallback callback);
   // Sends the requests that `submit_requests` submits as one batch, on one connection. They must
   // have the same sale and KeyAction.
   void submit_as_batch(const std::function<void()>& submit_requests);
@@ -128,6 +130,9 @@ class GatewayHost : public NodeHost, public ClientHandler {
   // The last one is the current process. The Checker points to them.
   std::deque<GatewayProcess> processes_;
   RequestToken last_token_ = 0;
+  // Their tokens count down from the highest one.
+  std::map<RequestToken, OperationCallback> change_reads_;
+  RequestToken next_change_token_ = UINT64_MAX;
   std::optional<OpenBatch> open_batch_;
   // One element for each token from the oldest pending one to last_token_.
   boost::container::deque<std::optional<Request>, void,

@@ -153,6 +153,20 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
   return kinds;
 }
 
+void draw_consumers(Random random, bool is_large, Scenario& scenario) {
+  const int count = random.draw_integer(1, 3);
+  for (int index = random.draw_chance(scenario.has_holds ? 60 : 20) ? 0 : count; index < count;
+       ++index) {
+    scenario.consumer_seeds.push_back(random.draw_bits());
+  }
+  if (!is_large && random.draw_chance(25)) {
+    scenario.size_limits.journal_capacity = random.draw_element<std::uint32_t>({4, 30});
+  }
+  if (!is_large && random.draw_chance(25)) {
+    scenario.size_limits.journal_scan_count = random.draw_element<std::uint32_t>({1, 5});
+  }
+}
+
 }  // namespace
 
 Scenario draw_scenario(std::uint64_t seed, Random& random, std::optional<Mode> mode,
@@ -259,6 +273,7 @@ Scenario draw_scenario(std::uint64_t seed, Random& random, std::optional<Mode> m
   if (mode == Mode::kOverload && filter_random.draw_chance(50)) {
     scenario.cpu_costs.shard_claim = 20us;
   }
+  draw_consumers(Random(Random(filter_random).draw_bits()), is_large, scenario);
   scenario.has_many_sales = mode == Mode::kManySales || (!is_large && seed >= kFirstManySalesSeed &&
                                                          seed % kManySalesSeedPeriod == 0);
   scenario.has_tour =

@@ -194,6 +194,8 @@ struct Scenario {
   bool has_many_sales = false;
   // Most sales are in a tour with limits per customer, and the claims of all sales have options.
   bool has_tour = false;
+  // One for each consumer of the change feed.
+  std::vector<std::uint64_t> consumer_seeds;
 };
 
 // Draws the mode too, unless `mode` is set. Groups have `replica_count` replicas; by default three

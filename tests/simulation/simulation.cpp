@@ -2,6 +2,7 @@
 #include "simulation/simulation.h"
 
 #include <algorithm>
+#include <deque>
 
 #include "simulation/expiry_run.h"
 #include "simulation/fault_injector.h"
@@ -65,7 +66,13 @@ class Simulation {
       return;
     }
     run_recovery_phase();
+    for (FeedConsumer& consumer : consumers_) {
+      consumer.stop_reading();
+    }
     audit_.check_sales();
+    for (FeedConsumer& consumer : consumers_) {
+      audit_.check_feed(consumer);
+    }
     require(context_.scheduler.run_until([this] { return !find_missing_alarm(); }, kAlarmTimeout),
             "a gateway has no alarm at the end");
     require(context_.scenario.mode != Mode::kNoFaults || cluster_.sum_terms() == first_term_sum_,
@@ -120,6 +127,7 @@ class Simulation {
     if (context_.scenario.has_tour) {
       audit_.create_tour(workload_.draw_tour_settings());
     }
+    start_consumers();
     workload_.start_clients();
     faults_.start_faults();
     context_.scheduler.run_for(context_.scenario.duration);
@@ -127,6 +135,21 @@ class Simulation {
       context_.scheduler.run_for(kSingleFaultExtension);
     }
     faults_.stop_faults();
+  }
+
+  // The first has its cursor before any sale exists. The others start during the faults.
+  void start_consumers() {
+    for (const std::uint64_t seed : context_.scenario.consumer_seeds) {
+      Random random(seed);
+      FeedConsumer& consumer = consumers_.emplace_back(
+          context_, cluster_, random.draw_bits(),
+          random.draw_element({JournalStart::kOldest, JournalStart::kLatest}));
+      if (consumers_.size() == 1) {
+        consumer.catch_up();
+      }
+      consumer.start_reading(consumers_.size() == 1 ? 0ns
+                                                    : draw_busy_time(random, context_.scenario));
+    }
   }
 
   void run_recovery_phase() {
@@ -235,6 +258,7 @@ class Simulation {
   FaultInjector faults_;
   Workload workload_;
   FinalAudit audit_;
+  std::deque<FeedConsumer> consumers_;
   // The time from which requests and alarms must meet their deadlines.
   std::optional<TrueTime> available_time_;
   std::optional<std::uint64_t> first_term_sum_;

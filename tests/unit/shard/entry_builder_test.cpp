@@ -19,7 +19,7 @@ class EntryBuilderTest : public testing::Test {
     node.establish_leader();
   }
 
-  // Returns the commands that one flush proposes.
+  // Returns the commands that one flush proposes, without their SetEntryTime.
   std::vector<Bytes> propose_entries(EntryBuilder& entries) {
     const raft::LogIndex previous_index = node.replica->get_last_index();
     (void)entries.flush(*node.replica, node.now);
@@ -28,7 +28,8 @@ class EntryBuilderTest : public testing::Test {
     std::vector<Bytes> commands;
     for (const raft::LogEntry& entry : node.store.get_disk().entries) {
       if (entry.index > previous_index) {
-        commands.emplace_back(entry.command.view);
+        EXPECT_TRUE(starts_with_operation<SetEntryTime>(entry.command.view.substr(1)));
+        commands.emplace_back(entry.command.view).erase(1, 1 + sizeof(SetEntryTime));
       }
     }
     return commands;
@@ -76,7 +77,7 @@ TEST_F(EntryBuilderTest, LogsTheRootTickWithTheFirstUrgentEntry) {
   entries.append_claim(first, 0);
   entries.append_claim(second, 0);
   EXPECT_THAT(propose_entries(entries),
-              ElementsAre(encode_shard_entry(first, SeenTick{5}), encode_shard_entry(second)));
+              ElementsAre(encode_shard_entry(SeenTick{5}, first), encode_shard_entry(second)));
 }
 
 TEST_F(EntryBuilderTest, KeepsAContinuationInItsEntry) {

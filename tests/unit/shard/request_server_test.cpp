@@ -99,7 +99,7 @@ class RequestServerTest : public testing::Test,
     ASSERT_TRUE(sales.find_sale(kSaleId)->handle_block({.range = {0, 1}, .first_seat = 1}));
     apply_entry(propose_entry({}));
   }
-  // Returns the entry that is due at `now`, or an empty one.
+  // Returns the entry that is due at `now` without its SetEntryTime, or an empty one.
   Bytes propose_entry(TimePoint now) {
     (void)context.entries.flush(*node.replica, now);
     node.run_step();
@@ -107,6 +107,7 @@ class RequestServerTest : public testing::Test,
     for (const raft::Frame& frame : std::exchange(node.sent_frames[1], {})) {
       if (frame.append && !frame.append->entries.empty()) {
         entry = frame.append->entries.back().command;
+        entry.erase(sizeof(kShardEntryMarker), get_encoded_size(ShardOperation(SetEntryTime())));
       }
     }
     return entry;
@@ -129,7 +130,9 @@ class RequestServerTest : public testing::Test,
   HoldRequestServer hold_requests{context, sales, *node.replica};
   ClaimQueue claims{context, sales};
   CommitHandler commits{context, sales, claims, holds, hold_requests};
-  RequestServer server{{context, sales, directory, *node.replica, root, filters, hold_requests}};
+  JournalServer journal{context, state, directory, *node.replica, {}};
+  RequestServer server{
+      {context, sales, directory, *node.replica, root, filters, hold_requests, journal}};
   TimePoint answer_time;
   std::vector<std::tuple<SequenceNumber, std::uint32_t, Status>> answers;
 };

@@ -15,12 +15,14 @@ constexpr Duration kMaxBurstTime = 250us;
 
 JournalServer::JournalServer(LeaderContext& context, const ShardState& state,
                              const SaleDirectory& directory, raft::Replica& replica,
-                             Environment& environment)
+                             const SizeLimits& limits)
     : context_(context),
       replica_(replica),
-      source_{state, directory, 0, environment.get_size_limits().journal_scan_count},
-      limits_(environment.get_size_limits()) {
-  context_.entries.append_deferrable(StartJournalEpoch{environment.generate_random()});
+      source_{state, directory, 0, limits.journal_scan_count},
+      limits_(limits) {}
+
+void JournalServer::start_epoch(std::uint64_t epoch_id) {
+  context_.entries.append_deferrable(StartJournalEpoch{epoch_id});
   context_.entries.append_deferrable(LimitJournal{limits_.journal_capacity});
 }
 

@@ -11,10 +11,12 @@ namespace tallytree {
 // number of consumers leave it time for claims. It keeps no state for a consumer.
 class JournalServer {
  public:
-  // The references must outlive this object. It must append the term's first operation.
+  // The references must outlive this object.
   JournalServer(LeaderContext& context, const ShardState& state, const SaleDirectory& directory,
-                raft::Replica& replica, Environment& environment);
+                raft::Replica& replica, const SizeLimits& limits);
 
+  // Must precede the other operations of the term. `epoch_id` is random.
+  void start_epoch(std::uint64_t epoch_id);
   // Precondition: the directory has request.directory_version.
   void handle_request(const Origin& origin, const JournalRequest& request);
   // Must be called with at least the version of each deletion that the directory stores.

@@ -28,11 +28,12 @@ ShardLeader::ShardLeader(const Dependencies& dependencies, std::uint8_t shard, r
                EntryBuilder(dependencies.environment.get_size_limits().entry_size),
                ReadQueue<UnloggedClaim>(replica_)},
       root_(dependencies.root, dependencies.environment, state_, term),
-      journal_(context_, state_, directory_, replica_, dependencies.environment),
+      journal_(context_, state_, directory_, replica_, dependencies.environment.get_size_limits()),
       sales_(context_, directory_, state_),
       filters_(context_, sales_, dependencies.environment),
       suspect_sales_(replica_) {
   state_.set_observer(&commits_);
+  journal_.start_epoch(dependencies.environment.generate_random());
 }
 
 void ShardLeader::set_memory_full(bool is_full) {
