@@ -9,7 +9,8 @@
 
 namespace tallytree {
 
-CheckResult check_run(const ClusterClient& client, const History& history) {
+CheckResult check_run(const ClusterClient& client, const History& history,
+                      const LedgerCheck& /*check_ledgers*/) {
   CheckResult result;
   // By sale, then by seat - 1.
   std::vector<std::vector<bool>> received_seats;

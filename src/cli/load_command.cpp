@@ -9,6 +9,7 @@
 #include "loadtest/check/checker.h"
 #include "loadtest/check/history_file.h"
 #include "loadtest/check/ledger_fetch.h"
+#include "loadtest/load/feed_recorder.h"
 #include "loadtest/load/load_sales.h"
 #include "loadtest/load/load_setup.h"
 #include "loadtest/load/time_report.h"
@@ -55,7 +56,11 @@ int run_load(LoadOptions options) {
   }
   const std::string token = read_command_token(options.connection, client.get_cluster(), "client");
   const LoadPlan plan = prepare_load(client, token, scenario, options.setup);
+  const std::unique_ptr<FeedRecorder> feed = start_feed_recorder(client, scenario, plan);
   History history = run_with_progress(scenario, plan);
+  if (feed) {
+    feed->stop_recording();
+  }
   fetch_traces(client, scenario, plan, history);
   if (!options.history_path.empty()) {
     write_history(options.history_path, history);
@@ -68,8 +73,17 @@ int run_load(LoadOptions options) {
   boost::json::object fields = convert_to_json(report);
   add_to_json(time, fields);
   int exit_code = report.is_valid ? 0 : kInvalidRunExitCode;
+  if (feed) {
+    const FeedReport feed_report = feed->create_report();
+    fmt::print("{}", format_feed_report(feed_report));
+    fields["changes"] = convert_to_json(feed_report);
+  }
   if (options.is_check_enabled) {
-    const CheckResult result = check_history(history, fetch_ledgers(client, history), 0);
+    const auto ledgers = fetch_ledgers(client, history);
+    CheckResult result = check_history(history, ledgers, 0);
+    if (feed) {
+      feed->compare_ledgers(ledgers, result);
+    }
     fmt::print("{}", format_check_result(result));
     fields["check"] = convert_to_json(result);
     exit_code = count_violations(result) == 0 ? exit_code : kViolationExitCode;

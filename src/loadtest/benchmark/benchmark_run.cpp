@@ -54,6 +54,8 @@ struct LoadResult {
   History history;
   RunClock clock;
   double steal_percent = 0;
+  // Null unless the scenario consumes the changes.
+  std::unique_ptr<FeedRecorder> feed;
 };
 
 LoadResult run_load_with_faults(const Scenario& scenario, LocalCluster& cluster,
@@ -87,6 +89,7 @@ LoadResult run_load_with_faults(const Scenario& scenario, LocalCluster& cluster,
     return !is_interrupted;
   };
   cores.confine_generator(cluster.get_config());
+  result.feed = start_feed_recorder(cluster.get_client(), scenario, plan);
   result.history = generate_load(scenario, plan, {start_tasks, show_progress});
   cores.confine_this_thread({});
   const metrics::MachineTicks end_ticks = metrics::read_machine_ticks();
@@ -94,6 +97,9 @@ LoadResult run_load_with_faults(const Scenario& scenario, LocalCluster& cluster,
                          static_cast<double>(end_ticks.get_total() - start_ticks.get_total());
   for (BackgroundTask& task : tasks) {
     task.stop_and_join();
+  }
+  if (result.feed) {
+    result.feed->stop_recording();
   }
   result.history.faults = std::move(faults);
   fetch_traces(cluster.get_client(), scenario, plan, result.history);
@@ -243,7 +249,13 @@ BenchmarkResult run_benchmark(const Scenario& scenario, const BenchmarkOptions& 
   result.time = create_time_report(history, cluster.get_config(), result.load.granted);
   fmt::print(stderr, "Checking the history against the ledger\n");
   try {
-    result.check = check_run(cluster.get_client(), history);
+    result.check =
+        check_run(cluster.get_client(), history, [&](const auto& ledgers, CheckResult& check) {
+          if (load.feed) {
+            load.feed->compare_ledgers(ledgers, check);
+            result.feed = load.feed->create_report();
+          }
+        });
   } catch (const std::exception&) {
     fmt::print(stderr, "{}{}{}\n", format_load_report(result.load), format_roles(result.roles),
                fmt::join(cluster.get_supervisor().take_exit_reports(), "\n"));
@@ -254,6 +266,9 @@ BenchmarkResult run_benchmark(const Scenario& scenario, const BenchmarkOptions& 
   boost::json::object report = convert_to_json(result.load);
   add_to_json(result.time, report);
   report["check"] = convert_to_json(result.check);
+  if (result.feed) {
+    report["changes"] = convert_to_json(*result.feed);
+  }
   report["roles"] = boost::json::value_from(result.roles);
   report["election_count"] = result.election_count;
   report["late_tree_percent"] = result.late_tree_percent;
@@ -269,9 +284,10 @@ bool is_correct(const BenchmarkResult& result) {
 }
 
 std::string format_benchmark_result(const BenchmarkResult& result) {
-  std::string text = fmt::format("\n{}\n{}{}{}{}", format_roles(result.roles),
-                                 format_time_report(result.time), format_load_report(result.load),
-                                 format_cluster_figures(result), format_check_result(result.check));
+  std::string text = fmt::format(
+      "\n{}\n{}{}{}{}", format_roles(result.roles), format_time_report(result.time),
+      format_load_report(result.load), format_cluster_figures(result),
+      (result.feed ? format_feed_report(*result.feed) : "") + format_check_result(result.check));
   text += format_trace_line(result.time);
   for (const std::string& exit_report : result.unexpected_exits) {
     text += fmt::format("FAILED       {}\n", exit_report);

@@ -8,6 +8,7 @@
 #include "loadtest/benchmark/node_monitor.h"
 #include "loadtest/check/check_result.h"
 #include "loadtest/check/history.h"
+#include "loadtest/load/feed_recorder.h"
 #include "loadtest/load/load_report.h"
 #include "loadtest/load/report_format.h"
 #include "loadtest/load/scenario.h"
@@ -25,6 +26,7 @@ struct BenchmarkResult {
   LoadReport load;
   TimeReport time;
   CheckResult check;
+  std::optional<FeedReport> feed;
   std::vector<RoleUsage> roles;
   std::uint64_t election_count = 0;
   // Of the claims sent from 1 s after the alarm, the percentage that left its gateway. NaN if

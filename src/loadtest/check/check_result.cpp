@@ -16,7 +16,8 @@ std::string_view format_violation(Violation violation) {
       "read_too_high",     "read_decreased",     "read_inconsistent",
       "two_holders",       "confirmation_lost",  "wrong_status",
       "entry_passed_over", "returned_seat_lost", "limit_exceeded",
-      "false_limit",       "option_ignored"};
+      "false_limit",       "option_ignored",     "feed_out_of_order",
+      "feed_mismatch"};
   return kNames.at(static_cast<std::size_t>(violation));
 }
 

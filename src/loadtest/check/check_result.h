@@ -42,9 +42,12 @@ enum class Violation : std::uint8_t {
   kLimitExceeded,
   kFalseLimit,
   kOptionIgnored,
+  // The change feed.
+  kFeedOutOfOrder,
+  kFeedMismatch,
 };
 inline constexpr std::size_t kViolationKindCount =
-    static_cast<std::size_t>(Violation::kOptionIgnored) + 1;
+    static_cast<std::size_t>(Violation::kFeedMismatch) + 1;
 
 [[nodiscard]] std::string_view format_violation(Violation violation);
 

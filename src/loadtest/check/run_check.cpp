@@ -5,8 +5,12 @@
 
 namespace tallytree {
 
-CheckResult check_run(const ClusterClient& client, const History& history) {
-  return check_history(history, fetch_ledgers(client, history), 0);
+CheckResult check_run(const ClusterClient& client, const History& history,
+                      const LedgerCheck& check_ledgers) {
+  const std::vector<ExportedLedger> ledgers = fetch_ledgers(client, history);
+  CheckResult result = check_history(history, ledgers, 0);
+  check_ledgers(ledgers, result);
+  return result;
 }
 
 }  // namespace tallytree

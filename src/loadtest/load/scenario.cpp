@@ -160,7 +160,8 @@ void read_retry(const TomlReader& table, RetryOptions& retry) {
 
 void read_generator(const TomlReader& table, GeneratorOptions& generator) {
   table.check_keys({"protocol", "threads", "connections_per_gateway", "flush_interval_ms",
-                    "poll_interval_ms", "max_lag_ms", "nice", "batch_size", "unordered_replies"});
+                    "poll_interval_ms", "max_lag_ms", "nice", "batch_size", "unordered_replies",
+                    "consume_changes"});
   if (table.has_key("protocol")) {
     generator.protocol =
         static_cast<ClientProtocol>(read_choice(table, "protocol", {"resp", "http"}));
@@ -168,6 +169,7 @@ void read_generator(const TomlReader& table, GeneratorOptions& generator) {
   read_integer(table, "threads", 0, 64, generator.thread_count);
   read_integer(table, "connections_per_gateway", 1, 10'000, generator.connections_per_gateway);
   read_integer(table, "batch_size", 0, 1000, generator.batch_size);
+  generator.consumes_changes = table.get_boolean("consume_changes", false);
   generator.has_unordered_replies = table.get_boolean("unordered_replies", false);
   if (generator.has_unordered_replies &&
       (generator.protocol != ClientProtocol::kResp || generator.batch_size != 0)) {

@@ -87,6 +87,9 @@ struct GeneratorOptions {
   // Sends CLIENT UNORDERED. It is off because stock clients cannot; turn it on to measure a client
   // that matches tagged replies (journal/completion-order.md).
   bool has_unordered_replies = false;
+  // Runs a FeedRecorder. It is off because its two threads take cores from the load; turn it on to
+  // measure and check the change feed (journal/change-feed.md).
+  bool consumes_changes = false;
   Duration flush_interval = 2ms;
   Duration poll_interval = 250us;
   Duration max_lag = 5ms;
