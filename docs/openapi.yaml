@@ -302,6 +302,41 @@ paths:
               schema: {type: string}
         default: {$ref: "#/components/responses/Problem"}
 
+  /v1/changes:
+    get:
+      operationId: readChanges
+      summary: Returns a page of the change feed. Needs the auditor or admin role.
+      parameters:
+        - name: after
+          in: query
+          description: An earlier next_after, or `latest`. By default the page starts at the oldest change.
+          schema: {type: string}
+        - name: prefix
+          in: query
+          schema: {type: string, pattern: "^[A-Za-z0-9._:-]{0,64}$", default: ""}
+        - $ref: "#/components/parameters/limit"
+        - name: wait_ms
+          in: query
+          description: How long the reply waits for a first change.
+          schema: {type: integer, minimum: 0, maximum: 30000, default: 0}
+      responses:
+        "200":
+          description: The changes of one key, and those of one seat, are in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [next_after, has_more, changes]
+                properties:
+                  next_after: {type: string, description: The next page's `after`, at any gateway.}
+                  has_more:
+                    type: boolean
+                    description: False if no change from before the request follows the page.
+                  changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        "410": {$ref: "#/components/responses/Problem", description: cursor_expired.}
+        default: {$ref: "#/components/responses/Problem"}
+
   /v1/sales/{sale}/batch/claim:
     parameters: [{$ref: "#/components/parameters/sale"}]
     post:
@@ -1244,6 +1279,21 @@ components:
         offered_at: {$ref: "#/components/schemas/OptionalTime"}
         expires_at: {$ref: "#/components/schemas/OptionalTime"}
         returned_at: {$ref: "#/components/schemas/OptionalTime"}
+    Change:
+      type: object
+      additionalProperties: false
+      required: [sale, key, type, seats, time]
+      properties:
+        sale: {type: string}
+        key: {type: [string, "null"], description: Null with deleted.}
+        type: {enum: [granted, waitlisted, offered, confirmed, released, expired, voided, deleted]}
+        seats: {type: array, items: {type: integer}}
+        time: {type: string, format: date-time}
+        position: {type: integer, description: The first position of a waitlist entry.}
+        quantity: {type: integer, description: The entry's positions or offered seats.}
+        expires_at:
+          $ref: "#/components/schemas/OptionalTime"
+          description: With granted and offered; null if the seats are confirmed at once.
     Position:
       type: object
       additionalProperties: false
@@ -1289,7 +1339,8 @@ components:
                  method_not_allowed, not_open, sale_exists, invalid_state, too_many_sales, sold_out,
                  closed, voided, too_many_voids, too_large, key_reused, overloaded, data_loss, unavailable, memory_full,
                  released, expired, confirmed, hold_mismatch, no_holds, precondition_failed,
-                 unknown_tour, tour_exists, too_many_tours, customer_limit, rate_limited]
+                 unknown_tour, tour_exists, too_many_tours, customer_limit, rate_limited,
+                 cursor_expired]
         detail: {type: string}
         final: {type: boolean, description: With no_seat; true if the key can never get a seat.}
         state:

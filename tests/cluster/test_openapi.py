@@ -9,6 +9,8 @@ from local_cluster import REPOSITORY
 
 SPECIFICATION = yaml.safe_load((REPOSITORY / "docs/openapi.yaml").read_text())
 RESOLVER = jsonschema.RefResolver.from_schema(SPECIFICATION)
+# A well-formed cursor of another cluster.
+FOREIGN_CURSOR = "0100000000000000000101000000000000000000000000000000000000006565d9c6"
 METHODS = ("get", "put", "post", "delete", "patch")
 OPERATIONS = {operation["operationId"]: (method.upper(), path, operation)
               for path, item in SPECIFICATION["paths"].items()
@@ -84,6 +86,8 @@ def test_every_documented_response_occurs_and_matches_its_schema(shared_cluster)
                          "listSeats", "listWaitlist"):
         call(operation_id, "holds")
     call("confirmClaim", "holds", body=hold)
+    call("readChanges")
+    call("readChanges", query=f"?after={FOREIGN_CURSOR}")
     call("releaseClaim", "holds", key="b")
     keys = {"keys": ["a", "b", "c"]}
     for operation_id in ("claimBatch", "releaseBatch", "lookUpBatch"):
