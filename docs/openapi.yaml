@@ -1148,8 +1148,9 @@ components:
     Sale:
       type: object
       additionalProperties: false
-      required: [sale, sale_id, state, capacity, first_seat, max_quantity, opens_at, closes_at]
+      required: [sale, sale_id, state, capacity, first_seat, max_quantity, opens_at, closes_at, shard_count]
       properties:
+        shard_count: {$ref: "#/components/schemas/ShardCount"}
         sale: {$ref: "#/components/schemas/SaleName"}
         sale_id: {type: integer, format: int64}
         state: {$ref: "#/components/schemas/State"}
@@ -1167,8 +1168,9 @@ components:
       description: The fields from hold_seconds on are present in a sale with holds.
       additionalProperties: false
       required: [sale, sale_id, state, capacity, count, granted, gaps, unconfirmed, remaining,
-                 first_seat, max_quantity, voided, opens_at, closes_at]
+                 first_seat, max_quantity, voided, opens_at, closes_at, shard_count]
       properties:
+        shard_count: {$ref: "#/components/schemas/ShardCount"}
         sale: {$ref: "#/components/schemas/SaleName"}
         sale_id: {type: integer, format: int64}
         state: {$ref: "#/components/schemas/State"}
@@ -1209,12 +1211,14 @@ components:
           maximum: 10000
           description: In keys that got seats or a position; 0 is no limit. It is 10 by default once max_per_customer is set.
         public_availability: {type: [boolean, "null"], description: Whether the availability needs no token.}
+    ShardCount: {type: integer, minimum: 1, maximum: 63, description: The shards that store the keys. It can change until the first opening.}
     Sum: {type: integer, format: int64, minimum: 0}
     Tour:
       type: object
       additionalProperties: false
-      required: [tour, tour_id, max_per_customer, max_claims_per_customer, public_availability]
+      required: [tour, tour_id, max_per_customer, max_claims_per_customer, public_availability, shard_count]
       properties:
+        shard_count: {$ref: "#/components/schemas/ShardCount"}
         tour: {$ref: "#/components/schemas/SaleName"}
         tour_id: {type: integer, format: int64}
         max_per_customer: {type: integer}

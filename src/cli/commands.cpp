@@ -10,6 +10,7 @@ void add_commands(Command& program) {
   add_plan_command(program);
   add_node_command(program);
   add_init_command(program);
+  add_shards_command(program);
   add_status_command(program);
   add_sale_command(program);
   add_tour_command(program);

@@ -19,6 +19,7 @@ void add_plan_command(Command& program);
 void add_sale_command(Command& program);
 void add_sale_export_commands(Command& sale);
 void add_secrets_command(Command& program);
+void add_shards_command(Command& program);
 void add_status_command(Command& program);
 void add_tour_command(Command& program);
 void add_tour_export_command(Command& tour);

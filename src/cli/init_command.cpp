@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "admin/client/cluster_initializer.h"
+#include "admin/client/shard_count.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
 
@@ -33,6 +34,11 @@ int run_init(const InitCommandOptions& options) {
     fmt::print("Already initialized; every group has a leader.\n");
   } else {
     fmt::print("Created {}; every group has a leader.\n", fmt::join(created_groups, ", "));
+  }
+  const std::uint8_t shard_count = count_shards(client.get_cluster());
+  if (commit_shard_count(client, shard_count, convert_seconds(options.timeout_seconds),
+                         print_progress)) {
+    fmt::print("New sales, and those that have never opened, use {} shards.\n", shard_count);
   }
   return 0;
 }

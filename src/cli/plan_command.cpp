@@ -6,6 +6,7 @@
 #include <set>
 #include <system_error>
 
+#include "admin/client/shard_count.h"
 #include "admin/plan/capacity.h"
 #include "admin/plan/placement.h"
 #include "admin/plan/plan_directory.h"
@@ -13,6 +14,7 @@
 #include "admin/plan/rate_prediction.h"
 #include "admin/plan/shape.h"
 #include "cli/commands.h"
+#include "cli/connection_options.h"
 #include "cli/machine_options.h"
 #include "cli/shape_options.h"
 #include "protocol/wire/protocol_node.h"
@@ -31,9 +33,10 @@ struct PlanCommandOptions {
   // Empty keeps those of the existing plan.
   std::vector<std::string> leader_zones;
   bool is_extension = false;
+  bool is_shrinking = false;
   // ID=HOST entries.
   std::vector<std::string> moves;
-  // Hosts and gateway ids.
+  // Hosts, and ids of gateways and retiring combiners.
   std::vector<std::string> removals;
 };
 
@@ -125,63 +128,69 @@ void print_changed_ports(const ClusterConfig& cluster, const ClusterConfig& prev
   }
 }
 
+// Returns the nodes of `previous` that `cluster` lacks.
+std::vector<NodeId> list_dropped_nodes(const ClusterConfig& cluster,
+                                       const ClusterConfig& previous) {
+  std::vector<NodeId> ids;
+  std::ranges::set_difference(list_nodes(previous), list_nodes(cluster), std::back_inserter(ids));
+  return ids;
+}
+
+// Prints nothing if `ids` is empty.
+void print_step(std::string_view prefix, const std::vector<NodeId>& ids) {
+  std::vector<std::string> names(ids.size());
+  std::ranges::transform(ids, names.begin(), format_node_id);
+  if (!names.empty()) {
+    fmt::print("{}: {}\n", prefix, fmt::join(names, " "));
+  }
+}
+
 void print_changes(const ClusterConfig& cluster, const ClusterConfig& previous) {
   const std::vector<NodeId> previous_ids = list_nodes(previous);
-  const bool has_new_shard = count_shards(cluster) > count_shards(previous);
-  const auto is_new = [&](NodeId id) {
-    return !std::binary_search(previous_ids.begin(), previous_ids.end(), id);
-  };
-  std::vector<std::string> started_nodes;
+  std::vector<NodeId> started_nodes;
+  std::vector<NodeId> restarted_nodes;
+  std::vector<NodeId> retiring_nodes;
   bool has_moved_node = false;
+  bool has_new_parents = false;
   for (const NodeConfig& node : cluster.nodes) {
-    if (is_new(node.id) || get_node_config(previous, node.id).host != node.host) {
-      started_nodes.push_back(format_node_id(node.id));
-      has_moved_node = has_moved_node || !is_new(node.id);
+    if (!std::ranges::binary_search(previous_ids, node.id)) {
+      started_nodes.push_back(node.id);
+      continue;
+    }
+    const NodeConfig& previous_node = get_node_config(previous, node.id);
+    has_new_parents = has_new_parents || node.parents != previous_node.parents;
+    if (node.host != previous_node.host) {
+      started_nodes.push_back(node.id);
+      has_moved_node = true;
+    }
+    if (node.id.role == Role::kGateway && cluster.client_port != previous.client_port) {
+      restarted_nodes.push_back(node.id);
+    }
+    if (node.is_retiring) {
+      retiring_nodes.push_back(node.id);
     }
   }
-  // In the order of the restarts: from the top-level combiners down, the shards, and the root.
-  std::vector<std::string> restarted_nodes;
-  Levels levels = list_levels(cluster);
-  std::reverse(levels.begin(), levels.end());
-  levels.push_back(list_nodes(cluster, Role::kShard));
-  levels.push_back(list_nodes(cluster, Role::kRoot));
-  for (const std::vector<NodeId>& level : levels) {
-    for (const NodeId id : level) {
-      const NodeConfig& node = get_node_config(cluster, id);
-      if (!is_new(id) &&
-          ((has_new_shard && depends_on_shard_count(node)) ||
-           (id.role == Role::kGateway && cluster.client_port != previous.client_port) ||
-           node.parents != get_node_config(previous, id).parents)) {
-        restarted_nodes.push_back(format_node_id(id));
-      }
-    }
-  }
-  std::vector<std::string> stopped_nodes;
-  for (const NodeId id : previous_ids) {
-    if (cluster.removed_gateways.contains(id)) {
-      stopped_nodes.push_back(format_node_id(id));
-    }
+  std::vector<NodeId> stopped_nodes;
+  std::vector<NodeId> retired_replicas;
+  for (const NodeId id : list_dropped_nodes(cluster, previous)) {
+    (is_replica(id) ? retired_replicas : stopped_nodes).push_back(id);
   }
   fmt::print("\n");
-  if (!stopped_nodes.empty()) {
-    fmt::print("Stop: {}\n", fmt::join(stopped_nodes, " "));
-  }
+  print_step("Stop", stopped_nodes);
   if (has_moved_node) {
     fmt::print("Make sure that each moved node can never run on its old host again.\n");
   }
-  if (!started_nodes.empty() || !stopped_nodes.empty() ||
+  if (!started_nodes.empty() || has_new_parents || cluster.nodes.size() != previous.nodes.size() ||
       cluster.leader_zones != previous.leader_zones) {
     fmt::print("Send SIGHUP to every running node.\n");
   }
-  if (!started_nodes.empty()) {
-    fmt::print("Start: {}\n", fmt::join(started_nodes, " "));
-  }
-  if (has_new_shard) {
+  print_step("Start", started_nodes);
+  if (count_shards(cluster) > count_shards(previous)) {
     fmt::print("Run `tallytree init`.\n");
   }
-  if (!restarted_nodes.empty()) {
-    fmt::print("Restart one at a time: {}\n", fmt::join(restarted_nodes, " "));
-  }
+  print_step("Restart one at a time", restarted_nodes);
+  print_step("Once `tallytree status` is healthy, stop and erase", retired_replicas);
+  print_step("Once `tallytree status` is healthy, run `plan --remove` with", retiring_nodes);
 }
 
 void report_change(const ClusterConfig& cluster, const ClusterConfig& previous, double peak_rate,
@@ -193,7 +202,7 @@ void report_change(const ClusterConfig& cluster, const ClusterConfig& previous, 
     throw std::system_error(errno, std::generic_category(),
                             "cannot write the steps to standard output; repeat the command");
   }
-  finish_plan_change(cluster, options.output_directory);
+  finish_plan_change(cluster, list_dropped_nodes(cluster, previous), options.output_directory);
 }
 
 void apply_client_port(const PlanCommandOptions& options, ClusterConfig& cluster) {
@@ -227,8 +236,15 @@ void change_plan(const PlanCommandOptions& options) {
   if (!options.shape.routing.empty() || options.shape.plaintext_clients) {
     throw ConfigError("--routing and --plaintext-clients apply only to a new plan");
   }
-  if (!options.is_extension &&
-      options.shape != ShapeOptions{.base_port = options.shape.base_port}) {
+  if (options.is_shrinking) {
+    const ShapeOptions counts{.shard_count = options.shape.shard_count,
+                              .combiner_counts = options.shape.combiner_counts};
+    if (options.shape != counts || counts == ShapeOptions()) {
+      throw ConfigError(
+          "--shrink needs --shards or --combiners, and accepts no other shape option");
+    }
+  } else if (!options.is_extension &&
+             options.shape != ShapeOptions{.base_port = options.shape.base_port}) {
     throw ConfigError(
         "--move and --remove accept only --base-port; add --extend to change the shape too");
   }
@@ -245,7 +261,14 @@ void change_plan(const PlanCommandOptions& options) {
   std::transform(options.moves.begin(), options.moves.end(), moves.begin(), parse_move);
   move_nodes(cluster, moves,
              options.shape.base_port == 0 ? std::nullopt : std::optional(plan.base_port));
-  remove_gateways(cluster, options.removals);
+  remove_nodes(cluster, options.removals);
+  if (options.is_shrinking) {
+    shrink_plan(cluster, plan);
+    if (count_shards(cluster) < count_shards(previous)) {
+      check_unused_shards(create_client({options.output_directory / kConfigFileName}),
+                          count_shards(cluster));
+    }
+  }
   if (options.is_extension) {
     if (options.shape.gateway_count == 0) {
       plan.gateway_count = get_shape(cluster).gateway_count;
@@ -271,7 +294,8 @@ int run_plan(const PlanCommandOptions& options) {
   if (options.machines.core_count > 0 && options.shape.peak_rate == 0) {
     throw ConfigError("--cores requires --peak-rate");
   }
-  if (options.is_extension || !options.moves.empty() || !options.removals.empty()) {
+  if (options.is_extension || options.is_shrinking || !options.moves.empty() ||
+      !options.removals.empty()) {
     change_plan(options);
     return 0;
   }
@@ -309,12 +333,18 @@ void add_plan_command(Command& program) {
       "The gateways of each host also share this port for HTTP, and the next for RESP");
   command.add_option("--leader-zones", options->leader_zones,
                      "Comma-separated zones; all leaders gather in the first that is available");
-  command.add_flag("--extend", options->is_extension,
-                   "Add nodes to the existing plan; counts are the new totals");
+  const CommandOption extension =
+      command.add_flag("--extend", options->is_extension,
+                       "Add nodes to the existing plan; counts are the new totals");
+  command
+      .add_flag("--shrink", options->is_shrinking,
+                "Retire shards that no sale uses, or combiners; counts are the new totals")
+      .exclude_option(extension);
   command.add_option("--move", options->moves,
                      "ID=HOST[@ZONE]: move a dead node of the existing plan to another host");
-  command.add_option("--remove", options->removals,
-                     "HOST or gateway-N: remove gateways from the existing plan for good");
+  command.add_option(
+      "--remove", options->removals,
+      "HOST or ID: remove gateways and retiring combiners from the existing plan for good");
   command.set_action([options] { return run_plan(*options); });
 }
 

@@ -90,9 +90,9 @@ class NodeReloader {
     reload_time_ = std::max(reload_time_.value_or(now), now);
     try {
       ClusterConfig cluster = load_cluster_config(options_.config_path);
-      // A reloaded node refuses a removed gateway, which another host's `up` is only now stopping.
+      // A reloaded node refuses a removed node, which another host's `up` is only now stopping.
       if (std::ranges::any_of(cluster_.nodes, [&](const NodeConfig& node) {
-            return cluster.removed_gateways.contains(node.id) &&
+            return cluster.removed_nodes.contains(node.id) &&
                    !std::ranges::binary_search(nodes_, node.id);
           })) {
         reload_time_ = std::max(*reload_time_, now + cluster_.drain_period + kDrainStepsDuration);

@@ -85,7 +85,7 @@ def test_interrupted_command_can_be_repeated(plan_directory: Path, command: str,
 
 
 @pytest.mark.parametrize("change, expected_step", [
-    ("--extend --shards 2", "Restart one at a time:"), ("--remove gateway-0", "Stop: gateway-0"),
+    ("--extend --shards 2", "Start: shard-1-0"), ("--remove gateway-0", "Stop: gateway-0"),
     ("--move root-0=10.0.0.4", "Start: root-0")])
 def test_plan_change_that_is_killed_before_its_output_is_repeatable(
         plan_directory: Path, change: str, expected_step: str) -> None:
@@ -126,9 +126,9 @@ def test_first_combiners_of_an_extension_get_different_hosts(plan_cluster: PlanC
         cluster.host, "127.0.0.2"}
 
 
-def test_extension_by_a_shard_restarts_the_existing_shards(plan_directory: Path) -> None:
+def test_extension_by_a_shard_restarts_no_node(plan_directory: Path) -> None:
     output = run_tallytree("plan", "--out", plan_directory, "--extend", "--shards", 2).stdout
-    assert output.endswith("gateway-2 shard-0-0 shard-0-1 shard-0-2 root-0 root-1 root-2\n")
+    assert output.endswith("Start: shard-1-0 shard-1-1 shard-1-2\nRun `tallytree init`.\n")
 
 
 def test_gateway_refuses_the_certificate_of_another_host(plan_cluster: PlanCluster) -> None:

@@ -42,6 +42,11 @@ def start_fixture(cluster, name):
     if name < "0.3.0":
         for sale in expected["sales"].values():
             add_fields_missing_in_0_2_0(sale)
+    shard_count = len({node["shard"] for node in cluster.nodes.values() if "shard" in node})
+    documents = [sale[part] for sale in expected["sales"].values()
+                 for part in ("settings", "counter") if part in sale]
+    for document in *documents, *expected.get("tours", []):
+        document.setdefault("shard_count", shard_count)
     cluster.start_nodes(*cluster.nodes)
     cluster.wait_until_ready(*cluster.nodes)
     return expected

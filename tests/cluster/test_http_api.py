@@ -63,7 +63,8 @@ def test_read_counts_every_acknowledged_seat(shared_cluster):
         assert reading == {
             "sale": sale, "sale_id": reading["sale_id"], "state": "open", "capacity": 10,
             "count": count, "granted": count, "gaps": 0, "unconfirmed": 0, "remaining": 10 - count,
-            "max_quantity": 1, "first_seat": 1, "voided": 0, "opens_at": None, "closes_at": None}
+            "max_quantity": 1, "first_seat": 1, "voided": 0, "shard_count": 2,
+            "opens_at": None, "closes_at": None}
 
 
 def test_alarm_reaches_early_and_late_subscribers(shared_cluster):

@@ -7,7 +7,7 @@ import time
 import pytest
 
 from claim_load import ClaimLoad
-from local_cluster import generate_loopback_address, wait_until
+from local_cluster import TIMEOUT_SECONDS, generate_loopback_address, run_tallytree, wait_until
 
 
 def parse_plan_steps(output):
@@ -39,8 +39,7 @@ def test_gateways_combiners_and_shards_are_added_during_a_sale(plan_cluster):
         cluster.send_signal(signal.SIGHUP)
         cluster.start_nodes(*new_nodes)
         assert "Created shard-1;" in cluster.run_command("init").stdout
-        for node_id in restarted_nodes:
-            cluster.restart_node(node_id)
+        assert not restarted_nodes
         cluster.wait_until_healthy()
 
     for key, seat in list(load.seats.items())[:20]:
@@ -59,12 +58,10 @@ def test_cluster_without_combiners_gets_a_shard_and_then_combiners(plan_cluster)
         with ClaimLoad(cluster):
             new_nodes, restarted_nodes = parse_plan_steps(
                 cluster.run_plan("--extend", *options).stdout)
-            assert restarted_nodes[:2] == ["gateway-0", "gateway-1"]
+            assert not restarted_nodes
             cluster.send_signal(signal.SIGHUP)
             cluster.start_nodes(*new_nodes)
             cluster.run_command("init")
-            for node_id in restarted_nodes:
-                cluster.restart_node(node_id)
             cluster.wait_until_healthy()
         with ClaimLoad(cluster):
             wait_until(lambda: get_node_status(cluster, "shard-1-0")["stored_key_count"] > 0,
@@ -140,6 +137,55 @@ def test_gateways_stay_ready_after_a_root_crash_while_a_shard_is_added(plan_clus
     time.sleep(2)  # A gateway without a path to a shard is unready after 0.9 s.
     assert cluster.is_ready("gateway-0")
     assert {cluster.claim_seat(sale, f"key-{index}").status for index in range(20)} == {200}
+
+
+@pytest.mark.parametrize("routing", ["tree", "pyramid"])
+def test_a_level_and_a_part_of_the_combiners_retire_during_a_sale(plan_cluster, routing: str):
+    cluster = plan_cluster("--combiners", "4,2", "--routing", routing, gateways=4, shards=1)
+    cluster.start_cluster()
+    refusal = run_tallytree("plan", "--out", cluster.directory, "--remove", "combiner-3",
+                            check=False)
+    assert "retire that node with --shrink" in refusal.stderr
+    retired_nodes = [f"combiner-{index}" for index in range(2, 6)]
+    with ClaimLoad(cluster):
+        assert cluster.run_plan("--shrink", "--combiners", 2).stdout.endswith(
+            f"with: {' '.join(retired_nodes)}\n")
+        cluster.send_signal(signal.SIGHUP)
+        cluster.wait_until_healthy()
+        claim_counts = [get_node_status(cluster, node)["claims_received"] for node in retired_nodes]
+        cluster.claim_seats(cluster.create_sale(100), list(map(str, range(100))), "gateway-3")
+        assert claim_counts == [get_node_status(cluster, node)["claims_received"]
+                                for node in retired_nodes]
+        cluster.run_plan("--remove", ",".join(retired_nodes))
+        cluster.send_signal(signal.SIGHUP)
+        cluster.wait_until_healthy()
+    wait_until(lambda: "combiner-5 is removed" in cluster.get_log_path("root-0").read_text(),
+               "the root refuses a removed combiner that still runs")
+    assert "Start: combiner-6\n" in cluster.run_plan("--extend", "--combiners", 3).stdout
+
+
+def test_nodes_refuse_a_file_that_lacks_a_shard_in_use(cluster):
+    with ClaimLoad(cluster):
+        config_text = cluster.config_path.read_text()
+        cluster.config_path.write_text("[[node]]".join(
+            table for table in config_text.split("[[node]]") if "shard-1-" not in table))
+        cluster.send_signal(signal.SIGHUP)
+        for node_id in ("root-0", "combiner-0", "gateway-0"):
+            (error,) = wait_until(lambda: get_node_status(cluster, node_id)["reload_errors"],
+                                  f"{node_id} refuses the file")
+            assert "the file has 1 shards, but sales use 2" in error
+        cluster.config_path.write_text(config_text)
+
+
+def test_shard_that_is_added_again_refuses_the_directory_of_the_retired_one(cluster):
+    replicas = ["shard-1-0", "shard-1-1", "shard-1-2"]
+    cluster.run_command("shards", "--count", 1)
+    cluster.run_plan("--shrink", "--shards", 1)
+    cluster.kill_nodes(*replicas)
+    cluster.run_plan("--extend", "--shards", 2)
+    cluster.start_nodes("shard-1-0")
+    assert cluster.processes.pop("shard-1-0").wait(TIMEOUT_SECONDS) == 1
+    assert "generation 1" in cluster.get_log_path("shard-1-0").read_text()
 
 
 def test_dead_replicas_move_to_a_new_host(cluster):

@@ -145,7 +145,7 @@ def test_invalid_token_file_does_not_prevent_a_revocation(directory):
 
 @pytest.mark.parametrize("arguments, cause", [
     ("plan --gateways 5", "cluster.toml already exists"),
-    ("plan --extend --gateways 4", "a plan can only grow"),
+    ("plan --extend --gateways 4", "--extend only adds nodes"),
     ("plan --extend --combiners 4,2", "--combiners has 2 levels, but the plan has 1"),
     ("plan --extend --gateways 6 --hosts 127.0.0.1", "only one is a loopback address"),
     ("plan --move shard-9-0=four.example", "no [[node]] with id 'shard-9-0'"),

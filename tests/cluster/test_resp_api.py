@@ -104,7 +104,7 @@ def test_resp3_types(shared_cluster):
             shared_cluster, "HELLO 3", f"SUBSCRIBE soldout:{sale}", f"SALE.CLAIM {sale} b",
             f"SALE.GET {sale}", "QUIT"))
         replies = receive_until_closed(connection)
-    assert b">3\r\n$9\r\nsubscribe\r\n" in replies and b"\r\n_\r\n%14\r\n" in replies
+    assert b">3\r\n$9\r\nsubscribe\r\n" in replies and b"\r\n_\r\n%15\r\n" in replies
 
 
 def test_client_that_leaves_makes_gaps(shared_cluster):

@@ -44,6 +44,7 @@ inline std::string_view get_status_name(Status status) {
                                                                   "tour_exists",
                                                                   "too_many_tours",
                                                                   "cursor_expired",
+                                                                  "wrong_shard",
                                                                   "indeterminate",
                                                                   "overloaded",
                                                                   "unavailable"});

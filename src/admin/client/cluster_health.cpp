@@ -300,11 +300,8 @@ std::vector<std::string> list_problems(const ClusterConfig& cluster, Reports rep
   std::vector<std::string> problems = list_problems(reports);
   std::ranges::move(list_secret_problems(cluster, reports), std::back_inserter(problems));
   for (const NodeReport& report : reports) {
-    if (report.is_reachable && report.id.role != Role::kGateway &&
-        report.removed_gateway_count < cluster.removed_gateways.size()) {
-      problems.push_back(fmt::format(
-          "{} still accepts a removed gateway; give it the current cluster.toml and SIGHUP",
-          format_node_id(report.id)));
+    if (auto problem = find_topology_problem(cluster, report)) {
+      problems.push_back(std::move(*problem));
     }
   }
   return problems;

@@ -98,6 +98,36 @@ std::vector<std::string> list_configuration_problems(const NodeReport& report) {
   return problems;
 }
 
+std::optional<std::string> find_topology_problem(const ClusterConfig& cluster,
+                                                 const NodeReport& report) {
+  const auto describe_stale_node = [&report](std::string_view symptom) {
+    return fmt::format("{} {}; give it the current cluster.toml and SIGHUP",
+                       format_node_id(report.id), symptom);
+  };
+  if (report.is_reachable && report.id.role != Role::kGateway &&
+      report.removed_node_count < cluster.removed_nodes.size()) {
+    return describe_stale_node("still accepts a removed gateway or combiner");
+  }
+  if (report.configured_shard_count == 0) {
+    return std::nullopt;
+  }
+  const std::vector<NodeId>& parents = get_node_config(cluster, report.id).parents;
+  if (report.parents != parents) {
+    return describe_stale_node("has other parents");
+  }
+  // A gateway below combiners learns each sale's shard count from the root.
+  if ((report.id.role != Role::kGateway || parents.empty()) &&
+      report.configured_shard_count != count_shards(cluster)) {
+    return describe_stale_node(fmt::format("has {} shards instead of {}",
+                                           report.configured_shard_count, count_shards(cluster)));
+  }
+  if (!report.former_parents.empty()) {
+    return fmt::format("{} has not yet left its former parent {}", format_node_id(report.id),
+                       format_node_id(report.former_parents.front()));
+  }
+  return std::nullopt;
+}
+
 std::vector<std::string> list_warnings(std::span<const NodeReport> reports) {
   std::vector<std::string> warnings;
   check_versions(reports, warnings);

@@ -11,6 +11,9 @@ namespace tallytree {
 
 // Returns a sentence if the node has an expired certificate, and one for each reload error.
 [[nodiscard]] std::vector<std::string> list_configuration_problems(const NodeReport& report);
+// Returns a sentence if the node's parents, shards or removed nodes are not yet those of `cluster`.
+[[nodiscard]] std::optional<std::string> find_topology_problem(const ClusterConfig& cluster,
+                                                               const NodeReport& report);
 
 // Returns a sentence for each node whose certificate expires within 14 days, and for each node
 // whose changed settings need a restart.

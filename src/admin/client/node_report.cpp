@@ -65,7 +65,14 @@ NodeReport parse_report(const ClusterConfig& cluster, NodeId id, const HttpRespo
           .sale_count = convert_counter(fields["sale_count"]),
           .sale_name_count = convert_counter(fields["sale_name_count"]),
           .failed_sale_count = convert_counter(fields["failed_sale_count"]),
-          .removed_gateway_count = convert_counter(fields["removed_gateway_count"]),
+          .removed_node_count = convert_counter(fields["removed_gateway_count"]) +
+                                convert_counter(fields["removed_combiner_count"]),
+          .configured_shard_count = convert_counter(fields["configured_shards"]),
+          .used_shard_count = convert_counter(fields["used_shards"]),
+          .new_sale_shard_count = convert_counter(fields["new_sale_shards"]),
+          .committed_shard_count = convert_counter(fields["committed_shards"]),
+          .parents = convert_node_ids(fields["configured_parents"]),
+          .former_parents = convert_node_ids(fields["former_parents"]),
           .used_memory_size = convert_counter(fields["memory_used_bytes"]),
           .memory_budget = convert_counter(fields["memory_budget_bytes"]),
           .clock_skew_seconds = fields["clock_skew_seconds"].is_number()

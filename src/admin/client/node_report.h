@@ -37,7 +37,15 @@ struct NodeReport {
   std::uint64_t sale_count = 0;
   std::uint64_t sale_name_count = 0;
   std::uint64_t failed_sale_count = 0;
-  std::uint64_t removed_gateway_count = 0;
+  // Of gateways and combiners.
+  std::uint64_t removed_node_count = 0;
+  // See NodeStatus. configured_shard_count is 0 for a release that reports none of these six.
+  std::uint64_t configured_shard_count = 0;
+  std::uint64_t used_shard_count = 0;
+  std::uint64_t new_sale_shard_count = 0;
+  std::uint64_t committed_shard_count = 0;
+  std::vector<NodeId> parents;
+  std::vector<NodeId> former_parents;
   // Both are 0 unless the node is a replica.
   std::uint64_t used_memory_size = 0;
   std::uint64_t memory_budget = 0;

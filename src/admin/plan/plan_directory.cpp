@@ -174,8 +174,9 @@ std::optional<ClusterConfig> find_unreported_change(const fs::path& directory) {
   return load_cluster_config(path);
 }
 
-void finish_plan_change(const ClusterConfig& cluster, const fs::path& directory) {
-  for (const NodeId id : cluster.removed_gateways) {
+void finish_plan_change(const ClusterConfig& cluster, std::span<const NodeId> removed_nodes,
+                        const fs::path& directory) {
+  for (const NodeId id : removed_nodes) {
     for (const char* extension : {".key", ".crt"}) {
       fs::remove(cluster.secrets_directory / (format_node_id(id) + extension));
     }

@@ -9,6 +9,7 @@
 #include <filesystem>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 
 #include "server/config/cluster_config.h"
@@ -32,8 +33,9 @@ void write_changed_plan(const ClusterConfig& cluster, const ClusterConfig& previ
 [[nodiscard]] std::optional<ClusterConfig> find_unreported_change(
     const std::filesystem::path& directory);
 
-// Deletes the keys of removed gateways. Call it once the steps of the last change are printed.
-void finish_plan_change(const ClusterConfig& cluster, const std::filesystem::path& directory);
+// Deletes the keys of `removed_nodes`. Call it once the steps of the last change are printed.
+void finish_plan_change(const ClusterConfig& cluster, std::span<const NodeId> removed_nodes,
+                        const std::filesystem::path& directory);
 
 // Brings hosts/ up to date, and removes the keys and tokens that no longer belong in it.
 // Returns the names of the secrets that it has added to or removed from any host.

@@ -41,9 +41,8 @@ std::vector<NodeId> allocate_node_ids(const ClusterConfig& cluster, const Shape&
   for (const NodeConfig& node : cluster.nodes) {
     next_indexes[node.id.role] = node.id.index + 1;
   }
-  if (!cluster.removed_gateways.empty()) {
-    std::uint16_t& index = next_indexes[Role::kGateway];
-    index = std::max<std::uint16_t>(index, cluster.removed_gateways.rbegin()->index + 1);
+  for (const NodeId id : cluster.removed_nodes) {
+    next_indexes[id.role] = std::max<std::uint16_t>(next_indexes[id.role], id.index + 1);
   }
   const auto fill_level = [&](std::vector<NodeId>& level, Role role, std::size_t size) {
     while (level.size() < size) {
@@ -81,8 +80,12 @@ void place_nodes(ClusterConfig& cluster, std::vector<NodeId> ids, const PlanOpti
             [](const NodeConfig& left, const NodeConfig& right) { return left.id < right.id; });
 }
 
+// A `parent_count` of 0 selects the default of the cluster's routing.
 void link_levels(ClusterConfig& cluster, const Levels& levels, std::size_t parent_count,
                  bool may_reassign) {
+  if (parent_count == 0) {
+    parent_count = cluster.routing == Routing::kTree ? 2 : 3;
+  }
   std::vector<NodeConfig*> children;
   for (const std::vector<NodeId>& level : levels) {
     std::vector<NodeConfig*> nodes;
@@ -94,6 +97,9 @@ void link_levels(ClusterConfig& cluster, const Levels& levels, std::size_t paren
       assign_parents(children, nodes, parent_count, may_reassign);
     }
     children = std::move(nodes);
+  }
+  for (NodeConfig* node : children) {
+    node->parents.clear();
   }
 }
 
@@ -139,38 +145,66 @@ ClusterConfig create_plan(const PlanOptions& options) {
 void extend_plan(ClusterConfig& cluster, const PlanOptions& options) {
   const Shape shape = derive_shape(options, get_shape(cluster));
   Levels levels = list_levels(cluster);
+  const std::uint8_t existing_shard_count = count_shards(cluster);
   place_nodes(cluster, allocate_node_ids(cluster, shape, levels), options);
+  for (NodeConfig& node : cluster.nodes) {
+    if (node.id.role == Role::kShard && node.id.shard >= existing_shard_count) {
+      node.generation = cluster.shard_generation;
+    }
+  }
   check_reachability(cluster);
   assign_ports(cluster.nodes, options.base_port);
-  const std::size_t default_parent_count = cluster.routing == Routing::kTree ? 2 : 3;
-  link_levels(cluster, levels,
-              options.parent_count == 0 ? default_parent_count : options.parent_count,
+  link_levels(cluster, levels, options.parent_count,
               options.peak_rate > 0 || !options.combiner_counts.empty());
 }
 
-void remove_gateways(ClusterConfig& cluster, std::span<const std::string> targets) {
+void shrink_plan(ClusterConfig& cluster, const PlanOptions& options) {
+  const Shape shape = derive_smaller_shape(options, get_shape(cluster));
+  if (std::erase_if(cluster.nodes, [&shape](const NodeConfig& node) {
+        return node.id.role == Role::kShard && node.id.shard >= shape.shard_count;
+      }) > 0) {
+    ++cluster.shard_generation;
+  }
+  Levels levels = list_levels(cluster);
+  for (std::size_t level = 1; level < levels.size(); ++level) {
+    const std::size_t size =
+        level <= shape.combiner_counts.size() ? shape.combiner_counts[level - 1] : 0;
+    for (; levels[level].size() > size; levels[level].pop_back()) {
+      get_mutable_node(cluster, levels[level].back()).is_retiring = true;
+    }
+  }
+  levels.resize(shape.combiner_counts.size() + 1);
+  link_levels(cluster, levels, get_node_config(cluster, levels.front().front()).parents.size(),
+              false);
+}
+
+void remove_nodes(ClusterConfig& cluster, std::span<const std::string> targets) {
   for (const std::string& target : targets) {
     bool is_found = false;
     for (const NodeConfig& node : cluster.nodes) {
       if (node.host != target && format_node_id(node.id) != target) {
         continue;
       }
-      if (node.id.role != Role::kGateway) {
-        throw ConfigError(fmt::format(
-            "--remove {} includes {}, which is not a gateway; move that node with --move", target,
-            format_node_id(node.id)));
+      if (node.id.role != Role::kGateway && !node.is_retiring) {
+        throw ConfigError(
+            fmt::format("--remove {} includes {}, which is not a gateway or a retiring combiner; "
+                        "retire that node with --shrink, or move it with --move",
+                        target, format_node_id(node.id)));
       }
-      cluster.removed_gateways.insert(node.id);
+      cluster.removed_nodes.insert(node.id);
       is_found = true;
     }
     if (!is_found) {
       throw ConfigError(
-          fmt::format("--remove must be a host or a gateway of the plan, got '{}'", target));
+          fmt::format("--remove must be a host or a node of the plan, got '{}'", target));
     }
   }
   std::erase_if(cluster.nodes, [&cluster](const NodeConfig& node) {
-    return cluster.removed_gateways.contains(node.id);
+    return cluster.removed_nodes.contains(node.id);
   });
+  for (NodeConfig& node : cluster.nodes) {
+    std::erase_if(node.parents, [&](NodeId id) { return cluster.removed_nodes.contains(id); });
+  }
   if (list_nodes(cluster, Role::kGateway).empty()) {
     throw ConfigError("--remove must leave at least one gateway");
   }

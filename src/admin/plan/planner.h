@@ -18,9 +18,13 @@ namespace tallytree {
 // options.routing and options.plaintext_clients are ignored.
 void extend_plan(ClusterConfig& cluster, const PlanOptions& options);
 
-// Removes the gateways that `targets` name, each by a gateway's id or by a host that runs only
-// gateways. No other node changes.
-void remove_gateways(ClusterConfig& cluster, std::span<const std::string> targets);
+// Applies options.shard_count and options.combiner_counts, unless they are 0 and empty. Removes the
+// highest shards. Marks the highest combiners as retiring, and gives their children other parents.
+void shrink_plan(ClusterConfig& cluster, const PlanOptions& options);
+
+// Removes the gateways and retiring combiners that `targets` name, each by its id or by a host that
+// runs only such nodes.
+void remove_nodes(ClusterConfig& cluster, std::span<const std::string> targets);
 
 struct NodeMove {
   NodeId id;

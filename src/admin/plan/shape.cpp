@@ -88,7 +88,7 @@ void check_count(std::string_view option, std::uint32_t count, std::uint32_t exi
         fmt::format("{} must be from {} to {}, got {}", option, min_count, max_count, count));
   }
   if (count < existing_count) {
-    throw ConfigError(fmt::format("{} is {}, but the plan already has {}; a plan can only grow",
+    throw ConfigError(fmt::format("{} is {}, but the plan already has {}; --extend only adds nodes",
                                   option, count, existing_count));
   }
 }
@@ -156,6 +156,38 @@ Shape derive_shape(const PlanOptions& options, const Shape& existing) {
   return shape;
 }
 
+Shape derive_smaller_shape(const PlanOptions& options, const Shape& existing) {
+  Shape shape = existing;
+  if (options.shard_count != 0) {
+    check_count("--shards with --shrink", options.shard_count, 0, 1, existing.shard_count);
+    shape.shard_count = options.shard_count;
+  }
+  if (options.combiner_counts.empty()) {
+    return shape;
+  }
+  shape.combiner_counts = options.combiner_counts;
+  if (shape.combiner_counts == get_combiner_option({})) {
+    shape.combiner_counts.clear();
+  }
+  if (shape.combiner_counts.size() > existing.combiner_counts.size()) {
+    throw ConfigError(fmt::format("--combiners has {} levels, but the plan has {}",
+                                  shape.combiner_counts.size(), existing.combiner_counts.size()));
+  }
+  for (std::size_t level = 0; level < shape.combiner_counts.size(); ++level) {
+    check_count("--combiners with --shrink", shape.combiner_counts[level], 0, kMinLevelSize,
+                existing.combiner_counts[level]);
+  }
+  const std::uint32_t top_size =
+      shape.combiner_counts.empty() ? shape.gateway_count : shape.combiner_counts.back();
+  if (shape.combiner_counts.size() < existing.combiner_counts.size() &&
+      top_size > kMaxTopLevelSize) {
+    throw ConfigError(
+        fmt::format("--combiners leaves {} nodes without a parent, but the limit is {}", top_size,
+                    kMaxTopLevelSize));
+  }
+  return shape;
+}
+
 std::vector<std::uint32_t> get_combiner_option(const Shape& shape) {
   return shape.combiner_counts.empty() ? std::vector<std::uint32_t>{0} : shape.combiner_counts;
 }
@@ -163,7 +195,7 @@ std::vector<std::uint32_t> get_combiner_option(const Shape& shape) {
 Levels list_levels(const ClusterConfig& cluster) {
   Levels levels;
   for (const NodeConfig& node : cluster.nodes) {
-    if (node.id.role == Role::kCombiner) {
+    if (node.id.role == Role::kCombiner && !node.is_retiring) {
       const std::size_t depth = get_depth(cluster, node);
       levels.resize(std::max(levels.size(), depth + 1));
       levels[depth].push_back(node.id);

@@ -25,6 +25,9 @@ struct Shape {
 // Applies the explicit counts of `options` and derives the others. A derived count is at least the
 // count in `existing`. Throws ConfigError if a count is out of range or smaller than in `existing`.
 [[nodiscard]] Shape derive_shape(const PlanOptions& options, const Shape& existing = {});
+// Applies the explicit shard and combiner counts of `options`. Throws ConfigError if a count is out
+// of range or larger than in `existing`.
+[[nodiscard]] Shape derive_smaller_shape(const PlanOptions& options, const Shape& existing);
 // Returns the PlanOptions::combiner_counts that select the combiners of `shape`.
 [[nodiscard]] std::vector<std::uint32_t> get_combiner_option(const Shape& shape);
 [[nodiscard]] Levels list_levels(const ClusterConfig& cluster);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "admin/client/cluster_initializer.h"
+#include "admin/client/shard_count.h"
 #include "admin/plan/plan_directory.h"
 #include "admin/plan/planner.h"
 #include "io/net/listener.h"
@@ -53,19 +54,22 @@ ClusterClient create_admin_client(const fs::path& config_path) {
   return {cluster, read_token(cluster.secrets_directory / "admin.token")};
 }
 
-std::size_t count_initialized_groups(const fs::path& path) {
-  const std::string text = fs::exists(path) ? read_text_file(path) : "";
-  return static_cast<std::size_t>(std::count(text.begin(), text.end(), '\n'));
-}
-
-void record_initialized_groups(const fs::path& path, const ClusterConfig& cluster) {
+std::string format_groups(const ClusterConfig& cluster) {
   std::string text;
   for (const NodeConfig& node : cluster.nodes) {
     if (is_replica(node.id) && node.id.index == 0) {
-      text += format_group(node.id) + "\n";
+      text += fmt::format("{}{}\n", format_group(node.id),
+                          node.generation == 0 ? "" : fmt::format(" {}", node.generation));
     }
   }
-  write_text_file(path, text, FileAccess::kWorldReadable, FileSync::kDurable);
+  return text;
+}
+
+// Returns the number of leading lines that the file shares with `groups`, from format_groups.
+std::size_t count_initialized_groups(const fs::path& path, const std::string& groups) {
+  const std::string text = fs::exists(path) ? read_text_file(path) : "";
+  return static_cast<std::size_t>(
+      std::count(text.begin(), std::ranges::mismatch(text, groups).in1, '\n'));
 }
 
 }  // namespace
@@ -86,10 +90,16 @@ LocalCluster::LocalCluster(const LocalClusterOptions& options)
     }
   };
   const fs::path initialized_path = options.directory / kInitializedFileName;
-  initialize_cluster(client_, {.timeout = options.start_timeout,
-                               .existing_group_count = count_initialized_groups(initialized_path),
-                               .on_wait = check_children});
-  record_initialized_groups(initialized_path, get_config());
+  const std::string groups = format_groups(get_config());
+  const std::vector<std::string> created_groups = initialize_cluster(
+      client_, {.timeout = options.start_timeout,
+                .existing_group_count = count_initialized_groups(initialized_path, groups),
+                .on_wait = check_children});
+  write_text_file(initialized_path, groups, FileAccess::kWorldReadable, FileSync::kDurable);
+  // The plan has grown since the last start. The root sorts first.
+  if (!created_groups.empty() && created_groups.front() != "root") {
+    commit_shard_count(client_, count_shards(get_config()), options.start_timeout, check_children);
+  }
   wait_until_ready(client_, list_nodes(get_config()), options.start_timeout, check_children);
 }
 

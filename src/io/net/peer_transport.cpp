@@ -34,6 +34,8 @@ struct PeerTransport::Dialer {
   TimePoint authenticated_at = kNever;
   // Repeated failures with one cause are logged once.
   std::string last_cause;
+  // Set while set_dialed_peers closes the connection.
+  bool is_removed = false;
 };
 
 PeerTransport::PeerTransport(EventLoop& loop, const TransportConfig& config, TlsContext tls)
@@ -44,9 +46,7 @@ PeerTransport::PeerTransport(EventLoop& loop, const TransportConfig& config, Tls
   if (config.listen_port) {
     listener_ = create_listener(*config.listen_port);
   }
-  for (const NodeId peer : config.dialed_peers) {
-    dialers_[peer] = std::make_unique<Dialer>(loop, [this, peer] { dial_peer(peer); });
-  }
+  set_dialed_peers(config.dialed_peers);
 }
 
 PeerTransport::~PeerTransport() = default;
@@ -56,6 +56,20 @@ void PeerTransport::start(ProtocolNode& node) {
   for (const auto& [peer, dialer] : dialers_) {
     dialer->timer.set_timeout(0s);
   }
+}
+
+void PeerTransport::set_dialed_peers(std::span<const NodeId> peers) {
+  for (const NodeId peer : peers) {
+    if (std::unique_ptr<Dialer>& dialer = dialers_[peer]; !dialer) {
+      dialer = std::make_unique<Dialer>(context_.loop, [this, peer] { dial_peer(peer); });
+      dialer->timer.set_deadline(node_ != nullptr ? context_.loop.get_now() : kNever);
+    }
+  }
+  for (const auto& [peer, dialer] : dialers_) {
+    dialer->is_removed = std::ranges::count(peers, peer) == 0;
+  }
+  close_outdated_connections();
+  erase_if(dialers_, [](const auto& entry) { return entry.second->is_removed; });
 }
 
 void PeerTransport::update_endpoints(const PeerEndpoints& endpoints) {
@@ -198,6 +212,9 @@ std::optional<std::string> PeerTransport::check_peer(const PeerConnection& conne
   }
   if (!connection.is_dialed() && !is_inbound_allowed(peer)) {
     return fmt::format("that node may not connect to {}", format_node_id(context_.id));
+  }
+  if (connection.is_dialed() && dialers_.at(peer)->is_removed) {
+    return "the configuration no longer has that parent";
   }
   if (removed_peers_.contains(peer)) {
     return fmt::format("{} is removed from the cluster", format_node_id(peer));

@@ -8,6 +8,7 @@
 #include <memory>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -70,6 +71,9 @@ class PeerTransport final : public Environment, private PeerObserver {
 
   // Starts dialing. Call once, before the loop runs; `node` must outlive the loop's last iteration.
   void start(ProtocolNode& node);
+  // Replaces config.dialed_peers. Closes the connections of the peers that enter or leave the list
+  // before it returns, and dials from the event loop. Precondition: each has an endpoint by then.
+  void set_dialed_peers(std::span<const NodeId> peers);
   // Adds or replaces entries of config.endpoints, and closes the connections of moved nodes.
   void update_endpoints(const PeerEndpoints& endpoints);
   // Accepts peers on `port` beside config.listen_port, and no longer on the port of an earlier

@@ -24,6 +24,7 @@ class Combiner : public ProtocolNode, private DownlinkHandler, private UplinkHan
   void set_min_batch_interval(Duration interval) override {
     uplink_.set_min_batch_interval(interval);
   }
+  void update_tree(const TreeConfig& config) override { uplink_.update_tree(config); }
   void begin_drain(TimePoint now) override;
   [[nodiscard]] bool is_drained() const override;
   [[nodiscard]] NodeStatus get_status() const override;

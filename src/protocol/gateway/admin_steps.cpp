@@ -38,6 +38,12 @@ void send_admin_request(TaskRunner& runner, const TaskPointer& task, const Reque
       });
 }
 
+void pin_sale(TaskRunner& runner, const TaskPointer& task, SaleId sale_id,
+              const TaskRunner::Step& step) {
+  send_admin_request(runner, task, PinRequest{sale_id}, step,
+                     [step](Status /*status*/) { step(); });
+}
+
 void send_to_shards(TaskRunner& runner, const TaskPointer& task, std::uint8_t shard_count,
                     std::span<const Request> requests, const TaskRunner::Step& step) {
   if (requests.empty() || shard_count == 0) {

@@ -16,6 +16,10 @@ void send_admin_request(TaskRunner& runner, const TaskPointer& task, const Reque
                         const std::function<void()>& retry,
                         const std::function<void(Status)>& finish);
 
+// Calls `step` once the directory's record of the sale is no longer movable.
+void pin_sale(TaskRunner& runner, const TaskPointer& task, SaleId sale_id,
+              const TaskRunner::Step& step);
+
 // Sends each of `requests` to the shards below `shard_count`, and calls `step` after every answer.
 void send_to_shards(TaskRunner& runner, const TaskPointer& task, std::uint8_t shard_count,
                     std::span<const Request> requests, const TaskRunner::Step& step);

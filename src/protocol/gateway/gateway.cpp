@@ -55,6 +55,7 @@ void hash_whole_keys(ElementMask selection, std::span<const BatchElement> elemen
 Gateway::Gateway(const TreeConfig& config, Environment& environment,
                  const FilterLimits& filter_limits)
     : environment_(environment),
+      shard_count_(config.shard_count),
       tracer_(config.id, environment),
       uplink_(config, environment, *this),
       receipts_(uplink_),
@@ -111,6 +112,10 @@ TimePoint Gateway::flush(TimePoint now) {
   uplink_.set_grants_subscribed(client_handler_->needs_grants());
   update_evidence(now);
   const TimePoint uplink_deadline = uplink_.flush(now);
+  // The loss of a retired shard is no outage.
+  outages_.retain_groups(
+      get_group_bit(kRootGroup) |
+      get_shard_groups(std::max(shard_count_, uplink_.get_directory().get_used_shard_count())));
   fail_pending_claims(outages_.update_groups(uplink_.get_reachable_groups(), now));
   return std::min({uplink_deadline, tasks_.get_deadline(), receipts_.get_deadline(),
                    changes_.get_deadline(), is_draining_ ? kNever : filters_.get_deadline(now),
@@ -345,7 +350,11 @@ void Gateway::handle_answer(const Origin& origin, ByteView request, const Answer
   if (origin.is_traced) {
     tracer_.finish_claim(origin, 0, tasks_.get_time());
   }
-  if (source == kClaimSource) {
+  if (answer.status == Status::kWrongShard &&
+      (source == kClaimSource || source == kOperationSource)) {
+    reroute_request(tasks_, origin.sequence, get_claim_start_time(origin, tasks_.get_time()),
+                    request);
+  } else if (source == kClaimSource) {
     resubmit_claim(tasks_, origin.sequence, get_claim_start_time(origin, tasks_.get_time()), group,
                    std::get<ClaimRequest>(decode<Request>(request)));
   } else if (source == kOperationSource && group == kRootGroup) {
@@ -477,7 +486,7 @@ bool Gateway::is_abandoned(const Origin& origin) const {
 }
 
 void Gateway::handle_sale_change(const SaleRecord& record) {
-  outages_.expect_groups((get_group_bit(record.shard_count) - 1) << get_shard_group(0));
+  outages_.expect_groups(get_shard_groups(record.shard_count));
   filters_.handle_sale_change(record);
   changes_.handle_sale_change();
   client_handler_->handle_sale_change(record);

@@ -32,6 +32,10 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   void set_min_batch_interval(Duration interval) override {
     uplink_.set_min_batch_interval(interval);
   }
+  void update_tree(const TreeConfig& config) override {
+    shard_count_ = config.shard_count;
+    uplink_.update_tree(config);
+  }
   void begin_drain(TimePoint now) override;
   [[nodiscard]] bool is_drained() const override;
   [[nodiscard]] NodeStatus get_status() const override;
@@ -102,6 +106,8 @@ class Gateway final : public ProtocolNode, public ClientPort, private UplinkHand
   void fail_pending_claims(GroupMask groups);
 
   Environment& environment_;
+  // Of the configuration. Below combiners, a sale can have more.
+  std::uint8_t shard_count_;
   ClientHandler* client_handler_ = nullptr;
   ClaimTracer tracer_;
   Uplink uplink_;

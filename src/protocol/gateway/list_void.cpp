@@ -27,6 +27,9 @@ class ListVoid : public std::enable_shared_from_this<ListVoid> {
     const SaleList list = split_sale_list(operation_.sale_list).value();
     const SaleDirectory& directory = runner_.get_directory();
     std::optional<Status> refusal;
+    // One pinned sale fixes the shards of the whole tour.
+    bool is_movable = true;
+    sales_.clear();
     for (std::size_t index = 0; index < list.sales.size() && !refusal; ++index) {
       const SaleRecord* record = directory.find_by_name(list.sales[index]);
       if (const auto absence = find_absence_status(*task_, record)) {
@@ -35,12 +38,16 @@ class ListVoid : public std::enable_shared_from_this<ListVoid> {
         refusal = Status::kSaleNotInTour;
       } else {
         group_ = select_key_group(*record, operation_.key);
+        is_movable = is_movable && record->is_movable;
         sales_.push_back({record->id, static_cast<std::uint8_t>(index)});
       }
     }
     if (refusal || sales_.empty()) {
       runner_.finish_task(*task_, {find_tour_refusal(*task_, directory, list.tour)
                                        .value_or(refusal.value_or(Status::kUnknownSale))});
+    } else if (is_movable) {
+      pin_sale(runner_, task_, sales_.front().id,
+               [self = shared_from_this()] { self->start_requests(); });
     } else if (operation_.is_conditional && sales_.size() > 1) {
       check_confirmations();
     } else {

@@ -63,12 +63,19 @@ void read_sale(TaskRunner& runner, const TaskPointer& task, ReadRequest request,
                       });
 }
 
-void send_key_request(TaskRunner& runner, const TaskPointer& task, const SaleRecord& record,
-                      std::string_view key, const Request& request) {
-  const GroupIndex group = select_key_group(record, key);
-  runner.send_request(task, group, request, [&runner, task, group](const Answer& answer) {
-    runner.finish_task(*task, create_key_result(group, answer));
-  });
+// Follows kWrongShard for `request`, which is an encoded claim, lookup, confirmation or release.
+void send_to_current_shard(TaskRunner& runner, const TaskPointer& task, const Bytes& request);
+
+void send_key_request(TaskRunner& runner, const TaskPointer& task, GroupIndex group,
+                      const Request& request) {
+  runner.send_request(task, group, request,
+                      [&runner, task, group, encoded = encode(request)](const Answer& answer) {
+                        if (answer.status == Status::kWrongShard) {
+                          send_to_current_shard(runner, task, encoded);
+                        } else {
+                          runner.finish_task(*task, create_key_result(group, answer));
+                        }
+                      });
 }
 
 // Sends the release that follows `probe`.
@@ -89,6 +96,9 @@ void send_hold_request(TaskRunner& runner, const TaskPointer& task, GroupIndex g
                       [&runner, task, group, encoded = encode(request)](const Answer& answer) {
                         if (answer.status == Status::kVersionConflict) {
                           send_release(runner, task, group, decode<HoldRequest>(encoded));
+                        } else if (answer.status == Status::kWrongShard) {
+                          send_to_current_shard(runner, task,
+                                                encode(Request(decode<HoldRequest>(encoded))));
                         } else if (const ClaimResult claim = create_claim_result(group, answer);
                                    is_confirmation(claim)) {
                           runner.finish_task(*task, {Status::kOk, create_confirmed_state(claim)});
@@ -111,11 +121,33 @@ void send_claim(TaskRunner& runner, const TaskPointer& task, GroupIndex group,
   const auto handle_answer = [&runner, task, group, encoded = encode(claim)](const Answer& answer) {
     if (answer.status == Status::kVersionConflict) {
       send_claim(runner, task, group, create_next_copy(runner, decode<ClaimRequest>(encoded)));
+    } else if (answer.status == Status::kWrongShard) {
+      send_to_current_shard(runner, task, encode(Request(decode<ClaimRequest>(encoded))));
     } else {
       runner.finish_task(*task, create_key_result(group, answer));
     }
   };
   runner.send_request(task, group, claim, handle_answer);
+}
+
+void send_to_current_shard(TaskRunner& runner, const TaskPointer& task, const Bytes& request) {
+  runner.synchronize_directory(task, [&runner, task, request] {
+    // The id is the first field of each of these requests.
+    const SaleRecord* record =
+        runner.get_directory().find_by_id(Decoder(ByteView(request).substr(1)).read<SaleId>());
+    if (const auto status = find_absence_status(*task, record)) {
+      return runner.finish_task(*task, {*status});
+    }
+    const auto decoded = decode<Request>(request);
+    if (const auto* claim = std::get_if<ClaimRequest>(&decoded)) {
+      send_claim(runner, task, select_key_group(*record, claim->key), *claim);
+    } else if (const auto* hold = std::get_if<HoldRequest>(&decoded)) {
+      send_hold_request(runner, task, select_key_group(*record, hold->key), *hold);
+    } else {
+      send_key_request(runner, task,
+                       select_key_group(*record, std::get<LookupRequest>(decoded).key), decoded);
+    }
+  });
 }
 
 void finish_with_record(TaskRunner& runner, const TaskPointer& task, const std::string& sale,
@@ -200,7 +232,8 @@ void finish_control(TaskRunner& runner, const TaskPointer& task, SaleId sale_id,
     // The sale has opened during this task, and every count was 0 then, so no shard is needed.
     runner.finish_task(*task, {Status::kOk, SaleReading{.sale_id = sale_id,
                                                         .settings = record->settings,
-                                                        .tour = record->tour}});
+                                                        .tour = record->tour,
+                                                        .shard_count = record->shard_count}});
   } else {
     // Only a pause and a resume depend on the shards. The others just lack their counts.
     if ((action == SaleAction::kOpen || action == SaleAction::kClose) && record != nullptr &&
@@ -282,14 +315,19 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ListSales&
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const LookUpKey& operation) {
   use_key_record(runner, task, operation, [&runner, task, operation](const auto& record) {
-    send_key_request(runner, task, record, operation.key, LookupRequest{record.id, operation.key});
+    send_key_request(runner, task, select_key_group(record, operation.key),
+                     LookupRequest{record.id, operation.key});
   });
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const VoidKey& operation) {
   use_key_record(runner, task, operation, [&runner, task, operation](const auto& record) {
+    if (record.is_movable) {
+      return pin_sale(runner, task, record.id,
+                      [&runner, task, operation] { run_operation(runner, task, operation); });
+    }
     send_key_request(
-        runner, task, record, operation.key,
+        runner, task, select_key_group(record, operation.key),
         create_void_request(record.id, operation.key, operation.actor, operation.is_conditional));
   });
 }
@@ -303,9 +341,12 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const ChangeHold
 }
 
 void run_operation(TaskRunner& runner, const TaskPointer& task, const ListSeats& operation) {
-  use_any_record(runner, task, operation.sale, [&runner, task, operation](const auto& record) {
-    collect_seat_page(runner, task, record, operation);
-  });
+  // A page of a failed sale has no reading, which would bring the shard_count.
+  const SaleRecord* known = runner.get_directory().find_by_name(operation.sale);
+  (known != nullptr && !known->is_movable ? use_record : use_current_record)(
+      runner, task, operation.sale, [&runner, task, operation](const SaleRecord& record) {
+        collect_seat_page(runner, task, record, operation);
+      });
 }
 
 // `record` is that of element.sale, which is not deleted.
@@ -378,6 +419,13 @@ void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time
 void resubmit_release(TaskRunner& runner, RequestToken token, TimePoint start_time,
                       GroupIndex group, const HoldRequest& probe) {
   send_release(runner, runner.start_task(token, false, start_time), group, probe);
+}
+
+void reroute_request(TaskRunner& runner, RequestToken token, TimePoint start_time,
+                     ByteView request) {
+  send_to_current_shard(
+      runner, runner.start_task(token, is_request_of_type<ClaimRequest>(request), start_time),
+      Bytes(request));
 }
 
 std::optional<Status> find_absence_status(const Task& task, const SaleRecord* record) {

@@ -20,6 +20,9 @@ void resubmit_claim(TaskRunner& runner, RequestToken token, TimePoint start_time
 // The same for the probe of a release.
 void resubmit_release(TaskRunner& runner, RequestToken token, TimePoint start_time,
                       GroupIndex group, const HoldRequest& probe);
+// Continues a claim, lookup, confirmation or release that has got kWrongShard.
+void reroute_request(TaskRunner& runner, RequestToken token, TimePoint start_time,
+                     ByteView request);
 
 // Returns the status of a request of `task` for a sale that does not exist. `record` may be
 // nullptr.

@@ -53,6 +53,8 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
     if (answer.status == Status::kOk) {
       const auto reading = decode<SaleReading>(answer.body);
       record_.settings = reading.settings;
+      record_.shard_count = reading.shard_count;
+      shards_.resize(reading.shard_count, shards_.front());
       last_grant_ = number_base_ == 0 ? get_last_seat(reading.settings, reading.granted)
                                       : number_base_ + reading.holds.position_count;
       last_seat_ = number_base_ == 0 ? last_grant_ + reading.added_count : last_grant_;

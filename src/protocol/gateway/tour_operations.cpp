@@ -102,7 +102,9 @@ void run_operation(TaskRunner& runner, const TaskPointer& task, const EditTour& 
         EditTourRequest{tour.id, operation.edit, select_version(operation, tour), operation.actor},
         create_retry(runner, task, operation), [&runner, task, tour](Status status) {
           const Request request = SyncTourRequest{tour.id};
-          send_to_shards(runner, task, tour.shard_count, {&request, 1},
+          // The tour may have moved before the edit.
+          const TourRecord* edited = runner.get_directory().find_tour(tour.id);
+          send_to_shards(runner, task, edited != nullptr ? edited->shard_count : 0, {&request, 1},
                          [&runner, task, name = tour.name, status] {
                            finish_with_tour(runner, *task, name, status);
                          });

@@ -18,6 +18,13 @@ class ReplicaNode : public ProtocolNode, protected DownlinkHandler {
  public:
   // Creates the group if all its replicas are empty.
   void request_bootstrap(TimePoint now);
+  // Proposes the shard count of new and of movable sales, which get_status shows once it has
+  // committed. Returns the reason if this replica cannot do that now. `shard_count` is at least 1,
+  // and `actor` names the admin token for the audit log.
+  [[nodiscard]] virtual std::optional<std::string> request_shard_count(std::uint8_t /*shard_count*/,
+                                                                       std::string_view /*actor*/) {
+    return "the replica does not lead the root";
+  }
   // See LeaderPolicy::enable_balancing. `monitor` must outlive this node.
   void enable_balancing(const HostMonitor& monitor, TimePoint now) {
     leader_policy_.enable_balancing(monitor, now);

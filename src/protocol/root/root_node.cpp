@@ -10,7 +10,7 @@ RootNode::RootNode(const TreeConfig& config, const raft::ReplicaConfig& replica_
                    Environment& environment, raft::LogStore& store, TimePoint now)
     : ReplicaNode(replica_config, environment, store, member, now),
       environment_(environment),
-      shard_count_(config.shard_count),
+      shard_counts_{config.shard_count, config.shard_count},
       group_sizes_(config.group_sizes),
       start_time_(now),
       shards_(environment, *this) {
@@ -46,7 +46,16 @@ NodeStatus RootNode::get_status() const {
   status.sale_count = state_.get_directory().get_live_count();
   status.sale_name_count = state_.get_directory().get_name_count();
   status.failed_sale_count = state_.get_failed_sale_count();
+  status.used_shard_count = state_.get_directory().get_used_shard_count();
+  status.new_sale_shard_count = shard_counts_.select_new_count(state_);
+  status.committed_shard_count = state_.get_shard_count();
   return status;
+}
+
+std::optional<std::string> RootNode::request_shard_count(std::uint8_t shard_count,
+                                                         std::string_view actor) {
+  return leader_ ? leader_->request_shard_count(shard_count, actor)
+                 : ReplicaNode::request_shard_count(shard_count, actor);
 }
 
 void RootNode::visit_sale_summaries(const SaleVisitor& visit) const {
@@ -70,7 +79,7 @@ void RootNode::change_leadership(std::optional<raft::Term> term, TimePoint /*now
   grant_sampler_.discard_table();
   if (term) {
     leader_.emplace(RootLeaderContext{environment_, get_replica(), state_, get_combiners(), shards_,
-                                      grant_sampler_, shard_count_, start_time_},
+                                      grant_sampler_, shard_counts_, start_time_},
                     *term);
   }
 }
@@ -92,15 +101,15 @@ TimePoint RootNode::flush_role(TimePoint now) {
   const Downlink::Offer combiner_offer{
       .service = {service.groups, service.term, shards_.get_child_groups(now) & used_shards},
       .directory = directory,
-      .message_rate = get_root_child_rate(shard_count_, group_sizes_),
+      .message_rate = get_root_child_rate(shard_counts_.configured, group_sizes_),
       .grants = &grant_sampler_.get_table()};
   const Service shard_service =
       leader_ || !has_quorum() ? service : Service{.other_groups = get_group_bit(kRootGroup)};
-  return std::min(
-      {leader_deadline, sample_deadline,
-       shards_.flush({shard_service, directory, get_root_shard_rate(shard_count_, group_sizes_)},
-                     now),
-       get_combiners().flush(combiner_offer, now)});
+  return std::min({leader_deadline, sample_deadline,
+                   shards_.flush({shard_service, directory,
+                                  get_root_shard_rate(shard_counts_.configured, group_sizes_)},
+                                 now),
+                   get_combiners().flush(combiner_offer, now)});
 }
 
 void RootNode::describe_neighbors(NeighborStatus& status, TimePoint now) {

@@ -20,6 +20,11 @@ class RootNode final : private boost::base_from_member<RootState>, public Replic
   void handle_disconnect(NodeId peer, TimePoint now) override;
   void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
   [[nodiscard]] NodeStatus get_status() const override;
+  void update_tree(const TreeConfig& config) override {
+    shard_counts_.configured = config.shard_count;
+  }
+  [[nodiscard]] std::optional<std::string> request_shard_count(std::uint8_t shard_count,
+                                                               std::string_view actor) override;
   [[nodiscard]] bool has_lost_commits() const override { return state_.has_lost_commits(); }
   void visit_sale_summaries(const SaleVisitor& visit) const override;
 
@@ -32,7 +37,7 @@ class RootNode final : private boost::base_from_member<RootState>, public Replic
 
   RootState& state_ = member;
   Environment& environment_;
-  std::uint8_t shard_count_;
+  ShardCounts shard_counts_;
   GroupSizes group_sizes_;
   TimePoint start_time_;
   Downlink shards_;

@@ -22,6 +22,10 @@ class ShardNode final : private boost::base_from_member<ShardState>,
   void handle_disconnect(NodeId peer, TimePoint now) override;
   void handle_frame(NodeId peer, ByteView frame, TimePoint now) override;
   [[nodiscard]] NodeStatus get_status() const override;
+  void update_tree(const TreeConfig& config) override {
+    shard_count_ = config.shard_count;
+    root_.update_tree(config);
+  }
   [[nodiscard]] std::uint64_t get_received_claim_count() const override { return claims_received_; }
   // Returns ServiceClock::get_degraded_time of the current term, or 0 on a follower.
   [[nodiscard]] Duration get_degraded_time() const {

@@ -97,6 +97,9 @@ struct CreateCommand {
   bool is_rescheduling = false;
   // Unless 0, the sale gets the hash key and the shards of this tour.
   TourId tour_id = 0;
+  // A scheduled sale gets this SaleRecord::is_movable. Disk formats 1 to 6 lack the field: their
+  // voids pinned no sale.
+  bool is_movable = false;
 };
 
 struct ControlCommand {
@@ -218,11 +221,20 @@ struct ControlTourCommand {
   std::uint64_t expected_version = 0;
 };
 
+// Sets the shard count of new sales and tours, and of the movable ones.
+struct SetShardCountCommand {
+  std::uint8_t shard_count = 0;
+};
+
+struct PinSaleCommand {
+  SaleId sale_id = 0;
+};
+
 using Command =
     std::variant<CutCommand, CreateCommand, ControlCommand, EditCommand, TimestampPausesCommand,
                  ScheduleCommand, AlarmCommand, FailSaleCommand, FailDirectoryCommand, TickCommand,
                  TransferCommand, PublishOffersCommand, CreateTourCommand, EditTourCommand,
-                 ControlTourCommand>;
+                 ControlTourCommand, SetShardCountCommand, PinSaleCommand>;
 
 // An entry starts with this value plus its command's index in the variant. The entries of disk
 // formats 1 to 5 have lower tags.

@@ -32,6 +32,7 @@ struct SnapshotHeader {
   std::uint32_t tour_count = 0;
   // The pieces after the header that are chunks of a TombstoneList.
   std::uint32_t tombstone_piece_count = 0;
+  std::uint8_t shard_count = 0;
 };
 
 // The stored TourRecord.
@@ -161,6 +162,7 @@ struct Sale {
   std::vector<LedgerIndex> seat_lengths;
   // See RootData::creation_keys.
   std::optional<HashKey> creation_key;
+  bool is_movable = false;
 };
 
 class SnapshotWriter {

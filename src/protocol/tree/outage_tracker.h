@@ -13,6 +13,13 @@ class OutageTracker {
   // Those of `groups` that have never been reachable count as lost from the next update on.
   void expect_groups(GroupMask groups) { reachable_groups_ |= groups & ~lost_groups_; }
 
+  // The other groups count as lost again only once they have been reachable or expected.
+  void retain_groups(GroupMask groups) {
+    reachable_groups_ &= groups;
+    lost_groups_ &= groups;
+    failed_groups_ &= groups;
+  }
+
   // Returns the groups whose outage begins with this call. A further lost group postpones it.
   GroupMask update_groups(GroupMask reachable_groups, TimePoint now) {
     const GroupMask new_lost_groups =

@@ -423,7 +423,7 @@ void RequestLane::complete_members(std::size_t position, unsigned first, unsigne
     slot.unanswered ^= mask;
     return members;
   };
-  if (answer.status != Status::kVersionConflict) {
+  if (answer.status != Status::kVersionConflict && answer.status != Status::kWrongShard) {
     const Origin origin = slots_[position].origin;
     handler_->handle_answer_set(origin, take_members(first, count), answer);
     return;

@@ -9,10 +9,29 @@ namespace tallytree {
 
 Router::Router(Routing routing, std::span<const NodeId> parents, Duration min_timeout)
     : routing_(routing) {
-  parents_.reserve(parents.size());
+  replace_parents(parents, {}, [min_timeout](NodeId /*id*/) { return min_timeout; });
+}
+
+void Router::replace_parents(std::span<const NodeId> parents,
+                             std::span<const NodeId> former_parents,
+                             const std::function<Duration(NodeId)>& get_min_timeout) {
+  std::vector<Parent> next_parents;
+  next_parents.reserve(parents.size());
+  ParentIndex key = 0;
   for (const NodeId id : parents) {
-    parents_.push_back({ParentLink(id, min_timeout)});
+    if (const auto index = find_parent(id)) {
+      next_parents.push_back(parents_[*index]);
+    } else {
+      while (std::ranges::count(parents_, key, &Parent::key) != 0) {
+        ++key;
+      }
+      next_parents.push_back({ParentLink(id, get_min_timeout(id)), key++});
+    }
+    next_parents.back().is_former = std::ranges::count(former_parents, id) != 0;
   }
+  parents_ = std::move(next_parents);
+  sought_groups_ = 0;
+  reconnect_deadline_ = kNever;
 }
 
 std::optional<ParentIndex> Router::find_parent(NodeId peer) const {
@@ -59,7 +78,7 @@ TimePoint Router::select_parents(bool is_busy, TimePoint now) {
     if (parent.offered_groups != 0) {
       const bool is_combiner = !is_replica(parent.link.get_id());
       const bool is_stable = !is_busy || now - parent.stable_since >= kReturnDelay;
-      if (routing_ == Routing::kPyramid && is_combiner) {
+      if (routing_ == Routing::kPyramid && is_combiner && !parent.is_former) {
         parent.active_groups |= parent.offered_groups;
       } else {
         parent.active_groups |= parent.offered_groups & (is_stable ? ~GroupMask{0} : ~kept_groups);

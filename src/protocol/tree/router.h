@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -16,6 +17,10 @@ class Router {
  public:
   struct Parent {
     ParentLink link;
+    // Identifies the parent in the lanes, also when its position changes.
+    ParentIndex key = 0;
+    // See TreeConfig::former_parents.
+    bool is_former = false;
     // The groups that the parent reaches, if it is usable and no later leader is known.
     GroupMask offered_groups = 0;
     // The groups whose new requests go to this parent.
@@ -33,6 +38,11 @@ class Router {
   // `parents` is in order of preference, with the replicas of a group and then its tunnel adjacent.
   // `min_timeout` is that of each ParentLink.
   Router(Routing routing, std::span<const NodeId> parents, Duration min_timeout);
+
+  // Replaces the parents, and keeps the state of those that remain. `get_min_timeout` applies to
+  // the others. Precondition: no lane has a request that was sent to a removed parent.
+  void replace_parents(std::span<const NodeId> parents, std::span<const NodeId> former_parents,
+                       const std::function<Duration(NodeId)>& get_min_timeout);
 
   [[nodiscard]] std::span<Parent> get_parents() { return parents_; }
   [[nodiscard]] std::span<const Parent> get_parents() const { return parents_; }

@@ -73,6 +73,7 @@ const SaleRecord* SaleDirectory::store_record(SaleRecord record) {
   } else {
     by_name_.erase(std::string_view(stored->name));
     --live_count_;
+    shard_counts_.erase_count(stored->shard_count);
   }
   *stored = std::move(record);
   by_name_.erase(std::string_view(stored->name));
@@ -82,6 +83,7 @@ const SaleRecord* SaleDirectory::store_record(SaleRecord record) {
     retained_deletions_.push_back(stored->id);
   } else {
     ++live_count_;
+    shard_counts_.insert_count(stored->shard_count);
   }
   return stored.get();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <deque>
@@ -63,6 +64,10 @@ class SaleDirectory {
   [[nodiscard]] const TombstoneList& get_tombstones() const { return tombstones_; }
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
   [[nodiscard]] std::size_t get_live_count() const { return live_count_; }
+  // Returns the highest shard_count of the sales and tours that are not deleted, or 0.
+  [[nodiscard]] std::uint8_t get_used_shard_count() const {
+    return std::max(shard_counts_.get_maximum(), tours_.get_used_shard_count());
+  }
   // Includes the deleted sales. Precondition: the role is kRoot.
   [[nodiscard]] std::size_t get_name_count() const { return by_id_.size() + deleted_names_.size(); }
   // Returns false until advance_version has first reached the version of every stored record.
@@ -130,6 +135,8 @@ class SaleDirectory {
   TourTable tours_;
   std::uint64_t version_ = 0;
   std::size_t live_count_ = 0;
+  // Of the sales that are not deleted.
+  ShardCountHistogram shard_counts_;
   bool is_synchronized_ = false;
 
   // The deleted sales in by_id_, oldest first.

@@ -26,7 +26,10 @@ bool TourTable::store_tour(const TourRecord& record) {
   by_name_.erase(std::string_view(stored->name));
   by_name_.emplace(stored->name, stored.get());
   by_version_[stored->version] = stored.get();
-  live_count_ += stored->state == TourState::kDeleted ? 0 : 1;
+  if (stored->state != TourState::kDeleted) {
+    ++live_count_;
+    shard_counts_.insert_count(stored->shard_count);
+  }
   return true;
 }
 
@@ -38,7 +41,10 @@ void TourTable::erase_tour(TourId id) {
 void TourTable::remove_from_indexes(const TourRecord& record) {
   by_name_.erase(std::string_view(record.name));
   by_version_.erase(record.version);
-  live_count_ -= record.state == TourState::kDeleted ? 0 : 1;
+  if (record.state != TourState::kDeleted) {
+    --live_count_;
+    shard_counts_.erase_count(record.shard_count);
+  }
 }
 
 }  // namespace tallytree

@@ -6,6 +6,7 @@
 #include <memory>
 #include <string_view>
 
+#include "protocol/tree/shard_count_histogram.h"
 #include "protocol/wire/tour.h"
 
 namespace tallytree {
@@ -21,6 +22,8 @@ class TourTable {
     return by_version_;
   }
   [[nodiscard]] std::size_t get_live_count() const { return live_count_; }
+  // Returns the highest shard_count of the tours that are not deleted, or 0.
+  [[nodiscard]] std::uint8_t get_used_shard_count() const { return shard_counts_.get_maximum(); }
 
   // Returns false if the table has this version or a later one, or the tour's deletion.
   bool store_tour(const TourRecord& record);
@@ -34,6 +37,7 @@ class TourTable {
   boost::unordered_flat_map<std::string_view, const TourRecord*> by_name_;
   std::map<std::uint64_t, const TourRecord*> by_version_;
   std::size_t live_count_ = 0;
+  ShardCountHistogram shard_counts_;
 };
 
 }  // namespace tallytree

@@ -2,7 +2,9 @@
 
 namespace tallytree {
 
-std::vector<NodeId> list_dialed_peers(const TreeConfig& config) {
+namespace {
+
+std::vector<NodeId> list_configured_peers(const TreeConfig& config) {
   if (!config.parents.empty()) {
     return config.parents;
   }
@@ -22,6 +24,14 @@ std::vector<NodeId> list_dialed_peers(const TreeConfig& config) {
   for (std::uint8_t shard = 0; shard < config.shard_count; ++shard) {
     add_replicas(Role::kShard, shard, config.group_sizes.shard);
   }
+  return peers;
+}
+
+}  // namespace
+
+std::vector<NodeId> list_dialed_peers(const TreeConfig& config) {
+  std::vector<NodeId> peers = list_configured_peers(config);
+  peers.insert(peers.end(), config.former_parents.begin(), config.former_parents.end());
   return peers;
 }
 

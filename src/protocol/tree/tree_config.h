@@ -46,6 +46,9 @@ struct TreeConfig {
   Routing routing = Routing::kTree;
   TreeTuning tuning;
   GroupSizes group_sizes;
+  // The combiners and whole groups that a reload has replaced as parents. They finish the requests
+  // that they hold, and get new ones only for a group that no other parent offers.
+  std::vector<NodeId> former_parents;
 };
 
 // Returns the peers to which the node opens connections; every other peer connects to it.

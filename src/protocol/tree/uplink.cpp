@@ -39,16 +39,23 @@ Uplink::Uplink(const TreeConfig& config, Environment& environment, UplinkHandler
     : handler_(handler),
       directory_(config.id.role),
       is_gateway_(config.id.role == Role::kGateway),
-      max_claim_count_(kMaxGatewayClaimCount / config.shard_count),
-      routed_groups_(~GroupMask{0} >>
-                     (config.parents.empty() ? kMaxShardCount - config.shard_count : 0)),
-      // A leader has no substitute until its followers elect one, which announces itself.
-      router_(config.routing, list_parents(config),
-              config.parents.empty() ? kEchoTimeout : config.tuning.get_combiner_timeout()),
+      router_(config.routing, {}, {}),
       lanes_(handler, is_gateway_ ? kMinRemainingTime : Duration()),
       tunnels_(environment),
       sender_(config, tunnels_, router_, lanes_, directory_) {
   quotas_.fill(kInitialQuota);
+  update_tree(config);
+}
+
+void Uplink::update_tree(const TreeConfig& config) {
+  max_claim_count_ = kMaxGatewayClaimCount / config.shard_count;
+  routed_groups_ =
+      ~GroupMask{0} >> (config.parents.empty() ? kMaxShardCount - config.shard_count : 0);
+  // A leader has no substitute until its followers elect one, which announces itself.
+  router_.replace_parents(list_parents(config), config.former_parents, [&config](NodeId parent) {
+    return is_replica(parent) ? kEchoTimeout : config.tuning.get_combiner_timeout();
+  });
+  sender_.update_tree(config);
 }
 
 void Uplink::handle_disconnect(NodeId parent) {
@@ -91,7 +98,7 @@ void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
     if (!is_receipt_lane(run.lane)) {
       sender_.record_answers(now);
     }
-    lanes_.get_lanes()[run.lane].complete_run(run, index);
+    lanes_.get_lanes()[run.lane].complete_run(run, state.key);
   }
   if (header.directory_update) {
     apply_directory_update(state.link, *header.directory_update);
@@ -272,6 +279,7 @@ ParentLoad Uplink::get_parent_load() const {
 NodeStatus Uplink::get_status() const {
   NodeStatus status{
       .sale_count = directory_.get_live_count(),
+      .used_shard_count = directory_.get_used_shard_count(),
       .has_watermark = directory_.get_version() > 0 || get_watermark().is_ahead_of({})};
   for (const Router::Parent& parent : router_.get_parents()) {
     if (parent.active_groups != 0 && sender_.is_enabled()) {
@@ -322,8 +330,9 @@ void Uplink::abandon_parent(ParentIndex index, GroupMask groups) {
   if (groups == 0) {
     return;
   }
-  router_.get_parents()[index].outstanding_groups &= ~groups;
-  lanes_.visit_lanes(groups, [index](RequestLane& lane) { lane.rewind_requests(index); });
+  Router::Parent& parent = router_.get_parents()[index];
+  parent.outstanding_groups &= ~groups;
+  lanes_.visit_lanes(groups, [&parent](RequestLane& lane) { lane.rewind_requests(parent.key); });
   sender_.get_outgoing_messages().clear();
   ++session_number_;
 }

@@ -30,6 +30,8 @@ class Uplink {
  public:
   Uplink(const TreeConfig& config, Environment& environment, UplinkHandler& handler);
 
+  // See ProtocolNode::update_tree.
+  void update_tree(const TreeConfig& config);
   [[nodiscard]] bool is_parent(NodeId peer) const { return router_.find_parent(peer).has_value(); }
   void handle_connect(NodeId parent) { reset_connection(parent, true); }
   void handle_disconnect(NodeId parent);
@@ -141,9 +143,9 @@ class Uplink {
   GrantTable grants_;
   bool is_gateway_;
   // In each lane of a gateway.
-  std::size_t max_claim_count_;
+  std::size_t max_claim_count_ = 0;
   // The groups for which a parent can exist.
-  GroupMask routed_groups_;
+  GroupMask routed_groups_ = 0;
   Router router_;
   LaneTable lanes_;
   TunnelTable tunnels_;

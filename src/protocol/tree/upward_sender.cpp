@@ -33,10 +33,15 @@ UpwardSender::UpwardSender(const TreeConfig& config, Environment& environment, R
       router_(router),
       lanes_(lanes),
       directory_(directory),
-      min_interval_(get_min_interval(config)),
-      shard_count_(config.shard_count),
-      is_pyramid_(config.routing == Routing::kPyramid && !config.parents.empty()),
-      is_shard_replica_(is_replica(config.id)) {}
+      is_shard_replica_(is_replica(config.id)) {
+  update_tree(config);
+}
+
+void UpwardSender::update_tree(const TreeConfig& config) {
+  min_interval_ = get_min_interval(config);
+  shard_count_ = config.shard_count;
+  is_pyramid_ = config.routing == Routing::kPyramid && !config.parents.empty();
+}
 
 TimePoint UpwardSender::flush(const LaneTable::Totals& totals, const DemandTable* child_demands,
                               TimePoint now) {
@@ -176,7 +181,7 @@ std::size_t UpwardSender::send_frame(ParentIndex index, const DemandTable* child
       }
       const LaneIndex lane_index = lane.get_index();
       const std::size_t count =
-          lane.append_unsent(frame_, index, get_window(link, lane_index), now);
+          lane.append_unsent(frame_, parent.key, get_window(link, lane_index), now);
       request_count += is_receipt_lane(lane_index) ? 0 : count;
     });
   }

@@ -17,6 +17,7 @@ class UpwardSender {
   UpwardSender(const TreeConfig& config, Environment& environment, Router& router, LaneTable& lanes,
                const SaleDirectory& directory);
 
+  void update_tree(const TreeConfig& config);
   // `totals` describes the lanes. `child_demands` is nullptr on a node that combines none.
   [[nodiscard]] TimePoint flush(const LaneTable::Totals& totals, const DemandTable* child_demands,
                                 TimePoint now);
@@ -62,10 +63,10 @@ class UpwardSender {
   Router& router_;
   LaneTable& lanes_;
   const SaleDirectory& directory_;
-  Duration min_interval_;
+  Duration min_interval_{};
   Duration min_batch_interval_{};
-  std::uint8_t shard_count_;
-  bool is_pyramid_;
+  std::uint8_t shard_count_ = 0;
+  bool is_pyramid_ = false;
   // A shard replica keeps checking the root while idle, so that LeaderPolicy has a current view.
   bool is_shard_replica_;
   BatchClock batch_clock_;

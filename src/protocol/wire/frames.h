@@ -24,6 +24,10 @@ inline constexpr GroupIndex kRootGroup = 0;
   return id.role == Role::kRoot ? kRootGroup : get_shard_group(id.shard);
 }
 [[nodiscard]] inline GroupMask get_group_bit(GroupIndex group) { return GroupMask{1} << group; }
+// Returns the groups of the shards below `shard_count`.
+[[nodiscard]] inline GroupMask get_shard_groups(std::uint8_t shard_count) {
+  return (get_group_bit(shard_count) - 1) << get_shard_group(0);
+}
 // Calls visit(group) for each of `groups`, in ascending order.
 template <class Visitor>
 void visit_groups(GroupMask groups, Visitor&& visit) {

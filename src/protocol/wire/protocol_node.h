@@ -102,6 +102,11 @@ struct NodeStatus {
   std::uint64_t failed_sale_count = 0;
   // On a root replica: the sales ever created.
   std::uint64_t sale_name_count = 0;
+  // The most shards of any sale or tour that is not deleted. 0 on a shard replica.
+  std::uint8_t used_shard_count = 0;
+  // On a root replica: the shard count of a new sale, and that of the log, which is 0 at first.
+  std::uint8_t new_sale_shard_count = 0;
+  std::uint8_t committed_shard_count = 0;
   // This node or a child has a Watermark that a new root would take for proof of lost commits.
   bool has_watermark = false;
   // On a gateway: some Raft group has been unreachable for longer than a failover takes.
@@ -115,6 +120,7 @@ struct NodeStatus {
 };
 
 struct TraceLog;
+struct TreeConfig;
 
 struct SaleSummary {
   std::uint64_t id = 0;
@@ -157,6 +163,10 @@ class ProtocolNode {
   virtual void set_min_batch_interval(Duration /*interval*/) {}
 
   [[nodiscard]] virtual bool is_leader() const { return false; }
+
+  // Applies the parents, former_parents and shard_count of `config`. Precondition: no peer that
+  // becomes or ceases to be a parent is connected.
+  virtual void update_tree(const TreeConfig& /*config*/) {}
 
   // Starts a graceful stop. The driver exits once is_drained returns true, or after a timeout.
   virtual void begin_drain(TimePoint now) = 0;

@@ -228,7 +228,12 @@ struct EditRequest {
   ByteView actor;
 };
 
-// The same three for a tour. A repeated creation never changes its settings.
+// Clears SaleRecord::is_movable. It precedes a void, which only the key's shard stores.
+struct PinRequest {
+  SaleId sale_id = 0;
+};
+
+// The three admin requests for a tour. A repeated creation never changes its settings.
 struct CreateTourRequest {
   ByteView name;
   TourSettings settings;
@@ -254,7 +259,7 @@ using Request = std::variant<ClaimRequest, UndeliveredReceipt, LookupRequest, Vo
                              PageRequest, PrepareDeletion, ReadRequest, SyncRequest, CreateRequest,
                              ControlRequest, ReceiptBatch, FilterRequest, EditRequest, HoldRequest,
                              ClientVoidRequest, FailedClaim, SyncTourRequest, CreateTourRequest,
-                             ControlTourRequest, EditTourRequest, JournalRequest>;
+                             ControlTourRequest, EditTourRequest, JournalRequest, PinRequest>;
 
 inline constexpr std::size_t kMaxRequestSize = 4096;
 

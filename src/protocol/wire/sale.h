@@ -190,6 +190,9 @@ struct SaleRecord {
   // Each shard's allocated length at the last seat. Empty before that, after a failure or the
   // deletion, and if a snapshot of disk formats 1 to 5 covered the last seat.
   std::vector<LedgerIndex> seat_lengths;
+  // The root may still change shard_count. That ends for good when the sale leaves kScheduled, or
+  // with a PinRequest. Until then no shard stores a key of the sale, so a change moves no data.
+  bool is_movable = false;
 };
 
 // Returns the hold_seconds of the block that starts at `first_seat` and that its shard has not
@@ -257,6 +260,8 @@ enum class Status : std::uint8_t {
   kTourExists,  // With other settings, or deleted.
   kTooManyTours,
   kCursorExpired,  // A shard's journal lacks a change after the cursor.
+  // Between nodes only: the gateway has routed the request by an earlier shard_count of the sale.
+  kWrongShard,
   // Another copy of the request may take or have taken effect. Clients see it as kUnavailable.
   kIndeterminate,
   kOverloaded,
@@ -336,6 +341,7 @@ struct SaleReading {
   SeatCount added_count = 0;
   // The name of the sale's tour, or empty.
   std::string tour;
+  std::uint8_t shard_count = 0;
 
   friend bool operator==(const SaleReading&, const SaleReading&) = default;
 };

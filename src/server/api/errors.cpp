@@ -111,6 +111,7 @@ ApiError describe_error(Status status) {
     case Status::kCreated:
     case Status::kGranted:
     case Status::kWaitlisted:
+    case Status::kWrongShard:
     case Status::kIndeterminate:
     case Status::kUnavailable:
       break;

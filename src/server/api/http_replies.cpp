@@ -63,6 +63,7 @@ void append_sale(const SaleRecord& record, Bytes& output) {
                         {"max_quantity", record.settings.max_quantity},
                         {"first_seat", record.settings.first_seat}};
   add_hold_settings(record.settings, fields);
+  fields.push_back({"shard_count", record.shard_count});
   write_count_fields(fields, buffer);
   write_time_fields(record.settings, record.paused_at, buffer);
   write_tour_field(record.tour, buffer);

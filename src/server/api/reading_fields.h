@@ -47,6 +47,7 @@ inline CountFields list_count_fields(const SaleReading& reading) {
     fields.push_back({"positions", reading.holds.position_count});
     fields.push_back({"through_position", reading.offered_position});
   }
+  fields.push_back({"shard_count", reading.shard_count});
   return fields;
 }
 

@@ -20,6 +20,7 @@ void write_tour(const TourRecord& tour, const CountFields& counts, Writer writer
   writer.add_number("max_per_customer", tour.settings.max_per_customer);
   writer.add_number("max_claims_per_customer", tour.settings.max_claims_per_customer);
   writer.add_boolean("public_availability", tour.settings.has_public_availability);
+  writer.add_number("shard_count", tour.shard_count);
   for (const CountField& field : counts) {
     writer.add_number(field.name, field.value);
   }

@@ -76,8 +76,11 @@ std::uint8_t count_shards(const ClusterConfig& cluster) {
                                    get_group_sizes(cluster).shard);
 }
 
-bool depends_on_shard_count(const NodeConfig& node) {
-  return node.id.role != Role::kGateway || node.parents.empty();
+std::vector<NodeId> list_removed_nodes(const ClusterConfig& cluster, Role role) {
+  std::vector<NodeId> ids;
+  std::ranges::copy_if(cluster.removed_nodes, std::back_inserter(ids),
+                       [role](NodeId id) { return id.role == role; });
+  return ids;
 }
 
 std::vector<NodeId> list_nodes(const ClusterConfig& cluster, std::optional<Role> role) {
@@ -88,6 +91,12 @@ std::vector<NodeId> list_nodes(const ClusterConfig& cluster, std::optional<Role>
     }
   }
   return ids;
+}
+
+std::string format_storage_id(const ClusterConfig& cluster, NodeId replica) {
+  const std::uint32_t generation = get_node_config(cluster, replica).generation;
+  return generation == 0 ? cluster.cluster_id
+                         : fmt::format("{} generation {}", cluster.cluster_id, generation);
 }
 
 std::string format_group(NodeId replica) {

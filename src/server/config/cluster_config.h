@@ -34,6 +34,10 @@ struct NodeConfig {
   std::uint16_t peer_port = 0;
   std::uint16_t resp_port = 0;
   std::vector<NodeId> parents;
+  // Of a shard replica: the cluster's shard_generation when its shard was added.
+  std::uint32_t generation = 0;
+  // Of a combiner: its children are leaving it, and it can then be removed.
+  bool is_retiring = false;
 };
 
 // The contents of cluster.toml.
@@ -66,8 +70,12 @@ struct ClusterConfig {
   std::vector<std::string> leader_zones;
   // Sorted by id.
   std::vector<NodeConfig> nodes;
-  // Their certificates stay valid, so nodes refuse them by id, and no new gateway gets such an id.
-  std::set<NodeId> removed_gateways;
+  // Their certificates stay valid, so nodes refuse them by id, and no new node gets such an id.
+  // Only gateways and combiners.
+  std::set<NodeId> removed_nodes;
+  // Counts the retirements of shards. A shard that is added again has the same node ids, but must
+  // not mix its log with that of the retired one.
+  std::uint32_t shard_generation = 0;
 };
 
 struct NamedPort {
@@ -98,13 +106,15 @@ struct NamedPort {
 // Returns the replicas of the root, and then those of each shard.
 [[nodiscard]] std::vector<std::vector<NodeId>> list_groups(const ClusterConfig& cluster);
 [[nodiscard]] std::uint8_t count_shards(const ClusterConfig& cluster);
-// Returns whether `node` must restart to use a new shard. A gateway below combiners need not: it
-// learns each sale's shard count from the root.
-[[nodiscard]] bool depends_on_shard_count(const NodeConfig& node);
+// Returns the removed_nodes with `role`.
+[[nodiscard]] std::vector<NodeId> list_removed_nodes(const ClusterConfig& cluster, Role role);
 // Returns the ids of the nodes with `role`, or of all nodes.
 [[nodiscard]] std::vector<NodeId> list_nodes(const ClusterConfig& cluster,
                                              std::optional<Role> role = {});
 
+// Returns what the data directory of `replica` stores as its cluster id. It includes the
+// generation.
+[[nodiscard]] std::string format_storage_id(const ClusterConfig& cluster, NodeId replica);
 // Returns "root" or "shard-S" for the Raft group of `replica`.
 [[nodiscard]] std::string format_group(NodeId replica);
 [[nodiscard]] std::string_view format_routing(Routing routing);

@@ -57,7 +57,7 @@ bool check_applicable(const TomlReader& table, std::string_view key, bool is_app
 
 NodeConfig read_node(const TomlReader& table) {
   table.check_keys({"id", "role", "shard", "host", "listen", "zone", "http_port", "peer_port",
-                    "resp_port", "parents"});
+                    "resp_port", "parents", "generation", "retiring"});
   NodeConfig node;
   const std::string id = table.get_string("id");
   node.id = read_node_id(table, "id", id);
@@ -80,6 +80,10 @@ NodeConfig read_node(const TomlReader& table) {
   if (check_applicable(table, "resp_port", role == Role::kGateway)) {
     node.resp_port = read_port(table, "resp_port");
   }
+  check_applicable(table, "generation", role == Role::kShard);
+  node.generation = static_cast<std::uint32_t>(table.get_integer("generation", 0, INT32_MAX, 0));
+  check_applicable(table, "retiring", role == Role::kCombiner);
+  node.is_retiring = table.get_boolean("retiring", false);
   check_applicable(table, "parents", !is_replica(node.id));
   for (const std::string& parent : table.get_strings("parents")) {
     node.parents.push_back(read_node_id(table, "parents", parent));
@@ -121,6 +125,11 @@ void check_groups(const TomlReader& document, const ParsedNodes& nodes) {
                          fmt::format("missing [[node]] with id '{}'; the root and each shard "
                                      "from 0 to {} need 3 replicas, or 5, the same in every shard",
                                      format_node_id(id), last_shard));
+      } else if (const NodeConfig& first = nodes.at({role, shard, 0}).config;
+                 nodes.at(id).config.generation != first.generation) {
+        nodes.at(id).table.throw_error(
+            "id", fmt::format("'generation' of {} must be {}, like that of {}", format_node_id(id),
+                              first.generation, format_node_id(first.id)));
       }
     }
   };
@@ -135,8 +144,9 @@ void check_groups(const TomlReader& document, const ParsedNodes& nodes) {
 
 void check_parents(const ParsedNodes& nodes, const ParsedNode& node) {
   if (node.config.id.role == Role::kGateway && node.config.parents.empty() &&
-      std::ranges::any_of(nodes,
-                          [](const auto& other) { return other.first.role == Role::kCombiner; })) {
+      std::ranges::any_of(nodes, [](const auto& other) {
+        return other.first.role == Role::kCombiner && !other.second.config.is_retiring;
+      })) {
     node.table.throw_error(
         "parents", fmt::format("'parents' of {} must list a combiner, since the cluster has some",
                                format_node_id(node.config.id)));
@@ -146,6 +156,10 @@ void check_parents(const ParsedNodes& nodes, const ParsedNode& node) {
     if (parent.role != Role::kCombiner || !nodes.contains(parent)) {
       node.table.throw_error("parents", fmt::format("parent '{}' is not a combiner in this file",
                                                     format_node_id(parent)));
+    }
+    if (nodes.at(parent).config.is_retiring && !node.config.is_retiring) {
+      node.table.throw_error("parents",
+                             fmt::format("parent '{}' is retiring", format_node_id(parent)));
     }
     if (!seen_parents.insert(parent).second) {
       node.table.throw_error("parents",
@@ -206,19 +220,17 @@ std::vector<NodeConfig> read_nodes(const TomlReader& document) {
   return configs;
 }
 
-std::set<NodeId> read_removed_gateways(const TomlReader& document, const ClusterConfig& cluster) {
-  constexpr std::string_view kKey = "removed_gateways";
-  const std::vector<NodeId> gateways = list_nodes(cluster, Role::kGateway);
-  std::set<NodeId> ids;
-  for (const std::string& text : document.get_strings(kKey)) {
-    const NodeId id = read_node_id(document, kKey, text);
-    if (id.role != Role::kGateway || std::binary_search(gateways.begin(), gateways.end(), id)) {
-      document.throw_error(
-          kKey, fmt::format("'{}' must list gateways without a [[node]], got '{}'", kKey, text));
+void read_removed_nodes(const TomlReader& document, Role role, ClusterConfig& cluster) {
+  const std::string key = fmt::format("removed_{}s", format_role(role));
+  const std::vector<NodeId> existing_ids = list_nodes(cluster, role);
+  for (const std::string& text : document.get_strings(key)) {
+    const NodeId id = read_node_id(document, key, text);
+    if (id.role != role || std::ranges::binary_search(existing_ids, id)) {
+      document.throw_error(key, fmt::format("'{}' must list {}s without a [[node]], got '{}'", key,
+                                            format_role(role), text));
     }
-    ids.insert(id);
+    cluster.removed_nodes.insert(id);
   }
-  return ids;
 }
 
 // A gateway compares the Origin header exactly, so no other spelling of an origin would match.
@@ -248,11 +260,12 @@ std::vector<std::string> read_allowed_origins(const TomlReader& document) {
 
 ClusterConfig load_cluster_config(const std::filesystem::path& path) {
   const TomlReader document = TomlReader::parse_file(path);
-  document.check_keys({"cluster_id", "secrets_directory", "plaintext_clients", "tls_on_loopback",
-                       "routing", "hedge_delay_ms", "commit_interval_us", "client_certificate_file",
-                       "client_key_file", "client_tls_name", "client_ca_file", "memory_budget_mib",
-                       "client_port", "allowed_origins", "drain_period_ms", "removed_gateways",
-                       "leader_zones", "node"});
+  document.check_keys(
+      {"cluster_id",        "secrets_directory", "plaintext_clients",  "tls_on_loopback",
+       "routing",           "hedge_delay_ms",    "commit_interval_us", "client_certificate_file",
+       "client_key_file",   "client_tls_name",   "client_ca_file",     "memory_budget_mib",
+       "client_port",       "allowed_origins",   "drain_period_ms",    "removed_gateways",
+       "removed_combiners", "shard_generation",  "leader_zones",       "node"});
   const auto read_path = [&](std::string_view key, const char* default_value) {
     const std::string text = document.get_string(key, default_value);
     std::filesystem::path result = std::filesystem::absolute(path).parent_path();
@@ -302,7 +315,10 @@ ClusterConfig load_cluster_config(const std::filesystem::path& path) {
       1ms;
   cluster.allowed_origins = read_allowed_origins(document);
   cluster.nodes = read_nodes(document);
-  cluster.removed_gateways = read_removed_gateways(document, cluster);
+  read_removed_nodes(document, Role::kGateway, cluster);
+  read_removed_nodes(document, Role::kCombiner, cluster);
+  cluster.shard_generation =
+      static_cast<std::uint32_t>(document.get_integer("shard_generation", 0, INT32_MAX, 0));
   cluster.leader_zones = document.get_strings("leader_zones");
   if (const auto error = find_leader_zone_error(cluster)) {
     document.throw_error("leader_zones", *error);

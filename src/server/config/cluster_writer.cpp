@@ -27,9 +27,9 @@ class KeyWriter {
     }
   }
 
-  void write_port(std::string_view key, std::uint16_t port) {
-    if (port != 0) {
-      output_ << key << " = " << port << '\n';
+  void write_number(std::string_view key, std::uint32_t number) {
+    if (number != 0) {
+      output_ << key << " = " << number << '\n';
     }
   }
 
@@ -70,10 +70,12 @@ void write_node(std::ostream& output, const NodeConfig& node) {
   writer.write_string("host", node.host);
   writer.write_string("listen", node.listen == node.host ? "" : node.listen);
   writer.write_string("zone", node.zone);
-  writer.write_port("http_port", node.http_port);
-  writer.write_port("peer_port", node.peer_port);
-  writer.write_port("resp_port", node.resp_port);
+  writer.write_number("http_port", node.http_port);
+  writer.write_number("peer_port", node.peer_port);
+  writer.write_number("resp_port", node.resp_port);
   writer.write_ids("parents", node.parents);
+  writer.write_number("generation", node.generation);
+  output << (node.is_retiring ? "retiring = true\n" : "");
 }
 
 }  // namespace
@@ -87,7 +89,7 @@ std::string format_cluster_config(const ClusterConfig& cluster,
   writer.write_string("secrets_directory", format_path(cluster.secrets_directory, directory));
   output << fmt::format("plaintext_clients = {}\n", cluster.plaintext_clients);
   output << (cluster.tls_on_loopback ? "tls_on_loopback = true\n" : "");
-  writer.write_port("client_port", cluster.client_port);
+  writer.write_number("client_port", cluster.client_port);
   writer.write_strings("allowed_origins", cluster.allowed_origins);
   writer.write_string("routing", format_routing(cluster.routing));
   if (cluster.tuning.commit_interval != TreeTuning().commit_interval) {
@@ -108,7 +110,9 @@ std::string format_cluster_config(const ClusterConfig& cluster,
   writer.write_string("client_tls_name", cluster.client_tls_name);
   writer.write_string("client_ca_file", format_path(cluster.client_ca_file, directory));
   writer.write_strings("leader_zones", cluster.leader_zones);
-  writer.write_ids("removed_gateways", cluster.removed_gateways);
+  writer.write_ids("removed_gateways", list_removed_nodes(cluster, Role::kGateway));
+  writer.write_ids("removed_combiners", list_removed_nodes(cluster, Role::kCombiner));
+  writer.write_number("shard_generation", cluster.shard_generation);
   for (const NodeConfig& node : cluster.nodes) {
     write_node(output, node);
   }

@@ -13,6 +13,7 @@
 #include "server/node/liveness_route.h"
 #include "server/node/node_roles.h"
 #include "server/node/replay_responder.h"
+#include "server/node/shard_count_route.h"
 
 namespace tallytree {
 namespace {
@@ -26,6 +27,8 @@ constexpr Duration kSharedPortGracePeriod = 1s;
 
 // About one batch interval of a busy cluster.
 constexpr Duration kSpareFollowerInterval = 12ms;
+
+constexpr Duration kFormerParentCheckInterval = 100ms;
 
 ClusterConfig copy_settings(ClusterConfig cluster) {
   cluster.nodes = std::vector<NodeConfig>();
@@ -48,6 +51,31 @@ net::PeerEndpoints list_peer_endpoints(const ClusterConfig& cluster, const TreeC
   return endpoints;
 }
 
+// The certificates of these nodes may still be valid.
+std::set<NodeId> list_refused_peers(const ClusterConfig& cluster, NodeId id) {
+  std::set<NodeId> peers = cluster.removed_nodes;
+  if (id.role == Role::kRoot && cluster.shard_generation != 0) {
+    for (std::uint8_t shard = count_shards(cluster); shard < kMaxShardCount; ++shard) {
+      for (std::uint16_t index = 0; index < kMaxReplicaCount; ++index) {
+        peers.insert({Role::kShard, shard, index});
+      }
+    }
+  }
+  return peers;
+}
+
+// Returns the peers that `current` dials and `next` does not, unless `cluster` lacks them.
+std::vector<NodeId> list_former_parents(const ClusterConfig& cluster, const TreeConfig& current,
+                                        const TreeConfig& next) {
+  const std::vector<NodeId> next_peers = list_dialed_peers(next);
+  std::vector<NodeId> peers = list_dialed_peers(current);
+  std::erase_if(peers, [&](NodeId peer) {
+    return std::ranges::count(next_peers, peer) != 0 ||
+           !std::ranges::binary_search(cluster.nodes, peer, {}, &NodeConfig::id);
+  });
+  return peers;
+}
+
 net::TransportConfig create_transport_config(const ClusterConfig& cluster, const NodeConfig& node,
                                              const TreeConfig& tree,
                                              const std::string& listen_address) {
@@ -57,7 +85,7 @@ net::TransportConfig create_transport_config(const ClusterConfig& cluster, const
           node.peer_port == 0 ? std::nullopt : std::optional(node.peer_port),
           list_dialed_peers(tree),
           list_peer_endpoints(cluster, tree),
-          cluster.removed_gateways};
+          list_refused_peers(cluster, node.id)};
 }
 
 ClientLimits create_client_limits(const TreeConfig& tree, bool has_tls) {
@@ -175,7 +203,8 @@ void NodeServer::create_replica(const ClusterConfig& cluster) {
   }
   const ReplayResponder responder({listen_address_, node_config_.http_port}, get_client_tls(),
                                   tokens_);
-  store_ = std::make_unique<storage::FileLogStore>(options_.data_directory, settings_.cluster_id,
+  store_ = std::make_unique<storage::FileLogStore>(options_.data_directory,
+                                                   format_storage_id(cluster, options_.id),
                                                    options_.id, [this] { loop_.post({}); });
   MemoryMonitor& monitor = memory_monitor_.emplace(
       cluster.memory_budget, std::ranges::count_if(cluster.nodes, [this](const NodeConfig& node) {
@@ -200,6 +229,9 @@ void NodeServer::create_replica(const ClusterConfig& cluster) {
                            node->request_bootstrap(loop_.get_now());
                            return create_json_response(202, format_status_json(create_snapshot()));
                          });
+  if (options_.id.role == Role::kRoot) {
+    add_shard_count_route(http_server_, *replica);
+  }
   disk_probe_.emplace(options_.data_directory);
   replica_ = replica.get();
   node_ = std::move(replica);
@@ -291,7 +323,9 @@ NodeSnapshot NodeServer::create_snapshot() const {
       .dialed_peers = list_dialed_peers(tree_config_),
       .disconnected_peers = transport_.list_disconnected_peers(),
       .duplicate_peers = transport_.list_duplicate_peers(),
-      .removed_gateway_count = settings_.removed_gateways.size(),
+      .removed_gateway_count = list_removed_nodes(settings_, Role::kGateway).size(),
+      .removed_combiner_count = list_removed_nodes(settings_, Role::kCombiner).size(),
+      .tree = tree_config_,
       .clients = clients_.get_statistics(),
       .client_connection_count = clients_.get_connection_count(),
       .client_request_count = clients_.get_in_flight_count(),
@@ -401,7 +435,19 @@ void NodeServer::reload_cluster_config() {
                                   settings_.cluster_id));
   }
   const NodeConfig& node = get_node_config(cluster, options_.id);
-  const TreeConfig tree = create_tree_config(cluster, options_.id);
+  // The other fields change only with a restart.
+  TreeConfig tree = tree_config_;
+  tree.parents = node.parents;
+  tree.former_parents.clear();
+  tree.shard_count = count_shards(cluster);
+  tree.former_parents = list_former_parents(cluster, tree_config_, tree);
+  const NodeStatus status = node_->get_status();
+  if (const std::uint8_t count = std::max(status.used_shard_count, status.committed_shard_count);
+      tree.shard_count < std::min(count, tree_config_.shard_count)) {
+    throw ConfigError(
+        fmt::format("{}: the file has {} shards, but sales use {}; see `tallytree shards`",
+                    options_.config_path.string(), tree.shard_count, count));
+  }
   const bool has_client_tls = uses_client_tls(cluster, node);
   if (cluster.secrets_directory != settings_.secrets_directory ||
       has_client_tls != certificates_.client.has_value()) {
@@ -415,8 +461,9 @@ void NodeServer::reload_cluster_config() {
   if (replica_ != nullptr) {
     replica_->set_ranks(rank_replicas(cluster, options_.id));
   }
-  transport_.set_removed_peers(cluster.removed_gateways);
-  settings_.removed_gateways = cluster.removed_gateways;
+  transport_.set_removed_peers(list_refused_peers(cluster, options_.id));
+  settings_.removed_nodes = cluster.removed_nodes;
+  apply_tree(std::move(tree));
   settings_.drain_period = cluster.drain_period;
   if (gateway_service_) {
     http_server_.get_cors_policy().set_allowed_origins(cluster.allowed_origins);
@@ -435,6 +482,36 @@ void NodeServer::reload_cluster_config() {
   if (node.listen == node_config_.listen && state_ == State::kServing) {
     open_changed_ports(node);
   }
+}
+
+void NodeServer::apply_tree(TreeConfig tree) {
+  if (tree.parents == tree_config_.parents && tree.former_parents == tree_config_.former_parents &&
+      tree.shard_count == tree_config_.shard_count) {
+    return;
+  }
+  tree_config_ = std::move(tree);
+  transport_.set_dialed_peers(list_dialed_peers(tree_config_));
+  node_->update_tree(tree_config_);
+  loop_.request_batch_hooks();
+  former_parent_time_ = loop_.get_now();
+  former_parent_timer_.set_timeout(kFormerParentCheckInterval);
+}
+
+void NodeServer::check_former_parents() {
+  const std::vector<NodeId>& former_parents = tree_config_.former_parents;
+  if (former_parents.empty()) {
+    return;
+  }
+  if (std::ranges::find_first_of(former_parents, node_->get_status().active_parents) !=
+      former_parents.end()) {
+    former_parent_time_ = loop_.get_now();
+  }
+  if (loop_.get_now() < former_parent_time_ + kFormerParentCheckInterval + kRequestTimeout) {
+    return former_parent_timer_.set_timeout(kFormerParentCheckInterval);
+  }
+  TreeConfig tree = tree_config_;
+  tree.former_parents.clear();
+  apply_tree(std::move(tree));
 }
 
 void NodeServer::open_changed_ports(const NodeConfig& node) {

@@ -43,8 +43,8 @@ class NodeServer {
   // A gateway first answers its clients, and then waits until its receipts are committed. A leader
   // transfers its role. Each step has a timeout. Idempotent.
   void begin_drain();
-  // Reloads tokens, certificates and the addresses of peers. Each part that fails is reported and
-  // keeps its previous value.
+  // Reloads tokens, certificates, the parents, the shards and the addresses of peers. Each part
+  // that fails is reported and keeps its previous value.
   void reload_configuration();
   [[nodiscard]] NodeSnapshot create_snapshot() const;
 
@@ -70,6 +70,9 @@ class NodeServer {
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] const net::TlsContext* get_client_tls() const;
   void reload_cluster_config();
+  void apply_tree(TreeConfig tree);
+  // Disconnects the former parents once every request that they can hold has expired.
+  void check_former_parents();
   // Listens on the http_port and peer_port of `node` beside those of this process's start, because
   // peers and commands use the reloaded ports before this node restarts.
   void open_changed_ports(const NodeConfig& node);
@@ -119,6 +122,9 @@ class NodeServer {
   TimePoint shared_port_vacant_time_ = kNever;
   std::optional<SharedPortLock> shared_port_lock_;
   net::Timer shared_port_timer_{loop_, [this] { update_shared_ports(); }};
+  // When a former parent was last active.
+  TimePoint former_parent_time_;
+  net::Timer former_parent_timer_{loop_, [this] { check_former_parents(); }};
   net::Timer drain_timer_;
   net::Timer drain_period_timer_{loop_, [this] { begin_drain(); }};
 };

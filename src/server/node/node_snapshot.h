@@ -10,6 +10,7 @@
 #include "base/metrics/process_usage.h"
 #include "base/metrics/usage_sample.h"
 #include "io/net/peer_transport.h"
+#include "protocol/tree/tree_config.h"
 #include "protocol/wire/claim_trace.h"
 #include "protocol/wire/protocol_node.h"
 #include "server/auth/secret_digests.h"
@@ -39,6 +40,9 @@ struct NodeSnapshot {
   std::vector<NodeId> disconnected_peers;
   std::vector<net::DuplicatePeer> duplicate_peers;
   std::uint64_t removed_gateway_count = 0;
+  std::uint64_t removed_combiner_count = 0;
+  // As of the last reload.
+  TreeConfig tree;
 
   ClientStatistics clients;
   std::uint64_t client_connection_count = 0;

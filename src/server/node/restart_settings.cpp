@@ -6,19 +6,13 @@ namespace tallytree {
 
 RestartSettings get_restart_settings(const ClusterConfig& cluster, NodeId id) {
   const NodeConfig& node = get_node_config(cluster, id);
-  std::string parents;
-  for (const NodeId parent : node.parents) {
-    parents += format_node_id(parent) + " ";
-  }
-  const int shard_count = depends_on_shard_count(node) ? count_shards(cluster) : 0;
   const GroupSizes sizes = get_group_sizes(cluster);
   return {{"listen", node.listen},
           {"http_port", fmt::to_string(node.http_port)},
           {"peer_port", fmt::to_string(node.peer_port)},
           {"resp_port", fmt::to_string(node.resp_port)},
           {"client_port", fmt::to_string(id.role == Role::kGateway ? cluster.client_port : 0)},
-          {"parents", parents},
-          {"shard_count", fmt::to_string(shard_count)},
+          {"generation", fmt::to_string(node.generation)},
           {"group_sizes", fmt::format("{} {}", sizes.root, sizes.shard)},
           {"routing", std::string(format_routing(cluster.routing))},
           {"commit_interval_us", fmt::to_string(cluster.tuning.commit_interval.count())},

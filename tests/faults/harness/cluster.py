@@ -77,6 +77,12 @@ class Cluster:
         self.deployment = Deployment(config_path)
         self.nodes = self.deployment.nodes
 
+    def reload_nodes(self) -> list[Node]:
+        """Reads the nodes of a changed plan, and returns them."""
+        self.deployment = Deployment(self.deployment.config_path)
+        self.nodes = self.deployment.nodes
+        return self.nodes
+
     def get_data_directory(self, node: Node) -> Path:
         return self.directory / "data" / node.id
 

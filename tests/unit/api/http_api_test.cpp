@@ -156,7 +156,7 @@ TEST_F(HttpApiTest, PassesSettingsAndActor) {
           StartsWith("HTTP/1.1 201"),
           HasSubstr(
               R"({"sale":"show","sale_id":7,"state":"scheduled","capacity":5,)"
-              R"("max_quantity":2,"first_seat":1,"opens_at":"2027-01-15T08:00:00.000123Z","closes_at":null})")));
+              R"("max_quantity":2,"first_seat":1,"shard_count":0,"opens_at":"2027-01-15T08:00:00.000123Z","closes_at":null})")));
   EXPECT_EQ(get_operation<CreateSale>().settings, record.settings);
   EXPECT_EQ(get_operation<CreateSale>().actor, "alice");
 }
@@ -165,9 +165,10 @@ TEST_F(HttpApiTest, DerivesCountAndRemaining) {
   EXPECT_THAT(
       run_operation("GET /v1/sales/show",
                     {Status::kOk, SaleReading{7, SaleState::kSealed, {100}, 60, 3, 2}}),
-      HasSubstr(R"({"sale":"show","sale_id":7,"state":"open","capacity":100,"count":57,)"
-                R"("granted":60,"gaps":3,"unconfirmed":2,"remaining":40,)"
-                R"("max_quantity":1,"first_seat":1,"voided":0,"opens_at":null,"closes_at":null})"));
+      HasSubstr(
+          R"({"sale":"show","sale_id":7,"state":"open","capacity":100,"count":57,)"
+          R"("granted":60,"gaps":3,"unconfirmed":2,"remaining":40,)"
+          R"("max_quantity":1,"first_seat":1,"voided":0,"shard_count":0,"opens_at":null,"closes_at":null})"));
 }
 
 TEST_F(HttpApiTest, DecodesKeyInPath) {

@@ -41,7 +41,7 @@ class TestCluster : private ClientHandler {
   // The nodes of `kept_role` only lose their connections.
   void restart_nodes_except(std::optional<Role> kept_role, bool restores_backups = true) {
     for (auto& [id, host] : hosts_) {
-      for (const NodeId peer : list_dialed_peers({.id = id})) {
+      for (const NodeId peer : list_dialed_peers(create_config(id))) {
         if (id.role == kept_role) {
           host.node->handle_disconnect(peer, now_);
         }
@@ -62,18 +62,11 @@ class TestCluster : private ClientHandler {
       if (host.backup && restores_backups) {
         host.store.restore_disk(*std::exchange(host.backup, std::nullopt));
       }
-      if (id.role == Role::kRoot) {
-        host.node = create_replica<RootNode>(id, host);
-      } else if (id.role == Role::kShard) {
-        host.node = create_replica<ShardNode>(id, host);
-      } else {
-        host.node = std::make_unique<Gateway>(TreeConfig{.id = id}, host);
-        get_gateway().set_client_handler(*this);
-      }
+      start_node(id, host);
     }
     is_root_cut_ = false;
     for (auto& [id, host] : hosts_) {
-      for (const NodeId peer : list_dialed_peers({.id = id})) {
+      for (const NodeId peer : list_dialed_peers(create_config(id))) {
         host.node->handle_connect(peer, now_);
         hosts_.at(peer).node->handle_connect(id, now_);
       }
@@ -81,7 +74,46 @@ class TestCluster : private ClientHandler {
   }
 
   // From the next restart_nodes on, the root also waits for a second shard, which never joins.
-  void set_missing_shard(bool is_missing) { root_shard_count_ = is_missing ? 2 : 1; }
+  void set_missing_shard(bool is_missing) { has_missing_shard_ = is_missing; }
+
+  // Reloads every node with one more shard, and starts that with empty disks. It has a leader only
+  // after initialize_last_shard.
+  void add_shard() {
+    const std::uint8_t shard = shard_count_++;
+    update_trees();
+    for (std::uint16_t index = 0; index < kDefaultReplicaCount; ++index) {
+      const NodeId id{Role::kShard, shard, index};
+      hosts_[id].random.seed(hosts_.size() + 1 + now_.time_since_epoch().count());
+      start_node(id, hosts_.at(id));
+    }
+    visit_last_shard_links(&ProtocolNode::handle_connect);
+    run_for(100ms);
+  }
+  void initialize_last_shard() {
+    const NodeId id{Role::kShard, static_cast<std::uint8_t>(shard_count_ - 1), 0};
+    dynamic_cast<ReplicaNode&>(*hosts_.at(id).node).request_bootstrap(now_);
+    run_for(2s);
+  }
+  // Stops the highest shard, discards its disks, and reloads every other node.
+  void retire_shard() {
+    visit_last_shard_links(&ProtocolNode::handle_disconnect);
+    --shard_count_;
+    std::erase_if(hosts_, [this](const auto& entry) { return entry.first.shard == shard_count_; });
+    for (auto& [id, host] : hosts_) {
+      std::erase_if(host.sent_frames,
+                    [this](const auto& frame) { return frame.first.shard == shard_count_; });
+    }
+    update_trees();
+  }
+  // Returns the leader of the root, or of `shard`.
+  [[nodiscard]] ReplicaNode& get_leader(Role role, std::uint8_t shard = 0) {
+    const auto leader = std::ranges::find_if(hosts_, [&](const auto& entry) {
+      return is_same_group(entry.first, {role, shard}) && entry.second.node->is_leader();
+    });
+    return dynamic_cast<ReplicaNode&>(*hosts_.at(leader->first).node);
+  }
+  // The root's frames to the nodes of `role` wait until a call with another value.
+  void delay_root_frames(std::optional<Role> role) { delayed_role_ = role; }
 
   // The next restart_nodes restores the disks of `role` to their present contents.
   void back_up_disks(Role role) {
@@ -106,7 +138,7 @@ class TestCluster : private ClientHandler {
   void reconnect_root_links() {
     is_root_cut_ = false;
     for (auto& [id, host] : hosts_) {
-      for (const NodeId peer : list_dialed_peers({.id = id})) {
+      for (const NodeId peer : list_dialed_peers(create_config(id))) {
         if (id.role == Role::kShard && peer.role == Role::kRoot) {
           host.node->handle_disconnect(peer, now_);
           hosts_.at(peer).node->handle_disconnect(id, now_);
@@ -164,9 +196,12 @@ class TestCluster : private ClientHandler {
         }
         (void)host.node->flush(now_);
         for (const auto& [peer, frame] : std::exchange(host.sent_frames, {})) {
-          if (!hosts_.at(peer).is_stopped &&
-              (id.role != peer.role || !(host.is_isolated || hosts_.at(peer).is_isolated)) &&
-              (!is_root_cut_ || !is_replica(id) || !is_replica(peer) || id.role == peer.role)) {
+          if (id.role == Role::kRoot && peer.role == delayed_role_) {
+            host.sent_frames.emplace_back(peer, frame);
+          } else if (!hosts_.at(peer).is_stopped &&
+                     (id.role != peer.role || !(host.is_isolated || hosts_.at(peer).is_isolated)) &&
+                     (!is_root_cut_ || !is_replica(id) || !is_replica(peer) ||
+                      id.role == peer.role)) {
             std::size_t& max_size = max_frame_sizes[{id.role, peer.role}];
             max_size = std::max(max_size, frame.size());
             hosts_.at(peer).node->handle_frame(id, frame, now_);
@@ -283,6 +318,8 @@ class TestCluster : private ClientHandler {
 
   // By the roles of the sender and the receiver.
   std::map<std::pair<Role, Role>, std::size_t> max_frame_sizes;
+  // Of every completed operation.
+  std::vector<Status> operation_statuses;
 
  private:
   static constexpr NodeId kGateway{Role::kGateway, 0, 0};
@@ -317,11 +354,39 @@ class TestCluster : private ClientHandler {
     std::unique_ptr<ProtocolNode> node;
   };
 
-  template <class Node>
-  [[nodiscard]] std::unique_ptr<Node> create_replica(NodeId id, Host& host) const {
-    const std::uint8_t shard_count = id.role == Role::kRoot ? root_shard_count_ : 1;
-    return std::make_unique<Node>(TreeConfig{.id = id, .shard_count = shard_count},
-                                  raft::ReplicaConfig{.id = id}, host, host.store, now_);
+  [[nodiscard]] TreeConfig create_config(NodeId id) const {
+    const int missing_count = id.role == Role::kRoot && has_missing_shard_ ? 1 : 0;
+    return {.id = id, .shard_count = static_cast<std::uint8_t>(shard_count_ + missing_count)};
+  }
+
+  void start_node(NodeId id, Host& host) {
+    const raft::ReplicaConfig config{.id = id};
+    if (id.role == Role::kRoot) {
+      host.node = std::make_unique<RootNode>(create_config(id), config, host, host.store, now_);
+    } else if (id.role == Role::kShard) {
+      host.node = std::make_unique<ShardNode>(create_config(id), config, host, host.store, now_);
+    } else {
+      host.node = std::make_unique<Gateway>(create_config(id), host);
+      get_gateway().set_client_handler(*this);
+    }
+  }
+
+  void update_trees() {
+    for (auto& [id, host] : hosts_) {
+      host.node->update_tree(create_config(id));
+    }
+  }
+
+  // Calls `handler` at both ends of each link of the highest shard, which is not shard 0.
+  void visit_last_shard_links(void (ProtocolNode::*handler)(NodeId, TimePoint)) {
+    for (auto& [id, host] : hosts_) {
+      for (const NodeId peer : list_dialed_peers(create_config(id))) {
+        if (std::max(id.shard, peer.shard) == shard_count_ - 1) {
+          std::invoke(handler, *host.node, peer, now_);
+          std::invoke(handler, *hosts_.at(peer).node, id, now_);
+        }
+      }
+    }
   }
 
   void wait_for_results() {
@@ -343,6 +408,7 @@ class TestCluster : private ClientHandler {
     ++result_count_;
     failure_count_ += result.status == Status::kOk ? 0 : 1;
     last_result_ = result;
+    operation_statuses.push_back(result.status);
   }
   [[nodiscard]] bool is_claim_awaited(RequestToken token) const override {
     return token != expired_token_;
@@ -354,7 +420,9 @@ class TestCluster : private ClientHandler {
 
   TimePoint now_{1h};
   std::map<NodeId, Host> hosts_;
-  std::uint8_t root_shard_count_ = 1;
+  std::uint8_t shard_count_ = 1;
+  bool has_missing_shard_ = false;
+  std::optional<Role> delayed_role_;
   bool is_root_cut_ = false;
   bool has_seen_alarm_ = false;
   std::size_t sale_change_count_ = 0;

@@ -35,7 +35,9 @@ class WithheldBlocksTest : public testing::Test, public DownlinkHandler, public 
 
   // Returns the first seat of each block in the reply to `join`.
   [[nodiscard]] std::vector<SeatNumber> list_sent_blocks(const Join& join) {
-    RootLeader leader({*this, *node.replica, state, combiners, shards, grants, 1, node.now}, 2);
+    const ShardCounts counts{1, 1};
+    RootLeader leader({*this, *node.replica, state, combiners, shards, grants, counts, node.now},
+                      2);
     leader.handle_shard_messages(0, kLink, encode(ShardMessage(join)), node.now);
     node.run_step();
     node.receive_reply(1, {.read_number = node.replica->get_confirmed_read() + 1});

@@ -69,7 +69,6 @@ bool is_close(const root_format::Command& command) {
 
 AdminServer::AdminServer(const RootLeaderContext& context) : context_(context) {
   for (const auto& [version, record] : context_.state.get_directory().get_records()) {
-    used_shard_count_ = std::max(used_shard_count_, record->shard_count);
     needs_pause_times_ = needs_pause_times_ || lacks_pause_time(*record);
   }
 }
@@ -97,15 +96,9 @@ void AdminServer::handle_command_result(const CommandResult& result) {
       result.status == Status::kInvalidState &&
       !is_unfinished(*context_.state.get_directory().find_by_id(control->sale_id));
   const Status status = is_early_deletion ? Status::kVersionConflict : result.status;
-  if (status != Status::kVersionConflict) {
+  if (status != Status::kVersionConflict && !command.description.empty()) {
     const bool is_accepted = status == Status::kOk || status == Status::kCreated;
     spdlog::info("admin action {}: {}", is_accepted ? "accepted" : "refused", command.description);
-  }
-  if (const auto* creation = std::get_if<CreateCommand>(&command.command);
-      creation != nullptr && status == Status::kCreated) {
-    used_shard_count_ =
-        std::max(used_shard_count_,
-                 context_.state.get_directory().find_by_name(creation->name)->shard_count);
   }
   if (is_early_deletion || (status == Status::kOk && is_close(command.command))) {
     deferred_answers_.push_back({command.command, command.origin, status});
@@ -143,9 +136,9 @@ void AdminServer::queue_request(const Origin& origin, const CreateRequest& reque
                     .settings = convert_fields<root_format::Settings>(request.settings),
                     .expected_version = request.expected_version,
                     .hash_key = request.hash_key,
-                    .shard_count = get_new_shard_count(),
                     .id_offset = static_cast<std::uint32_t>(context_.environment.generate_random()),
-                    .tour_id = request.tour_id},
+                    .tour_id = request.tour_id,
+                    .is_movable = true},
       "create",
       fmt::format("sale={} capacity={}{}{}", request.name, request.settings.capacity,
                   request.tour_id == 0 ? "" : " tour=", get_tour_name(request.tour_id)),
@@ -182,8 +175,7 @@ void AdminServer::queue_request(const Origin& origin, const CreateTourRequest& r
       origin,
       root_format::CreateTourCommand{
           std::string(request.name), convert_fields<root_format::TourSettings>(settings),
-          request.hash_key, get_new_shard_count(),
-          static_cast<std::uint32_t>(context_.environment.generate_random())},
+          request.hash_key, 0, static_cast<std::uint32_t>(context_.environment.generate_random())},
       "create",
       fmt::format("tour={}{}", request.name,
                   describe_tour_edit({settings.max_per_customer, settings.max_claims_per_customer,
@@ -215,6 +207,11 @@ void AdminServer::queue_request(const Origin& origin, const EditTourRequest& req
       request.actor, now);
 }
 
+void AdminServer::queue_request(const Origin& origin, const PinRequest& request, TimePoint now) {
+  queued_commands_.push_back(
+      {origin, root_format::PinSaleCommand{request.sale_id}, {}, now + kRequestTimeout});
+}
+
 void AdminServer::queue_command(const Origin& origin, root_format::Command command,
                                 std::string_view action, std::string_view details, ByteView actor,
                                 TimePoint now) {
@@ -233,9 +230,17 @@ std::string_view AdminServer::get_tour_name(TourId tour_id) const {
   return tour == nullptr ? std::string_view() : tour->name;
 }
 
-// A root that restarts early must not use shards that the tree cannot reach yet.
+void AdminServer::propose_shard_count(std::uint8_t shard_count, std::string_view actor) {
+  spdlog::info("admin action accepted: action=resize shards={} token={:?}", shard_count, actor);
+  context_.propose_command(root_format::SetShardCountCommand{shard_count});
+  proposed_shard_count_ = shard_count;
+}
+
+// A child with an earlier configuration cannot reach the further shards.
 std::uint8_t AdminServer::get_new_shard_count() const {
-  return std::min(context_.shard_count, context_.combiners.get_routed_shard_count());
+  return std::min(
+      proposed_shard_count_.value_or(context_.shard_counts.select_new_count(context_.state)),
+      context_.combiners.get_routed_shard_count());
 }
 
 bool AdminServer::has_pending_alarm(const root_format::Command& command) const {
@@ -258,7 +263,9 @@ void AdminServer::answer_with_version(const Origin& origin, const CommandResult&
 
 bool AdminServer::exceeds_memory_budget(const root_format::Command& command) const {
   const auto* creation = std::get_if<CreateCommand>(&command);
-  return creation != nullptr && full_groups_.any() &&
+  // A retired shard sends no further report.
+  const GroupMask groups = get_group_bit(context_.shard_counts.configured) * 2 - 1;
+  return creation != nullptr && (full_groups_.to_ullong() & groups) != 0 &&
          context_.state.get_directory().find_by_name(creation->name) == nullptr;
 }
 
@@ -273,7 +280,10 @@ void AdminServer::replace_lost_version(root_format::Command& command) const {
 }
 
 void AdminServer::propose_commands(TimePoint now) {
-  const auto set_time = [&](auto& command) {
+  const auto complete_command = [&](auto& command) {
+    if constexpr (requires { command.shard_count; }) {
+      command.shard_count = get_new_shard_count();
+    }
     if constexpr (requires { command.time; }) {
       command.time = context_.replica.get_clock().get_confirmed_time(now);
     }
@@ -285,7 +295,7 @@ void AdminServer::propose_commands(TimePoint now) {
       answer_with_version(queued_commands_.front().origin, {Status::kMemoryFull});
       continue;
     }
-    std::visit(set_time, queued_commands_.front().command);
+    std::visit(complete_command, queued_commands_.front().command);
     replace_lost_version(queued_commands_.front().command);
     context_.propose_command(queued_commands_.front().command);
     proposed_commands_.push_back(std::move(queued_commands_.front()));

@@ -22,8 +22,6 @@ class AdminServer {
   void handle_command_result(const CommandResult& result);
   // While this is set for any group, new sales are refused.
   void set_memory_full(GroupIndex group, bool is_full) { full_groups_[group] = is_full; }
-  // Returns the number of shards that sales have used in this term.
-  [[nodiscard]] std::uint8_t get_used_shard_count() const { return used_shard_count_; }
   // Returns false until every paused sale with holds has its paused_at, which reads report.
   [[nodiscard]] bool has_pause_times() const {
     return !needs_pause_times_ && pause_times_index_ <= context_.replica.get_applied_index();
@@ -32,17 +30,18 @@ class AdminServer {
   // Sends the deferred answers whose alarm has fired, and drops the requests that have timed out.
   void flush_answers(TimePoint now);
 
-  // The next three need a verified log.
+  // The next four need a verified log.
   void answer_sync_requests(Status status);
   // Must precede this term's cuts, schedule and admin commands, which could end such a pause.
   void propose_pause_times(TimePoint now);
   void propose_commands(TimePoint now);
+  void propose_shard_count(std::uint8_t shard_count, std::string_view actor);
 
  private:
   struct PendingCommand {
     Origin origin;
     root_format::Command command;
-    // Describes the command in the audit log.
+    // Describes the command in the audit log, unless it is empty.
     std::string description;
     TimePoint deadline;
     // Its confirmation brings a clock reading of a follower from after the request.
@@ -61,6 +60,7 @@ class AdminServer {
   void queue_request(const Origin& origin, const CreateTourRequest& request, TimePoint now);
   void queue_request(const Origin& origin, const ControlTourRequest& request, TimePoint now);
   void queue_request(const Origin& origin, const EditTourRequest& request, TimePoint now);
+  void queue_request(const Origin& origin, const PinRequest& request, TimePoint now);
   // `details` are the audit log's fields between the action and the token.
   void queue_command(const Origin& origin, root_format::Command command, std::string_view action,
                      std::string_view details, ByteView actor, TimePoint now);
@@ -84,7 +84,8 @@ class AdminServer {
   std::vector<DeferredAnswer> deferred_answers_;
   // The directory version at the last check of those.
   std::uint64_t checked_version_ = 0;
-  std::uint8_t used_shard_count_ = 0;
+  // Of this term's last SetShardCountCommand, which every later command follows in the log.
+  std::optional<std::uint8_t> proposed_shard_count_;
   bool needs_pause_times_ = false;
   // Of this term's TimestampPausesCommand.
   raft::LogIndex pause_times_index_ = 0;

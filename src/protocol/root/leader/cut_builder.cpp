@@ -93,7 +93,7 @@ void CutBuilder::propose_sections(root_format::CutCommand command, GroupMask sha
     }
   };
   // The first shard rotates, so that the last seats favour none.
-  const GroupMask last_shards = get_group_bit(cut_count_++ % context_.shard_count) - 1;
+  const GroupMask last_shards = get_group_bit(cut_count_++ % context_.shard_counts.configured) - 1;
   visit_bits(shards & ~last_shards, append_section);
   visit_bits(shards & last_shards, append_section);
   command.sections = sections_;

@@ -51,7 +51,7 @@ void DeliveryBarriers::declare_lost_commits() {
 }
 
 std::vector<SaleId> DeliveryBarriers::flush(TimePoint now) {
-  remove_obsolete_watches();
+  check_watches();
   schedule_completed_watches();
   for (; !timers_.empty() && timers_.top().first <= now; timers_.pop()) {
     if (const auto [time, index] = timers_.top(); slots_[index].timer_time == time) {
@@ -107,18 +107,25 @@ std::optional<Status> DeliveryBarriers::find_refusal(SaleId sale_id) const {
   return record->state == SaleState::kDeleted ? std::optional(Status::kUnknownSale) : std::nullopt;
 }
 
-void DeliveryBarriers::remove_if_obsolete(SaleId sale_id) {
+void DeliveryBarriers::check_watch(SaleId sale_id) {
   const auto entry = watch_indexes_.find(sale_id);
-  if (const auto refusal = entry == watch_indexes_.end() ? std::nullopt : find_refusal(sale_id)) {
-    const WatchIndex index = entry->second;
+  if (entry == watch_indexes_.end()) {
+    return;
+  }
+  const WatchIndex index = entry->second;
+  if (const auto refusal = find_refusal(sale_id)) {
     schedule_flush(index).refuse_readers(*refusal);
     slots_[index].watch.reset();
     free_indexes_.push_back(index);
     watch_indexes_.erase(entry);
+  } else if (const auto count = context_.state.get_directory().find_by_id(sale_id)->shard_count;
+             count != slots_[index].watch->get_shard_count()) {
+    schedule_flush(index).update_shard_count();
+    last_shards_ |= get_group_bit(count - 1);
   }
 }
 
-void DeliveryBarriers::remove_obsolete_watches() {
+void DeliveryBarriers::check_watches() {
   const SaleDirectory& directory = context_.state.get_directory();
   const auto version = std::exchange(checked_version_, directory.get_version());
   if (version == directory.get_version()) {
@@ -128,13 +135,13 @@ void DeliveryBarriers::remove_obsolete_watches() {
   if (version && directory.get_version() - *version <= SaleDirectory::kRetainedDeletionCount) {
     const auto& records = directory.get_records();
     for (auto entry = records.upper_bound(*version); entry != records.end(); ++entry) {
-      remove_if_obsolete(entry->second->id);
+      check_watch(entry->second->id);
     }
     return;
   }
   for (const Slot& slot : slots_) {
     if (slot.watch) {
-      remove_if_obsolete(slot.watch->get_sale_id());
+      check_watch(slot.watch->get_sale_id());
     }
   }
 }

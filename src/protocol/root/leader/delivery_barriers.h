@@ -67,8 +67,9 @@ class DeliveryBarriers {
   SaleWatch& schedule_flush(WatchIndex index);
   // Returns the answer to a read of a sale that cannot be read.
   [[nodiscard]] std::optional<Status> find_refusal(SaleId sale_id) const;
-  void remove_if_obsolete(SaleId sale_id);
-  void remove_obsolete_watches();
+  // Removes the sale's watch if the sale cannot be read, or adapts it to another shard_count.
+  void check_watch(SaleId sale_id);
+  void check_watches();
   void schedule_completed_watches();
   // Returns the last barrier to which all shards of the sale have replied.
   [[nodiscard]] BarrierNumber get_replied_barrier(const SaleWatch& watch) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "protocol/raft/replica.h"
 #include "protocol/root/leader/grant_sampler.h"
 #include "protocol/root/state/root_state.h"
@@ -7,6 +9,18 @@
 #include "protocol/tree/downlink.h"
 
 namespace tallytree {
+
+// The shard counts of a root replica's configuration.
+struct ShardCounts {
+  // Returns the shard count of a new sale.
+  [[nodiscard]] std::uint8_t select_new_count(const RootState& state) const {
+    return std::min(configured, state.get_shard_count() != 0 ? state.get_shard_count() : initial);
+  }
+
+  std::uint8_t configured = 0;
+  // At the start of the process. A reload can add shards that do not run yet.
+  std::uint8_t initial = 0;
+};
 
 // What the parts of a RootLeader share. The references outlive the leader.
 struct RootLeaderContext {
@@ -21,8 +35,7 @@ struct RootLeaderContext {
   Downlink& combiners;
   Downlink& shards;
   GrantSampler& grants;
-  // The number of shards that a new sale uses.
-  std::uint8_t shard_count;
+  const ShardCounts& shard_counts;
   TimePoint process_start_time;
 };
 

@@ -19,9 +19,10 @@ LossDetector::LossDetector(const RootState& state, raft::Replica& replica, std::
       has_lost_commits_(state.has_lost_commits()) {
   for (const auto& [version, record] : state.get_directory().get_records()) {
     if (is_unfinished(*record)) {
-      unchecked_shards_ |= get_group_bit(record->shard_count) - 1;
+      unfinished_shards_ |= get_group_bit(record->shard_count) - 1;
     }
   }
+  unchecked_shards_ |= unfinished_shards_;
   if (replica.is_log_verified()) {
     unchecked_shards_ = 0;
   }

@@ -14,7 +14,7 @@ namespace tallytree {
 // verified (raft::Replica::is_log_verified) compares too, but waits for no shard.
 class LossDetector {
  public:
-  // `shard_count` is the number of shards that a new sale uses.
+  // `shard_count` is that of the configuration.
   LossDetector(const RootState& state, raft::Replica& replica, std::uint8_t shard_count,
                TimePoint process_start_time);
 
@@ -23,6 +23,12 @@ class LossDetector {
   // The sender of the last checked Join still led `shard` afterwards. A deposed leader's Join can
   // reveal a loss, but lacks its successor's blocks and so cannot rule one out.
   void confirm_join(std::uint8_t shard) { unchecked_shards_ &= ~get_group_bit(shard); }
+  // The shards from `shard_count` on are retired, and never join. If an unfinished sale has one,
+  // the root has lost that sale's deletion, which the remaining shards or a watermark reveal.
+  void ignore_retired_shards(std::uint8_t shard_count) {
+    unchecked_shards_ &=
+        (get_group_bit(shard_count) - 1) | (has_lost_commits_ ? 0 : unfinished_shards_);
+  }
   // `watermark` is that of the combiners.
   void check_watermark(const Watermark& watermark, TimePoint now);
   // Returns the command that records a newly detected loss, once.
@@ -52,6 +58,8 @@ class LossDetector {
   const RootState& state_;
   raft::Replica& replica_;
   TimePoint process_start_time_;
+  // Those of the sales that were unfinished at the start of the term.
+  GroupMask unfinished_shards_ = 0;
   // The shards whose confirmed Join the verification of the log still needs.
   GroupMask unchecked_shards_;
   TimePoint watermark_deadline_ = kNever;

@@ -14,7 +14,7 @@ RootLeader::RootLeader(const RootLeaderContext& context, raft::Term term)
       term_(term),
       sessions_(context.shards),
       barriers_(context.state, sessions_, context.combiners),
-      loss_detector_(context.state, context.replica, context.shard_count,
+      loss_detector_(context.state, context.replica, context.shard_counts.configured,
                      context.process_start_time),
       reads_(context.replica),
       confirmed_actions_(context.replica) {
@@ -59,9 +59,33 @@ void RootLeader::handle_shard_messages(std::uint8_t shard, LinkKey link, ByteVie
   }
 }
 
+std::optional<std::string> RootLeader::request_shard_count(std::uint8_t shard_count,
+                                                           std::string_view actor) {
+  if (shard_count > context_.shard_counts.configured) {
+    return fmt::format("the configuration of the root's leader has only {} of {} shards",
+                       context_.shard_counts.configured, shard_count);
+  }
+  if (const auto routed = context_.combiners.get_routed_shard_count(); shard_count > routed) {
+    return fmt::format("the configuration of a child of the root has only {} of {} shards", routed,
+                       shard_count);
+  }
+  for (auto shard = context_.shard_counts.select_new_count(context_.state); shard < shard_count;
+       ++shard) {
+    if (!sessions_.has_leader(shard)) {
+      return fmt::format("no leader of shard-{} has joined the root", shard);
+    }
+  }
+  if (loss_detector_.is_checking()) {
+    return "the root's leader is comparing its log with those of the shards";
+  }
+  admin_.propose_shard_count(shard_count, actor);
+  return std::nullopt;
+}
+
 TimePoint RootLeader::flush(TimePoint now) {
   blocks_.send_blocks();
   confirmed_actions_.release_confirmed([](const auto& action) { action(); });
+  loss_detector_.ignore_retired_shards(context_.shard_counts.configured);
   loss_detector_.check_watermark(context_.combiners.get_watermark(), now);
   propose_detected_loss();
   ticks_.publish_tick();

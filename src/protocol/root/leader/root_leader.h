@@ -27,11 +27,15 @@ class RootLeader final : private RootObserver {
   void handle_shard_messages(std::uint8_t shard, LinkKey link, ByteView messages, TimePoint now);
   // While this is set, or a shard reports the same, new sales are refused.
   void set_memory_full(bool is_full) { admin_.set_memory_full(kRootGroup, is_full); }
-  // Returns the shards that sales have used in this term, or else those that a new sale would.
+  // Returns the shards that sales use, or else those that a new sale would.
   [[nodiscard]] GroupMask get_used_shards() const {
-    const std::uint8_t count = admin_.get_used_shard_count();
-    return (get_group_bit(count != 0 ? count : context_.shard_count) - 1) << get_shard_group(0);
+    const std::uint8_t count = context_.state.get_directory().get_used_shard_count();
+    return get_shard_groups(count != 0 ? count
+                                       : context_.shard_counts.select_new_count(context_.state));
   }
+  // See ReplicaNode::request_shard_count.
+  [[nodiscard]] std::optional<std::string> request_shard_count(std::uint8_t shard_count,
+                                                               std::string_view actor);
   [[nodiscard]] TimePoint flush(TimePoint now);
 
  private:

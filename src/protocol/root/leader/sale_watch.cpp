@@ -78,6 +78,13 @@ void SaleWatch::restart_session(std::uint8_t shard) {
   snapshot_time_ = {};
 }
 
+void SaleWatch::update_shard_count() {
+  shards_.resize(record_.shard_count);
+  unsent_shards_ = get_group_bit(record_.shard_count) - 1;
+  pending_shards_ &= unsent_shards_;
+  restart_session(0);
+}
+
 void SaleWatch::refuse_readers(Status status) {
   for (const PendingRead& read : queued_reads_) {
     context_.combiners.send_answer(read.reader.origin, {status});
@@ -121,7 +128,8 @@ bool SaleWatch::take_snapshot(BarrierNumber barrier, TimePoint now) {
                          .settings = record_.settings,
                          .offered_position = sent_progress_.passed_position,
                          .paused_at = record_.paused_at,
-                         .added_count = record_.added_count}});
+                         .added_count = record_.added_count,
+                         .shard_count = record_.shard_count}});
   return true;
 }
 

@@ -67,6 +67,8 @@ class SaleWatch {
   void handle_report(std::uint8_t shard, const DeliveryReport& report);
   // The shard has forgotten the sale's prefix and the barriers without a reply.
   void restart_session(std::uint8_t shard);
+  // Adopts the record's shard_count. Precondition: the previous one had no seats.
+  void update_shard_count();
   void refuse_readers(Status status);
 
   // Answers the reads that can end, and drops those that have timed out. Every shard of the sale

@@ -31,12 +31,17 @@ class ShardSessions {
     return session && session->link == link;
   }
 
+  [[nodiscard]] bool has_leader(std::uint8_t shard) const {
+    const std::optional<Session>& session = sessions_.at(shard);
+    return session && links_.is_connected(session->link);
+  }
+
   // Discards `message` if the shard has no session; the next JoinReply makes up for it.
   template <class Message>
   void send_message(std::uint8_t shard, const Message& message) {
-    const std::optional<Session>& session = sessions_.at(shard);
-    if (session && links_.is_connected(session->link)) {
-      append_alternative<RootMessage>(links_.get_outgoing_messages(session->link), message);
+    if (has_leader(shard)) {
+      append_alternative<RootMessage>(links_.get_outgoing_messages(sessions_[shard]->link),
+                                      message);
     }
   }
 

@@ -157,7 +157,8 @@ CommandResult create_sale(const RootUpdate& update, const CreateCommand& command
                     .settings = convert_fields<SaleSettings>(command.settings),
                     .hash_key = command.hash_key,
                     .shard_count = command.shard_count,
-                    .can_extend_waitlist = command.can_extend_waitlist};
+                    .can_extend_waitlist = command.can_extend_waitlist,
+                    .is_movable = command.is_movable};
   if (tour != nullptr) {
     update.data.creation_keys[record.id] = std::exchange(record.hash_key, tour->hash_key);
     record.shard_count = tour->shard_count;

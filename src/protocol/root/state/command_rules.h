@@ -56,6 +56,10 @@ void apply_command(const RootUpdate& update, const root_format::ControlTourComma
 // Stops the tour and its unfinished sales. Has no effect for tour_id 0.
 void fail_tour(const RootUpdate& update, TourId tour_id);
 
+// shard_count_rules.cpp
+void apply_command(const RootUpdate& update, const root_format::SetShardCountCommand& command);
+void apply_command(const RootUpdate& update, const root_format::PinSaleCommand& command);
+
 // admin_rules.cpp
 // Returns true if `record` allows `action`, and is not in the resulting state already.
 [[nodiscard]] bool is_changed_by_action(const SaleRecord& record, SaleAction action);

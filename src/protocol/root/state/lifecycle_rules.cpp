@@ -62,6 +62,7 @@ void RootUpdate::change_state(SaleRecord record, SaleState state, WallTime time)
   const bool is_continuing = record.has_granted_last_seat && record.state == SaleState::kOpen;
   record.opening_count += state == SaleState::kOpen && !is_continuing ? 1 : 0;
   record.state = state;
+  record.is_movable = record.is_movable && state == SaleState::kScheduled;
   store_change(std::move(record));
 }
 

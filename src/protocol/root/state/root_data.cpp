@@ -13,7 +13,7 @@ constexpr std::uint64_t kEstimatedRecordSize = 256;
 constexpr std::uint64_t kEstimatedPrefixSize = 50;
 
 static_assert(boost::pfr::tuple_size_v<SaleRecord> ==
-                  boost::pfr::tuple_size_v<root_format::Record> + 3,
+                  boost::pfr::tuple_size_v<root_format::Record> + 4,
               "create_stored_sale and load_sale copy each further field of SaleRecord");
 
 root_format::Sale create_stored_sale(const RootData& data, const SaleRecord& record) {
@@ -21,6 +21,7 @@ root_format::Sale create_stored_sale(const RootData& data, const SaleRecord& rec
   sale.tour_id = record.tour_id;
   sale.tour = record.tour;
   sale.seat_lengths = record.seat_lengths;
+  sale.is_movable = record.is_movable;
   if (const auto entry = data.creation_keys.find(record.id); entry != data.creation_keys.end()) {
     sale.creation_key = entry->second;
   }
@@ -50,6 +51,7 @@ void load_sale(RootData& data, const root_format::Sale& sale) {
   record.tour_id = sale.tour_id;
   record.tour = sale.tour;
   record.seat_lengths = sale.seat_lengths;
+  record.is_movable = sale.is_movable;
   if (sale.creation_key) {
     data.creation_keys[record.id] = *sale.creation_key;
   }
@@ -108,6 +110,7 @@ class Loader final : public raft::SnapshotLoader {
     data_.cut_count = header.cut_count;
     data_.change_count = header.change_count;
     data_.limits_assignments = header.limits_assignments;
+    data_.shard_count = header.shard_count;
   }
 
   void finish_loading() override {
@@ -145,7 +148,8 @@ std::vector<SharedBytes> RootData::create_snapshot() const {
                                       .cut_count = cut_count,
                                       .change_count = change_count,
                                       .limits_assignments = limits_assignments,
-                                      .tour_count = static_cast<std::uint32_t>(tours.size())},
+                                      .tour_count = static_cast<std::uint32_t>(tours.size()),
+                                      .shard_count = shard_count},
                                      catalog.get_directory().get_tombstones().share_chunks());
   for (const auto& [version, tour] : tours) {
     auto stored = convert_leading_fields<root_format::Tour>(*tour);

@@ -39,6 +39,8 @@ struct RootData {
   std::uint32_t change_count = 0;
   // The time of the blocks of the last CutCommand with has_increasing_time.
   WallTime increasing_time = 0;
+  // Of the last SetShardCountCommand, or 0.
+  std::uint8_t shard_count = 0;
   bool has_lost_commits = false;
   // Each shard has at most kStreamWindow assignments of a sale that it has not logged, which bounds
   // the work of a command and the wait of a read. Its next report continues the assignment.

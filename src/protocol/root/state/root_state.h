@@ -18,6 +18,8 @@ class RootState final : public raft::StateMachine {
   // Returns the latest change that `shard` has reported for each sale that is not deleted.
   [[nodiscard]] std::vector<LedgerChange> list_changes(std::uint8_t shard) const;
   [[nodiscard]] bool has_lost_commits() const { return data_.has_lost_commits; }
+  // Returns 0 until the log has a SetShardCountCommand.
+  [[nodiscard]] std::uint8_t get_shard_count() const { return data_.shard_count; }
   [[nodiscard]] bool has_open_sale() const { return data_.catalog.has_open_sale(); }
   [[nodiscard]] std::size_t get_failed_sale_count() const {
     return data_.catalog.get_failed_sale_count();

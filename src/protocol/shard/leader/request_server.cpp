@@ -34,6 +34,16 @@ SaleId get_request_sale_id(const Request& request) {
       request);
 }
 
+// Returns the key of a lookup, confirmation or release. Unlike a void, the gateway may have routed
+// those by a movable record.
+std::optional<ByteView> find_unpinned_key(const Request& request) {
+  if (const auto* lookup = std::get_if<LookupRequest>(&request)) {
+    return lookup->key;
+  }
+  const auto* hold = std::get_if<HoldRequest>(&request);
+  return hold != nullptr ? std::optional(hold->key) : std::nullopt;
+}
+
 // The barrier brings every block, seal and deletion that the root committed before the request.
 bool needs_barrier(const SaleServer& sale, const Origin& origin, const Request& request) {
   const auto* hold = std::get_if<HoldRequest>(&request);
@@ -145,12 +155,16 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
     return 0;
   }
   hash_claim_keys({keys.data(), count});
-  const std::uint64_t logged_claims = log_claims(count);
+  std::uint64_t misrouted_claims = 0;
+  const std::uint64_t logged_claims = log_claims(count, misrouted_claims);
   visit_ranges(logged_claims, [&](unsigned first, unsigned range_count) {
     context_.entries.push_origins({origin.advance_by(first), range_count});
   });
 
-  const std::uint64_t other_claims = refuse_claims(origin, create_mask(0, count) & ~logged_claims);
+  visit_bits(misrouted_claims,
+             [&](unsigned index) { defer_request(origin.advance_by(index), requests[index]); });
+  const std::uint64_t other_claims =
+      refuse_claims(origin, create_mask(0, count) & ~(logged_claims | misrouted_claims));
   visit_bits(other_claims, [&](unsigned index) {
     handle_request(
         origin.advance_by(index),
@@ -160,20 +174,22 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
   return count;
 }
 
-[[gnu::flatten]] std::uint64_t RequestServer::log_claims(unsigned count) {
+[[gnu::flatten]] std::uint64_t RequestServer::log_claims(unsigned count,
+                                                         std::uint64_t& misrouted_claims) {
   const auto& [claims, sales, keys, ledgers] = claim_batch_;
   std::uint64_t tour_claims = 0;
   for (unsigned index = 0; index < count; ++index) {
-    if (sales[index]->find_tour() == nullptr) {
-      sales[index]->validate_claim(claims[index], keys[index].key_hash);
-    } else {
+    if (sales[index]->find_tour() != nullptr) {
       tour_claims |= create_mask(index, 1);
+    } else if (!sales[index]->validate_claim(claims[index], keys[index].key_hash)) {
+      misrouted_claims |= create_mask(index, 1);
     }
   }
-  const std::uint64_t limited_claims = tour_claims == 0 ? 0 : check_customers(count, tour_claims);
+  const std::uint64_t limited_claims =
+      tour_claims == 0 ? 0 : check_customers(count, tour_claims, misrouted_claims);
   std::uint64_t logged_claims = 0;
   for (unsigned index = 0; index < count; ++index) {
-    logged_claims |= (limited_claims >> index & 1U) == 0 &&
+    logged_claims |= ((limited_claims | misrouted_claims) >> index & 1U) == 0 &&
                              sales[index]->try_log_claim(claims[index], keys[index].key_hash)
                          ? create_mask(index, 1)
                          : 0;
@@ -182,7 +198,7 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
 }
 
 [[gnu::noinline, gnu::flatten]] std::uint64_t RequestServer::check_customers(
-    unsigned count, std::uint64_t tour_claims) {
+    unsigned count, std::uint64_t tour_claims, std::uint64_t& misrouted_claims) {
   const auto& claims = claim_batch_.claims;
   const auto& sales = claim_batch_.sales;
   auto& ledgers = claim_batch_.ledgers;
@@ -197,7 +213,8 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
     const std::uint64_t tag_hash = ledgers[index]->is_in_tour
                                        ? customer_batch_.get_tag_hash(index)
                                        : hash_customer_tag(tour, claims[index].key);
-    sales[index]->validate_claim(claims[index], tag_hash);
+    misrouted_claims |=
+        sales[index]->validate_claim(claims[index], tag_hash) ? 0 : create_mask(index, 1);
     limited_claims |= check_customer(tour, *ledgers[index], tag_hash, claims[index].quantity) ==
                               Allowance::kAvailable
                           ? 0
@@ -254,14 +271,26 @@ void RequestServer::handle_single_request(const Origin& origin, ByteView request
   DecodedRequest decoded{request, decode<Request>(request)};
   decoded.sale_id = get_request_sale_id(decoded.request);
   decoded.sale = sales_.find_sale(decoded.sale_id);
-  if (const auto* claim = std::get_if<ClaimRequest>(&decoded.request);
-      claim != nullptr && decoded.sale != nullptr) {
+  bool is_misrouted = false;
+  if (decoded.sale == nullptr) {
+    is_misrouted =
+        directory_.find_by_id(decoded.sale_id) != nullptr && !sales_.is_deleted(decoded.sale_id);
+  } else if (const auto* claim = std::get_if<ClaimRequest>(&decoded.request)) {
     decoded.key_hash = hash_claim_key(decoded.sale->get_record().hash_key, claim->key);
     const TourRecord* tour = decoded.sale->find_tour();
-    decoded.sale->validate_claim(
+    is_misrouted = !decoded.sale->validate_claim(
         *claim, tour != nullptr ? hash_customer_tag(*tour, claim->key) : decoded.key_hash);
+  } else if (const auto key = find_unpinned_key(decoded.request)) {
+    is_misrouted = select_key_shard(decoded.sale->get_record(), *key) != context_.shard;
   }
-  handle_request(origin, decoded, is_directory_confirmed);
+  if (!is_misrouted) {
+    handle_request(origin, decoded, is_directory_confirmed);
+  } else if (is_directory_confirmed) {
+    context_.combiners.send_answer(origin, {Status::kWrongShard});
+  } else {
+    // The gateway may know a later shard_count than this shard.
+    defer_request(origin, request);
+  }
 }
 
 void RequestServer::handle_request(const Origin& origin, const DecodedRequest& decoded_request,
@@ -409,8 +438,11 @@ void RequestServer::handle_page_request(const Origin& origin, const PageRequest&
 
 void RequestServer::answer_after_read(SaleId sale_id, const Origin& origin,
                                       std::function<void(const SaleServer&)> answer) {
-  confirmed_actions_.add_item([this, sale_id, origin, send_answer = std::move(answer)] {
-    if (const SaleServer* sale = sales_.find_sale(sale_id)) {
+  confirmed_actions_.add_item([this, sale_id, origin, send_answer = std::move(answer),
+                               shard_count = directory_.find_by_id(sale_id)->shard_count] {
+    if (!sales_.is_deleted(sale_id) && directory_.find_by_id(sale_id)->shard_count != shard_count) {
+      context_.combiners.send_answer(origin, {Status::kWrongShard});
+    } else if (const SaleServer* sale = sales_.find_sale(sale_id)) {
       send_answer(*sale);
     } else {
       context_.combiners.send_answer(origin, {Status::kUnknownSale});

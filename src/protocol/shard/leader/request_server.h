@@ -68,11 +68,13 @@ class RequestServer {
   std::size_t handle_hold_requests(const Origin& origin, std::span<const ByteView> requests);
 
   // Tries to log the first `count` of claim_batch_, and returns a mask of the logged ones. Has
-  // logged none if it throws.
-  [[nodiscard]] std::uint64_t log_claims(unsigned count);
+  // logged none if it throws. This and the next add the claims of other shards to
+  // `misrouted_claims`.
+  [[nodiscard]] std::uint64_t log_claims(unsigned count, std::uint64_t& misrouted_claims);
   // Validates the `tour_claims` of claim_batch_, and returns those whose customers have no
   // allowance.
-  [[nodiscard]] std::uint64_t check_customers(unsigned count, std::uint64_t tour_claims);
+  [[nodiscard]] std::uint64_t check_customers(unsigned count, std::uint64_t tour_claims,
+                                              std::uint64_t& misrouted_claims);
   // Refuses the `candidates` of claim_batch_ that are unknown keys of sold-out sales, which are
   // most of an on-sale. Returns the others.
   [[nodiscard]] std::uint64_t refuse_claims(const Origin& origin, std::uint64_t candidates);

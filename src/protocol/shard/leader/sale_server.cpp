@@ -76,13 +76,13 @@ void SaleServer::mark_busy() {
   }
 }
 
-void SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t shard_hash) const {
-  if (!is_valid_key(claim.key) || select_shard(shard_hash, record_.shard_count) != context_.shard ||
-      claim.options.min_quantity == 0 || claim.quantity < claim.options.min_quantity ||
+bool SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t shard_hash) const {
+  if (!is_valid_key(claim.key) || claim.options.min_quantity == 0 ||
+      claim.quantity < claim.options.min_quantity ||
       claim.quantity > record_.settings.max_quantity) {
-    throw DecodeError(
-        "claim has an invalid key, quantity or min_quantity, or belongs to another shard");
+    throw DecodeError("claim has an invalid key, quantity or min_quantity");
   }
+  return select_shard(shard_hash, record_.shard_count) == context_.shard;
 }
 
 bool SaleServer::try_log_claim(const ClaimRequest& claim, std::uint64_t key_hash) {

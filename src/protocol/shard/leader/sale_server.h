@@ -71,9 +71,9 @@ class SaleServer {
   [[nodiscard]] bool is_report_scheduled() const { return is_report_scheduled_; }
   void set_report_scheduled(bool is_scheduled) { is_report_scheduled_ = is_scheduled; }
 
-  // Throws DecodeError if `claim` is invalid. The next two methods take only valid claims.
-  // `shard_hash` is the hash of the key, or in a tour that of its tag.
-  void validate_claim(const ClaimRequest& claim, std::uint64_t shard_hash) const;
+  // Throws DecodeError if `claim` is invalid, and returns false if it belongs to another shard. The
+  // next two methods take neither. `shard_hash` is the hash of the key, or in a tour of its tag.
+  [[nodiscard]] bool validate_claim(const ClaimRequest& claim, std::uint64_t shard_hash) const;
   // Logs `claim` without looking its key up, since applying it does. Returns false, with no effect,
   // if a new key would not be logged or claims are postponed; the claim then needs handle_claim.
   // Otherwise the caller pushes its origin.

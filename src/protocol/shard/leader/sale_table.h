@@ -53,7 +53,7 @@ class SaleTable {
     const SaleRecord* record = directory_.find_by_id(sale_id);
     return record != nullptr && record->state == SaleState::kDeleted;
   }
-  // Must be called when the sale is deleted.
+  // Must be called when the sale is deleted or leaves this shard.
   void remove_sale(SaleId sale_id);
   // A pointer to a SaleServer is valid while this value stays the same.
   [[nodiscard]] std::uint64_t get_removal_count() const { return removal_count_; }

@@ -52,6 +52,10 @@ void ShardLeader::record_memory(const LedgerMemory& memory, std::uint64_t headro
 
 void ShardLeader::handle_sale_change(const SaleRecord& record) {
   journal_.record_deletion(record.state == SaleState::kDeleted ? record.version : 0);
+  if (context_.shard >= record.shard_count && record.state != SaleState::kDeleted) {
+    // The sale may have moved away. Its ledger is empty, and stays until the deletion.
+    return sales_.remove_sale(record.id);
+  }
   check_tour_counts(record);
   SaleServer* sale = sales_.find_used_sale(record.id);
   if (sale != nullptr) {
