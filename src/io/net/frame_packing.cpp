@@ -170,6 +170,14 @@ std::optional<ByteView> pack_frame(ByteView frame, Bytes& buffer) {
   return ByteView(begin, output - begin);
 }
 
+std::size_t append_frame(Bytes& output, ByteView frame, Bytes* packing_buffer) {
+  const auto packed = packing_buffer != nullptr ? pack_frame(frame, *packing_buffer) : std::nullopt;
+  frame = packed.value_or(frame);
+  append_encoded(output, static_cast<FramePrefix>(frame.size()) | (packed ? kPackedFlag : 0U));
+  output.append(frame);
+  return sizeof(FramePrefix) + frame.size();
+}
+
 ByteView unpack_frame(ByteView packed, std::size_t max_size, Bytes& buffer) {
   Decoder decoder(packed);
   const std::size_t frame_size = decoder.read<FrameSize>();

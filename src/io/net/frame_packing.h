@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <optional>
 
 #include "base/bytes.h"
@@ -17,5 +18,13 @@ namespace tallytree::net {
 [[nodiscard]] std::optional<ByteView> pack_frame(ByteView frame, Bytes& buffer);
 // Throws DecodeError if `packed` is malformed or expands to more than `max_size` bytes.
 [[nodiscard]] ByteView unpack_frame(ByteView packed, std::size_t max_size, Bytes& buffer);
+
+// Precedes each frame on a connection: its size, and kPackedFlag if it is packed.
+using FramePrefix = std::uint32_t;
+inline constexpr FramePrefix kPackedFlag = FramePrefix{1} << 31U;
+
+// Appends `frame` with its prefix to `output`, and returns the size of both. Tries to pack it
+// unless `packing_buffer` is null.
+std::size_t append_frame(Bytes& output, ByteView frame, Bytes* packing_buffer);
 
 }  // namespace tallytree::net

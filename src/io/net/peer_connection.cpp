@@ -11,17 +11,12 @@
 namespace tallytree::net {
 namespace {
 
-using FrameSize = std::uint32_t;
-
-// Set in the length prefix of a packed frame.
-constexpr FrameSize kPackedFlag = FrameSize{1} << 31U;
 static_assert(kMaxFrameSize < kPackedFlag);
 
 constexpr std::size_t kMaxHelloSize = 1024;
 constexpr std::size_t kMaxRefusalSize = kMaxHelloSize / 2;
 // Exceeds a jumbo Ethernet frame.
 constexpr std::uint16_t kHelloPaddingSize = 9216;
-constexpr std::size_t kWritableBacklogSize = std::size_t{1} << 20U;
 constexpr std::size_t kMaxBacklogSize = kMaxFrameSize + 16 * kWritableBacklogSize;
 // Long enough for a whole cluster that starts at once on a few cores.
 constexpr Duration kHandshakeTimeout = 10s;
@@ -55,6 +50,12 @@ PeerConnection::PeerConnection(PeerContext& context, const ConnectOptions& optio
   initialize();
 }
 
+PeerConnection::~PeerConnection() {
+  if (channel_) {
+    channel_->remove_handler();
+  }
+}
+
 void PeerConnection::initialize() {
   stream_.set_liveness_timeout(kLivenessTimeout);
   stream_.set_write_notification(false);
@@ -64,28 +65,59 @@ void PeerConnection::initialize() {
 
 void PeerConnection::send_frame(ByteView frame) {
   TALLYTREE_ASSERT(frame.size() <= kMaxFrameSize);
-  if (has_overflowed_ || stream_.get_unwritten_size() + frame.size() > kMaxBacklogSize) {
+  if (has_overflowed_ || get_backlog_size() + frame.size() > kMaxBacklogSize) {
     has_overflowed_ = true;
     timer_.set_timeout(0s);
     return;
   }
-  const auto packed = is_authenticated_ ? pack_frame(frame, context_.packed_frame) : std::nullopt;
-  frame = packed.value_or(frame);
-  Bytes& output = stream_.get_output();
-  append_encoded(output, static_cast<FrameSize>(frame.size()) | (packed ? kPackedFlag : 0U));
-  output.append(frame);
-  context_.traffic.record_sent(sizeof(FrameSize) + frame.size(), context_.loop.get_now());
-  if (!is_writable()) {
-    stream_.set_write_notification(true);
+  context_.traffic.record_sent(context_.loop.get_now());
+  if (should_queue_frame()) {
+    context_.writer.queue_frame(channel_, frame);
+  } else {
+    write_frame(frame);
   }
   if (retransmission_timer_.get_deadline() == kNever) {
     retransmission_timer_.set_timeout(kMinExhaustionDelay);
   }
 }
 
-bool PeerConnection::is_writable() const {
-  return stream_.get_unwritten_size() <= kWritableBacklogSize;
+bool PeerConnection::should_queue_frame() {
+  // This comes first, because the writer must also sample while a channel has a backlog.
+  const bool is_writer_active = context_.writer.is_active();
+  if (channel_ && channel_->get_backlog_size() > 0) {
+    return true;
+  }
+  if (!is_writer_active || !is_authenticated_ || !stream_.is_output_flushed()) {
+    return false;
+  }
+  if (auto output = channel_ ? nullptr : stream_.detach_output()) {
+    channel_ = std::make_shared<FrameWriter::Channel>(
+        std::move(output),
+        [this](ByteView ciphertext, ByteView frames) { take_backlog(ciphertext, frames); });
+  }
+  return channel_ != nullptr;
 }
+
+void PeerConnection::write_frame(ByteView frame) {
+  context_.traffic.record_sent_size(append_frame(
+      stream_.get_output(), frame, is_authenticated_ ? &context_.packed_frame : nullptr));
+  if (!is_writable()) {
+    stream_.set_write_notification(true);
+  }
+}
+
+void PeerConnection::take_backlog(ByteView ciphertext, ByteView frames) {
+  stream_.append_ciphertext(ciphertext);
+  for (Decoder decoder(frames); !decoder.is_empty();) {
+    write_frame(decoder.read_bytes(decoder.read<FramePrefix>()));
+  }
+}
+
+std::size_t PeerConnection::get_backlog_size() const {
+  return stream_.get_unwritten_size() + (channel_ ? channel_->get_backlog_size() : 0);
+}
+
+bool PeerConnection::is_writable() const { return get_backlog_size() <= kWritableBacklogSize; }
 
 void PeerConnection::handle_open() {
   const std::string name = stream_.get_peer_name();
@@ -135,10 +167,10 @@ void PeerConnection::handle_input() {
 
 void PeerConnection::read_frames() {
   const NodeId peer = peer_.value();
-  for (ByteView input = stream_.get_input(); input.size() >= sizeof(FrameSize);
+  for (ByteView input = stream_.get_input(); input.size() >= sizeof(FramePrefix);
        input = stream_.get_input()) {
     Decoder decoder(input);
-    const auto prefix = decoder.read<FrameSize>();
+    const auto prefix = decoder.read<FramePrefix>();
     const bool is_packed = is_authenticated_ && (prefix & kPackedFlag) != 0;
     const std::size_t size = is_packed ? prefix - kPackedFlag : prefix;
     const std::size_t max_size = is_authenticated_ ? kMaxFrameSize : kMaxHelloSize;
@@ -154,8 +186,8 @@ void PeerConnection::read_frames() {
     if (decoder.get_remainder().size() < padding_size) {
       return;
     }
-    stream_.consume_input(sizeof(FrameSize) + size + padding_size);
-    context_.traffic.record_received(sizeof(FrameSize) + size, context_.loop.get_now());
+    stream_.consume_input(sizeof(FramePrefix) + size + padding_size);
+    context_.traffic.record_received(sizeof(FramePrefix) + size, context_.loop.get_now());
     if (is_packed) {
       context_.observer.handle_frame(peer,
                                      unpack_frame(frame, kMaxFrameSize, context_.unpacked_frame));
@@ -228,7 +260,7 @@ void PeerConnection::handle_timeout() {
 void PeerConnection::check_retransmissions() {
   switch (stream_.get_retransmission_state()) {
     case RetransmissionState::kNone:
-      if (!is_authenticated_ || stream_.has_unacknowledged_output()) {
+      if (!is_authenticated_ || get_backlog_size() > 0 || stream_.has_unacknowledged_output()) {
         retransmission_timer_.set_timeout(kMinExhaustionDelay);
       }
       return;

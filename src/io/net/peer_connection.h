@@ -5,11 +5,13 @@
 
 #include <compare>
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "base/node_id.h"
 #include "base/time.h"
+#include "io/net/frame_writer.h"
 #include "io/net/stream.h"
 #include "io/net/traffic_meter.h"
 #include "protocol/wire/incarnation.h"
@@ -73,7 +75,9 @@ struct PeerContext {
   TlsContext tls;
   std::string cluster_id;
   NodeId id;
+  WriterMode writer_mode = WriterMode::kNever;
   TrafficMeter traffic;
+  FrameWriter writer{loop, traffic, writer_mode};
   ResourceLimits port_limits = get_internal_port_limits(read_resource_limits());
   UnauthenticatedPool unauthenticated_pool{port_limits.memory_size};
   // Scratch buffers of one frame being sent and one being handled.
@@ -86,6 +90,7 @@ class PeerConnection final : private StreamHandler {
  public:
   PeerConnection(PeerContext& context, Socket accepted_socket);
   PeerConnection(PeerContext& context, const ConnectOptions& options, NodeId expected_peer);
+  ~PeerConnection() override;
 
   // Never calls the observer. Closes the connection later if the backlog exceeds its hard limit.
   void send_frame(ByteView frame);
@@ -107,6 +112,12 @@ class PeerConnection final : private StreamHandler {
   void handle_close(const std::string& error) override;
 
   void initialize();
+  // Returns the bytes of the frames that the kernel has not accepted.
+  [[nodiscard]] std::size_t get_backlog_size() const;
+  [[nodiscard]] bool should_queue_frame();
+  void write_frame(ByteView frame);
+  // See FrameWriter::Channel::BlockedHandler.
+  void take_backlog(ByteView ciphertext, ByteView frames);
   void read_frames();
   void send_hello(const std::string& refusal);
   [[nodiscard]] PeerHello decode_hello(ByteView frame) const;
@@ -121,6 +132,8 @@ class PeerConnection final : private StreamHandler {
 
   PeerContext& context_;
   Stream stream_;
+  // Created for the first frame that goes through the FrameWriter.
+  std::shared_ptr<FrameWriter::Channel> channel_;
   Timer timer_;
   Timer retransmission_timer_{context_.loop, [this] { check_retransmissions(); }};
   std::string address_;

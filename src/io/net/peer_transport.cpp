@@ -39,7 +39,7 @@ struct PeerTransport::Dialer {
 };
 
 PeerTransport::PeerTransport(EventLoop& loop, const TransportConfig& config, TlsContext tls)
-    : context_{loop, *this, std::move(tls), config.cluster_id, config.id, {}},
+    : context_{loop, *this, std::move(tls), config.cluster_id, config.id, config.writer_mode, {}},
       listen_host_(config.listen_host),
       endpoints_(config.endpoints),
       removed_peers_(config.removed_peers) {
@@ -49,7 +49,8 @@ PeerTransport::PeerTransport(EventLoop& loop, const TransportConfig& config, Tls
   set_dialed_peers(config.dialed_peers);
 }
 
-PeerTransport::~PeerTransport() = default;
+// The last frames, such as a resignation, leave before their connections close.
+PeerTransport::~PeerTransport() { context_.writer.stop_thread(); }
 
 void PeerTransport::start(ProtocolNode& node) {
   node_ = &node;

@@ -45,6 +45,7 @@ struct TransportConfig {
   PeerEndpoints endpoints;
   // Refused, although their certificates are valid.
   std::set<NodeId> removed_peers;
+  WriterMode writer_mode = WriterMode::kNever;
 };
 
 // Totals since construction.

@@ -123,6 +123,24 @@ void Stream::close_after_output() {
   }
 }
 
+std::shared_ptr<DetachedOutput> Stream::detach_output() {
+  const TlsSession* session = connection_->get_established_session();
+  if (!connection_->detached_output_ && session != nullptr && session->has_record_layer()) {
+    connection_->detached_output_ =
+        std::make_shared<DetachedOutput>(connection_->socket_.get_descriptor(), connection_->tls_);
+  }
+  return connection_->detached_output_;
+}
+
+bool Stream::is_output_flushed() const {
+  return get_unwritten_size() == 0 && connection_->output_.get_ciphertext().empty();
+}
+
+void Stream::append_ciphertext(ByteView ciphertext) {
+  connection_->write_task_.schedule();
+  connection_->output_.get_ciphertext() += ciphertext;
+}
+
 void Stream::mark_authenticated() { connection_->pool_entry_.reset(); }
 
 void Stream::set_handler_memory_size(std::size_t size) { connection_->handler_memory_size_ = size; }

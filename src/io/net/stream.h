@@ -16,6 +16,8 @@
 
 namespace tallytree::net {
 
+class DetachedOutput;
+
 // Callbacks run only from the event loop, never inside a Stream method. Any of them may destroy
 // the stream.
 class StreamHandler {
@@ -111,6 +113,14 @@ class Stream {
   // handle_close once the peer has closed too or after 1 s. Input is discarded meanwhile, because
   // closing with unread input would reset the connection and could destroy the last reply.
   void close_after_output();
+
+  // Returns null unless the stream is open and has a TlsRecordLayer. The sizes above omit what the
+  // result writes.
+  [[nodiscard]] std::shared_ptr<DetachedOutput> detach_output();
+  // Returns whether the kernel has accepted all output, so that a DetachedOutput may write.
+  [[nodiscard]] bool is_output_flushed() const;
+  // Takes over what a DetachedOutput could not send.
+  void append_ciphertext(ByteView ciphertext);
 
   // Removes the stream from its UnauthenticatedPool.
   void mark_authenticated();

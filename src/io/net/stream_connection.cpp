@@ -217,6 +217,9 @@ void Stream::Connection::release_resources() {
     pool_entry_.reset();
     discard_unsent_output();
   }
+  if (detached_output_) {
+    std::exchange(detached_output_, nullptr)->close();
+  }
   socket_.close();
   linger_timer_.cancel();
 }

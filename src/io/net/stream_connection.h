@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "io/net/detached_output.h"
 #include "io/net/handshake_pool.h"
 #include "io/net/output_queue.h"
 #include "io/net/stream.h"
@@ -121,6 +122,7 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   OutputQueue output_;
   // Belongs to another thread while `handshake_step_` is set, and possibly after a close.
   std::shared_ptr<TlsSession> tls_;
+  std::shared_ptr<DetachedOutput> detached_output_;
   std::shared_ptr<HandshakeStep> handshake_step_;
   std::unique_ptr<Connector> connector_;
   std::optional<UnauthenticatedPool::Entry> pool_entry_;

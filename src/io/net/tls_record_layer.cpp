@@ -126,6 +126,7 @@ void TlsRecordLayer::process_alert(ByteView content, Bytes& output) {
   } else if (content[1] == SSL_AD_CLOSE_NOTIFY) {
     has_received_close_notify_ = true;
   } else if (content[1] != SSL_AD_USER_CANCELLED) {
+    const std::lock_guard lock(send_mutex_);
     fatal_alert_ = {static_cast<std::uint8_t>(content[1]), true};
   }
 }
@@ -150,6 +151,7 @@ void TlsRecordLayer::process_handshake(ByteView content, Bytes& output) {
       receive_key_.update_secret();
       control_record_count_ = 0;
       ++key_update_count_;
+      const std::lock_guard lock(send_mutex_);
       is_key_update_requested_ = is_key_update_requested_ || rest[0] == SSL_KEY_UPDATE_REQUESTED;
     }
     messages = rest.substr(std::min(size, rest.size()));
@@ -158,6 +160,7 @@ void TlsRecordLayer::process_handshake(ByteView content, Bytes& output) {
 }
 
 std::size_t TlsRecordLayer::encrypt_record(ByteView plaintext, Bytes& output) {
+  const std::lock_guard lock(send_mutex_);
   if (fatal_alert_ || has_sent_alert_) {
     return 0;
   }
@@ -183,6 +186,7 @@ void TlsRecordLayer::send_close_notify(Bytes& output) {
 }
 
 void TlsRecordLayer::send_alert(std::uint8_t description, Bytes& output) {
+  const std::lock_guard lock(send_mutex_);
   const bool is_fatal = description != SSL_AD_CLOSE_NOTIFY;
   if (is_fatal) {
     fatal_alert_ = {description, false};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <mutex>
 #include <optional>
 #include <span>
 
@@ -28,7 +29,7 @@ struct TlsAlert {
 // TLS 1.3 after the handshake (RFC 8446, sections 4.6, 5 and 6), for TLS_AES_128_GCM_SHA256. With
 // cold caches it is far cheaper than OpenSSL's; see journal/frame-cost.md. A client ignores
 // tickets. Performs no I/O: every method appends the records that it sends to `output`. Requires
-// AesGcm::is_available. Not thread-safe.
+// AesGcm::is_available. Only encrypt_record may run concurrently with another method.
 class TlsRecordLayer {
  public:
   static constexpr std::size_t kMaxContentSize = std::size_t{16} << 10U;
@@ -71,6 +72,8 @@ class TlsRecordLayer {
   std::uint64_t data_record_count_ = 0;
   int control_record_count_ = 0;
   int key_update_count_ = 0;
+  // Guards the sending key, and every change of the members that encrypt_record reads.
+  std::mutex send_mutex_;
   std::optional<TlsAlert> fatal_alert_;
   bool is_client_;
   bool is_key_update_requested_ = false;

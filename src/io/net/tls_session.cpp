@@ -226,6 +226,10 @@ std::size_t TlsSession::encrypt_record(ByteView plaintext) {
   return size;
 }
 
+std::size_t TlsSession::encrypt_detached_record(ByteView plaintext, Bytes& output) {
+  return record_layer_->encrypt_record(plaintext, output);
+}
+
 bool TlsSession::renew_exhausted_key() {
   if (!is_version_1_3()) {
     if (key_block_count_ < context_.get_max_records_per_key() * kBlocksPerFullRecord) {

@@ -49,12 +49,16 @@ class TlsSession {
   // Encrypts a prefix of `plaintext` as one record and returns its size, or 0 on failure.
   // Precondition: is_established().
   std::size_t encrypt_record(ByteView plaintext);
+  // The same, but appends to `output`, and may run concurrently with the other methods.
+  // Precondition: has_record_layer().
+  std::size_t encrypt_detached_record(ByteView plaintext, Bytes& output);
   void send_close_notify();
   // Issues no ticket if the certificate's key signs so fast that resuming a session would save the
   // server no more than the ticket costs. Precondition: this is a server during its handshake.
   void omit_optional_ticket();
 
   [[nodiscard]] bool is_established() const { return is_established_; }
+  [[nodiscard]] bool has_record_layer() const { return record_layer_ != nullptr; }
   [[nodiscard]] bool is_version_1_3() const;
   // Returns whether advance_handshake has produced output.
   [[nodiscard]] bool has_sent_handshake() const { return has_sent_handshake_; }

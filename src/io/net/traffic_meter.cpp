@@ -5,9 +5,8 @@
 
 namespace tallytree::net {
 
-void TrafficMeter::record_frame(TrafficTotals& totals, std::size_t size, TimePoint now) {
+void TrafficMeter::record_frame(TrafficTotals& totals, TimePoint now) {
   ++totals.frame_count;
-  totals.frame_sizes.record_value(size);
 
   const std::int64_t millisecond = now.time_since_epoch() / 1ms;
   last_millisecond_ = std::max(last_millisecond_, millisecond - kBucketCount);

@@ -18,8 +18,13 @@ struct TrafficTotals {
 // Precondition: `now` never decreases between calls.
 class TrafficMeter {
  public:
-  void record_sent(std::size_t size, TimePoint now) { record_frame(sent_, size, now); }
-  void record_received(std::size_t size, TimePoint now) { record_frame(received_, size, now); }
+  // A sent frame's size is known only once it is packed, which may be later.
+  void record_sent(TimePoint now) { record_frame(sent_, now); }
+  void record_sent_size(std::size_t size) { sent_.frame_sizes.record_value(size); }
+  void record_received(std::size_t size, TimePoint now) {
+    record_frame(received_, now);
+    received_.frame_sizes.record_value(size);
+  }
 
   [[nodiscard]] const TrafficTotals& get_sent() const { return sent_; }
   [[nodiscard]] const TrafficTotals& get_received() const { return received_; }
@@ -29,7 +34,7 @@ class TrafficMeter {
  private:
   static constexpr std::int64_t kBucketCount = 1001;
 
-  void record_frame(TrafficTotals& totals, std::size_t size, TimePoint now);
+  void record_frame(TrafficTotals& totals, TimePoint now);
 
   TrafficTotals sent_;
   TrafficTotals received_;

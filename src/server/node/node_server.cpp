@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/cpu_affinity.h"
 #include "base/metrics/exposition.h"
 #include "io/net/address.h"
 #include "io/storage/file_log_store.h"
@@ -79,13 +80,13 @@ std::vector<NodeId> list_former_parents(const ClusterConfig& cluster, const Tree
 net::TransportConfig create_transport_config(const ClusterConfig& cluster, const NodeConfig& node,
                                              const TreeConfig& tree,
                                              const std::string& listen_address) {
-  return {node.id,
-          cluster.cluster_id,
-          listen_address,
+  return {node.id, cluster.cluster_id, listen_address,
           node.peer_port == 0 ? std::nullopt : std::optional(node.peer_port),
-          list_dialed_peers(tree),
-          list_peer_endpoints(cluster, tree),
-          list_refused_peers(cluster, node.id)};
+          list_dialed_peers(tree), list_peer_endpoints(cluster, tree),
+          list_refused_peers(cluster, node.id),
+          // The other roles scale by their number, and often outnumber their machine's cores.
+          is_replica(node.id) && list_thread_cores().size() > 1 ? net::WriterMode::kUnderLoad
+                                                                : net::WriterMode::kNever};
 }
 
 ClientLimits create_client_limits(const TreeConfig& tree, bool has_tls) {

@@ -68,11 +68,16 @@ class PeerTransportTest : public testing::Test {
   }
   std::unique_ptr<TestNode> start_child(const std::string& name, const TlsConfig& tls,
                                         const std::string& cluster_id = "cluster") {
-    return std::make_unique<TestNode>(
-        loop,
-        TransportConfig{
-            parse_id(name), cluster_id, "127.0.0.1", {}, {parent->id}, get_parent_endpoints()},
-        tls);
+    return std::make_unique<TestNode>(loop,
+                                      TransportConfig{parse_id(name),
+                                                      cluster_id,
+                                                      "127.0.0.1",
+                                                      {},
+                                                      {parent->id},
+                                                      get_parent_endpoints(),
+                                                      {},
+                                                      child_writer_mode},
+                                      tls);
   }
   std::unique_ptr<TestNode> connect_child(const std::string& name) {
     auto child = start_child(name, issue_certificate(name));
@@ -105,7 +110,70 @@ class PeerTransportTest : public testing::Test {
   TestAuthority authority;
   std::unique_ptr<TestNode> parent = start_parent("root-0", issue_certificate("root-0"));
   RecordingStream raw;
+  WriterMode child_writer_mode = WriterMode::kNever;
 };
+
+class FrameWriterTest : public PeerTransportTest {
+ protected:
+  FrameWriterTest() { child_writer_mode = WriterMode::kAlways; }
+};
+
+// The large frames exceed the socket's buffer, so the output changes between both threads.
+TEST_F(FrameWriterTest, KeepsTheOrderOfFramesWhileTheSocketBlocksAndRepliesArrive) {
+  const auto child = connect_child("combiner-7");
+  std::vector<Bytes> frames;
+  for (std::size_t index = 0; index < 300; ++index) {
+    frames.push_back(std::to_string(index) + " 3f2504e0-4f89-41d3-9a0c-0305e82c3301" +
+                     create_pattern(index % 100 == 50 ? 8 << 20 : index * 50));
+    child->transport.send_frame(parent->id, frames.back());
+    parent->transport.send_frame(child->id, "reply");
+    ASSERT_TRUE(wait_until([&] { return parent->frames.size() + 20 > index; }));
+  }
+  ASSERT_TRUE(wait_until([&] {
+    return parent->frames.size() == frames.size() && child->frames.size() == frames.size();
+  }));
+  EXPECT_TRUE(parent->frames == frames);
+  EXPECT_THAT(parent->events, ElementsAre("connect combiner-7"));
+}
+
+TEST_F(FrameWriterTest, WakesTheLoopWhenBacklogEnds) {
+  const auto child = connect_child("combiner-0");
+  // Each UUID takes under half of its size on the connection.
+  Bytes frame;
+  while (frame.size() <= kWritableBacklogSize) {
+    frame += "3f2504e0-4f89-41d3-9a0c-0305e82c3301";
+  }
+  child->transport.send_frame(parent->id, frame);
+  bool was_writable = false;
+  const BatchHook hook(loop, [&] { was_writable = child->transport.is_writable(parent->id); });
+  EXPECT_TRUE(wait_until([&] { return was_writable && parent->frames.size() == 1; }));
+}
+
+TEST_F(FrameWriterTest, SendsTheQueuedFramesBeforeTheTransportEnds) {
+  auto child = connect_child("combiner-0");
+  child->transport.send_frame(parent->id, "last");
+  child.reset();
+  ASSERT_TRUE(wait_until([&] { return parent->events.size() == 2; }));
+  EXPECT_THAT(parent->frames, ElementsAre("last"));
+}
+
+TEST_F(FrameWriterTest, ReconnectsAfterAConnectionClosesWithABacklog) {
+  const auto child = connect_child("combiner-0");
+  child->transport.send_frame(parent->id, "invalid");
+  child->transport.send_frame(parent->id, create_pattern(8 << 20));
+  ASSERT_TRUE(wait_until([&] { return child->events.size() == 3; }));
+  child->transport.send_frame(parent->id, "next");
+  ASSERT_TRUE(wait_until([&] { return !parent->frames.empty(); }));
+  EXPECT_THAT(parent->frames, ElementsAre("next"));
+}
+
+TEST(FrameWriterPolicyTest, NeedsABusyLoopAndFreeCores) {
+  EXPECT_TRUE(should_use_writer({{60ms, 5ms}, 100ms}, false));
+  EXPECT_FALSE(should_use_writer({{40ms, 0ms}, 100ms}, false));
+  EXPECT_TRUE(should_use_writer({{40ms, 0ms}, 100ms}, true));
+  EXPECT_FALSE(should_use_writer({{20ms, 0ms}, 100ms}, true));
+  EXPECT_FALSE(should_use_writer({{60ms, 30ms}, 100ms}, true));
+}
 
 TEST_F(PeerTransportTest, DeliversFramesInOrderAndCountsThem) {
   const auto child = connect_child("combiner-7");

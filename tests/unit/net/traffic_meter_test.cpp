@@ -14,12 +14,14 @@ constexpr TimePoint kStart = TimePoint(1h);
 TEST(TrafficMeterTest, CountsBurstAcrossSecondBoundary) {
   TrafficMeter meter;
   for (int index = 0; index < 10; ++index) {
-    meter.record_sent(100, kStart + 900ms);
+    meter.record_sent(kStart + 900ms);
+    meter.record_sent_size(100);
   }
   for (int index = 0; index < 5; ++index) {
     meter.record_received(8, kStart + 1800ms);
   }
-  meter.record_sent(100, kStart + 24h);
+  meter.record_sent(kStart + 24h);
+  meter.record_sent_size(100);
   EXPECT_EQ(meter.get_peak_rate(), 15);
   EXPECT_EQ(meter.get_sent().frame_count, 11);
   EXPECT_EQ(meter.get_received().frame_sizes.get_sum(), 40);
@@ -45,7 +47,7 @@ TEST(TrafficMeterTest, PeakLiesBetweenExactWindowsOf1000And1001Milliseconds) {
   TimePoint now = kStart;
   for (int index = 0; index < 200'000; ++index) {
     now += random() % 5000 == 0 ? random() % 3000 * 1ms : random() % 400 * 1us;
-    meter.record_sent(1, now);
+    meter.record_sent(now);
     lower.record_frame(now);
     upper.record_frame(now);
     ASSERT_GE(meter.get_peak_rate(), lower.peak_count);
