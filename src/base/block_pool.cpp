@@ -1,12 +1,14 @@
 #include "base/block_pool.h"
 
+#include <algorithm>
 #include <array>
 #include <bit>
+#include <boost/unordered/unordered_flat_set.hpp>
 #include <condition_variable>
 #include <cstdint>
+#include <functional>
 #include <mutex>
 #include <new>
-#include <set>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -23,20 +25,57 @@ constexpr Duration kRebalanceInterval = 50ms;
 // Per interval, which is 10 MiB/s. Allocations pause at the sell-out, but the load does not.
 constexpr std::size_t kRefillBlockCount = 8;
 
+// A set of addresses that yields the lowest. Unlike std::set, it allocates nothing per element, and
+// an operation reads few cache lines.
+class AddressSet {
+ public:
+  [[nodiscard]] bool is_empty() const { return addresses_.empty(); }
+
+  void add_address(char* address) {
+    if (heap_.size() > 2 * addresses_.size() + kMinHeapSize) {
+      heap_.assign(addresses_.begin(), addresses_.end());
+      std::ranges::make_heap(heap_, std::greater());
+    }
+    addresses_.insert(address);
+    heap_.push_back(address);
+    std::ranges::push_heap(heap_, std::greater());
+  }
+
+  // Returns false if the set lacks `address`.
+  bool remove_address(char* address) { return addresses_.erase(address) > 0; }
+
+  // Precondition: !is_empty().
+  char* take_lowest() {
+    char* address = nullptr;
+    do {
+      std::ranges::pop_heap(heap_, std::greater());
+      address = heap_.back();
+      heap_.pop_back();
+    } while (!remove_address(address));
+    return address;
+  }
+
+ private:
+  static constexpr std::size_t kMinHeapSize = 64;
+
+  boost::unordered_flat_set<char*> addresses_;
+  // Has each of addresses_, and removed ones.
+  std::vector<char*> heap_;
+};
+
 class BlockPool {
  public:
   // In both, the block has 2^size_bits bytes.
   void* allocate(unsigned size_bits) {
     const std::lock_guard lock(mutex_);
     unsigned bits = size_bits;
-    while (bits < kMemoryBlockSizeBits && free_parts_[bits].empty()) {
+    while (bits < kMemoryBlockSizeBits && free_parts_[bits].is_empty()) {
       ++bits;
     }
-    auto* block = static_cast<char*>(
-        bits < kMemoryBlockSizeBits ? free_parts_[bits].extract(free_parts_[bits].begin()).value()
-                                    : take_whole_block());
+    auto* block = static_cast<char*>(bits < kMemoryBlockSizeBits ? free_parts_[bits].take_lowest()
+                                                                 : take_whole_block());
     while (bits-- > size_bits) {
-      free_parts_[bits].insert(block + (std::size_t{1} << bits));
+      free_parts_[bits].add_address(block + (std::size_t{1} << bits));
     }
     return block;
   }
@@ -48,8 +87,8 @@ class BlockPool {
       const std::size_t size = std::size_t{1} << size_bits;
       char* buddy =
           (reinterpret_cast<std::uintptr_t>(block) & size) == 0 ? block + size : block - size;
-      if (free_parts_[size_bits].erase(buddy) == 0) {
-        free_parts_[size_bits].insert(block);
+      if (!free_parts_[size_bits].remove_address(buddy)) {
+        free_parts_[size_bits].add_address(block);
         return;
       }
       block = std::min(block, buddy);
@@ -131,7 +170,7 @@ class BlockPool {
   std::vector<void*> released_blocks_;
   // The free parts of split blocks, by the logarithm of their size. This is a buddy allocator that
   // prefers low addresses, so that the other blocks become whole again.
-  std::array<std::set<char*>, kMemoryBlockSizeBits> free_parts_;
+  std::array<AddressSet, kMemoryBlockSizeBits> free_parts_;
   bool is_in_use_ = false;
   std::condition_variable shortage_;
   // The min_count of wait_for_shortage while that waits, and otherwise 0.
