@@ -453,9 +453,11 @@ void Replica::send_frame(PeerIndex peer, TimePoint now) {
     frame.append_reply->link_report = link_report_;
   }
   frame.clock = clock_.create_stamp(peer, now);
-  frame_buffer_.clear();
-  append_encoded(frame_buffer_, frame);
-  context_.environment.send_frame(get_peer_id(peer), frame_buffer_);
+  // Growing a string fills it with zeros, so the buffer keeps its greatest size.
+  const std::size_t size = get_encoded_size(frame);
+  frame_buffer_.resize(std::max(frame_buffer_.size(), size));
+  write_encoded(frame_buffer_.data(), frame);
+  context_.environment.send_frame(get_peer_id(peer), {frame_buffer_.data(), size});
 }
 
 std::optional<Term> Replica::get_leader_term() const {
