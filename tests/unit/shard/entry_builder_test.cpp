@@ -46,7 +46,7 @@ TEST_F(EntryBuilderTest, SplitsClaimsWithLongKeysAndLosesNone) {
   for (int index = 0; index < kClaimCount; ++index) {
     Bytes key = std::to_string(index);
     key.resize(kMaxKeySize, '-');
-    entries.append_claim({kSaleId, 1, key}, 0);
+    entries.append_claim({kSaleId, 1, key}, {});
   }
   ShardState state;
   for (const Bytes& command : propose_entries(entries)) {
@@ -74,8 +74,8 @@ TEST_F(EntryBuilderTest, LogsTheRootTickWithTheFirstUrgentEntry) {
   const LoggedClaim second{kSaleId, 1, "b"};
   EntryBuilder entries(1);
   entries.set_root_tick({5});
-  entries.append_claim(first, 0);
-  entries.append_claim(second, 0);
+  entries.append_claim(first, {});
+  entries.append_claim(second, {});
   EXPECT_THAT(propose_entries(entries),
               ElementsAre(encode_shard_entry(SeenTick{5}, first), encode_shard_entry(second)));
 }

@@ -185,10 +185,12 @@ void HoldRequestServer::answer_lookup(const SaleServer& sale, const Origin& orig
 
   std::uint64_t other_requests = create_mask(0, requests.size());
   for (const auto& [index, sale, ledger, steps, record] : lookups) {
-    if (record.first_index < ledger->get_allocated_length() && accepts_record_changes(*sale) &&
-        !(ledger->has_options &&
-          ledger->is_declined(ledger->find_block(record.first_index), record.get_range())) &&
-        log_record_change(origin.advance_by(index), requests[index], *ledger, record)) {
+    if (record.first_index >= ledger->get_allocated_length() || !accepts_record_changes(*sale)) {
+      continue;
+    }
+    if (const Block block = ledger->find_block(record.first_index);
+        !ledger->is_declined(block, record.get_range()) &&
+        log_record_change(origin.advance_by(index), requests[index], *ledger, record, block)) {
       other_requests &= ~create_mask(index, 1);
     }
   }
@@ -196,9 +198,10 @@ void HoldRequestServer::answer_lookup(const SaleServer& sale, const Origin& orig
 }
 
 bool HoldRequestServer::log_record_change(const Origin& origin, const HoldRequest& request,
-                                          const Ledger& ledger, const KeyRecord& record) {
+                                          const Ledger& ledger, const KeyRecord& record,
+                                          const Block& block) {
   if (request.action == HoldAction::kConfirm) {
-    const Grant grant = ledger.create_grant(request.sale_id, record);
+    const Grant grant = ledger.create_grant(request.sale_id, record, block);
     // An expires_at never changes once it exists, so this check need not wait for the commit.
     if ((is_position_number(grant.first_seat)
              ? find_expiry_time(ledger, record.first_index)

@@ -67,9 +67,10 @@ class HoldRequestServer {
     KeyRecord record;
   };
 
-  // Returns false if `request` needs handle_request. Precondition: `record` has an applied block.
+  // Returns false if `request` needs handle_request. Precondition: `record` starts in the applied
+  // `block`.
   bool log_record_change(const Origin& origin, const HoldRequest& request, const Ledger& ledger,
-                         const KeyRecord& record);
+                         const KeyRecord& record, const Block& block);
   // Returns false, after answering kOverloaded, if the seats of `record` cannot return now.
   [[nodiscard]] bool admit_return(const Origin& origin, const std::optional<KeyRecord>& record);
   [[nodiscard]] WallTime estimate_time() const {

@@ -19,8 +19,8 @@ class CommitHandler final : public ShardObserver {
         hold_requests_(hold_requests) {}
 
   [[nodiscard]] raft::Term get_term() const override { return context_.term; }
-  void take_key_hashes(std::span<HashedKey> keys) override {
-    context_.entries.pop_key_hashes(keys);
+  void take_key_hashes(std::span<HashedKey> keys, std::span<std::uint64_t> tag_hashes) override {
+    context_.entries.pop_key_hashes(keys, tag_hashes);
   }
   void handle_ledger_change(SaleId sale_id) override { context_.changes.record_change(sale_id); }
   void handle_applied(std::span<const AppliedClaim> claims) override;

@@ -2,6 +2,9 @@
 // only keep the claims that it would refuse out of the log.
 #pragma once
 
+#include <algorithm>
+
+#include "base/time.h"
 #include "protocol/shard/leader/entry_builder.h"
 #include "protocol/shard/state/shard_state.h"
 #include "protocol/tree/sale_directory.h"
@@ -24,6 +27,36 @@ namespace tallytree {
       table.find_customer(tag_hash), quantity,
       logged.version > tour.version ? logged.limits : get_customer_limits(tour));
 }
+
+// Decides whether the claims of a batch get check_customer before they are logged. Its cache misses
+// cost more than logging and then refusing one claim in kChecksPerRefusal. Beyond one claim per
+// kCheckInterval, it therefore runs only while refusals are more frequent than that.
+class AllowanceCheckBudget {
+ public:
+  // Returns whether the next `claim_count` claims are checked.
+  [[nodiscard]] bool take_checks(int claim_count, TimePoint now) {
+    if (start_time_ > now) {
+      return false;
+    }
+    start_time_ =
+        std::max(start_time_, now - kMaxBurstCount * kCheckInterval) + claim_count * kCheckInterval;
+    return true;
+  }
+  // The next take_checks returns true, unless `refusal_count` is 0.
+  void record_refusals(int refusal_count, TimePoint now) {
+    if (refusal_count > 0) {
+      start_time_ = std::min(start_time_, now) - refusal_count * kChecksPerRefusal * kCheckInterval;
+    }
+  }
+
+ private:
+  static constexpr Duration kCheckInterval = 100us;
+  static constexpr int kChecksPerRefusal = 32;
+  static constexpr int kMaxBurstCount = 4096;
+
+  // Each kCheckInterval from this time on allows one check.
+  TimePoint start_time_;
+};
 
 // Keeps the tours in a shard's log in step with the directory.
 class TourLogger {

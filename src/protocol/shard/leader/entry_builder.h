@@ -15,6 +15,12 @@
 
 namespace tallytree {
 
+struct ClaimHashes {
+  std::uint64_t key_hash = 0;
+  // Set only in a tour.
+  std::uint64_t tag_hash = 0;
+};
+
 // Collects a shard leader's operations into the next log entries. An entry can end before any
 // operation except one of append_continuation, and a failover can lose the entries after it.
 class EntryBuilder {
@@ -35,7 +41,7 @@ class EntryBuilder {
     is_urgent_ = true;
   }
 
-  void append_claim(const LoggedClaim& claim, std::uint64_t key_hash,
+  void append_claim(const LoggedClaim& claim, ClaimHashes hashes,
                     const SetClaimOptions& options = {}) {
     close_full_entry();
     if (options != claim_options_) [[unlikely]] {
@@ -47,12 +53,13 @@ class EntryBuilder {
       append_continuation(claim);
       last_claim_ = {claim.sale_id, claim.quantity, {}};
     }
-    key_hashes_.push_back(key_hash);
+    key_hashes_.push_back(hashes);
   }
-  // Sets the key_hash of each of the next claims to be applied.
-  void pop_key_hashes(std::span<HashedKey> keys) {
-    for (HashedKey& key : keys) {
-      key.key_hash = key_hashes_.front();
+  // See ShardObserver::take_key_hashes.
+  void pop_key_hashes(std::span<HashedKey> keys, std::span<std::uint64_t> tag_hashes) {
+    for (std::size_t index = 0; index < keys.size(); ++index) {
+      keys[index].key_hash = key_hashes_.front().key_hash;
+      tag_hashes[index] = key_hashes_.front().tag_hash;
       key_hashes_.pop_front();
     }
   }
@@ -196,7 +203,7 @@ class EntryBuilder {
   std::optional<RootTick> unlogged_tick_;
   TimePoint deadline_ = kNever;
   std::deque<OriginRun> origins_;
-  BlockQueue<std::uint64_t> key_hashes_;
+  BlockQueue<ClaimHashes> key_hashes_;
 };
 
 }  // namespace tallytree

@@ -177,20 +177,29 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
 [[gnu::flatten]] std::uint64_t RequestServer::log_claims(unsigned count,
                                                          std::uint64_t& misrouted_claims) {
   const auto& [claims, sales, keys, ledgers] = claim_batch_;
+  const std::span tag_hashes = customer_batch_.get_tag_hashes();
   std::uint64_t tour_claims = 0;
   for (unsigned index = 0; index < count; ++index) {
-    if (sales[index]->find_tour() != nullptr) {
-      tour_claims |= create_mask(index, 1);
-    } else if (!sales[index]->validate_claim(claims[index], keys[index].key_hash)) {
-      misrouted_claims |= create_mask(index, 1);
-    }
+    tour_claims |= sales[index]->find_tour() != nullptr ? create_mask(index, 1) : 0;
+  }
+  if (tour_claims != 0) {
+    customer_batch_.hash_tags(keys, tour_claims);
+  }
+  for (unsigned index = 0; index < count; ++index) {
+    const std::uint64_t shard_hash =
+        (tour_claims >> index & 1U) != 0 ? tag_hashes[index] : keys[index].key_hash;
+    misrouted_claims |=
+        sales[index]->validate_claim(claims[index], shard_hash) ? 0 : create_mask(index, 1);
   }
   const std::uint64_t limited_claims =
-      tour_claims == 0 ? 0 : check_customers(count, tour_claims, misrouted_claims);
+      tour_claims != 0 && allowance_checks_.take_checks(std::popcount(tour_claims), context_.now)
+          ? check_customers(count, tour_claims)
+          : 0;
   std::uint64_t logged_claims = 0;
   for (unsigned index = 0; index < count; ++index) {
     logged_claims |= ((limited_claims | misrouted_claims) >> index & 1U) == 0 &&
-                             sales[index]->try_log_claim(claims[index], keys[index].key_hash)
+                             sales[index]->try_log_claim(claims[index],
+                                                         {keys[index].key_hash, tag_hashes[index]})
                          ? create_mask(index, 1)
                          : 0;
   }
@@ -198,28 +207,22 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
 }
 
 [[gnu::noinline, gnu::flatten]] std::uint64_t RequestServer::check_customers(
-    unsigned count, std::uint64_t tour_claims, std::uint64_t& misrouted_claims) {
+    unsigned count, std::uint64_t tour_claims) {
   const auto& claims = claim_batch_.claims;
   const auto& sales = claim_batch_.sales;
   auto& ledgers = claim_batch_.ledgers;
   for (unsigned index = 0; index < count; ++index) {
     ledgers[index] = &sales[index]->get_ledger();
   }
-  customer_batch_.prefetch_customers({ledgers.data(), count}, claim_batch_.keys);
+  customer_batch_.prefetch_customers({ledgers.data(), count});
   std::uint64_t limited_claims = 0;
   visit_bits(tour_claims, [&](unsigned index) {
-    const TourRecord& tour = *sales[index]->find_tour();
-    // A ledger joins its tour one commit after the sale's first use.
-    const std::uint64_t tag_hash = ledgers[index]->is_in_tour
-                                       ? customer_batch_.get_tag_hash(index)
-                                       : hash_customer_tag(tour, claims[index].key);
-    misrouted_claims |=
-        sales[index]->validate_claim(claims[index], tag_hash) ? 0 : create_mask(index, 1);
-    limited_claims |= check_customer(tour, *ledgers[index], tag_hash, claims[index].quantity) ==
-                              Allowance::kAvailable
-                          ? 0
-                          : create_mask(index, 1);
+    const Allowance allowance =
+        check_customer(*sales[index]->find_tour(), *ledgers[index],
+                       customer_batch_.get_tag_hashes()[index], claims[index].quantity);
+    limited_claims |= allowance == Allowance::kAvailable ? 0 : create_mask(index, 1);
   });
+  allowance_checks_.record_refusals(std::popcount(limited_claims), context_.now);
   return limited_claims;
 }
 
@@ -228,7 +231,10 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
   const auto& sales = claim_batch_.sales;
   const auto& keys = claim_batch_.keys;
   // A claim that is not logged is answered from the ledger, so its key needs a lookup now.
-  visit_bits(candidates, [&](unsigned index) { sales[index]->get_ledger().prefetch_keys(); });
+  visit_bits(candidates, [&](unsigned index) {
+    sales[index]->get_ledger().prefetch_keys();
+    sales[index]->prefetch_for_refusal();
+  });
   visit_bits(candidates, [&](unsigned index) {
     sales[index]->get_ledger().keys.prefetch_key(keys[index].key_hash);
   });
@@ -478,6 +484,8 @@ void RequestServer::release_blocked_claims() {
   for (const BlockedClaims::Claim& claim : context_.blocked_claims.take_ready_claims(is_ready)) {
     --context_.waiting_claim_count;
     if (!has_expired(claim)) {
+      // Without a check, the claim could be logged and refused again without end.
+      allowance_checks_.record_refusals(1, context_.now);
       handle_deferred_requests(claim.origin, std::array{ByteView(claim.request)}, false);
     }
   }

@@ -68,13 +68,10 @@ class RequestServer {
   std::size_t handle_hold_requests(const Origin& origin, std::span<const ByteView> requests);
 
   // Tries to log the first `count` of claim_batch_, and returns a mask of the logged ones. Has
-  // logged none if it throws. This and the next add the claims of other shards to
-  // `misrouted_claims`.
+  // logged none if it throws. Adds the claims of other shards to `misrouted_claims`.
   [[nodiscard]] std::uint64_t log_claims(unsigned count, std::uint64_t& misrouted_claims);
-  // Validates the `tour_claims` of claim_batch_, and returns those whose customers have no
-  // allowance.
-  [[nodiscard]] std::uint64_t check_customers(unsigned count, std::uint64_t tour_claims,
-                                              std::uint64_t& misrouted_claims);
+  // Returns those of the `tour_claims` of claim_batch_ whose customers have no allowance.
+  [[nodiscard]] std::uint64_t check_customers(unsigned count, std::uint64_t tour_claims);
   // Refuses the `candidates` of claim_batch_ that are unknown keys of sold-out sales, which are
   // most of an on-sale. Returns the others.
   [[nodiscard]] std::uint64_t refuse_claims(const Origin& origin, std::uint64_t candidates);
@@ -103,6 +100,7 @@ class RequestServer {
   ClaimBatch claim_batch_;
   CustomerBatch customer_batch_;
   std::array<HoldRequest, kMaxRequestRunCount> hold_batch_;
+  AllowanceCheckBudget allowance_checks_;
   std::uint64_t invalid_request_count_ = 0;
   // The sum of max_size over the unanswered PageRequests, which may outlive this object.
   std::shared_ptr<std::size_t> pending_page_size_ = std::make_shared<std::size_t>();

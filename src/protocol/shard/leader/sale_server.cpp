@@ -85,17 +85,17 @@ bool SaleServer::validate_claim(const ClaimRequest& claim, std::uint64_t shard_h
   return select_shard(shard_hash, record_.shard_count) == context_.shard;
 }
 
-bool SaleServer::try_log_claim(const ClaimRequest& claim, std::uint64_t key_hash) {
+bool SaleServer::try_log_claim(const ClaimRequest& claim, ClaimHashes hashes) {
   if (record_.state != SaleState::kOpen || is_suspect_ || ledger_->is_deletion_prepared ||
       has_postponed_claims_ || context_.is_memory_full ||
       context_.memory_headroom - get_memory_size(claim) <= context_.lookup_headroom ||
       context_.waiting_claim_count >= context_.max_waiting_claim_count ||
       (!claim.options.waitlist && record_.has_granted_last_seat) || lacks_holds(claim) ||
       must_postpone_claims(!claim.options.waitlist) || predates_opening(claim) ||
-      context_.failed_attempts.contains(key_hash, claim.attempt)) {
+      context_.failed_attempts.contains(hashes.key_hash, claim.attempt)) {
     return false;
   }
-  log_claim(claim, key_hash);
+  log_claim(claim, hashes);
   return true;
 }
 
@@ -122,12 +122,12 @@ std::int64_t SaleServer::get_memory_size(const ClaimRequest& claim) const {
   return static_cast<std::int64_t>(claim.quantity * get_index_memory_size(record_.settings));
 }
 
-void SaleServer::log_claim(const ClaimRequest& claim, std::uint64_t key_hash) {
+void SaleServer::log_claim(const ClaimRequest& claim, ClaimHashes hashes) {
   mark_busy();
   ++context_.waiting_claim_count;
   proposed_seat_count_ += claim.quantity;
   context_.memory_headroom -= get_memory_size(claim);
-  context_.entries.append_claim({claim.sale_id, claim.quantity, claim.key, claim.attempt}, key_hash,
+  context_.entries.append_claim({claim.sale_id, claim.quantity, claim.key, claim.attempt}, hashes,
                                 {claim.options, tour_ != nullptr ? claim.opening_count : 0});
 }
 
@@ -185,10 +185,10 @@ bool SaleServer::handle_claim(const Origin& origin, const ClaimRequest& claim,
 
 void SaleServer::admit_claim(const Origin& origin, const ClaimRequest& claim,
                              std::uint64_t key_hash) {
-  const Allowance allowance =
-      tour_ == nullptr
-          ? Allowance::kAvailable
-          : check_customer(*tour_, *ledger_, hash_customer_tag(*tour_, claim.key), claim.quantity);
+  const std::uint64_t tag_hash = tour_ == nullptr ? 0 : hash_customer_tag(*tour_, claim.key);
+  const Allowance allowance = tour_ == nullptr
+                                  ? Allowance::kAvailable
+                                  : check_customer(*tour_, *ledger_, tag_hash, claim.quantity);
   if (allowance == Allowance::kExhausted) {
     answer_unlogged(origin, Status::kCustomerLimit);
   } else if (allowance == Allowance::kReserved) {
@@ -196,7 +196,7 @@ void SaleServer::admit_claim(const Origin& origin, const ClaimRequest& claim,
   } else if (context_.is_memory_full) {
     answer_unlogged(origin, Status::kMemoryFull);
   } else {
-    log_claim(claim, key_hash);
+    log_claim(claim, {key_hash, tag_hash});
     context_.entries.push_origin(origin);
   }
 }

@@ -77,7 +77,7 @@ class SaleServer {
   // Logs `claim` without looking its key up, since applying it does. Returns false, with no effect,
   // if a new key would not be logged or claims are postponed; the claim then needs handle_claim.
   // Otherwise the caller pushes its origin.
-  bool try_log_claim(const ClaimRequest& claim, std::uint64_t key_hash);
+  bool try_log_claim(const ClaimRequest& claim, ClaimHashes hashes);
   // Returns the status with which handle_claim would refuse an unknown key that can get
   // nothing any more, or nullopt in every other case.
   [[nodiscard]] std::optional<Status> find_sealed_refusal(const ClaimRequest& claim,
@@ -145,6 +145,11 @@ class SaleServer {
   // Each of these prefetches the members that one kind of work reads.
   void prefetch_for_claim() const { prefetch_address(this); }
 
+  // Reads the record.
+  void prefetch_for_refusal() const {
+    prefetch_address(record_.final_lengths.data());
+    prefetch_address(record_.seat_lengths.data());
+  }
   void prefetch_for_block() const {
     prefetch_members(*reinterpret_cast<const char*>(this), holds_.reported_return_count);
     prefetch_address(&deliveries_);
@@ -198,7 +203,7 @@ class SaleServer {
   [[nodiscard]] bool awaits_memory_measurement() const;
   [[nodiscard]] std::int64_t get_memory_size(const ClaimRequest& claim) const;
   void mark_busy();
-  void log_claim(const ClaimRequest& claim, std::uint64_t key_hash);
+  void log_claim(const ClaimRequest& claim, ClaimHashes hashes);
   void postpone_claim(const Origin& origin, const ClaimRequest& claim);
   // A seal takes effect with the sale's last block in this shard. Until then, a leader that has
   // lost commits could refuse a key that another leader has served.

@@ -31,6 +31,7 @@ void CustomerLedger::add_block(const Block& block) {
     if (key.first_index >= end) {
       return;
     }
+    prefetch_customer(data_.settled_count + kReservationPrefetchCount);
     // Only the blocks that take the last seat and the last position end inside a key.
     const IndexRange range{key.first_index, std::min(key.get_end(), end) - key.first_index};
     // With holds, the HoldLedger returns the seats of a key that is voided before its block.
@@ -86,9 +87,7 @@ void CustomerLedger::free_unconfirmed_seats() {
   SeatCount remaining_count =
       counts[HoldStatus::kHeld] + counts[HoldStatus::kOffered] + counts[HoldStatus::kWaiting];
   for (std::size_t rank = 0; rank < data_.keys.size() && remaining_count > 0; ++rank) {
-    if (rank + kPrefetchDistance < data_.keys.size()) {
-      table_.get_customers().prefetch_element(data_.keys[rank + kPrefetchDistance].customer);
-    }
+    prefetch_customer(rank + kPrefetchDistance);
     const Key key = data_.keys[rank];
     const LedgerIndex end = std::min(key.get_end(), ledger_.holds->get_length());
     SeatCount count = 0;

@@ -37,28 +37,22 @@ class CustomerLedger {
 
   // The second reads the memory that the first has prefetched.
   void prefetch_reserved_key() const { data_.keys.prefetch_element(data_.settled_count); }
-  void prefetch_reserved_customer() const {
-    if (has_reservations()) {
-      table_.get_customers().prefetch_element(data_.keys[data_.settled_count].customer);
+  void prefetch_reserved_customers() const {
+    for (std::size_t offset = 0; offset < kReservationPrefetchCount; ++offset) {
+      prefetch_customer(data_.settled_count + offset);
     }
   }
 
   // Adds the Keys of a snapshot's piece. Throws DecodeError.
   void load_keys(ByteView piece);
-  // Must be called for each key that the ledger adds. `customer` is the result of find_customer.
-  void reserve_seats(std::optional<CustomerTable::CustomerIndex> customer, std::uint64_t tag_hash,
-                     IndexRange range) {
+  // Must be called for each key that the ledger adds. `customer` is the result of find_slot.
+  void reserve_seats(const KeyIndex::Slot& customer, std::uint64_t tag_hash, IndexRange range) {
     if (data_.is_sealed) [[unlikely]] {
       return;
     }
     const auto quantity = static_cast<Quantity>(range.count);
-    if (customer) {
-      table_.add_reservation(*customer, quantity);
-    } else {
-      customer = table_.add_customer(
-          {.tag_hash = tag_hash, .reserved_seat_count = quantity, .reserved_claim_count = 1});
-    }
-    data_.keys.push_back({range.first_index, quantity, *customer});
+    data_.keys.push_back(
+        {range.first_index, quantity, table_.add_reservation(customer, tag_hash, quantity)});
   }
   // Must be called for each block that the ledger has added, before any of its indexes returns.
   void add_block(const Block& block);
@@ -71,6 +65,15 @@ class CustomerLedger {
   void free_unconfirmed_seats();
 
  private:
+  static constexpr std::size_t kReservationPrefetchCount = 3;
+
+  // No effect unless data_.keys has `rank`.
+  void prefetch_customer(std::size_t rank) const {
+    if (rank < data_.keys.size()) {
+      table_.get_customers().prefetch_element(data_.keys[rank].customer);
+    }
+  }
+
   alignas(kCacheLineSize) const Ledger& ledger_;
   CustomerTable& table_;
   Data data_;

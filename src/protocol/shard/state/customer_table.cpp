@@ -7,7 +7,10 @@ namespace tallytree {
 void CustomerTable::load_customers(ByteView piece) {
   visit_elements<Customer>(piece,
                            [this](const Customer& customer) { prefetch_slots(customer.tag_hash); });
-  visit_elements<Customer>(piece, [this](const Customer& customer) { add_customer(customer); });
+  visit_elements<Customer>(piece, [this](const Customer& customer) {
+    index_.insert(customer.tag_hash, customers_.size());
+    customers_.push_back(customer);
+  });
 }
 
 void CustomerTable::end_reservation(CustomerIndex index, Quantity quantity, SeatCount seat_count,

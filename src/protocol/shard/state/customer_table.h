@@ -83,20 +83,30 @@ class CustomerTable {
                                                                      : Allowance::kReserved;
   }
 
-  // Precondition: the table lacks customer.tag_hash.
-  CustomerIndex add_customer(const Customer& customer) {
-    const auto index = static_cast<CustomerIndex>(customers_.size());
-    index_.insert(customer.tag_hash, index);
-    customers_.push_back(customer);
-    return index;
+  // Like find_customer. The result is valid until the table changes.
+  [[nodiscard]] KeyIndex::Slot find_slot(std::uint64_t tag_hash) {
+    return index_.find_slot(tag_hash, [this, tag_hash](KeyIndex::Location index) {
+      return customers_[index].tag_hash == tag_hash;
+    });
   }
   // Adds the Customers of a snapshot's piece.
   void load_customers(ByteView piece);
-  void add_reservation(CustomerIndex index, Quantity quantity) {
+  // Also adds the customer if `slot`, which is that of `tag_hash`, is empty. Returns its index.
+  CustomerIndex add_reservation(const KeyIndex::Slot& slot, std::uint64_t tag_hash,
+                                Quantity quantity) {
+    if (slot.is_empty()) {
+      const auto index = static_cast<CustomerIndex>(customers_.size());
+      slot.set_location(index);
+      customers_.push_back(
+          {.tag_hash = tag_hash, .reserved_seat_count = quantity, .reserved_claim_count = 1});
+      return index;
+    }
+    const auto index = static_cast<CustomerIndex>(slot.get_location());
     Customer customer = customers_[index];
     customer.reserved_seat_count += quantity;
     ++customer.reserved_claim_count;
     customers_.set_element(index, customer);
+    return index;
   }
   // Replaces a reservation of `quantity` with `seat_count` seats or positions.
   void end_reservation(CustomerIndex index, Quantity quantity, SeatCount seat_count,

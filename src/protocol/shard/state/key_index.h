@@ -27,6 +27,27 @@ class KeyIndex {
 
   static constexpr std::size_t kLargeTableCount = 128;
 
+  // Where a key is, or would be inserted. Valid until the next find_slot or insertion.
+  class Slot {
+   public:
+    Slot(std::uint64_t& entry, std::uint32_t& entry_count, std::uint64_t key_hash)
+        : entry_(entry), entry_count_(entry_count), key_hash_(key_hash) {}
+
+    [[nodiscard]] bool is_empty() const { return entry_ == 0; }
+    // Precondition: !is_empty().
+    [[nodiscard]] Location get_location() const { return KeyIndex::get_location(entry_); }
+    // Precondition: is_empty().
+    void set_location(Location location) const {
+      entry_ = create_entry(key_hash_, location);
+      ++entry_count_;
+    }
+
+   private:
+    std::uint64_t& entry_;
+    std::uint32_t& entry_count_;
+    std::uint64_t key_hash_;
+  };
+
   // `table_count` is a power of two, at most kLargeTableCount.
   // The tables start with the size that they would have after `key_count` insertions.
   explicit KeyIndex(std::size_t table_count, std::size_t key_count = 0);
@@ -51,18 +72,11 @@ class KeyIndex {
     return entry != 0 ? std::optional(get_location(entry)) : std::nullopt;
   }
 
-  // Like find, but if there is no such location, inserts the one that create_location() returns.
-  template <class Predicate, class Factory>
-  std::optional<Location> find_or_insert(std::uint64_t key_hash, Predicate is_match,
-                                         Factory create_location) {
+  // Like find, but the result can also insert a location.
+  template <class Predicate>
+  [[nodiscard]] Slot find_slot(std::uint64_t key_hash, Predicate is_match) {
     Table& table = reserve_slot(key_hash);
-    Entry& slot = table.find_slot(create_entry(key_hash, 0), is_match);
-    if (slot != 0) {
-      return get_location(slot);
-    }
-    slot = create_entry(key_hash, create_location());
-    ++table.entry_count;
-    return std::nullopt;
+    return {table.find_slot(create_entry(key_hash, 0), is_match), table.entry_count, key_hash};
   }
 
   void insert(std::uint64_t key_hash, Location location) {

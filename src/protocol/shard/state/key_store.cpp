@@ -51,12 +51,12 @@ std::optional<KeyRecord> KeyStore::find_key(std::uint64_t key_hash, ByteView key
     split_index();
   }
   KeyRecord record{length_, quantity, key};
-  const auto existing = index_.find_or_insert(
-      key_hash, [this, key](KeyIndex::Location other) { return read_record(other).key == key; },
-      [this, &record] { return append_record(record); });
-  if (existing) {
-    return {read_record(*existing), false};
+  const KeyIndex::Slot slot = index_.find_slot(
+      key_hash, [this, key](KeyIndex::Location other) { return read_record(other).key == key; });
+  if (!slot.is_empty()) {
+    return {read_record(slot.get_location()), false};
   }
+  slot.set_location(append_record(record));
   checksum_ += compute_record_checksum(key_hash, record.first_index);
   return {record, true};
 }

@@ -38,7 +38,7 @@ class OptionRuns {
   // Returns the seats of the declined key of a block with seats, or an empty range.
   [[nodiscard]] IndexRange find_declined_seats(const Block& block) const {
     const LedgerIndex end = block.range.get_end();
-    const Run run = find_run(end - 1);
+    const Run run = has_min_quantity_ ? find_run(end - 1) : Run();
     const SeatCount count = run.quantity == 0 ? 0 : (end - run.first_index) % run.quantity;
     return {end - count, count < run.options.min_quantity ? count : 0};
   }
@@ -54,6 +54,7 @@ class OptionRuns {
     if (!runs_) {
       runs_ = std::make_unique<ChunkedArray<Run>>();
     }
+    has_min_quantity_ = has_min_quantity_ || run.quantity != 0;
     runs_->push_back(last_run_ = run);
   }
 
@@ -69,6 +70,8 @@ class OptionRuns {
   }
 
   Run last_run_;
+  // Whether any run has a min_quantity above 1.
+  bool has_min_quantity_ = false;
   std::unique_ptr<ChunkedArray<Run>> runs_;
 };
 

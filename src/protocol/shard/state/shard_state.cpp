@@ -136,8 +136,11 @@ void insert_claim(Ledger& ledger, const HashedKey& key, AppliedClaim& claim) {
 [[gnu::noinline, gnu::flatten]] void insert_tour_claim(Ledger& ledger, const HashedKey& key,
                                                        std::uint64_t tag_hash,
                                                        AppliedClaim& claim) {
-  const CustomerTable& table = ledger.customers->get_table();
-  const auto customer = table.find_customer(tag_hash);
+  CustomerTable& table = ledger.customers->get_table();
+  const KeyIndex::Slot slot = table.find_slot(tag_hash);
+  const auto customer = slot.is_empty()
+                            ? std::nullopt
+                            : std::optional<CustomerTable::CustomerIndex>(slot.get_location());
   if (table.check_allowance(customer, claim.quantity, table.get_limits().limits) !=
           Allowance::kAvailable &&
       !ledger.keys.find_key(key.key_hash, key.key)) {
@@ -148,7 +151,7 @@ void insert_claim(Ledger& ledger, const HashedKey& key, AppliedClaim& claim) {
   }
   insert_claim(ledger, key, claim);
   if (claim.is_new) {
-    ledger.customers->reserve_seats(customer, tag_hash, claim.record.get_range());
+    ledger.customers->reserve_seats(slot, tag_hash, claim.record.get_range());
   }
 }
 
@@ -364,6 +367,7 @@ void ShardState::apply_operations(ByteView operations) {
   auto& claims = claim_batch_.claims;
   auto& keys = claim_batch_.keys;
   auto& ledgers = claim_batch_.ledgers;
+  CustomerBatch& customers = claim_batch_.customers;
   // Local copies stay in registers.
   Decoder input = decoder;
   SaleId sale_id = last_claim.sale_id;
@@ -401,9 +405,12 @@ void ShardState::apply_operations(ByteView operations) {
   applied_claim_count_ += count;
 
   if (entry_observer_ != nullptr) {
-    entry_observer_->take_key_hashes({keys.data(), count});
+    entry_observer_->take_key_hashes({keys.data(), count}, customers.get_tag_hashes());
   } else {
     hash_claim_keys({keys.data(), count});
+    if (!data_.tours.empty()) {
+      customers.hash_tags(keys, find_tour_ledgers({ledgers.data(), count}));
+    }
   }
   for (std::size_t index = 0; index < count; ++index) {
     if (ledgers[index] != nullptr) {
@@ -411,7 +418,7 @@ void ShardState::apply_operations(ByteView operations) {
     }
   }
   if (!data_.tours.empty()) {
-    claim_batch_.customers.prefetch_customers({ledgers.data(), count}, keys);
+    customers.prefetch_customers({ledgers.data(), count});
   }
   for (std::size_t index = 0; index < count; ++index) {
     if (ledgers[index] != nullptr && (index == 0 || ledgers[index] != ledgers[index - 1])) {
@@ -426,8 +433,7 @@ void ShardState::apply_operations(ByteView operations) {
     if (ledgers[index] != nullptr &&
         !ledgers[index]->is_voided(keys[index].key, keys[index].key_hash)) {
       if (ledgers[index]->is_in_tour) {
-        insert_tour_claim(*ledgers[index], keys[index], claim_batch_.customers.get_tag_hash(index),
-                          claim);
+        insert_tour_claim(*ledgers[index], keys[index], customers.get_tag_hashes()[index], claim);
       } else {
         insert_claim(*ledgers[index], keys[index], claim);
       }

@@ -44,8 +44,9 @@ class ShardObserver {
   virtual ~ShardObserver() = default;
 
   [[nodiscard]] virtual raft::Term get_term() const = 0;
-  // Sets each key_hash of the claims that are applied next, which the leader has already hashed.
-  virtual void take_key_hashes(std::span<HashedKey> keys) = 0;
+  // Sets each key_hash of the claims that are applied next, and in a tour the hash of the tag. The
+  // leader has already computed both.
+  virtual void take_key_hashes(std::span<HashedKey> keys, std::span<std::uint64_t> tag_hashes) = 0;
   // Called when an entry first extends the sale's ChangeHistory, ahead of that operation's own
   // call.
   virtual void handle_ledger_change(SaleId sale_id) = 0;
