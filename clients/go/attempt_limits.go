@@ -30,7 +30,7 @@ type attemptLimits map[string]semaphore
 
 func newAttemptLimits() attemptLimits {
 	limits := attemptLimits{}
-	for _, operation := range []string{"claim", "confirm", "release", "lookup", "void", "read", "subscribe"} {
+	for _, operation := range []string{"claim", "confirm", "release", "lookup", "void", "read", "changes", "subscribe"} {
 		limits[operation] = make(semaphore, maxAttemptCount)
 	}
 	return limits

@@ -65,7 +65,7 @@ func (a attemptContext) isConclusive(code string, isFinal bool) bool {
 			return true
 		}
 	}
-	return isFinal || !a.hasOtherAttempts
+	return isFinal || !a.hasOtherAttempts || a.operation == "changes"
 }
 
 // qualifyError turns a refusal that is not conclusive into an *UnknownOutcomeError.

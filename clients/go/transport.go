@@ -26,7 +26,7 @@ type request struct {
 	body         []byte
 	// header has further fields, or is nil.
 	header map[string]string
-	// operation names the call: claim, confirm, release, lookup, void or read.
+	// operation names the call: claim, confirm, release, lookup, void, read or changes.
 	operation string
 	// readResults, unless nil, consumes the body of a successful reply as it arrives.
 	readResults func(source *gateway, reply *http.Response) error

@@ -14,6 +14,7 @@ void add_commands(Command& program) {
   add_status_command(program);
   add_sale_command(program);
   add_tour_command(program);
+  add_changes_command(program);
   add_dashboard_command(program);
   add_secrets_command(program);
   add_load_command(program);

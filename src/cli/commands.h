@@ -9,6 +9,7 @@ namespace tallytree {
 [[nodiscard]] int run_program(int argc, const char* const* argv);
 
 void add_bench_command(Command& program);
+void add_changes_command(Command& program);
 void add_check_command(Command& program);
 void add_dashboard_command(Command& program);
 void add_demo_command(Command& program);

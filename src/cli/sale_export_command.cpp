@@ -4,13 +4,13 @@
 #include <cstdio>
 #include <memory>
 #include <optional>
-#include <system_error>
 
 #include "admin/client/ledger_export.h"
 #include "admin/client/tour_client.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
 #include "cli/signal_cleanup.h"
+#include "cli/standard_output.h"
 #include "protocol/wire/sale.h"
 #include "server/config/text_file.h"
 
@@ -57,12 +57,6 @@ class ExportProgress {
   TimePoint start_ = std::chrono::steady_clock::now();
   TimePoint last_update_ = start_;
 };
-
-void write_standard_output(std::string_view text) {
-  if (std::fwrite(text.data(), 1, text.size(), stdout) != text.size() || std::fflush(stdout) != 0) {
-    throw std::system_error(errno, std::generic_category(), "cannot write to standard output");
-  }
-}
 
 int run_export(const ExportCommandOptions& options) {
   if (options.format != "csv" && options.format != "jsonl") {

@@ -54,7 +54,7 @@ def install_typescript_driver(directory):
 def normalize_fields(message):
     """Uses the HTTP API's names, parses times, and drops zero values, which Go cannot omit."""
     return {re.sub(r"[A-Z]", r"_\g<0>", name).lower():
-            datetime.fromisoformat(value) if name.endswith(("_at", "At")) else value
+            datetime.fromisoformat(value) if name.endswith(("_at", "At", "time")) else value
             for name, value in message.items() if value and value != GO_ZERO_TIME}
 
 

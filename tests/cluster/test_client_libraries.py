@@ -438,6 +438,21 @@ def test_load_program_accepts_a_capacity_edit(shared_cluster):
     assert report["granted_count"] == read_sale(shared_cluster, sale)["granted"] >= 500
 
 
+def test_change_feed(shared_cluster, connect_client, client):
+    sale = shared_cluster.create_sale(2, max_quantity=2, hold_seconds=600, waitlist_capacity=5)
+    auditor = connect_client(shared_cluster, token=shared_cluster.read_token("auditor"))
+    feed_id = auditor.start_call("changes", sale)
+    grant = client.run_call("claim", sale, "a", quantity=2)
+    assert auditor.receive_message(feed_id) == {
+        "sale": sale, "key": "a", "type": "granted", "seats": [1, 2], "time": grant["granted_at"],
+        "expires_at": grant["expires_at"]}
+    client.run_call("claim", sale, "b")
+    assert select_fields(auditor.receive_message(feed_id), "key", "type", "position") == [
+        "b", "waitlisted", 1]
+    assert auditor.run_call("changes", sale, "AAAA") == {"error": "invalid_request"}
+    assert client.run_call("changes", sale) == {"error": "forbidden"}
+
+
 def test_tour_and_availability(shared_cluster, client):
     tour = f"tour-{os.urandom(6).hex()}"
     assert client.run_call("read_tour", tour) == {"error": "unknown_tour"}

@@ -55,6 +55,7 @@ export class AttemptLimits {
   readonly lookup = new Semaphore(MAX_ATTEMPT_COUNT);
   readonly void = new Semaphore(MAX_ATTEMPT_COUNT);
   readonly read = new Semaphore(MAX_ATTEMPT_COUNT);
+  readonly changes = new Semaphore(MAX_ATTEMPT_COUNT);
   /** For the requests that open an event stream. */
   readonly subscriptions = new Semaphore(MAX_ATTEMPT_COUNT);
 }

@@ -4,6 +4,7 @@ import type { AbandonedClaimHandler } from "./batch_attempt.js";
 import { BatchSender } from "./batch_sender.js";
 import type { Arguments, Operation } from "./call.js";
 import { CallQueue } from "./call_queue.js";
+import { followChanges } from "./changes.js";
 import { ApiError, ClosedError, convertFailure, createTransientFailure } from "./errors.js";
 import { followFeed, followSale } from "./events.js";
 import { GatewayPool } from "./gateways.js";
@@ -229,6 +230,15 @@ export class Client {
   subscribeFeed(prefix = "", options: CallOptions = {}): AsyncGenerator<types.FeedEvent, void> {
     const path = `/v1/events${prefix && `?prefix=${encodeURIComponent(prefix)}`}`;
     return followFeed(this.#pool, path, options.signal);
+  }
+
+  /**
+   * Yields each change once and in order, in pages. An idle feed has two empty pages a second. It
+   * retries through any gateway until the signal is aborted, and needs an auditor or admin token. A
+   * cursor that is too old gets an ApiError with the code cursor_expired.
+   */
+  followChanges(options: types.ChangeOptions = {}): AsyncGenerator<types.ChangePage, void> {
+    return followChanges(this.#pool, this.#retryTimeoutMs, options);
   }
 
   #submitCall<Result>(operation: Operation, values: Arguments, options: CallOptions) {

@@ -67,7 +67,7 @@ export function createTransientFailure(cause: unknown, retryAfterMs = 0): Failur
  * claim. After memory_full, the cluster itself can have another copy of the request.
  */
 export function isConclusive(code: string, operation: string, hasOtherAttempts: boolean): boolean {
-  if (!hasOtherAttempts) {
+  if (!hasOtherAttempts || operation === "changes") {
     return code !== "memory_full";
   }
   // A confirmation names its hold, so it cannot take effect on a later one.

@@ -25,7 +25,7 @@ export async function waitBeforeRetry(
 
 /** An unbatched request. */
 export interface Exchange {
-  readonly operation: "void" | "read";
+  readonly operation: "void" | "read" | "changes";
   readonly request: Request;
   /** Returns a transient failure if the request must be repeated. */
   handleBody(body: string): Failure | undefined;

@@ -174,3 +174,44 @@ export type FeedEvent =
   | { type: "offered"; sale: string; throughPosition: number }
   | { type: "deleted" | "holds_paused" | "holds_resumed"; sale: string }
   | { type: "synchronized" };
+
+/** One change of a key, as the HTTP API defines it. */
+export interface Change {
+  sale: string;
+  /** Absent with "deleted", which is the last change of a sale. */
+  key?: string;
+  type:
+    | "granted"
+    | "waitlisted"
+    | "offered"
+    | "confirmed"
+    | "released"
+    | "expired"
+    | "voided"
+    | "deleted";
+  seats: number[];
+  time: Timestamp;
+  /** With "granted" and "offered", unless the seats are confirmed at once. */
+  expiresAt?: Timestamp;
+  /** These two exist for a waitlist entry. */
+  position?: number;
+  quantity?: number;
+}
+
+/** Has consecutive changes, or none. Store `nextAfter` in the transaction that applies them. */
+export interface ChangePage {
+  changes: Change[];
+  nextAfter: string;
+  /** False if no change that was committed before the page's request follows. */
+  hasMore: boolean;
+}
+
+export interface ChangeOptions {
+  /** A page's `nextAfter`, or "latest". By default the feed starts at the oldest change. */
+  after?: string | undefined;
+  /** Limits the feed to the sales whose name starts with it. */
+  prefix?: string | undefined;
+  /** The most changes of a page; 1,000 by default. */
+  limit?: number;
+  signal?: AbortSignal;
+}

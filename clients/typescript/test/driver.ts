@@ -19,6 +19,7 @@ interface Command {
     | "read"
     | "subscribe"
     | "feed"
+    | "changes"
     | "read_tour"
     | "availability";
   sale: string;
@@ -62,6 +63,16 @@ async function runCommand(client: Client, command: Command): Promise<object> {
       return client.readTour(sale, options);
     case "availability":
       return { sales: await client.readAvailability(sale, options) };
+    case "changes":
+      for await (const page of client.followChanges({
+        ...options,
+        after: key,
+        prefix: sale,
+        limit: 1,
+      })) {
+        page.changes.forEach((change) => writeMessage(command.id, change));
+      }
+      return {};
     case "subscribe":
     case "feed":
       for await (const event of client[operation === "feed" ? "subscribeFeed" : operation](

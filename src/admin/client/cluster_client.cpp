@@ -21,10 +21,6 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr std::size_t kMaxImmediateRetryCount = 16;
 constexpr std::size_t kMaxConcurrentPipelineCount = 16;
 
-bool is_retryable(const HttpResponse& response) {
-  return response.status == 0 || response.status == 429 || response.status == 503;
-}
-
 std::vector<std::vector<NodeId>> shuffle_gateways_by_host(const ClusterConfig& cluster) {
   std::mt19937 generator(std::random_device{}());
   std::map<std::string, std::vector<NodeId>> gateways_by_host;
@@ -198,6 +194,10 @@ HttpEndpoint get_http_endpoint(const ClusterConfig& cluster, const NodeConfig& n
 }
 
 bool is_success(const HttpResponse& response) { return response.status / 100 == 2; }
+
+bool is_retryable(const HttpResponse& response) {
+  return response.status == 0 || response.status == 429 || response.status == 503;
+}
 
 void check_success(const HttpRequest& request, const HttpResponse& response) {
   if (!is_success(response)) {

@@ -81,6 +81,8 @@ class ClusterClient {
 [[nodiscard]] HttpEndpoint get_http_endpoint(const ClusterConfig& cluster, const NodeConfig& node);
 // Returns whether the status is 2xx.
 [[nodiscard]] bool is_success(const HttpResponse& response);
+// Returns true after a transport error, 429 or 503.
+[[nodiscard]] bool is_retryable(const HttpResponse& response);
 // Throws std::runtime_error, naming `request` and the cause, unless the status is 2xx.
 void check_success(const HttpRequest& request, const HttpResponse& response);
 // Returns a string member of an RFC 9457 problem document, or an empty string.

@@ -92,6 +92,17 @@ func runCommand(client *tallytree.Client, c command) (any, error) {
 		return map[string]any{"sales": sales}, err
 	case "subscribe":
 		return struct{}{}, client.Subscribe(ctx, c.Sale, writeEvent)
+	case "changes":
+		feed := client.OpenChanges(tallytree.ChangeOptions{After: c.Key, Prefix: c.Sale, Limit: 1})
+		for {
+			page, err := feed.NextPage(ctx)
+			if err != nil {
+				return nil, err
+			}
+			for _, change := range page.Changes {
+				writeMessage(c.ID, change)
+			}
+		}
 	case "feed":
 		return struct{}{}, client.SubscribeFeed(ctx, c.Sale, writeEvent)
 	}
