@@ -191,7 +191,7 @@ void append_index_list(std::span<const std::uint16_t> indexes, Bytes& output) {
 // Appends `line` as one chunk. Its size starts with "00", for Connection::withhold_seats.
 void append_part(const BatchResults& results, ByteView line, Bytes& output) {
   if (results.is_first_part()) {
-    // Without X-Accel-Buffering, nginx holds the parts until the reply ends.
+    // X-Accel-Buffering keeps nginx from buffering the parts.
     append_response(200, results.get_encoding().style,
                     "Content-Type: application/x-ndjson\r\nX-Accel-Buffering: no\r\n"
                     "Transfer-Encoding: chunked\r\n\r\n",
