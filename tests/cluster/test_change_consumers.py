@@ -100,7 +100,8 @@ def test_table_equals_the_export_after_a_tour_under_faults(
     sales += [cluster.create_sale(100_000, max_quantity=4), deleted_sale]
     stop = threading.Event()
     with ThreadPoolExecutor() as executor:
-        customers = [executor.submit(run_customers, cluster, sales, seed, stop) for seed in range(8)]
+        customers = [executor.submit(run_customers, cluster, sales, seed, stop)
+                     for seed in range(8)]
         try:
             for round_index in range(3):
                 with run_mirror(cluster, database, log_path):
@@ -117,7 +118,7 @@ def test_table_equals_the_export_after_a_tour_under_faults(
             stop.set()
         for customer in customers:
             customer.result()
-    for command in ("tour close world", f"sale close {deleted_sale}", f"sale delete {deleted_sale}"):
+    for command in "tour close world", f"sale close {deleted_sale}", f"sale delete {deleted_sale}":
         cluster.run_command(*command.split())
 
     def export_final_rows() -> set[Row] | None:

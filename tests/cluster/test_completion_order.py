@@ -24,7 +24,8 @@ def test_refusal_arrives_while_a_claim_of_its_batch_waits(plan_cluster: PlanClus
     host = generate_loopback_address()
     with ExitStack() as stack:
         stack.enter_context(
-            run_nginx_example([cluster.get_address(node) for node in gateways], (host, 8080), tmp_path)
+            run_nginx_example([cluster.get_address(node) for node in gateways], (host, 8080),
+                              tmp_path)
             if proxy == "nginx" else run_haproxy_example(
                 [(cluster.get_address(node), cluster.get_address(node, "resp_port"))
                  for node in gateways], (host, 8080), (host, 8081)))

@@ -40,10 +40,12 @@ export async function* followChanges(
   for (;;) {
     let page: ChangePage | undefined;
     const request = { method: "GET", path: `/v1/changes?${query.toString()}` } as const;
-    const handleBody = (body: string) =>
-      (page = parsePage(body))
+    const handleBody = (body: string) => {
+      page = parsePage(body);
+      return page
         ? undefined
-        : createTransientFailure(new Error("the reply has no changes or no next_after"));
+        : createTransientFailure(new Error("the reply is no page of changes"));
+    };
     const exchange = { operation: "changes", request, handleBody } as const;
     const failure = await retryExchange(pool, retryTimeoutMs, exchange, signal);
     signal?.throwIfAborted();
