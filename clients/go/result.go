@@ -74,6 +74,7 @@ type Reading struct {
 	State       string    `json:"state"`
 	Capacity    int64     `json:"capacity"`
 	FirstSeat   int64     `json:"first_seat"`
+	ShardCount  int       `json:"shard_count"`
 	MaxQuantity int       `json:"max_quantity"`
 	OpensAt     time.Time `json:"opens_at"`
 	ClosesAt    time.Time `json:"closes_at"`

@@ -10,6 +10,7 @@ import (
 type TourReading struct {
 	Tour                 string `json:"tour"`
 	TourID               int64  `json:"tour_id"`
+	ShardCount           int    `json:"shard_count"`
 	MaxPerCustomer       int    `json:"max_per_customer"`
 	MaxClaimsPerCustomer int    `json:"max_claims_per_customer"`
 	PublicAvailability   bool   `json:"public_availability"`

@@ -88,6 +88,7 @@ export interface Reading {
   state: SaleState;
   capacity: number;
   firstSeat: number;
+  shardCount: number;
   maxQuantity: number;
   opensAt?: Timestamp;
   closesAt?: Timestamp;
@@ -119,6 +120,7 @@ export interface Reading {
 export interface TourReading {
   tour: string;
   tourId: number;
+  shardCount: number;
   maxPerCustomer: number;
   maxClaimsPerCustomer: number;
   publicAvailability: boolean;
