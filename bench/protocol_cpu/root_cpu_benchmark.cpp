@@ -1,6 +1,6 @@
-// Measures the root's CPU time for each kind of work, with scripted shards, one combiner and its
-// gateways. All nodes run in one thread on virtual time. A line gives nanoseconds per item and
-// node, which include the fixed cost of the commits and frames.
+// Measures the root's CPU time for each kind of work, with scripted shards, and combiners, of
+// which one has gateways. All nodes run in one thread on virtual time. A line gives nanoseconds per
+// item and node, which include the fixed cost of the commits and frames.
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 #include <CLI/CLI.hpp>
@@ -25,6 +25,7 @@ constexpr Duration kMaxPhaseTail = 60s;
 
 struct Options {
   int shard_count = 32;
+  int combiner_count = 1;
   int sale_count = 1000;
   int ledgers_per_report = 100;
   int report_count = 200;
@@ -45,7 +46,9 @@ class Benchmark {
                });
     }
     const NodeId combiner{Role::kCombiner, 0, 0};
-    add_host(combiner);
+    for (int index = 0; index < options.combiner_count; ++index) {
+      add_host({Role::kCombiner, 0, static_cast<std::uint16_t>(index)});
+    }
     for (std::uint16_t index = 0; index < kGatewayCount; ++index) {
       clients_.emplace_back(add_host({Role::kGateway, 0, index}, {combiner}), state_, now_);
     }
@@ -135,8 +138,8 @@ class Benchmark {
                                    [&](const auto& entry) { return is_match(*entry.second); }) ==
              options_.sale_count;
     });
-    // Lets the gateways receive them too.
-    run_steps(10ms);
+    // Lets the combiners and gateways receive them too.
+    run_steps(10ms + 1us * options_.sale_count * options_.combiner_count);
   }
 
   void create_sales(SeatCount capacity) {
@@ -186,7 +189,7 @@ class Benchmark {
     // The sum of the CPU times, and the number of nodes.
     std::map<std::string, std::pair<Duration, int>> totals;
     for (auto& [id, host] : hosts_) {
-      if (id.role != Role::kShard) {
+      if (id.role != Role::kShard && (id.role != Role::kCombiner || id.index == 0)) {
         auto& [cpu_time, node_count] =
             totals[id.role != Role::kRoot        ? std::string(format_role(id.role))
                    : host.get_node().is_leader() ? "root_leader"
@@ -216,6 +219,7 @@ int run_main(int argument_count, char** arguments) {
   CLI::App app("Prints the root's CPU nanoseconds per block, change, transfer and sale.");
   app.option_defaults()->always_capture_default();
   app.add_option("--shards", options.shard_count)->check(CLI::Range(1, 32));
+  app.add_option("--combiners", options.combiner_count)->check(CLI::Range(1, 100));
   app.add_option("--sales", options.sale_count)->check(CLI::Range(1, 10'000));
   app.add_option("--ledgers-per-report", options.ledgers_per_report, "Limited to --sales")
       ->check(CLI::Range(1, 10'000));

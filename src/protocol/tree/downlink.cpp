@@ -44,6 +44,11 @@ std::size_t compute_record_limit(Duration wait) {
          std::clamp<Duration::rep>(wait / kWaitPerUpdate, 1, kMaxUpdateCount);
 }
 
+// Short changes count by their size.
+std::size_t count_records(const DirectoryUpdate& update) {
+  return update.records.size() + update.tours.size() + update.changes.size() / sizeof(SaleRecord);
+}
+
 }  // namespace
 
 void Downlink::handle_connect(NodeId child) {
@@ -341,9 +346,7 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
     const bool is_long = offer.directory->has_long_backlog(link.directory_cursor);
     header.directory_update =
         offer.directory->create_update(link.directory_cursor, link.has_directory);
-    flushed_record_count_ +=
-        is_long ? header.directory_update->records.size() + header.directory_update->tours.size()
-                : 0;
+    flushed_record_count_ += is_long ? count_records(*header.directory_update) : 0;
     link.has_directory = header.directory_update->version.has_value();
   }
   const bool sends_messages = !needs_update(child, offer.directory);

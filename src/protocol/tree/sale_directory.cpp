@@ -21,7 +21,7 @@ bool is_deleted(const SaleRecord& record) { return record.state == SaleState::kD
 
 const SaleRecord* SaleDirectory::find_by_id(SaleId id) const {
   if (const auto position = by_id_.find(id); position != by_id_.end()) {
-    return position->second.record.get();
+    return position->second.get();
   }
   return deleted_ids_.contains(id) ? get_compacted_record() : nullptr;
 }
@@ -64,10 +64,9 @@ const SaleRecord* SaleDirectory::store_record(SaleRecord record) {
   if (is_compacted(record)) {
     return nullptr;
   }
-  Entry& entry = by_id_[record.id];
-  std::unique_ptr<SaleRecord>& stored = entry.record;
+  std::unique_ptr<StoredRecord>& stored = by_id_[record.id];
   if (!stored) {
-    stored = std::make_unique<SaleRecord>();
+    stored = std::make_unique<StoredRecord>();
   } else if (stored->version >= record.version || is_deleted(*stored)) {
     return nullptr;
   } else {
@@ -75,10 +74,11 @@ const SaleRecord* SaleDirectory::store_record(SaleRecord record) {
     --live_count_;
     shard_counts_.erase_count(stored->shard_count);
   }
-  *stored = std::move(record);
+  stored->definition_version = record.version;
+  static_cast<SaleRecord&>(*stored) = std::move(record);
   by_name_.erase(std::string_view(stored->name));
   by_name_.emplace(stored->name, stored.get());
-  update_order(entry);
+  update_order(*stored);
   if (is_deleted(*stored)) {
     retained_deletions_.push_back(stored->id);
   } else {
@@ -88,23 +88,21 @@ const SaleRecord* SaleDirectory::store_record(SaleRecord record) {
   return stored.get();
 }
 
-const SaleRecord* SaleDirectory::store_offer(const OfferUpdate& offer) {
-  const auto position = by_id_.find(offer.sale_id);
-  SaleRecord* record = position == by_id_.end() ? nullptr : position->second.record.get();
-  if (record == nullptr || record->version >= offer.version || is_deleted(*record)) {
+const SaleRecord* SaleDirectory::store_change(const SaleChange& change) {
+  const auto position = by_id_.find(change.sale_id);
+  StoredRecord* record = position == by_id_.end() ? nullptr : position->second.get();
+  if (record == nullptr || record->version >= change.version || is_deleted(*record)) {
     return nullptr;
   }
-  record->version = offer.version;
-  record->offered_position = offer.offered_position;
-  update_order(position->second);
+  apply_sale_change(change, *record);
+  update_order(*record);
   return record;
 }
 
-void SaleDirectory::update_order(Entry& entry) {
-  const SaleRecord& record = *entry.record;
-  if (role_ != Role::kGateway || !is_synchronized_ || entry.listed_version == 0 ||
+void SaleDirectory::update_order(StoredRecord& record) {
+  if (role_ != Role::kGateway || !is_synchronized_ || record.listed_version == 0 ||
       is_deleted(record)) {
-    by_version_.erase(std::exchange(entry.listed_version, record.version));
+    by_version_.erase(std::exchange(record.listed_version, record.version));
     by_version_.insert_or_assign(by_version_.end(), record.version, &record);
   }
 }
@@ -164,7 +162,7 @@ void SaleDirectory::fail_forgotten_sales(const RecordVisitor& handle_change) {
   }
   for (const auto& [version, stored] : by_version_) {
     if (stored->version < kLostVersionMargin && is_unfinished(*stored)) {
-      SaleRecord& record = *by_id_.at(stored->id).record;
+      SaleRecord& record = *by_id_.at(stored->id);
       record.state = SaleState::kFailed;
       record.final_lengths.clear();
       record.seat_lengths.clear();
@@ -177,8 +175,8 @@ void SaleDirectory::compact_deleted_records() {
   for (; retained_deletions_.size() > kRetainedDeletionCount; retained_deletions_.pop_front()) {
     // Only a root that has lost commits can repeat a version.
     const auto position = by_id_.find(retained_deletions_.front());
-    if (position->second.record->version > compacted_version_) {
-      compact_record(*position->second.record);
+    if (position->second->version > compacted_version_) {
+      compact_record(*position->second);
       by_id_.erase(position);
     }
   }
@@ -216,12 +214,12 @@ DirectoryUpdate SaleDirectory::list_changes(std::uint64_t& cursor, std::size_t m
   // One more than the limit shows whether the update is complete.
   std::vector<SaleRecord> records = tombstones_.list_records(cursor, max_count + 1);
   const std::size_t tombstone_count = records.size();
-  std::vector<OfferUpdate> offers;
+  Bytes changes;
   for (auto position = by_version_.upper_bound(cursor);
        position != by_version_.end() && records.size() - tombstone_count <= max_count; ++position) {
-    const SaleRecord& record = *position->second;
-    if (has_records && record.offered_position != 0 && record.control_version <= cursor) {
-      offers.push_back({record.id, record.version, record.offered_position});
+    const StoredRecord& record = *position->second;
+    if (has_records && record.definition_version <= cursor && record.state < SaleState::kDeleted) {
+      append_encoded(changes, create_sale_change(record, record.control_version > cursor));
     } else {
       records.push_back(record);
     }
@@ -232,7 +230,7 @@ DirectoryUpdate SaleDirectory::list_changes(std::uint64_t& cursor, std::size_t m
     tours.push_back(*position->second);
   }
   const bool is_partial = std::max(records.size(), tours.size()) > max_count;
-  if (is_partial && !offers.empty()) {
+  if (is_partial && !changes.empty()) {
     return list_changes(cursor, max_count);
   }
   std::inplace_merge(
@@ -240,8 +238,8 @@ DirectoryUpdate SaleDirectory::list_changes(std::uint64_t& cursor, std::size_t m
       records.end(),
       [](const SaleRecord& left, const SaleRecord& right) { return left.version < right.version; });
   if (is_partial) {
-    const auto get_last_version = [max_count](const auto& changes) {
-      return changes.size() > max_count ? changes[max_count - 1].version : UINT64_MAX;
+    const auto get_last_version = [max_count](const auto& list) {
+      return list.size() > max_count ? list[max_count - 1].version : UINT64_MAX;
     };
     cursor = std::min(get_last_version(records), get_last_version(tours));
     const auto is_later = [cursor](const auto& change) { return change.version > cursor; };
@@ -250,7 +248,7 @@ DirectoryUpdate SaleDirectory::list_changes(std::uint64_t& cursor, std::size_t m
     return {.records = std::move(records), .tours = std::move(tours)};
   }
   cursor = std::max(cursor, version_);
-  return {std::move(records), version_, std::move(offers), std::move(tours)};
+  return {std::move(records), version_, std::move(changes), std::move(tours)};
 }
 
 }  // namespace tallytree

@@ -16,6 +16,7 @@
 #include "protocol/tree/tombstone_list.h"
 #include "protocol/tree/tour_table.h"
 #include "protocol/wire/frames.h"
+#include "protocol/wire/sale_change.h"
 
 namespace tallytree {
 
@@ -31,6 +32,12 @@ namespace tallytree {
 class SaleDirectory {
  public:
   using RecordVisitor = std::function<void(const SaleRecord&)>;
+  struct StoredRecord : SaleRecord {
+    // The last version that arrived as a whole record. A child that has it needs only a SaleChange.
+    std::uint64_t definition_version = 0;
+    // The record's key in get_records().
+    std::uint64_t listed_version = 0;
+  };
 
   // The sales deleted last keep their records, for the operations that are in flight.
   static constexpr std::size_t kRetainedDeletionCount = 256;
@@ -50,7 +57,7 @@ class SaleDirectory {
                      std::span<const SaleRecord*> records) const;
   // Returns the records that are not compacted, in the order of their last change. A synchronized
   // gateway has no children to update, and orders only by creation and deletion.
-  [[nodiscard]] const std::map<std::uint64_t, const SaleRecord*>& get_records() const {
+  [[nodiscard]] const std::map<std::uint64_t, const StoredRecord*>& get_records() const {
     return by_version_;
   }
   [[nodiscard]] const TourTable& get_tours() const { return tours_; }
@@ -76,8 +83,8 @@ class SaleDirectory {
   // Returns the stored record, or nullptr if the directory has this version or a later one, or the
   // sale's deletion, which even a root that has lost it cannot undo.
   const SaleRecord* store_record(SaleRecord record);
-  // The same for a new offered position. Also returns nullptr for an unknown or deleted sale.
-  const SaleRecord* store_offer(const OfferUpdate& offer);
+  // The same for a short change. Also returns nullptr for an unknown sale. Throws DecodeError.
+  const SaleRecord* store_change(const SaleChange& change);
   // Returns false if the directory has this version or a later one.
   bool store_tour(const TourRecord& record);
   // Removes deleted sales from a part of an update and stores them ahead of the rest, so that a
@@ -111,27 +118,21 @@ class SaleDirectory {
     bool operator()(std::size_t /*name_hash*/, std::string_view /*name*/) const { return true; }
   };
 
-  struct Entry {
-    std::unique_ptr<SaleRecord> record;
-    // The record's key in by_version_.
-    std::uint64_t listed_version = 0;
-  };
-
   // Follows a change of the record's version.
-  void update_order(Entry& entry);
+  void update_order(StoredRecord& record);
   [[nodiscard]] bool keeps_deleted_ids() const {
     return role_ == Role::kRoot || role_ == Role::kShard;
   }
   [[nodiscard]] bool is_compacted(const SaleRecord& record) const;
   void compact_record(const SaleRecord& record);
-  // `max_count` does not limit the OfferUpdates, which it lists only if `has_records`.
+  // `max_count` does not limit the SaleChanges, which it lists only if `has_records`.
   [[nodiscard]] DirectoryUpdate list_changes(std::uint64_t& cursor, std::size_t max_count,
                                              bool has_records = false) const;
 
   Role role_;
-  boost::unordered_flat_map<SaleId, Entry> by_id_;
+  boost::unordered_flat_map<SaleId, std::unique_ptr<StoredRecord>> by_id_;
   boost::unordered_flat_map<std::string_view, const SaleRecord*, NameHash, NameEquality> by_name_;
-  std::map<std::uint64_t, const SaleRecord*> by_version_;
+  std::map<std::uint64_t, const StoredRecord*> by_version_;
   TourTable tours_;
   std::uint64_t version_ = 0;
   std::size_t live_count_ = 0;

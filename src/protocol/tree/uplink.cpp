@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/wire/packed_list.h"
+
 namespace tallytree {
 namespace {
 
@@ -350,11 +352,11 @@ void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
     }
   }
   std::vector<const SaleRecord*> offering_records;
-  for (const OfferUpdate& offer : update.offers) {
-    if (const SaleRecord* stored = directory_.store_offer(offer)) {
-      offering_records.push_back(stored);
+  visit_packed_list<SaleChange>(update.changes, [&](const SaleChange& change) {
+    if (const SaleRecord* stored = directory_.store_change(change)) {
+      (change.state ? changed_records : offering_records).push_back(stored);
     }
-  }
+  });
   if (update.version) {
     directory_.advance_version(*update.version);
     directory_.fail_forgotten_sales(

@@ -123,19 +123,12 @@ struct RequestRun {
 };
 inline constexpr std::size_t kMaxRequestRunCount = 64;
 
-// Stands for a SaleRecord of which only these fields have changed.
-struct OfferUpdate {
-  SaleId sale_id = 0;
-  std::uint64_t version = 0;
-  SeatCount offered_position = 0;
-};
-
 // Changed records. They take effect together, with the update that has a `version`.
 struct DirectoryUpdate {
   std::vector<SaleRecord> records;
   std::optional<std::uint64_t> version;
-  // Empty unless this update is the only part.
-  std::vector<OfferUpdate> offers;
+  // A packed list of SaleChanges. Empty unless this update is the only part.
+  Bytes changes;
   std::vector<TourRecord> tours;
 };
 

@@ -4,6 +4,7 @@
 #include <malloc.h>
 
 #include "protocol/tree/parent_link.h"
+#include "protocol/wire/packed_list.h"
 
 namespace tallytree {
 namespace {
@@ -191,29 +192,39 @@ TEST(SaleDirectoryNamesTest, FindsEachOfManyNamesAndNoOther) {
   }
 }
 
-TEST(OfferUpdateTest, ReplacesOnlyARecordWhoseOtherFieldsTheReceiverHas) {
+TEST(SaleChangeTest, ReplacesOnlyARecordWhoseOtherFieldsTheReceiverHas) {
   SaleDirectory parent;
   SaleDirectory child(Role::kGateway);
   for (SaleDirectory* directory : {&parent, &child}) {
     directory->store_record({.id = 1, .version = 1, .name = "known", .control_version = 1});
   }
   parent.store_record({.id = 2, .version = 2, .name = "new", .control_version = 2});
-  parent.store_offer({1, 3, 70});
-  parent.store_offer({2, 4, 80});
+  parent.store_change({1, 3, 70});
+  parent.store_change({2, 4, 80});
   parent.advance_version(4);
 
   std::uint64_t cursor = 1;
   const DirectoryUpdate update = parent.create_update(cursor, true);
   ASSERT_EQ(update.records.size(), 1);
   EXPECT_EQ(update.records.front().offered_position, 80);
-  ASSERT_EQ(update.offers.size(), 1);
-  EXPECT_EQ(child.store_offer(update.offers.front()), child.find_by_name("known"));
-  EXPECT_EQ(child.store_offer({1, 2, 60}), nullptr);
+  const auto changes = unpack_list<SaleChange>(update.changes);
+  ASSERT_EQ(changes.size(), 1);
+  EXPECT_FALSE(changes.front().state);
+  EXPECT_EQ(child.store_change(changes.front()), child.find_by_name("known"));
+  EXPECT_EQ(child.store_change({1, 2, 60}), nullptr);
   EXPECT_EQ(child.get_records().at(3)->offered_position, 70);
 
   // A partial update has ended at this cursor, so the receiver lacks the later records.
   cursor = 2;
   EXPECT_EQ(parent.create_update(cursor, false).records.size(), 2);
+}
+
+TEST(SaleChangeTest, RejectsASealWithoutLengthsAndKeepsTheRecord) {
+  SaleDirectory directory;
+  const SaleRecord* record = directory.store_record(create_record(1, 1));
+  EXPECT_THROW(directory.store_change({1, 2, 0, StateChange{.state = SaleState::kSealed}}),
+               DecodeError);
+  EXPECT_EQ(encode(*record), encode(create_record(1, 1)));
 }
 
 }  // namespace

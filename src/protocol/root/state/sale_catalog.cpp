@@ -14,7 +14,8 @@ std::optional<WallTime> find_scheduled_time(const SaleRecord& record) {
 }  // namespace
 
 void SaleCatalog::store_record(SaleRecord record) {
-  if (const SaleRecord* previous = directory_.find_by_id(record.id)) {
+  const SaleRecord* previous = directory_.find_by_id(record.id);
+  if (previous != nullptr) {
     schedule_.erase({find_scheduled_time(*previous).value_or(0), record.id});
     open_sale_count_ -= previous->state == SaleState::kOpen ? 1 : 0;
     failed_sale_count_ -= previous->state == SaleState::kFailed ? 1 : 0;
@@ -25,8 +26,14 @@ void SaleCatalog::store_record(SaleRecord record) {
     schedule_.emplace(*time, record.id);
   }
   directory_.advance_version(record.version);
-  directory_.store_record(std::move(record));
-  directory_.compact_deleted_records();
+  // After a loss of commits, a child's copy of the record can be one that this root never had.
+  if (previous != nullptr && record.version < SaleDirectory::kLostVersionMargin &&
+      is_state_change(*previous, record)) {
+    directory_.store_change(create_sale_change(record, true));
+  } else {
+    directory_.store_record(std::move(record));
+    directory_.compact_deleted_records();
+  }
 }
 
 std::vector<SaleRecord> SaleCatalog::list_records(bool (*is_match)(const SaleRecord&)) const {

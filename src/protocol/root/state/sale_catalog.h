@@ -14,9 +14,9 @@ class SaleCatalog {
   SaleCatalog() { directory_.advance_version(0); }
 
   void store_record(SaleRecord record);
-  void store_offer(const OfferUpdate& offer) {
-    directory_.advance_version(offer.version);
-    directory_.store_offer(offer);
+  void store_offer(SaleId sale_id, std::uint64_t version, SeatCount offered_position) {
+    directory_.advance_version(version);
+    directory_.store_change({sale_id, version, offered_position});
   }
   void store_tour(const TourRecord& tour) {
     directory_.advance_version(tour.version);

@@ -39,7 +39,7 @@ void apply_command(const RootUpdate& update, const root_format::PublishOffersCom
     }
     const SeatCount position = entry->second.transfers->get_offered_position();
     if (position > update.get_directory().find_by_id(sale_id)->offered_position) {
-      update.data.catalog.store_offer({sale_id, update.get_next_version(), position});
+      update.data.catalog.store_offer(sale_id, update.get_next_version(), position);
     }
   }
 }
