@@ -51,6 +51,8 @@ if(NOT TALLYTREE_SANITIZERS)
            COMMAND cluster_simulation --mode tour --count 1000 --jobs 4 --require
                    claim.customer_limit claim.no_holds claim.data_loss declined.seats
                    declined.position edit_tour.ok tour.exact_probe tour.bounded_probe entry.partial
+                   list.granted list.sold_out list.not_open list.unknown_sale list.released
+                   list.voided list.customer_limit list.unavailable
                    filter.sold_out disk.snapshot_installed mode.mixed mode.single mode.cut mode.none)
   set_tests_properties(simulation.tour PROPERTIES PROCESSORS 4)
   foreach(replica_count 3 5)

@@ -45,6 +45,7 @@ inline std::string_view get_status_name(Status status) {
                                                                   "too_many_tours",
                                                                   "cursor_expired",
                                                                   "wrong_shard",
+                                                                  "skip_conflict",
                                                                   "indeterminate",
                                                                   "overloaded",
                                                                   "unavailable"});

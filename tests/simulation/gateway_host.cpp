@@ -4,8 +4,6 @@
 #include <set>
 #include <utility>
 
-#include "protocol/gateway/gateway.h"
-
 namespace tallytree::simulation {
 namespace {
 
@@ -104,11 +102,25 @@ GatewayHost::GatewayHost(Context& context, const TreeConfig& config, Checker& ch
 std::unique_ptr<ProtocolNode> GatewayHost::create_node() {
   auto gateway =
       std::make_unique<Gateway>(get_config(), *this, get_context().scenario.filter_limits);
-  gateway->set_client_handler(*this);
+  gateway->set_client_handler(replacement_handler_ ? *replacement_handler_ : *this);
   port_ = gateway.get();
   filtered_claim_count_ = 0;
   processes_.emplace_back();
   return gateway;
+}
+
+void GatewayHost::replace_client_handler(std::shared_ptr<ClientHandler> handler) {
+  replacement_handler_ = std::move(handler);
+  if (port_ != nullptr) {
+    port_->set_client_handler(*replacement_handler_);
+  }
+}
+
+void GatewayHost::call_port(const std::function<void(ClientPort&, TimePoint now)>& call) {
+  if (is_running()) {
+    call(*port_, get_local_time());
+    request_flush();
+  }
 }
 
 SharedSegment GatewayHost::map_shared_memory(std::uint64_t id, std::size_t size) {

@@ -10,6 +10,7 @@
 #include <set>
 #include <string>
 
+#include "protocol/gateway/gateway.h"
 #include "simulation/checker.h"
 #include "simulation/node_host.h"
 
@@ -51,6 +52,12 @@ class GatewayHost : public NodeHost, public ClientHandler {
   // Sends the requests that `submit_requests` submits as one batch, on one connection. They must
   // have the same sale and KeyAction.
   void submit_as_batch(const std::function<void()>& submit_requests);
+
+  // From now on, every process of the gateway reports to `handler` instead of this object and the
+  // Checker. Precondition: is_idle().
+  void replace_client_handler(std::shared_ptr<ClientHandler> handler);
+  // For the requests of that handler. Does nothing unless the gateway runs.
+  void call_port(const std::function<void(ClientPort&, TimePoint now)>& call);
 
   // Answers every pending request with kUnavailable, as the timeout of its batch would.
   void expire_pending_requests() { expire_requests(get_first_pending_token(), last_token_); }
@@ -126,7 +133,8 @@ class GatewayHost : public NodeHost, public ClientHandler {
   void finish_write(RequestToken token, const Delivery& delivery);
 
   Checker& checker_;
-  ClientPort* port_ = nullptr;  // Owned by NodeHost.
+  Gateway* port_ = nullptr;  // Owned by NodeHost.
+  std::shared_ptr<ClientHandler> replacement_handler_;
   // The last one is the current process. The Checker points to them.
   std::deque<GatewayProcess> processes_;
   RequestToken last_token_ = 0;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <deque>
 
+#include "simulation/best_available_trial.h"
 #include "simulation/expiry_run.h"
 #include "simulation/fault_injector.h"
 #include "simulation/final_audit.h"
@@ -80,6 +81,10 @@ class Simulation {
     record_maxima();
     if (context_.scenario.has_tour) {
       audit_.check_tour();
+      if (context_.random.draw_chance(30)) {
+        available_time_.reset();
+        check_best_available(context_, cluster_, faults_);
+      }
     } else if (context_.scenario.mode == Mode::kMixedFaults && context_.scenario.has_holds &&
                context_.random.draw_chance(20)) {
       // Faults start again, and a stopped gateway has no alarm.

@@ -177,6 +177,12 @@ TimePoint FilterFetcher::get_deadline(TimePoint now) const {
   return deadline > now ? deadline : now + kMinChunkInterval;
 }
 
+bool FilterFetcher::has_filter_blocks(SaleId sale_id, std::uint8_t shard) const {
+  const auto entry = sales_.find(sale_id);
+  return entry != sales_.end() && shard < entry->second.stores.size() &&
+         entry->second.stores[shard].get_filter().get_loaded_block_count() != 0;
+}
+
 bool FilterFetcher::has_whole_filter(SaleId sale_id, std::uint8_t shard) const {
   const auto entry = sales_.find(sale_id);
   return entry != sales_.end() && shard < entry->second.stores.size() &&

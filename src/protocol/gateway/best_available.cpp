@@ -84,7 +84,8 @@ ElementMask BestAvailable::start_claims(RequestToken token, ElementMask elements
     const bool has_tag = !find_customer_tag(element.key).empty();
     const bool is_valid = has_tag && !list.find_refusal(element.quantity);
     Progress progress;
-    const SaleRecord* record = is_valid ? select_sale(list, element, progress) : nullptr;
+    const SaleRecord* record =
+        is_valid ? select_sale(list, element, progress, skipped_sales_) : nullptr;
     if (!has_tag || progress.sale_index == list.records.size()) {
       refusals.push_back({.status = has_tag ? progress.final_status : Status::kUntaggedKey});
       refused_elements |= create_mask(index, 1);
@@ -97,6 +98,7 @@ ElementMask BestAvailable::start_claims(RequestToken token, ElementMask elements
     claim.batch = batch;
     claim.start_time = start_time;
     claim.progress = progress;
+    claim.skipped_sales = record != nullptr ? ByteView(skipped_sales_) : ByteView();
     claim.element.sale = claim.sale_list;
     claim.element.key = claim.key;
     claim.batch.elements = {};
@@ -116,30 +118,44 @@ ElementMask BestAvailable::start_claims(RequestToken token, ElementMask elements
 }
 
 const SaleRecord* BestAvailable::select_sale(const ResolvedList& list, const BatchElement& element,
-                                             Progress& progress) {
+                                             Progress& progress, Bytes& skipped_sales) {
+  skipped_sales.clear();
+  progress.verified_count = progress.sale_index;
   // The sales of a tour share their hash key and their shards.
+  std::optional<std::uint8_t> shard;
   std::optional<std::uint64_t> key_hash;
-  std::uint8_t shard = 0;
-  while (progress.sale_index < list.records.size()) {
+  std::uint8_t last_skipped_index = 0;
+  while (progress.sale_index < list.records.size() && !progress.is_searching()) {
     const SaleRecord* record = list.find_member(progress.sale_index);
-    if (record == nullptr || progress.is_searching()) {
-      return nullptr;
+    if (record == nullptr) {
+      break;
     }
     const ClaimOptions options = resolve_options(*record, element);
     if (!has_filter(*record, options)) {
       return record;
     }
-    if (!key_hash) {
-      key_hash = hash_claim_key(record->hash_key, element.key);
-      shard = select_key_shard(*record, element.key);
-    }
-    const std::optional<Status> refusal = filters_.find_refusal(*record, *key_hash, shard, options);
-    if (!refusal) {
+    shard = shard ? *shard : select_key_shard(*record, element.key);
+    if (filters_.has_filter_blocks(record->id, *shard)) {
+      key_hash = key_hash ? *key_hash : hash_claim_key(record->hash_key, element.key);
+      if (!filters_.find_refusal(*record, *key_hash, shard, options)) {
+        return record;
+      }
+    } else if (progress.can_skip_sales) {
+      // This earns no transfer of the filter, which would cost the shard more than its lookup.
+      append_encoded(skipped_sales, record->id);
+      last_skipped_index = progress.sale_index;
+    } else {
       return record;
     }
-    progress.skip_sale(*refusal);
+    progress.skip_sale(get_filter_refusal(*record));
   }
-  return nullptr;
+  if (skipped_sales.empty()) {
+    return nullptr;
+  }
+  // No later sale takes a claim, so the last skipped one does.
+  skipped_sales.resize(skipped_sales.size() - sizeof(SaleId));
+  progress.sale_index = last_skipped_index;
+  return list.records[last_skipped_index];
 }
 
 void BestAvailable::intercept_results(RequestToken token, ElementMask elements,
@@ -151,6 +167,15 @@ void BestAvailable::intercept_results(RequestToken token, ElementMask elements,
     ClaimResult result = *next_result++;
     if (const auto entry = claims_.find(token + index); entry != claims_.end()) {
       Progress& progress = entry->second->progress;
+      // The last two can precede the check of the skipped sales.
+      if (!entry->second->skipped_sales.empty() &&
+          (result.status == Status::kSkipConflict || result.status == Status::kUnknownSale ||
+           result.status == Status::kInvalidQuantity)) {
+        progress.sale_index = progress.verified_count;
+        progress.can_skip_sales = false;
+        advanced_tokens_.push_back(token + index);
+        return;
+      }
       if (result.status == Status::kSoldOut || result.status == Status::kClosed ||
           result.status == Status::kUnknownSale) {
         progress.skip_sale(result.status);
@@ -198,7 +223,7 @@ void BestAvailable::flush() {
 
 const SaleRecord* BestAvailable::continue_claim(RequestToken token, Claim& claim) {
   const ResolvedList list(tasks_.get_directory(), claim.sale_list);
-  const SaleRecord* record = select_sale(list, claim.element, claim.progress);
+  const SaleRecord* record = select_sale(list, claim.element, claim.progress, claim.skipped_sales);
   if (claim.progress.sale_index == list.records.size()) {
     finish_claim(token, claim.progress.final_status);
   } else if (record == nullptr) {

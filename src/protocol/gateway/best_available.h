@@ -3,6 +3,9 @@
 // It needs no transaction. The claim advances only on kSoldOut or kClosed, which are final for a
 // key with its options, so every attempt through any gateway stops at the same sale. Each step is
 // an ordinary claim with the client's token, and this object intercepts its result.
+//
+// One step passes any number of sales without seats. Their filters rule the key out here, and where
+// the gateway lacks one, the key's shard does that before it handles the claim.
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
@@ -55,6 +58,11 @@ class BestAvailable {
       intercept_results(token, elements, results);
     }
   }
+  // Returns ClaimRequest::skipped_sales for the current step of any claim.
+  [[nodiscard]] ByteView get_skipped_sales(RequestToken token) const {
+    const auto entry = claims_.empty() ? claims_.end() : claims_.find(token);
+    return entry == claims_.end() ? ByteView() : entry->second->skipped_sales;
+  }
   // Submits the next step of each claim that has advanced.
   void flush();
   [[nodiscard]] bool needs_flush() const { return !advanced_tokens_.empty(); }
@@ -64,6 +72,10 @@ class BestAvailable {
   struct Progress {
     // Of the current sale.
     std::uint8_t sale_index = 0;
+    // The sales before this index have refused the key. The current step covers the others.
+    std::uint8_t verified_count = 0;
+    // False after a conflict: each further step then covers one sale.
+    bool can_skip_sales = true;
     // The result after the last sale: kClosed if every sale was closed, and otherwise kSoldOut. Any
     // other status means that the list has an invalid or absent sale. The claim then takes no new
     // seat, and only searches the remaining sales for the seats of an earlier attempt.
@@ -83,14 +95,16 @@ class BestAvailable {
     KeyBatch batch;
     TimePoint start_time;
     Progress progress;
+    Bytes skipped_sales;
   };
 
   using ClaimTable = boost::unordered_flat_map<RequestToken, std::unique_ptr<Claim>>;
 
-  // Skips the sales that their filters rule out. Returns the record of the next one, or nullptr
-  // if the list has ended or that sale needs start_task.
+  // Returns the record of the sale for the next step, which no filter here rules out, and sets that
+  // step's `skipped_sales`. Returns nullptr if the list has ended or the next sale needs
+  // start_task.
   [[nodiscard]] const SaleRecord* select_sale(const ResolvedList& list, const BatchElement& element,
-                                              Progress& progress);
+                                              Progress& progress, Bytes& skipped_sales);
   void intercept_results(RequestToken token, ElementMask elements,
                          std::span<const ClaimResult> results);
   // Returns the record of the sale for the next step, or nullptr if this call has finished the
@@ -114,6 +128,8 @@ class BestAvailable {
   std::vector<std::unique_ptr<Claim>> free_claims_;
   // A lane that delivers a result may not take a request, and the steps of a batch share their set.
   std::vector<RequestToken> advanced_tokens_;
+  // Temporary storage for start_claims.
+  Bytes skipped_sales_;
 };
 
 }  // namespace tallytree

@@ -268,7 +268,9 @@ void Gateway::submit_members(Origin origin, MemberMask members,
   const auto submit_set = [&](const auto& create_request) {
     uplink_.submit_set(
         origin, members,
-        [&](unsigned index) { return create_request(*records[index], batch.elements[index]); },
+        [&](unsigned index) {
+          return create_request(*records[index], batch.elements[index], origin.sequence + index);
+        },
         start_time, batch.timeout);
   };
   if (batch.action == KeyAction::kClaim) {
@@ -276,23 +278,25 @@ void Gateway::submit_members(Origin origin, MemberMask members,
     if (origin.is_traced) {
       tracer_.start_claim(origin, uplink_.get_next_trace_id(origin.lane), records.front()->name);
     }
-    submit_set([this](const SaleRecord& record, const BatchElement& element) {
+    submit_set([this](const SaleRecord& record, const BatchElement& element, RequestToken token) {
       return ClaimRequest{record.id,
                           element.quantity,
                           element.key,
                           record.opening_count,
                           tasks_.create_attempt_id(),
-                          resolve_options(record, element)};
+                          resolve_options(record, element),
+                          best_available_.get_skipped_sales(token)};
     });
   } else if (batch.action == KeyAction::kLookUp) {
-    submit_set([](const SaleRecord& record, const BatchElement& element) {
+    submit_set([](const SaleRecord& record, const BatchElement& element, RequestToken /*token*/) {
       return LookupRequest{record.id, element.key};
     });
   } else {
     const HoldAction action = get_hold_action(batch.action);
-    submit_set([action](const SaleRecord& record, const BatchElement& element) {
-      return HoldRequest{record.id, action, element.key, element.expires_at};
-    });
+    submit_set(
+        [action](const SaleRecord& record, const BatchElement& element, RequestToken /*token*/) {
+          return HoldRequest{record.id, action, element.key, element.expires_at};
+        });
   }
 }
 
@@ -432,7 +436,8 @@ void Gateway::complete_key_requests(const Origin& origin, MemberMask members,
 
 std::optional<Status> Gateway::find_filter_refusal(const ClaimRequest& claim) {
   const SaleRecord* record = uplink_.get_directory().find_by_id(claim.sale_id);
-  if (record == nullptr || !has_filter(*record, claim.options)) {
+  // A refusal would tell BestAvailable that the skipped sales have refused the key too.
+  if (record == nullptr || !has_filter(*record, claim.options) || !claim.skipped_sales.empty()) {
     return std::nullopt;
   }
   return filters_.find_refusal(*record, hash_claim_key(record->hash_key, claim.key),

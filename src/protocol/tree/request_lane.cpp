@@ -33,6 +33,7 @@ Answer adapt_resent_answer(LaneIndex lane, const Answer& answer) {
   switch (answer.status) {
     case Status::kOverloaded:
     case Status::kCustomerLimit:  // The other copy may arrive after a release.
+    case Status::kSkipConflict:   // The other copy may have got seats.
       return {Status::kUnavailable};
     case Status::kVersionConflict:
     case Status::kMemoryFull:

@@ -32,6 +32,10 @@ struct ClaimRequest {
   std::uint32_t opening_count = 0;
   AttemptId attempt = kUnknownAttempt;
   ClaimOptions options;
+  // For best available: a packed list of the SaleIds before this one that have no seats left.
+  // Unless the shard finds that each refuses the key for good, it answers kSkipConflict and logs
+  // nothing.
+  ByteView skipped_sales;
 };
 
 // The gateway has sent this claim, has got no seat for it, and accepts none any more. Repeated

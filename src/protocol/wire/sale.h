@@ -262,6 +262,7 @@ enum class Status : std::uint8_t {
   kCursorExpired,  // A shard's journal lacks a change after the cursor.
   // Between nodes only: the gateway has routed the request by an earlier shard_count of the sale.
   kWrongShard,
+  kSkipConflict,  // See ClaimRequest::skipped_sales. No client sees it.
   // Another copy of the request may take or have taken effect. Clients see it as kUnavailable.
   kIndeterminate,
   kOverloaded,

@@ -112,6 +112,7 @@ ApiError describe_error(Status status) {
     case Status::kGranted:
     case Status::kWaitlisted:
     case Status::kWrongShard:
+    case Status::kSkipConflict:
     case Status::kIndeterminate:
     case Status::kUnavailable:
       break;

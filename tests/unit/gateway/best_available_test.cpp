@@ -141,6 +141,53 @@ TEST_F(BestAvailableTest, SoldOutSalesCostNoRoundTripAndStopTheirWinners) {
   EXPECT_EQ(count_granted_seats("c"), 0);
 }
 
+TEST_F(BestAvailableTest, SoldOutSalesWithoutFiltersShareOneClaim) {
+  EXPECT_EQ(claim_seats("a", "{x}1"), Outcome(kGranted, kNoSale));
+  control_sale("b", SaleAction::kClose);
+  cluster.run_for(100ms);
+  const std::uint64_t claim_count = cluster.count_shard_claims();
+  EXPECT_EQ(claim_seats("t/a,b,c", "{x}2"), Outcome(kGranted, 2));
+  cluster.run_for(100ms);
+  EXPECT_EQ(claim_seats("t/a,b,c", "{x}3"), Outcome(kSoldOut, kNoSale));
+  EXPECT_EQ(cluster.count_shard_claims(), claim_count + 2);
+}
+
+TEST_F(BestAvailableTest, AWinnerOfASkippedSaleGetsItsSeatsAndNoOthers) {
+  EXPECT_EQ(claim_seats("t/a,b,c", "{x}1"), Outcome(kGranted, 0));
+  EXPECT_EQ(claim_seats("b", "{x}2"), Outcome(kGranted, kNoSale));
+  cluster.run_for(100ms);
+  EXPECT_EQ(claim_seats("t/a,b,c", "{x}1"), Outcome(kGranted, 0));
+  EXPECT_EQ(count_granted_seats("c"), 0);
+}
+
+TEST_F(BestAvailableTest, AFilterThatArrivesDuringAStepDoesNotAnswerForItsSkippedSales) {
+  EXPECT_EQ(claim_seats("t/a,b", "{x}1"), Outcome(kGranted, 0));
+  EXPECT_EQ(claim_seats("b", "{x}2"), Outcome(kGranted, kNoSale));
+  cluster.run_for(100ms);
+  // The first of these starts the transfer of the filter of "b", and one is pending when it
+  // arrives.
+  const BatchElement claim = create_claim("t/a,b", "{x}1", 2);
+  cluster.start_claim("b", "{y}1");
+  for (int count = 0; count < 50; ++count) {
+    cluster.run_for(1ms);
+    cluster.start_claims({&claim, 1});
+  }
+  for (const ClaimResult& result : cluster.take_claim_results()) {
+    EXPECT_EQ(get_outcome(result), Outcome(kGranted, 0));
+  }
+}
+
+TEST_F(BestAvailableTest, AWaitingKeyWithoutWaitlistGetsSoldOutFromTheShardAndTheFilter) {
+  EXPECT_EQ(claim_seats("a", "{x}1"), Outcome(kGranted, kNoSale));
+  BatchElement entry = create_claim("a", "{y}1", 2);
+  entry.waitlist = true;
+  EXPECT_EQ(run_claim(entry), Outcome(kWaitlisted, kNoSale));
+  EXPECT_EQ(claim_seats("a", "{y}1"), Outcome(kSoldOut, kNoSale));
+  wait_for_filters("a");
+  EXPECT_EQ(claim_seats("a", "{y}1"), Outcome(kSoldOut, kNoSale));
+  EXPECT_EQ(run_claim(entry), Outcome(kWaitlisted, kNoSale));
+}
+
 TEST_F(BestAvailableTest, AClaimThatJoinsTheWaitlistPassesTheFilterOfTheFirstGrants) {
   EXPECT_EQ(claim_seats("a", "{x}1"), Outcome(kGranted, kNoSale));
   wait_for_filters("a");

@@ -313,6 +313,13 @@ class TestCluster : private ClientHandler {
   // Covers every sale and every process of the gateway.
   [[nodiscard]] bool has_seen_alarm() const { return has_seen_alarm_; }
   [[nodiscard]] std::size_t get_sale_change_count() const { return sale_change_count_; }
+  [[nodiscard]] std::uint64_t count_shard_claims() const {
+    std::uint64_t count = 0;
+    for (const auto& [id, host] : hosts_) {
+      count += id.role == Role::kShard ? host.node->get_status().claims_received : 0;
+    }
+    return count;
+  }
   [[nodiscard]] TimePoint get_time() const { return now_; }
   [[nodiscard]] Gateway& get_gateway() { return dynamic_cast<Gateway&>(*hosts_.at(kGateway).node); }
 

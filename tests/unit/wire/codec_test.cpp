@@ -14,7 +14,7 @@ constexpr ByteView kClaim = "\x00\x07\0\0\0\0\0\0\0\x02\0\x03"sv;
 
 TEST(CodecTest, EncodesTheDocumentedClaim) {
   EXPECT_EQ(encode(Request(ClaimRequest{7, 2, "fan", 1, 5})),
-            Bytes(kClaim) + "fan" + Bytes("\x01\0\0\0\x05\0\0\0\x01\0\x01"sv));
+            Bytes(kClaim) + "fan" + Bytes("\x01\0\0\0\x05\0\0\0\x01\0\x01\0"sv));
 }
 
 TEST(CodecTest, RoundTripsLengthsAroundEachPrefixSize) {

@@ -7,6 +7,8 @@
 #include <boost/container/static_vector.hpp>
 #include <utility>
 
+#include "protocol/shard/leader/skipped_sales.h"
+
 namespace tallytree {
 namespace {
 
@@ -133,6 +135,7 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
   auto& sales = claim_batch_.sales;
   auto& keys = claim_batch_.keys;
   unsigned count = 0;
+  bool has_skipped_sales = false;
   const SaleTable::Entry* entry = nullptr;
   for (const ByteView request : requests) {
     if (count == kMaxRequestRunCount || !is_request_of_type<ClaimRequest>(request)) {
@@ -147,6 +150,7 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
       }
       entry->prefetch_for_claim();
     }
+    has_skipped_sales |= !claim.skipped_sales.empty();
     sales[count] = entry->server.get();
     keys[count].hash_key = &entry->record->hash_key;
     keys[count++].key = {claim.key.data(), claim.key.size()};
@@ -155,14 +159,17 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
     return 0;
   }
   hash_claim_keys({keys.data(), count});
-  std::uint64_t misrouted_claims = 0;
+  // A claim that has skipped the sale with its key is misrouted too.
+  std::uint64_t misrouted_claims =
+      has_skipped_sales ? find_skip_conflicts(sales_, {claims.data(), count}, keys) : 0;
   const std::uint64_t logged_claims = log_claims(count, misrouted_claims);
   visit_ranges(logged_claims, [&](unsigned first, unsigned range_count) {
     context_.entries.push_origins({origin.advance_by(first), range_count});
   });
 
-  visit_bits(misrouted_claims,
-             [&](unsigned index) { defer_request(origin.advance_by(index), requests[index]); });
+  visit_bits(misrouted_claims, [&](unsigned index) {
+    handle_single_request(origin.advance_by(index), requests[index], false);
+  });
   const std::uint64_t other_claims =
       refuse_claims(origin, create_mask(0, count) & ~(logged_claims | misrouted_claims));
   visit_bits(other_claims, [&](unsigned index) {
@@ -286,6 +293,10 @@ void RequestServer::handle_single_request(const Origin& origin, ByteView request
     const TourRecord* tour = decoded.sale->find_tour();
     is_misrouted = !decoded.sale->validate_claim(
         *claim, tour != nullptr ? hash_customer_tag(*tour, claim->key) : decoded.key_hash);
+    const HashedKey hashed_key{&decoded.sale->get_record().hash_key, claim->key, decoded.key_hash};
+    if (!is_misrouted && find_skip_conflicts(sales_, {claim, 1}, {&hashed_key, 1}) != 0) {
+      return context_.combiners.send_answer(origin, {Status::kSkipConflict});
+    }
   } else if (const auto key = find_unpinned_key(decoded.request)) {
     is_misrouted = select_key_shard(decoded.sale->get_record(), *key) != context_.shard;
   }
