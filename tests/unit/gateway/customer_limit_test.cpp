@@ -201,6 +201,21 @@ TEST_F(CustomerLimitTest, DeletionRepliesOnceEveryShardHasFreedItsHolds) {
   EXPECT_EQ(take_remaining_seats(), 4);
 }
 
+TEST_F(CustomerLimitTest, HoldsOfADeletedSaleCauseNoRefusalWhileTheShardLacksTheRoot) {
+  create_sale("sale", create_hold_settings(4));
+  EXPECT_EQ(run_claim({"other", "{bob}1"}), kGranted);
+  EXPECT_EQ(run_claim({"sale", "{ann}1", 4}), kGranted);
+  expect_status(ControlSale{"sale", SaleAction::kClose});
+  cluster.cut_root_links();
+  expect_status(ControlSale{"sale", SaleAction::kDelete}, kUnavailable);
+  expect_status(ControlSale{"sale", SaleAction::kDelete}, Status::kUnknownSale);
+  EXPECT_EQ(run_claim({"other", "{ann}2"}), kUnavailable);
+
+  cluster.reconnect_root_links();
+  cluster.run_for(3s);
+  EXPECT_EQ(take_remaining_seats(), 4);
+}
+
 class DeletedSaleLossTest : public TourFixture {
  protected:
   void sell_and_delete_sale() {

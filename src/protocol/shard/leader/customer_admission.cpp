@@ -2,6 +2,16 @@
 
 namespace tallytree {
 
+TourLogger::TourLogger(const SaleDirectory& directory, const ShardState& state,
+                       EntryBuilder& entries)
+    : directory_(directory), state_(state), entries_(entries) {
+  for (const auto& [sale_id, ledger] : state.get_ledgers()) {
+    if (ledger->is_in_tour && ledger->is_deletion_prepared) {
+      prepared_sales_.insert(sale_id);
+    }
+  }
+}
+
 void TourLogger::log_sale(SaleId sale_id, const TourRecord& tour) {
   log_limits(tour);
   entries_.append_deferrable(JoinTour{sale_id, tour.id});
@@ -35,6 +45,22 @@ bool TourLogger::has_lost_counts(const SaleRecord& record) const {
   const auto table = state_.get_tours().find(tour->id);
   return tour->deleted_sale_count >
          (table != state_.get_tours().end() ? table->second->get_deletion_count() : 0);
+}
+
+bool TourLogger::may_count_deleted_sale(TourId tour_id, bool is_directory_confirmed) {
+  for (auto position = prepared_sales_.begin(); position != prepared_sales_.end();) {
+    const SaleRecord* record = directory_.find_by_id(*position);
+    const bool is_deleted = record != nullptr && record->state == SaleState::kDeleted;
+    if (is_deleted && state_.find_ledger(*position) == nullptr) {
+      prepared_sales_.erase(position++);
+    } else if (is_deleted ||
+               (!is_directory_confirmed && (record == nullptr || record->tour_id == tour_id))) {
+      return true;
+    } else {
+      ++position;
+    }
+  }
+  return false;
 }
 
 void TourLogger::log_limits(const TourRecord& tour) {

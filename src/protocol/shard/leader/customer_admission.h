@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include <boost/unordered/unordered_flat_set.hpp>
 #include "base/time.h"
+
 #include "protocol/shard/leader/entry_builder.h"
 #include "protocol/shard/state/shard_state.h"
 #include "protocol/tree/sale_directory.h"
@@ -62,8 +64,7 @@ class AllowanceCheckBudget {
 class TourLogger {
  public:
   // The references must outlive this object.
-  TourLogger(const SaleDirectory& directory, const ShardState& state, EntryBuilder& entries)
-      : directory_(directory), state_(state), entries_(entries) {}
+  TourLogger(const SaleDirectory& directory, const ShardState& state, EntryBuilder& entries);
 
   // Must precede the first claim of the sale in each term.
   void log_sale(SaleId sale_id, const TourRecord& tour);
@@ -73,6 +74,11 @@ class TourLogger {
   // Returns true if `record` belongs to an active tour, and the root has deleted more of its sales
   // than this log knows of. The log may then lack the counts that those sales have left.
   [[nodiscard]] bool has_lost_counts(const SaleRecord& record) const;
+  // Must be called for each PrepareDeletion.
+  void record_preparation(SaleId sale_id) { prepared_sales_.insert(sale_id); }
+  // Returns true if the state can still count the holds of a sale of the tour that the root has
+  // deleted. `is_directory_confirmed` means that the directory has every deletion that matters.
+  [[nodiscard]] bool may_count_deleted_sale(TourId tour_id, bool is_directory_confirmed);
 
  private:
   void log_limits(const TourRecord& tour);
@@ -82,6 +88,8 @@ class TourLogger {
   EntryBuilder& entries_;
   // The last that this leader has proposed for each tour.
   boost::unordered_flat_map<TourId, CustomerLimits> proposed_limits_;
+  // Has each sale whose ledger exists and whose deletion is prepared.
+  boost::unordered_flat_set<SaleId> prepared_sales_;
 };
 
 }  // namespace tallytree

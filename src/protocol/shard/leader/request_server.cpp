@@ -343,6 +343,9 @@ void RequestServer::handle_request(const Origin& origin, const DecodedRequest& d
     if (context_.shard == 0) {
       context_.entries.append_urgent(NameDeletion{sale_id, sale->get_record().name});
     }
+    if (sale->find_tour() != nullptr) {
+      sales_.get_tours().record_preparation(sale_id);
+    }
     context_.entries.append_urgent(MarkDeletion{sale_id});
     context_.entries.push_origin(origin);
   } else if (!is_directory_confirmed && needs_barrier(*sale, origin, decoded)) {
@@ -351,12 +354,23 @@ void RequestServer::handle_request(const Origin& origin, const DecodedRequest& d
              has_failed ? !std::holds_alternative<PageRequest>(decoded) : sale->is_suspect()) {
     context_.combiners.send_answer(origin, {has_failed ? Status::kDataLoss : Status::kUnavailable});
   } else if (const auto* claim = std::get_if<ClaimRequest>(&decoded)) {
-    if (!sale->handle_claim(origin, *claim, key_hash, is_directory_confirmed)) {
+    if (is_limit_uncertain(*sale, *claim, is_directory_confirmed) ||
+        !sale->handle_claim(origin, *claim, key_hash, is_directory_confirmed)) {
       defer_request(origin, request);
     }
   } else {
     handle_sale_request(*sale, origin, decoded);
   }
+}
+
+bool RequestServer::is_limit_uncertain(const SaleServer& sale, const ClaimRequest& claim,
+                                       bool is_directory_confirmed) {
+  const TourRecord* tour = sale.find_tour();
+  return tour != nullptr &&
+         sales_.get_tours().may_count_deleted_sale(tour->id, is_directory_confirmed) &&
+         check_customer(*tour, sale.get_ledger(), hash_customer_tag(*tour, claim.key),
+                        claim.quantity) == Allowance::kExhausted &&
+         !sale.get_ledger().find_record(claim.key);
 }
 
 void RequestServer::defer_request(const Origin& origin, ByteView request) {

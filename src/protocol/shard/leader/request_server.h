@@ -78,6 +78,9 @@ class RequestServer {
   void handle_single_request(const Origin& origin, ByteView request, bool is_directory_confirmed);
   void handle_request(const Origin& origin, const DecodedRequest& decoded,
                       bool is_directory_confirmed);
+  // Returns true if `claim` exceeds a limit by seats that a sale's deletion may have freed.
+  [[nodiscard]] bool is_limit_uncertain(const SaleServer& sale, const ClaimRequest& claim,
+                                        bool is_directory_confirmed);
   void defer_request(const Origin& origin, ByteView request);
   void handle_sale_request(SaleServer& sale, const Origin& origin, const Request& request);
   // Precondition: a ReadIndex that started after the lookup arrived is confirmed.
