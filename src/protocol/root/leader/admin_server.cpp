@@ -16,6 +16,9 @@ using root_format::ControlCommand;
 using root_format::CreateCommand;
 using root_format::EditCommand;
 
+// Covers the two round trips and ReadIndexes of a retry, also between regions.
+constexpr Duration kRetryTimeout = 500ms;
+
 constexpr auto kActionNames =
     std::to_array<std::string_view>({"pause", "resume", "close", "delete", "open"});
 
@@ -99,6 +102,13 @@ void AdminServer::handle_command_result(const CommandResult& result) {
   if (status != Status::kVersionConflict && !command.description.empty()) {
     const bool is_accepted = status == Status::kOk || status == Status::kCreated;
     spdlog::info("admin action {}: {}", is_accepted ? "accepted" : "refused", command.description);
+  }
+  if (const auto* tour_control = std::get_if<root_format::ControlTourCommand>(&command.command)) {
+    if (status == Status::kVersionConflict) {
+      retried_tours_.insert(tour_control->tour_id);
+    } else {
+      retried_tours_.erase(tour_control->tour_id);
+    }
   }
   if (is_early_deletion || (status == Status::kOk && is_close(command.command))) {
     deferred_answers_.push_back({command.command, command.origin, status});
@@ -279,7 +289,34 @@ void AdminServer::replace_lost_version(root_format::Command& command) const {
   }
 }
 
-void AdminServer::propose_commands(TimePoint now) {
+bool AdminServer::must_wait_for_retry(const root_format::Command& command) const {
+  return std::visit(
+      [this]<class Type>(const Type& alternative) {
+        if constexpr (std::is_same_v<Type, ControlCommand> || std::is_same_v<Type, EditCommand>) {
+          const SaleRecord* record = context_.state.get_directory().find_by_id(alternative.sale_id);
+          return record != nullptr && retried_tours_.contains(record->tour_id);
+        } else if constexpr (std::is_same_v<Type, CreateCommand>) {
+          return retried_tours_.contains(alternative.tour_id);
+        }
+        return false;
+      },
+      command);
+}
+
+void AdminServer::end_retry_wait() {
+  retried_tours_.clear();
+  retry_deadline_ = kNever;
+  for (; !waiting_commands_.empty(); waiting_commands_.pop_back()) {
+    queued_commands_.push_front(std::move(waiting_commands_.back()));
+  }
+}
+
+TimePoint AdminServer::propose_commands(TimePoint now) {
+  if (retried_tours_.empty() || now >= retry_deadline_) {
+    end_retry_wait();
+  } else {
+    retry_deadline_ = std::min(retry_deadline_, now + kRetryTimeout);
+  }
   const auto complete_command = [&](auto& command) {
     if constexpr (requires { command.shard_count; }) {
       command.shard_count = get_new_shard_count();
@@ -291,6 +328,13 @@ void AdminServer::propose_commands(TimePoint now) {
   for (; !queued_commands_.empty() &&
          queued_commands_.front().read_number <= context_.replica.get_confirmed_read();
        queued_commands_.pop_front()) {
+    if (queued_commands_.front().deadline <= now) {
+      continue;
+    }
+    if (must_wait_for_retry(queued_commands_.front().command)) {
+      waiting_commands_.push_back(std::move(queued_commands_.front()));
+      continue;
+    }
     if (exceeds_memory_budget(queued_commands_.front().command)) {
       answer_with_version(queued_commands_.front().origin, {Status::kMemoryFull});
       continue;
@@ -300,6 +344,7 @@ void AdminServer::propose_commands(TimePoint now) {
     context_.propose_command(queued_commands_.front().command);
     proposed_commands_.push_back(std::move(queued_commands_.front()));
   }
+  return retry_deadline_;
 }
 
 void AdminServer::answer_sync_requests(Status status) {

@@ -2,6 +2,7 @@
 
 #include <bitset>
 #include <deque>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,8 +35,9 @@ class AdminServer {
   void answer_sync_requests(Status status);
   // Must precede this term's cuts, schedule and admin commands, which could end such a pause.
   void propose_pause_times(TimePoint now);
-  void propose_commands(TimePoint now);
   void propose_shard_count(std::uint8_t shard_count, std::string_view actor);
+  // Returns the time of the next required call.
+  [[nodiscard]] TimePoint propose_commands(TimePoint now);
 
  private:
   struct PendingCommand {
@@ -69,6 +71,10 @@ class AdminServer {
   [[nodiscard]] std::uint8_t get_new_shard_count() const;
   // `command` is an applied ControlCommand or ControlTourCommand.
   [[nodiscard]] bool has_pending_alarm(const root_format::Command& command) const;
+  // Returns true if `command` would raise the version of a tour whose control is about to be
+  // retried.
+  [[nodiscard]] bool must_wait_for_retry(const root_format::Command& command) const;
+  void end_retry_wait();
   void answer_with_version(const Origin& origin, const CommandResult& result);
   [[nodiscard]] bool exceeds_memory_budget(const root_format::Command& command) const;
   // A gateway keeps a version of a finished sale that the root has lost. A control that names it
@@ -79,6 +85,12 @@ class AdminServer {
   ReadQueue<Origin> sync_requests_{context_.replica};
   std::deque<PendingCommand> queued_commands_;
   std::deque<PendingCommand> proposed_commands_;
+  // Each request to a sale raises its tour's version, so a stream of them would defeat every retry
+  // of the tour's control. After its version conflict, they wait here for that retry.
+  std::deque<PendingCommand> waiting_commands_;
+  // The tours of those controls, and the end of their common wait, which the next flush sets.
+  std::set<TourId> retried_tours_;
+  TimePoint retry_deadline_ = kNever;
   // For the closes and deletions of sales whose alarm is pending. Until it fires, such a sale reads
   // as open and cannot be deleted.
   std::vector<DeferredAnswer> deferred_answers_;

@@ -113,9 +113,9 @@ TimePoint RootLeader::flush(TimePoint now) {
     }
   });
   cuts_.propose_cut(now);
-  admin_.propose_commands(now);
-  return std::min({barriers_.get_deadline(), schedule_deadline, transfers_.flush(now),
-                   ticks_.propose_tick(now)});
+  const TimePoint admin_deadline = admin_.propose_commands(now);
+  return std::min({barriers_.get_deadline(), schedule_deadline, admin_deadline,
+                   transfers_.flush(now), ticks_.propose_tick(now)});
 }
 
 void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,
