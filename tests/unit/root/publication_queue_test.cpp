@@ -13,7 +13,9 @@ std::vector<std::size_t> list_publication_sizes(SaleId sale_count) {
     for (SaleId sale_id = 1; sale_id <= sale_count; ++sale_id) {
       queue.add_sale(sale_id);
     }
-    if (const std::size_t size = queue.take_due_sales(now).size(); size > 0) {
+    if (const std::size_t size =
+            queue.take_due_sales(now, [](SaleId /*sale_id*/) { return true; }).size();
+        size > 0) {
       sizes.push_back(size);
     }
   }

@@ -28,6 +28,11 @@ class DeliveryBarriers {
   void start_read(SaleId sale_id, const Reader& reader, TimePoint now);
   // The alarm waits for the winners' receipts for at most `max_wait`.
   void start_alarm(SaleId sale_id, Duration max_wait, TimePoint now);
+  void prefetch_watch(SaleId sale_id, std::uint8_t shard) const {
+    if (const auto entry = watch_indexes_.find(sale_id); entry != watch_indexes_.end()) {
+      slots_[entry->second].watch->prefetch_for_report(shard);
+    }
+  }
   // Takes a PrefixReport, LateGapReport or DeliveryReport.
   template <class SaleReport>
   void handle_report(std::uint8_t shard, const SaleReport& report) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_set.hpp>
+#include <iterator>
+#include <utility>
 #include <vector>
 
 #include "protocol/wire/sale.h"
@@ -14,17 +16,20 @@ namespace tallytree {
 class PublicationQueue {
  public:
   void add_sale(SaleId sale_id) { sale_ids_.insert(sale_id); }
-  [[nodiscard]] bool has_sale(SaleId sale_id) const { return sale_ids_.contains(sale_id); }
 
-  // Removes and returns the sales to publish now.
-  [[nodiscard]] std::vector<SaleId> take_due_sales(TimePoint now) {
+  // Once a publication is due, removes every sale and returns those for which has_new_offer holds.
+  template <class Predicate>
+  [[nodiscard]] std::vector<SaleId> take_due_sales(TimePoint now, Predicate has_new_offer) {
     if (now < get_deadline()) {
       return {};
     }
-    std::vector<SaleId> due_sales(sale_ids_.begin(), sale_ids_.end());
-    sale_ids_ = {};
-    next_time_ =
-        now + std::max(kOfferEventInterval, std::ssize(due_sales) * kOfferEventIntervalPerSale);
+    std::vector<SaleId> due_sales;
+    std::ranges::copy_if(std::exchange(sale_ids_, {}), std::back_inserter(due_sales),
+                         has_new_offer);
+    if (!due_sales.empty()) {
+      next_time_ =
+          now + std::max(kOfferEventInterval, std::ssize(due_sales) * kOfferEventIntervalPerSale);
+    }
     return due_sales;
   }
   // Returns kNever if no sale waits.

@@ -3,11 +3,18 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 #include <utility>
 
 #include "protocol/wire/timing.h"
 
 namespace tallytree {
+namespace {
+
+// The state of this many (shard, sale) pairs is prefetched together; see base/prefetch.h.
+constexpr std::size_t kMessageBatchSize = 32;
+
+}  // namespace
 
 RootLeader::RootLeader(const RootLeaderContext& context, raft::Term term)
     : context_(context),
@@ -42,19 +49,27 @@ void RootLeader::handle_shard_messages(std::uint8_t shard, LinkKey link, ByteVie
                                        TimePoint now) {
   const bool defers_reports = schedule_.should_defer_reports(now);
   for (Decoder decoder(messages); !decoder.is_empty();) {
-    const auto message = decoder.read<ShardMessage>();
-    if (const auto* join = std::get_if<Join>(&message)) {
-      confirmed_actions_.add_item([this, shard, link, pending_join = *join,
-                                   time = context_.replica.get_clock().estimate_time(now)] {
-        complete_join(shard, link, pending_join, time);
-      });
-    } else if (!sessions_.has_session(shard, link)) {
-      continue;
-    } else if (defers_reports && (std::holds_alternative<Report>(message) ||
-                                  std::holds_alternative<ReturnReport>(message))) {
-      schedule_.defer_report({shard, link, encode(message)}, now);
-    } else {
-      handle_session_message(shard, link, message, now);
+    boost::container::static_vector<ShardMessage, kMessageBatchSize> batch;
+    while (!decoder.is_empty() && batch.size() < kMessageBatchSize) {
+      decoder.read_into(batch.emplace_back());
+    }
+    for (const ShardMessage& message : batch) {
+      prefetch_state(shard, message);
+    }
+    for (const ShardMessage& message : batch) {
+      if (const auto* join = std::get_if<Join>(&message)) {
+        confirmed_actions_.add_item([this, shard, link, pending_join = *join,
+                                     time = context_.replica.get_clock().estimate_time(now)] {
+          complete_join(shard, link, pending_join, time);
+        });
+      } else if (!sessions_.has_session(shard, link)) {
+        continue;
+      } else if (defers_reports && (std::holds_alternative<Report>(message) ||
+                                    std::holds_alternative<ReturnReport>(message))) {
+        schedule_.defer_report({shard, link, encode(message)}, now);
+      } else {
+        handle_session_message(shard, link, message, now);
+      }
     }
   }
 }
@@ -116,6 +131,16 @@ TimePoint RootLeader::flush(TimePoint now) {
   const TimePoint admin_deadline = admin_.propose_commands(now);
   return std::min({barriers_.get_deadline(), schedule_deadline, admin_deadline,
                    transfers_.flush(now), ticks_.propose_tick(now)});
+}
+
+void RootLeader::prefetch_state(std::uint8_t shard, const ShardMessage& message) const {
+  if (const auto* returns = std::get_if<ReturnReport>(&message)) {
+    transfers_.prefetch_stream(returns->sale_id, shard);
+  } else if (const auto* prefix = std::get_if<PrefixReport>(&message)) {
+    barriers_.prefetch_watch(prefix->sale_id, shard);
+  } else if (const auto* deliveries = std::get_if<DeliveryReport>(&message)) {
+    barriers_.prefetch_watch(deliveries->sale_id, shard);
+  }
 }
 
 void RootLeader::handle_session_message(std::uint8_t shard, LinkKey link,

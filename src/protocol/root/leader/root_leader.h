@@ -53,6 +53,7 @@ class RootLeader final : private RootObserver {
     admin_.handle_command_result(result);
   }
 
+  void prefetch_state(std::uint8_t shard, const ShardMessage& message) const;
   void handle_session_message(std::uint8_t shard, LinkKey link, const ShardMessage& message,
                               TimePoint now);
   void complete_join(std::uint8_t shard, LinkKey link, const Join& join, WallTime time);

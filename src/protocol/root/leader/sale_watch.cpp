@@ -149,6 +149,11 @@ void SaleWatch::send_prefixes(const SeatTransfers* transfers) {
   if (std::exchange(sent_progress_, progress) == progress && unsent_shards_ == 0) {
     return;
   }
+  prefetch_members(shards_.front(), shards_.back());
+  prefetch_members(allocation.shards.front(), allocation.shards.back());
+  if (transfers != nullptr) {
+    prefetch_members(transfers->shards.front(), transfers->shards.back());
+  }
   for (std::uint8_t shard = 0; shard < record_.shard_count; ++shard) {
     const LedgerPrefix prefix{
         allocation.shards[shard].allocated_length,

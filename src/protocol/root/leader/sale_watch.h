@@ -59,6 +59,16 @@ class SaleWatch {
     return complete_count_ < snapshots_.size() ? snapshots_[complete_count_].barrier : kNoBarrier;
   }
 
+  void prefetch_for_report(std::uint8_t shard) const {
+    prefetch_object(*this);
+    if (shard < shards_.size()) {
+      prefetch_object(shards_[shard]);
+    }
+    if (!snapshots_.empty()) {
+      prefetch_members(snapshots_.back().barrier, snapshots_.back().totals);
+    }
+  }
+
   // In the next two, `barrier` is the next one to be sent.
   void add_reader(const Reader& reader, BarrierNumber barrier, TimePoint now);
   void start_alarm(Duration max_wait, BarrierNumber barrier, TimePoint now);

@@ -80,25 +80,7 @@ TimePoint TransferRelay::flush(TimePoint now) {
   }
   const AllocationMap& allocations = context_.state.get_allocations();
   time_ = context_.replica.get_clock().estimate_time(now);
-  for (const SaleId sale_id : changed_sales_) {
-    const auto entry = sales_.find(sale_id);
-    if (entry == sales_.end()) {
-      continue;
-    }
-    Sale& sale = entry->second;
-    const Allocation& allocation = allocations.at(sale_id);
-    sale.is_changed = false;
-    changed_windows_ |= sale.changed_shards;
-    visit_bits(std::exchange(sale.changed_shards, 0), [&](std::uint8_t shard) {
-      send_run(sale_id, allocation, shard, sale.streams[shard]);
-    });
-    if (allocation.transfers->passed_position != 0 && !unpublished_sales_.has_sale(sale_id) &&
-        allocation.transfers->get_offered_position() >
-            context_.state.get_directory().find_by_id(sale_id)->offered_position) {
-      unpublished_sales_.add_sale(sale_id);
-    }
-  }
-  changed_sales_.clear();
+  send_changed_runs();
   visit_bits(std::exchange(changed_windows_, 0), [&](std::uint8_t shard) {
     while (const auto sale_id = windows_[shard].find_ready_stream()) {
       send_run(*sale_id, allocations.at(*sale_id), shard, sales_.at(*sale_id).streams[shard]);
@@ -125,6 +107,36 @@ TransferRelay::Sale* TransferRelay::find_or_create_sale(SaleId sale_id) {
   return &sale;
 }
 
+void TransferRelay::send_changed_runs() {
+  const AllocationMap& allocations = context_.state.get_allocations();
+  const auto find_sale = [this](SaleId sale_id) {
+    const auto entry = sales_.find(sale_id);
+    return entry == sales_.end() ? nullptr : &*entry;
+  };
+  const auto prefetch_streams = [&](const auto* entry) {
+    const SeatTransfers& transfers = *allocations.at(entry->first).transfers;
+    visit_bits(entry->second.changed_shards, [&](std::uint8_t shard) {
+      prefetch_object(entry->second.streams[shard]);
+      prefetch_object(transfers.shards[shard]);
+    });
+  };
+  const auto send_runs = [&](auto* entry) {
+    const SaleId sale_id = entry->first;
+    Sale& sale = entry->second;
+    const Allocation& allocation = allocations.at(sale_id);
+    sale.is_changed = false;
+    changed_windows_ |= sale.changed_shards;
+    visit_bits(std::exchange(sale.changed_shards, 0), [&](std::uint8_t shard) {
+      send_run(sale_id, allocation, shard, sale.streams[shard]);
+    });
+    if (allocation.transfers->passed_position != 0) {
+      unpublished_sales_.add_sale(sale_id);
+    }
+  };
+  visit_in_passes(changed_sales_, find_sale, prefetch_streams, send_runs);
+  changed_sales_.clear();
+}
+
 void TransferRelay::send_run(SaleId sale_id, const Allocation& allocation, std::uint8_t shard,
                              Stream& stream) {
   const SeatTransfers::ShardStreams& streams = allocation.transfers->shards[shard];
@@ -148,7 +160,15 @@ void TransferRelay::send_run(SaleId sale_id, const Allocation& allocation, std::
 }
 
 TimePoint TransferRelay::publish_offers(TimePoint now) {
-  if (std::vector<SaleId> sale_ids = unpublished_sales_.take_due_sales(now); !sale_ids.empty()) {
+  // This reads the streams of all shards, which would cost too much at each change.
+  const auto has_new_offer = [this](SaleId sale_id) {
+    const SeatTransfers* transfers = context_.state.find_transfers(sale_id);
+    return transfers != nullptr &&
+           transfers->get_offered_position() >
+               context_.state.get_directory().find_by_id(sale_id)->offered_position;
+  };
+  if (std::vector<SaleId> sale_ids = unpublished_sales_.take_due_sales(now, has_new_offer);
+      !sale_ids.empty()) {
     context_.propose_command(root_format::PublishOffersCommand{std::move(sale_ids)});
   }
   return unpublished_sales_.get_deadline();

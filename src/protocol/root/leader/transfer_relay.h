@@ -22,6 +22,12 @@ class TransferRelay {
 
   // Restarts the streams of a shard whose session starts with `reply`.
   void restart_streams(std::uint8_t shard, JoinReply& reply);
+  void prefetch_stream(SaleId sale_id, std::uint8_t shard) const {
+    if (const auto entry = sales_.find(sale_id);
+        entry != sales_.end() && shard < entry->second.streams.size()) {
+      prefetch_object(entry->second.streams[shard]);
+    }
+  }
   void handle_report(std::uint8_t shard, const ReturnReport& report);
   // See RootObserver::handle_transfer_change.
   void handle_change(SaleId sale_id, std::uint64_t shards);
@@ -50,6 +56,7 @@ class TransferRelay {
 
   // Returns nullptr for a deleted or failed sale. The pointer is valid until the next call.
   [[nodiscard]] Sale* find_or_create_sale(SaleId sale_id);
+  void send_changed_runs();
   void send_run(SaleId sale_id, const Allocation& allocation, std::uint8_t shard, Stream& stream);
   [[nodiscard]] TimePoint publish_offers(TimePoint now);
 

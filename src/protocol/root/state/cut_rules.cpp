@@ -37,6 +37,10 @@ class SectionApplier {
         [this](const auto& batch) {
           for (const auto& [report, allocation] : batch) {
             prefetch_address(allocation->shards[shard_].retained_blocks.data());
+            if (allocation->limits.position_count != 0 && allocation->transfers &&
+                !allocation->transfers->open_positions.empty()) {
+              prefetch_address(&allocation->transfers->open_positions.back());
+            }
           }
           for (const auto& [report, allocation] : batch) {
             serve_report(report, *allocation);

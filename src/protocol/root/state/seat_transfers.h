@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "protocol/root/state/position_set.h"
 #include "protocol/storage/root_commands.h"
 #include "protocol/wire/root_messages.h"
@@ -35,6 +36,22 @@ struct SeatTransfers {
     SeatNumber first_seat = 0;
     SeatCount count = 0;
   };
+
+  void prefetch_queues(std::uint8_t shard) const {
+    prefetch_object(shards[shard]);
+    if (!open_positions.empty()) {
+      prefetch_address(&open_positions.front());
+    }
+    if (!unassigned_seats.empty()) {
+      prefetch_address(&unassigned_seats.back());
+    }
+  }
+  // Reads what prefetch_queues has loaded.
+  void prefetch_next_assignment() const {
+    if (!open_positions.empty()) {
+      prefetch_object(shards[open_positions.front().shard]);
+    }
+  }
 
   // Gives the next positions to `range`. Returns the number of the first.
   SeatNumber add_positions(std::uint8_t shard, IndexRange range);

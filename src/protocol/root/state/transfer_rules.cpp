@@ -7,28 +7,38 @@ namespace tallytree {
 
 void apply_command(const RootUpdate& update, const root_format::TransferCommand& command) {
   update.data.limits_assignments |= command.limits_assignments;
-  std::vector<std::pair<root_format::ReturnRun, Allocation*>> runs;
+  struct Run {
+    root_format::ReturnRun returns;
+    Allocation* allocation;
+  };
+  std::vector<Run> runs;
   visit_packed_list<root_format::ReturnRun>(command.runs, [&](const root_format::ReturnRun& run) {
     const auto entry = update.data.allocations.find(run.sale_id);
     if (entry != update.data.allocations.end() && !entry->second.limits.is_failed &&
         run.shard < entry->second.shards.size()) {
-      prefetch_object(entry->second.get_or_create_transfers());
-      runs.emplace_back(run, &entry->second);
+      runs.push_back({run, &entry->second});
     }
   });
-  for (const auto& [run, allocation] : runs) {
-    prefetch_object(allocation->transfers->shards[run.shard]);
-  }
-  for (const auto& [run, allocation] : runs) {
-    allocation->transfers->add_returns(run);
-  }
+  const auto get_address = [](const Run& run) { return &run; };
+  const auto prefetch_transfers = [](const Run* run) {
+    prefetch_object(run->allocation->get_or_create_transfers());
+  };
+  const auto prefetch_queues = [](const Run* run) {
+    run->allocation->transfers->prefetch_queues(run->returns.shard);
+  };
+  visit_in_passes(runs, get_address, prefetch_transfers, prefetch_queues,
+                  [](const Run* run) { run->allocation->transfers->add_returns(run->returns); });
   // After all runs, so that no seat goes to a position that one of them vacates.
-  for (const auto& [run, allocation] : runs) {
-    assign_seats(update, run.sale_id, *allocation, get_group_bit(run.shard));
-    if (command.passes_vacated_positions) {
-      allocation->transfers->pass_vacated_positions();
-    }
-  }
+  visit_in_passes(
+      runs, get_address, prefetch_transfers, prefetch_queues,
+      [](const Run* run) { run->allocation->transfers->prefetch_next_assignment(); },
+      [&](const Run* run) {
+        assign_seats(update, run->returns.sale_id, *run->allocation,
+                     get_group_bit(run->returns.shard));
+        if (command.passes_vacated_positions) {
+          run->allocation->transfers->pass_vacated_positions();
+        }
+      });
 }
 
 void apply_command(const RootUpdate& update, const root_format::PublishOffersCommand& command) {
