@@ -230,11 +230,17 @@ struct PinSaleCommand {
   SaleId sale_id = 0;
 };
 
+// Admin commands that share an entry, and apply in their order.
+struct CommandList {
+  // A packed list of strings, each from encode_command.
+  ByteView commands;
+};
+
 using Command =
     std::variant<CutCommand, CreateCommand, ControlCommand, EditCommand, TimestampPausesCommand,
                  ScheduleCommand, AlarmCommand, FailSaleCommand, FailDirectoryCommand, TickCommand,
                  TransferCommand, PublishOffersCommand, CreateTourCommand, EditTourCommand,
-                 ControlTourCommand, SetShardCountCommand, PinSaleCommand>;
+                 ControlTourCommand, SetShardCountCommand, PinSaleCommand, CommandList>;
 
 // An entry starts with this value plus its command's index in the variant. The entries of disk
 // formats 1 to 5 have lower tags.

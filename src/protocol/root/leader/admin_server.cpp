@@ -19,6 +19,9 @@ using root_format::EditCommand;
 // Covers the two round trips and ReadIndexes of a retry, also between regions.
 constexpr Duration kRetryTimeout = 500ms;
 
+// About 2,000 creations, whose application takes a few milliseconds.
+constexpr std::size_t kMaxCommandListSize = std::size_t{256} << 10U;
+
 constexpr auto kActionNames =
     std::to_array<std::string_view>({"pause", "resume", "close", "delete", "open"});
 
@@ -325,7 +328,13 @@ TimePoint AdminServer::propose_commands(TimePoint now) {
       command.time = context_.replica.get_clock().get_confirmed_time(now);
     }
   };
-  for (; !queued_commands_.empty() &&
+  // One entry is in flight, so the entries grow with the backlog, and a request that times out in
+  // it never enters the log.
+  if (!proposed_commands_.empty()) {
+    return retry_deadline_;
+  }
+  Bytes commands;
+  for (; !queued_commands_.empty() && commands.size() < kMaxCommandListSize &&
          queued_commands_.front().read_number <= context_.replica.get_confirmed_read();
        queued_commands_.pop_front()) {
     if (queued_commands_.front().deadline <= now) {
@@ -341,8 +350,11 @@ TimePoint AdminServer::propose_commands(TimePoint now) {
     }
     std::visit(complete_command, queued_commands_.front().command);
     replace_lost_version(queued_commands_.front().command);
-    context_.propose_command(queued_commands_.front().command);
+    append_encoded(commands, root_format::encode_command(queued_commands_.front().command));
     proposed_commands_.push_back(std::move(queued_commands_.front()));
+  }
+  if (!commands.empty()) {
+    context_.propose_command(root_format::CommandList{commands});
   }
   return retry_deadline_;
 }

@@ -3,6 +3,27 @@
 #include "protocol/root/state/command_rules.h"
 
 namespace tallytree {
+namespace {
+
+// NOLINTNEXTLINE(misc-no-recursion): no CommandList contains another.
+void apply_encoded_command(const RootUpdate& update, ByteView encoded) {
+  Bytes storage;
+  const root_format::Command command = root_format::decode_command(encoded, storage);
+  if (const auto* list = std::get_if<root_format::CommandList>(&command)) {
+    for (Decoder decoder(list->commands); !decoder.is_empty();) {
+      apply_encoded_command(update, decoder.read<ByteView>());
+    }
+  }
+  std::visit(
+      [&update]<class Type>(const Type& alternative) {
+        if constexpr (!std::is_same_v<Type, root_format::CommandList>) {
+          apply_command(update, alternative);
+        }
+      },
+      command);
+}
+
+}  // namespace
 
 const SeatTransfers* RootState::find_transfers(SaleId sale_id) const {
   const auto entry = data_.allocations.find(sale_id);
@@ -23,9 +44,7 @@ void RootState::apply_entry(const raft::LogEntry& entry) {
   RootObserver null_observer;
   const bool is_observed = observer_ != nullptr && observer_->get_term() == entry.term;
   const RootUpdate update{data_, entry.index, is_observed ? *observer_ : null_observer};
-  Bytes storage;
-  std::visit([&update](const auto& command) { apply_command(update, command); },
-             root_format::decode_command(entry.command.view, storage));
+  apply_encoded_command(update, entry.command.view);
 }
 
 }  // namespace tallytree
