@@ -76,7 +76,7 @@ void GatewayClients::submit_requests() {
     const KeyRequest& request = requests_[index];
     elements_.push_back({state_.sale_names[request.claim.sale_index],
                          keys.substr(0, state_.key_size), request.claim.quantity, 1, std::nullopt,
-                         false, request.expires_at});
+                         false, false, request.expires_at});
     keys.remove_prefix(state_.key_size);
     submitted_claims_.push_back(request.claim);
     if (index + 1 == requests_.size() || requests_[index + 1].action != request.action ||
