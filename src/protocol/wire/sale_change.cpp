@@ -8,7 +8,7 @@
 namespace tallytree {
 namespace {
 
-static_assert(boost::pfr::tuple_size_v<SaleRecord> == 21,
+static_assert(boost::pfr::tuple_size_v<SaleRecord> == 22,
               "a new field of SaleRecord belongs in StateChange or in is_state_change");
 
 // The encoding of a LedgerIndex is its representation in memory.
@@ -42,6 +42,7 @@ SaleChange create_sale_change(const SaleRecord& record, bool has_state) {
                     record.opening_count,
                     record.has_granted_last_seat,
                     record.paused_at,
+                    record.is_movable,
                     view_lengths(record.final_lengths),
                     view_lengths(record.seat_lengths)};
   }
@@ -68,6 +69,7 @@ void apply_sale_change(const SaleChange& change, SaleRecord& record) {
     record.opening_count = state->opening_count;
     record.has_granted_last_seat = state->has_granted_last_seat;
     record.paused_at = state->paused_at;
+    record.is_movable = state->is_movable;
     assign_lengths(state->final_lengths, record.final_lengths);
     assign_lengths(state->seat_lengths, record.seat_lengths);
   }

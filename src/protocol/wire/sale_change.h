@@ -19,6 +19,7 @@ struct StateChange {
   std::uint32_t opening_count = 0;
   bool has_granted_last_seat = false;
   std::optional<WallTime> paused_at;
+  bool is_movable = false;
   // Packed lists of LedgerIndexes.
   ByteView final_lengths;
   ByteView seat_lengths;

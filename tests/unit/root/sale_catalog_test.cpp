@@ -80,6 +80,7 @@ TEST(SaleCatalogTest, GatewayWithTwoLaggingCombinersHasAnExactVersionOfTheRecord
       record.seat_lengths.resize(field == 4 ? value * kShardCount : record.seat_lengths.size());
       record.paused_at = field == 5 ? std::optional<WallTime>(value) : record.paused_at;
       record.opening_count = field == 6 ? value : record.opening_count;
+      record.is_movable = field == 7 ? value != 0 : record.is_movable;
       store_next_version(catalog, record);
     }
     encoded_records[record.version] = encode(record);
