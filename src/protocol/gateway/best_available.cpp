@@ -120,7 +120,7 @@ ElementMask BestAvailable::start_claims(RequestToken token, ElementMask elements
 const SaleRecord* BestAvailable::select_sale(const ResolvedList& list, const BatchElement& element,
                                              Progress& progress, Bytes& skipped_sales) {
   skipped_sales.clear();
-  progress.verified_count = progress.sale_index;
+  progress.step_begin = progress.step_end = progress.sale_index;
   // The sales of a tour share their hash key and their shards.
   std::optional<std::uint8_t> shard;
   std::optional<std::uint64_t> key_hash;
@@ -154,7 +154,7 @@ const SaleRecord* BestAvailable::select_sale(const ResolvedList& list, const Bat
   }
   // No later sale takes a claim, so the last skipped one does.
   skipped_sales.resize(skipped_sales.size() - sizeof(SaleId));
-  progress.sale_index = last_skipped_index;
+  progress.step_end = std::exchange(progress.sale_index, last_skipped_index);
   return list.records[last_skipped_index];
 }
 
@@ -171,7 +171,7 @@ void BestAvailable::intercept_results(RequestToken token, ElementMask elements,
       if (!entry->second->skipped_sales.empty() &&
           (result.status == Status::kSkipConflict || result.status == Status::kUnknownSale ||
            result.status == Status::kInvalidQuantity)) {
-        progress.sale_index = progress.verified_count;
+        progress.sale_index = progress.step_begin;
         progress.can_skip_sales = false;
         advanced_tokens_.push_back(token + index);
         return;
@@ -179,6 +179,7 @@ void BestAvailable::intercept_results(RequestToken token, ElementMask elements,
       if (result.status == Status::kSoldOut || result.status == Status::kClosed ||
           result.status == Status::kUnknownSale) {
         progress.skip_sale(result.status);
+        progress.sale_index = std::max(progress.sale_index, progress.step_end);
         advanced_tokens_.push_back(token + index);
         return;
       }

@@ -72,8 +72,9 @@ class BestAvailable {
   struct Progress {
     // Of the current sale.
     std::uint8_t sale_index = 0;
-    // The sales before this index have refused the key. The current step covers the others.
-    std::uint8_t verified_count = 0;
+    // The current step covers the sales from the first of these indexes to before the second.
+    std::uint8_t step_begin = 0;
+    std::uint8_t step_end = 0;
     // False after a conflict: each further step then covers one sale.
     bool can_skip_sales = true;
     // The result after the last sale: kClosed if every sale was closed, and otherwise kSoldOut. Any

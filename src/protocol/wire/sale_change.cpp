@@ -49,10 +49,12 @@ SaleChange create_sale_change(const SaleRecord& record, bool has_state) {
   return change;
 }
 
-// The fields that it does not compare are final, or part of a SaleChange.
+// The fields that it does not compare are final, or part of a SaleChange. A receiver gets
+// the StateChange only if it lacks the control_version.
 bool is_state_change(const SaleRecord& previous, const SaleRecord& next) {
-  return next.state < SaleState::kDeleted && previous.settings == next.settings &&
-         previous.shard_count == next.shard_count && previous.added_count == next.added_count &&
+  return next.control_version == next.version && next.state < SaleState::kDeleted &&
+         previous.settings == next.settings && previous.shard_count == next.shard_count &&
+         previous.added_count == next.added_count &&
          previous.can_extend_waitlist == next.can_extend_waitlist &&
          encode(previous.former_holds) == encode(next.former_holds);
 }
