@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <bit>
 #include <climits>
 #include <cstdint>
@@ -32,6 +33,25 @@ namespace tallytree {
     ++size;
   }
   return size;
+}
+
+// Returns whether measure_printable_prefix is the size of `text`.
+[[nodiscard]] inline bool is_printable_text(std::string_view text, char min) {
+  using Vector [[gnu::vector_size(16)]] = std::int8_t;
+  if (text.size() < sizeof(Vector)) {
+    return measure_printable_prefix(text, min) == text.size();
+  }
+  const auto find_errors = [text, min](std::size_t offset) {
+    Vector bytes{};
+    std::memcpy(&bytes, &text[offset], sizeof(bytes));
+    return (bytes < static_cast<std::int8_t>(min)) | (bytes > std::int8_t{'~'});
+  };
+  auto errors = find_errors(text.size() - sizeof(Vector));
+  for (std::size_t offset = 0; offset + sizeof(Vector) < text.size(); offset += sizeof(Vector)) {
+    errors |= find_errors(offset);
+  }
+  const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(errors);
+  return (words[0] | words[1]) == 0;
 }
 
 }  // namespace tallytree

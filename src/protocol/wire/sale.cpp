@@ -60,7 +60,7 @@ bool is_valid_sale_name(std::string_view name) {
 
 bool is_valid_key(std::string_view key) {
   return !key.empty() && key.size() <= kMaxKeySize && !is_dot_segment(key) &&
-         measure_printable_prefix(key, ' ') == key.size();
+         is_printable_text(key, ' ');
 }
 
 bool is_valid_settings(const SaleSettings& settings) {

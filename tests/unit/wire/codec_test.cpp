@@ -44,6 +44,11 @@ TEST(SaleTest, ValidatesKeysAndNames) {
     EXPECT_FALSE(is_valid_key(key)) << key;
   }
   EXPECT_FALSE(is_valid_key(std::string(kMaxKeySize + 1, 'k')));
+  for (std::size_t offset = 0; offset < 50; ++offset) {
+    for (const char character : {'\x1F', '\x7F', '\x80'}) {
+      EXPECT_FALSE(is_valid_key(std::string(50, '~').replace(offset, 1, 1, character))) << offset;
+    }
+  }
   EXPECT_TRUE(is_valid_sale_name("Az09._:-"));
   EXPECT_FALSE(is_valid_sale_name("a/b"));
 }
