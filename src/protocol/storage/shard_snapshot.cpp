@@ -188,6 +188,9 @@ void add_records(Decoder& decoder, const HashKey& hash_key, KeyStore& store) {
   for (const HashedKey& key : keys) {
     store.prefetch_key(key.key_hash);
   }
+  for (const HashedKey& key : keys) {
+    store.prefetch_overflow(key.key_hash);
+  }
   for (std::size_t index = 0; index < records.size(); ++index) {
     const KeyRecord& record = records[index];
     if (!is_valid_key(record.key) || record.quantity == 0 ||

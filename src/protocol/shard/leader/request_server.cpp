@@ -245,6 +245,9 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
   visit_bits(candidates, [&](unsigned index) {
     sales[index]->get_ledger().keys.prefetch_key(keys[index].key_hash);
   });
+  visit_bits(candidates, [&](unsigned index) {
+    sales[index]->get_ledger().keys.prefetch_overflow(keys[index].key_hash);
+  });
   std::uint64_t sold_out_claims = 0;
   visit_bits(candidates, [&](unsigned index) {
     const bool is_sold_out =

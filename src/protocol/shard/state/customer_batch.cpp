@@ -42,6 +42,9 @@ std::uint64_t find_tour_ledgers(std::span<const Ledger* const> ledgers) {
     customers.get_data().keys.prefetch_back();
   });
   visit_bits(tour_claims, [&](unsigned index) {
+    ledgers[index]->customers->get_table().prefetch_overflow(tag_hashes_[index]);
+  });
+  visit_bits(tour_claims, [&](unsigned index) {
     ledgers[index]->customers->get_table().prefetch_match(tag_hashes_[index]);
   });
 }

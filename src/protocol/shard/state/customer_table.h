@@ -54,8 +54,9 @@ class CustomerTable {
   }
   [[nodiscard]] std::uint64_t get_measured_size() const { return measured_size_; }
 
-  // Each of these three reads the memory that the previous one has prefetched.
+  // Each of these reads the memory that the previous one has prefetched.
   void prefetch_slots(std::uint64_t tag_hash) const { index_.prefetch_slots(tag_hash); }
+  void prefetch_overflow(std::uint64_t tag_hash) const { index_.prefetch_overflow(tag_hash); }
   void prefetch_match(std::uint64_t tag_hash) const {
     if (const auto index = index_.find(tag_hash, [](KeyIndex::Location) { return true; })) {
       customers_.prefetch_element(*index);

@@ -61,6 +61,16 @@ class KeyIndex {
     }
   }
 
+  // Reads the bucket that prefetch_slots has prefetched. If that is full, as a tenth of them are,
+  // prefetches the next.
+  void prefetch_overflow(std::uint64_t key_hash) const {
+    const Table& table = tables_[get_table_index(key_hash)];
+    if (table.bucket_count > 0) {
+      const std::size_t home = table.get_home(create_entry(key_hash, 0));
+      prefetch_address(&table.get_bucket(home + (table.get_bucket(home).back() != 0 ? 1 : 0)));
+    }
+  }
+
   // Returns the location that was inserted with `key_hash` and satisfies `is_match`.
   template <class Predicate>
   [[nodiscard]] std::optional<Location> find(std::uint64_t key_hash, Predicate is_match) const {

@@ -52,6 +52,7 @@ class KeyStore {
 
   // Each `key_hash` below is hash_claim_key of the store's hash key and the key.
   void prefetch_key(std::uint64_t key_hash) const { index_.prefetch_slots(key_hash); }
+  void prefetch_overflow(std::uint64_t key_hash) const { index_.prefetch_overflow(key_hash); }
   [[nodiscard]] std::optional<KeyRecord> find_key(std::uint64_t key_hash, ByteView key) const;
   // Sizes the index for `key_count` keys. Precondition: the store is empty.
   void reserve_index(std::size_t key_count);

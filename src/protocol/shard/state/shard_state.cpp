@@ -428,6 +428,11 @@ void ShardState::apply_operations(ByteView operations) {
     }
   }
   for (std::size_t index = 0; index < count; ++index) {
+    if (ledgers[index] != nullptr) {
+      ledgers[index]->keys.prefetch_overflow(keys[index].key_hash);
+    }
+  }
+  for (std::size_t index = 0; index < count; ++index) {
     AppliedClaim& claim = claims[index];
     claim.ledger = ledgers[index];
     if (ledgers[index] != nullptr &&
