@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "io/net/frame_packing.h"
-#include "protocol/wire/codec.h"
 
 namespace tallytree::net {
 namespace {
@@ -14,7 +13,7 @@ namespace {
 constexpr Duration kSampleInterval = 20ms;
 // A longer delay of a wakeup means that the thread has waited for a core.
 constexpr Duration kNormalWakeupDelay = 200us;
-// The buffers circulate among the channels, so each would otherwise reach the largest frame's size.
+// The lists circulate among the channels, so each would otherwise reach the largest frame's size.
 constexpr std::size_t kMaxRetainedSize = std::size_t{512} << 10U;
 
 void clear_buffer(Bytes& buffer) {
@@ -81,18 +80,6 @@ void FrameWriter::stop_thread() {
   }
 }
 
-void FrameWriter::queue_frame(const std::shared_ptr<Channel>& channel, ByteView frame) {
-  wakeup_task_.schedule();
-  const std::lock_guard lock(mutex_);
-  const std::size_t previous_size = channel->frames_.size();
-  append_encoded(channel->frames_, static_cast<FramePrefix>(frame.size()));
-  channel->frames_.append(frame);
-  channel->backlog_size_ += channel->frames_.size() - previous_size;
-  if (!std::exchange(channel->is_scheduled_, true)) {
-    channels_.push_back(channel);
-  }
-}
-
 void FrameWriter::wake_thread() {
   {
     const std::lock_guard lock(mutex_);
@@ -133,15 +120,14 @@ void FrameWriter::run_thread() {
 
 void FrameWriter::write_channel(const std::shared_ptr<Channel>& channel,
                                 std::unique_lock<std::mutex>& lock) {
-  frames_.swap(channel->frames_);
+  std::swap(frames_, channel->frames_);
   lock.unlock();
-  const std::size_t size = frames_.size();
-  for (Decoder decoder(frames_); !decoder.is_empty();) {
-    const ByteView frame = decoder.read_bytes(decoder.read<FramePrefix>());
+  const std::size_t size = frames_.get_size();
+  frames_.visit_frames(encoded_frame_, [this](ByteView frame) {
     frame_sizes_.push_back(append_frame(plaintext_, frame, &packed_frame_));
-  }
+  });
   channel->output_->write_plaintext(plaintext_, ciphertext_);
-  clear_buffer(frames_);
+  frames_.remove_frames(kMaxRetainedSize);
   clear_buffer(plaintext_);
   const bool is_blocked = !ciphertext_.empty();
   if (is_blocked) {
@@ -163,17 +149,17 @@ void FrameWriter::write_channel(const std::shared_ptr<Channel>& channel,
   if (channel->backlog_size_.fetch_sub(size) > kWritableBacklogSize) {
     loop_.post({});
   }
-  channel->is_scheduled_ = !channel->frames_.empty();
+  channel->is_scheduled_ = !channel->frames_.is_empty();
   if (channel->is_scheduled_) {
     channels_.push_back(channel);
   }
 }
 
 void FrameWriter::return_backlog(Channel& channel, ByteView ciphertext) {
-  Bytes frames;
+  FrameList frames;
   {
     const std::lock_guard lock(mutex_);
-    frames.swap(channel.frames_);
+    std::swap(frames, channel.frames_);
     channel.backlog_size_ = 0;
     channel.is_scheduled_ = false;
   }

@@ -14,6 +14,7 @@
 #include "io/net/cpu_usage_reader.h"
 #include "io/net/detached_output.h"
 #include "io/net/event_loop.h"
+#include "io/net/frame_list.h"
 #include "io/net/traffic_meter.h"
 
 namespace tallytree::net {
@@ -41,9 +42,9 @@ class FrameWriter {
   // The frames of one connection. While it has a backlog, every frame must go through it.
   class Channel {
    public:
-    // Gets the ciphertext that the socket has not accepted, and the frames behind it, each with a
-    // length prefix. The channel is empty again.
-    using BlockedHandler = std::function<void(ByteView ciphertext, ByteView frames)>;
+    // Gets the ciphertext that the socket has not accepted, and the frames behind it. The channel
+    // is empty again.
+    using BlockedHandler = std::function<void(ByteView ciphertext, const FrameList& frames)>;
 
     Channel(std::shared_ptr<DetachedOutput> output, BlockedHandler handle_blocked)
         : output_(std::move(output)), handle_blocked_(std::move(handle_blocked)) {}
@@ -59,7 +60,7 @@ class FrameWriter {
     BlockedHandler handle_blocked_;
     std::atomic<std::size_t> backlog_size_ = 0;
     // FrameWriter::mutex_ guards these two.
-    Bytes frames_;
+    FrameList frames_;
     // The channel is in FrameWriter::channels_, is being written, or is blocked.
     bool is_scheduled_ = false;
   };
@@ -70,8 +71,18 @@ class FrameWriter {
 
   // Returns whether a connection without a backlog should use its channel now.
   [[nodiscard]] bool is_active();
-  // The thread wakes at the end of the iteration.
-  void queue_frame(const std::shared_ptr<Channel>& channel, ByteView frame);
+  // `frame` is a ByteView or a DeferredFrame. The thread wakes at the end of the iteration.
+  template <class Frame>
+  void queue_frame(const std::shared_ptr<Channel>& channel, Frame frame) {
+    wakeup_task_.schedule();
+    const std::lock_guard lock(mutex_);
+    const std::size_t previous_size = channel->frames_.get_size();
+    channel->frames_.append_frame(std::move(frame));
+    channel->backlog_size_ += channel->frames_.get_size() - previous_size;
+    if (!std::exchange(channel->is_scheduled_, true)) {
+      channels_.push_back(channel);
+    }
+  }
   // Returns once the thread has offered the queued frames to their sockets.
   void stop_thread();
 
@@ -106,7 +117,8 @@ class FrameWriter {
   std::condition_variable condition_;
 
   // Temporary storage of the thread.
-  Bytes frames_;
+  FrameList frames_;
+  Bytes encoded_frame_;
   Bytes packed_frame_;
   Bytes plaintext_;
   Bytes ciphertext_;

@@ -64,21 +64,39 @@ void PeerConnection::initialize() {
 }
 
 void PeerConnection::send_frame(ByteView frame) {
-  TALLYTREE_ASSERT(frame.size() <= kMaxFrameSize);
-  if (has_overflowed_ || get_backlog_size() + frame.size() > kMaxBacklogSize) {
-    has_overflowed_ = true;
-    timer_.set_timeout(0s);
+  if (!admit_frame(frame.size())) {
     return;
   }
-  context_.traffic.record_sent(context_.loop.get_now());
   if (should_queue_frame()) {
     context_.writer.queue_frame(channel_, frame);
   } else {
     write_frame(frame);
   }
+}
+
+void PeerConnection::send_frame(DeferredFrame frame) {
+  if (!admit_frame(frame.size)) {
+    return;
+  }
+  if (should_queue_frame()) {
+    context_.writer.queue_frame(channel_, std::move(frame));
+  } else {
+    write_frame(frame.encode_frame(context_.encoded_frame));
+  }
+}
+
+bool PeerConnection::admit_frame(std::size_t size) {
+  TALLYTREE_ASSERT(size <= kMaxFrameSize);
+  if (has_overflowed_ || get_backlog_size() + size > kMaxBacklogSize) {
+    has_overflowed_ = true;
+    timer_.set_timeout(0s);
+    return false;
+  }
+  context_.traffic.record_sent(context_.loop.get_now());
   if (retransmission_timer_.get_deadline() == kNever) {
     retransmission_timer_.set_timeout(kMinExhaustionDelay);
   }
+  return true;
 }
 
 bool PeerConnection::should_queue_frame() {
@@ -93,7 +111,7 @@ bool PeerConnection::should_queue_frame() {
   if (auto output = channel_ ? nullptr : stream_.detach_output()) {
     channel_ = std::make_shared<FrameWriter::Channel>(
         std::move(output),
-        [this](ByteView ciphertext, ByteView frames) { take_backlog(ciphertext, frames); });
+        [this](ByteView ciphertext, const FrameList& frames) { take_backlog(ciphertext, frames); });
   }
   return channel_ != nullptr;
 }
@@ -106,11 +124,9 @@ void PeerConnection::write_frame(ByteView frame) {
   }
 }
 
-void PeerConnection::take_backlog(ByteView ciphertext, ByteView frames) {
+void PeerConnection::take_backlog(ByteView ciphertext, const FrameList& frames) {
   stream_.append_ciphertext(ciphertext);
-  for (Decoder decoder(frames); !decoder.is_empty();) {
-    write_frame(decoder.read_bytes(decoder.read<FramePrefix>()));
-  }
+  frames.visit_frames(context_.encoded_frame, [this](ByteView frame) { write_frame(frame); });
 }
 
 std::size_t PeerConnection::get_backlog_size() const {

@@ -81,6 +81,7 @@ struct PeerContext {
   ResourceLimits port_limits = get_internal_port_limits(read_resource_limits());
   UnauthenticatedPool unauthenticated_pool{port_limits.memory_size};
   // Scratch buffers of one frame being sent and one being handled.
+  Bytes encoded_frame;
   Bytes packed_frame;
   Bytes unpacked_frame;
 };
@@ -94,6 +95,7 @@ class PeerConnection final : private StreamHandler {
 
   // Never calls the observer. Closes the connection later if the backlog exceeds its hard limit.
   void send_frame(ByteView frame);
+  void send_frame(DeferredFrame frame);
   [[nodiscard]] bool is_writable() const;
 
   // Set from the start on a dialed connection, and otherwise once the certificate is verified.
@@ -114,10 +116,12 @@ class PeerConnection final : private StreamHandler {
   void initialize();
   // Returns the bytes of the frames that the kernel has not accepted.
   [[nodiscard]] std::size_t get_backlog_size() const;
+  // Counts a frame of `size` bytes, or returns false if the backlog has no room for it.
+  [[nodiscard]] bool admit_frame(std::size_t size);
   [[nodiscard]] bool should_queue_frame();
   void write_frame(ByteView frame);
   // See FrameWriter::Channel::BlockedHandler.
-  void take_backlog(ByteView ciphertext, ByteView frames);
+  void take_backlog(ByteView ciphertext, const FrameList& frames);
   void read_frames();
   void send_hello(const std::string& refusal);
   [[nodiscard]] PeerHello decode_hello(ByteView frame) const;

@@ -154,6 +154,12 @@ void PeerTransport::send_frame(NodeId peer, ByteView frame) {
   }
 }
 
+void PeerTransport::send_deferred_frame(NodeId peer, DeferredFrame frame) {
+  if (const auto entry = peers_.find(peer); entry != peers_.end()) {
+    entry->second->send_frame(std::move(frame));
+  }
+}
+
 bool PeerTransport::is_writable(NodeId peer) const {
   const auto entry = peers_.find(peer);
   return entry == peers_.end() || entry->second->is_writable();

@@ -86,6 +86,7 @@ class PeerTransport final : public Environment, private PeerObserver {
   void update_tls(TlsContext tls);
 
   void send_frame(NodeId peer, ByteView frame) override;
+  void send_deferred_frame(NodeId peer, DeferredFrame frame) override;
   [[nodiscard]] bool is_writable(NodeId peer) const override;
   [[nodiscard]] WallTime get_wall_time() const override;
   [[nodiscard]] CpuUsage read_cpu_usage() override { return cpu_usage_.read_usage(); }

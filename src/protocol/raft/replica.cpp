@@ -11,6 +11,12 @@
 #include "protocol/wire/codec.h"
 
 namespace tallytree::raft {
+namespace {
+
+// Copying a smaller frame costs less than the allocations of a DeferredFrame.
+constexpr std::size_t kMinDeferredFrameSize = std::size_t{8} << 10U;
+
+}  // namespace
 
 Replica::Replica(const ReplicaConfig& config, Environment& environment, LogStore& store,
                  StateMachine& state_machine, TimePoint now)
@@ -453,11 +459,22 @@ void Replica::send_frame(PeerIndex peer, TimePoint now) {
     frame.append_reply->link_report = link_report_;
   }
   frame.clock = clock_.create_stamp(peer, now);
-  // Growing a string fills it with zeros, so the buffer keeps its greatest size.
-  const std::size_t size = get_encoded_size(frame);
-  frame_buffer_.resize(std::max(frame_buffer_.size(), size));
-  write_encoded(frame_buffer_.data(), frame);
-  context_.environment.send_frame(get_peer_id(peer), {frame_buffer_.data(), size});
+  if (const std::size_t size = get_encoded_size(frame);
+      size >= kMinDeferredFrameSize && frame.append && !frame.append->snapshot) {
+    std::vector<SharedBytes> commands;
+    commands.reserve(frame.append->entries.size());
+    for (LogIndex index = frame.append->previous.index;
+         const AppendEntry& entry : frame.append->entries) {
+      commands.push_back(context_.log.get_entry(++index).command);
+      TALLYTREE_ASSERT(commands.back().view.data() == entry.command.data());
+    }
+    return context_.environment.send_deferred_frame(
+        get_peer_id(peer), {size, [frame = std::move(frame), commands = std::move(commands)](
+                                      char* output) { write_encoded(output, frame); }});
+  }
+  frame_buffer_.clear();
+  append_encoded(frame_buffer_, frame);
+  context_.environment.send_frame(get_peer_id(peer), frame_buffer_);
 }
 
 std::optional<Term> Replica::get_leader_term() const {

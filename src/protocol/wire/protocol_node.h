@@ -2,6 +2,7 @@
 // Environment and drive a ProtocolNode from one thread.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -39,6 +40,20 @@ struct SharedSegment {
   bool is_pending = false;
 };
 
+// A frame that any thread can encode, at any time.
+struct DeferredFrame {
+  // Returns the frame in `buffer`, which keeps its greatest size so that it is zeroed only once.
+  [[nodiscard]] ByteView encode_frame(Bytes& buffer) const {
+    buffer.resize(std::max(buffer.size(), size));
+    write_bytes(buffer.data());
+    return {buffer.data(), size};
+  }
+
+  std::size_t size = 0;
+  // Writes `size` bytes, and owns the data that it reads.
+  std::function<void(char*)> write_bytes;
+};
+
 // Services that protocol logic calls. No method calls back into the ProtocolNode.
 class Environment {
  public:
@@ -47,6 +62,12 @@ class Environment {
   // Copies `frame` into the connection to `peer`, or discards it if there is none. Within one
   // connection, frames arrive in order and at most once.
   virtual void send_frame(NodeId peer, ByteView frame) = 0;
+  // Like send_frame, but can leave the copying of a large frame to another thread.
+  // NOLINTNEXTLINE(performance-unnecessary-value-param): an override stores the frame.
+  virtual void send_deferred_frame(NodeId peer, DeferredFrame frame) {
+    Bytes buffer;
+    send_frame(peer, frame.encode_frame(buffer));
+  }
   // Returns false while the connection to `peer` has a backlog of unwritten bytes. The node is
   // flushed when that changes.
   [[nodiscard]] virtual bool is_writable(NodeId peer) const = 0;

@@ -125,7 +125,14 @@ TEST_F(FrameWriterTest, KeepsTheOrderOfFramesWhileTheSocketBlocksAndRepliesArriv
   for (std::size_t index = 0; index < 300; ++index) {
     frames.push_back(std::to_string(index) + " 3f2504e0-4f89-41d3-9a0c-0305e82c3301" +
                      create_pattern(index % 100 == 50 ? 8 << 20 : index * 50));
-    child->transport.send_frame(parent->id, frames.back());
+    if (index % 3 == 0) {
+      child->transport.send_deferred_frame(
+          parent->id, {frames.back().size(), [frame = frames.back()](char* output) {
+                         frame.copy(output, frame.size());
+                       }});
+    } else {
+      child->transport.send_frame(parent->id, frames.back());
+    }
     parent->transport.send_frame(child->id, "reply");
     ASSERT_TRUE(wait_until([&] { return parent->frames.size() + 20 > index; }));
   }
