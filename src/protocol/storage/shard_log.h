@@ -51,8 +51,8 @@ struct AddBlock {
   Block block;
 };
 
-// An AddBlock with a timer of its own, which counts towards the max_count of an AdvanceTimers. Only
-// the conversion of disk formats 1 to 5 produces it.
+// An AddBlock with a timer of its own, which counts towards the max_count of an AdvanceTimers. It
+// has each block of disk formats 1 to 5, and one that was granted before its predecessor.
 struct AddTimedBlock {
   SaleId sale_id = 0;
   Block block;

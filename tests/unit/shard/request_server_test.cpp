@@ -137,6 +137,31 @@ class RequestServerTest : public testing::Test,
   std::vector<std::tuple<SequenceNumber, std::uint32_t, Status>> answers;
 };
 
+TEST_F(RequestServerTest, BlockThatWasGrantedBeforeItsPredecessorHasItsOwnTimer) {
+  directory.store_record({.id = kSaleId + 1,
+                          .version = 2,
+                          .name = "held",
+                          .settings = {.capacity = 1000, .hold_seconds = 1},
+                          .state = directory.find_by_id(kSaleId)->state,
+                          .shard_count = 1});
+  SaleServer& sale = *sales.find_sale(kSaleId + 1);
+  send_claim(0, sale.get_id(), "a");
+  send_claim(1, sale.get_id(), "b");
+  apply_entry(propose_entry({}));
+  ASSERT_TRUE(sale.handle_block({.range = {0, 1}, .first_seat = 1, .granted_at = 9'000'000}));
+  ASSERT_TRUE(sale.handle_block({.range = {1, 1}, .first_seat = 2, .granted_at = 1'000'000}));
+  apply_entry(propose_entry({}));
+  EXPECT_EQ(context.waiting_claim_count, 0);
+  apply_entry(encode_shard_entry(AdvanceTimers{.sale_id = sale.get_id(), .max_count = 10},
+                                 AdvanceTimers{.sale_id = sale.get_id(),
+                                               .service_time_us = 1'000'000,
+                                               .max_count = 10,
+                                               .confirmed_time = 2'000'000}),
+              2);
+  EXPECT_EQ(sale.get_ledger().holds->find_refusal(0), std::nullopt);
+  EXPECT_EQ(sale.get_ledger().holds->find_refusal(1), Status::kExpired);
+}
+
 TEST_F(RequestServerTest, ThrowsAtAnInvalidClaimOfTheCurrentFrame) {
   const Bytes request = encode(Request(ClaimRequest{kSaleId, 0, "a"}));
   EXPECT_THROW(server.handle_requests(kClaimOrigin, std::array{ByteView(request)}), DecodeError);

@@ -98,6 +98,10 @@ void CommitHandler::handle_applied(const AppliedOperation<ShardOperation>& appli
   if (const auto* creation = std::get_if<CreateLedger>(&applied.operation)) {
     return sales_.handle_created_ledger(creation->sale_id, *applied.ledger);
   }
+  if (const auto* timed = std::get_if<AddTimedBlock>(&applied.operation)) {
+    const AppliedOperation<AddBlock> block{{timed->sale_id, timed->block}, applied.ledger};
+    return handle_applied(std::span(&block, 1));
+  }
   std::visit(
       [this](const auto& operation) {
         handle_operation(operation, sales_.find_used_sale(get_sale_id(operation)));

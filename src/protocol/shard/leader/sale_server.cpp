@@ -395,8 +395,14 @@ void SaleServer::handle_applied_revocation(IndexRange range) {
   }
   proposed_length_ = block.range.get_end();
   last_number_ = get_last_number(block);
+  // The holds of one timer expire in ledger order, so a root whose clock went back needs another.
+  if (block.granted_at <
+      (proposed_blocks_.empty() ? ledger_->last_block : proposed_blocks_.back()).granted_at) {
+    context_.entries.append_urgent(AddTimedBlock{id_, block});
+  } else {
+    context_.entries.append_urgent(AddBlock{id_, block});
+  }
   proposed_blocks_.push_back(block);
-  context_.entries.append_urgent(AddBlock{id_, block});
   return true;
 }
 
