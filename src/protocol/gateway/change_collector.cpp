@@ -62,7 +62,8 @@ class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
     const std::uint64_t version = runner_.get_directory().get_version();
     const ChangeCursor& cursor = operation_.after;
     page_.next_after.directory_version = version;
-    for (const SaleId oldest_sale_id : oldest_sales_.get_ids(runner_.get_directory())) {
+    for (const auto [oldest_sale_id, oldest_version] :
+         oldest_sales_.get_entries(runner_.get_directory())) {
       const std::size_t index = shards_.size();
       JournalRequest& request = shards_.emplace_back().request;
       request = {.start = operation_.start,
@@ -74,11 +75,13 @@ class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
         continue;
       }
       // A shard whose sales are all newer than the cursor may have been replaced since.
-      if (index >= cursor.positions.size() ||
-          (index > 0 && oldest_sale_id.get_value() > cursor.directory_version)) {
+      if (index >= cursor.positions.size()) {
         request.start = JournalStart::kUnreadSales;
       } else {
         request.position = cursor.positions[index];
+        if (index > 0 && oldest_version > cursor.directory_version) {
+          request.start = JournalStart::kPositionOrUnreadSales;
+        }
       }
     }
   }
@@ -192,20 +195,21 @@ class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
 
 }  // namespace
 
-const std::vector<SaleId>& OldestSales::get_ids(const SaleDirectory& directory) {
-  if (ids_.empty()) {
-    static constexpr SaleId kNoSale(UINT64_MAX);
-    ids_.push_back(kNoSale);
+const std::vector<OldestSales::Entry>& OldestSales::get_entries(const SaleDirectory& directory) {
+  if (entries_.empty()) {
+    entries_.emplace_back();
     for (const auto& [version, record] : directory.get_records()) {
       const std::size_t shard_count =
           record->state != SaleState::kDeleted ? record->shard_count : 0;
-      ids_.resize(std::max(ids_.size(), shard_count), kNoSale);
+      entries_.resize(std::max(entries_.size(), shard_count));
       for (std::size_t shard = 0; shard < shard_count; ++shard) {
-        ids_[shard] = std::min(ids_[shard], record->id);
+        Entry& entry = entries_[shard];
+        entry = {std::min(entry.id, record->id),
+                 std::min(entry.version, std::max(record->id.get_value(), record->move_version))};
       }
     }
   }
-  return ids_;
+  return entries_;
 }
 
 void collect_change_page(TaskRunner& runner, const TaskPointer& task, OldestSales& oldest_sales,

@@ -10,16 +10,22 @@
 
 namespace tallytree {
 
-// For each shard that a sale uses, the lowest id of those sales. Follows the directory.
+// For each shard that a sale uses, the age of those sales. Follows the directory.
 class OldestSales {
  public:
+  struct Entry {
+    SaleId id{UINT64_MAX};
+    // The lowest version at which one of them was created or last moved, and so had no change yet.
+    std::uint64_t version = UINT64_MAX;
+  };
+
   // Must be called when a sale's record changes.
-  void invalidate_ids() { ids_.clear(); }
+  void invalidate_entries() { entries_.clear(); }
   // Has at least shard 0, whose journal has the deletions.
-  [[nodiscard]] const std::vector<SaleId>& get_ids(const SaleDirectory& directory);
+  [[nodiscard]] const std::vector<Entry>& get_entries(const SaleDirectory& directory);
 
  private:
-  std::vector<SaleId> ids_;
+  std::vector<Entry> entries_;
 };
 
 // Finishes `task` with a ChangePage, without waiting for changes. `oldest_sales` outlives the task.

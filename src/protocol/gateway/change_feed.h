@@ -17,7 +17,7 @@ class ChangeFeed {
   // Must be called before any other method. `handler` outlives this object.
   void set_client_handler(ClientHandler& handler) { client_handler_ = &handler; }
   void start_read(RequestToken token, ReadChanges operation, TimePoint start_time);
-  void handle_sale_change() { oldest_sales_.invalidate_ids(); }
+  void handle_sale_change() { oldest_sales_.invalidate_entries(); }
   // With `is_draining`, no operation waits any longer.
   void flush(bool is_draining);
   [[nodiscard]] TimePoint get_deadline() const { return next_check_time_; }

@@ -163,6 +163,7 @@ struct Sale {
   // See RootData::creation_keys.
   std::optional<HashKey> creation_key;
   bool is_movable = false;
+  std::uint64_t move_version = 0;
 };
 
 class SnapshotWriter {

@@ -71,6 +71,8 @@ enum class JournalStart : std::uint8_t {
   kPosition,
   // Like kOldest, but the consumer must miss no change of a sale that exists.
   kUnreadSales,
+  // kPosition if this journal can continue there, and otherwise kUnreadSales.
+  kPositionOrUnreadSales,
 };
 
 // Answered with a JournalPart, or with kCursorExpired.

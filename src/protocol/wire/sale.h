@@ -193,6 +193,8 @@ struct SaleRecord {
   // The root may still change shard_count. That ends for good when the sale leaves kScheduled, or
   // with a PinRequest. Until then no shard stores a key of the sale, so a change moves no data.
   bool is_movable = false;
+  // The version of the last change of shard_count, or 0.
+  std::uint64_t move_version = 0;
 };
 
 // Returns the hold_seconds of the block that starts at `first_seat` and that its shard has not

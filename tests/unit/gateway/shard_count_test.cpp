@@ -250,6 +250,38 @@ class RetiredShardTest : public ShardCountTest {
   }
 };
 
+TEST_F(ShardCountTest, CursorOfARetiredShardMissesNoChangeOfASaleThatMovesToItsSuccessor) {
+  expect_status(ControlTour{"tour", SaleAction::kDelete});
+  add_shards(1);
+  commit_shard_count(2);
+  create_sale("next", kScheduledSettings, "");
+  create_sale("large", kPlainSettings, "");
+  expect_grants("large");
+  ReadChanges request{.limit = 1000};
+  const auto count_changes = [&] {
+    const OperationResult result = cluster.run_operation(request);
+    EXPECT_EQ(result.status, Status::kOk);
+    const auto& page = std::get<ChangePage>(result.value);
+    request = {.start = JournalStart::kPosition, .after = page.next_after, .limit = 1000};
+    int count = 0;
+    for (Decoder decoder(page.changes); !decoder.is_empty(); ++count) {
+      std::ignore = decoder.read<Change>();
+    }
+    return count;
+  };
+  EXPECT_EQ(count_changes(), kKeyCount);
+
+  commit_shard_count(1);
+  delete_sale("large");
+  cluster.retire_shard();
+  add_shards(1);
+  commit_shard_count(2);
+  control_sale("next", SaleAction::kOpen);
+  expect_grants("next");
+  EXPECT_EQ(count_changes(), kKeyCount + 1) << "the grants, and the deletion";
+  EXPECT_EQ(count_changes(), 0);
+}
+
 TEST_F(RetiredShardTest, IsNoOutageAndARestartedRootDoesNotWaitForIt) {
   EXPECT_TRUE(cluster.get_gateway().get_status().is_ready);
   EXPECT_FALSE(cluster.get_gateway().get_status().has_outage);

@@ -13,7 +13,7 @@ constexpr std::uint64_t kEstimatedRecordSize = 256;
 constexpr std::uint64_t kEstimatedPrefixSize = 50;
 
 static_assert(boost::pfr::tuple_size_v<SaleRecord> ==
-                  boost::pfr::tuple_size_v<root_format::Record> + 4,
+                  boost::pfr::tuple_size_v<root_format::Record> + 5,
               "create_stored_sale and load_sale copy each further field of SaleRecord");
 
 root_format::Sale create_stored_sale(const RootData& data, const SaleRecord& record) {
@@ -22,6 +22,7 @@ root_format::Sale create_stored_sale(const RootData& data, const SaleRecord& rec
   sale.tour = record.tour;
   sale.seat_lengths = record.seat_lengths;
   sale.is_movable = record.is_movable;
+  sale.move_version = record.move_version;
   if (const auto entry = data.creation_keys.find(record.id); entry != data.creation_keys.end()) {
     sale.creation_key = entry->second;
   }
@@ -52,6 +53,7 @@ void load_sale(RootData& data, const root_format::Sale& sale) {
   record.tour = sale.tour;
   record.seat_lengths = sale.seat_lengths;
   record.is_movable = sale.is_movable;
+  record.move_version = sale.move_version;
   if (sale.creation_key) {
     data.creation_keys[record.id] = *sale.creation_key;
   }

@@ -37,6 +37,7 @@ void move_sale(const RootUpdate& update, SaleRecord record, std::uint8_t shard_c
   allocation.shards = std::vector<Allocation::ShardPrefix>(shard_count);
   update.data.update_size(allocation);
   record.shard_count = shard_count;
+  record.move_version = update.get_next_version();
   store_routing_change(update, std::move(record));
 }
 

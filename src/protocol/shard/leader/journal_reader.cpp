@@ -65,6 +65,10 @@ class JournalReader {
       return journal_.can_continue(request_.position) ? std::optional(request_.position)
                                                       : std::nullopt;
     }
+    if (request_.start == JournalStart::kPositionOrUnreadSales &&
+        journal_.can_continue(request_.position)) {
+      return request_.position;
+    }
     if (request_.start == JournalStart::kLatest) {
       const std::uint64_t count =
           find_partition_index(journal_.get_record_count(), [&](std::size_t offset) {
@@ -73,7 +77,7 @@ class JournalReader {
           });
       return journal_.create_position(header.first_sequence + count);
     }
-    if (request_.start == JournalStart::kUnreadSales &&
+    if (request_.start != JournalStart::kOldest &&
         header.expired_sale_id >= request_.oldest_sale_id) {
       return std::nullopt;
     }
