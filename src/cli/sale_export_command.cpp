@@ -1,4 +1,6 @@
 #include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -7,6 +9,7 @@
 
 #include "admin/client/ledger_export.h"
 #include "admin/client/tour_client.h"
+#include "admin/offline/stored_api.h"
 #include "cli/commands.h"
 #include "cli/connection_options.h"
 #include "cli/signal_cleanup.h"
@@ -18,6 +21,7 @@ namespace tallytree {
 namespace {
 
 constexpr int kDataLossExitCode = 3;
+constexpr const char* kDataLossNote = "the output has only the seats that survived";
 
 enum class ExportKind : std::uint8_t { kSeats, kGaps, kWaitlist, kTour };
 
@@ -28,6 +32,7 @@ struct ExportCommandOptions {
   std::string format = "csv";
   bool is_json = false;
   std::filesystem::path output_path;
+  std::vector<std::string> data_directories;
 };
 
 // Reports progress on stderr: in place on a terminal, and otherwise as occasional lines.
@@ -58,15 +63,11 @@ class ExportProgress {
   TimePoint last_update_ = start_;
 };
 
-int run_export(const ExportCommandOptions& options) {
-  if (options.format != "csv" && options.format != "jsonl") {
-    throw ConfigError(fmt::format("--format must be csv or jsonl, got '{}'", options.format));
-  }
+ExportResult write_export(const ExportCommandOptions& options, const ExportSource& source) {
   ExportOptions selection = options.selection;
   selection.accepts_data_loss = true;
   selection.format =
       options.is_json || options.format == "jsonl" ? SeatFormat::kJsonLines : SeatFormat::kCsv;
-  const ClusterClient client = create_client(options.connection, "auditor");
   std::optional<AtomicFile> file;
   if (!options.output_path.empty()) {
     // Keys can be used to look up seats, so other users must not read them.
@@ -82,20 +83,56 @@ int run_export(const ExportCommandOptions& options) {
     progress.update_progress(last_seat, granted);
   };
   const ExportResult result =
-      is_tour ? export_tour(client, selection.sale, selection, write_output)
-              : (is_waitlist ? export_waitlist : export_ledger)(client, selection, write_output);
+      is_tour ? export_tour(source, selection.sale, selection, write_output)
+              : (is_waitlist ? export_waitlist : export_ledger)(source, selection, write_output);
   if (file) {
     file->commit_file(FileSync::kDurable);
   }
   progress.print_summary(result.row_count);
-  if (result.has_data_loss) {
-    fmt::print(
-        stderr,
-        "tallytree: {} stopped with data_loss; the output has only the seats that survived\n",
-        selection.sale);
+  return result;
+}
+
+int export_from_gateways(const ExportCommandOptions& options) {
+  const ClusterClient client = create_client(options.connection, "auditor");
+  if (write_export(options, std::bind_front(&ClusterClient::send_to_gateway, &client))
+          .has_data_loss) {
+    fmt::print(stderr, "tallytree: {} stopped with data_loss; {}\n", options.selection.sale,
+               kDataLossNote);
     return kDataLossExitCode;
   }
   return 0;
+}
+
+int export_from_directories(const ExportCommandOptions& options) {
+  // The storage reports damage through the log, and standard output may hold the rows.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("export"));
+  spdlog::set_pattern("tallytree: warning: %v");
+  const ClusterConfig cluster = load_cluster_config(options.connection.config_path);
+  const StoredSales sales(
+      cluster, open_replica_directories(cluster, options.data_directories),
+      [&options](const SaleRecord& record) {
+        return (options.kind == ExportKind::kTour ? record.tour : record.name) ==
+               options.selection.sale;
+      });
+  for (const std::string& warning : sales.get_warnings()) {
+    spdlog::warn("{}", warning);
+  }
+  const ExportResult result =
+      write_export(options, [&sales](const HttpRequest& request, Duration /*timeout*/) {
+        return answer_export_request(sales, request.target);
+      });
+  if (result.has_data_loss) {
+    fmt::print(stderr, "tallytree: {} has lost data; {}\n", options.selection.sale, kDataLossNote);
+  }
+  return result.has_data_loss || !sales.get_warnings().empty() ? kDataLossExitCode : 0;
+}
+
+int run_export(const ExportCommandOptions& options) {
+  if (options.format != "csv" && options.format != "jsonl") {
+    throw ConfigError(fmt::format("--format must be csv or jsonl, got '{}'", options.format));
+  }
+  return options.data_directories.empty() ? export_from_gateways(options)
+                                          : export_from_directories(options);
 }
 
 void add_export_command(Command command, ExportKind kind) {
@@ -113,6 +150,9 @@ void add_export_command(Command command, ExportKind kind) {
   command.add_flag("--json", options->is_json, "The same as --format jsonl").exclude_option(format);
   command.add_option("-o,--output", options->output_path,
                      "A file that appears once the export is complete; standard output by default");
+  command.add_option("--data-dir", options->data_directories,
+                     "Read these data directories of stopped replicas, or those inside them, "
+                     "instead of asking a gateway");
   add_connection_options(command, options->connection);
   command.set_action([options] { return run_export(*options); });
 }

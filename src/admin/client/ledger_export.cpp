@@ -62,9 +62,9 @@ ExportRow convert_row(const PageRow& source, const ExportOptions& options) {
 }
 
 // Appends the rows of the next page of `range`.
-void append_page(const ClusterClient& client, const ExportOptions& options, PageRange& range,
+void append_page(const ExportSource& source, const ExportOptions& options, PageRange& range,
                  RangeOutput& output) {
-  fetch_page(client, range, [&](const PageRow& row) {
+  fetch_page(source, range, [&](const PageRow& row) {
     ++output.row_count;
     if (range.is_waitlist) {
       append_waitlist_row(
@@ -81,11 +81,10 @@ void append_page(const ClusterClient& client, const ExportOptions& options, Page
   output.last_number = range.is_waitlist ? output.last_number : range.after;
 }
 
-RangeOutput fetch_range(const ClusterClient& client, const ExportOptions& options,
-                        PageRange range) {
+RangeOutput fetch_range(const ExportSource& source, const ExportOptions& options, PageRange range) {
   RangeOutput output;
   while (range.after < range.last) {
-    append_page(client, options, range, output);
+    append_page(source, options, range, output);
   }
   return output;
 }
@@ -100,11 +99,12 @@ struct SaleSummary {
   std::uint64_t seat_count = kMaxCapacity;
 };
 
-SaleSummary read_summary(const ClusterClient& client, const ExportOptions& options) {
+SaleSummary read_summary(const ExportSource& source, const ExportOptions& options) {
   const HttpRequest request{.target = format_sale_path(options.sale)};
-  const HttpResponse response = client.send_to_gateway(request);
+  const HttpResponse response = source(request, ClusterClient::kRetryTimeout);
   if (options.accepts_data_loss && get_problem_field(response, "code") == "data_loss") {
-    const boost::json::value page = client.call_api({.target = request.target + "/seats?limit=1"});
+    const boost::json::value page =
+        boost::json::parse(fetch_document(source, request.target + "/seats?limit=1"));
     const boost::json::array& rows = page.at("seats").as_array();
     return {std::nullopt, !rows.empty() && rows.front().as_object().contains("status")};
   }
@@ -121,9 +121,9 @@ SaleSummary read_summary(const ClusterClient& client, const ExportOptions& optio
 
 }  // namespace
 
-ExportResult export_ledger(const ClusterClient& client, const ExportOptions& options,
+ExportResult export_ledger(const ExportSource& source, const ExportOptions& options,
                            const ExportSink& write_output) {
-  const SaleSummary summary = read_summary(client, options);
+  const SaleSummary summary = read_summary(source, options);
   const std::uint64_t total_count = summary.granted ? summary.seat_count : 0;
   write_output(options.is_tour_part ? "" : get_header(options, summary.has_holds), 0, total_count);
   ExportResult result{.has_data_loss = !summary.granted};
@@ -143,7 +143,7 @@ ExportResult export_ledger(const ClusterClient& client, const ExportOptions& opt
   while (range.after < last_seat || !pending_ranges.empty()) {
     if (range.after < last_seat && pending_ranges.size() < concurrency) {
       range.last = std::min(range.after + kMaxPageSize, last_seat);
-      pending_ranges.push_back(std::async(std::launch::async, fetch_range, std::cref(client),
+      pending_ranges.push_back(std::async(std::launch::async, fetch_range, std::cref(source),
                                           std::cref(options), range));
       range.after = range.last;
     } else {
@@ -156,20 +156,20 @@ ExportResult export_ledger(const ClusterClient& client, const ExportOptions& opt
   range.is_sparse = true;
   while (range.after < range.last) {
     RangeOutput output;
-    append_page(client, options, range, output);
+    append_page(source, options, range, output);
     write_range(output);
   }
   return result;
 }
 
-ExportResult export_waitlist(const ClusterClient& client, const ExportOptions& options,
+ExportResult export_waitlist(const ExportSource& source, const ExportOptions& options,
                              const ExportSink& write_output) {
-  ExportResult result{.has_data_loss = !read_summary(client, options).granted};
+  ExportResult result{.has_data_loss = !read_summary(source, options).granted};
   PageRange range{format_sale_path(options.sale), true, format_filter(options), 0,
                   kMaxWaitlistCapacity,           true};
   for (RangeOutput output{std::string(get_waitlist_header(options.format))};
        range.after < range.last; output = {}) {
-    append_page(client, options, range, output);
+    append_page(source, options, range, output);
     write_output(output.text, output.last_number, 0);
     result.row_count += output.row_count;
   }

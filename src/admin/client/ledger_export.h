@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "admin/client/cluster_client.h"
+#include "admin/client/ledger_page.h"
 #include "admin/client/seat_format.h"
 
 namespace tallytree {
@@ -37,11 +37,11 @@ using ExportSink =
 
 // Exports, in seat order, the seats that were granted when the call started. Throws
 // std::runtime_error if a request keeps failing, or if a seat is missing without data loss.
-ExportResult export_ledger(const ClusterClient& client, const ExportOptions& options,
+ExportResult export_ledger(const ExportSource& source, const ExportOptions& options,
                            const ExportSink& write_output);
 
 // Exports the waitlist in the order of its positions, which `write_output` gets in place of seats.
-ExportResult export_waitlist(const ClusterClient& client, const ExportOptions& options,
+ExportResult export_waitlist(const ExportSource& source, const ExportOptions& options,
                              const ExportSink& write_output);
 
 // Returns the text that precedes the rows of a tour. They start with `sale`, and in CSV have the

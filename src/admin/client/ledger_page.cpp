@@ -174,11 +174,17 @@ void read_page(std::string_view body, PageRange& range, const RowVisitor& visit_
   range.after = *last;
 }
 
-void fetch_page(const ClusterClient& client, PageRange& range, const RowVisitor& visit_row) {
-  const HttpRequest request = create_page_request(range);
-  const HttpResponse response = client.send_to_gateway(request, kPageTimeout);
+std::string fetch_document(const ExportSource& source, const std::string& target,
+                           Duration timeout) {
+  const HttpRequest request{.target = target};
+  HttpResponse response = source(request, timeout);
   check_success(request, response);
-  read_page(response.body, range, visit_row);
+  return std::move(response.body);
+}
+
+void fetch_page(const ExportSource& source, PageRange& range, const RowVisitor& visit_row) {
+  read_page(fetch_document(source, create_page_request(range).target, kPageTimeout), range,
+            visit_row);
 }
 
 }  // namespace tallytree

@@ -14,6 +14,14 @@ namespace tallytree {
 inline constexpr std::uint64_t kMaxPageSize = 25'000;
 inline constexpr Duration kPageTimeout = 30s;
 
+// Answers the GET requests of an export like a gateway, from any thread. It may retry a request
+// until `timeout`.
+using ExportSource = std::function<HttpResponse(const HttpRequest& request, Duration timeout)>;
+
+// Returns the body of the response to `target`. Throws std::runtime_error unless the status is 2xx.
+[[nodiscard]] std::string fetch_document(const ExportSource& source, const std::string& target,
+                                         Duration timeout = ClusterClient::kRetryTimeout);
+
 // The seats, or the waitlist positions, from after + 1 to last.
 struct PageRange {
   // From format_sale_path.
@@ -50,6 +58,6 @@ using RowVisitor = std::function<void(const PageRow& row)>;
 // past them. Throws std::runtime_error if the page is malformed, covers nothing or lacks a row.
 void read_page(std::string_view body, PageRange& range, const RowVisitor& visit_row);
 // Requests and reads the next page of `range`, which is not empty.
-void fetch_page(const ClusterClient& client, PageRange& range, const RowVisitor& visit_row);
+void fetch_page(const ExportSource& source, PageRange& range, const RowVisitor& visit_row);
 
 }  // namespace tallytree

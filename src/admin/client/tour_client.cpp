@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
 #include <condition_variable>
 #include <mutex>
@@ -19,17 +20,17 @@ constexpr std::size_t kMaxListedErrorCount = 10;
 constexpr std::size_t kMaxBufferSize = std::size_t{4} << 20U;
 
 // Also for a tour that has stopped with data_loss, which has no reading.
-std::vector<std::string> list_sale_names(const ClusterClient& client, const std::string& tour) {
+std::vector<std::string> list_sale_names(const ExportSource& source, const std::string& tour) {
   const auto is_in_tour = [&tour](const boost::json::value& document) {
     const boost::json::value* name = document.as_object().if_contains("tour");
     return name != nullptr && name->as_string() == tour;
   };
-  if (const boost::json::value list = client.call_api({.target = "/v1/tours"});
+  if (const boost::json::value list = boost::json::parse(fetch_document(source, "/v1/tours"));
       std::ranges::none_of(list.at("tours").as_array(), is_in_tour)) {
     throw std::runtime_error(fmt::format("unknown_tour: no tour has the name {:?}", tour));
   }
   std::vector<std::string> names;
-  const boost::json::value list = client.call_api({.target = "/v1/sales"});
+  const boost::json::value list = boost::json::parse(fetch_document(source, "/v1/sales"));
   for (const boost::json::value& sale : list.at("sales").as_array()) {
     if (is_in_tour(sale)) {
       names.emplace_back(sale.at("sale").as_string());
@@ -107,9 +108,9 @@ void create_tour_sales(const ClusterClient& client, std::span<const SaleRow> row
   }
 }
 
-ExportResult export_tour(const ClusterClient& client, const std::string& tour,
+ExportResult export_tour(const ExportSource& source, const std::string& tour,
                          const ExportOptions& options, const ExportSink& write_output) {
-  const std::vector<std::string> sales = list_sale_names(client, tour);
+  const std::vector<std::string> sales = list_sale_names(source, tour);
   write_output(get_tour_header(options), 0, sales.size());
   ExportResult total;
   WriteOrder order;
@@ -125,7 +126,7 @@ ExportResult export_tour(const ClusterClient& client, const std::string& tour,
       write_output(std::exchange(buffer, {}), index + 1, sales.size());
     };
     const ExportResult result =
-        export_ledger(client, selection, [&](std::string_view text, auto, auto) {
+        export_ledger(source, selection, [&](std::string_view text, auto, auto) {
           if (buffer.append(text).size() >= kMaxBufferSize) {
             flush_buffer();
           }

@@ -17,7 +17,7 @@ void create_tour_sales(const ClusterClient& client, std::span<const SaleRow> row
 // Like export_ledger for each sale of `tour`, in the order of their names and with the column
 // `sale`. `write_output` gets the numbers of sales in place of those of seats, from one thread at a
 // time.
-ExportResult export_tour(const ClusterClient& client, const std::string& tour,
+ExportResult export_tour(const ExportSource& source, const std::string& tour,
                          const ExportOptions& options, const ExportSink& write_output);
 
 }  // namespace tallytree

@@ -59,11 +59,13 @@ void sync_ancestors(const fs::path& directory) {
   }
 }
 
-File lock_directory(const fs::path& path) {
+File lock_directory(const fs::path& path, bool may_create) {
   std::error_code error;
   const fs::path absolute_path = fs::absolute(path, error);
   check_error(error, path, "resolving the data directory");
-  create_private_directory(absolute_path);
+  if (may_create) {
+    create_private_directory(absolute_path);
+  }
   if (!fs::is_directory(absolute_path, error)) {
     throw StorageError(fmt::format("data directory {} is not a directory", path.string()));
   }
@@ -73,6 +75,10 @@ File lock_directory(const fs::path& path) {
         fmt::format("data directory {} is in use by another process", path.string()));
   }
   return directory;
+}
+
+std::string format_owner(const std::string& cluster_id, NodeId node_id) {
+  return fmt::format("cluster {:?}, node {}", cluster_id, format_node_id(node_id));
 }
 
 std::string format_identity(std::uint32_t version, std::string_view owner) {
@@ -107,16 +113,25 @@ std::optional<std::string> read_identity(const fs::path& path) {
 }  // namespace
 
 DataDirectory::DataDirectory(const fs::path& path, const std::string& cluster_id, NodeId node_id)
-    : DataDirectory(path,
-                    fmt::format("cluster {:?}, node {}", cluster_id, format_node_id(node_id))) {}
+    : DataDirectory(path, format_owner(cluster_id, node_id)) {}
 
-DataDirectory::DataDirectory(const fs::path& path, std::string owner)
-    : directory_(lock_directory(path)),
+DataDirectory DataDirectory::open_existing(const fs::path& path, const std::string& cluster_id,
+                                           NodeId node_id) {
+  return {path, format_owner(cluster_id, node_id), false};
+}
+
+std::optional<NodeId> DataDirectory::read_node_id(const fs::path& path) {
+  const std::optional<std::string> identity = read_identity(path / kIdentityName);
+  return identity ? parse_node_id(identity->substr(identity->rfind(' ') + 1)) : std::nullopt;
+}
+
+DataDirectory::DataDirectory(const fs::path& path, std::string owner, bool may_create)
+    : directory_(lock_directory(path, may_create)),
       owner_(std::move(owner)),
       identity_(format_identity(kFormatVersion, owner_)) {
   // The chain is the same in every format, so an upgrade rewrites no record.
   initial_chain_.checksum = compute_checksum(format_identity(kFirstFormatVersion, owner_));
-  check_identity();
+  check_identity(may_create);
 }
 
 void DataDirectory::upgrade_format() {
@@ -162,7 +177,7 @@ void DataDirectory::restore_directory() {
   sync_ancestors(get_path());
 }
 
-void DataDirectory::check_identity() {
+void DataDirectory::check_identity(bool may_create) {
   const fs::path path = get_identity_path();
   if (const auto identity = read_identity(path)) {
     for (std::uint32_t version = kFirstFormatVersion; version <= kFormatVersion; ++version) {
@@ -175,6 +190,9 @@ void DataDirectory::check_identity() {
         "data directory {} belongs to another node, cluster or format version: it has [{}], "
         "expected [{}]",
         get_path().string(), *identity, identity_));
+  }
+  if (!may_create) {
+    throw StorageError(fmt::format("{} is missing or corrupted", path.string()));
   }
   if (has_only_foreign_records()) {
     throw StorageError(fmt::format(

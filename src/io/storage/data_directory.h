@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -11,6 +12,8 @@
 
 namespace tallytree::storage {
 
+inline constexpr const char* kIdentityName = "identity";
+
 // Holds the lock on a data directory and names its files. Every change goes through the locked
 // descriptor, because the path can come to lead to another node's directory. Thread-safe. Throws
 // StorageError.
@@ -19,10 +22,17 @@ class DataDirectory {
   // Creates the directory and its identity file if necessary. Changes nothing if it throws
   // because the directory is locked or has another identity.
   DataDirectory(const std::filesystem::path& path, const std::string& cluster_id, NodeId node_id);
+  // Creates and repairs nothing, and throws unless the identity file is intact.
+  [[nodiscard]] static DataDirectory open_existing(const std::filesystem::path& path,
+                                                   const std::string& cluster_id, NodeId node_id);
+  // Returns the node that the identity file in `path` names, or nullopt if there is no intact one.
+  [[nodiscard]] static std::optional<NodeId> read_node_id(const std::filesystem::path& path);
 
   [[nodiscard]] const std::filesystem::path& get_path() const { return directory_.get_path(); }
   [[nodiscard]] std::filesystem::path get_segment_path(SegmentNumber segment_number) const;
-  [[nodiscard]] std::filesystem::path get_identity_path() const { return get_path() / "identity"; }
+  [[nodiscard]] std::filesystem::path get_identity_path() const {
+    return get_path() / kIdentityName;
+  }
   [[nodiscard]] std::filesystem::path get_snapshot_path() const { return get_path() / "snapshot"; }
   // Exists from the removal of damaged data until a hard state with is_log_incomplete is durable.
   [[nodiscard]] std::filesystem::path get_loss_mark_path() const {
@@ -69,9 +79,9 @@ class DataDirectory {
   void sync_entries() const { directory_.sync_all(); }
 
  private:
-  DataDirectory(const std::filesystem::path& path, std::string owner);
+  DataDirectory(const std::filesystem::path& path, std::string owner, bool may_create = true);
 
-  void check_identity();
+  void check_identity(bool may_create);
   void write_identity() const;
   [[nodiscard]] bool has_only_foreign_records() const;
 

@@ -20,5 +20,7 @@ struct RecoveredStore {
 // mark if it removes more than a crash can tear. Throws StorageError.
 [[nodiscard]] RecoveredStore recover_store(const DataDirectory& directory,
                                            raft::LogVisitor& visitor);
+// Passes the same to `visitor`, but changes and syncs nothing. Throws StorageError.
+void read_store(const DataDirectory& directory, raft::LogVisitor& visitor);
 
 }  // namespace tallytree::storage

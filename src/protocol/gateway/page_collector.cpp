@@ -20,10 +20,9 @@ constexpr std::uint32_t kTypicalRowSize = 96;
 
 class PageCollector : public std::enable_shared_from_this<PageCollector> {
  public:
-  PageCollector(TaskRunner& runner, TaskPointer task, const SaleRecord& record,
+  PageCollector(std::shared_ptr<PageTask> task, const SaleRecord& record,
                 const ListSeats& operation)
-      : runner_(runner),
-        task_(std::move(task)),
+      : task_(std::move(task)),
         record_(record),
         limit_(operation.limit),
         filter_{.sale_id = record.id,
@@ -37,8 +36,8 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
 
   // The read fixes the last seat, and makes every shard wait for the receipts up to it.
   void start_collection() {
-    runner_.send_request(
-        task_, kRootGroup, ReadRequest{.sale_id = record_.id, .is_urgent = true},
+    task_->send_request(
+        kRootGroup, ReadRequest{.sale_id = record_.id, .is_urgent = true},
         [self = shared_from_this()](const Answer& answer) { self->handle_reading(answer); });
   }
 
@@ -69,14 +68,14 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
       is_sparse_ = true;
       page_.has_data_loss = true;
     } else {
-      runner_.finish_task(*task_, {answer.status});
+      task_->finish_task({answer.status});
       return;
     }
     // The root may also have lost the edit that enabled holds.
     if (answer.status == Status::kOk && !has_holds(record_.settings) &&
         (number_base_ != 0 ||
          (filter_.statuses != kEveryHoldStatus && filter_.statuses != kVoidedStatus))) {
-      runner_.finish_task(*task_, {Status::kNoHolds});
+      task_->finish_task({Status::kNoHolds});
       return;
     }
     if (is_unsold_only_) {
@@ -89,8 +88,8 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
     // A scan is limited in proportion to the size, and a filter may need a long one.
     const std::uint32_t size =
         std::max<std::uint32_t>((limit_ + record_.shard_count) * kTypicalRowSize,
-                                is_sparse_ ? runner_.get_size_limits().page_step_size / 8 : 0);
-    runner_.reserve_page_size(task_, size, [self = shared_from_this()] { self->request_rows(); });
+                                is_sparse_ ? task_->get_size_limits().page_step_size / 8 : 0);
+    task_->reserve_page_size(size, [self = shared_from_this()] { self->request_rows(); });
   }
 
   // page_ has the live holders in a sale with holds, and otherwise the voided seats.
@@ -111,7 +110,7 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
     if (last_seat_ < get_last_seat(record_.settings, record_.settings.capacity)) {
       unsold.next_after = last_seat_.get_value();
     }
-    runner_.finish_task(*task_, {Status::kOk, std::move(unsold)});
+    task_->finish_task({Status::kOk, std::move(unsold)});
   }
 
   void request_rows() {
@@ -123,7 +122,7 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
     const bool is_full = row_count >= limit_;
     const Duration max_age =
         row_count == 0 && !is_unsold_only_ ? kMaxSearchTime : kMaxCollectionTime;
-    const bool is_late = !bodies_.empty() && runner_.get_time() - task_->start_time >= max_age;
+    const bool is_late = !bodies_.empty() && task_->get_age() >= max_age;
     const bool needs_holders = holder_position_ != kAfterEveryPosition &&
                                (!is_full || page_.rows[limit_ - 1].seat == position_);
     if (!needs_holders && (position_ >= last_seat_ || is_full || is_late)) {
@@ -147,8 +146,8 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
       return send_requests(request, cursor);
     }
     // One seat can have any number of rows.
-    runner_.reserve_page_size(
-        task_, 2 * task_->page_size,
+    task_->reserve_page_size(
+        2 * task_->get_page_size(),
         [self = shared_from_this(), request, cursor] { self->send_requests(request, cursor); });
   }
 
@@ -158,25 +157,25 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
       return shard.last_row <= cursor && shard.end < RowCursor{request.last};
     };
     missing_shard_count_ = static_cast<std::uint32_t>(std::ranges::count_if(shards_, needs_rows));
-    const SizeLimits& limits = runner_.get_size_limits();
-    request.max_size = task_->page_size / missing_shard_count_;
+    const SizeLimits limits = task_->get_size_limits();
+    request.max_size = task_->get_page_size() / missing_shard_count_;
     request.max_scan_count = static_cast<std::uint32_t>(std::max<std::uint64_t>(
-        std::uint64_t{limits.page_scan_count} * task_->page_size / limits.page_step_size, 1));
+        std::uint64_t{limits.page_scan_count} * task_->get_page_size() / limits.page_step_size, 1));
     for (std::uint8_t shard = 0; shard < record_.shard_count; ++shard) {
       if (needs_rows(shards_[shard])) {
         request.after = shards_[shard].end.seat;
         request.after_position = shards_[shard].end.position;
-        runner_.send_request(task_, get_shard_group(shard), request,
-                             [self = shared_from_this(), shard](const Answer& answer) {
-                               self->handle_rows(self->shards_[shard], answer);
-                             });
+        task_->send_request(get_shard_group(shard), request,
+                            [self = shared_from_this(), shard](const Answer& answer) {
+                              self->handle_rows(self->shards_[shard], answer);
+                            });
       }
     }
   }
 
   void handle_rows(ShardProgress& shard, const Answer& answer) {
     if (answer.status != Status::kOk) {
-      runner_.finish_task(*task_, {answer.status});
+      task_->finish_task({answer.status});
       return;
     }
     const auto part = decode<PagePart>(bodies_.emplace_back(answer.body));
@@ -207,11 +206,10 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
     if (position_ < last_seat_) {
       page_.next_after = position_ - number_base_;
     }
-    runner_.finish_task(*task_, {Status::kOk, std::move(page_)});
+    task_->finish_task({Status::kOk, std::move(page_)});
   }
 
-  TaskRunner& runner_;
-  TaskPointer task_;
+  std::shared_ptr<PageTask> task_;
   // A copy, because the directory may compact the sale.
   SaleRecord record_;
   SeatCount limit_;
@@ -238,11 +236,37 @@ class PageCollector : public std::enable_shared_from_this<PageCollector> {
   std::deque<Bytes> bodies_;
 };
 
+class GatewayPageTask final : public PageTask {
+ public:
+  GatewayPageTask(TaskRunner& runner, TaskPointer task) : runner_(runner), task_(std::move(task)) {}
+
+  void send_request(GroupIndex group, const Request& request,
+                    TaskRunner::AnswerStep step) override {
+    runner_.send_request(task_, group, request, std::move(step));
+  }
+  void reserve_page_size(std::uint32_t size, TaskRunner::Step step) override {
+    runner_.reserve_page_size(task_, size, std::move(step));
+  }
+  void finish_task(const OperationResult& result) override { runner_.finish_task(*task_, result); }
+  [[nodiscard]] std::uint32_t get_page_size() const override { return task_->page_size; }
+  [[nodiscard]] Duration get_age() const override { return runner_.get_time() - task_->start_time; }
+  [[nodiscard]] SizeLimits get_size_limits() const override { return runner_.get_size_limits(); }
+
+ private:
+  TaskRunner& runner_;
+  TaskPointer task_;
+};
+
 }  // namespace
+
+void collect_seat_page(std::shared_ptr<PageTask> task, const SaleRecord& record,
+                       const ListSeats& operation) {
+  std::make_shared<PageCollector>(std::move(task), record, operation)->start_collection();
+}
 
 void collect_seat_page(TaskRunner& runner, const TaskPointer& task, const SaleRecord& record,
                        const ListSeats& operation) {
-  std::make_shared<PageCollector>(runner, task, record, operation)->start_collection();
+  collect_seat_page(std::make_shared<GatewayPageTask>(runner, task), record, operation);
 }
 
 }  // namespace tallytree

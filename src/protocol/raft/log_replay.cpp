@@ -79,10 +79,10 @@ void discard_unsendable_entries(Log& log) {
 
 }  // namespace
 
-HardState replay_log(LogStore& store, Log& log, StateMachine& state_machine,
+HardState replay_log(const LogReader& read_log, Log& log, StateMachine& state_machine,
                      std::uint64_t retained_size) {
   ReplayVisitor visitor(log, state_machine, retained_size);
-  store.replay_log(visitor);
+  read_log(visitor);
   const HardState hard_state = visitor.get_hard_state();
   discard_unsendable_entries(log);
   return hard_state;

@@ -18,8 +18,9 @@ struct HoldProgress {
     }
   }
 
-  // Logs an EnableHolds unless the last one has the sale's hold_seconds.
-  void enable_holds(const SaleRecord& record, EntryBuilder& entries) {
+  // Logs an EnableHolds unless the last one has the sale's hold_seconds. Here and below, `entries`
+  // has the append_urgent of an EntryBuilder.
+  void enable_holds(const SaleRecord& record, auto& entries) {
     if (offer_hold_seconds != record.settings.hold_seconds) {
       offer_hold_seconds = record.settings.hold_seconds;
       entries.append_urgent(EnableHolds{record.id, record.settings.hold_seconds});
@@ -27,7 +28,7 @@ struct HoldProgress {
   }
 
   // Logs the settings that must precede `block`.
-  void prepare_block(const SaleRecord& record, const Block& block, EntryBuilder& entries) {
+  void prepare_block(const SaleRecord& record, const Block& block, auto& entries) {
     enable_holds(record, entries);
     const std::uint32_t hold_seconds = record.former_holds.empty()
                                            ? record.settings.hold_seconds

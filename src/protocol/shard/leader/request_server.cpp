@@ -458,10 +458,7 @@ void RequestServer::handle_page_request(const Origin& origin, const PageRequest&
       nullptr,
       [total = pending_page_size_, size = request.max_size](void* /*pointer*/) { *total -= size; });
   const auto send_page = [this, origin, request, reservation](const SaleServer& current) {
-    // Only the ledger of a stopped sale knows whether its seats were granted with holds.
-    if (const Ledger& ledger = current.get_ledger();
-        !ledger.holds && ledger.get_allocated_length() > 0 &&
-        request.statuses != kEveryHoldStatus && request.statuses != kVoidedStatus) {
+    if (!current.get_ledger().accepts_filter(request)) {
       return context_.combiners.send_answer(origin, {Status::kNoHolds});
     }
     const Bytes body = current.get_ledger().encode_page(request);

@@ -118,6 +118,12 @@ struct Ledger {
             .quantity = quantity,
             .hold_seconds = get_hold_seconds(index)};
   }
+  // Returns false if the statuses of `request` need holds, and the seats were granted without. In a
+  // stopped sale, only the ledger knows that.
+  [[nodiscard]] bool accepts_filter(const PageRequest& request) const {
+    return holds || get_allocated_length() == 0 || request.statuses == kEveryHoldStatus ||
+           request.statuses == kVoidedStatus;
+  }
   // Returns the encoded PagePart for `request`.
   [[nodiscard]] Bytes encode_page(const PageRequest& request) const;
   // Returns the first index with a number above `number`, or the allocated length.

@@ -1,0 +1,1 @@
+add_tallytree_library(offline tallytree_client tallytree_gateway tallytree_root tallytree_shard tallytree_storage)
