@@ -8,7 +8,7 @@
 namespace tallytree {
 namespace {
 
-static_assert(boost::pfr::tuple_size_v<SaleRecord> == 22,
+static_assert(boost::pfr::tuple_size_v<SaleRecord> == 23,
               "a new field of SaleRecord belongs in StateChange or in is_state_change");
 
 // The encoding of a LedgerIndex is its representation in memory.
@@ -54,7 +54,7 @@ SaleChange create_sale_change(const SaleRecord& record, bool has_state) {
 bool is_state_change(const SaleRecord& previous, const SaleRecord& next) {
   return next.control_version == next.version && next.state < SaleState::kDeleted &&
          previous.settings == next.settings && previous.shard_count == next.shard_count &&
-         previous.added_count == next.added_count &&
+         previous.move_version == next.move_version && previous.added_count == next.added_count &&
          previous.can_extend_waitlist == next.can_extend_waitlist &&
          encode(previous.former_holds) == encode(next.former_holds);
 }
