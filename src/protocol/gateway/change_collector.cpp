@@ -91,8 +91,12 @@ class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
       return send_requests(0);
     }
     const std::uint32_t count = operation_.limit - change_count_;
-    runner_.reserve_page_size(task_, std::min(max_size, count * kTypicalChangeSize),
-                              [self = shared_from_this(), count] { self->send_requests(count); });
+    runner_.reserve_page_size(
+        task_, std::min(max_size, count * kTypicalChangeSize), [self = shared_from_this(), count] {
+          self->send_requests(count);
+          // The shards read the next parts meanwhile.
+          self->runner_.defer_step(self->task_, [self] { self->encode_changes(); });
+        });
   }
 
   // Asks for `count` changes in all.
@@ -117,6 +121,7 @@ class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
     if (answer.status != Status::kOk) {
       return runner_.finish_task(*task_, {answer.status});
     }
+    encode_changes();
     shard.body = answer.body;
     shard.part = decode<JournalPart>(shard.body);
     has_advanced_ |= shard.part.end != shard.part.start && shard.part.changes.empty();
@@ -131,12 +136,23 @@ class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
     if (page_.has_more && std::exchange(has_advanced_, false) && change_count_ < operation_.limit &&
         operation_.start != JournalStart::kLatest && page_.changes.size() < kMaxPageSize &&
         runner_.get_time() - task_->start_time < kMaxCollectionTime) {
+      // Growing it in steps would touch twice as many new pages.
+      page_.changes.reserve(
+          std::min<std::size_t>(operation_.limit * kTypicalChangeSize, 2 * kMaxPageSize));
       return start_step(runner_.get_size_limits().page_step_size);
     }
+    encode_changes();
     for (const Shard& other : shards_) {
       page_.next_after.positions.push_back(other.request.position);
     }
     runner_.finish_task(*task_, {Status::kOk, std::move(page_)});
+  }
+
+  void encode_changes() {
+    for (const Change& change : merged_changes_) {
+      operation_.append_change(change, page_.changes);
+    }
+    merged_changes_.clear();
   }
 
   static void decode_next_change(Shard& shard) {
@@ -174,7 +190,7 @@ class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
       for (const std::uint64_t stamp = shard.get_next_stamp();
            change_count_ < operation_.limit && is_ready(shard) && shard.get_next_stamp() == stamp;
            ++change_count_) {
-        append_encoded(page_.changes, shard.next_change->change);
+        merged_changes_.push_back(shard.next_change->change);
         shard.request.position = shard.next_change->end;
         decode_next_change(shard);
       }
@@ -190,6 +206,8 @@ class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
   std::uint32_t missing_part_count_ = 0;
   bool has_advanced_ = false;
   ChangePage page_;
+  // Not yet in page_. They refer to the shards' bodies.
+  std::vector<Change> merged_changes_;
   std::uint32_t change_count_ = 0;
 };
 

@@ -208,6 +208,9 @@ struct ReadChanges {  // kOk, with a ChangePage.
   std::uint32_t limit = 1;
   // While there is no change, the operation can last this much longer than any other.
   Duration max_wait{};
+  // Appends the encoding of a change to ChangePage::changes. Required unless `start` is kLatest and
+  // max_wait is 0.
+  void (*append_change)(const Change& change, Bytes& output) = nullptr;
 };
 using Operation =
     std::variant<CreateSale, ControlSale, ResolveSale, ReadSale, ListSales, LookUpKey, VoidKey,
@@ -224,7 +227,7 @@ struct SeatPage {
 };
 
 struct ChangePage {
-  // A packed list of Changes.
+  // From ReadChanges::append_change.
   Bytes changes;
   ChangeCursor next_after;
   // False if next_after follows every change that was committed before the operation's start.

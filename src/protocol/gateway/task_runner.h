@@ -83,6 +83,10 @@ class TaskRunner {
                     AnswerStep step);
   // Calls `step` once the directory has the version in the body of `answer`.
   void wait_for_directory(const TaskPointer& task, const Answer& answer, Step step);
+  // Calls `step` in the next flush, and so after the requests of the current one are sent.
+  void defer_step(const TaskPointer& task, Step step) {
+    directory_steps_.emplace(0, std::pair(task, std::move(step)));
+  }
   // Calls `step` once the directory has every change that the root committed before this call.
   void synchronize_directory(const TaskPointer& task, Step step);
   // Calls `step`, in the order of these calls, once `size` bytes of SizeLimits::page_step_size are

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/container/small_vector.hpp>
+
 #include "protocol/wire/packed_list.h"
 #include "server/api/change_cursor.h"
 #include "server/api/document_writers.h"
@@ -10,8 +12,10 @@
 namespace tallytree {
 namespace {
 
-// `seats` is temporary storage.
-void append_change(const Change& change, std::vector<SeatNumber>& seats, Bytes& output) {
+void append_change(const Change& change, Bytes& output) {
+  if (!output.empty()) {
+    output.push_back(',');
+  }
   JsonDocumentWriter writer(output);
   writer.add_key("sale", change.sale);
   if (change.type == ChangeType::kDeleted) {
@@ -20,9 +24,9 @@ void append_change(const Change& change, std::vector<SeatNumber>& seats, Bytes& 
     writer.add_key("key", change.key);
   }
   writer.add_text("type", kChangeTypeNames.at(static_cast<std::size_t>(change.type)));
-  seats.clear();
+  boost::container::small_vector<SeatNumber, 16> seats;
   visit_packed_list<SeatNumber>(change.seats, [&seats](SeatNumber seat) { seats.push_back(seat); });
-  writer.add_seats("seats", seats);
+  writer.add_seats("seats", {seats.data(), seats.size()});
   writer.add_time("time", change.time);
   if (change.position != 0) {
     writer.add_number("position", change.position);
@@ -39,20 +43,16 @@ Bytes format_change_page(const OperationResult& result) {
   const auto& page = std::get<ChangePage>(result.value);
   Bytes output = fmt::format(R"({{"next_after":"{}","has_more":{},"changes":[)",
                              format_change_cursor(page.next_after), page.has_more);
-  output.reserve(output.size() + 3 * page.changes.size());
-  std::vector<SeatNumber> seats;
-  visit_packed_list<Change>(page.changes, [&](const Change& change) {
-    if (output.back() != '[') {
-      output.push_back(',');
-    }
-    append_change(change, seats, output);
-  });
+  output.reserve(output.size() + page.changes.size() + sizeof("]}\n"));
+  output += page.changes;
   output += "]}\n";
   return output;
 }
 
 void read_changes(const http::Request& request, http::Connection& connection) {
-  connection.submit_exclusive_operation(parse_changes_request(request),
+  ReadChanges operation = parse_changes_request(request);
+  operation.append_change = append_change;
+  connection.submit_exclusive_operation(std::move(operation),
                                         create_encoder(request, format_change_page));
 }
 

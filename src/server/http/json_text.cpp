@@ -18,8 +18,13 @@ bool needs_escape(char character) {
 
 void append_json_string(std::string_view text, Bytes& output) {
   output.push_back('"');
+  // Without an early exit, the compiler vectorizes this loop.
+  std::uint8_t has_escape = 0;
+  for (const char character : text) {
+    has_escape |= static_cast<std::uint8_t>(needs_escape(character));
+  }
   std::size_t run_begin = 0;
-  for (std::size_t index = 0; index < text.size(); ++index) {
+  for (std::size_t index = 0; has_escape != 0 && index < text.size(); ++index) {
     const char character = text[index];
     if (!needs_escape(character)) {
       continue;

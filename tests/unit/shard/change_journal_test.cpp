@@ -61,7 +61,9 @@ class ChangeJournalTest : public testing::Test {
   // Advances `request`. Returns the keys, the names of the deleted sales, or only "expired".
   std::vector<std::string> read_changes(std::uint32_t max_count = UINT32_MAX) {
     request.max_count = max_count;
-    const auto reading = read_journal({*state, directory, deletion_version, UINT32_MAX}, request);
+    Bytes buffer;
+    const auto reading =
+        read_journal({*state, directory, deletion_version, UINT32_MAX}, request, buffer);
     if (!reading) {
       return {"expired"};
     }

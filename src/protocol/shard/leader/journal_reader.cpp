@@ -1,9 +1,25 @@
 #include "protocol/shard/leader/journal_reader.h"
 
+#include <boost/container/static_vector.hpp>
+
 namespace tallytree {
 namespace {
 
 using Record = ChangeJournal::Record;
+
+constexpr std::size_t kBatchSize = 32;
+// Covers typical keys from their anchor on.
+constexpr std::size_t kKeyPrefetchSize = KeyLocator::kAnchorInterval * kCacheLineSize;
+
+// Where the unread keys of one Record are.
+struct RecordSource {
+  LedgerIndex first_index = 0;
+  const SaleRecord* sale = nullptr;
+  // nullptr if the sale is deleted.
+  const Ledger* ledger = nullptr;
+  // From KeyLocator::find_records. Empty if the sale is deleted or lacks the request's prefix.
+  ByteView records;
+};
 
 // Uses only what no later operation changes. `seats` is the storage of Change::seats.
 Change describe_change(const Ledger& ledger, const KeyRecord& key, const Record& record,
@@ -40,8 +56,11 @@ Change describe_change(const Ledger& ledger, const KeyRecord& key, const Record&
 
 class JournalReader {
  public:
-  JournalReader(const JournalSource& source, const JournalRequest& request)
-      : source_(source), journal_(source.state.get_journal()), request_(request) {}
+  JournalReader(const JournalSource& source, const JournalRequest& request, Bytes& buffer)
+      : source_(source),
+        journal_(source.state.get_journal()),
+        request_(request),
+        changes_(buffer) {}
 
   [[nodiscard]] std::optional<JournalReading> read_part() {
     const auto start = find_start();
@@ -106,15 +125,17 @@ class JournalReader {
         record.sale_id.get_value() > request_.directory_version) {
       return end_part(record.get_stamp(), false);
     }
-    const SaleRecord* sale = source_.directory.find_by_id(record.sale_id);
-    const Ledger* ledger = source_.state.find_ledger(record.sale_id);
-    const bool is_deleted =
-        sale == nullptr || sale->state == SaleState::kDeleted || ledger == nullptr;
-    if (is_full() || (is_deleted && has_later_deletion())) {
+    if (is_full()) {
       return end_part(record.get_stamp(), true);
     }
-    if (!is_deleted && sale->name.starts_with(request_.prefix) &&
-        !try_read_keys(record, *sale, *ledger)) {
+    if (sequence_ >= batch_sequence_ + batch_.size()) {
+      prepare_batch();
+    }
+    const RecordSource& keys = batch_[sequence_ - batch_sequence_];
+    if (keys.ledger == nullptr && has_later_deletion()) {
+      return end_part(record.get_stamp(), true);
+    }
+    if (!keys.records.empty() && !try_read_keys(record, keys)) {
       return false;
     }
     ++scan_count_;
@@ -122,15 +143,56 @@ class JournalReader {
     return true;
   }
 
-  bool try_read_keys(const Record& record, const SaleRecord& sale, const Ledger& ledger) {
+  // Finds the keys of the next records in passes, so that their cache misses overlap.
+  void prepare_batch() {
+    batch_.clear();
+    batch_sequence_ = sequence_;
+    const std::uint64_t end = std::min(journal_.get_end_sequence(), sequence_ + batch_.capacity());
+    for (std::uint64_t sequence = sequence_; sequence < end; ++sequence) {
+      const Record& record = journal_.get_record(sequence);
+      RecordSource& source = batch_.emplace_back();
+      source.first_index =
+          std::max(record.range.first_index, sequence == sequence_ ? next_index_ : 0);
+      source.sale = source_.directory.find_by_id(record.sale_id);
+      source.ledger = source_.state.find_ledger(record.sale_id);
+      if (source.sale != nullptr && source.ledger != nullptr) {
+        prefetch_lines(source.sale, 2);
+        source.ledger->prefetch_keys();
+        source.ledger->prefetch_blocks();
+        prefetch_address(&source.ledger->key_locator);
+      }
+    }
+    for (RecordSource& source : batch_) {
+      if (source.sale == nullptr || source.sale->state == SaleState::kDeleted) {
+        source.ledger = nullptr;
+      } else if (source.ledger != nullptr) {
+        prefetch_address(source.sale->name.data());
+        source.ledger->blocks.prefetch_anchor(source.first_index);
+      }
+    }
+    for (RecordSource& source : batch_) {
+      if (const Ledger* ledger = source.ledger;
+          ledger != nullptr && source.sale->name.starts_with(request_.prefix)) {
+        ledger->blocks.prefetch_block(source.first_index);
+        source.records = ledger->key_locator.find_records(ledger->keys, source.first_index);
+        prefetch_bytes(source.records.data(), std::min(source.records.size(), kKeyPrefetchSize));
+      }
+    }
+  }
+
+  bool try_read_keys(const Record& record, const RecordSource& source) {
+    const Ledger& ledger = *source.ledger;
     const std::uint64_t epoch_id = journal_.create_position(sequence_ + 1).epoch_id;
     const LedgerIndex end = record.range.get_end();
-    Decoder keys({});
-    for (LedgerIndex index = std::max(record.range.first_index, next_index_); index < end;) {
+    Decoder keys(source.records);
+    for (LedgerIndex index = source.first_index; index < end;) {
       if (keys.is_empty()) {
-        keys = ledger.key_locator.seek_index(ledger.keys, index);
+        keys = Decoder(ledger.key_locator.find_records(ledger.keys, index));
       }
       const auto key = keys.read<KeyRecord>();
+      if (key.get_range().get_end() <= index) {
+        continue;
+      }
       // The other indexes of a key are positions that it gives up while it keeps its seats.
       const bool is_first_index = key.first_index == index;
       index = key.get_range().get_end();
@@ -138,7 +200,7 @@ class JournalReader {
       ++scan_count_;
       if (is_first_index) {
         Change change = describe_change(ledger, key, record, seats_);
-        change.sale = sale.name;
+        change.sale = source.sale->name;
         append_change({record.get_stamp(), {epoch_id, sequence_ + 1, next_index_}, change});
       }
       if (index < end && is_full()) {
@@ -198,9 +260,12 @@ class JournalReader {
   // The first record that is not read completely, and its first unread index or 0.
   std::uint64_t sequence_ = 0;
   LedgerIndex next_index_ = 0;
+  // For the records from batch_sequence_ on.
+  boost::container::static_vector<RecordSource, kBatchSize> batch_;
+  std::uint64_t batch_sequence_ = 0;
   JournalPart part_;
   // The first size_ bytes are JournalPart::changes.
-  Bytes changes_;
+  Bytes& changes_;
   std::size_t size_ = 0;
   std::uint32_t change_count_ = 0;
   std::uint32_t scan_count_ = 0;
@@ -209,9 +274,19 @@ class JournalReader {
 
 }  // namespace
 
+bool can_reach_end(const JournalSource& source, const JournalRequest& request) {
+  const ChangeJournal& journal = source.state.get_journal();
+  const JournalPosition& position = request.position;
+  return request.start != JournalStart::kPosition || !journal.is_enabled() ||
+         !journal.can_continue(position) ||
+         std::max(position.record_count, journal.get_header().first_sequence) +
+                 source.max_scan_count >=
+             journal.get_end_sequence();
+}
+
 std::optional<JournalReading> read_journal(const JournalSource& source,
-                                           const JournalRequest& request) {
-  return JournalReader(source, request).read_part();
+                                           const JournalRequest& request, Bytes& buffer) {
+  return JournalReader(source, request, buffer).read_part();
 }
 
 }  // namespace tallytree

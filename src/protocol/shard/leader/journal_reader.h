@@ -22,8 +22,13 @@ struct JournalReading {
   std::uint32_t scan_count = 0;
 };
 
-// Returns nullopt if the request's start has expired. Precondition: the journal is enabled.
+// Returns false if the answer ends before the journal's last record, and so is the same at a
+// deposed leader.
+[[nodiscard]] bool can_reach_end(const JournalSource& source, const JournalRequest& request);
+// Returns nullopt if the request's start has expired. `buffer` is temporary storage. Precondition:
+// the journal is enabled.
 [[nodiscard]] std::optional<JournalReading> read_journal(const JournalSource& source,
-                                                         const JournalRequest& request);
+                                                         const JournalRequest& request,
+                                                         Bytes& buffer);
 
 }  // namespace tallytree

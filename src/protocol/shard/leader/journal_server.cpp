@@ -6,8 +6,9 @@ namespace {
 constexpr std::size_t kMaxPendingRequestCount = 16'384;
 // A reduced capacity is at least this fraction of the full one.
 constexpr std::uint32_t kMinCapacityDivisor = 64;
-// The pause after an answer, for each record and key that it has examined.
-constexpr Duration kScanPause = 250ns;
+// The pause after an answer, for each record and key that it has examined. That is about
+// 2.5 times what those take in a tour.
+constexpr Duration kScanPause = 500ns;
 // The answers of one flush may overdraw their rate by this much, so small ones share a wakeup.
 constexpr Duration kMaxBurstTime = 250us;
 
@@ -30,8 +31,8 @@ void JournalServer::handle_request(const Origin& origin, const JournalRequest& r
   if (requests_.size() >= kMaxPendingRequestCount) {
     return context_.combiners.send_answer(origin, {Status::kOverloaded});
   }
-  requests_.push_back(
-      {origin, encode(request), context_.now + kRequestTimeout, replica_.request_read()});
+  requests_.push_back({origin, encode(request), context_.now + kRequestTimeout,
+                       can_reach_end(source_, request) ? replica_.request_read() : 0});
 }
 
 TimePoint JournalServer::flush() {
@@ -41,7 +42,7 @@ TimePoint JournalServer::flush() {
   for (; !requests_.empty() && requests_.front().read_number <= replica_.get_confirmed_read() &&
          source_.state.get_journal().is_enabled();
        requests_.pop_front()) {
-    const PendingRequest& pending = requests_.front();
+    PendingRequest& pending = requests_.front();
     if (next_answer_time_ > context_.now + kMaxBurstTime) {
       return next_answer_time_;
     }
@@ -49,8 +50,13 @@ TimePoint JournalServer::flush() {
       continue;
     }
     auto request = decode<JournalRequest>(pending.request);
+    // A deletion can have removed the records between its start and the end.
+    if (pending.read_number == 0 && can_reach_end(source_, request)) {
+      pending.read_number = replica_.request_read();
+      return kNever;
+    }
     request.max_size = std::min(request.max_size, limits_.page_step_size);
-    if (const auto reading = read_journal(source_, request)) {
+    if (const auto reading = read_journal(source_, request, buffer_)) {
       context_.changes.send_answer(pending.origin, {.status = Status::kOk, .body = reading->part});
       next_answer_time_ += reading->scan_count * kScanPause;
     } else {

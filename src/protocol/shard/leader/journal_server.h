@@ -31,6 +31,7 @@ class JournalServer {
     Origin origin;
     Bytes request;
     TimePoint deadline;
+    // 0 if the answer needs no ReadIndex.
     raft::ReadNumber read_number = 0;
   };
 
@@ -44,6 +45,7 @@ class JournalServer {
   bool is_capacity_reduced_ = false;
   std::deque<PendingRequest> requests_;
   TimePoint next_answer_time_;
+  Bytes buffer_;
 };
 
 }  // namespace tallytree

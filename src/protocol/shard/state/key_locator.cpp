@@ -3,31 +3,29 @@
 #include <algorithm>
 
 namespace tallytree {
-namespace {
 
-constexpr std::size_t kAnchorInterval = 8;
-
-}  // namespace
-
-Decoder KeyLocator::seek_index(const KeyStore& store, LedgerIndex index) {
+ByteView KeyLocator::find_records(const KeyStore& store, LedgerIndex index) {
   const auto [chunk_index, records] = store.find_chunk(index);
-  anchors_.resize(std::max(anchors_.size(), chunk_index + 1));
-  std::vector<Anchor>& anchors = anchors_[chunk_index];
-  const auto next_anchor = std::ranges::upper_bound(anchors, index, {}, &Anchor::first_index);
-  Decoder decoder(
-      records.substr(next_anchor == anchors.begin() ? 0 : std::prev(next_anchor)->offset));
-  // Only a scan from the last anchor passes kAnchorInterval records.
-  for (std::size_t count = 0;; ++count) {
-    const Decoder start = decoder;
+  chunks_.resize(std::max(chunks_.size(), chunk_index + 1));
+  auto& [anchors, end, record_count] = chunks_[chunk_index];
+  for (Decoder decoder(records.substr(end.offset)); end.first_index <= index;) {
     const auto record = decoder.read<KeyRecord>();
-    if (count > 0 && count % kAnchorInterval == 0) {
-      anchors.push_back({record.first_index, static_cast<std::uint32_t>(
-                                                 records.size() - start.get_remainder().size())});
+    if (record_count++ % kAnchorInterval == 0) {
+      anchors.push_back({record.first_index, end.offset});
     }
-    if (index < record.get_range().get_end()) {
-      return start;
-    }
+    end = {record.get_range().get_end(),
+           static_cast<std::uint32_t>(records.size() - decoder.get_remainder().size())};
   }
+  // Quantities vary little, so the interpolation is nearly always within one cache line.
+  const LedgerIndex first_index = anchors.front().first_index;
+  std::size_t position = anchors.size() * (index - first_index) / (end.first_index - first_index);
+  while (anchors[position].first_index > index) {
+    --position;
+  }
+  while (position + 1 < anchors.size() && anchors[position + 1].first_index <= index) {
+    ++position;
+  }
+  return records.substr(anchors[position].offset);
 }
 
 }  // namespace tallytree

@@ -7,12 +7,14 @@
 namespace tallytree {
 
 // Finds the records of a KeyStore by ledger index, in any order. It indexes a chunk of the store
-// only once that is read, and then takes 1 byte per key.
+// only once that is read, and then takes 2 bytes per key.
 class KeyLocator {
  public:
-  // Returns a decoder of KeyRecords, of which the first has `index`. It ends with their chunk.
-  // Precondition: `index` is below the length of `store`, which is the same in every call.
-  [[nodiscard]] Decoder seek_index(const KeyStore& store, LedgerIndex index);
+  static constexpr std::uint32_t kAnchorInterval = 4;
+
+  // Returns encoded KeyRecords up to the end of their chunk. One of the first kAnchorInterval has
+  // `index`. Precondition: `index` is below the length of `store`, which is the same in every call.
+  [[nodiscard]] ByteView find_records(const KeyStore& store, LedgerIndex index);
 
  private:
   struct Anchor {
@@ -20,9 +22,15 @@ class KeyLocator {
     // In bytes from the start of the chunk.
     std::uint32_t offset = 0;
   };
+  struct ChunkIndex {
+    // For every kAnchorInterval-th record.
+    std::vector<Anchor> anchors;
+    // The first record that is not indexed, and the number of those before it.
+    Anchor end;
+    std::uint32_t record_count = 0;
+  };
 
-  // By chunk: every kAnchorInterval-th record, up to the highest index that was sought.
-  std::vector<std::vector<Anchor>> anchors_;
+  std::vector<ChunkIndex> chunks_;
 };
 
 }  // namespace tallytree
