@@ -72,7 +72,8 @@ TimePoint Combiner::flush(TimePoint now) {
       .quotas = quotas_,
       .grants = &uplink_.get_grants(),
       .needs_heartbeats = uplink_.needs_heartbeats(),
-      .leader_wait_percent = uplink_.get_parent_load().leader_wait_percent};
+      .leader_wait_percent = uplink_.get_parent_load().leader_wait_percent,
+      .batch_schedule = uplink_.get_batch_schedule(now)};
   return std::min({uplink_deadline, downlink_.flush(offer, now), filter_chunks_.flush(now)});
 }
 

@@ -341,7 +341,8 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
                     .leader_wait_percent = offer.leader_wait_percent,
                     .quotas = quotas_,
                     .cut_count = watermark_.cut_count,
-                    .change_count = watermark_.change_count};
+                    .change_count = watermark_.change_count,
+                    .batch_schedule = offer.batch_schedule};
   if (needs_update(child, offer.directory) && !link.is_update_deferred) {
     const bool is_long = offer.directory->has_long_backlog(link.directory_cursor);
     header.directory_update =

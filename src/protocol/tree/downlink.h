@@ -45,6 +45,7 @@ class Downlink {
     // For both, see DownHeader.
     bool needs_heartbeats = false;
     std::uint8_t leader_wait_percent = 0;
+    BatchSchedule batch_schedule;
   };
 
   // For all children together. Windows bound the number of answers, and so the size of small ones.

@@ -31,6 +31,7 @@ class ParentLink {
     return lane < quotas_.size() ? quotas_[lane] : kInitialQuota;
   }
 
+  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_.value_or(0ns); }
   [[nodiscard]] TimePoint get_last_echo_time() const { return last_echo_time_; }
   // Returns when an echo is twice as late as a healthy parent's; kNever if the parent owes none.
   [[nodiscard]] TimePoint get_overdue_time() const;

@@ -1,5 +1,7 @@
 #include "protocol/tree/uplink.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -78,6 +80,7 @@ void Uplink::handle_frame(NodeId parent, ByteView frame, TimePoint now) {
   auto header = decoder.read<DownHeader>();
   const bool is_new_term = header.service.term != state.link.get_service().term;
   state.link.record_header(header, now);
+  sender_.record_schedule(state, header.batch_schedule, now);
   sender_.record_watermark({.cut_count = header.cut_count, .change_count = header.change_count});
   if (ClaimTracer* tracer = sender_.get_tracer()) {
     tracer->receive_replies(header.traces);
@@ -310,9 +313,14 @@ void Uplink::handle_tunnel_frame(NodeId relay, const TunnelFrame& frame, TimePoi
     return;
   }
   if (frame.kind == TunnelFrame::Kind::kClose || frame.sequence != tunnel->received_count++) {
-    close_tunnel(tunnel_id);
-  } else {
+    return close_tunnel(tunnel_id);
+  }
+  try {
     handle_frame(tunnel_id, frame.payload, now);
+  } catch (const DecodeError& error) {
+    // The connection to the relay is not at fault.
+    spdlog::warn("closing the tunnel to {}: {}", format_node_id(frame.remote), error.what());
+    close_tunnel(tunnel_id);
   }
 }
 

@@ -40,6 +40,9 @@ class Uplink {
   [[nodiscard]] TimePoint flush(TimePoint now, const DemandTable* child_demands = nullptr);
   // Returns true while new requests wait for a parent's frame or the deadline of the last flush.
   [[nodiscard]] bool is_batching_requests() const { return sender_.is_batching_requests(); }
+  [[nodiscard]] BatchSchedule get_batch_schedule(TimePoint now) const {
+    return sender_.get_batch_schedule(now);
+  }
   void set_min_batch_interval(Duration interval) { sender_.set_min_batch_interval(interval); }
 
   // Calls the handler with exactly one answer, which is kOverloaded, at once, if the lane is full.

@@ -33,7 +33,8 @@ UpwardSender::UpwardSender(const TreeConfig& config, Environment& environment, R
       router_(router),
       lanes_(lanes),
       directory_(directory),
-      is_shard_replica_(is_replica(config.id)) {
+      is_shard_replica_(is_replica(config.id)),
+      batch_clock_(config.id.role) {
   update_tree(config);
 }
 
@@ -82,6 +83,15 @@ TimePoint UpwardSender::flush(const LaneTable::Totals& totals, const DemandTable
     }
   }
   return deadline;
+}
+
+void UpwardSender::record_schedule(const Router::Parent& parent, BatchSchedule schedule,
+                                   TimePoint now) {
+  // A pyramid's requests go to whichever parent is ready.
+  if (!is_pyramid_ && parent.link.get_id().role == Role::kCombiner &&
+      (parent.active_groups & kShardGroups) != 0) {
+    batch_clock_.record_parent_schedule(schedule, parent.link.get_min_round_trip(), now);
+  }
 }
 
 Duration UpwardSender::get_interval(const ParentLink& link) const {

@@ -30,6 +30,10 @@ class UpwardSender {
   [[nodiscard]] bool is_batching_requests() const { return is_batching_requests_; }
   void set_min_batch_interval(Duration interval) { min_batch_interval_ = interval; }
   void record_answers(TimePoint now) { batch_clock_.record_answers(now); }
+  void record_schedule(const Router::Parent& parent, BatchSchedule schedule, TimePoint now);
+  [[nodiscard]] BatchSchedule get_batch_schedule(TimePoint now) const {
+    return batch_clock_.get_schedule(now);
+  }
   void set_tracer(ClaimTracer& tracer) { tracer_ = &tracer; }
   [[nodiscard]] ClaimTracer* get_tracer() const { return tracer_; }
 

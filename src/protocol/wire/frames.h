@@ -165,6 +165,14 @@ struct Service {
 };
 
 // A downward frame is a DownHeader followed by AnswerRuns.
+// When a busy combiner sends its batches.
+struct BatchSchedule {
+  // From this frame to the next batch.
+  std::uint32_t delay_us = 0;
+  // Between two batches; 0 if the parent does not hold requests.
+  std::uint32_t interval_us = 0;
+};
+
 struct DownHeader {
   std::uint64_t echoed_frame_number = 0;
   Service service;
@@ -188,6 +196,7 @@ struct DownHeader {
   ByteView messages;
   // Consecutive TraceReplies.
   ByteView traces;
+  BatchSchedule batch_schedule;
 };
 
 // Answers `count` consecutive requests.
