@@ -2,24 +2,24 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "base/invariant.h"
-#include "base/mapped_memory.h"
 
 namespace tallytree::storage {
 namespace {
 
-constexpr std::uint64_t kFillSize = std::uint64_t{256} << 10U;
+constexpr std::uint64_t kFillSize = std::uint64_t{512} << 10U;
 // The pause between two fills above the low watermark: 4 MiB/s.
-constexpr Duration kIdleFillInterval = 62500us;
-// Every fill is followed by a pause of this many times its duration. On a congested disk,
-// zero-filling therefore yields its bandwidth.
-constexpr int kFillPauseFactor = 24;
+constexpr Duration kIdleFillInterval = 125ms;
+// Every fill is followed by a pause of this many times its duration for each log of the disk, so
+// that zeros take less than a third of the disk's time.
+constexpr int kFillPauseFactor = 3;
 constexpr Duration kMaxFillPause = 250ms;
-// Zero-filling pauses for kMaxFillPause when records of this size take less than this time: 16
-// MiB/s.
-constexpr std::uint64_t kRateSampleSize = std::uint64_t{1} << 20U;
-constexpr Duration kMinRateSampleTime = 62500us;
+// After the writer has overtaken the zero-filling, up to this many segments are only allocated,
+// unless the writer takes longer than kMaxSkipWait to need one.
+constexpr int kMaxSkipCount = 16;
+constexpr Duration kMaxSkipWait = 500ms;
 
 }  // namespace
 
@@ -33,25 +33,22 @@ SegmentAllocator::SegmentAllocator(const DataDirectory& directory, SegmentSizes 
 void SegmentAllocator::prepare_segments(const std::stop_token& stop_token) {
   const MappedMemory zeros = map_resident_memory(kFillSize);
   std::uint64_t size = sizes_.initial_size;
-  Duration pause{};
-  for (SegmentNumber number = first_number_; wait_for_demand(pause, stop_token); ++number) {
+  int skip_count = 0;
+  int next_skip_count = 1;
+  for (SegmentNumber number = first_number_; wait_for_demand(stop_token); ++number) {
     File file = directory_.create_file(directory_.get_segment_path(number));
     file.enable_direct_io();
     file.allocate_space(size);
-    for (std::uint64_t offset = 0; offset < size; offset += kFillSize) {
-      if (offset > 0 && !wait_for_demand(pause, stop_token)) {
-        return;
-      }
-      if (!wait_for_slow_writer(stop_token)) {
-        break;
-      }
-      const ByteView chunk(zeros.get_bytes().data(), std::min(kFillSize, size - offset));
-      const TimePoint start_time = std::chrono::steady_clock::now();
-      file.write_at(offset, chunk);
-      pause = std::min(kFillPauseFactor * (std::chrono::steady_clock::now() - start_time),
-                       kMaxFillPause);
-      const std::scoped_lock lock(mutex_);
-      filled_size_ += chunk.size();
+    if (skip_count > 0 && wait_until_needed(kMaxSkipWait, stop_token)) {
+      --skip_count;
+    } else if (fill_segment(file, size, zeros, stop_token)) {
+      skip_count = 0;
+      next_skip_count = 1;
+    } else {
+      skip_count = std::exchange(next_skip_count, std::min(2 * next_skip_count, kMaxSkipCount));
+    }
+    if (stop_token.stop_requested()) {
+      return;
     }
     file.sync_all();
     directory_.sync_entries();
@@ -63,6 +60,25 @@ void SegmentAllocator::prepare_segments(const std::stop_token& stop_token) {
     condition_.notify_all();
     size = std::min(2 * size, sizes_.max_size);
   }
+}
+
+bool SegmentAllocator::fill_segment(const File& file, std::uint64_t size, const MappedMemory& zeros,
+                                    const std::stop_token& stop_token) {
+  for (std::uint64_t offset = 0; offset < size; offset += kFillSize) {
+    if ((offset > 0 && !wait_for_demand(stop_token)) || wait_until_needed(0ns, stop_token)) {
+      return false;
+    }
+    const ByteView chunk(zeros.get_bytes().data(), std::min(kFillSize, size - offset));
+    const TimePoint start_time = std::chrono::steady_clock::now();
+    file.write_at(offset, chunk);
+    const TimePoint end_time = std::chrono::steady_clock::now();
+    const std::scoped_lock lock(mutex_);
+    next_fill_time_ =
+        end_time +
+        std::min(kFillPauseFactor * sizes_.disk_log_count * (end_time - start_time), kMaxFillPause);
+    filled_size_ += chunk.size();
+  }
+  return true;
 }
 
 std::optional<SegmentAllocator::Allocation> SegmentAllocator::allocate_record(
@@ -84,7 +100,6 @@ std::optional<SegmentAllocator::Allocation> SegmentAllocator::allocate_record(
   }
   const Allocation allocation{&segments_.front().file, segments_.front().number, offset_};
   offset_ += record_size;
-  measure_write_rate(record_size);
   if (list_conditions() != previous_conditions) {
     condition_.notify_all();
   }
@@ -92,10 +107,10 @@ std::optional<SegmentAllocator::Allocation> SegmentAllocator::allocate_record(
 }
 
 // Below the low watermark, zero-filling follows the writer's rate instead of running in bursts.
-bool SegmentAllocator::wait_for_demand(Duration min_pause, const std::stop_token& stop_token) {
+bool SegmentAllocator::wait_for_demand(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  condition_.wait_for(lock, stop_token, min_pause,
-                      [this] { return segments_.empty() || is_segment_needed(); });
+  condition_.wait_until(lock, stop_token, next_fill_time_,
+                        [this] { return segments_.empty() || is_segment_needed(); });
   condition_.wait(lock, stop_token, [this] {
     return is_below_low_watermark() || get_unused_size() < sizes_.reserve_size;
   });
@@ -104,30 +119,9 @@ bool SegmentAllocator::wait_for_demand(Duration min_pause, const std::stop_token
   return !stop_token.stop_requested();
 }
 
-bool SegmentAllocator::wait_for_slow_writer(const std::stop_token& stop_token) {
+bool SegmentAllocator::wait_until_needed(Duration timeout, const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  while (!stop_token.stop_requested() && !is_segment_needed()) {
-    const TimePoint resume_time = fill_resume_time_;
-    if (std::chrono::steady_clock::now() >= resume_time) {
-      return true;
-    }
-    condition_.wait_until(lock, stop_token, resume_time, [this] { return is_segment_needed(); });
-  }
-  return false;
-}
-
-void SegmentAllocator::measure_write_rate(std::uint64_t record_size) {
-  sample_size_ += record_size;
-  if (sample_size_ < kRateSampleSize) {
-    return;
-  }
-  const TimePoint now = std::chrono::steady_clock::now();
-  if (now - sample_start_time_ <
-      kMinRateSampleTime * static_cast<Duration::rep>(sample_size_ / kRateSampleSize)) {
-    fill_resume_time_ = now + kMaxFillPause;
-  }
-  sample_start_time_ = now;
-  sample_size_ = 0;
+  return condition_.wait_for(lock, stop_token, timeout, [this] { return is_segment_needed(); });
 }
 
 bool SegmentAllocator::is_segment_needed() const {

@@ -6,6 +6,7 @@
 #include <optional>
 #include <stop_token>
 
+#include "base/mapped_memory.h"
 #include "base/time.h"
 #include "io/storage/data_directory.h"
 #include "io/storage/segment_sizes.h"
@@ -13,8 +14,9 @@
 namespace tallytree::storage {
 
 // Hands out space in segments that were zero-filled and synced in advance, so that syncing a record
-// needs no file system metadata. While the log grows fast, zeros would double the disk's load, so
-// the space is then only allocated. One thread calls prepare_segments and another allocate_record.
+// needs no file system metadata. Zeros double the disk's load, so if they cannot keep ahead of the
+// writer in their share of the disk's time, the space is only allocated. One thread calls
+// prepare_segments and another allocate_record.
 class SegmentAllocator {
  public:
   // `file` is valid until the next call of allocate_record.
@@ -40,12 +42,14 @@ class SegmentAllocator {
     std::uint64_t size = 0;
   };
 
+  // Returns false if the writer needs the segment first, or `stop_token` is set.
+  [[nodiscard]] bool fill_segment(const File& file, std::uint64_t size, const MappedMemory& zeros,
+                                  const std::stop_token& stop_token);
   // Returns false if `stop_token` is set.
-  [[nodiscard]] bool wait_for_demand(Duration min_pause, const std::stop_token& stop_token);
-  // Waits while the writer is fast. Returns false if it needs the next segment, filled or not.
-  [[nodiscard]] bool wait_for_slow_writer(const std::stop_token& stop_token);
+  [[nodiscard]] bool wait_for_demand(const std::stop_token& stop_token);
+  // Returns whether the writer needs the next segment, filled or not.
+  [[nodiscard]] bool wait_until_needed(Duration timeout, const std::stop_token& stop_token);
   // These require mutex_.
-  void measure_write_rate(std::uint64_t record_size);
   [[nodiscard]] bool is_segment_needed() const;
   [[nodiscard]] std::uint64_t get_unused_size() const;
   [[nodiscard]] bool is_below_low_watermark() const;
@@ -62,10 +66,7 @@ class SegmentAllocator {
   std::uint64_t offset_ = 0;
   // The zero-filled bytes of the segment being prepared.
   std::uint64_t filled_size_ = 0;
-  // The bytes that were handed out since sample_start_time_.
-  std::uint64_t sample_size_ = 0;
-  TimePoint sample_start_time_;
-  TimePoint fill_resume_time_;
+  TimePoint next_fill_time_;
 };
 
 }  // namespace tallytree::storage

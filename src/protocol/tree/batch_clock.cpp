@@ -1,14 +1,12 @@
 #include "protocol/tree/batch_clock.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace tallytree {
 namespace {
 
 // The time that a child allows for its own wakeup and its frame, beyond the link's round trip.
-const Duration kAlignmentMargin = 1us * (getenv("MARGIN") ? atoi(getenv("MARGIN")) : 800);
-const int kMode = getenv("ALIGN") ? atoi(getenv("ALIGN")) : 2;
+constexpr Duration kAlignmentMargin = 800us;
 // A schedule is valid for this many of its intervals. A busy child hears one in each.
 constexpr int kScheduleLifetime = 4;
 
@@ -22,13 +20,13 @@ TimePoint BatchClock::get_send_time(bool awaits_answers) const {
     const Duration wait = (aligned_time_ - earliest_time) % parent_interval_;
     return earliest_time + (wait < 0ns ? wait + parent_interval_ : wait);
   }
-  const bool waits_for_answers = !(is_periodic_ && kMode > 0) && is_busy_ && awaits_answers && !is_released_;
+  const bool waits_for_answers = !is_periodic_ && is_busy_ && awaits_answers && !is_released_;
   return std::max(paced_time,
                   waits_for_answers ? batch_time_ + interval_ * 3 / 2 : TimePoint::min());
 }
 
 bool BatchClock::is_aligned() const {
-  return kMode > 1 && parent_interval_ > interval_ &&
+  return parent_interval_ > interval_ &&
          batch_time_ < aligned_time_ + kScheduleLifetime * parent_interval_;
 }
 

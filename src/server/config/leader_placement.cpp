@@ -47,6 +47,10 @@ std::vector<std::vector<NodeId>> sort_groups(const ClusterConfig& cluster) {
   return groups;
 }
 
+std::string get_machine_name(const NodeConfig& node) {
+  return is_loopback_host(node.host) ? "localhost" : node.host;
+}
+
 }  // namespace
 
 std::set<NodeId> select_preferred_leaders(const ClusterConfig& cluster) {
@@ -89,9 +93,15 @@ std::optional<std::string> find_leader_zone_error(const ClusterConfig& cluster) 
 bool has_shared_machine(const ClusterConfig& cluster, NodeId replica) {
   std::set<std::string> machines;
   return std::ranges::any_of(cluster.nodes, [&](const NodeConfig& node) {
-    return is_same_group(node.id, replica) &&
-           !machines.insert(is_loopback_host(node.host) ? "localhost" : node.host).second;
+    return is_same_group(node.id, replica) && !machines.insert(get_machine_name(node)).second;
   });
+}
+
+int count_machine_replicas(const ClusterConfig& cluster, NodeId id) {
+  const std::string machine = get_machine_name(get_node_config(cluster, id));
+  return static_cast<int>(std::ranges::count_if(cluster.nodes, [&](const NodeConfig& node) {
+    return is_replica(node.id) && get_machine_name(node) == machine;
+  }));
 }
 
 }  // namespace tallytree

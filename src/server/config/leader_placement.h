@@ -23,5 +23,7 @@ std::optional<std::string> find_leader_zone_error(const ClusterConfig& cluster);
 
 // Returns true if two replicas in the group of `replica` have the same host, or loopback addresses.
 bool has_shared_machine(const ClusterConfig& cluster, NodeId replica);
+// Returns the replicas of all groups on the machine of `id`.
+[[nodiscard]] int count_machine_replicas(const ClusterConfig& cluster, NodeId id);
 
 }  // namespace tallytree

@@ -204,9 +204,10 @@ void NodeServer::create_replica(const ClusterConfig& cluster) {
   }
   const ReplayResponder responder({listen_address_, node_config_.http_port}, get_client_tls(),
                                   tokens_);
-  store_ = std::make_unique<storage::FileLogStore>(options_.data_directory,
-                                                   format_storage_id(cluster, options_.id),
-                                                   options_.id, [this] { loop_.post({}); });
+  store_ = std::make_unique<storage::FileLogStore>(
+      options_.data_directory, format_storage_id(cluster, options_.id), options_.id,
+      [this] { loop_.post({}); },
+      storage::SegmentSizes{.disk_log_count = count_machine_replicas(cluster, options_.id)});
   MemoryMonitor& monitor = memory_monitor_.emplace(
       cluster.memory_budget, std::ranges::count_if(cluster.nodes, [this](const NodeConfig& node) {
         return node.id.role == Role::kShard && node.host == node_config_.host &&
