@@ -239,5 +239,22 @@ TEST_F(UplinkTest, ShortensTheRequestTimeoutOnlyAfterALateFlush) {
   EXPECT_EQ(measure_request_timeout(), kRequestTimeout);
 }
 
+TEST_F(UplinkTest, ClosesOnlyTheTunnelAfterAMalformedPayload) {
+  constexpr NodeId kLeader{Role::kShard, 0, 0};
+  constexpr NodeId kRelay{Role::kShard, 0, 1};
+  Uplink top_uplink({.id = kPreferred, .shard_count = 1}, *this, *this);
+  top_uplink.handle_connect(kRelay);
+  const auto receive_frame = [&](TunnelFrame::Kind kind, std::uint64_t sequence, ByteView payload) {
+    const TunnelFrame frame{
+        .kind = kind, .remote = kLeader, .session = 1, .sequence = sequence, .payload = payload};
+    top_uplink.handle_frame(kRelay, encode(frame), now);
+  };
+  receive_frame(TunnelFrame::Kind::kOpen, 0, {});
+  EXPECT_NO_THROW(
+      receive_frame(TunnelFrame::Kind::kDownData, 0, encode(DownHeader{.echoed_frame_number = 1})));
+  receive_frame(TunnelFrame::Kind::kDownData, 1, encode(DownHeader{.cut_count = 7}));
+  EXPECT_EQ(top_uplink.get_watermark().cut_count, 0U);
+}
+
 }  // namespace
 }  // namespace tallytree
