@@ -32,10 +32,16 @@ bool is_literal_word(std::string word, bool follows_digits) {
 }
 
 // Returns whether a spreadsheet keeps `key` as text: it starts with a letter or a digit, and has a
-// word that no literal has.
+// word that no literal has. No literal or formula starts with a brace and then a letter or a digit,
+// as the keys of a tour do.
 bool is_plain_text(std::string_view key) {
-  if (key.empty() || std::isalnum(static_cast<unsigned char>(key.front())) == 0) {
+  const std::size_t first_index = key.starts_with('{') ? 1 : 0;
+  if (key.size() <= first_index ||
+      std::isalnum(static_cast<unsigned char>(key[first_index])) == 0) {
     return false;
+  }
+  if (first_index != 0) {
+    return true;
   }
   const auto* word_start = std::find_if(key.begin(), key.end(), is_letter);
   while (word_start != key.end()) {

@@ -14,15 +14,15 @@ std::string format_row(std::string_view key, SeatFormat format) {
 }
 
 TEST(SeatFormatTest, LeavesTextKeysUnchangedInCsv) {
-  for (const std::string key :
-       {"order-1", "e-1", "a", "123e4567-e89b-12d3-a456-426614174000", "market-3"}) {
+  for (const std::string key : {"order-1", "e-1", "a", "123e4567-e89b-12d3-a456-426614174000",
+                                "market-3", "{ann}1", "{7}1"}) {
     EXPECT_EQ(format_row(key, SeatFormat::kCsv), "7," + key + ",time,gap,true\n");
   }
 }
 
 TEST(SeatFormatTest, EscapesKeysThatASpreadsheetWouldConvert) {
-  for (const std::string key : {"=A1", "+x", "-x", "@x", "'x", "#N/A", "007", "1e5", "1/2", "50%",
-                                "TRUE", "Sept-1", "3pm", "2030-05-01T09:00:00"}) {
+  for (const std::string key : {"=A1", "+x", "-x", "@x", "'x", "#N/A", "{", "007", "1e5", "1/2",
+                                "50%", "TRUE", "Sept-1", "3pm", "2030-05-01T09:00:00"}) {
     EXPECT_EQ(format_row(key, SeatFormat::kCsv), "7,'" + key + ",time,gap,true\n");
   }
 }
