@@ -83,3 +83,31 @@ connections open it is 6.3, and the gateway has 82 MB resident instead of 19, or
 A margin of 15% is too small. The timeline shows stretches of 20 to 60 ms and, every few seconds, a backlog that takes 1 to 2 s to drain. We did not find what starts
 those. OpenSSL has 68% of the gateway's samples on the handshake threads alone, under half of that in public-key arithmetic. The largest single item is X25519 key
 generation, with 11% of all samples, and replacing it needs a provider or an internal symbol. The next step is a faster library.
+
+## More than two cores
+
+The target became 2,500 connections per core-second, on all of a gateway's cores. OpenSSL's client costs more than the server, so three cores could not saturate a gateway.
+`bench/handshakes` has a client without public-key operations. All figures are from a machine with a load average of 40 to 57, whose speed drifted by 40% within minutes.
+
+The profile of a saturated gateway showed three causes:
+
+| Cause | Share of the CPU time | Change | What it gains by itself |
+|-|-|-|-|
+| OpenSSL 3.0 computes an X25519 public key with portable 32-bit arithmetic | 13.3% | The linker substitutes libsodium's function | 6.7 points in the profile |
+| The key log, from which the record layer gets its secrets, calls `sprintf` 320 times | 6.1% | The linker substitutes a function that passes the bytes | 6 points. With the previous row, 2,050 to 2,190 per core-second became 2,310 to 2,530 in three alternating runs |
+| The event loop verified the Finished message and freed the session, and there were only two threads | 28% on the loop | Every step runs on the threads, of which a gateway has one per core, up to 6 | 118 to 138 µs on the loop became 79 to 87, at the same total |
+
+Later, four alternating runs of 3 s on two cores gave:
+
+| | Per core-second | Event loop, µs | Threads, µs | The ceiling of one process that these times imply |
+|-|-|-|-|-|
+| Before | 2,770 to 3,070 | 89 to 105 | 237 to 255 | 8,000/s, from the two threads |
+| After | 2,980 to 3,680 | 50 to 73 | 213 to 262 | 14,000 to 20,000/s, from the loop |
+
+**That ceiling is not measured,** because the generator and the other nodes shared the only further core. With all three cores shared, both versions got 2.2 and made 6,200 to 7,500 connections/s.
+Some runs of both versions had up to 1.2% of `unavailable` replies; the replicas shared a core with the generator.
+
+- We expected the locks of OpenSSL's library context, 5% of the samples, to be the cause. A connection cost the same on one core and on two, so the threads still share one context. With six they may contend.
+- Six threads have six malloc arenas. 8,000 partial handshakes took 175 MiB instead of 154 to 166, within the pool's 256, so their memory is still charged twice.
+- A provider is the supported way to replace X25519, and needs about 20 callbacks. The wrappers are two functions, and apply only to a static link with OpenSSL 3.0.
+- The next item is the key schedule, 18%, most of it in fetching algorithms by name. It needs a provider or a later OpenSSL.

@@ -63,7 +63,7 @@ In the third row the gateway granted about 130,000 claims/s during the burst, in
 - With a timeout of 1 s, a dropped SYN is repeated just before the timeout of the requests behind it, and nothing tells the gateway so. The gaps come in waves at that interval.
 - Each connection gets an equal share of the reads, so the confirmations on 8 of 2,008 connections fail, as they did before.
 - A dropped SYN is a timeout for its client, so `handshake_backlog` still has timeouts: 31,000 instead of 59,000.
-- A TLS connection takes about 430 µs, 39% of it on the event loop, so more handshake threads would gain nothing. Gateways that share a port use more cores, and `plan --connection-percent` adds them.
+- A TLS connection takes about 430 µs, 39% of it on the event loop, so more handshake threads would gain nothing. Gateways that share a port use more cores, and `plan --connection-percent` adds them. [A later change](one-connection-per-fan.md#more-than-two-cores) moved more of it to the threads.
 
 ## The inferred timeout does not close connections
 

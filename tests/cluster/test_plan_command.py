@@ -202,7 +202,7 @@ def test_invalid_option_writes_nothing(tmp_path, arguments, cause):
 def test_plan_sizes_for_one_connection_per_fan(tmp_path):
     arguments = ["plan", "--peak-rate", "4e4", "--hosts", "a,b,c", "--connection-percent", 100]
     arguments += ["--cores", 24, "--out"]
-    assert "Gateways: 15," in run_tallytree(*arguments, tmp_path / "tls").stdout
+    assert "Gateways: 9," in run_tallytree(*arguments, tmp_path / "tls").stdout
     output = run_tallytree(*arguments, tmp_path / "plaintext", "--plaintext-clients").stdout
     assert "Gateways: 6," in output
 

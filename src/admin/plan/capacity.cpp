@@ -26,8 +26,8 @@ constexpr double kFollowerCost = 0.5 * kMicrosecond;
 // The CPU seconds per connection: on a gateway's event loop without and with TLS, and on its
 // handshake threads. See journal/one-connection-per-fan.md.
 constexpr double kPlaintextConnectionCost = 60 * kMicrosecond;
-constexpr double kTlsConnectionCost = 175 * kMicrosecond;
-constexpr double kHandshakeThreadCost = 275 * kMicrosecond;
+constexpr double kTlsConnectionCost = 100 * kMicrosecond;
+constexpr double kHandshakeThreadCost = 290 * kMicrosecond;
 // The share of a host's cores that its nodes can use. The kernel's network and disk work takes
 // some of the rest, and queues grow quickly above it.
 constexpr double kMaxHostUtilization = 0.5;

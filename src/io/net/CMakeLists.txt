@@ -1,6 +1,13 @@
 find_package(OpenSSL 3.0 REQUIRED)
 add_tallytree_library(net tallytree_wire OpenSSL::SSL Threads::Threads)
 
+# See openssl_wrappers.cpp. Another version may have other parameters.
+if(OPENSSL_USE_STATIC_LIBS AND OPENSSL_VERSION VERSION_LESS 3.1)
+  foreach(function ossl_x25519_public_from_private ssl_log_secret)
+    target_link_options(tallytree_net PUBLIC -Wl,--wrap=${function},--undefined=__wrap_${function})
+  endforeach()
+endif()
+
 if(OPENSSL_USE_STATIC_LIBS)
   find_library(IPSEC_MB_LIBRARY libIPSec_MB.a)
 endif()

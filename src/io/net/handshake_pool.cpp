@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <mutex>
 #include <system_error>
@@ -10,6 +11,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/cpu_affinity.h"
 #include "io/net/handshake_queue.h"
 
 namespace tallytree::net {
@@ -18,8 +20,10 @@ namespace {
 // Where cores are short, the event loop gets three times a handshake thread's CPU time. An overload
 // then forms in HandshakeQueue, and not in the kernel's queues, where claims wait too.
 constexpr int kNiceIncrement = 5;
-// With this many waiting steps, the threads count as saturated.
-constexpr std::size_t kSaturatedStepCount = 2 * kHandshakeThreadCount;
+// With this many waiting steps for each thread, the threads count as saturated.
+constexpr std::size_t kSaturatedStepCount = 2;
+// A connection takes four times as long on these threads as on the event loop.
+constexpr std::size_t kMaxUsefulThreadCount = 6;
 
 void run_step(const std::shared_ptr<HandshakeStep>& step) {
   if (step != nullptr) {
@@ -52,6 +56,11 @@ class HandshakePool {
     condition_.notify_one();
   }
 
+  void set_max_thread_count(std::size_t count) {
+    const std::lock_guard lock(mutex_);
+    max_thread_count_ = count;
+  }
+
  private:
   void start_thread() {
     try {
@@ -75,7 +84,7 @@ class HandshakePool {
         return;
       }
       std::shared_ptr<HandshakeStep> step = queue_.take_step(std::chrono::steady_clock::now());
-      if (step != nullptr && queue_.get_count() >= kSaturatedStepCount) {
+      if (step != nullptr && queue_.get_count() >= kSaturatedStepCount * threads_.size()) {
         step->session->omit_optional_ticket();
       }
       lock.unlock();
@@ -94,12 +103,21 @@ class HandshakePool {
   std::vector<std::jthread> threads_;
 };
 
+HandshakePool& get_pool() {
+  static HandshakePool pool;
+  return pool;
+}
+
 }  // namespace
+
+void use_all_cores_for_handshakes() {
+  get_pool().set_max_thread_count(
+      std::clamp(list_thread_cores().size(), kHandshakeThreadCount, kMaxUsefulThreadCount));
+}
 
 void submit_handshake_step(const std::shared_ptr<HandshakeStep>& step,
                            std::size_t source_connection_count) {
-  static HandshakePool pool;
-  pool.submit_step(step, source_connection_count);
+  get_pool().submit_step(step, source_connection_count);
 }
 
 }  // namespace tallytree::net

@@ -11,8 +11,12 @@
 
 namespace tallytree::net {
 
-// Enough for about 8,000 handshakes a second, and all that a flood of them can occupy.
+// Enough for about 7,000 handshakes a second, and all that a flood of them can occupy.
 inline constexpr std::size_t kHandshakeThreadCount = 2;
+
+// For a process that serves fans: raises that limit to one thread per core of the calling thread,
+// up to the number that one event loop can keep busy. Thread-safe.
+void use_all_cores_for_handshakes();
 
 // The processing of one read. Until `handle_completion` runs, the submitter may use no member and
 // not the session. It cancels a waiting step, and frees its memory, by dropping its reference.

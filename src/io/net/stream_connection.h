@@ -68,7 +68,6 @@ class Stream::Connection : public std::enable_shared_from_this<Connection> {
   bool read_input();
   void start_handshake_step(ByteView ciphertext);
   void finish_handshake_step();
-  void process_handshake_output(ByteView output, ByteView remaining_input);
   // `data` is what the socket has returned.
   void process_input(ByteView data);
   // Returns the plaintext, which is valid until the next read.

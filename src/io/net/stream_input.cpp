@@ -67,11 +67,6 @@ bool Stream::Connection::read_input() {
   } else if (has_backlog && !is_handshake_answered_ && poll_socket(POLLRDHUP)) {
     // A client that has left gets no public-key operation.
     handle_input_end();
-  } else if (tls_->is_last_step_cheap()) {
-    // The two thread switches would cost more than the step.
-    Bytes output;
-    const std::size_t read_size = tls_->advance_handshake(data, output);
-    process_handshake_output(output, data.substr(read_size));
   } else {
     start_handshake_step(data);
   }
@@ -104,20 +99,16 @@ void Stream::Connection::start_handshake_step(ByteView ciphertext) {
 void Stream::Connection::finish_handshake_step() {
   const std::shared_ptr<HandshakeStep> step = std::move(handshake_step_);
   input_timer_.record_handshake_step(loop_.get_now());
-  process_handshake_output(step->output, step->input);
-}
-
-void Stream::Connection::process_handshake_output(ByteView output, ByteView remaining_input) {
-  if (!output.empty()) {
+  if (!step->output.empty()) {
     is_handshake_answered_ = true;
     acquire_buffer(output_.get_ciphertext());
-    output_.get_ciphertext() += output;
+    output_.get_ciphertext() += step->output;
   }
   update_watcher();
   if (!tls_->is_established() || state_ != State::kOpening || output_.get_appended_size() != 0) {
     write_task_.schedule();
   }
-  process_input(remaining_input);
+  process_input(step->input);
 }
 
 void Stream::Connection::process_input(ByteView data) {

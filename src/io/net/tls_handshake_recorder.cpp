@@ -3,11 +3,13 @@
 #include <openssl/ssl.h>
 #include <sodium.h>
 
+#include <algorithm>
+
 namespace tallytree::net {
 
 // The key log is the only public interface of OpenSSL 3.0 that returns the traffic secrets.
 void TlsHandshakeRecorder::prepare_context(SSL_CTX* context) {
-  SSL_CTX_set_keylog_callback(context, record_secret);
+  SSL_CTX_set_keylog_callback(context, record_log_line);
 }
 
 TlsHandshakeRecorder::TlsHandshakeRecorder(SSL* ssl) : ssl_(ssl) {
@@ -25,19 +27,31 @@ TlsHandshakeRecorder::~TlsHandshakeRecorder() {
 }
 
 // `line` is "LABEL CLIENT_RANDOM SECRET", with both values in hexadecimal.
-void TlsHandshakeRecorder::record_secret(const SSL* ssl, const char* line) {
-  auto* recorder = static_cast<TlsHandshakeRecorder*>(SSL_get_app_data(ssl));
+void TlsHandshakeRecorder::record_log_line(const SSL* ssl, const char* line) {
   const ByteView text(line);
-  const bool is_client_secret = text.starts_with("CLIENT_TRAFFIC_SECRET_0 ");
-  if (recorder == nullptr || !(is_client_secret || text.starts_with("SERVER_TRAFFIC_SECRET_0 "))) {
+  const ByteView digits = text.substr(text.rfind(' ') + 1);
+  TrafficSecret secret{};
+  std::size_t size = 0;
+  if (sodium_hex2bin(secret.data(), secret.size(), digits.data(), digits.size(), nullptr, &size,
+                     nullptr) == 0) {
+    record_secret(ssl, text.substr(0, text.find(' ')), std::span(secret).first(size));
+  }
+  sodium_memzero(secret.data(), secret.size());
+}
+
+void TlsHandshakeRecorder::record_secret(const SSL* ssl, ByteView label,
+                                         std::span<const std::uint8_t> secret) {
+  // In another context, the application data is not a recorder.
+  if (SSL_CTX_get_keylog_callback(SSL_get_SSL_CTX(ssl)) != record_log_line) {
     return;
   }
-  TrafficSecret& secret =
-      is_client_secret ? recorder->result_.client_secret : recorder->result_.server_secret;
-  const ByteView digits = text.substr(text.rfind(' ') + 1);
-  if (digits.size() == 2 * secret.size() &&
-      sodium_hex2bin(secret.data(), secret.size(), digits.data(), digits.size(), nullptr, nullptr,
-                     nullptr) == 0) {
+  auto* recorder = static_cast<TlsHandshakeRecorder*>(SSL_get_app_data(ssl));
+  const bool is_client_secret = label == "CLIENT_TRAFFIC_SECRET_0";
+  if (recorder != nullptr && secret.size() == sizeof(TrafficSecret) &&
+      (is_client_secret || label == "SERVER_TRAFFIC_SECRET_0")) {
+    TlsHandshakeResult& result = recorder->result_;
+    std::ranges::copy(secret,
+                      (is_client_secret ? result.client_secret : result.server_secret).begin());
     ++recorder->secret_count_;
   }
 }

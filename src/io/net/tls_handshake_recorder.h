@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <memory>
+#include <span>
 
 #include "io/net/tls_record_layer.h"
 
@@ -17,6 +18,9 @@ class TlsHandshakeRecorder {
  public:
   // Call once for the context, before it is shared.
   static void prepare_context(ssl_ctx_st* context);
+  // `label` is that of the key log. Ignores a connection without a recorder.
+  static void record_secret(const ssl_st* ssl, ByteView label,
+                            std::span<const std::uint8_t> secret);
 
   // Call before the handshake starts. `ssl` must outlive the recorder. Meanwhile OpenSSL reads no
   // byte beyond the record that it needs.
@@ -31,7 +35,7 @@ class TlsHandshakeRecorder {
       std::uint64_t max_records_per_key);
 
  private:
-  static void record_secret(const ssl_st* ssl, const char* line);
+  static void record_log_line(const ssl_st* ssl, const char* line);
   static void record_message(int is_sent, int version, int content_type, const void* message,
                              std::size_t size, ssl_st* ssl, void* recorder);
 

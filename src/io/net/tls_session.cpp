@@ -264,12 +264,6 @@ void TlsSession::omit_optional_ticket() {
   }
 }
 
-bool TlsSession::is_last_step_cheap() const {
-  char unused = 0;
-  return context_.get_role() == TlsRole::kServer && SSL_get_num_tickets(handle_.get()) == 0 &&
-         SSL_get_finished(handle_.get(), &unused, 0) != 0;
-}
-
 bool TlsSession::is_version_1_3() const {
   return record_layer_ || SSL_version(handle_.get()) >= TLS1_3_VERSION;
 }

@@ -62,8 +62,6 @@ class TlsSession {
   [[nodiscard]] bool is_version_1_3() const;
   // Returns whether advance_handshake has produced output.
   [[nodiscard]] bool has_sent_handshake() const { return has_sent_handshake_; }
-  // Returns whether the rest of the handshake only verifies the client's Finished message.
-  [[nodiscard]] bool is_last_step_cheap() const;
   [[nodiscard]] bool has_received_close_notify() const { return has_received_close_notify_; }
   // Returns whether `decrypt` has received only the start of a record.
   [[nodiscard]] bool has_partial_record() const;

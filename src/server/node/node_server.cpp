@@ -8,6 +8,7 @@
 #include "base/cpu_affinity.h"
 #include "base/metrics/exposition.h"
 #include "io/net/address.h"
+#include "io/net/handshake_pool.h"
 #include "io/storage/file_log_store.h"
 #include "protocol/tree/message_budget.h"
 #include "server/config/leader_placement.h"
@@ -148,6 +149,7 @@ NodeServer::NodeServer(net::EventLoop& loop, const NodeOptions& options,
 }
 
 void NodeServer::create_gateway() {
+  net::use_all_cores_for_handshakes();
   http_server_.get_signing_keys().load_directory(settings_.secrets_directory);
   http_server_.get_cors_policy().set_allowed_origins(settings_.allowed_origins);
   GatewayService& service = gateway_service_.emplace(clients_, http_server_, tokens_);

@@ -1,0 +1,2 @@
+add_executable(handshake_load handshake_load.cpp)
+target_link_libraries(handshake_load PRIVATE tallytree_net)
