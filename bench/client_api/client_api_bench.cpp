@@ -11,6 +11,7 @@
 #include "protocol/wire/frames.h"
 #include "server/api/http_replies.h"
 #include "support/api_server.h"
+#include "support/customer_tokens.h"
 
 namespace tallytree {
 namespace {
@@ -18,8 +19,10 @@ namespace {
 constexpr int kConnectionCount = 8;
 // The keys in each batch if there are several sales.
 constexpr std::size_t kSmallBatchSize = 2;
+// So many that none reaches its rate limit.
+constexpr std::int64_t kCustomerCount = 200'000;
 
-enum class Protocol : std::uint8_t { kResp, kHttp, kTracedHttp, kHttpBatch };
+enum class Protocol : std::uint8_t { kResp, kHttp, kTracedHttp, kCustomerHttp, kHttpBatch };
 
 class ImmediatePort : public ClientPort {
  public:
@@ -39,7 +42,8 @@ class ImmediatePort : public ClientPort {
   void report_delivery(const Delivery&, bool is_written) override {
     written_count += is_written ? 1 : 0;
   }
-  [[nodiscard]] const SaleRecord* find_sale(std::string_view) const override { return nullptr; }
+  [[nodiscard]] const SaleRecord* find_sale(std::string_view) const override { return &sale_; }
+  [[nodiscard]] const TourRecord* find_tour(std::string_view) const override { return &tour_; }
 
   void grant_claims(ClientHandler& handler) {
     result_.granted_at += 1000;
@@ -59,6 +63,13 @@ class ImmediatePort : public ClientPort {
   ClientHandler* refusal_handler = nullptr;
 
  private:
+  SaleRecord sale_ = [] {
+    SaleRecord sale;
+    sale.tour = "world";
+    sale.settings.hold_seconds = 600;
+    return sale;
+  }();
+  TourRecord tour_{.settings = {.max_per_customer = 4}};
   std::vector<std::pair<RequestToken, ElementMask>> sets_;
   std::vector<ClaimResult> grants_;
   std::vector<ClaimResult> refusals_{kMaxRequestRunCount,
@@ -66,14 +77,16 @@ class ImmediatePort : public ClientPort {
   ClaimResult result_{Status::kGranted, 1, 1'000'000, 1'800'000'000'000'000};
 };
 
-Bytes encode_http_request(std::string_view path, std::string_view fields, std::string_view body) {
+Bytes encode_http_request(std::string_view path, std::string_view fields, std::string_view body,
+                          std::string_view token = kClientToken) {
   return fmt::format(
       "POST /v1/sales/{} HTTP/1.1\r\nHost: 127.0.0.1:8080\r\nAuthorization: Bearer {}\r\n"
       "{}Content-Length: {}\r\n\r\n{}",
-      path, kClientToken, fields, body.size(), body);
+      path, token, fields, body.size(), body);
 }
 
-Bytes encode_claims(Protocol protocol, std::int64_t count, std::int64_t sale_count) {
+Bytes encode_claims(Protocol protocol, std::int64_t count, std::int64_t sale_count,
+                    std::int64_t first_customer) {
   Bytes requests;
   std::vector<std::string> keys;
   for (std::int64_t index = 0; index < count; ++index) {
@@ -89,6 +102,11 @@ Bytes encode_claims(Protocol protocol, std::int64_t count, std::int64_t sale_cou
             sale + "/batch/claim", "",
             fmt::format(R"({{"keys":["{}"]}})", fmt::join(std::exchange(keys, {}), R"(",")")));
       }
+    } else if (protocol == Protocol::kCustomerHttp) {
+      const std::string customer = fmt::format("{:016x}", first_customer + index);
+      requests += encode_http_request(
+          sale + "/claims", fmt::format("Idempotency-Key: {{{}}}{}\r\n", customer, key), "",
+          sign_token(fmt::format(R"({{"sub":"{}","aud":"world","exp":9000000000}})", customer)));
     } else {
       Bytes fields = fmt::format("Idempotency-Key: {}\r\n", key);
       if (protocol == Protocol::kTracedHttp) {
@@ -109,8 +127,8 @@ void receive_replies(const net::Socket& socket, char terminator, std::int64_t co
   }
 }
 
-void run_clients(Protocol protocol, std::uint16_t port, const Bytes& requests, std::int64_t depth,
-                 const std::atomic<bool>& is_stopped) {
+void run_clients(Protocol protocol, std::uint16_t port, const std::vector<Bytes>& writes,
+                 std::int64_t depth, const std::atomic<bool>& is_stopped) {
   std::vector<net::Socket> sockets;
   for (int index = 0; index < kConnectionCount; ++index) {
     sockets.push_back(connect_to_loopback(port));
@@ -120,9 +138,11 @@ void run_clients(Protocol protocol, std::uint16_t port, const Bytes& requests, s
       receive_replies(sockets.back(), '\n', 1);
     }
   }
-  const std::int64_t batch_count = std::ranges::count(requests, '{');
+  const std::int64_t batch_count = std::ranges::count(writes.front(), '{');
+  std::size_t write_count = 0;
   while (!is_stopped) {
     for (const net::Socket& socket : sockets) {
+      const Bytes& requests = writes[write_count++ % writes.size()];
       send(socket.get_descriptor(), requests.data(), requests.size(), 0);
     }
     for (const net::Socket& socket : sockets) {
@@ -142,11 +162,16 @@ void serve_claims(benchmark::State& state, Protocol protocol) {
   ApiServer server(port);
   port.refusal_handler = state.range(2) == 0 ? nullptr : &server.service;
   const net::BatchHook hook(server.loop, [&] { port.grant_claims(server.service); });
-  const Bytes requests = encode_claims(protocol, depth, state.range(1));
+  server.http_server.get_signing_keys().add_key("shop", kSigningKey);
+  std::vector<Bytes> writes;
+  for (std::int64_t index = 0; index < (protocol == Protocol::kCustomerHttp ? kCustomerCount : 1);
+       index += depth) {
+    writes.push_back(encode_claims(protocol, depth, state.range(1), index));
+  }
   std::atomic<bool> is_stopped = false;
   std::thread client([&] {
-    run_clients(protocol, protocol == Protocol::kResp ? server.resp_port : server.http_port,
-                requests, depth, is_stopped);
+    run_clients(protocol, protocol == Protocol::kResp ? server.resp_port : server.http_port, writes,
+                depth, is_stopped);
   });
   for ([[maybe_unused]] const auto iteration : state) {
     const std::int64_t target_count = port.written_count + 100 * depth;
@@ -182,6 +207,9 @@ void add_arguments(benchmark::internal::Benchmark* benchmark) {
 BENCHMARK_CAPTURE(serve_claims, resp, Protocol::kResp)->Apply(add_arguments);
 BENCHMARK_CAPTURE(serve_claims, http, Protocol::kHttp)->Apply(add_arguments);
 BENCHMARK_CAPTURE(serve_claims, traced_http, Protocol::kTracedHttp)->Apply(add_arguments);
+BENCHMARK_CAPTURE(serve_claims, customer_http, Protocol::kCustomerHttp)
+    ->Args({1, 1, 0})
+    ->Args({16, 1, 0});
 BENCHMARK_CAPTURE(serve_claims, http_batch, Protocol::kHttpBatch)->Apply(add_arguments);
 BENCHMARK(format_seats);
 
