@@ -111,3 +111,5 @@ Some runs of both versions had up to 1.2% of `unavailable` replies; the replicas
 - Six threads have six malloc arenas. 8,000 partial handshakes took 175 MiB instead of 154 to 166, within the pool's 256, so their memory is still charged twice.
 - A provider is the supported way to replace X25519, and needs about 20 callbacks. The wrappers are two functions, and apply only to a static link with OpenSSL 3.0.
 - The next item is the key schedule, 18%, most of it in fetching algorithms by name. It needs a provider or a later OpenSSL.
+
+The shipped builds, in three alternating runs at a load average of 110, made 2,240 to 2,620 connections per core-second before, and 2,670 to 2,860 after.
