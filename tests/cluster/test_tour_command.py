@@ -35,7 +35,7 @@ def test_a_tour_of_1000_sales_from_creation_to_deletion(cluster: Cluster, tmp_pa
 
     rows = csv.DictReader(cluster.run_command("tour", "export", "big").stdout.splitlines())
     assert [(row["sale"], row["seat"], row["key"], row["status"]) for row in rows] == [
-        ("big-0000", "1", "'{ann}1", ""), ("big-0999", "1", "'{ann}1", "held")]
+        ("big-0000", "1", "{ann}1", ""), ("big-0999", "1", "{ann}1", "held")]
 
     assert "tour close" in cluster.run_command("tour", "delete", "big", check=False).stderr
     assert cluster.run_json_command("tour", "close", "big")["closed_sales"] == 1000
