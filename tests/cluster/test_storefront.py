@@ -28,7 +28,8 @@ def shop_url(build_clients: None) -> Iterator[str]:
     with subprocess.Popen(command, env=os.environ | {"TALLYTREE_BINARY": str(BINARY)},
                           stdout=subprocess.PIPE, text=True) as process:
         try:
-            yield next(line for line in process.stdout or [] if "The shop is at" in line).split()[-1]
+            lines = process.stdout or []
+            yield next(line for line in lines if "The shop is at" in line).split()[-1]
         finally:
             process.terminate()
             process.communicate(timeout=TIMEOUT_SECONDS)
