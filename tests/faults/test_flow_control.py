@@ -155,6 +155,7 @@ def test_cluster_recovers_from_starvation_after_timeouts(cluster_directory, core
 def test_cluster_recovers_from_root_outage_under_retries(cluster_directory, cores):
     load = run_retry_storm(cluster_directory, cores, pause_root, load_fraction=0.6, end_seconds=3,
                            seconds=10, timeout_ms=2500, ignore_retry_after="false")
+    assert load.report["granted"]["failed_count"] == 0
     # In order of arrival, no claim would wait for much longer than the outage of 2 s.
     with expect_failure("see journal/bug-retries-outlast-root-outage.md"):
         assert load.get_max_latency_ms(start_seconds=0) <= 4000

@@ -327,8 +327,9 @@ GatewayHost::Request GatewayHost::take_request(RequestToken token, Status status
   while (!pending_requests_.empty() && !pending_requests_.front()) {
     pending_requests_.pop_front();
   }
-  // A node that has resent a claim, after a fault or a handover, hides its customer_limit.
-  const bool may_hide_limit = status == Status::kUnavailable && request.claim.sale != nullptr &&
+  // A node that has resent a claim after a fault hides its customer_limit.
+  const bool may_hide_limit = get_context().scenario.mode != Mode::kNoFaults &&
+                              status == Status::kUnavailable && request.claim.sale != nullptr &&
                               request.claim.sale->is_in_tour &&
                               (get_context().scenario.has_single_fault() ||
                                get_context().sum_terms() != request.start_term_sum) &&

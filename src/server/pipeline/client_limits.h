@@ -44,7 +44,7 @@ struct ClientLimits {
   // Replaces idle_timeout during a drain. A connection that was inactive for this long has no reply
   // in transit, and examples/nginx.conf no longer reuses it.
   Duration drain_idle_timeout = 1s;
-  // From the arrival of a request that waits for another.
+  // From the arrival of a request that waits for another, or in its socket.
   Duration request_timeout = kRequestTimeout;
   // A batch's unanswered keys fail once its first success is this old, and a shard has answered
   // nothing for this long. A failed shard thus neither delays the other shards' seats for long nor

@@ -14,10 +14,6 @@ constexpr int kMinWaitPercent = 15;
 constexpr int kMaxWaitPercent = 70;
 constexpr int kAcceptWaitPercent = 20;
 
-Duration select_timeout(ClientTimeout timeout) {
-  return std::min(timeout.value_or(kDefaultClientTimeout), kDefaultClientTimeout);
-}
-
 // Connections that closed together would leave the gateway idle until their clients reconnect, so
 // each has its own limit within kRemainingTimeout of the highest.
 Duration get_max_backlog_duration(Duration timeout, std::uint32_t connection_id) {
@@ -29,6 +25,13 @@ Duration get_max_backlog_duration(Duration timeout, std::uint32_t connection_id)
 }
 
 }  // namespace
+
+LoadShedder::LoadShedder(Duration request_timeout)
+    : max_timeout_(request_timeout + (kDefaultClientTimeout - kRequestTimeout)) {}
+
+Duration LoadShedder::select_timeout(ClientTimeout timeout) const {
+  return std::min(timeout.value_or(max_timeout_), max_timeout_);
+}
 
 bool LoadShedder::try_shed_input(const Client& client, const net::InputTimer& input,
                                  const Load& load) {

@@ -27,6 +27,9 @@ class LoadShedder {
     bool has_unknown_wait = false;
   };
 
+  // `request_timeout` is that of ClientLimits. No input is late because of a shorter default.
+  explicit LoadShedder(Duration request_timeout = kRequestTimeout);
+
   // The last request's timeout stands for those of the connections that wait for their accept.
   void record_timeout(ClientTimeout timeout) { last_timeout_ = timeout; }
   // Returns true if the connection must be closed before its input is parsed.
@@ -38,6 +41,9 @@ class LoadShedder {
   [[nodiscard]] Duration get_max_accept_wait(const Load& load) const;
 
  private:
+  [[nodiscard]] Duration select_timeout(ClientTimeout timeout) const;
+
+  Duration max_timeout_;
   ClientTimeout last_timeout_;
   TimePoint overload_end_time_;
 };

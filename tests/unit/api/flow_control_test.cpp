@@ -124,7 +124,8 @@ TEST_F(FlowControlTest, SubmitsADeepPipelineWithoutWaitingForReplies) {
   constexpr std::size_t kClaimCount = 100'000;
   start_server({.request_timeout = 1h});
   TestClient client = connect_resp();
-  send_claims(client, "SALE.CLAIM show a\n", kClaimCount);
+  client.send_bytes(repeat_text("SALE.CLAIM show a\n", kClaimCount));
+  wait_for_claims(kClaimCount);
   EXPECT_EQ(server->clients.get_in_flight_count(), kClaimCount);
 }
 
