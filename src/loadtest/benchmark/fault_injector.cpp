@@ -44,12 +44,28 @@ NodeId select_node(const LocalCluster& cluster, const std::string& target) {
   return target == "combiner" ? gateway.parents.front() : select_replica(cluster, target);
 }
 
+// The nodes of `bench` share one machine. On separate ones, `replica` would share its own with the
+// replicas of the other groups and the combiner that have its index.
+std::vector<NodeId> list_machine_nodes(const ClusterConfig& config, NodeId replica) {
+  std::vector<NodeId> nodes;
+  for (const NodeConfig& node : config.nodes) {
+    if (node.id.role != Role::kGateway && node.id.index == replica.index) {
+      nodes.push_back(node.id);
+    }
+  }
+  return nodes;
+}
+
 std::vector<NodeId> select_nodes(const LocalCluster& cluster, const ScheduledFault& fault) {
   if (fault.action == FaultAction::kStarve) {
     return {};
   }
   if (fault.target == "roots" || fault.target == "shards") {
     return list_nodes(cluster.get_config(), fault.target == "roots" ? Role::kRoot : Role::kShard);
+  }
+  if (fault.target.ends_with("_machine")) {
+    const std::string leader = fault.target.substr(0, fault.target.rfind('_'));
+    return list_machine_nodes(cluster.get_config(), select_replica(cluster, leader));
   }
   return {select_node(cluster, fault.target)};
 }
@@ -68,7 +84,7 @@ class FaultRun {
   FaultRecord run_fault() {
     wait_for_time(start_ - kSelectionTime);
     nodes_ = select_nodes(environment_.cluster, fault_);
-    if (fault_.action == FaultAction::kKill) {
+    if (fault_.action == FaultAction::kKill || fault_.action == FaultAction::kWipe) {
       environment_.monitor.sample_peaks(nodes_);
     }
     wait_for_time(start_);
@@ -77,6 +93,7 @@ class FaultRun {
                environment_.clock.read_time()};
     switch (fault_.action) {
       case FaultAction::kKill:
+      case FaultAction::kWipe:
         kill_nodes();
         break;
       case FaultAction::kPause:
@@ -121,12 +138,28 @@ class FaultRun {
   }
 
   void kill_nodes() {
-    for (const NodeId id : nodes_) {
-      supervisor_.stop_node(id, SIGKILL);
+    supervisor_.stop_nodes(nodes_, SIGKILL);
+    if (fault_.action == FaultAction::kWipe) {
+      for (const NodeId id : nodes_) {
+        std::filesystem::remove_all(environment_.cluster.get_config_path().parent_path() / "data" /
+                                    format_node_id(id));
+      }
     }
     if (wait_for_end("Killed", "Restarting")) {
       for (const NodeId id : nodes_) {
         supervisor_.start_node(id);
+      }
+      wait_for_readiness();
+    }
+  }
+
+  void wait_for_readiness() {
+    while (sleep_until_(std::chrono::steady_clock::now() + kSelectionTime)) {
+      if (std::ranges::all_of(poll_nodes(environment_.cluster.get_client(), nodes_, kSelectionTime),
+                              &NodeReport::is_ready)) {
+        return environment_.print_event(
+            fmt::format("{} is ready {:.1f} s after its restart", record_.node,
+                        (std::chrono::steady_clock::now() - start_ - fault_.duration) / 1.0s));
       }
     }
   }

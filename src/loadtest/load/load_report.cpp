@@ -53,6 +53,22 @@ RunTime find_backlog_clear_delay(const std::vector<std::int64_t>& backlog, RunTi
              : static_cast<RunTime>(clear_index + 1) * kTimelineInterval - start;
 }
 
+// Returns the highest p99 of the claims that were scheduled in one whole second of [start, end).
+double find_max_p99_ms(const History& history, RunTime start, RunTime end) {
+  std::vector<std::vector<RunTime>> latencies((end - std::min(start, end)) / kRunTimePerSecond);
+  visit_requests(history, [&](const ClaimRecord& claim) {
+    if (const std::size_t index = (claim.scheduled_at - start) / kRunTimePerSecond;
+        claim.scheduled_at >= start && index < latencies.size()) {
+      latencies[index].push_back(get_latency(claim));
+    }
+  });
+  double max_p99_ms = 0;
+  for (std::vector<RunTime>& second : latencies) {
+    max_p99_ms = std::max(max_p99_ms, summarize_latencies(std::move(second)).p99_ms);
+  }
+  return max_p99_ms;
+}
+
 FaultReport create_fault_report(const History& history, const std::vector<std::int64_t>& backlog,
                                 const FaultRecord& fault) {
   const RunTime start = fault.ended_at < history.duration ? fault.ended_at : fault.began_at;
@@ -63,7 +79,9 @@ FaultReport create_fault_report(const History& history, const std::vector<std::i
       to_milliseconds(fault.began_at),
       to_milliseconds(find_backlog_clear_delay(backlog, fault.began_at, fault.began_at)),
       to_milliseconds(start + delay < history.duration ? delay : kNoTime),
-      compute_goodput(history, start + kReactionTime, std::min(start + delay, history.duration))};
+      compute_goodput(history, start + kReactionTime, std::min(start + delay, history.duration)),
+      find_max_p99_ms(history, kRunTimePerSecond, fault.began_at),
+      find_max_p99_ms(history, fault.ended_at, history.duration)};
 }
 
 class ReportBuilder {

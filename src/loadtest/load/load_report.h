@@ -34,6 +34,10 @@ struct FaultReport {
   double recovery_ms = 0;
   // From kReactionTime after that time until the recovery; 0 if the recovery is earlier.
   double recovery_goodput = 0;
+  // The highest p99 of the claims of one second: before the fault without the load's first second,
+  // and from the fault's end on. 0 without such a second.
+  double earlier_p99_ms = 0;
+  double later_p99_ms = 0;
 };
 
 struct LoadReport {

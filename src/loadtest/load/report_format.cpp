@@ -13,7 +13,8 @@ namespace tallytree {
 
 BOOST_DESCRIBE_STRUCT(LatencySummary, (), (count, failed_count, p50_ms, p99_ms, p999_ms, max_ms))
 BOOST_DESCRIBE_STRUCT(FaultReport, (),
-                      (action, node, at_ms, backlog_clear_ms, recovery_ms, recovery_goodput))
+                      (action, node, at_ms, backlog_clear_ms, recovery_ms, recovery_goodput,
+                       earlier_p99_ms, later_p99_ms))
 BOOST_DESCRIBE_STRUCT(OverloadReport, (),
                       (load_goodput, attempt_p99_ms, max_refusal_ms, peak_undelivered_count,
                        alarm_recovery_ms, late_sold_out_p99_ms))
@@ -104,6 +105,8 @@ std::string format_load_report(const LoadReport& report) {
     text += fault.recovery_ms > 0
                 ? fmt::format(", at a goodput of {:.0f}/s\n", fault.recovery_goodput)
                 : "\n";
+    text += fmt::format("worst second p99 {:.1f} ms before the fault, {:.1f} ms after its end\n",
+                        fault.earlier_p99_ms, fault.later_p99_ms);
   }
   text += format_overload_report(report.overload);
   text += fmt::format(

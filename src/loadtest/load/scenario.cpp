@@ -244,9 +244,10 @@ void read_fault_arguments(const TomlReader& table, ScheduledFault& fault) {
   }
   fault.target = table.get_string("target");
   if (!parse_node_id(fault.target)) {
-    read_choice(table, "target",
-                {"combiner", "gateway", "shard_leader", "shard_follower", "root_leader",
-                 "root_follower", "shards", "roots"});
+    read_choice(
+        table, "target",
+        {"combiner", "gateway", "shard_leader", "shard_follower", "root_leader", "root_follower",
+         "shards", "roots", "shard_leader_machine", "root_leader_machine"});
   }
 }
 

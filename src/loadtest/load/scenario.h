@@ -103,15 +103,16 @@ struct CoreOptions {
   CoreList generator;
 };
 
-enum class FaultAction : std::uint8_t { kKill, kPause, kStarve, kSlowSync, kCut };
+enum class FaultAction : std::uint8_t { kKill, kPause, kStarve, kSlowSync, kCut, kWipe };
 inline constexpr auto kFaultActionNames =
-    std::to_array<std::string_view>({"kill", "pause", "starve", "slow_sync", "cut"});
+    std::to_array<std::string_view>({"kill", "pause", "starve", "slow_sync", "cut", "wipe"});
 
 struct ScheduledFault {
   Duration start{};
   FaultAction action = FaultAction::kKill;
   // A node id, or combiner, gateway, shard_leader, shard_follower, root_leader, root_follower,
-  // or roots or shards for all replicas of that role. Empty with kStarve.
+  // or roots or shards for all replicas of that role, or shard_leader_machine or
+  // root_leader_machine. Empty with kStarve.
   std::string target;
   // The time until the fault is undone; 0 means not during the load.
   Duration duration{};
