@@ -9,6 +9,7 @@
 
 #include "admin/plan/shape.h"
 #include "protocol/shard/state/ledger_memory.h"
+#include "protocol/tree/quota.h"
 
 namespace tallytree {
 namespace {
@@ -22,6 +23,8 @@ constexpr double kGatewayCost = 0.5 * kMicrosecond;
 constexpr double kManySalesGatewayCost = 2 * kMicrosecond;
 constexpr double kCombinerCost = 0.3 * kMicrosecond;
 constexpr double kLeaderCost = 0.7 * kMicrosecond;
+// The part of kLeaderCost on the event loop.
+constexpr double kLeaderLoopCost = 0.55 * kMicrosecond;
 constexpr double kFollowerCost = 0.5 * kMicrosecond;
 // The CPU seconds per connection: on a gateway's event loop without and with TLS, and on its
 // handshake threads. See journal/one-connection-per-fan.md.
@@ -102,7 +105,7 @@ struct HostUsage {
 
 struct ClusterUsage {
   std::map<std::string_view, HostUsage> hosts;
-  // As HostUsage::cost, of the busiest node.
+  // As HostUsage::cost, of the busiest gateway or combiner.
   double thread_cost = 0;
 };
 
@@ -119,7 +122,7 @@ void add_host_loss(const std::vector<NodePool>& pools, std::string_view lost_hos
     }
     const double cost =
         pool.share * (pool.active_cost + (live_count - 1) * pool.passive_cost) / live_count;
-    thread_cost = std::max(thread_cost, pool.is_raft_group ? pool.share * pool.active_cost : cost);
+    thread_cost = std::max(thread_cost, pool.is_raft_group ? 0 : cost);
     for (const std::string_view host : pool.hosts) {
       costs[host] += host == lost_host ? 0 : cost + pool.background_cost / live_count;
     }
@@ -170,8 +173,11 @@ double estimate_host_rate(const ClusterConfig& cluster, double core_count,
 }
 
 double estimate_thread_rate(const ClusterConfig& cluster, const Workload& workload) {
-  return kMaxThreadUtilization / estimate_usage(cluster, workload).thread_cost;
+  return std::min(kMaxThreadUtilization / estimate_usage(cluster, workload).thread_cost,
+                  count_shards(cluster) * estimate_shard_rate());
 }
+
+double estimate_shard_rate() { return kPlannedLoadPercent / 100.0 / kLeaderLoopCost; }
 
 double estimate_base_memory_size(const ClusterConfig& cluster) {
   double memory_size = 0;

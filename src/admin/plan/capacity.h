@@ -30,10 +30,12 @@ struct Workload {
 // Returns the attempts per second that hosts with `core_count` cores serve.
 [[nodiscard]] double estimate_host_rate(const ClusterConfig& cluster, double core_count,
                                         const Workload& workload = {});
-// Returns the attempts per second at which the thread of a gateway, combiner or shard leader is
-// saturated, whatever the number of cores.
+// Returns the attempts per second at which the thread of a gateway or combiner is saturated, or a
+// shard exceeds estimate_shard_rate, whatever the number of cores.
 [[nodiscard]] double estimate_thread_rate(const ClusterConfig& cluster,
                                           const Workload& workload = {});
+// Returns the attempts per second that leave a leader's thread room for the backlog of a failover.
+[[nodiscard]] double estimate_shard_rate();
 
 // Returns the bytes that the host needs before it stores a key.
 [[nodiscard]] double estimate_base_memory_size(const ClusterConfig& cluster);

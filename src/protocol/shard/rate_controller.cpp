@@ -47,6 +47,16 @@ void RateController::observe_log(std::uint64_t applied_claim_count, TimePoint no
   }
 }
 
+void RateController::start_term() {
+  log_ = LogMeter(applied_rate_);
+  // A lower first quota would make the gateways refuse the backlog that they hold.
+  if (constexpr double kLoad = kPlannedLoadPercent / 100.0;
+      kLoad * get_cpu_rate() < applied_rate_) {
+    claim_rate_ = applied_rate_;
+    busy_fraction_ = kLoad;
+  }
+}
+
 LaneQuota RateController::get_offered_quota() const {
   LaneQuota quota = quota_;
   // Until the bandwidth is confirmed, quota_ is that of the CPU or the prior. The excess then waits

@@ -41,8 +41,9 @@ class RateController {
   }
   // Called on followers too, with the number of claims that this process has applied.
   void observe_log(std::uint64_t applied_claim_count, TimePoint now);
-  // Forgets the log of the previous term, except for its recent rate. The CPU rate still applies.
-  void start_term() { log_ = LogMeter(applied_rate_); }
+  // Forgets the log of the previous term, except for its recent rate. The CPU rate still applies,
+  // unless it leaves no room for the backlog of a failover at that rate.
+  void start_term();
 
   [[nodiscard]] LaneQuota get_quota() const { return quota_; }
   // Returns get_quota, with a window that follows the log's measured rate while commits are late.

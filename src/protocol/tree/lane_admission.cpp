@@ -5,12 +5,35 @@
 #include <utility>
 
 #include "base/bit_mask.h"
-#include "protocol/tree/client_timeout.h"
 
 namespace tallytree {
 
+LaneQuota LaneAdmission::extend_after_stall(LaneQuota quota) const {
+  if (flush_time_ < drain_end_time_) {
+    // The shard's rate varies most while it works off the backlog, and a longer queue would expire.
+    quota.max_pending_count = std::max(quota.max_pending_count, stalled_pending_limit_) *
+                              (kRequestTimeout - get_min_remaining_time(quota)) / kMaxQueueDelay;
+  }
+  return quota;
+}
+
+Duration LaneAdmission::get_min_remaining_time(LaneQuota quota) const {
+  // The oldest requests of a backlog would expire just before their turn, and their retries would
+  // wait behind all others.
+  return is_draining() ? std::min<Duration>(quota.window_ms * 1500us, kMinRemainingTime)
+                       : kMinRemainingTime;
+}
+
 LaneAdmission::Limits LaneAdmission::update_limits(const Inputs& inputs) {
-  const LaneQuota quota = inputs.quota;
+  // Only a stated timeout exceeds the default. Without one, attempts stay short instead.
+  if (is_stalled() && inputs.timeout > kDefaultClientTimeout) {
+    stalled_pending_limit_ = inputs.quota.max_pending_count;
+    drain_end_time_ =
+        std::max(drain_end_time_,
+                 flush_time_ + stall_duration_ * kPlannedLoadPercent / (100 - kPlannedLoadPercent));
+  }
+  const LaneQuota quota =
+      is_short_timeout(inputs.timeout) ? inputs.quota : extend_after_stall(inputs.quota);
   min_limit_ = std::min(min_limit_, quota.max_pending_count);
   std::size_t limit = std::min<std::size_t>(quota.max_pending_count, inputs.max_reply_count);
   if (refusal_count_ >= quota.window) {
@@ -55,7 +78,7 @@ LaneAdmission::Decision LaneAdmission::admit_requests(std::uint64_t members,
     if (pending_count < (is_quiet ? limits.quiet : limits.busy)) {
       shares_.record_admissions(pending_count++ < limits.busy ? 1 : 0);
       decision.admitted |= create_mask(index, 1);
-      decision.has_quiet_sale = decision.has_quiet_sale || is_quiet;
+      decision.quiet |= is_quiet ? create_mask(index, 1) : 0;
     }
   });
   refusal_count_ += std::popcount(members ^ decision.admitted);
@@ -75,7 +98,9 @@ Duration LaneAdmission::schedule_retries(std::size_t count, std::size_t pending_
   };
   const std::size_t queued_count =
       pending_count - std::min<std::size_t>(pending_count, quota.window);
-  const Duration queue_delay = std::min(get_service_time(queued_count), kMaxQueueDelay);
+  // After a stall the queue has room for the retries of its expired requests.
+  const Duration queue_delay =
+      is_draining() ? Duration() : std::min(get_service_time(queued_count), kMaxQueueDelay);
   retry_time_ =
       std::min(std::max(retry_time_, now + queue_delay) + get_service_time(count), now + max_delay);
   return retry_time_ - now;
@@ -98,6 +123,21 @@ void LaneAdmission::update_rates(TimePoint now) {
     refusal_period_start_ = now;
     previous_min_limit_ = std::exchange(min_limit_, UINT32_MAX);
   }
+}
+
+void LaneAdmission::update_delay(TimePoint oldest_start_time, LaneQuota quota) {
+  stall_duration_ = flush_time_ - std::clamp(oldest_start_time, answer_time_, flush_time_);
+  // A late lane shows that its quota is too high: a guess, or that of a shard without the root. A
+  // request that is sent and then fails costs a shard several claims, and an unsent one nothing.
+  // On a long path the rate would need too many round trips to grow again.
+  const Duration window_duration = quota.window_ms * 1ms;
+  const bool is_late = window_duration < kTargetDelay * 4 / 3 &&
+                       oldest_start_time <= flush_time_ - (window_duration - kTargetDelay / 3);
+  // The margins let the rate grow, also from 0.
+  const std::size_t measured_window =
+      std::clamp(quota.window / 8, kMinQuota.window, kMinWindow / 8) +
+      static_cast<std::size_t>(1.5 * answer_rate_ * Seconds(window_duration).count());
+  max_window_ = is_late && !is_draining() ? measured_window : SIZE_MAX;
 }
 
 }  // namespace tallytree

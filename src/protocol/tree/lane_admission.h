@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/windowed_minimum.h"
+#include "protocol/tree/client_timeout.h"
 #include "protocol/tree/quota.h"
 #include "protocol/tree/sale_shares.h"
 
@@ -13,6 +14,9 @@ namespace tallytree {
 
 // The largest retry_after_ms of a claim.
 inline constexpr Duration kMaxRetryDelay = 5s;
+
+// What a lane knew about a request's sale at its admission. Only a congested lane classifies sales.
+enum class SaleClass : std::uint8_t { kUnknown, kBusy, kQuiet };
 
 // The admission controller of one claim lane of a gateway. It decides which requests are queued and
 // which are refused at once, and when the refused ones should retry. See journal/admission.md.
@@ -26,7 +30,7 @@ class LaneAdmission {
     // The age of the oldest pending request.
     Duration oldest_age{};
     // How long the client waits for its reply.
-    Duration timeout = kRequestTimeout;
+    Duration timeout = kDefaultClientTimeout;
   };
   // The numbers of pending requests from which the lane refuses those of a busy and a quiet sale.
   struct Limits {
@@ -36,9 +40,20 @@ class LaneAdmission {
   // Bit N stands for the request of sale_ids[N].
   struct Decision {
     std::uint64_t admitted = 0;
-    bool has_quiet_sale = false;
+    // The admitted requests of quiet sales.
+    std::uint64_t quiet = 0;
   };
 
+  // Returns `quota` with the longest queue whose requests do not expire, until the backlog of a
+  // stall has drained at kPlannedLoadPercent. Refusals would only serve that backlog out of order.
+  // That needs a client that has stated a timeout above the default during the stall.
+  [[nodiscard]] LaneQuota extend_after_stall(LaneQuota quota) const;
+  // Returns the time that a request must have left when it is first sent.
+  [[nodiscard]] Duration get_min_remaining_time(LaneQuota quota) const;
+  // Returns how many requests may be sent and unanswered under a quota of `window`.
+  [[nodiscard]] std::size_t limit_window(std::size_t window) const {
+    return std::min(window, max_window_);
+  }
   [[nodiscard]] Limits update_limits(const Inputs& inputs);
   // Only a congested lane needs admit_requests. `pending_count` includes the new requests.
   [[nodiscard]] static bool is_congested(std::size_t pending_count, std::size_t limit,
@@ -64,14 +79,18 @@ class LaneAdmission {
     answer_count_ += count;
     answered_start_time_ = start_time;
   }
-  // Called in each flush.
+  // Each flush calls update_rates, and at a gateway then update_delay.
   void update_rates(TimePoint now);
-  // Returns the time of the first flush after the latest answer.
-  [[nodiscard]] TimePoint get_answer_time() const { return answer_time_; }
+  void update_delay(TimePoint oldest_start_time, LaneQuota quota);
+  // Returns for how long the oldest request has seen no answer, as of the latest flush.
+  [[nodiscard]] Duration get_stall_duration() const { return stall_duration_; }
+  // A window lasts for up to kMaxQueueDelay, so a shorter silence can be normal service.
+  [[nodiscard]] bool is_stalled() const { return stall_duration_ > kMaxQueueDelay; }
   // Counting refusals as demand lets a gateway whose queue is full still gain a larger quota.
   [[nodiscard]] std::size_t get_recent_refusal_count() const { return refusal_count_; }
 
  private:
+  [[nodiscard]] bool is_draining() const { return flush_time_ < drain_end_time_ && !is_stalled(); }
   [[nodiscard]] std::size_t get_timeout_limit(const Inputs& inputs) const;
 
   SaleShares shares_;
@@ -85,6 +104,11 @@ class LaneAdmission {
   TimePoint answer_time_;
   TimePoint flush_time_;
   WindowedMinimum base_latency_{kMaxRetryDelay};
+  std::size_t max_window_ = SIZE_MAX;
+  Duration stall_duration_{};
+  // Of the latest stall: its last max_pending_count, and when its backlog should have drained.
+  std::uint32_t stalled_pending_limit_ = 0;
+  TimePoint drain_end_time_;
 
   // Halved after each period of kTargetDelay.
   std::size_t refusal_count_ = 0;

@@ -21,6 +21,10 @@ inline constexpr std::uint32_t kMaxWindow = 512 * 1024;
 inline constexpr double kMinRate = kMinWindow / Seconds(kTargetDelay).count();
 inline constexpr double kMaxRate = kMaxWindow / Seconds(kTargetDelay).count();
 
+// The share of its capacity that `plan` gives a shard leader at the peak. The backlog of a stall of
+// length L then drains in L * 60 / (100 - 60).
+inline constexpr int kPlannedLoadPercent = 60;
+
 // Over all lanes of one gateway. It is below the number of requests at which the gateway stops
 // reading from its clients, so that they get a refusal instead of no reply.
 inline constexpr std::uint32_t kMaxGatewayClaimCount = 384 * 1024;

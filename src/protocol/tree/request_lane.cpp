@@ -28,6 +28,19 @@ std::uint16_t get_remaining_ms(TimePoint deadline, TimePoint now) {
       std::chrono::ceil<std::chrono::milliseconds>(deadline - now).count());
 }
 
+// Returns the part of `lifetime` that a request must have left when it is first sent. The requests
+// of busy sales expire first, so a quiet sale's request reaches the head of the queue in time.
+Duration get_reserved_time(SaleClass sale_class, Duration lifetime) {
+  switch (sale_class) {
+    case SaleClass::kBusy:
+      return lifetime * 2 / 3;
+    case SaleClass::kQuiet:
+      return lifetime / 4;
+    default:
+      return lifetime / 2;
+  }
+}
+
 // Returns what `answer` to one copy says about a request that was sent more than once.
 Answer adapt_resent_answer(LaneIndex lane, const Answer& answer) {
   switch (answer.status) {
@@ -262,7 +275,8 @@ void RequestLane::trim_queue(std::size_t max_count) {
   }
   for (std::size_t end = slots_.size();
        pending_count_ > max_count && end > send_position_ && !slots_[end - 1].was_sent; --end) {
-    if (const Slot& slot = slots_[end - 1]; slot.parent == kUnsent && !slot.has_quiet_sale) {
+    if (const Slot& slot = slots_[end - 1];
+        slot.parent == kUnsent && slot.sale_class != SaleClass::kQuiet) {
       complete_slot(end - 1, slot.unanswered, {Status::kOverloaded});
     }
   }
@@ -331,7 +345,9 @@ Origin RequestLane::get_origin(const Slot& slot, unsigned offset) {
 TimePoint RequestLane::get_expiry_time(const Slot& slot) const {
   return slot.was_sent
              ? slot.deadline
-             : slot.deadline - std::min<Duration>(min_remaining_time_, slot.lifetime_ms * 500us);
+             : slot.deadline -
+                   std::min<Duration>(min_remaining_time_,
+                                      get_reserved_time(slot.sale_class, slot.lifetime_ms * 1ms));
 }
 
 std::size_t RequestLane::find_slot(SequenceNumber sequence) const {

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "protocol/tree/lane_admission.h"
@@ -49,8 +50,8 @@ using ParentIndex = std::uint16_t;
 // origins get consecutive sequence numbers and leave together, and an AnswerRun is split by origin.
 class RequestLane {
  public:
-  // A request that has never been sent is refused once less than `min_remaining_time`, or half of
-  // its lifetime if that is shorter, is left.
+  // A request that has never been sent is refused once less than `min_remaining_time` is left, or
+  // a share of its lifetime if that is shorter. The share depends on its SaleClass.
   RequestLane(LaneIndex index, AnswerHandler& handler, Duration min_remaining_time = {})
       : index_(index), handler_(&handler), min_remaining_time_(min_remaining_time) {}
 
@@ -74,6 +75,12 @@ class RequestLane {
   [[nodiscard]] LaneAdmission& get_admission() { return admission_; }
   [[nodiscard]] const LaneAdmission& get_admission() const { return admission_; }
 
+  void set_min_remaining_time(Duration duration) {
+    if (std::exchange(min_remaining_time_, duration) != duration) {
+      release_answered();
+    }
+  }
+
   // A read shares the slot of an equal read that has not been sent yet. It never shares one that
   // has, because that read may observe a state from before this one started. It expires with
   // the slot, so it shares none whose deadline is more than kMaxQueueDelay before its own.
@@ -81,10 +88,10 @@ class RequestLane {
   // Copies the bytes of `run` without looking at its requests.
   void submit_run(const ReceivedRun& run, TimePoint now);
   // Adds the alternative of Request that create_request(N) returns for each bit N of `members`.
-  // With `has_quiet_sale`, trim_queue keeps them.
+  // trim_queue keeps those of SaleClass::kQuiet.
   template <class Factory>
   void submit_set(const Origin& origin, MemberMask members, const Factory& create_request,
-                  TimePoint deadline, TimePoint now, bool has_quiet_sale = false);
+                  TimePoint deadline, TimePoint now, SaleClass sale_class = SaleClass::kUnknown);
   // Appends unsent requests to `frame` as RequestRuns, until `window` requests are unanswered or
   // the frame is full. Returns their number.
   std::size_t append_unsent(Bytes& frame, ParentIndex parent, std::size_t window, TimePoint now);
@@ -119,7 +126,7 @@ class RequestLane {
     // An earlier parent may have logged a copy.
     bool was_rewound : 1 = false;
     bool has_merged_origins : 1 = false;
-    bool has_quiet_sale : 1 = false;
+    SaleClass sale_class = SaleClass::kUnknown;
     // From the submission to `deadline`.
     std::uint16_t lifetime_ms = 0;
     // Of a set: the members that have no answer, which correspond to the bits of `unanswered`.
@@ -181,7 +188,7 @@ class RequestLane {
 template <class Factory>
 void RequestLane::submit_set(const Origin& origin, MemberMask members,
                              const Factory& create_request, TimePoint deadline, TimePoint now,
-                             bool has_quiet_sale) {
+                             SaleClass sale_class) {
   using Alternative = decltype(create_request(0U));
   static constexpr std::uint8_t kTag = kVariantTag<Request, Alternative>;
   std::uint8_t count = 0;
@@ -197,7 +204,7 @@ void RequestLane::submit_set(const Origin& origin, MemberMask members,
             .stream_offset = first_stream_offset_ + offset,
             .unanswered = create_mask(0, count),
             .count = count,
-            .has_quiet_sale = has_quiet_sale,
+            .sale_class = sale_class,
             .members = members},
            now);
   requests_.resize(offset + size);

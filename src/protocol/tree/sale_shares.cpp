@@ -12,7 +12,7 @@ bool SaleShares::is_quiet(SaleId sale_id) const {
 
 void SaleShares::decay_counts(TimePoint now) {
   if (total_count_ == 0) {
-    decay_time_ = now;
+    decay_time_ = start_time_ = now;
   }
   const auto shift = std::min<Duration::rep>((now - decay_time_) / kTargetDelay, 31);
   if (shift <= 0) {
@@ -43,8 +43,12 @@ void SaleShares::update_fair_share() {
   std::ranges::sort(counts);
   // The quiet sales' own admissions must not raise their share, so it follows the answers. When an
   // overload begins every request has been admitted, and yet some sale is not quiet.
-  std::size_t capacity =
-      std::min(std::max(admitted_count_, answer_count_ * 3 / 4), total_count_ * 3 / 4);
+  std::size_t capacity = std::max(admitted_count_, answer_count_ * 3 / 4);
+  if (decay_time_ - start_time_ < 2 * kTargetDelay) {
+    // The answers lag behind the start of an overload, and would make every larger sale busy.
+    capacity = std::max(capacity, total_count_ / 4);
+  }
+  capacity = std::min(capacity, total_count_ * 3 / 4);
   fair_count_ = 0;
   for (std::size_t index = 0; index < counts.size(); capacity -= counts[index++]) {
     fair_count_ = static_cast<std::uint32_t>(capacity / (counts.size() - index));

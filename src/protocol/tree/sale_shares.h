@@ -35,6 +35,8 @@ class SaleShares {
   // The largest count of a quiet sale, and the total_count_ from which it is outdated.
   std::uint32_t fair_count_ = 0;
   std::size_t next_update_count_ = 0;
+  // Of the congestion.
+  TimePoint start_time_;
   TimePoint decay_time_;
 };
 

@@ -126,15 +126,22 @@ TimePoint Uplink::flush(TimePoint now, const DemandTable* child_demands) {
     // A burst can be admitted under a quota that is about to shrink. The margin keeps the ordinary
     // variation of quotas from refusing what was admitted.
     if (is_claim_lane(index)) {
-      lane.get_admission().update_rates(now);
-      const LaneQuota quota = quotas_[index];
+      LaneAdmission& admission = lane.get_admission();
+      admission.update_rates(now);
+      if (is_gateway_) {
+        admission.update_delay(lane.get_oldest_start_time(), quotas_[index]);
+        lane.set_min_remaining_time(admission.get_min_remaining_time(quotas_[index]));
+      }
+      const LaneQuota quota = admission.extend_after_stall(quotas_[index]);
       const std::size_t margin = (quota.max_pending_count - quota.window) / 8;
       lane.trim_queue(quota.max_pending_count + margin);
     }
     if (lane.get_expiry_time() <= now) {
-      const bool is_limited =
-          is_claim_lane(index) && (reachable_groups_ & get_group_bit(get_lane_group(index))) != 0;
-      lane.expire_requests(is_limited ? quotas_[index].window : SIZE_MAX, now);
+      const bool is_busy = is_claim_lane(index) &&
+                           (reachable_groups_ & get_group_bit(get_lane_group(index))) != 0 &&
+                           !lane.get_admission().is_stalled();
+      lane.expire_requests(
+          is_busy ? lane.get_admission().limit_window(quotas_[index].window) : SIZE_MAX, now);
     }
   }
   const LaneTable::Totals totals = lanes_.sum_lanes();
@@ -194,9 +201,7 @@ bool Uplink::try_refuse_claims(const SaleRecord& record, std::uint32_t count,
 
 bool Uplink::has_stalled_lane(Duration duration) const {
   return std::ranges::any_of(lanes_.get_lanes(), [&](const RequestLane& lane) {
-    return is_claim_lane(lane.get_index()) &&
-           std::max(lane.get_oldest_start_time(), lane.get_admission().get_answer_time()) <=
-               flush_time_ - duration;
+    return is_claim_lane(lane.get_index()) && lane.get_admission().get_stall_duration() >= duration;
   });
 }
 

@@ -180,22 +180,25 @@ void Uplink::submit_set(const Origin& origin, MemberMask members, const Factory&
   const std::size_t count = std::popcount(members);
   inference_.record_requests(timeout ? 0 : count);
   const LaneAdmission::Limits limits = update_limits(lane, timeout);
-  LaneAdmission::Decision decision{members};
-  if (LaneAdmission::is_congested(lane.get_pending_count() + count, limits.busy,
-                                  quotas_[origin.lane])) {
-    // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only those of `members` are read.
-    std::array<SaleId, kMaxRequestRunCount> sale_ids;
-    visit_bits(members, [&](unsigned index) { sale_ids[index] = create_request(index).sale_id; });
-    decision =
-        lane.get_admission().admit_requests(members, sale_ids, lane.get_pending_count(), limits);
+  const TimePoint deadline =
+      start_time + compute_lifetime(timeout, kRequestTimeout - get_reply_margin());
+  if (!LaneAdmission::is_congested(lane.get_pending_count() + count, limits.busy,
+                                   quotas_[origin.lane])) {
+    return lane.submit_set(origin, members, create_request, deadline, start_time);
   }
-  if (decision.admitted != members) {
-    handler_.handle_answer_set(origin, members ^ decision.admitted, {Status::kOverloaded});
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only those of `members` are read.
+  std::array<SaleId, kMaxRequestRunCount> sale_ids;
+  visit_bits(members, [&](unsigned index) { sale_ids[index] = create_request(index).sale_id; });
+  const auto [admitted, quiet] =
+      lane.get_admission().admit_requests(members, sale_ids, lane.get_pending_count(), limits);
+  if (admitted != members) {
+    handler_.handle_answer_set(origin, members ^ admitted, {Status::kOverloaded});
   }
-  if (decision.admitted != 0) {
-    const Duration lifetime = compute_lifetime(timeout, kRequestTimeout - get_reply_margin());
-    lane.submit_set(origin, decision.admitted, create_request, start_time + lifetime, start_time,
-                    decision.has_quiet_sale);
+  for (const auto& [subset, sale_class] :
+       {std::pair(quiet, SaleClass::kQuiet), std::pair(admitted ^ quiet, SaleClass::kBusy)}) {
+    if (subset != 0) {
+      lane.submit_set(origin, subset, create_request, deadline, start_time, sale_class);
+    }
   }
 }
 

@@ -123,7 +123,7 @@ TimePoint UpwardSender::get_frame_time(const Router::Parent& parent, GroupMask p
 TimePoint UpwardSender::get_data_time(const Router::Parent& parent) {
   TimePoint time = outgoing_messages_.empty() ? kNever : TimePoint();
   lanes_.visit_lanes(parent.active_groups, [&](const RequestLane& lane) {
-    TimePoint lane_time = lane.get_ready_time(get_window(parent.link, lane.get_index()));
+    TimePoint lane_time = lane.get_ready_time(get_window(parent.link, lane));
     // Receipts wait for a frame that carries requests.
     if (lane_time != kNever && is_receipt_lane(lane.get_index())) {
       lane_time += get_interval(parent.link);
@@ -190,8 +190,7 @@ std::size_t UpwardSender::send_frame(ParentIndex index, const DemandTable* child
         return;
       }
       const LaneIndex lane_index = lane.get_index();
-      const std::size_t count =
-          lane.append_unsent(frame_, parent.key, get_window(link, lane_index), now);
+      const std::size_t count = lane.append_unsent(frame_, parent.key, get_window(link, lane), now);
       request_count += is_receipt_lane(lane_index) ? 0 : count;
     });
   }

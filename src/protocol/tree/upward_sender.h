@@ -52,8 +52,10 @@ class UpwardSender {
  private:
   // Returns the most unanswered requests of `lane`. Only claims are limited, so that nothing else
   // queues behind them.
-  [[nodiscard]] std::size_t get_window(const ParentLink& link, LaneIndex lane) const {
-    return is_claim_lane(lane) ? get_quota(link, lane).window : SIZE_MAX;
+  [[nodiscard]] std::size_t get_window(const ParentLink& link, const RequestLane& lane) const {
+    return is_claim_lane(lane.get_index())
+               ? lane.get_admission().limit_window(get_quota(link, lane.get_index()).window)
+               : SIZE_MAX;
   }
   [[nodiscard]] bool is_seeking_leader(const Router::Parent& parent) const;
   [[nodiscard]] TimePoint get_frame_time(const Router::Parent& parent, GroupMask pending_groups,

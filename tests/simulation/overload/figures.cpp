@@ -8,7 +8,6 @@ namespace {
 constexpr double kMaxGapPercent = 0.1;
 constexpr double kMaxQuietRefusalPercent = 0.1;
 constexpr Duration kMaxAlarmDelay = 2s;
-constexpr Duration kMaxStall = 200ms;
 // The goodput counts from this long after the start of the disturbance.
 constexpr Duration kReactionTime = 500ms;
 // The latency is normal in a period whose p99 is at most twice the earlier one, plus the margin.
@@ -151,8 +150,8 @@ std::vector<std::string> list_misses(const Figures& figures, const OverloadPlan&
   check_target(Target::kIsolation, figures.quiet_refusal_percent < kMaxQuietRefusalPercent,
                fmt::format("quiet_refusal_percent is not below {}", kMaxQuietRefusalPercent));
   check_target(Target::kCheckouts, figures.failed_checkout_count == 0, "failed_checkouts is not 0");
-  check_target(Target::kStall, figures.stall <= kMaxStall,
-               "stall_ms exceeds " + format_ms(kMaxStall));
+  check_target(Target::kStall, figures.stall <= plan.max_stall,
+               "stall_ms exceeds " + format_ms(plan.max_stall));
   check_target(Target::kCatchUp, figures.catch_up_time != kInfiniteLatency,
                "catch_up_ms exceeds " + format_ms(plan.disturbance_duration));
   check_target(Target::kCatchUp, figures.disturbed_p99 <= figures.base_p99 * 3 / 2,

@@ -153,6 +153,8 @@ void plan_machine_return(OverloadPlan& plan, Variants& variants) {
 
 void plan_root_outage(OverloadPlan& plan, Variants& /*variants*/) {
   plan_peak(plan, Disturbance::kRootOutage, kNoFailure);
+  plan.targets.push_back(kStall);
+  plan.max_stall = 4s;
   plan.final_duration = 6s;
 }
 

@@ -113,6 +113,7 @@ struct OverloadPlan {
 
   std::vector<Target> targets;
   int min_goodput_percent = 85;
+  Duration max_stall = 200ms;
 };
 
 [[nodiscard]] std::vector<std::string> list_case_names();

@@ -42,6 +42,11 @@ TEST(CapacityTest, LeavesRoomForTheLossOfOneHost) {
   EXPECT_DOUBLE_EQ(estimate_thread_rate(create_plan(options)), shared_host_rate / 2);
 }
 
+TEST(CapacityTest, LimitsALeaderToThePlannedLoad) {
+  const PlanOptions options{.gateway_count = 30, .shard_count = 2, .hosts = {"a", "b", "c"}};
+  EXPECT_DOUBLE_EQ(estimate_thread_rate(create_plan(options)), 2 * estimate_shard_rate());
+}
+
 TEST(CapacityTest, CountsVoidsHoldsAndPositionsAsDocumented) {
   const ClusterConfig cluster = create_plan(create_options(3, 1e6));
   const auto compute_key_size = [&cluster](const SaleSettings& settings) {

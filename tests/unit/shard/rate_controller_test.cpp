@@ -187,6 +187,14 @@ TEST_F(RateControllerTest, NewLeaderStartsAtTheRateThatItsLogHasJustHad) {
   EXPECT_EQ(controller.get_start_limit(), kMinWindow);
 }
 
+TEST_F(RateControllerTest, FirstQuotaOfALeaderCoversTheRateThatItApplied) {
+  for (std::uint64_t step = 0; step < 5000; ++step) {
+    controller.observe_log(1500 * step, now += 1ms);
+  }
+  controller.start_term();
+  EXPECT_NEAR(controller.get_cpu_rate(), 2'500'000, 10'000);
+}
+
 TEST_F(RateControllerTest, ReplayedClaimsAreNoEvidenceOfARate) {
   controller.observe_log(10'000'000, now);
   controller.observe_log(10'000'000, now + 1ms);

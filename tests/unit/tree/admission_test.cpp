@@ -85,6 +85,38 @@ TEST_F(LaneAdmissionTest, ShortTimeoutLeavesRoomForTheLatencyOfALongPath) {
   EXPECT_NEAR(update_limit({.quota = kQuota, .oldest_age = 600ms, .timeout = 1s}), 3000, 20);
 }
 
+TEST_F(LaneAdmissionTest, ExtendsTheQueueUntilTheBacklogOfAStallHasDrained) {
+  constexpr LaneQuota kLowQuota = compute_quota(15'000, 0ms);
+  const TimePoint start_time = now;
+  admission.update_rates(now += 400ms);
+  admission.update_delay(start_time, kQuota);
+  EXPECT_EQ(update_limit({.quota = kQuota, .timeout = 3s}), 10'000);
+  admission.update_rates(now += 600ms);
+  admission.update_delay(start_time, kQuota);
+  EXPECT_EQ(update_limit({kQuota}), 10'000);
+  EXPECT_EQ(update_limit({.quota = kQuota, .timeout = 3s}), 28'000);
+  EXPECT_EQ(update_limit({.quota = kQuota, .timeout = 1500ms}), 10'000);
+
+  serve_requests(20'000, 10ms);
+  admission.update_delay(start_time, kLowQuota);
+  EXPECT_EQ(admission.get_min_remaining_time(kLowQuota), 225ms);
+  EXPECT_EQ(update_limit({kLowQuota}), 33'500);
+  EXPECT_EQ(admission.schedule_retries(0, 20'000, kQuota, kMaxRetryDelay, now), 0ms);
+
+  serve_requests(20'000, 10ms);
+  EXPECT_EQ(admission.get_min_remaining_time(kQuota), kMinRemainingTime);
+  EXPECT_EQ(update_limit({kQuota}), 10'000);
+}
+
+TEST_F(LaneAdmissionTest, LateLaneSendsOnlyWhatItsAnswersJustify) {
+  constexpr LaneQuota kPriorQuota = compute_quota(1e6, 0ms);
+  serve_requests(10'000, 10ms);
+  admission.update_delay(now - 90ms, kPriorQuota);
+  EXPECT_EQ(admission.limit_window(kPriorQuota.window), kPriorQuota.window);
+  admission.update_delay(now - 110ms, kPriorQuota);
+  EXPECT_NEAR(admission.limit_window(kPriorQuota.window), 2500, 50);
+}
+
 TEST_F(LaneAdmissionTest, RefusesTheBusySalesFirst) {
   // Sales 1 and 2 each have 45% of the requests, and ten others 1%. A third is admitted.
   for (std::uint64_t index = 0; index < 3000; ++index) {

@@ -164,6 +164,26 @@ TEST_F(UplinkTest, LaneIsStalledOnlyWhileItGetsNoAnswer) {
   EXPECT_FALSE(uplink.has_stalled_lane(250ms));
 }
 
+TEST_F(UplinkTest, QuietSalesClaimOutlastsTheBusyClaimsBeforeIt) {
+  run_for(100ms);
+  submit_sets(1, 2 * quota.window, 300ms);
+  submit_sets(2, 1, 300ms);
+  run_for(160ms);
+  EXPECT_THAT(answered_sales, testing::AllOf(testing::Contains(1), testing::Each(1)));
+}
+
+TEST_F(UplinkTest, QueuesTheBacklogOfAStallAndAnswersItsExpiredClaimsWithUnavailable) {
+  run_for(100ms);
+  submit_claims(quota.max_pending_count);
+  run_for(600ms);
+  submit_sets(1, quota.max_pending_count, 3s);
+  run_for(100ms);
+  EXPECT_THAT(answered_sales, ElementsAre());
+  run_for(800ms);
+  EXPECT_THAT(statuses, testing::AllOf(testing::Not(testing::IsEmpty()),
+                                       testing::Each(Status::kUnavailable)));
+}
+
 TEST_F(UplinkTest, ConfirmationRetriesSoonerThanAClaim) {
   EXPECT_EQ(uplink.schedule_retries(get_request_lane(kShardGroup), 1000), kMaxRetryDelay);
   EXPECT_EQ(uplink.schedule_retries(get_confirmation_lane(kShardGroup), 1000), kMaxQueueDelay);
