@@ -16,6 +16,9 @@ namespace {
 constexpr int kMaxEventCount = 256;
 // Passes through steps 3 and 4 in one iteration, after which input gets its turn.
 constexpr int kMaxPassCount = 8;
+// A pass reads about as much as 32 other descriptors do among kMaxEventCount ready ones. Preferred
+// descriptors can thus take four fifths of a saturated loop.
+constexpr int kMaxPreferredPassCount = 32;
 // After an iteration this long, the process may have been paused since it collected its events.
 constexpr Duration kPauseThreshold = 20ms;
 constexpr TimePoint kNoWait = TimePoint::min();
@@ -32,10 +35,15 @@ struct EventLoop::Poller {
                Urgency urgency) const {
     epoll_event event{.events = mask, .data = {.ptr = watcher}};
     check_result(epoll_ctl(epoll.get_descriptor(), operation, descriptor, &event), "epoll_ctl");
-    if (urgency == Urgency::kUrgent) {
-      check_result(epoll_ctl(urgent_epoll.get_descriptor(), operation, descriptor, &event),
+    if (urgency != Urgency::kDeferrable) {
+      check_result(epoll_ctl(select_epoll(urgency).get_descriptor(), operation, descriptor, &event),
                    "epoll_ctl");
     }
+  }
+
+  // Returns the instance that has only the descriptors of `urgency`, which is not kDeferrable.
+  [[nodiscard]] const Socket& select_epoll(Urgency urgency) const {
+    return urgency == Urgency::kUrgent ? urgent_epoll : preferred_epoll;
   }
 
   // The timerfd is edge-triggered, so it never has to be read. A wakeup costs far more than this
@@ -64,6 +72,7 @@ struct EventLoop::Poller {
 
   Socket epoll{check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
   Socket urgent_epoll{check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
+  Socket preferred_epoll{check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
   Socket timer{check_result(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC), "timerfd_create")};
   TimePoint armed_deadline = kNever;
   int next_index = 0;
@@ -110,14 +119,23 @@ void Watcher::stop() {
     return;
   }
   EventLoop::Poller& poller = *loop_.poller_;
-  if (urgency_ == Urgency::kUrgent) {
-    epoll_ctl(poller.urgent_epoll.get_descriptor(), EPOLL_CTL_DEL, descriptor_, nullptr);
+  if (urgency_ != Urgency::kDeferrable) {
+    epoll_ctl(poller.select_epoll(urgency_).get_descriptor(), EPOLL_CTL_DEL, descriptor_, nullptr);
   }
   epoll_ctl(poller.epoll.get_descriptor(), EPOLL_CTL_DEL, std::exchange(descriptor_, -1), nullptr);
   for (int index = poller.next_index; index < poller.event_count; ++index) {
     if (poller.events[index].data.ptr == this) {
       poller.events[index].data.ptr = nullptr;
     }
+  }
+}
+
+void Watcher::set_urgency(Urgency urgency) {
+  const int descriptor = descriptor_;
+  stop();
+  urgency_ = urgency;
+  if (descriptor >= 0) {
+    watch(descriptor, events_);
   }
 }
 
@@ -194,6 +212,9 @@ void EventLoop::run_iteration(TimePoint deadline) {
     poller_->collect_events(is_deferring_ ? poller_->urgent_epoll : poller_->epoll, false);
     dispatch_events(poller_->event_count);
   }
+  if (has_unread_input_) {
+    dispatch_preferred_events();
+  }
   // With more ready descriptors than one iteration takes, a peer would wait for all of them.
   if (is_truncated) {
     poller_->collect_events(poller_->urgent_epoll, false);
@@ -217,6 +238,19 @@ void EventLoop::handle_urgent_events() {
       static_cast<int>(std::partition(begin, begin + poller_->event_count, is_urgent) - begin));
   run_tasks(process_tasks_);
   run_tasks(write_tasks_);
+}
+
+void EventLoop::dispatch_preferred_events() {
+  const int ready_count = poller_->event_count;
+  for (int pass = 0, count = 0; pass < kMaxPreferredPassCount && count < kMaxEventCount; ++pass) {
+    poller_->collect_events(poller_->preferred_epoll, false);
+    if (poller_->event_count == 0) {
+      break;
+    }
+    count += poller_->event_count;
+    dispatch_events(poller_->event_count);
+  }
+  poller_->next_index = poller_->event_count = ready_count;
 }
 
 TimePoint EventLoop::get_timer_deadline() const {

@@ -82,8 +82,9 @@ class BatchHook : public boost::intrusive::list_base_hook<UnlinkMode> {
   Callback callback_;
 };
 
-// Whether a descriptor's events wake a loop that is deferring; see EventLoop::set_deferring.
-enum class Urgency : std::uint8_t { kDeferrable, kUrgent };
+// kUrgent events wake a loop that is deferring; see EventLoop::set_deferring. kPreferred ones are
+// dispatched repeatedly in each iteration that leaves other input unread.
+enum class Urgency : std::uint8_t { kDeferrable, kPreferred, kUrgent };
 
 // Reports the readiness of one descriptor, level-triggered. Does not own the descriptor. The
 // callback receives epoll event bits and may destroy the watcher as its last action.
@@ -99,6 +100,7 @@ class Watcher {
   // Makes a system call only if `events` changed. Call `stop` before `descriptor` is closed.
   void watch(int descriptor, std::uint32_t events);
   void stop();
+  void set_urgency(Urgency urgency);
 
  private:
   friend class EventLoop;
@@ -169,6 +171,7 @@ class EventLoop {
   [[nodiscard]] TimePoint get_timer_deadline() const;
   [[nodiscard]] bool has_batch_work() const;
   void handle_urgent_events();
+  void dispatch_preferred_events();
   void dispatch_events(int end_index);
   static void run_tasks(List<DeferredTask>& scheduled_tasks);
   void run_timers();

@@ -89,6 +89,8 @@ bool Stream::is_record_stalled_since(TimePoint time) const {
 
 void Stream::share_read_size() { connection_->is_read_size_shared_ = true; }
 
+void Stream::set_urgency(Urgency urgency) { connection_->watcher_.set_urgency(urgency); }
+
 Bytes& Stream::get_output() {
   connection_->write_task_.schedule();
   return connection_->output_.get_plaintext();

@@ -81,6 +81,7 @@ class Stream {
   // Divides the size of a read by the number of ready descriptors. Many such streams with a backlog
   // then lengthen an iteration, and so delay timers and other input, about as much as one does.
   void share_read_size();
+  void set_urgency(Urgency urgency);
 
   // Returns the buffer to append output to, and schedules a write for the end of the iteration.
   // The caller must not change earlier bytes or keep the reference across callbacks.

@@ -25,7 +25,6 @@ ClientConnection::ClientConnection(AcceptedConnection accepted)
       dispatcher_(context_, id_, replies_, reply_task_),
       sender_(context_, replies_, reply_task_),
       activity_(context_.loop.get_now()),
-      refusal_timer_(context_.loop, [this] { end_refusal_pause(); }),
       authentication_deadline_(context_.loop.get_now() + context_.limits.authentication_timeout),
       has_unknown_wait_(server_.shedder_.is_overloaded(server_.get_load())) {
   net::StreamHandler& handler = *this;
@@ -114,6 +113,10 @@ void ClientConnection::handle_input() {
     }
   }
   dispatcher_.flush_requests();
+  if (is_preferred_ != (has_sent_confirmation_ && !has_sent_claim_)) {
+    is_preferred_ = !is_preferred_;
+    stream_->set_urgency(is_preferred_ ? net::Urgency::kPreferred : net::Urgency::kDeferrable);
+  }
   if (offset != 0 && credential_ != nullptr) {
     server_.shedder_.record_timeout(dispatcher_.get_client_timeout());
   }
@@ -139,7 +142,7 @@ void ClientConnection::handle_input() {
 bool ClientConnection::can_accept_request() const {
   const ClientLimits& limits = context_.limits;
   return has_reply_capacity() && replies_.get_text_size() < limits.max_output_size &&
-         !exclusive_operation_id_.has_value() && !is_paused_by_refusals_ && !sender_.is_probing() &&
+         !exclusive_operation_id_.has_value() && !sender_.is_probing() &&
          !parse_waiter_.is_waiting();
 }
 
@@ -159,6 +162,7 @@ void ClientConnection::shed_late_input() {
   const LoadShedder::Load load = server_.get_load();
   has_unknown_wait_ = has_unknown_wait_ && server_.shedder_.is_overloaded(load);
   if (is_finishing_ || context_.port == nullptr || credential_ == nullptr || is_subscribed() ||
+      is_preferred_ ||
       !server_.shedder_.try_shed_input({id_, dispatcher_.get_client_timeout(), has_unknown_wait_},
                                        stream_->get_input_timer(), load)) {
     return;
@@ -168,30 +172,6 @@ void ClientConnection::shed_late_input() {
   add_reply(encode_refusal("the gateway cannot keep up with this connection's requests"));
   close_after_replies();
   stream_->stop_reading();
-}
-
-void ClientConnection::charge_refusals(std::int64_t count) {
-  if (is_paused_by_refusals_) {
-    return;
-  }
-  const TimePoint now = context_.loop.get_now();
-  refusal_delay_end_ =
-      std::max(refusal_delay_end_, now) + count * server_.refusal_limiter_.get_refusal_delay(now);
-  if (refusal_delay_end_ >= now + kMaxRefusalDelay) {
-    server_.refusal_limiter_.record_pause();
-    is_paused_by_refusals_ = true;
-    was_paused_by_refusals_ = true;
-    refusal_delay_end_ = now + kMaxRefusalDelay;
-    refusal_timer_.set_deadline(refusal_delay_end_);
-  }
-}
-
-void ClientConnection::end_refusal_pause() {
-  refusal_timer_.cancel();
-  if (std::exchange(is_paused_by_refusals_, false)) {
-    server_.refusal_limiter_.record_resume();
-    reply_task_.schedule();
-  }
 }
 
 void ClientConnection::add_reply(Bytes reply) {
@@ -427,10 +407,6 @@ void ClientConnection::close() {
   customer_entry_.reset();
   server_.authenticated_count_ -= credential_ == nullptr ? 0 : 1;
   is_finishing_ = true;
-  end_refusal_pause();
-  if (was_paused_by_refusals_) {
-    server_.refusal_limiter_.record_close(context_.loop.get_now());
-  }
   sender_.handle_close(written_size);
   server_.schedule_destruction(id_);
   update_buffered_size();

@@ -36,16 +36,14 @@ class ClientConnection : private net::StreamHandler {
   // See RequestDispatcher::try_repeat_refusal.
   [[nodiscard]] bool try_repeat_refusal(const KeyBatch& batch, const BatchEncoding& encoding,
                                         std::uint32_t count) {
-    const bool is_refused = dispatcher_.try_repeat_refusal(batch, encoding, count);
-    if (is_refused) {
-      charge_refusals(count);
-    }
-    return is_refused;
+    return dispatcher_.try_repeat_refusal(batch, encoding, count);
   }
   // RequestOrder states when these two defer a request. This one returns false if
   // try_repeat_refusal has answered `batch` instead.
   bool submit_batch(const KeyBatch& batch, const BatchEncoding& encoding) {
     is_batch_parsed_ = true;
+    has_sent_claim_ |= batch.action == KeyAction::kClaim;
+    has_sent_confirmation_ |= batch.action == KeyAction::kConfirm;
     if (try_repeat_refusal(batch, encoding, 1)) {
       return false;
     }
@@ -144,7 +142,6 @@ class ClientConnection : private net::StreamHandler {
   // Finishes the connection if the LoadShedder selects it.
   void shed_late_input();
   void report_departure();
-  void end_refusal_pause();
   // May close the connection.
   void check_client_shutdown();
   void process_replies();
@@ -152,8 +149,6 @@ class ClientConnection : private net::StreamHandler {
   void update_buffered_size();
 
   // For ClientServer.
-  // See RefusalLimiter.
-  void charge_refusals(std::int64_t count);
   void check_timeouts();
   void check_revocation();
   void release_memory();
@@ -180,8 +175,6 @@ class ClientConnection : private net::StreamHandler {
   ReplySender sender_;
   ConnectionActivity activity_;
   ParseBudget::Waiter parse_waiter_{reply_task_};
-  net::Timer refusal_timer_;
-  TimePoint refusal_delay_end_;
 
   // Reset by process_replies once the operation is complete.
   std::optional<ReplyId> exclusive_operation_id_;
@@ -199,12 +192,15 @@ class ClientConnection : private net::StreamHandler {
   bool is_open_ = false;
   // Whether the request that is being parsed has called submit_batch.
   bool is_batch_parsed_ = false;
+  bool has_sent_claim_ = false;
+  bool has_sent_confirmation_ = false;
+  // Set while the connection has sent a confirmation and no claim. A saturated gateway reads such a
+  // connection before others and does not shed it, because its holds would expire.
+  bool is_preferred_ = false;
   bool is_client_shut_down_ = false;
   bool is_paused_ = false;
   // Set from add_large_reply until parse_waiter_ has had its turn.
   bool is_output_deferred_ = false;
-  bool is_paused_by_refusals_ = false;
-  bool was_paused_by_refusals_ = false;
   // Set during a drain, while the connection waits for the request whose reply announces the close.
   bool is_last_request_awaited_ = false;
   bool is_finish_deferred_ = false;

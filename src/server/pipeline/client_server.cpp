@@ -22,6 +22,7 @@ ClientServer::ClientServer(net::EventLoop& loop, const ClientLimits& limits)
     : context_{.loop = loop, .limits = limits},
       unauthenticated_pool_(limits.max_unauthenticated_memory_size),
       customer_pool_(limits.max_customer_memory_size),
+      shedder_(limits.request_timeout),
       destruction_task_(loop, [this] { destroy_closed_connections(); }),
       timeout_timer_(loop, [this] { check_connections(); }),
       eviction_timer_(loop, [this] { evict_connections(); }) {}
@@ -124,19 +125,18 @@ void ClientServer::complete_claims(RequestToken token, ElementMask elements,
   const ElementMask pending_elements =
       connection == nullptr ? 0
                             : connection->dispatcher_.complete_elements(token, elements, results);
-  std::int64_t refusal_count = 0;
+  bool has_refusal = false;
   unsigned rank = 0;
   visit_bits(elements, [&](unsigned index) {
     const ClaimResult& result = results[rank++];
     if ((pending_elements & create_mask(index, 1)) != 0) {
-      refusal_count += result.status == Status::kOverloaded ? 1 : 0;
+      has_refusal = has_refusal || result.status == Status::kOverloaded;
     } else if (result.status == Status::kGranted) {
       context_.port->report_delivery(result.delivery, false);
     }
   });
-  if (connection != nullptr && refusal_count != 0) {
+  if (has_refusal) {
     context_.overload_end_time = context_.loop.get_now() + kRequestTimeout;
-    connection->charge_refusals(refusal_count);
   }
 }
 

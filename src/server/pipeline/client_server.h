@@ -6,7 +6,6 @@
 #include <memory>
 #include <vector>
 
-#include "io/net/cpu_usage_reader.h"
 #include "io/net/listener.h"
 #include "io/net/tls_context.h"
 #include "io/net/unauthenticated_pool.h"
@@ -14,7 +13,6 @@
 #include "server/pipeline/connection_memory.h"
 #include "server/pipeline/load_shedder.h"
 #include "server/pipeline/parse_budget.h"
-#include "server/pipeline/refusal_limiter.h"
 
 namespace tallytree {
 
@@ -111,8 +109,6 @@ class ClientServer {
   // The connections that have presented only customer tokens. Their source is the customer, so one
   // with many connections loses its own first.
   net::UnauthenticatedPool customer_pool_;
-  net::CpuUsageReader cpu_usage_;
-  RefusalLimiter refusal_limiter_{[this] { return cpu_usage_.read_usage(); }};
   LoadShedder shedder_;
   ParseBudget parse_budget_{context_.loop};
   std::size_t authenticated_count_ = 0;

@@ -239,8 +239,14 @@ std::uint32_t Kernel::get_watched_events(const Socket& socket) const {
 }
 
 void Kernel::watch_socket(int epoll, int descriptor, const epoll_event* interest) {
-  epoll_ = epoll;
+  epoll_ = epoll_ < 0 ? epoll : epoll_;
   const SocketPointer& socket = find_socket(descriptor);
+  if (epoll != epoll_) {
+    preferred_epoll_ = epoll;
+    std::erase(preferred_sockets_, socket);
+    preferred_sockets_.insert(preferred_sockets_.end(), interest != nullptr ? 1 : 0, socket);
+    return;
+  }
   socket->is_watched = interest != nullptr;
   socket->interest = interest != nullptr ? *interest : epoll_event{};
   update_readiness(socket);
@@ -263,10 +269,16 @@ bool Kernel::has_ready_sockets() {
 }
 
 int Kernel::collect_events(int epoll, std::span<epoll_event> events) {
-  if (epoll != epoll_) {
-    return 0;
-  }
   std::size_t event_count = 0;
+  if (epoll != epoll_) {
+    for (const SocketPointer& socket : preferred_sockets_) {
+      if (const std::uint32_t bits = get_watched_events(*socket);
+          epoll == preferred_epoll_ && bits != 0 && event_count < events.size()) {
+        events[event_count++] = {bits, socket->interest.data};
+      }
+    }
+    return static_cast<int>(event_count);
+  }
   for (std::size_t count = ready_list_.size(); count > 0 && event_count < events.size(); --count) {
     SocketPointer socket = std::move(ready_list_.front());
     ready_list_.pop_front();

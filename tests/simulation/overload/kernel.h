@@ -150,7 +150,10 @@ class Kernel {
   std::deque<SocketPointer> accept_queue_;
   std::size_t max_accept_queue_size_ = 0;
   // The instance that watches the sockets. The event loop's other one has no simulated descriptor.
+  // The instance with all sockets, and the one with only those of Urgency::kPreferred.
   int epoll_ = -1;
+  int preferred_epoll_ = -1;
+  std::vector<SocketPointer> preferred_sockets_;
   // As in epoll, each reported socket moves to the end, and one without events leaves.
   std::deque<SocketPointer> ready_list_;
   net::HandshakeQueue handshakes_;

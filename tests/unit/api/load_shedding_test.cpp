@@ -25,5 +25,26 @@ TEST_F(LoadSheddingTest, AnswersThePendingClaimsAndThenRefusesAndCloses) {
   EXPECT_EQ(port.reports, (Reports{{11, true}}));
 }
 
+TEST_F(LoadSheddingTest, KeepsAConnectionOfConfirmationsUntilItSendsAClaim) {
+  TestClient client = connect_resp();
+  client.send_bytes("SALE.CONFIRM show a 2027-01-15T08:00:00Z\nCLIENT TIMEOUT 1\n");
+  run_loop();
+  const net::BatchHook hook(server->loop, [this] { server->loop.skip_deferral(); });
+  const auto has_shed = [this] {
+    return server->clients.get_statistics().shed_connection_count > 0;
+  };
+  const Bytes blank_lines(1'000'000, '\n');
+  wait_until([&] {
+    client.send_available(blank_lines);
+    return server->loop.get_saturation_duration() > 200ms;
+  });
+  EXPECT_FALSE(has_shed());
+  client.send_bytes("SALE.CLAIM show b\n");
+  wait_until([&] {
+    client.send_available(blank_lines);
+    return has_shed();
+  });
+}
+
 }  // namespace
 }  // namespace tallytree

@@ -229,7 +229,7 @@ TEST(SignalWatcherTest, DeliversSignalAsEvent) {
   EXPECT_TRUE(loop.run_until([&] { return received == SIGUSR1; }, kTestTimeout));
 }
 
-TEST(SaturatedEventLoopTest, DeliversUrgentEventsInEveryIteration) {
+TEST(SaturatedEventLoopTest, DeliversUrgentAndPreferredEventsInEveryIteration) {
   EventLoop loop;
   std::list<Socket> descriptors;
   std::list<Watcher> watchers;
@@ -246,9 +246,14 @@ TEST(SaturatedEventLoopTest, DeliversUrgentEventsInEveryIteration) {
   }
   int peer_event_count = 0;
   add_ready_descriptor(peer_event_count, Urgency::kUrgent);
+  int preferred_event_count = 0;
+  add_ready_descriptor(preferred_event_count, Urgency::kDeferrable);
+  watchers.back().set_urgency(Urgency::kPreferred);
   int iteration_count = 0;
   const BatchHook hook(loop, [&] { ++iteration_count; });
   ASSERT_TRUE(loop.run_until([&] { return iteration_count == 20; }, 10s));
+  EXPECT_GE(preferred_event_count, 10 * iteration_count);
+  EXPECT_LT(preferred_event_count, client_event_count);
   EXPECT_GE(peer_event_count, iteration_count);
   EXPECT_GT(loop.get_saturation_duration(), 0s);
   watchers.clear();
