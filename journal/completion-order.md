@@ -61,3 +61,16 @@ With a goroutine per call the same load overloaded the three cores, at 16 and 13
 What remains of a blocking call is mostly cache misses on its goroutine, stack and channel, and the collector's scan of the stacks. No change inside the library removes those, so the callback form is a second API.
 It shares the queue and the batches, and a call that needs a retry continues in a goroutine.
 A `select` could be skipped for a context that is never cancelled, but real calls have deadlines, so only the benchmark would gain.
+
+## Reading the change feed
+
+Each consumer read 1.8 million changes of a tour in pages of 20,000, on the three cores of its cluster. Two to four runs each:
+
+| Consumer | Thousand changes/s | Its CPU time per change, µs |
+|-|-|-|
+| Go with `encoding/json` | 150 to 181 | |
+| Go with the batches' scanner, and one parse of each distinct name and time | 426, 620 | 0.9 to 1.1 |
+| TypeScript, with `JSON.parse` | 261 to 384 | |
+| `tallytree changes`, with Boost.JSON | 321 to 546 | 1.0 to 1.2 |
+
+None reaches a million a second here. Each alternates between waiting for a page and parsing it, which take about equally long in Go and in the command. Requesting the next page during the parse was not tried.

@@ -140,9 +140,7 @@ func (p *replyPart) parseText(text []byte, keyCount int) bool {
 	p.keyIndexes, p.results, p.outcomes = p.keyIndexes[:0], p.results[:0], p.outcomes[:0]
 	s := jsonScanner{text: text}
 	for hasField := s.beginList('{', '}'); hasField; hasField = s.continueList('}') {
-		name := s.takeValue()
-		s.expectByte(':')
-		switch string(bytes.TrimSpace(name)) {
+		switch string(s.takeFieldName()) {
 		case `"indexes"`:
 			for hasElement := s.beginList('[', ']'); hasElement; hasElement = s.continueList(']') {
 				p.keyIndexes = append(p.keyIndexes, s.takeNumber())

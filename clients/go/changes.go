@@ -81,10 +81,11 @@ func (f *ChangeFeed) NextPage(ctx context.Context) (ChangePage, error) {
 	message := request{method: http.MethodGet, path: "/v1/changes?" + query.Encode(), operation: "changes"}
 	for {
 		var page ChangePage
-		err := f.client.fetchDocument(ctx, message, &page)
-		if err == nil && page.NextAfter == "" {
-			return ChangePage{}, &APIError{unexpectedResponse, "the reply has no next_after"}
-		} else if err == nil {
+		err := f.client.fetchBody(ctx, message, func(body []byte) (err error) {
+			page, err = parseChangePage(body)
+			return err
+		})
+		if err == nil {
 			f.options.After, f.hasPage = page.NextAfter, true
 			return page, nil
 		}

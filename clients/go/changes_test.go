@@ -2,6 +2,8 @@ package tallytree
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"testing"
 	"time"
 )
@@ -49,4 +51,26 @@ func TestExpiredCursorEndsTheFeedAlsoAfterARetry(t *testing.T) {
 	f.expectEqual(request.path, "/v1/changes?after=A")
 	request.sendReply(410, `{"code":"cursor_expired"}`)
 	f.expectEqual(receiveValue(t, done).err, &APIError{Code: "cursor_expired"})
+}
+
+const examplePage = `{"next_after":"A","has_more":true,"changes":[{"sale":"s","key":"\\\"},{\\","type":"offered","seats":[7,3],
+	"time":"2030-05-01T09:04:10.126000Z","position":1,"quantity":2,"expires_at":null,"later":{"a":["]"]}},
+	{"sale":"s","key":null,"type":"deleted","seats":[],"time":"2030-05-01T09:04:11Z"}]}`
+
+// FuzzChangePage checks that the parser reads every page as encoding/json has written it.
+func FuzzChangePage(f *testing.F) {
+	f.Add(examplePage)
+	f.Fuzz(func(t *testing.T, text string) {
+		page, err := parseChangePage([]byte(text))
+		var expected ChangePage
+		if json.Unmarshal([]byte(text), &expected) != nil {
+			return
+		} else if text != examplePage {
+			encoded, _ := json.Marshal(expected)
+			page, err = parseChangePage(encoded)
+		}
+		if (err == nil || text == examplePage) && fmt.Sprint(page) != fmt.Sprint(expected) {
+			t.Errorf("got %v and %v; expected %v", page, err, expected)
+		}
+	})
 }

@@ -1,5 +1,7 @@
 package tallytree
 
+import "bytes"
+
 // jsonScanner reads JSON without allocating. After an error, hasFailed is true and every list ends.
 type jsonScanner struct {
 	text      []byte
@@ -54,6 +56,13 @@ func (s *jsonScanner) takeNumber() (number int64) {
 	return number
 }
 
+// takeFieldName returns the name with its quotes, and consumes the colon.
+func (s *jsonScanner) takeFieldName() []byte {
+	name := s.takeValue()
+	s.expectByte(':')
+	return bytes.TrimSpace(name)
+}
+
 // takeValue returns the text of the next value, and does not validate it.
 func (s *jsonScanner) takeValue() []byte {
 	s.peekByte()
@@ -61,11 +70,7 @@ func (s *jsonScanner) takeValue() []byte {
 	for index := start; index < len(s.text); index++ {
 		switch character := s.text[index]; character {
 		case '"':
-			for index++; index < len(s.text) && s.text[index] != '"'; index++ {
-				if s.text[index] == '\\' {
-					index++
-				}
-			}
+			index = findStringEnd(s.text, index+1)
 		case '[', '{':
 			depth++
 		case ']', '}', ',', ':':
@@ -79,4 +84,22 @@ func (s *jsonScanner) takeValue() []byte {
 	}
 	s.hasFailed = true
 	return nil
+}
+
+// findStringEnd returns the index of the first quote from index on that is not escaped, or len(text).
+func findStringEnd(text []byte, index int) int {
+	for {
+		length := bytes.IndexByte(text[index:], '"')
+		if length < 0 {
+			return len(text)
+		}
+		end, backslashCount := index+length, 0
+		for backslashCount < length && text[end-1-backslashCount] == '\\' {
+			backslashCount++
+		}
+		if backslashCount%2 == 0 {
+			return end
+		}
+		index = end + 1
+	}
 }

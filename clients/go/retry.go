@@ -69,7 +69,12 @@ func sleepFor(ctx context.Context, delay time.Duration) bool {
 }
 
 // fetchDocument sends an unbatched request with retries, and decodes the reply into document.
-func (c *Client) fetchDocument(parent context.Context, message request, document any) error {
+func (c *Client) fetchDocument(ctx context.Context, message request, document any) error {
+	return c.fetchBody(ctx, message, func(body []byte) error { return json.Unmarshal(body, document) })
+}
+
+// fetchBody also retries after an error of parseBody.
+func (c *Client) fetchBody(parent context.Context, message request, parseBody func([]byte) error) error {
 	if err := c.checkContext(parent); err != nil {
 		return err
 	}
@@ -86,7 +91,7 @@ func (c *Client) fetchDocument(parent context.Context, message request, document
 		reply := c.gateways.sendWithFailover(ctx, target, message, func() (request, bool) { return message, true })
 		permits.releasePermit()
 		if reply.err == nil {
-			if err := json.Unmarshal(reply.body, document); err != nil {
+			if err := parseBody(reply.body); err != nil {
 				reply.err = &transientError{cause: err}
 			}
 		}

@@ -125,7 +125,12 @@ func (p *gatewayPool) sendRequest(parent context.Context, target *gateway, reque
 
 // readBody returns the body of a successful reply, a *transientError or an *APIError.
 func readBody(reply *http.Response) ([]byte, error) {
-	body, err := io.ReadAll(io.LimitReader(reply.Body, maxReplyBytes))
+	var buffer bytes.Buffer
+	if reply.ContentLength > 0 && reply.ContentLength <= maxReplyBytes {
+		buffer.Grow(int(reply.ContentLength) + bytes.MinRead)
+	}
+	_, err := buffer.ReadFrom(io.LimitReader(reply.Body, maxReplyBytes))
+	body := buffer.Bytes()
 	if err != nil {
 		return nil, &transientError{cause: err}
 	} else if reply.StatusCode == http.StatusOK {
