@@ -114,6 +114,9 @@ if(NOT TALLYTREE_SANITIZERS)
     add_test(NAME simulation.hidden_path_${replica_count}
              COMMAND cluster_simulation --mode hidden_path --replicas ${replica_count} --count 12)
   endforeach()
+  add_test(NAME simulation.regions
+           COMMAND cluster_simulation --mode regions --count 6 --require trigger.region_loss
+                   trigger.slow_region)
   add_test(NAME simulation.balancing
            COMMAND cluster_simulation --mode balancing --count 16 --require trigger.leader_restart
                    trigger.contended_leader)

@@ -70,7 +70,10 @@ void OpenLoopClients::start_attempt(Client client) {
     context_.scheduler.schedule_after(*policy_.timeout,
                                       [this, attempt] { finish_attempt(*attempt, std::nullopt); });
   }
-  const std::size_t gateway_index = context_.random.draw_index(unread_attempts_.size());
+  std::size_t gateway_index = 0;
+  do {
+    gateway_index = context_.random.draw_index(unread_attempts_.size());
+  } while (Scenario::get_zone(cluster_.get_gateways()[gateway_index]->get_id()) == excluded_zone_);
   attempt->gateway_index = static_cast<std::uint16_t>(gateway_index);
   unread_attempts_[gateway_index].push_back(std::move(attempt));
 }

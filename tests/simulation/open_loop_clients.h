@@ -28,6 +28,9 @@ class OpenLoopClients {
   // In new clients per second.
   void set_arrival_rate(std::int64_t rate) { arrival_rate_ = rate; }
 
+  // Later attempts avoid the gateways of `zone`, as behind a load balancer.
+  void exclude_zone(int zone) { excluded_zone_ = zone; }
+
   // In the order of end_time.
   [[nodiscard]] const std::deque<AttemptRecord>& get_attempts() const { return attempts_; }
   [[nodiscard]] std::int64_t get_granted_count() const { return granted_count_; }
@@ -64,6 +67,7 @@ class OpenLoopClients {
   Claim claim_;
   Timer tick_timer_;
   std::int64_t arrival_rate_ = 0;
+  std::optional<int> excluded_zone_;
   // The remainder of the arrivals of earlier ticks, multiplied by the ticks per second.
   std::int64_t arrival_remainder_ = 0;
   // Claim::history for each key_index.

@@ -59,7 +59,7 @@ void draw_trigger(Random& random, Mode mode, OpenLoopPlan& plan) {
   } else if (mode == Mode::kRegions) {
     plan.trigger = random.draw_chance(65) ? Trigger::kRegionLoss : Trigger::kSlowRegion;
     plan.trigger_load_percent =
-        plan.trigger == Trigger::kRegionLoss ? 50 : random.draw_element({20, 200});
+        plan.trigger == Trigger::kRegionLoss ? 25 : random.draw_element({20, 200});
     plan.retry_policy.max_attempt_count = 1;
     plan.gateway_count = 2 * Scenario::kZoneCount;
   } else if (mode == Mode::kExpiry) {

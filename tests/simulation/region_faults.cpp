@@ -35,6 +35,7 @@ class RegionTest {
     check_latency(first_zone_, "regions.p99_percent");
     context_.trace_event("zone {} is lost", first_zone_);
     change_faults(&Link::Faults::black_hole_count, 1);
+    clients_.exclude_zone(first_zone_);
     const Duration downtime = kGatheringTime;
     for (NodeHost* host : cluster_.get_hosts()) {
       if (Scenario::get_zone(host->get_id()) == first_zone_) {

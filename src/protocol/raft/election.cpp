@@ -54,7 +54,8 @@ bool Election::can_vote_for(LogPosition last) const {
 void Election::draw_timeout() {
   const auto range =
       static_cast<std::uint64_t>((kMaxElectionTimeout - kMinElectionTimeout).count());
-  timeout_ = kMinElectionTimeout + Duration(context_.environment.generate_random() % range);
+  timeout_ = kMinElectionTimeout + context_.config.round_trip +
+             Duration(context_.environment.generate_random() % range);
 }
 
 void Election::reset_campaign(TimePoint now) {
@@ -105,7 +106,7 @@ void Election::start_vote(TimePoint now) {
   clear_term_state();
   reset_campaign(now);
   candidacy_ = Candidacy{.election_id = context_.environment.generate_random()};
-  stickiness_end_time_ = now + kStickinessPeriod;
+  ignore_pre_votes(now);
   for (Peer& peer : peers_) {
     peer.is_request_due = true;
   }
@@ -117,8 +118,12 @@ void Election::handle_victory(TimePoint now) {
   clear_term_state();
 }
 
-void Election::record_own_append(bool is_loaded, TimePoint now) {
-  std::ignore = leader_timeout_.record_frame(is_loaded, now);
+void Election::record_own_frame(const Frame& frame, TimePoint now) {
+  const std::uint8_t index = get_own_replica_index(context_.config);
+  leader_timeout_.record_frame(index, now);
+  if (frame.append) {
+    leader_timeout_.record_append(index, frame.append->is_loaded, now);
+  }
 }
 
 void Election::clear_term_state() {
@@ -134,9 +139,19 @@ void Election::clear_term_state() {
   }
 }
 
-void Election::record_contact(PeerIndex peer, TimePoint now, bool is_loaded) {
+void Election::record_append(PeerIndex peer, bool is_loaded, TimePoint now) {
+  const std::uint8_t index = get_replica_index(context_.config, peer);
+  record_contact(peer, leader_timeout_.record_append(index, is_loaded, now), now);
+}
+
+void Election::record_vote(PeerIndex peer, TimePoint now) {
+  record_contact(peer, leader_timeout_.get_candidate_timeout(now) + context_.config.round_trip,
+                 now);
+}
+
+void Election::record_contact(PeerIndex peer, Duration timeout, TimePoint now) {
   reset_campaign(now);
-  timer_.restart_timer(now, leader_timeout_.record_frame(is_loaded, now));
+  timer_.restart_timer(now, timeout);
   leader_ = peer;
   for (Peer& other : peers_) {
     other.deferred_request.reset();
@@ -148,8 +163,8 @@ void Election::record_contact(PeerIndex peer, TimePoint now, bool is_loaded) {
 
 void Election::handle_disconnect(PeerIndex peer, TimePoint now) {
   peers_[peer] = {.is_request_due = true};
+  leader_timeout_.handle_disconnect(get_replica_index(context_.config, peer));
   if (leader_ == peer) {
-    leader_timeout_.handle_disconnect();
     forget_leader();
     start_pre_vote(now);
     handle_deferred_requests(now);
@@ -199,7 +214,7 @@ void Election::handle_request(PeerIndex peer, Term term, const VoteRequest& requ
     context_.writer.set_hard_state({term, candidate});
   }
   peers_[peer].grant = {.election_id = request.election_id, .is_pre_vote = false};
-  record_contact(peer, now);
+  record_vote(peer, now);
 }
 
 // A replica answers only once it has lost the leader itself. Of two replicas that have, exactly one
@@ -261,8 +276,8 @@ void Election::advance_state(TimePoint now) {
   std::optional<std::uint32_t> expired_timeout_us;
   if (leader_) {
     expired_timeout_us = static_cast<std::uint32_t>(timer_.get_timeout() / 1us);
-    spdlog::info("{}: replica {} is silent", format_node_id(context_.config.id),
-                 get_replica_index(context_.config, *leader_));
+    spdlog::info("{}: replica {} is silent for {} ms", format_node_id(context_.config.id),
+                 get_replica_index(context_.config, *leader_), timer_.get_timeout() / 1ms);
   }
   draw_timeout();
   timer_.restart_timer(now, timeout_);
@@ -290,7 +305,7 @@ void Election::fill_frame(PeerIndex peer, Frame& frame, TimePoint now) {
   if (can_send_grant(peer)) {
     frame.vote_grant = std::exchange(peers_[peer].grant, std::nullopt);
     if (frame.vote_grant && !frame.vote_grant->is_pre_vote) {
-      record_contact(peer, now);
+      record_vote(peer, now);
     }
   }
   if (!std::exchange(peers_[peer].is_request_due, false)) {

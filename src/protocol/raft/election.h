@@ -26,7 +26,9 @@ class Election {
 
   // Ends any campaign and restarts the election timeout.
   void reset_campaign(TimePoint now);
-  void ignore_pre_votes(TimePoint now) { stickiness_end_time_ = now + kStickinessPeriod; }
+  void ignore_pre_votes(TimePoint now) {
+    stickiness_end_time_ = now + kStickinessPeriod + context_.config.round_trip;
+  }
   // Ends any campaign and prevents new ones.
   void disable_campaigns(TimePoint now);
   // Does nothing unless this replica may campaign.
@@ -35,11 +37,15 @@ class Election {
   // This replica starts to lead.
   void handle_victory(TimePoint now);
   // A leader measures its own delays, so that it later has the same history as the other followers.
-  void record_own_append(bool is_loaded, TimePoint now);
+  void record_own_frame(const Frame& frame, TimePoint now);
+  // Called for each frame of `peer`, of any term.
+  void record_frame(PeerIndex peer, TimePoint now) {
+    leader_timeout_.record_frame(get_replica_index(context_.config, peer), now);
+  }
   // Forgets the leader, the candidacy and the unsent grants of the previous term or role.
   void clear_term_state();
-  // `peer` leads the current term or has this replica's vote in it.
-  void record_contact(PeerIndex peer, TimePoint now, bool is_loaded = false);
+  // `peer` leads the current term.
+  void record_append(PeerIndex peer, bool is_loaded, TimePoint now);
   void handle_disconnect(PeerIndex peer, TimePoint now);
   // A later process has replaced the one of `peer`, whose vote no longer counts.
   void handle_replacement(PeerIndex peer, TimePoint now);
@@ -78,6 +84,9 @@ class Election {
   [[nodiscard]] bool can_vote_for(LogPosition last) const;
   [[nodiscard]] bool can_send_grant(PeerIndex peer) const;
   void start_vote(TimePoint now);
+  void record_vote(PeerIndex peer, TimePoint now);
+  // `peer` leads the current term or has this replica's vote in it.
+  void record_contact(PeerIndex peer, Duration timeout, TimePoint now);
   void handle_pre_vote_request(PeerIndex peer, const VoteRequest& request, TimePoint now);
   void handle_deferred_requests(TimePoint now);
   void forget_leader();

@@ -105,9 +105,12 @@ void FollowerProgress::handle_rejection(const Rejection& rejection) {
 }
 
 bool FollowerProgress::can_send_entries() const {
+  // window_size suffices for a round trip of about kHeartbeatInterval.
+  const ReplicaConfig& config = context_.config;
+  const auto window_count = static_cast<std::uint64_t>(1 + config.round_trip / kHeartbeatInterval);
   return !sender_ && sent_index_ >= context_.log.get_base().index &&
          sent_index_ < context_.writer.get_submitted_index() &&
-         in_flight_size_ < context_.config.window_size;
+         in_flight_size_ < window_count * config.window_size;
 }
 
 TimePoint FollowerProgress::get_send_time(ReadNumber read_number, bool is_trailing) const {
@@ -143,8 +146,9 @@ Append FollowerProgress::take_append(ReadNumber read_number, bool is_loaded, boo
   append.previous = log.get_position(std::max(sent_index_, log.get_base().index));
   if (can_send_entries()) {
     progress_time_ = in_flight_appends_.empty() ? now : progress_time_;
-    const std::uint64_t max_size =
-        is_spare ? catch_up_pacer_.get_max_frame_size() : context_.config.batch_size;
+    // The budget follows the log's earlier rate, so a burst would make a current follower lag.
+    const std::uint64_t max_size = is_spare && has_backlog_ ? catch_up_pacer_.get_max_frame_size()
+                                                            : context_.config.batch_size;
     catch_up_pacer_.record_entries(add_entries(append, max_size));
     has_backlog_ = sent_index_ < context_.writer.get_submitted_index();
     const TimePoint backlog_time = is_spare ? catch_up_pacer_.get_send_time() : kImmediately;

@@ -22,7 +22,7 @@ Leader::Leader(const Context& context, ReadNumber last_read, TimePoint now)
       load_start_(now),
       started_read_(last_read),
       confirmed_read_(last_read),
-      quorum_timer_(now, kMaxElectionTimeout),
+      quorum_timer_(now, kMaxElectionTimeout + context.config.round_trip),
       reply_times_(get_peer_count(context.config), now),
       quorum_time_(now),
       sync_timer_(now, kMaxElectionTimeout),

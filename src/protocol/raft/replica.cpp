@@ -102,6 +102,7 @@ void Replica::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
     links_.at(*index).is_term_due = true;
     return;
   }
+  election_.record_frame(*index, now);
   clock_.handle_stamp(*index, decoded_frame.clock, decoded_frame.append.has_value(), now);
   const std::uint64_t loss_count = writer_.get_hard_state().majority_losses.detected_count;
   writer_.merge_majority_losses(decoded_frame.majority_losses);
@@ -202,7 +203,7 @@ void Replica::handle_replication_messages(PeerIndex peer, const Frame& frame, Ti
       leader->handle_reply(peer, *frame.append_reply, now);
     }
   } else if (frame.append) {
-    election_.record_contact(peer, now, frame.append->is_loaded);
+    election_.record_append(peer, frame.append->is_loaded, now);
     std::get<Follower>(role_).handle_append(peer, *frame.append, now);
     follow_verification(*frame.append, frame.incarnations);
     transfer_deadline_.reset();
@@ -257,6 +258,10 @@ void Replica::adopt_term(Term term, TimePoint now) {
   if (std::holds_alternative<Leader>(role_)) {
     spdlog::info("{}: stepping down: a peer is in term {}", format_node_id(config_.id), term);
     election_.reset_campaign(now);
+    // Every peer's LeaderTimeout measures how long this replica was silent.
+    for (Link& link : links_) {
+      link.is_term_due = true;
+    }
   }
   role_.emplace<Follower>(context_);
   for (Link& link : links_) {
@@ -341,7 +346,7 @@ void Replica::resign_leadership(std::optional<PeerIndex> successor, const char* 
   if (successor) {
     links_.at(*successor).resignation = {Resignation::Action::kStartVote};
     // The successor may need this replica's vote.
-    transfer_deadline_ = now + kMaxElectionTimeout;
+    transfer_deadline_ = now + kMaxElectionTimeout + config_.round_trip;
   }
 }
 
@@ -449,7 +454,6 @@ void Replica::send_frame(PeerIndex peer, TimePoint now) {
   if (auto* leader = std::get_if<Leader>(&role_)) {
     frame.append = leader->take_append(peer, now);
     frame.append->verification_id = verification_id_;
-    election_.record_own_append(frame.append->is_loaded, now);
   } else if (auto* follower = std::get_if<Follower>(&role_);
              follower != nullptr && follower->get_send_time(peer) != kNever) {
     frame.append_reply = follower->take_reply();
@@ -458,6 +462,7 @@ void Replica::send_frame(PeerIndex peer, TimePoint now) {
     frame.append_reply->host_report = host_report_;
     frame.append_reply->link_report = link_report_;
   }
+  election_.record_own_frame(frame, now);
   frame.clock = clock_.create_stamp(peer, now);
   if (const std::size_t size = get_encoded_size(frame);
       size >= kMinDeferredFrameSize && frame.append && !frame.append->snapshot) {
@@ -536,7 +541,7 @@ bool Replica::transfer_leadership(TimePoint now, std::optional<PeerIndex> succes
 
 void Replica::start_transfer(Leader& leader, std::optional<PeerIndex> successor, TimePoint now) {
   required_successor_ = successor;
-  transfer_deadline_ = now + kMaxElectionTimeout;
+  transfer_deadline_ = now + kMaxElectionTimeout + config_.round_trip;
   advance_leader(leader, now);
 }
 

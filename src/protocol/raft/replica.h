@@ -125,7 +125,7 @@ class Replica {
   struct Fenced {};
   struct Link {
     bool is_connected = false;
-    bool is_term_due = false;  // The peer used an older term or incarnation.
+    bool is_term_due = false;  // Any frame is due, if only for its term and incarnations.
     std::optional<Resignation> resignation;
     Pacer pacer;
   };

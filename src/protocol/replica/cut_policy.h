@@ -33,8 +33,8 @@ struct NeighborStatus {
   bool is_memory_full = false;
   // The unused part of a shard replica's budget.
   std::uint64_t memory_headroom = UINT64_MAX;
-  // On a shard's leader: the claims exceed its window, or queue in its log.
-  bool is_overloaded = false;
+  // On a shard's leader: its entries queue for the disks or for the links to its followers.
+  bool has_log_queue = false;
   // On a shard's leader: a probe of its log has yet to show why its round trips are slow.
   bool is_delay_unexplained = false;
   // The groups that this replica could connect to its own as a leader. On the root, those are the

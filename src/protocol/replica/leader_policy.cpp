@@ -128,7 +128,7 @@ std::optional<raft::PeerIndex> LeaderPolicy::select_fit_successor(const Neighbor
   std::optional<raft::PeerIndex> successor;
   std::tuple<bool, std::int64_t, std::uint8_t> best_cost;
   for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
-    const bool is_faster = status.peers != nullptr && !status.is_overloaded &&
+    const bool is_faster = status.peers != nullptr && !status.has_log_queue &&
                            !status.is_delay_unexplained && status.peers->is_peer_faster(peer);
     if ((needs_faster_network && (!is_faster || status.is_peer_slow(peer))) ||
         status.lacks_quorum(peer) || lacks_root(replica_, status, peer, now) ||

@@ -11,15 +11,15 @@ namespace {
 constexpr Duration kProbeInterval = kIdleHeartbeatInterval / 2;
 // While a reply is awaited, a timer with this interval measures the event loop's own delays.
 constexpr Duration kLatenessCheckInterval = raft::kHeartbeatInterval / 4;
-// A round trip is far slower than another if it exceeds this multiple of it, and this minimum.
-constexpr std::uint64_t kSlowFactor = 3;
-constexpr Duration kMinSlowRoundTrip = raft::kHeartbeatInterval;
+// A round trip is far slower than another if it exceeds this percentage of it by kSlowMargin.
+constexpr int kSlowPercent = 150;
+constexpr Duration kSlowMargin = raft::kHeartbeatInterval;
 
 bool is_far_slower(const SpeedReport& report, const SpeedReport& other,
                    std::uint32_t QuorumRoundTrip::*other_delay) {
   return report.round_trip && other.round_trip &&
-         report.round_trip->network_us * 1us > kMinSlowRoundTrip &&
-         report.round_trip->network_us > kSlowFactor * ((*other.round_trip).*other_delay);
+         report.round_trip->network_us * 1us >
+             (*other.round_trip).*other_delay * 1us * kSlowPercent / 100 + kSlowMargin;
 }
 
 std::uint32_t select_microseconds(std::vector<Duration>& delays, std::size_t rank) {
@@ -32,6 +32,7 @@ std::uint32_t select_microseconds(std::vector<Duration>& delays, std::size_t ran
 void PeerProber::handle_connect(NodeId peer, TimePoint now) {
   if (const auto index = replica_.find_peer(peer)) {
     peers_.at(*index).id = peer;
+    peers_.at(*index).min_delay.reset();
     peers_.at(*index).probe_time = now + kProbeInterval;
   }
 }
@@ -61,6 +62,7 @@ void PeerProber::handle_frame(NodeId peer, const ProbeFrame& frame, TimePoint no
   const bool was_congested = congestion_time_ > state.probe_time - kMaxQueueDelay;
   state.samples.push_back(
       {was_congested ? Duration() : std::max(delay - state.lateness, Duration()), delay});
+  state.min_delay = std::min(state.min_delay.value_or(kMaxTimeoutMargin), delay);
   state.reply_time = now;
   state.probe_time = std::max(now, state.probe_time + kProbeInterval);
   own_report_.round_trip = compute_round_trip(now);
@@ -105,6 +107,10 @@ TimePoint PeerProber::flush(bool was_slow_leader, bool is_congested, TimePoint n
     }
   }
   return deadline_;
+}
+
+Duration PeerProber::get_farthest_round_trip() const {
+  return std::ranges::max_element(peers_, {}, &Peer::min_delay)->min_delay.value_or(0ns);
 }
 
 bool PeerProber::is_peer_faster(raft::PeerIndex peer) const {

@@ -31,6 +31,8 @@ class PeerProber {
 
   // Precondition: `peer` has connected.
   [[nodiscard]] NodeId get_peer_id(raft::PeerIndex peer) const { return peers_.at(peer).id; }
+  // Returns the round trip to the farthest peer, without any queue.
+  [[nodiscard]] Duration get_farthest_round_trip() const;
   // Returns true if this replica could win an election.
   [[nodiscard]] bool has_quorum() const {
     return 2 * std::size_t{own_report_.reached_peer_count} >= peers_.size();
@@ -74,6 +76,8 @@ class PeerProber {
     Duration lateness{};
     TimePoint reply_time = TimePoint::min();
     boost::circular_buffer<Sample> samples{kSampleCount};
+    // Over the life of the last connection.
+    std::optional<Duration> min_delay;
     SpeedReport report;
   };
 

@@ -50,6 +50,7 @@ void ReplicaNode::handle_frame(NodeId peer, ByteView frame, TimePoint now) {
     combiners_.handle_frame(peer, frame, now);
   } else if (is_side_frame<ProbeFrame>(frame)) {
     prober_.handle_frame(peer, decode<ProbeFrame>(frame), now);
+    replica_.set_round_trip(prober_.get_farthest_round_trip());
   } else {
     replica_.handle_frame(peer, frame, now);
     observe_leadership(now);
@@ -100,7 +101,7 @@ TimePoint ReplicaNode::flush_leader_policy(TimePoint now) {
     detours.push_back({child, prober_.get_peer_id(peer)});
   }
   relay_.flush(detours, now);
-  bool is_congested = status.is_overloaded;
+  bool is_congested = status.has_log_queue;
   for (raft::PeerIndex peer = 0; peer < replica_.get_peer_count(); ++peer) {
     // A follower that replies and is not healthy is catching up.
     is_congested = is_congested || (replica_.has_follower_replied(peer, now - kRecentFrameAge) &&

@@ -180,16 +180,11 @@ void ShardNode::describe_neighbors(NeighborStatus& status, TimePoint now) {
   status.heard_groups = root_.get_heard_groups(now) & get_group_bit(kRootGroup);
   status.reaches_root = root_.has_responsive_parent(now);
   status.has_lost_root = root_.get_reachable_groups() == 0;
-  const DemandTable& demands = status.children->get_demands();
-  const GroupIndex group = get_shard_group(shard_);
-  const std::uint64_t demand =
-      demands.get_total(get_request_lane(group)) + demands.get_total(get_confirmation_lane(group));
-  status.is_overloaded =
-      leader_ && (demand > controller_.get_quota().window || controller_.has_log_queue());
+  status.has_log_queue = leader_ && controller_.has_log_queue();
   if (const auto round_trip = status.peers->find_slow_round_trip();
-      leader_ && round_trip && !status.is_overloaded) {
+      leader_ && round_trip && !status.has_log_queue) {
     const DelayCause cause = controller_.diagnose_round_trip(*round_trip, now);
-    status.is_overloaded = cause == DelayCause::kQueue;
+    status.has_log_queue = cause == DelayCause::kQueue;
     status.is_delay_unexplained = cause == DelayCause::kUnknown;
   }
 }

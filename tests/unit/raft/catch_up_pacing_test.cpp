@@ -130,6 +130,28 @@ TEST(RaftCatchUpPacing, EndsWhenTheOtherFollowerStalls) {
   EXPECT_GT(test.group.get_commit_count(), commit_count + 140);
 }
 
+TEST(RaftCatchUpPacing, BothCurrentFollowersGetABurstAtOnce) {
+  TestGroup group(1, {.catch_up_interval = 12ms});
+  const ReplicaIndex leader = initialize_group(group);
+  std::array<std::size_t, kDefaultReplicaCount> sent_sizes{};
+  group.frame_router = [&, route_frame = group.frame_router](ReplicaIndex from, ReplicaIndex to,
+                                                             const Bytes& frame) {
+    sent_sizes.at(to) += from == leader ? frame.size() : 0;
+    route_frame(from, to, frame);
+  };
+  constexpr std::size_t kRoundSize = 200'000;
+  constexpr std::size_t kEntryCount = 4;
+  for (std::size_t count = 1; count <= 20; ++count) {
+    for (std::size_t index = 0; index < kEntryCount; ++index) {
+      group.propose_command(leader, Bytes(kRoundSize / kEntryCount, 'x'));
+    }
+    group.run_for(2 * kRaftInterval);
+    for (const ReplicaIndex follower : get_peers(leader)) {
+      ASSERT_GT(sent_sizes.at(follower), count * kRoundSize);
+    }
+  }
+}
+
 TEST(RaftSnapshotPacing, SpareCpuTimeRaisesTheRateToItsMaximum) {
   SnapshotGroup test([](CpuUsage& leader, CpuUsage& follower) {
     leader.running_time += 500us;

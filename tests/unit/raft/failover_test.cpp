@@ -125,6 +125,48 @@ TEST(RaftFailover, RecurringStallsOfEveryLeaderStopCausingElections) {
   EXPECT_EQ(test.group.get_checker().get_election_count(), 2);
 }
 
+TEST(RaftFailover, ARealFailureDoesNotLengthenTheNextTimeout) {
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    LoadedGroup test(seed);
+    test.group.pause_replica(test.leader);
+    test.group.run_for(2s);
+    test.group.resume_replica(test.leader);
+    test.group.run_for(1s);
+    test.leader = test.group.find_leader().value();
+    test.followers = get_peers(test.leader);
+    test.term = test.group.get_status(test.leader).term;
+    expect_silent_leader_replaced(test, kMinLoadedLeaderTimeout, 100us);
+  }
+}
+
+TEST(RaftFailover, OneElectionSufficesWithARoundTripAboveTheElectionTimeout) {
+  constexpr Duration kRoundTrip = kMaxElectionTimeout + 20ms;
+  for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    TestGroup group(seed, {.round_trip = kRoundTrip});
+    const ReplicaIndex leader = initialize_group(group);
+    const Term term = group.get_status(leader).term;
+    group.network_delay = kRoundTrip / 2;
+    group.kill_replica(leader);
+    group.run_for(3s);
+    ASSERT_TRUE(group.find_leader());
+    EXPECT_EQ(group.get_status(group.find_leader().value()).term, term + 1);
+  }
+}
+
+TEST(RaftFailover, TheRanksDecideBetweenEqualLogs) {
+  for (const ReplicaIndex expected : {0, 1, 2}) {
+    ReplicaConfig config;
+    config.ranks.fill({.position = 1});
+    config.ranks.at(expected) = {};
+    TestGroup group(1, config);
+    if (const ReplicaIndex leader = initialize_group(group); leader != expected) {
+      group.pause_replica(leader);
+      group.run_for(1s);
+    }
+    EXPECT_EQ(group.find_leader(), expected);
+  }
+}
+
 TEST(RaftFailover, EndOfTheLoadKeepsTheLeaderAndRestoresTheHeartbeatInterval) {
   TestGroup group(1);
   const ReplicaIndex leader = initialize_group(group);

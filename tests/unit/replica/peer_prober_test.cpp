@@ -61,6 +61,12 @@ TEST_F(PeerProberTest, PrefersNobodyIfAllLinksAreSlow) {
   EXPECT_FALSE(prober.is_peer_slow(0));
 }
 
+TEST_F(PeerProberTest, FindsAFasterPeerAmongDistantRegions) {
+  run_probes(170ms, 70ms);
+  EXPECT_TRUE(prober.is_peer_faster(0));
+  EXPECT_EQ(prober.get_farthest_round_trip(), 170ms);
+}
+
 TEST_F(PeerProberTest, OwnTrafficIsNoSlowNetwork) {
   is_congested = true;
   run_probes(140ms, 1ms);
