@@ -201,16 +201,18 @@ bool HoldRequestServer::log_record_change(const Origin& origin, const HoldReques
                                           const Ledger& ledger, const KeyRecord& record,
                                           const Block& block) {
   if (request.action == HoldAction::kConfirm) {
-    const Grant grant = ledger.create_grant(request.sale_id, record, block);
     // An expires_at never changes once it exists, so this check need not wait for the commit.
-    if ((is_position_number(grant.first_seat)
+    if ((is_position_number(block.first_seat)
              ? find_expiry_time(ledger, record.first_index)
-             : compute_expiry_time(grant.granted_at, grant.hold_seconds)) != request.expires_at) {
+             : compute_expiry_time(block.granted_at,
+                                   ledger.get_hold_seconds(record.first_index))) !=
+        request.expires_at) {
       return false;
     }
     context_.entries.append_urgent(ConfirmRecord{request.sale_id, record.get_range()});
     pending_changes_.emplace_result([&] {
-      return PendingChange{origin, request.expires_at, record.key, grant};
+      return PendingChange{origin, request.expires_at, record.key,
+                           ledger.create_grant(request.sale_id, record, block)};
     });
   } else if (request.is_probe()) {
     // A key keeps its block, so this answer needs no quorum.

@@ -53,14 +53,17 @@ class EntryBuilder {
       append_continuation(claim);
       last_claim_ = {claim.sale_id, claim.quantity, {}};
     }
-    key_hashes_.push_back(hashes);
+    // Copying both at once would load 16 bytes that were just stored in parts, which stalls.
+    hashes_.push_back(hashes.key_hash);
+    hashes_.push_back(hashes.tag_hash);
   }
   // See ShardObserver::take_key_hashes.
   void pop_key_hashes(std::span<HashedKey> keys, std::span<std::uint64_t> tag_hashes) {
     for (std::size_t index = 0; index < keys.size(); ++index) {
-      keys[index].key_hash = key_hashes_.front().key_hash;
-      tag_hashes[index] = key_hashes_.front().tag_hash;
-      key_hashes_.pop_front();
+      keys[index].key_hash = hashes_.front();
+      hashes_.pop_front();
+      tag_hashes[index] = hashes_.front();
+      hashes_.pop_front();
     }
   }
 
@@ -203,7 +206,8 @@ class EntryBuilder {
   std::optional<RootTick> unlogged_tick_;
   TimePoint deadline_ = kNever;
   std::deque<OriginRun> origins_;
-  BlockQueue<ClaimHashes> key_hashes_;
+  // The ClaimHashes of the unapplied claims.
+  BlockQueue<std::uint64_t> hashes_;
 };
 
 }  // namespace tallytree

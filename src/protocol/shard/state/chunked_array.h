@@ -35,7 +35,11 @@ class ChunkedArray {
   // No effect if `index` is not below the size.
   void prefetch_element(std::size_t index) const {
     if (index < size_) {
-      prefetch_address(get_address(index));
+      const char* address = get_address(index);
+      prefetch_address(address);
+      if constexpr (kCacheLineSize % kElementSize<T> != 0) {
+        prefetch_address(address + kElementSize<T> - 1);
+      }
     }
   }
   // Prefetches the last element and the next.

@@ -36,7 +36,10 @@ class CustomerLedger {
   [[nodiscard]] bool has_reservations() const { return data_.settled_count < data_.keys.size(); }
 
   // The second reads the memory that the first has prefetched.
-  void prefetch_reserved_key() const { data_.keys.prefetch_element(data_.settled_count); }
+  void prefetch_reserved_key() const {
+    data_.keys.prefetch_element(data_.settled_count);
+    data_.keys.prefetch_element(data_.settled_count + kReservationPrefetchCount);
+  }
   void prefetch_reserved_customers() const {
     for (std::size_t offset = 0; offset < kReservationPrefetchCount; ++offset) {
       prefetch_customer(data_.settled_count + offset);

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t kMaxSmallKeyCount = 16'384;
 // Holds a record with the longest key.
 constexpr std::size_t kFirstChunkSize = 512;
+constexpr std::size_t kScanPrefetchSize = 8 * kCacheLineSize;
 
 // A store's checksum is the sum of these.
 std::uint32_t compute_record_checksum(std::uint64_t key_hash, LedgerIndex first_index) {
@@ -105,8 +106,11 @@ const KeyRecord& KeyStore::Cursor::seek_index(LedgerIndex index) {
                            ? store_.length_
                            : store_.chunks_[chunk_index + 1].first_index;
     decoder_ = Decoder(records);
+    prefetch_bytes(records.data(), kScanPrefetchSize);
   }
   while (record_.first_index + record_.quantity <= index) {
+    // The address of each record depends on the previous one.
+    prefetch_address(decoder_.get_remainder().data() + kScanPrefetchSize);
     record_ = decoder_.read<KeyRecord>();
   }
   return record_;
