@@ -15,3 +15,5 @@
 In `latency_step`, the queue from the step has not quite drained after 2 s. In `slow_leader`, syncs of 30 ms on average led to a handover only after 500 ms, and the backlog lasted 600 ms more.
 
 **Test.** `simulation.known_zones_goodput`, `known_zones_latency`, `known_slow_leader` and `known_latency_step` each run one seed, and pass only if it misses that target. A change of the protocol can require other seeds.
+
+**Later.** With a [window of frames that covers the round trip](regions.md), the seed of `known_zones_goodput` meets its target and is mandatory.
