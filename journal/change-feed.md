@@ -1,0 +1,59 @@
+# The change feed
+
+**Problem.** A shop must learn of every change, also when its process crashed before the reply. The ledger's cursor is a seat number, so it misses each later
+change of a seat, and a check of a tour was a full export: 475 MB and 8 s. The targets were a delay of 100 ms at the p99, a million changes a second for one consumer,
+and at most 5% on the claims' path. All times below are from a machine whose 32 cores had a load of 60 to 100, with the whole cluster and the generator on 4 of them.
+
+## Where the changes come from
+
+| Option | Result |
+|-|-|
+| The Raft log | Compacted, and it has commands instead of outcomes: an `AdvanceTimers` does not say what expired |
+| Events with their keys | About 100 bytes each, a copy per change at apply, and a deletion would have to scan the journal to erase them |
+| **Ranges of ledgers** | 32 bytes per range. Keys and seats are read from the ledger, where they never change, and a deletion erases them as before |
+
+The journal is enabled by a logged operation. Otherwise a replica that replays an old log would have more records than one that starts from a later snapshot.
+A confirmation had no time, so each entry now starts with one: 9 bytes per entry instead of 8 per confirmation.
+
+## The order across shards
+
+Only one change depends on another shard: an offer follows the return of its seat.
+
+| Option | Result |
+|-|-|
+| Wall time | A shard's clock can put the return after the offer |
+| A total order by watermark: the root ticks while changes are pending, every shard logs each tick, and a gateway emits what is below all logged ticks | The first design, not built. Idle shards commit for every change elsewhere, with or without a consumer, and each change waits for a further root commit and the slowest shard's |
+| **The root's tick as a logical clock, and two reads** | The root ticks before it logs a return. A gateway reads the root's tick, and then the shards: an offer up to that tick has its return committed before those reads. Nothing is logged for a consumer |
+
+The second read also makes a page linearizable, which gave `has_more`. The cost is that two consumers can see unrelated changes in different orders.
+Holding back only offers, and not every change above the lowest unread stamp, lets a page use all that the shards have sent.
+
+## Cursors
+
+A cursor is a position per shard. A shard that has lost commits reuses sequence numbers, so each leader logs a random epoch id, and a position names the epoch of its last record.
+That one rule refuses the cursors of a lost suffix, of another cluster and of a replaced shard. The alternative, to expose a change only once the root has recorded it,
+would not have covered the last two. Answers still pass the `ChangeReporter`, like every reply that shows a confirmation.
+
+`deleted` comes from shard 0, which every sale uses. A shard that knows of a deletion earlier than the others must not skip that sale's records, or another shard's offer
+would appear without its return. It ends its part there, and the next page's directory version covers the deletion.
+
+A journal that only overflowed would keep 128 MiB after every sale was deleted. It therefore frees its oldest records once their sales are gone, and keeps the deletions apart.
+
+## The read rate
+
+A tour of 1,000 sales on 2 shards, with 675,000 changes and nearly one record for each. One consumer, through a combiner; CPU time in ns per change.
+
+| Step | Changes/s | Both shard leaders | Combiner | Gateway |
+|-|-|-|-|-|
+| First version | 445,000 to 485,000 | 950 | 230 | 870 |
+| Keys found in prefetched batches of 32, no ReadIndex far behind the end, and JSON written while the shards read the next step | 740,000 to 820,000 | 450 | 200 | 830 |
+| Pages of 4 MiB in one allocation instead of 8 MiB, and a vectorized test for JSON escapes | 950,000 to 1,100,000 | 400 | 185 | 490 |
+
+The parts of a step were not measured separately. A third of the gateway's time had been page faults, of a buffer that doubled and was then copied twice.
+The rate is now bound by the round trip of a 512 KiB step. That limit is the export's, because a larger answer delays the claims on its link.
+
+`KeyStore::Cursor` scans a 64 KiB chunk to find an index, so the leader builds an index of every fourth key, only for the chunks that a consumer reads.
+
+## Delay and cost
+
+FIGURES
