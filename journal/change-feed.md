@@ -2,7 +2,7 @@
 
 **Problem.** A shop must learn of every change, also when its process crashed before the reply. The ledger's cursor is a seat number, so it misses each later
 change of a seat, and a check of a tour was a full export: 475 MB and 8 s. The targets were a delay of 100 ms at the p99, a million changes a second for one consumer,
-and at most 5% on the claims' path. All times below are from a machine whose 32 cores had a load of 60 to 100, with the whole cluster and the generator on 4 of them.
+and at most 5% on the claims' path. All times below are from a machine whose 32 cores had a load of 60 to 100, with the whole cluster and the generator on 4 of them, without link-time optimization.
 
 ## Where the changes come from
 
@@ -56,4 +56,29 @@ The rate is now bound by the round trip of a 512 KiB step. That limit is the exp
 
 ## Delay and cost
 
-FIGURES
+The same tour at 100,000 attempts/s, with the data in memory, from each change's `time` to its page at the consumer:
+
+| Version | p50 | p99 | Maximum | p99 of a granted claim |
+|-|-|-|-|-|
+| First | 42 ms | 85 ms | 107 ms | 24 ms |
+| Last | 23 ms | 38 ms | 48 ms | 13 ms |
+
+The machine's load differed between those two runs. With the data on its shared disk, a stall of 600 ms delayed the claims, and the feed's p99 was 980 ms.
+
+Instructions of all nodes in `protocol_cpu_benchmark --shards 1 --duration-ms 1000`, by Cachegrind, in millions, without a consumer:
+
+| Workload | Without the journal | With it | More |
+|-|-|-|-|
+| `--sales 1` | 3,168 | 3,173 | 0.2% |
+| `--sales 1000` | 4,933 | 4,953 | 0.4% |
+| `--sales 1000 --hold-seconds 2 --max-quantity 4` | 23,917 | 24,071 | 0.6% |
+
+In the last row that is 137 instructions per claim for three replicas together. Native times varied by a quarter between equal runs, and showed no difference.
+
+A consumer costs a shard leader about 400 ns per change in a tour. The leader pauses for 500 ns per record and key, so any number of consumers take at most about 40% of its time.
+With 500 consumers that all fell behind, beside 30,000 attempts/s, no node exceeded 4,700 messages/s and no request failed. The claims' p99 was 34 ms, and 14 and 26 ms in the runs without consumers before and after.
+
+## Tests
+
+The simulator's consumers found no error in the merge. They showed that after a shard's loss of commits, an offer can appear without its return, which
+`docs/changes.md` states. They did not detect the mutation that skips the ReadIndex in 600 seeds, so a unit test does.

@@ -86,6 +86,19 @@ def read_state(cluster):
     return {settings["sale"]: read_sale_state(cluster, settings) for settings in sales}
 
 
+def read_feed(cluster, after=None):
+    """Returns the changes after the cursor, sorted stably by sale and key, and the last cursor."""
+    changes = []
+    while True:
+        response = cluster.send_with_retries(
+            "GET", f"/v1/changes?after={after}" if after else "/v1/changes")
+        assert response.status == 200, response.body
+        changes += response.body["changes"]
+        after = response.body["next_after"]
+        if not response.body["has_more"]:
+            return sorted(changes, key=lambda change: (change["sale"], change["key"] or "")), after
+
+
 def read_incarnation(cluster, node_id):
     """Returns the number that the replica's latest process has logged."""
     return int(re.findall(rf"{node_id}: incarnation (\d+)",
@@ -340,6 +353,7 @@ def write_archive(cluster, version, archive_path):
                 "sales": read_state(cluster)}
     if version >= "0.6.0":
         expected["tours"] = send_tour_request(cluster, "GET", "")["tours"]
+        expected["changes"], expected["cursor"] = read_feed(cluster)
     if has_format_2:
         expected["incarnations"] = {node_id: read_incarnation(cluster, node_id)
                                     for node_id in list_replicas(cluster)}

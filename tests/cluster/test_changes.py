@@ -1,8 +1,10 @@
 """GET /v1/changes against a real cluster."""
 
+import json
 import re
 from concurrent.futures import ThreadPoolExecutor
 from concurrent.futures import wait as wait_for_futures
+from pathlib import Path
 from typing import Any
 from urllib.parse import urlencode
 
@@ -150,3 +152,18 @@ def test_feed_starts_at_the_upgrade_from_format_6(plan_cluster: Any) -> None:
         confirm_key(cluster, sale, "held")
     changes, _ = read_changes(cluster, page["next_after"])
     assert list_types(changes, "held") == [("confirmed", [1])] * 2
+
+
+def test_load_generator_compares_the_feed_with_the_export(shared_cluster: Cluster,
+                                                          tmp_path: Path) -> None:
+    scenario_path, report_path = tmp_path / "scenario.toml", tmp_path / "report.json"
+    scenario_path.write_text("""
+        sales = {capacity = 500, max_quantity = 3, hold_seconds = 1, waitlist_capacity = 1000}
+        checkout = {max_delay_ms = 100}
+        generator = {consume_changes = true}
+        phase = [{seconds = 0.5, rate = 2000}]
+    """)
+    shared_cluster.run_command("load", scenario_path, "--check", "--json", report_path, check=False)
+    report = json.loads(report_path.read_text())
+    assert report["check"]["violation_count"] == 0, report["check"]["examples"]
+    assert report["changes"]["change_count"] > 0

@@ -8,9 +8,9 @@ import tomllib
 import pytest
 
 from api_clients import get_error, read_sale, receive_until_closed
-from data_fixture import (confirm_key, load_fixture, look_up_key, read_cluster_id, read_incarnation,
-                          read_state, remove_pacing_key, retry_claim, send_admin_request,
-                          send_tour_request, wait_for_status)
+from data_fixture import (confirm_key, load_fixture, look_up_key, read_cluster_id, read_feed,
+                          read_incarnation, read_state, remove_pacing_key, retry_claim,
+                          send_admin_request, send_tour_request, wait_for_status)
 from local_cluster import REPOSITORY, TIMEOUT_SECONDS, generate_loopback_address, wait_until
 
 FIXTURE_DIRECTORY = REPOSITORY / "tests" / "fixtures"
@@ -62,7 +62,7 @@ def add_fields_missing_in_0_1_0(sale):
 
 
 @pytest.mark.parametrize("name", ["0.1.0", "0.1.0-failed-sales", "0.2.0", "0.3.0", "0.4.0",
-                                  "0.5.0", "0.6.0-unreleased", "0.6.0-format-6"])
+                                  "0.5.0", "0.6.0-unreleased", "0.6.0-format-6", "0.6.0-format-7"])
 def test_data_directories_of_a_release_keep_every_seat(plan_cluster, name):
     cluster = plan_cluster()
     expected = start_fixture(cluster, name)
@@ -127,6 +127,15 @@ def test_edited_holds_and_added_seats_of_a_release_continue(plan_cluster, name):
         send_admin_request(cluster, "PATCH", f"/{sale}", {"capacity": 5})
         wait_for_status(cluster, sale, "waiting", "offered")
         assert confirm_key(cluster, sale, "waiting")["seats"] == [1005]
+
+
+def test_change_feed_of_a_release_continues(plan_cluster):
+    cluster = plan_cluster()
+    expected = start_fixture(cluster, "0.6.0-format-7")
+    assert read_feed(cluster)[0] == expected["changes"]
+    confirm_key(cluster, "snapshot-holds", "held")
+    assert [(change["key"], change["type"])
+            for change in read_feed(cluster, expected["cursor"])[0]] == [("held", "confirmed")]
 
 
 @pytest.mark.parametrize("name", ["0.6.0-format-6"])

@@ -58,9 +58,7 @@ FeedConsumer::FeedConsumer(Context& context, Cluster& cluster, std::uint64_t see
     : context_(context),
       cluster_(cluster),
       random_(seed),
-      request_{.start = start,
-               .append_change = [](const Change& change,
-                                   Bytes& output) { append_encoded(output, change); }},
+      request_{.start = start},
       max_pause_(random_.draw_element<Duration>({20ms, 200ms, 2s})) {}
 
 void FeedConsumer::start_reading(Duration delay) {

@@ -150,7 +150,8 @@ class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
 
   void encode_changes() {
     for (const Change& change : merged_changes_) {
-      operation_.append_change(change, page_.changes);
+      operation_.append_change != nullptr ? operation_.append_change(change, page_.changes)
+                                          : append_encoded(page_.changes, change);
     }
     merged_changes_.clear();
   }

@@ -208,8 +208,8 @@ struct ReadChanges {  // kOk, with a ChangePage.
   std::uint32_t limit = 1;
   // While there is no change, the operation can last this much longer than any other.
   Duration max_wait{};
-  // Appends the encoding of a change to ChangePage::changes. Required unless `start` is kLatest and
-  // max_wait is 0.
+  // Appends the encoding of a change to ChangePage::changes. Without it, that is a packed list of
+  // Changes.
   void (*append_change)(const Change& change, Bytes& output) = nullptr;
 };
 using Operation =

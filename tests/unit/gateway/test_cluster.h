@@ -160,6 +160,13 @@ class TestCluster : private ClientHandler {
     }
   }
 
+  // Until restart_nodes, the leader of shard 0 exchanges no frame with its followers.
+  void isolate_shard_leader() {
+    for (auto& [id, host] : hosts_) {
+      host.is_isolated |= host.node.get() == &get_leader(Role::kShard);
+    }
+  }
+
   // Each later sync of one follower of `role` takes `latency`.
   void slow_down_follower(Role role, Duration latency) {
     for (auto& [id, host] : hosts_) {
