@@ -95,7 +95,8 @@ FeedReport FeedRecorder::create_report() {
         visit_changes(body, [&count](const json::object& /*change*/) { ++count; });
       })) {
     report.read_rate =
-        static_cast<double>(count) / ((std::chrono::steady_clock::now() - start_time) / 1.0s);
+        static_cast<double>(count) /
+        std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count();
   }
   return report;
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/invariant.h"
+
 namespace tallytree {
 namespace {
 
@@ -103,6 +105,7 @@ class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
   void send_requests(std::uint32_t count) {
     const auto shard_count =
         static_cast<std::uint32_t>(std::ranges::count_if(shards_, &Shard::has_more));
+    TALLYTREE_ASSERT(shard_count > 0);
     missing_part_count_ = shard_count;
     for (std::size_t index = 0; index < shards_.size(); ++index) {
       if (Shard& shard = shards_[index]; shard.has_more()) {

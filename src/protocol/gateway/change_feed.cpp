@@ -20,7 +20,7 @@ void ChangeFeed::flush(bool is_draining) {
         !client_handler_->is_claim_awaited(read.token)) {
       client_handler_->complete_operation(read.token, {Status::kOk, read.empty_page.value()});
     } else if (read.needs_collection) {
-      start_collection(std::move(read), now);
+      start_collection(read, now);
     } else {
       schedule_check(read.wait_deadline);
       waiting_reads_.push_back(std::move(read));
@@ -31,7 +31,7 @@ void ChangeFeed::flush(bool is_draining) {
   }
 }
 
-void ChangeFeed::start_collection(Read read, TimePoint start_time) {
+void ChangeFeed::start_collection(const Read& read, TimePoint start_time) {
   const TaskPointer task = runner_.start_task(read.token, false, start_time);
   task->handle_result = std::make_unique<Task::ResultHandler>(
       [this, read](const OperationResult& result) { handle_page(read, result); });

@@ -34,7 +34,7 @@ class ChangeFeed {
     bool needs_collection = false;
   };
 
-  void start_collection(Read read, TimePoint start_time);
+  void start_collection(const Read& read, TimePoint start_time);
   void handle_page(Read read, const OperationResult& result);
   void start_poll();
   void handle_poll(const OperationResult& result);
