@@ -84,7 +84,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 |-|-|-|
 | [editing-sales](editing-sales.md) | `PATCH` edits a sale | Yes; inventory.md allows more edits |
 | [tours](tours.md) | A tour is a record in the directory, and its availability is encoded once per update | Yes |
-| [best-available](best-available.md) | The gateway walks a list of sales, and advances only on a final refusal | Yes |
+| [best-available](best-available.md) | The gateway walks a list of sales, and advances only on a final refusal. One claim passes all sold-out sales | Yes |
 | [holds](holds.md) | Returned seats go to a waitlist | Yes, with deferred expiry and partial offers |
 | [ledger-pages-and-expiry-promises](ledger-pages-and-expiry-promises.md) | Which promises of 0.3.0 about pages and expiry can be restored | Yes |
 | [deferred-expiry](deferred-expiry.md) | Expiry counts only the time in which a customer could act | Yes |
@@ -123,7 +123,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [many-sales](many-sales.md) | CPU time with many sales | Yes; batches replaced its buffer of claims |
 | [gateway-cpu](gateway-cpu.md) | Leaders pace filter chunks; a gateway scans its transfers and stages its lookups | Yes |
 | [mixed-batches](mixed-batches.md) | Client batches, answers and filter requests cover many sales | Yes |
-| [root-cpu](root-cpu.md) | A cut is the shards' reports concatenated, and offers are published together | Yes |
+| [root-cpu](root-cpu.md) | A cut is the shards' reports concatenated, offers are published together, and a change of state omits the rest of its record | Yes |
 | [cpu-per-claim](cpu-per-claim.md) | The roofline of a compact cluster | Yes |
 
 ## Operation

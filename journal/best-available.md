@@ -46,14 +46,38 @@ The second version removed a second lookup of each name, which the sold-out colu
 What remains is spread over splitting, validating and hashing the names, and five probes of a filter. A cache of resolved lists would remove the first three;
 it was not tried.
 
-## What limits it at full size
+## Sold-out sales without a filter
 
-On 56 machines, `tour-best-available` with a paused shard leader passed the checker, but its granted p50 was 1.5 s. Until a gateway has a sale's filter, each
-sold-out sale of a list costs a round trip and a claim at the shard, so a list of five can multiply the shards' load by five.
+On 56 machines, `tour-best-available` with a paused shard leader passed the checker, but its granted p50 was 1.5 s. Until a gateway had a sale's filter, each
+sold-out sale of a list cost a round trip and a claim at the shard, so a list of five could multiply the shards' load by five.
 
 By estimate, the filters come too late for most sales. A gateway earns 64 bytes of a filter per lookup in it, and that of 2,000 seats has 3.6 KB, so 800 gateways need
-tens of millions of steps to fetch all 1,000. Two remedies were not tried: one request that asks the key's shard about all sales that the gateway knows to be
-sold out, and one filter transfer per host for small sales too.
+tens of millions of steps to fetch all 1,000.
+
+| Option | Result |
+|-|-|
+| Push the small filters | Not built. 1,000 filters for 800 gateways are 2.9 GB within the 2 s of the sell-out, and a claim still needs the shard while one sale of its list is open |
+| A separate request about all sold-out sales | Not built. It takes two round trips, and two requests in the shard's window |
+| The shard walks the list | Not built. Every answer, receipt and failed attempt would have to name the sale at which it stopped |
+| **The claim names the sales that it skips** | Chosen. The shard looks the key up in each, which is an exact filter, and then handles an ordinary claim. It adds one byte to every other claim |
+
+A step goes to the first sale that may have seats, or to the last sold-out one. The lookups need no ReadIndex, for the filter's reason: the shard has logged every block up to the last seat, so no leader can add a winner.
+If a skipped sale stores the key or a void, is deleted, or lacks its last block, the shard answers `kSkipConflict`, and the gateway walks the list one sale at a time as before.
+
+| Way to a second grant, or a lost one | Rule |
+|-|-|
+| The filter of the step's own sale arrives while the claim is queued | It does not answer a claim with skipped sales |
+| The step's own sale is deleted before the lookups | The walk restarts at the first skipped sale |
+| One copy of a claim has a conflict, and another got seats | The node that resent the claim turns the conflict into `unavailable` |
+
+A skipped sale earns no bytes of its filter. Otherwise a list of five would cause about 0.7 filter requests per claim, by estimate, each dearer than its lookups. Once all of a list's sales are sold out, the gateway
+fetches their filters from the last to the first.
+
+`SoldOutSalesWithoutFiltersShareOneClaim` has two lists of three sales, which cost the shard two claims instead of six. With 12 gateways and 45,000 attempts/s on three shared cores, the granted p50 was 37 and 50 ms
+before, and 30 and 23 after, in alternating runs that all passed the checker. That machine's load average was 80, so the runs show no more than the direction.
+
+**A key with a position and `waitlist` false gets `sold_out`, not `key_reused`.** The filter of the first grants cannot contain the positions, which are granted after it is built, so some gateways must answer `sold_out`.
+If the shard answered otherwise, one attempt of a list would get seats in a later sale, and its retry `key_reused`.
 
 ## The checker
 
@@ -63,3 +87,6 @@ The export's `granted_at` and `returned_at` would be tighter, but come from the 
 
 The first runs with lists found a wrong answer outside this design. An HTTP batch shares equal outcomes, and compared two offers without their seats. Offers to the
 same position of two sales, made in the same cuts, then had one list of seats. The comparison now includes the seats.
+
+The simulator's checker knows one sale per claim, so lists have a trial of their own at the end of a tour's run, under new faults. Of the first 150 seeds, 9 detect an advance on a timeout, 3 one on `not_open`,
+and 2 new seats after a deleted sale. 20 of 108 detect a shard that omits the lookups.

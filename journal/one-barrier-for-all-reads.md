@@ -65,3 +65,4 @@ At 100,000 the gateway lacks CPU time in both. A shard's traffic no longer grows
 One cost still grows with the shards, though not with the reads: each barrier takes a ReadIndex in every shard.
 
 On an otherwise idle 32-core machine, one run of `many-sales-reads` with 8 shards served 250,000 reads/s, with the root's leader 58% busy and the gateways 44%. No run has shown 400,000 reads/s with 32 shards.
+In one later run of `protocol_cpu_benchmark` each, on a busy machine, a read cost the root's leader 0.9 µs with 8 shards and 1.4 µs with 32, and all shard leaders together 0.8 and 3.7 µs. That rate would take 58% of the root's core, without its sockets.

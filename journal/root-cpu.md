@@ -46,3 +46,34 @@ A new offered position is a change of the directory, which reaches every node, a
 A node handles at most 5,000 updates a second on average, whatever the number of sales. A child gets the short form only if it has the rest of the record, which `control_version` tells.
 
 **Cost.** Earlier releases promised at most 200 events a second over all sales. That limit was the delay itself: 1,000 events cannot leave sooner than 5 s under it. Only the live feed carries the events of all sales.
+
+## Changes of state
+
+With 10,000 sales, a third of the leader's time went to directory updates. A seal or an alarm copied the whole record for each child, and each receiver rebuilt its index of names. The short form of offers now covers
+every change that keeps the settings, in 50 bytes and the shards' lengths.
+
+The table has µs per sale for its seal and alarm, from `root_cpu_benchmark --shards 20 --combiners 40 --sales 10000 --ledgers-per-report 1 --reports 1`. Each row has two runs, which alternated with the row above on a machine
+with a load average of 100; a third pair of the last two rows took 66 and 39 at the root. The root's time includes the alarm's barriers with 20 shards.
+
+| Change | The root's leader | A combiner with 20 gateways | A gateway |
+|-|-|-|-|
+| Before | 61 to 69 | 10.7 to 13.4 | 0.9 to 1.0 |
+| Short changes | 38 to 42 | 7.0 to 8.4 | 0.7 to 0.8 |
+| Children with the same cursor share one update | 29 to 31 | 5.8 to 6.5 | 0.8 |
+
+| Tried or considered | Outcome |
+|-|-|
+| Omitting the lengths for a child that has them | Failed in 1 of 4,000 seeds of `loss`. A child that has seen lost commits can have the lengths of another state. For that reason, a root that has detected a loss sends whole records |
+| Letting a combiner compare a record with its previous copy | Wrong if a setting has changed and changed back, because a gateway can have the version in between from its other parent. A record instead keeps the version at which it last arrived whole |
+| A log of encoded changes, of which a child gets a suffix | Not built. A slow child would get every intermediate version, and the log would need its own trimming |
+
+## At 10 million attempts a second
+
+With 20 shards on separate machines, the leader's profile had no dominant function. Of its process's samples, 21% were its event loop's system calls, about 14% returns and assignments, 12% reads and alarms, 6% cuts, and 6% the directory.
+We attribute most of the middle three to cache misses: 1,000 sales and 20 shards have 20,000 pairs, whose state takes over 5 MB in four tables.
+
+The leader now decodes 32 messages of a shard and prefetches their state, applies and relays returns in passes, and compares the shards' streams once per publication of offers instead of at each return.
+In the benchmark with 1,000 sales, a return and its assignment went from 401 to 430 ns to 385 to 393, which is within the noise. The benchmark has no reads.
+
+**A block still costs the leader about 90 ns, and a follower 40,** where a prototype with only a counter per sale needed 2 to 4. A pair here also has a cumulative length, a checksum and its retained blocks, which the detection of lost commits needs,
+and takes 20 bytes in the log and 28 in the answer. Cuts are 6% of the profile, so a format of slots and segments could gain no more than that and a part of the 4% for copies.

@@ -19,6 +19,15 @@ A version for the tour alone is not enough. A delayed copy of a tour's resume wo
 Every accepted request therefore raises both versions, also where it changes nothing. The simulator finds the lack of the first rule in 1 of 150 seeds
 (`stale_tour_version_kept`), and a control without any fence in 21 of 122.
 
+That fence let a stream of requests to the sales defeat every retry of a tour's pause. Skipping the sales with a later version would return 200 with some still open. Instead, after a version conflict of the control
+the root's leader holds back the requests to that tour's sales until the retry, for at most 500 ms. This changes no replicated rule.
+
+Two seeds with 300 sales ended with `unavailable` for an admin request. Each command had its own log entry, their replication allowed 600 entries a second, and each retry after a conflict joined the end of the backlog.
+The queued commands now share an entry, of which one is in flight. The same seeds reach 2,000 and 2,500 commands a second, and a command that times out in the queue is never logged.
+
+A shard that could not hear the root counted a deleted sale's holds after a client had seen the deletion. Making the retry of the deletion wait would not cover a read that gets 404. The shard knows of every deletion in advance, so while
+one is prepared in a tour, a refusal there waits for the root's directory and for the deletion's commit.
+
 A deletion needs each shard to prepare each sale first. A sale can sell out without a new version of its tour, so the root could accept a deletion that the gateway had not prepared because it saw an open sale.
 The gateway therefore refuses that case itself, after it has confirmed its directory.
 
@@ -54,6 +63,9 @@ Four later runs had the cores nearly to themselves. Each follows a run of the cl
 |-|-|-|-|-|
 | 240, three runs | 16,300 to 16,800 | 0.44 to 0.46 | 6.7 to 6.9, then 6.8 to 7.3 ms | 13 to 27, then 14 to 22 ms |
 | 340, one run | 21,700 | 0.57 | 6.1, then 6.9 ms | 12, then 21 ms |
+
+The load is a closed loop with a pause of 10 ms, so 240 connections cannot offer 20,000 requests a second. With 400, on three cores of a machine with a load average of 100, three runs of three served 25,400 to 27,000
+with 0.39 to 0.42 cores. The granted p50 was 6.3 to 9.9 ms alone and 7.5 to 10.2 beside them, and the p99 14 to 60 and 28 to 50.
 
 A connection without a token closed after 64 KiB of replies, which is six of these. Giving it an anonymous credential would let anyone take the slots of clients with a token.
 It stays in the evictable pool instead, and the count restarts once the client has acknowledged every byte.

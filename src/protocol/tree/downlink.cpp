@@ -183,6 +183,7 @@ TimePoint Downlink::flush(const Offer& offer, TimePoint now) {
       demands_.replace_demands(child.demands, {});
     }
   }
+  shared_update_.update.reset();
   next_updated_index_ = exhausted_index.value_or(0);
   return deadline;
 }
@@ -345,8 +346,14 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
                     .batch_schedule = offer.batch_schedule};
   if (needs_update(child, offer.directory) && !link.is_update_deferred) {
     const bool is_long = offer.directory->has_long_backlog(link.directory_cursor);
-    header.directory_update =
-        offer.directory->create_update(link.directory_cursor, link.has_directory);
+    const std::pair start(link.directory_cursor, link.has_directory);
+    if (!shared_update_.update || shared_update_.start != start) {
+      shared_update_ = {start, link.directory_cursor};
+      shared_update_.update =
+          offer.directory->create_update(shared_update_.end_cursor, link.has_directory);
+    }
+    link.directory_cursor = shared_update_.end_cursor;
+    header.directory_update.swap(shared_update_.update);
     flushed_record_count_ += is_long ? count_records(*header.directory_update) : 0;
     link.has_directory = header.directory_update->version.has_value();
   }
@@ -356,6 +363,9 @@ void Downlink::send_frame(Child& child, const Offer& offer, Duration interval, T
   header.traces = tracer_ != nullptr ? tracer_->take_replies(child.key) : "";
   frame_.clear();
   append_encoded(frame_, header);
+  if (header.directory_update) {
+    header.directory_update.swap(shared_update_.update);
+  }
   if (sends_messages) {
     child.messages.clear();
   }

@@ -3,6 +3,7 @@
 #include <boost/container/flat_map.hpp>
 #include <optional>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/pacer.h"
@@ -145,6 +146,14 @@ class Downlink {
     DemandTable::ChildDemands demands;
   };
 
+  // The last directory update of the current flush, which children with the same start share.
+  struct SharedUpdate {
+    // A LinkState's directory_cursor and has_directory.
+    std::pair<std::uint64_t, bool> start;
+    std::uint64_t end_cursor = 0;
+    std::optional<DirectoryUpdate> update;
+  };
+
   void record_header(Child& child, const UpHeader& header, TimePoint now);
   [[nodiscard]] static bool is_seeking(const Child& child, TimePoint now);
   [[nodiscard]] static bool is_served(const Child& child, TimePoint now);
@@ -183,6 +192,7 @@ class Downlink {
   TimePoint claim_time_ = TimePoint::min();
   GatewayEvidence gateway_evidence_;
   TimePoint root_contact_time_ = TimePoint::min();
+  SharedUpdate shared_update_;
   Bytes quotas_;
   Bytes frame_;
 };

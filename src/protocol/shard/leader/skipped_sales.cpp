@@ -35,6 +35,7 @@ std::uint64_t find_skip_conflicts(SaleTable& sales, std::span<const ClaimRequest
   }
   for (const auto [sale, index] : lookups) {
     sale->get_ledger().prefetch_keys();
+    sale->prefetch_for_refusal();
   }
   for (const auto [sale, index] : lookups) {
     sale->get_ledger().keys.prefetch_key(keys[index].key_hash);
