@@ -75,5 +75,8 @@ We attribute most of the middle three to cache misses: 1,000 sales and 20 shards
 The leader now decodes 32 messages of a shard and prefetches their state, applies and relays returns in passes, and compares the shards' streams once per publication of offers instead of at each return.
 In the benchmark with 1,000 sales, a return and its assignment went from 401 to 430 ns to 385 to 393, which is within the noise. The benchmark has no reads.
 
+On separate machines, with these changes and the short ones but without the shared updates, the leader was 46 to 52% busy in the tour, where the previous release had 57% on the same machines. It was 67% busy both with 10,000 sales, against 81 to 92 before,
+and at 10 million attempts/s on 16 shards, where its commit took 12 ms. Those builds also had changes to the batching and to Raft.
+
 **A block still costs the leader about 90 ns, and a follower 40,** where a prototype with only a counter per sale needed 2 to 4. A pair here also has a cumulative length, a checksum and its retained blocks, which the detection of lost commits needs,
 and takes 20 bytes in the log and 28 in the answer. Cuts are 6% of the profile, so a format of slots and segments could gain no more than that and a part of the 4% for copies.
