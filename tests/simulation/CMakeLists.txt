@@ -55,6 +55,8 @@ if(NOT TALLYTREE_SANITIZERS)
                    list.voided list.customer_limit list.unavailable
                    filter.sold_out disk.snapshot_installed mode.mixed mode.single mode.cut mode.none)
   set_tests_properties(simulation.tour PROPERTIES PROCESSORS 4)
+  add_test(NAME simulation.resizing COMMAND cluster_simulation --mode resizing --count 200 --jobs 2)
+  set_tests_properties(simulation.resizing PROPERTIES PROCESSORS 2)
   foreach(replica_count 3 5)
     add_test(NAME simulation.majority_loss_${replica_count}
              COMMAND cluster_simulation --mode majority_loss --replicas ${replica_count} --count 100

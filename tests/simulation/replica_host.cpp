@@ -107,6 +107,12 @@ void ReplicaHost::request_bootstrap() {
   }
 }
 
+void ReplicaHost::request_shard_count(std::uint8_t shard_count) {
+  if (is_running() && !replica_->request_shard_count(shard_count, "operator")) {
+    request_flush();
+  }
+}
+
 void ReplicaHost::restore_disk(const raft::MemoryLogStore::Disk& disk) {
   store_.restore_disk(disk);
   // Otherwise restore_old_disk could install a copy that is newer than `disk`.

@@ -21,6 +21,8 @@ class ReplicaHost : public NodeHost, private raft::LogStore, private HostMonitor
   ReplicaHost(Context& context, const TreeConfig& config);
 
   void request_bootstrap();
+  // Has an effect only on a running leader of the root.
+  void request_shard_count(std::uint8_t shard_count);
   [[nodiscard]] raft::MemoryLogStore::Disk get_disk() const { return store_.get_disk(); }
   // These three have the precondition !is_alive().
   void wipe_disk() { store_.wipe_disk(); }

@@ -139,6 +139,7 @@ std::vector<FaultKind> draw_fault_kinds(Random& random, Mode mode) {
     case Mode::kDataLoss:
     case Mode::kManySales:
     case Mode::kTour:
+    case Mode::kResizing:
       break;
   }
   const int percent = random.draw_element({15, 40, 80});
@@ -180,7 +181,8 @@ Scenario draw_scenario(std::uint64_t seed, Random& random, std::optional<Mode> m
   const GroupSizes sizes = {draw_size(), draw_size()};
   Scenario scenario;
   scenario.mode = mode.value_or(draw_mode(random));
-  if (mode == Mode::kTour) {
+  scenario.has_resizing = mode == Mode::kResizing;
+  if (mode == Mode::kTour || scenario.has_resizing) {
     scenario.mode = draw_mode(random);
   } else if (mode == Mode::kManySales) {
     scenario.mode = random.draw_element({Mode::kMixedFaults, Mode::kMixedFaults, Mode::kMixedFaults,
@@ -204,7 +206,9 @@ Scenario draw_scenario(std::uint64_t seed, Random& random, std::optional<Mode> m
   const bool is_peak = scenario.mode == Mode::kPeakLoad;
   const bool is_overload = scenario.mode == Mode::kOverload;
   const bool is_large = is_peak || is_overload;
-  scenario.nodes = draw_nodes(random, sizes, is_peak ? 32 : random.draw_integer(2, 4));
+  do {
+    scenario.nodes = draw_nodes(random, sizes, is_peak ? 32 : random.draw_integer(2, 4));
+  } while (scenario.has_resizing && scenario.nodes.front().shard_count == 1);
   if (is_overload) {
     scenario.replica_config.retained_log_size = 1 << 18;
     scenario.replica_config.compaction_slack_size = 1 << 18;
@@ -239,7 +243,7 @@ Scenario draw_scenario(std::uint64_t seed, Random& random, std::optional<Mode> m
   scenario.duplicate_percent = random.draw_element({0, 10, 50});
   scenario.has_reads = random.draw_chance(75);
   scenario.has_voids = random.draw_chance(35);
-  scenario.has_sale_control = !is_large && random.draw_chance(45);
+  scenario.has_sale_control = !is_large && (scenario.has_resizing || random.draw_chance(45));
 
   // Drawn from a copy, like the tuning.
   Random filter_random(Random(random).draw_bits());
@@ -276,8 +280,8 @@ Scenario draw_scenario(std::uint64_t seed, Random& random, std::optional<Mode> m
   draw_consumers(Random(Random(filter_random).draw_bits()), is_large, scenario);
   scenario.has_many_sales = mode == Mode::kManySales || (!is_large && seed >= kFirstManySalesSeed &&
                                                          seed % kManySalesSeedPeriod == 0);
-  scenario.has_tour =
-      mode == Mode::kTour || (!mode && seed >= kFirstManySalesSeed && seed % kTourSeedPeriod == 0);
+  scenario.has_tour = mode == Mode::kTour || (scenario.has_resizing && random.draw_chance(30)) ||
+                      (!mode && seed >= kFirstManySalesSeed && seed % kTourSeedPeriod == 0);
   if (scenario.has_tour) {
     scenario.has_many_sales = !is_large && random.draw_chance(3);
     scenario.sale_count = is_overload ? 2 : random.draw_integer(2, 4);

@@ -34,6 +34,8 @@ enum class Mode : std::uint8_t {
   kManySales,
   // Selects one of the modes above, with Scenario::has_tour.
   kTour,
+  // The same with Scenario::has_resizing, and sometimes a tour. No seed selects it.
+  kResizing,
   // Only FinalAudit::check_majority_loss. No seed selects it.
   kMajorityLoss,
   // The open-loop modes test flow control under a CPU cost; see OpenLoopPlan. No seed selects them.
@@ -75,11 +77,11 @@ enum class Mode : std::uint8_t {
   kRegions,
 };
 inline constexpr auto kModeNames = std::to_array<std::string_view>(
-    {"mixed",     "single",       "cut",         "none",          "peak",          "overload",
-     "loss",      "many_sales",   "tour",        "majority_loss", "excess",        "recovery",
-     "crossed",   "slow_disks",   "slow_leader", "lost_gateway",  "low_bandwidth", "latency_step",
-     "zones",     "shared_cores", "balancing",   "no_path",       "machines",      "expiry",
-     "host_cuts", "cyclic_cuts",  "slow_host",   "hidden_path",   "regions"});
+    {"mixed",        "single",     "cut",          "none",        "peak",          "overload",
+     "loss",         "many_sales", "tour",         "resizing",    "majority_loss", "excess",
+     "recovery",     "crossed",    "slow_disks",   "slow_leader", "lost_gateway",  "low_bandwidth",
+     "latency_step", "zones",      "shared_cores", "balancing",   "no_path",       "machines",
+     "expiry",       "host_cuts",  "cyclic_cuts",  "slow_host",   "hidden_path",   "regions"});
 
 enum class FaultKind : std::uint8_t {
   kCrash,
@@ -194,6 +196,8 @@ struct Scenario {
   bool has_many_sales = false;
   // Most sales are in a tour with limits per customer, and the claims of all sales have options.
   bool has_tour = false;
+  // The root's shard count changes often, while sales are scheduled.
+  bool has_resizing = false;
   // One for each consumer of the change feed.
   std::vector<std::uint64_t> consumer_seeds;
 };

@@ -23,6 +23,7 @@ constexpr Duration kClientTimeout = 10s;
 constexpr Duration kSingleFaultExtension = 2100ms;
 constexpr Duration kDataLossExtension = 3s;
 constexpr int kPostLossClaimCount = 40;
+constexpr int kShardCountRequestCount = 40;
 
 class Simulation {
  public:
@@ -67,6 +68,7 @@ class Simulation {
       return;
     }
     run_recovery_phase();
+    restore_shard_count();
     for (FeedConsumer& consumer : consumers_) {
       consumer.stop_reading();
     }
@@ -135,11 +137,37 @@ class Simulation {
     start_consumers();
     workload_.start_clients();
     faults_.start_faults();
+    schedule_shard_counts();
     context_.scheduler.run_for(context_.scenario.duration);
     if (context_.scenario.has_single_fault()) {
       context_.scheduler.run_for(kSingleFaultExtension);
     }
     faults_.stop_faults();
+  }
+
+  void request_shard_count(int shard_count) {
+    context_.trace_event("the operator sets the shard count to {}", shard_count);
+    for (ReplicaHost* replica : cluster_.get_groups().front()) {
+      replica->request_shard_count(static_cast<std::uint8_t>(shard_count));
+    }
+  }
+
+  void schedule_shard_counts() {
+    const Scenario& scenario = context_.scenario;
+    for (int index = 0; scenario.has_resizing && index < kShardCountRequestCount; ++index) {
+      context_.scheduler.schedule_after(
+          draw_busy_time(context_.random, scenario),
+          [this, count = context_.random.draw_integer(1, int{scenario.nodes.front().shard_count})] {
+            request_shard_count(count);
+          });
+    }
+  }
+
+  // The audits create sales on every shard.
+  void restore_shard_count() {
+    if (context_.scenario.has_resizing) {
+      request_shard_count(context_.scenario.nodes.front().shard_count);
+    }
   }
 
   // The first has its cursor before any sale exists. The others start during the faults.

@@ -80,7 +80,7 @@ void Workload::add_sale(const SalePlan& plan) {
       settings.first_seat = kMaxCapacity - settings.capacity + 1;
     }
   }
-  if (plan.has_control && random_.draw_chance(40)) {
+  if (plan.has_control && random_.draw_chance(scenario.has_resizing ? 90 : 40)) {
     settings.opens_at = get_true_wall_time(context_.get_time() + draw_time());
   }
   context_.trace_event("{} has capacity {}, max_quantity {} and demand {}", sale, settings.capacity,
