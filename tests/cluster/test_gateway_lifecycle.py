@@ -148,7 +148,7 @@ def test_more_gateways_change_no_parents(plan_cluster):
 
 @pytest.mark.parametrize("targets, expected_error", [
     (["combiner-0"], "includes combiner-0, which is not a gateway"),
-    (["gateway-9"], "must be a host or a gateway of the plan, got 'gateway-9'"),
+    (["gateway-9"], "must be a host or a node of the plan, got 'gateway-9'"),
     (["gateway-0", "gateway-1"], "must leave at least one gateway")])
 def test_invalid_removal_changes_nothing(plan_cluster, targets, expected_error):
     cluster = plan_cluster(gateways=2)

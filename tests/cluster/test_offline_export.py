@@ -13,7 +13,8 @@ from local_cluster import Cluster
 from test_data_fixture import FIXTURE_DIRECTORY, load_configuration
 
 FIXTURE_NAMES = sorted(path.name.removeprefix("data-").removesuffix(".tar.xz")
-                       for path in FIXTURE_DIRECTORY.glob("data-*.tar.xz") if "paused" not in path.name)
+                       for path in FIXTURE_DIRECTORY.glob("data-*.tar.xz")
+                       if "paused" not in path.name)
 FIXTURE_COMMANDS = ["sale export snapshot-open", "sale gaps log-open", "sale export log-failed",
                     "sale export log-holds --json", "sale waitlist snapshot-holds",
                     "sale export snapshot-added --status unsold"]

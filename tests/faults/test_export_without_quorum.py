@@ -19,7 +19,7 @@ def list_uncommitted_seats(warnings: str) -> set[int]:
 
 
 def test_one_region_gives_only_true_rows_and_two_give_every_reply(cluster_directory: Path,
-                                                                 seed: int) -> None:
+                                                                  seed: int) -> None:
     shape = Shape(root_replica_count=3, shard_replica_count=3)
     with run_experiment(cluster_directory, seed, shape) as experiment:
         cluster = experiment.cluster
