@@ -7,12 +7,14 @@ using TourControlTest = TourFixture;
 
 TEST_F(TourControlTest, APauseSucceedsDuringAStreamOfRequestsToTheToursSales) {
   create_sale("sale", kPlainSettings);
-  cluster.start_operation(ControlTour{"tour", SaleAction::kPause});
   int count = 0;
   for (; cluster.get_gateway().find_sale("sale")->state != SaleState::kPaused && count < 100;
        ++count) {
     cluster.start_operation(CreateSale{
         .sale = "new" + std::to_string(count), .settings = kPlainSettings, .tour = "tour"});
+    if (count == 20) {
+      cluster.start_operation(ControlTour{"tour", SaleAction::kPause});
+    }
     cluster.run_for(1ms);
   }
   EXPECT_LT(count, 100);
