@@ -120,6 +120,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [packed-frames](packed-frames.md) | UUID keys are packed in frames | Yes |
 | [shard-cpu](shard-cpu.md) | A shard handles claims in runs | Yes |
 | [shard-data-path](shard-data-path.md) | The log entry is a shard's unit of work, for all sales | Yes |
+| [writer-thread](writer-thread.md) | A busy replica sends on a second thread, and looks each customer up once | Yes |
 | [many-sales](many-sales.md) | CPU time with many sales | Yes; batches replaced its buffer of claims |
 | [gateway-cpu](gateway-cpu.md) | Leaders pace filter chunks; a gateway scans its transfers and stages its lookups | Yes |
 | [mixed-batches](mixed-batches.md) | Client batches, answers and filter requests cover many sales | Yes |
