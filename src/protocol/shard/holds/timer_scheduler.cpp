@@ -1,6 +1,7 @@
 #include "protocol/shard/holds/timer_scheduler.h"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "protocol/wire/timing.h"
@@ -10,6 +11,8 @@ namespace {
 
 // A change of leader loses the service time since the last of these checkpoints.
 constexpr int kCheckpointsPerHold = 100;
+// Beyond this many due times per sale, all outdated ones are removed at once.
+constexpr std::size_t kMaxTimesPerSale = 4;
 
 // Returns the time between two starts of a busy sale's timers, by which each can end late.
 Duration compute_start_interval(Duration hold_duration) {
@@ -48,11 +51,33 @@ void TimerScheduler::update_sale(SaleId sale_id, const SaleTimers& timers) {
   if (sale.is_queued) {
     sale.due_time = compute_due_time(sale, timers);
   }
-  if (queued_time && (!sale.is_queued || *queued_time != sale.due_time)) {
-    due_times_.erase({*queued_time, sale_id});
-  }
   if (sale.is_queued && queued_time != sale.due_time) {
-    due_times_.emplace(sale.due_time, sale_id);
+    push_due_time(sale.due_time, sale_id);
+  }
+  remove_outdated_times();
+}
+
+void TimerScheduler::push_due_time(Duration due_time, SaleId sale_id) {
+  due_times_.emplace_back(due_time, sale_id);
+  std::ranges::push_heap(due_times_, std::greater());
+}
+
+void TimerScheduler::remove_outdated_times() {
+  if (due_times_.size() > kMaxTimesPerSale * sales_.size()) {
+    due_times_.clear();
+    for (const auto& [sale_id, sale] : sales_) {
+      if (sale.is_queued) {
+        push_due_time(sale.due_time, sale_id);
+      }
+    }
+  }
+  for (; !due_times_.empty(); due_times_.pop_back()) {
+    const auto [due_time, sale_id] = due_times_.front();
+    if (const auto entry = sales_.find(sale_id);
+        entry != sales_.end() && entry->second.is_queued && entry->second.due_time == due_time) {
+      return;
+    }
+    std::ranges::pop_heap(due_times_, std::greater());
   }
 }
 
@@ -76,25 +101,27 @@ Duration TimerScheduler::compute_due_time(const Sale& sale, const SaleTimers& ti
 
 void TimerScheduler::remove_sale(SaleId sale_id) {
   if (const auto entry = sales_.find(sale_id); entry != sales_.end()) {
-    due_times_.erase({entry->second.due_time, sale_id});
     running_count_ -= entry->second.is_running ? 1 : 0;
     sales_.erase(entry);
+    remove_outdated_times();
   }
 }
 
 bool TimerScheduler::has_due_sale() const {
-  return !due_times_.empty() && due_times_.begin()->first <= clock_.get_service_time();
+  return !due_times_.empty() && due_times_.front().first <= clock_.get_service_time();
 }
 
 std::vector<TimerScheduler::DueSale> TimerScheduler::take_due_sales(std::size_t max_count) {
   const Duration service_time = clock_.get_service_time();
   std::vector<DueSale> due_sales;
   for (std::size_t count = 0; count < max_count && has_due_sale(); ++count) {
-    const SaleId sale_id = due_times_.extract(due_times_.begin()).value().second;
+    const SaleId sale_id = due_times_.front().second;
+    std::ranges::pop_heap(due_times_, std::greater());
+    due_times_.pop_back();
     Sale& sale = sales_.at(sale_id);
     withhold_degraded_time(sale);
     if ((sale.has_unstarted_timers ? sale.logged_time : sale.due_time) > service_time) {
-      due_times_.emplace(sale.due_time, sale_id);
+      push_due_time(sale.due_time, sale_id);
     } else {
       const Duration extension = service_time < sale.degraded_until
                                      ? std::min(sale.withheld_time, sale.hold_duration)
@@ -105,6 +132,7 @@ std::vector<TimerScheduler::DueSale> TimerScheduler::take_due_sales(std::size_t 
       due_sales.push_back(
           {sale_id, service_time - std::exchange(sale.logged_time, service_time), extension});
     }
+    remove_outdated_times();
   }
   return due_sales;
 }

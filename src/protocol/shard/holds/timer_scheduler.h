@@ -1,9 +1,8 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <memory_resource>
 #include <optional>
-#include <set>
+#include <utility>
 #include <vector>
 
 #include "base/prefetch.h"
@@ -87,14 +86,17 @@ class TimerScheduler {
   // Postpones `sale` by the degraded time since the last call. The caller updates due_times_.
   void withhold_degraded_time(Sale& sale) const;
 
+  void push_due_time(Duration due_time, SaleId sale_id);
+  // Must follow each change of a sale's is_queued or due_time.
+  void remove_outdated_times();
   [[nodiscard]] static Duration compute_due_time(const Sale& sale, const SaleTimers& timers);
 
   const ServiceClock& clock_;
   std::size_t running_count_ = 0;
   boost::unordered_flat_map<SaleId, Sale> sales_;
-  // Keeps the nodes of due_times_ together.
-  std::pmr::unsynchronized_pool_resource node_pool_;
-  std::pmr::set<std::pair<Duration, SaleId>> due_times_{&node_pool_};
+  // A heap with the earliest time first. An element is outdated unless its sale is queued at that
+  // time, which the first never is. Erasing from a tree cost a cache miss per level.
+  std::vector<std::pair<Duration, SaleId>> due_times_;
 };
 
 }  // namespace tallytree
