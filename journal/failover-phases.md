@@ -22,6 +22,10 @@ The first fault had a vote and a commit of over 30 ms each; we did not find why 
 A stall is the timeout, the usual latency, and about 35 ms for the resent backlog. At full size the usual p99 is 60 to 200 ms and the timeout was [100 to 148](measured-timeouts.md#the-shortest-timeout-is-the-groups), so
 no change of the election can meet the target there. A follower now logs the timeout that expired.
 
+Before the changes below, a full-size run lost the root's leader for about 200 ms, and a shard's for about 85. The root's election took 5 ms, and its timeout was not logged. 200 ms is the minimum plus the limit of the slow peak,
+which one delay of 75 ms in the previous minute sets; that cause is not confirmed. The shards do not find a new root late: with three shards, two combiners, 60,000 claims/s and the data in memory,
+eight stops of the root's leader stalled claims for 67 to 72 ms, with timeouts of 50 to 57. On the shared disk, three such stops stalled them for 439, 67 and 69.
+
 ## Changes
 
 **A real failure no longer lengthens the next timeout.** The time of every election counted as the leader's lateness. A silence now ends at the *former* leader's next frame, which a lost machine never sends; a deposed leader therefore sends one to every peer.
