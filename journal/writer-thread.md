@@ -64,6 +64,7 @@ The steps were timed in two groups. The last column is each one's share of the p
 | 2 | Checking a key's characters 16 at a time | 2 |
 | Later | Two store-forwarding stalls, and four cache lines without a prefetch | 3 |
 | After the table above | The timers' due times in a heap with lazy deletion instead of `std::set` | 5 with 10,000 sales on separate machines; its gain is not measured |
+| After the table above | Prefetch passes for the busy sales, the watched sales and a refusal's lengths | 4 or more there; their gain is not measured |
 
 | Million claims/s | Without the group | With it |
 |-|-|-|

@@ -75,6 +75,7 @@ TimePoint DeliveryBarrierServer::flush(bool has_reports) {
     std::uint64_t& report_mask = stale_words_[word.word_index].report_mask;
     const std::uint64_t mask = report_mask & word.active_mask;
     report_mask &= ~mask;
+    prefetch_watches(word.word_index * kWatchesPerWord, mask);
     visit_bits(mask, [&](unsigned bit) {
       send_reports(word.word_index * kWatchesPerWord + bit, (word.final_mask >> bit & 1U) != 0);
     });
@@ -88,6 +89,17 @@ TimePoint DeliveryBarrierServer::flush(bool has_reports) {
     root_.send_message(DeliveryBarrierReply{*confirmed_barrier});
   }
   return recounts_.empty() ? kNever : std::max(recounts_.front().first, next_check_time_);
+}
+
+void DeliveryBarrierServer::prefetch_watches(WatchIndex first_index, std::uint64_t mask) const {
+  visit_bits(mask, [&](unsigned bit) { prefetch_object(watches_[first_index + bit]); });
+  visit_bits(mask, [&](unsigned bit) {
+    if (const SaleTable::Entry* entry = sales_.find_entry(watches_[first_index + bit].sale_id)) {
+      prefetch_address(entry->server.get());
+      prefetch_object(entry->server->get_deliveries());
+      entry->ledger->prefetch_deliveries();
+    }
+  });
 }
 
 void DeliveryBarrierServer::collect_changes() {

@@ -66,6 +66,8 @@ class DeliveryBarrierServer {
     std::uint64_t unconfirmed_mask = 0;
   };
 
+  // Bit N of `mask` stands for the watch `first_index` + N.
+  void prefetch_watches(WatchIndex first_index, std::uint64_t mask) const;
   void collect_changes();
   void mark_stale(WatchIndex index, bool needs_checkpoint);
   void add_checkpoint(Watch& watch);

@@ -240,10 +240,11 @@ std::size_t RequestServer::handle_claims(const Origin& origin, std::span<const B
   // A claim that is not logged is answered from the ledger, so its key needs a lookup now.
   visit_bits(candidates, [&](unsigned index) {
     sales[index]->get_ledger().prefetch_keys();
-    sales[index]->prefetch_for_refusal();
+    prefetch_object(sales[index]->get_record().seat_lengths);
   });
   visit_bits(candidates, [&](unsigned index) {
     sales[index]->get_ledger().keys.prefetch_key(keys[index].key_hash);
+    sales[index]->prefetch_for_refusal();
   });
   visit_bits(candidates, [&](unsigned index) {
     sales[index]->get_ledger().keys.prefetch_overflow(keys[index].key_hash);

@@ -145,6 +145,10 @@ class SaleServer {
   // Each of these prefetches the members that one kind of work reads.
   void prefetch_for_claim() const { prefetch_address(this); }
 
+  void prefetch_waiters() const {
+    prefetch_object(duplicates_);
+    prefetch_members(postponed_claims_, revocations_);
+  }
   // Reads the record.
   void prefetch_for_refusal() const {
     prefetch_address(record_.final_lengths.data());

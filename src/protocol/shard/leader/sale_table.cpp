@@ -27,21 +27,31 @@ void SaleTable::suspect_tour(TourId tour_id) {
   }
 }
 
+template <class Visitor>
+void SaleTable::visit_busy_sales(Visitor&& visit) const {
+  visit_in_passes(
+      context_.busy_sales, [this](SaleId sale_id) { return find_entry(sale_id); },
+      [](const Entry* entry) {
+        entry->prefetch_for_claim();
+        entry->server->prefetch_waiters();
+      },
+      [&visit](const Entry* entry) { visit(*entry->server); });
+}
+
 void SaleTable::expire_claims() {
-  for (const SaleId sale_id : context_.busy_sales) {
-    if (SaleServer* sale = find_used_sale(sale_id)) {
-      sale->expire_claims();
-    }
-  }
+  visit_busy_sales([](SaleServer& sale) { sale.expire_claims(); });
 }
 
 std::uint64_t SaleTable::compute_pending_memory_size() {
   std::uint64_t size = 0;
-  std::erase_if(context_.busy_sales, [this, &size](SaleId sale_id) {
-    SaleServer* sale = find_used_sale(sale_id);
-    size += sale != nullptr ? sale->compute_pending_memory_size() : 0;
-    return sale == nullptr || sale->try_leave_busy_sales();
+  std::vector<SaleId> busy_sales;
+  visit_busy_sales([&](SaleServer& sale) {
+    size += sale.compute_pending_memory_size();
+    if (!sale.try_leave_busy_sales()) {
+      busy_sales.push_back(sale.get_id());
+    }
   });
+  context_.busy_sales = std::move(busy_sales);
   return size;
 }
 

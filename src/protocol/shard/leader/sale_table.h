@@ -97,6 +97,8 @@ class SaleTable {
   }
 
  private:
+  template <class Visitor>
+  void visit_busy_sales(Visitor&& visit) const;
   [[nodiscard]] SaleServer* create_server(SaleId sale_id);
 
   LeaderContext& context_;
