@@ -29,6 +29,7 @@ And for the headroom, which needs 12 to 20 busy leaders and 40 generators, so mo
 13. At 20 million grants/s a commit takes 30 ms, although the leaders' loops are half idle. Is that the disk, the network or the page faults? A quarter of the machines, with the same load on each, answers this.
 14. What do aligned batches, and zero-filling under load, each gain? Only 40 combiners on their own machines make a combiner's interval longer than a gateway's.
 15. Do three 8-core machines serve the tour through the Go library at 3 million attempts/s, and the rate that `plan` accepts for them?
+16. With a second thread per leader, short directory updates and one claim per list, what limits the tour, its headroom and best available? What does the loss of a leader's machine cost, and the change feed?
 
 ## Method
 
