@@ -30,6 +30,7 @@ And for the headroom, which needs 12 to 20 busy leaders and 40 generators, so mo
 14. What do aligned batches, and zero-filling under load, each gain? Only 40 combiners on their own machines make a combiner's interval longer than a gateway's.
 15. Do three 8-core machines serve the tour through the Go library at 3 million attempts/s, and the rate that `plan` accepts for them?
 16. With a second thread per leader, short directory updates and one claim per list, what limits the tour, its headroom and best available? What does the loss of a leader's machine cost, and the change feed?
+17. At the peak, what do three regions cost, and the loss of the leaders' one? What do an outage of the whole root cost, and a machine that returns with an empty disk after 50 million keys?
 
 ## Method
 
