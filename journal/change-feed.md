@@ -50,7 +50,16 @@ A tour of 1,000 sales on 2 shards, with 675,000 changes and nearly one record fo
 | Pages of 4 MiB in one allocation instead of 8 MiB, and a vectorized test for JSON escapes | 950,000 to 1,100,000 | 400 | 185 | 490 |
 
 The parts of a step were not measured separately. A third of the gateway's time had been page faults, of a buffer that doubled and was then copied twice.
-The rate is now bound by the round trip of a 512 KiB step. That limit is the export's, because a larger answer delays the claims on its link.
+
+That version took 512 KiB per round trip from all shards together, like the export. It failed on separate machines with 800 gateways and 8 shards, where a round trip takes 10 to 20 ms:
+182,000 changes/s, and a median delay of 7.5 s in the tour. Up to 8 shards now each answer with 512 KiB, a lone consumer's first step has the full size, and a page has up to 12 MiB.
+That is up to 30,000 changes per round trip instead of 3,800. The price is that a consumer which is behind puts up to 4 MiB ahead of the claims on its gateway's link.
+
+| On four shared cores | Before | After |
+|-|-|-|
+| 2 shards, a consumer that does not parse | 950,000 to 1,100,000/s | 1,130,000/s |
+| 8 shards, the same | 620,000 to 800,000/s | 740,000 to 780,000/s |
+| 8 shards, the load generator's consumer, one run each | 245,000/s; p99 196 ms | 632,000/s; p99 112 ms |
 
 `KeyStore::Cursor` scans a 64 KiB chunk to find an index, so the leader builds an index of every fourth key, only for the chunks that a consumer reads.
 
@@ -61,9 +70,10 @@ The same tour at 100,000 attempts/s, with the data in memory, from each change's
 | Version | p50 | p99 | Maximum | p99 of a granted claim |
 |-|-|-|-|-|
 | First | 42 ms | 85 ms | 107 ms | 24 ms |
-| Last | 23 ms | 38 ms | 48 ms | 13 ms |
+| With the second and third steps above | 23 ms | 38 ms | 48 ms | 13 ms |
+| Last | 11 ms | 21 ms | 28 ms | 11 ms |
 
-The machine's load differed between those two runs. With the data on its shared disk, a stall of 600 ms delayed the claims, and the feed's p99 was 980 ms.
+The machine's load differed between those runs. With the data on its shared disk, a stall of 600 ms delayed the claims, and the feed's p99 was 980 ms.
 
 Instructions of all nodes in `protocol_cpu_benchmark --shards 1 --duration-ms 1000`, by Cachegrind, in millions, without a consumer:
 
@@ -76,9 +86,13 @@ Instructions of all nodes in `protocol_cpu_benchmark --shards 1 --duration-ms 10
 In the last row that is 137 instructions per claim for three replicas together. Native times varied by a quarter between equal runs, and showed no difference.
 
 A consumer costs a shard leader about 400 ns per change in a tour. The leader pauses for 500 ns per record and key, so any number of consumers take at most about 40% of its time.
-With 500 consumers that all fell behind, beside 30,000 attempts/s, no node exceeded 4,700 messages/s and no request failed. The claims' p99 was 34 ms, and 14 and 26 ms in the runs without consumers before and after.
+With 500 consumers that all fell behind, beside 30,000 attempts/s, no node exceeded 5,300 messages/s and no request failed. The claims' p99 was 36 ms instead of 9 ms, on the same four cores.
+With 20 consumers that never read their replies it was 12 ms.
 
 ## Tests
 
 The simulator's consumers found no error in the merge. They showed that after a shard's loss of commits, an offer can appear without its return, which
 `docs/changes.md` states. They did not detect the mutation that skips the ReadIndex in 600 seeds, so a unit test does.
+
+A separate checker found that 6 of 100 pages directly after a deletion's reply had `has_more: false` without `deleted`: that reply waits only for the root. Shard 0 now reports more
+while its directory has a deletion that the consumer has not read.

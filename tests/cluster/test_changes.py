@@ -12,7 +12,7 @@ import pytest
 
 from api_clients import get_error
 from data_fixture import confirm_key, list_replicas, send_admin_request, wait_for_status
-from local_cluster import Cluster, wait_until
+from local_cluster import Cluster
 from test_data_fixture import start_fixture
 
 Change = dict[str, Any]
@@ -88,12 +88,9 @@ def test_deletion_replaces_the_unread_changes_of_its_sale(shared_cluster: Cluste
         cluster.claim_seats(sale, [f"order-{index}" for index in range(20)])
     send_admin_request(cluster, "POST", f"/{deleted_sale}/close")
     send_admin_request(cluster, "DELETE", f"/{deleted_sale}")
-
-    def read_deletion() -> list[Change]:
-        return read_changes(cluster, cursor, prefix=deleted_sale)[0]
-
-    assert [(change["key"], change["type"], change["seats"]) for change in wait_until(
-        read_deletion, "the deletion is in the feed")] == [(None, "deleted", [])]
+    changes, _ = read_changes(cluster, cursor, prefix=deleted_sale)
+    assert [(change["key"], change["type"], change["seats"]) for change in changes] == [
+        (None, "deleted", [])]
     changes, _ = read_changes(cluster, cursor, prefix=kept_sale, limit=7)
     assert sorted(change["seats"] for change in changes) == [[seat] for seat in range(1, 21)]
     assert {change["expires_at"] for change in changes} == {None}

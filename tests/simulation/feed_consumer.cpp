@@ -216,6 +216,9 @@ void FeedConsumer::check_replies(Step start) {
     return;
   }
   for (const auto& [name, sale] : cluster_.get_checker().get_sales()) {
+    require(!is_complete_ || !matches_sale(name) || !sale.deleted.is_known_before(start) ||
+                sales_[name].is_deleted,
+            "the feed has no more, but lacks the deletion of {}", name);
     // A deletion erases the changes that the consumer has not read.
     if (matches_sale(name) && !sale.delete_requested.is_known()) {
       for (const KeyHistory* key : sale.keys.list_values()) {

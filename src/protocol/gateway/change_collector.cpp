@@ -9,13 +9,16 @@ namespace tallytree {
 namespace {
 
 // A page that is this old, or has this many bytes, ends with the changes that it has.
-constexpr Duration kMaxCollectionTime = kRequestTimeout / 16;
-constexpr std::size_t kMaxPageSize = std::size_t{4} << 20U;
-// The first step takes this fraction of SizeLimits::page_step_size, so that many consumers that
-// are up to date read at once.
+constexpr Duration kMaxCollectionTime = kRequestTimeout / 8;
+constexpr std::size_t kMaxPageSize = std::size_t{12} << 20U;
+// While the gateway collects other pages, the first step takes this fraction of
+// SizeLimits::page_step_size, so that many consumers that are up to date read at once.
 constexpr std::uint32_t kFirstStepDivisor = 16;
+// Up to this many shards each answer with the whole size of a step. In a large tree a step takes
+// 20 ms, and with 512 KiB in all a consumer fell behind a tour.
+constexpr std::uint32_t kMaxStepFactor = 8;
 // A page of longer changes takes more steps.
-constexpr std::uint32_t kTypicalChangeSize = 160;
+constexpr std::uint32_t kTypicalChangeSize = 200;
 
 class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
  public:
@@ -56,7 +59,8 @@ class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
         task_, answer,
         [self = shared_from_this(), tick = decode<SyncAnswer>(answer.body).tick_count] {
           self->create_requests(tick);
-          self->start_step(self->runner_.get_size_limits().page_step_size / kFirstStepDivisor);
+          self->start_step(self->runner_.get_size_limits().page_step_size /
+                           (self->runner_.has_reserved_page() ? kFirstStepDivisor : 1));
         });
   }
 
@@ -110,7 +114,8 @@ class ChangeCollector : public std::enable_shared_from_this<ChangeCollector> {
     for (std::size_t index = 0; index < shards_.size(); ++index) {
       if (Shard& shard = shards_[index]; shard.has_more()) {
         shard.request.max_count = (count + shard_count - 1) / shard_count;
-        shard.request.max_size = task_->page_size / shard_count + 1;
+        shard.request.max_size =
+            task_->page_size * std::min(shard_count, kMaxStepFactor) / shard_count + 1;
         runner_.send_request(task_, get_shard_group(static_cast<std::uint8_t>(index)),
                              shard.request,
                              [self = shared_from_this(), &shard](const Answer& answer) {

@@ -93,6 +93,8 @@ class TaskRunner {
   // free. `task` keeps them until it finishes, or exchanges them in another call, which goes first.
   void reserve_page_size(const TaskPointer& task, std::uint32_t size, Step step);
 
+  [[nodiscard]] bool has_reserved_page() const { return page_size_ > 0 || !waiting_pages_.empty(); }
+
   // Returns false if the task has already finished.
   bool handle_answer(const Origin& origin, const Answer& answer);
   // Resumes the tasks that wait for the directory, and finishes the expired ones.

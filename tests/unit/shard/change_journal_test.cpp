@@ -70,6 +70,7 @@ class ChangeJournalTest : public testing::Test {
     const auto part = decode<JournalPart>(reading->part);
     request.start = JournalStart::kPosition;
     request.position = part.end;
+    has_more = part.has_more;
     std::vector<std::string> names;
     for (const StampedChange& stamped : unpack_list<StampedChange>(part.changes)) {
       const Change& change = stamped.change;
@@ -81,6 +82,7 @@ class ChangeJournalTest : public testing::Test {
   std::unique_ptr<ShardState> state = std::make_unique<ShardState>();
   SaleDirectory directory{Role::kShard};
   std::uint64_t deletion_version = 0;
+  bool has_more = false;
   JournalRequest request{.directory_version = kDirectoryVersion, .max_size = UINT32_MAX};
 };
 
@@ -174,6 +176,21 @@ TEST_F(ChangeJournalTest, EndsBeforeADeletionThatAnotherShardMayNotKnow) {
   EXPECT_THAT(read_changes(), ElementsAre("a"));
   request.directory_version = deletion_version;
   EXPECT_THAT(read_changes(), ElementsAre("b", "sale7"));
+}
+
+TEST_F(ChangeJournalTest, HasMoreUntilADeletionOfTheRootIsRead) {
+  apply_entry(NameDeletion{kSaleId, "sale7"});
+  EXPECT_THAT(read_changes(), IsEmpty());
+  EXPECT_FALSE(has_more);
+  store_sale(kSaleId, kDirectoryVersion, SaleState::kDeleted);
+  EXPECT_THAT(read_changes(), IsEmpty());
+  EXPECT_TRUE(has_more);
+  apply_entry(SeenTick{5}, DeleteLedger{kSaleId});
+  EXPECT_THAT(read_changes(), IsEmpty());
+  EXPECT_TRUE(has_more);
+  request.max_stamp = 5;
+  EXPECT_THAT(read_changes(), ElementsAre("sale7"));
+  EXPECT_FALSE(has_more);
 }
 
 TEST_F(ChangeJournalTest, EndsBeforeALaterStampAlsoAfterASnapshot) {

@@ -162,6 +162,16 @@ TEST_F(RequestServerTest, BlockThatWasGrantedBeforeItsPredecessorHasItsOwnTimer)
   EXPECT_EQ(sale.get_ledger().holds->find_refusal(1), Status::kExpired);
 }
 
+TEST_F(RequestServerTest, JournalStopsGrowingWhileMemoryIsFull) {
+  for (const bool is_full : {true, false}) {
+    context.is_memory_full = is_full;
+    (void)journal.flush();
+    context.entries.mark_due();
+    apply_entry(propose_entry({}));
+    EXPECT_EQ(state.get_journal().get_header().capacity, is_full ? 65'536 : 4'194'304);
+  }
+}
+
 TEST_F(RequestServerTest, ThrowsAtAnInvalidClaimOfTheCurrentFrame) {
   const Bytes request = encode(Request(ClaimRequest{kSaleId, 0, "a"}));
   EXPECT_THROW(server.handle_requests(kClaimOrigin, std::array{ByteView(request)}), DecodeError);

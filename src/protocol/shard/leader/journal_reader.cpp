@@ -73,6 +73,7 @@ class JournalReader {
     while (sequence_ < journal_.get_end_sequence() && try_read_record()) {
     }
     part_.end = journal_.create_position(sequence_ + (next_index_ != 0 ? 1 : 0), next_index_);
+    part_.has_more = part_.has_more || has_unread_deletion();
     part_.changes = {changes_.data(), size_};
     return JournalReading{encode(part_), scan_count_};
   }
@@ -238,6 +239,16 @@ class JournalReader {
   // here.
   [[nodiscard]] bool has_later_deletion() const {
     return source_.deletion_version > request_.directory_version;
+  }
+
+  // The reply to a deletion waits only for the root, so its record can be later than max_stamp, or
+  // not yet logged.
+  [[nodiscard]] bool has_unread_deletion() const {
+    return journal_.find_deletion(sequence_) != nullptr ||
+           std::ranges::any_of(journal_.get_header().sale_names, [this](const auto& prepared) {
+             const SaleRecord* sale = source_.directory.find_by_id(prepared.sale_id);
+             return sale != nullptr && sale->state == SaleState::kDeleted;
+           });
   }
 
   void advance_to(std::uint64_t sequence) {
