@@ -1,6 +1,8 @@
 """Exports from the data directories of stopped replicas."""
 
+import fcntl
 import hashlib
+import os
 import shutil
 from collections.abc import Callable
 from pathlib import Path
@@ -100,7 +102,10 @@ def test_unusable_directories_get_a_clear_error(plan_cluster: Callable[..., Clus
     data_directory = cluster.directory / "data"
     assert "is in use by another process" in get_error(cluster, sale, data_directory)
     cluster.kill_nodes()
+    reader_descriptor = os.open(data_directory / "root-0", os.O_RDONLY)
+    fcntl.flock(reader_descriptor, fcntl.LOCK_SH)
     assert "unknown_sale" in get_error(cluster, "other", data_directory)
+    os.close(reader_descriptor)
     assert "belongs to another node, cluster" in get_error(plan_cluster(), sale, data_directory)
     assert "must include a root replica" in get_error(cluster, sale, data_directory / "shard-0-0")
     assert "give only one" in get_error(cluster, sale, data_directory, data_directory / "root-0")

@@ -70,7 +70,8 @@ File lock_directory(const fs::path& path, bool may_create) {
     throw StorageError(fmt::format("data directory {} is not a directory", path.string()));
   }
   File directory = File::open_for_reading(absolute_path);
-  if (!directory.try_lock()) {
+  // Readers share the directory.
+  if (!directory.try_lock(may_create)) {
     throw StorageError(
         fmt::format("data directory {} is in use by another process", path.string()));
   }

@@ -101,8 +101,8 @@ void File::enable_direct_io() const {
   }
 }
 
-bool File::try_lock() const {
-  if (flock(descriptor_, LOCK_EX | LOCK_NB) == 0) {
+bool File::try_lock(bool is_exclusive) const {
+  if (flock(descriptor_, (is_exclusive ? LOCK_EX : LOCK_SH) | LOCK_NB) == 0) {
     return true;
   }
   if (errno != EWOULDBLOCK) {

@@ -46,8 +46,8 @@ class File {
   // Bypasses the page cache, if the file system supports that. Later reads and writes must have an
   // address, offset and size that are multiples of kBlockSize.
   void enable_direct_io() const;
-  // Returns false if another open file holds the exclusive lock.
-  [[nodiscard]] bool try_lock() const;
+  // Returns false if another open file holds a lock, and either lock is exclusive.
+  [[nodiscard]] bool try_lock(bool is_exclusive) const;
 
   // Precondition: the range is inside the file.
   void read_at(std::uint64_t offset, std::span<char> output) const;

@@ -42,7 +42,7 @@ std::optional<http::Problem> find_key_refusal(const Customer& customer, const Ba
     if (sale == nullptr || sale->state == SaleState::kDeleted || sale->tour != list.tour) {
       return create_refusal("this gateway knows no such sale in the customer token's tour");
     }
-    if (!has_holds(sale->settings)) {
+    if (sale->settings.hold_seconds == 0) {
       return create_refusal("a customer token needs a sale with hold_seconds");
     }
   }

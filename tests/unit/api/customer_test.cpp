@@ -29,7 +29,8 @@ class CustomerTest : public ApiTest {
     port.tours["world"].settings.max_per_customer = 4;
     port.tours["unlimited"] = {};
     add_sale("floor", "world", 60);
-    add_sale("final", "world", 0);
+    // A waitlist alone does not make an unpaid seat return.
+    add_sale("final", "world", 0).settings.waitlist_capacity = 10;
     add_sale("other", "unlimited", 60);
     add_sale("plain", "", 60);
     add_sale("deleted", "world", 60).state = SaleState::kDeleted;
