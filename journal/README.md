@@ -24,6 +24,9 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [delayed-claims](delayed-claims.md) | A delayed copy of a refused claim takes no seat | Yes |
 | [live-feed](live-feed.md) | Counts are pushed on the path to a subscriber | Yes |
 | [commit-waits](commit-waits.md) | No change of pacing, order or threads shortens a commit measurably | Yes |
+| [aligned-batches](aligned-batches.md) | A gateway sends once, just before each batch of its combiner | Yes |
+| [zero-filling-under-load](zero-filling-under-load.md) | A fast log keeps its prewritten segments while the disk has time for them | Yes |
+| [shard-count](shard-count.md) | The root commits the shard count, and reloads add and retire nodes | Yes |
 | [bugs-finished-sales-after-losses](bugs-finished-sales-after-losses.md) | A loss of commits stops finished sales too | Yes |
 | [independent-check-format-6](independent-check-format-6.md) | An independent check of format 6 | Its findings are fixed |
 
@@ -47,6 +50,10 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [gateway-lifecycle](gateway-lifecycle.md) | Gateways drain, and can be added and removed | Yes |
 | [closing-listeners](closing-listeners.md) | A listener closes without a reset or a capability | Yes |
 | [alarm-bound](alarm-bound.md) | A slow successor stays for the alarm; the limits of its bound | Yes |
+| [regions](regions.md) | The leaders gather in one zone, and timeouts follow the round trip | Yes |
+| [failover-phases](failover-phases.md) | Where the time of a silent failover goes | Yes |
+| [slow-syncs](slow-syncs.md) | The slowest disks that serve claims | Yes |
+| [offline-export](offline-export.md) | An export reads the directories of stopped replicas | Yes |
 
 ## Flow control and batching
 
@@ -58,6 +65,8 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [saturated-gateway](saturated-gateway.md) | A saturated gateway closes late connections and shortens its accept queue | Yes |
 | [flow-control](flow-control.md) | Leaders set the rate, and gateways refuse | From "One controller" on; the earlier sections describe 0.2.0 |
 | [admission](admission.md) | Queues follow the clients' timeouts, busy sales are refused first, and retries are scheduled | Yes |
+| [overload-recovery](overload-recovery.md) | An outage's backlog keeps its order, and confirmations and quiet sales have priority | Yes |
+| [completion-order](completion-order.md) | A client can take its results as they complete | Yes |
 | [overload-at-the-sell-out](overload-at-the-sell-out.md) | The filter ends an overload | Yes |
 | [starved-gateway](starved-gateway.md) | Late replies from a starved gateway | Partly: the failover timeouts are now measured |
 | [rounds](rounds.md) | Rounds instead of intervals | No: see batching.md |
@@ -85,6 +94,8 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [editing-sales](editing-sales.md) | `PATCH` edits a sale | Yes; inventory.md allows more edits |
 | [tours](tours.md) | A tour is a record in the directory, and its availability is encoded once per update | Yes |
 | [best-available](best-available.md) | The gateway walks a list of sales, and advances only on a final refusal. One claim passes all sold-out sales | Yes |
+| [change-feed](change-feed.md) | Each shard journals its changes, and any gateway merges them | Yes |
+| [customer-tokens](customer-tokens.md) | Browsers claim with signed tokens, and handshakes use several cores | Yes |
 | [holds](holds.md) | Returned seats go to a waitlist | Yes, with deferred expiry and partial offers |
 | [ledger-pages-and-expiry-promises](ledger-pages-and-expiry-promises.md) | Which promises of 0.3.0 about pages and expiry can be restored | Yes |
 | [deferred-expiry](deferred-expiry.md) | Expiry counts only the time in which a customer could act | Yes |
