@@ -81,6 +81,10 @@ void HttpConnection::handle_output(ByteView data, TrueTime arrival_time) {
     if (replies.empty()) {
       break;
     }
+    // A saturated gateway refuses a whole batch with one error.
+    if (replies.size() == 1 && replies.front().status == Status::kOverloaded) {
+      replies.resize(attempts.size(), KeyReply(replies.front()));
+    }
     require(replies.size() == attempts.size(), "a reply has {} results, expected {}",
             replies.size(), attempts.size());
     for (std::size_t index = 0; index < replies.size(); ++index) {
