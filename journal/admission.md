@@ -67,7 +67,7 @@ On three cores of a busy machine, three runs each, before the fair share followe
 
 | Kept | Reason |
 |-|-|
-| `RefusalLimiter` | Without it, the one run of `test_cluster_recovers_from_starvation_after_timeouts` failed. That run also calibrated a higher capacity, so the cause is open |
+| `RefusalLimiter` | Without it, the one run of `test_cluster_recovers_from_starvation_after_timeouts` failed. That run also calibrated a higher capacity, so the cause is open. [Deleted since](overload-recovery.md#deleted-and-kept) |
 | Trimming in gateways, combiners and leaders; the lowest recent limit; `kMaxGatewayClaimCount` | Not tried without. Each has [failing seeds or runs](flow-control.md) behind it, for clients whose long timeout leaves them to the quota |
 | The prior, and `kMinWindow` | See "The window" |
 

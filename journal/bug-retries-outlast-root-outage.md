@@ -12,4 +12,6 @@
 By calculation, cheaper refusals cannot meet the test's 4 s. An outage of 2 s at 60% of the capacity leaves a backlog that drains in 3 s at best, so an unlucky claim waits for 5 s.
 Admitting retries before new claims would bound that, but a gateway cannot tell them apart without remembering the refused keys. That is not built. A [longer `retry_after_ms`](bug-claims-unread-after-starvation.md) does not order them.
 
+A [longer queue after a stall](overload-recovery.md#the-order-of-a-backlog) now meets the bound in the simulator, and with real processes only while they have spare CPU time.
+
 **Test.** `test_cluster_recovers_from_root_outage_under_retries`, an expected failure.

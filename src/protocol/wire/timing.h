@@ -25,12 +25,6 @@ inline constexpr Duration kReceiptRetryInterval = kDeliveryTimeout / 10;
 // How often a shard leader drops the claims that have waited for longer than kRequestTimeout.
 inline constexpr Duration kClaimExpiryInterval = kRequestTimeout / 4;
 
-// A gateway that mostly waits for a core refuses one claim per this time. The refusals of 50 such
-// gateways take less than a tenth of a core.
-inline constexpr Duration kContendedRefusalInterval = 400us;
-// How long it then stops reading a connection. Its queue lasts longer, so no shard becomes idle.
-inline constexpr Duration kMaxRefusalDelay = kTargetDelay;
-
 // Reads.
 
 // The least time between two frames of a shard that carry only counts for reads.
@@ -239,7 +233,6 @@ inline constexpr Duration kOfferEventIntervalPerSale = kOfferEventInterval / 100
 static_assert(kTargetDelay < kMaxQueueDelay &&
               kMaxQueueDelay < kRequestTimeout - kMinRemainingTime);
 static_assert(kTargetDelay < kMinRemainingTime);
-static_assert(kTargetDelay + kMaxRefusalDelay < kMaxQueueDelay);
 // Queueing alone does not let a delivery time out.
 static_assert(2 * kTargetDelay < kDeliveryTimeout);
 // A healthy parent is never suspected, and a healthy child always counts as reachable.
