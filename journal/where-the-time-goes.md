@@ -31,6 +31,7 @@ And for the headroom, which needs 12 to 20 busy leaders and 40 generators, so mo
 15. Do three 8-core machines serve the tour through the Go library at 3 million attempts/s, and the rate that `plan` accepts for them?
 16. With a second thread per leader, short directory updates and one claim per list, what limits the tour, its headroom and best available? What does the loss of a leader's machine cost, and the change feed?
 17. At the peak, what do three regions cost, and the loss of the leaders' one? What do an outage of the whole root cost, and a machine that returns with an empty disk after 50 million keys?
+18. Alternating with 0.5.0 on the same machines, where do the on-sale and the tour stand now? Do larger pages let the change feed keep up, and what breaks at 200 million keys?
 
 ## Method
 
