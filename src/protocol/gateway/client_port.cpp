@@ -2,17 +2,21 @@
 
 namespace tallytree {
 
-ClaimState create_confirmed_state(const ClaimResult& grant, std::vector<SeatNumber> buffer) {
-  buffer.clear();
-  ClaimState state{.status = HoldStatus::kConfirmed,
-                   .quantity = grant.quantity,
-                   .seats = std::move(buffer),
-                   .granted_at = grant.granted_at,
-                   .expires_at = compute_expiry_time(grant.granted_at, grant.hold_seconds)};
+ClaimState create_confirmed_state(const ClaimResult& grant) {
+  ClaimState state;
+  assign_confirmed_state(grant, state);
+  return state;
+}
+
+void assign_confirmed_state(const ClaimResult& grant, ClaimState& state) {
+  state.status = HoldStatus::kConfirmed;
+  state.quantity = grant.quantity;
+  state.granted_at = grant.granted_at;
+  state.expires_at = compute_expiry_time(grant.granted_at, grant.hold_seconds);
+  state.seats.clear();
   for (SeatCount offset = 0; offset < grant.quantity; ++offset) {
     state.seats.emplace_back(grant.seat + offset);
   }
-  return state;
 }
 
 void ClientHandler::complete_claims(RequestToken token, ElementMask elements,

@@ -53,9 +53,10 @@ struct ClaimResult {
   std::uint32_t hold_seconds = 0;
 };
 
-// Returns the state of a first grant that is confirmed. It reuses the capacity of `buffer`.
-[[nodiscard]] ClaimState create_confirmed_state(const ClaimResult& grant,
-                                                std::vector<SeatNumber> buffer = {});
+// Returns the state of a first grant that is confirmed.
+[[nodiscard]] ClaimState create_confirmed_state(const ClaimResult& grant);
+// The same in place, for a `state` that is new or from an earlier call.
+void assign_confirmed_state(const ClaimResult& grant, ClaimState& state);
 
 enum class SaleExistence : std::uint8_t {
   kOptional,

@@ -70,13 +70,9 @@ class BatchHandler {
     if (action_ != KeyAction::kConfirm) {
       throw InvalidRequest(get_value_error());
     }
-    const std::string_view time_text = finish_string(text);
-    // The keys of one cut share their time.
-    if (time_text != std::exchange(previous_time_text_, time_text)) {
-      previous_time_ = parse_timestamp(time_text);
-    }
-    element.expires_at = previous_time_.value_or(0);
-    return check_condition(previous_time_.has_value(), kInvalidExpiresAt);
+    const std::optional<WallTime> time = parse_timestamp(finish_string(text));
+    element.expires_at = time.value_or(0);
+    return check_condition(time.has_value(), kInvalidExpiresAt);
   }
   // As in JSON Schema, 2.0 is an integer.
   bool on_double(double number, Text /*text*/, error_code& /*error*/) {
@@ -202,8 +198,6 @@ class BatchHandler {
   bool is_in_array_ = false;
   bool has_copies_ = false;
   Bytes partial_string_;
-  std::string_view previous_time_text_;
-  std::optional<WallTime> previous_time_;
 };
 
 }  // namespace

@@ -30,7 +30,7 @@ void visit_success(KeyAction action, const KeyResult& result, const Visitor& vis
     return visit(result);
   }
   thread_local ClaimState state;
-  state = create_confirmed_state(result.claim, std::move(state.seats));
+  assign_confirmed_state(result.claim, state);
   visit(KeyResult{result.claim, &state});
 }
 
@@ -60,9 +60,9 @@ void write_shared_fields(const KeyResult& result, Writer& writer) {
   return claim.sale_index ? split_sale_list(sale).value().sales.at(*claim.sale_index) : sale;
 }
 
-// `result` is a success.
+// `result` is a success. A parameter by value would copy the writer's buffer.
 template <class Writer>
-[[gnu::flatten]] void write_claim(std::string_view sale, const KeyResult& result, Writer writer) {
+[[gnu::flatten]] void write_claim(std::string_view sale, const KeyResult& result, Writer&& writer) {
   const std::optional<std::uint64_t> number = get_first_number(result);
   writer.add_text("sale", get_result_sale(sale, result.claim));
   if (result.state != nullptr) {

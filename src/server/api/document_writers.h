@@ -22,25 +22,24 @@ class JsonDocumentWriter {
   explicit JsonDocumentWriter(Bytes& output) : output_(output) {}
 
   [[gnu::always_inline]] void add_text(std::string_view name, std::string_view text) {
-    add_name(name) << "\"" << text << "\"";
+    add_field(name, "\"", text, "\"");
   }
   [[gnu::always_inline]] void add_number(std::string_view name,
                                          std::optional<std::uint64_t> number) {
-    number ? add_name(name) << *number : add_name(name) << "null";
+    number ? add_field(name, *number) : add_field(name, "null");
   }
   [[gnu::always_inline]] void add_time(std::string_view name, std::optional<WallTime> time) {
     time ? add_text(name, format_timestamp(*time)) : add_number(name, std::nullopt);
   }
-  void add_boolean(std::string_view name, bool value) {
-    add_name(name) << (value ? "true" : "false");
-  }
+  void add_boolean(std::string_view name, bool value) { add_field(name, value ? "true" : "false"); }
   void add_true(std::string_view name) { add_boolean(name, true); }
   void add_key(std::string_view name, std::string_view key) {
-    add_name(name).move_text(output_);
+    add_field(name);
+    buffer_.move_text(output_);
     http::append_json_string(key, output_);
   }
   void add_seats(std::string_view name, std::span<const SeatNumber> seats) {
-    add_name(name) << "[";
+    add_field(name, "[");
     for (const SeatNumber& seat : seats) {
       buffer_ << (&seat == seats.data() ? "" : ",") << seat.get_value();
       buffer_.move_long_text(output_);
@@ -50,8 +49,10 @@ class JsonDocumentWriter {
   void finish_document() { (buffer_ << "}").move_text(output_); }
 
  private:
-  [[gnu::always_inline]] TextBuffer<1024>& add_name(std::string_view name) {
-    return buffer_ << (std::exchange(is_empty_, false) ? "{\"" : ",\"") << name << "\":";
+  template <class... Piece>
+  [[gnu::always_inline]] void add_field(std::string_view name, const Piece&... value) {
+    buffer_.append_pieces(std::string_view(std::exchange(is_empty_, false) ? "{" : ",", 1), "\"",
+                          name, "\":", value...);
   }
 
   Bytes& output_;
@@ -66,12 +67,15 @@ class RespDocumentWriter {
       : output_(output), version_(version), begin_index_(output.size()) {}
 
   [[gnu::always_inline]] void add_text(std::string_view name, std::string_view text) {
-    add_name(name) << "$" << text.size() << "\r\n" << text << "\r\n";
+    add_field(name, "$", text.size(), "\r\n", text, "\r\n");
   }
   [[gnu::always_inline]] void add_number(std::string_view name,
                                          std::optional<std::uint64_t> number) {
-    number ? add_name(name) << ":" << *number << "\r\n"
-           : add_name(name) << (version_ == resp::Version::kResp3 ? "_\r\n" : "$-1\r\n");
+    if (number) {
+      add_field(name, ":", *number, "\r\n");
+    } else {
+      version_ == resp::Version::kResp3 ? add_field(name, "_\r\n") : add_field(name, "$-1\r\n");
+    }
   }
   [[gnu::always_inline]] void add_time(std::string_view name, std::optional<WallTime> time) {
     time ? add_text(name, format_timestamp(*time)) : add_number(name, std::nullopt);
@@ -80,9 +84,9 @@ class RespDocumentWriter {
   void add_true(std::string_view name) { add_boolean(name, true); }
   void add_key(std::string_view name, std::string_view key) { add_text(name, key); }
   void add_seats(std::string_view name, std::span<const SeatNumber> seats) {
-    add_name(name) << "*" << seats.size() << "\r\n";
+    add_field(name, "*", seats.size(), "\r\n");
     for (const SeatNumber seat : seats) {
-      buffer_ << ":" << seat.get_value() << "\r\n";
+      buffer_.append_pieces(":", seat.get_value(), "\r\n");
       buffer_.move_long_text(output_);
     }
   }
@@ -97,9 +101,10 @@ class RespDocumentWriter {
   }
 
  private:
-  [[gnu::always_inline]] TextBuffer<1024>& add_name(std::string_view name) {
+  template <class... Piece>
+  [[gnu::always_inline]] void add_field(std::string_view name, const Piece&... value) {
     ++field_count_;
-    return buffer_ << "$" << name.size() << "\r\n" << name << "\r\n";
+    buffer_.append_pieces("$", name.size(), "\r\n", name, "\r\n", value...);
   }
 
   Bytes& output_;

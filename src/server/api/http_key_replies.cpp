@@ -2,10 +2,9 @@
 
 #include <array>
 #include <boost/container/static_vector.hpp>
-#include <charconv>
-#include <limits>
 #include <tuple>
 
+#include "base/decimal.h"
 #include "server/api/claim_documents.h"
 #include "server/api/errors.h"
 #include "server/api/key_replies.h"
@@ -155,20 +154,19 @@ void append_outcome(const KeyResult& result, KeyAction action, Bytes& output) {
 // pointer stays in a register.
 [[gnu::flatten]] void append_result_list(const BatchResults& results, OutcomeTable& table,
                                          Bytes& output) {
-  constexpr std::size_t kMaxNumberSize = std::numeric_limits<SeatCount>::digits10 + 1;
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only the written part is read.
-  std::array<char, kMaxBatchSize * sizeof("[999,4294967295,31],") + kMaxNumberSize> text;
+  std::array<char, kMaxBatchSize * sizeof("[999,4294967295,31],") + kMaxDecimalSize> text;
   char* end = text.data();
   for (ElementId index = 0, count = results.size(); index < count; ++index) {
     const KeyResult& result = results[index];
     *end++ = '[';
-    end = std::to_chars(end, end + kMaxNumberSize, table.add_result(result)).ptr;
+    end = write_decimal(end, table.add_result(result));
     if (result.is_success()) {
       *end++ = ',';
-      end = std::to_chars(end, end + kMaxNumberSize, get_first_number(result)).ptr;
+      end = write_decimal(end, get_first_number(result));
       if (result.claim.sale_index) {
         *end++ = ',';
-        end = std::to_chars(end, end + kMaxNumberSize, *result.claim.sale_index).ptr;
+        end = write_decimal(end, *result.claim.sale_index);
       }
     }
     *end++ = ']';
@@ -179,10 +177,10 @@ void append_outcome(const KeyResult& result, KeyAction action, Bytes& output) {
 
 void append_index_list(std::span<const std::uint16_t> indexes, Bytes& output) {
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only the written part is read.
-  std::array<char, kMaxBatchSize * sizeof("999,")> text;
+  std::array<char, kMaxBatchSize * sizeof("999,") + kMaxDecimalSize> text;
   char* end = text.data();
   for (const std::uint16_t index : indexes) {
-    end = std::to_chars(end, text.data() + text.size(), index).ptr;
+    end = write_decimal(end, index);
     *end++ = ',';
   }
   output.append(R"("indexes":[)").append(text.data(), end - 1).append("],");

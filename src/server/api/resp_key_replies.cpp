@@ -26,16 +26,19 @@ void write_error_element(const ClaimResult& claim, resp::ReplyWriter& writer) {
 }
 
 // Omits `sale` if it is empty.
-void write_seat_range(ByteView sale, const ClaimResult& claim, resp::ReplyWriter& writer) {
+[[gnu::flatten]] void append_seat_range(ByteView sale, const ClaimResult& claim, Bytes& output) {
   const auto expires_at = compute_expiry_time(claim.granted_at, claim.hold_seconds);
-  writer.add_array_header((expires_at ? 3 : 2) + (sale.empty() ? 0 : 1));
+  TextBuffer<256> text;
+  text.append_pieces("*", (expires_at ? 3U : 2U) + (sale.empty() ? 0U : 1U), "\r\n");
   if (!sale.empty()) {
-    writer.add_string(get_result_sale(sale, claim));
+    const ByteView name = get_result_sale(sale, claim);
+    text.append_pieces("$", name.size(), "\r\n", name, "\r\n");
   }
-  writer.add_integer(claim.seat).add_integer(claim.quantity);
+  text.append_pieces(":", claim.seat, "\r\n:", claim.quantity, "\r\n");
   if (expires_at) {
-    writer.add_string(format_timestamp(*expires_at));
+    text.append_pieces("$", kTimestampSize, "\r\n", format_timestamp(*expires_at), "\r\n");
   }
+  text.move_text(output);
 }
 
 constexpr bool has_sale_names(RespShape shape) { return shape >= RespShape::kNamedSeatRange; }
@@ -60,7 +63,7 @@ void append_reply(const BatchResults& results, Bytes& output) {
     } else if (kShape == RespShape::kSeat && status == Status::kGranted) {
       writer.add_integer(result.claim.seat);
     } else if (status == Status::kGranted) {
-      write_seat_range(sale, result.claim, writer);
+      append_seat_range(sale, result.claim, output);
     } else if (kShape != RespShape::kDocument && status == Status::kSoldOut) {
       kShape == RespShape::kSeat ? writer.add_null() : writer.add_null_array();
     } else if (encoding.is_list) {

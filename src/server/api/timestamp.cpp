@@ -3,14 +3,18 @@
 #include <algorithm>
 #include <array>
 #include <chrono>
+#include <cstring>
 #include <utility>
+
+#include "base/decimal.h"
 
 namespace tallytree {
 namespace {
 
 constexpr WallTime kMicrosecondsPerSecond = 1'000'000;
 constexpr WallTime kMaxWallTime = 253'402'300'800 * kMicrosecondsPerSecond - 1;
-constexpr std::size_t kFractionSize = 6;
+// Of "2030-05-01T09:00".
+constexpr std::size_t kMinuteSize = 16;
 // A prime, so that no usual hold_seconds makes the two times of a reply share an entry.
 constexpr WallTime kCachedSecondCount = 31;
 
@@ -60,37 +64,24 @@ void write_digits(char* output, std::size_t digit_count, std::uint32_t number) {
   }
 }
 
-}  // namespace
-
-// A confirmation's reply has two times, and those of a batch are up to hold_seconds apart.
-// Formatting each with fmt would cost more than the rest of that reply.
-[[gnu::noinline]] std::string_view format_timestamp(WallTime time) {
-  namespace chrono = std::chrono;
-  struct CachedSecond {
-    WallTime second = -1;
-    std::array<char, kTimestampSize + 1> text{"0000-00-00T00:00:00.000000Z"};
-  };
-  static thread_local std::array<CachedSecond, kCachedSecondCount> cache;
-  time = std::clamp<WallTime>(time, 0, kMaxWallTime);
-  const WallTime second = time / kMicrosecondsPerSecond;
-  auto& [cached_second, text] = cache[second % kCachedSecondCount];
-  if (std::exchange(cached_second, second) != second) {
-    const chrono::sys_seconds point{chrono::seconds(second)};
-    const auto day = chrono::floor<chrono::days>(point);
-    const chrono::year_month_day date(day);
-    const chrono::hh_mm_ss clock(point - day);
-    write_digits(text.data(), 4, static_cast<int>(date.year()));
-    write_digits(&text[5], 2, static_cast<unsigned>(date.month()));
-    write_digits(&text[8], 2, static_cast<unsigned>(date.day()));
-    write_digits(&text[11], 2, clock.hours().count());
-    write_digits(&text[14], 2, clock.minutes().count());
-    write_digits(&text[17], 2, clock.seconds().count());
+// Returns the microseconds since the start of the minute if `text` has the size and the ending of
+// format_timestamp, such as ":59.000000Z".
+std::optional<WallTime> parse_minute_offset(std::string_view text) {
+  if (text.size() != kTimestampSize || text[16] != ':' || text[19] != '.' || text[26] != 'Z') {
+    return std::nullopt;
   }
-  write_digits(&text[20], kFractionSize, time % kMicrosecondsPerSecond);
-  return {text.data(), kTimestampSize};
+  WallTime offset = 0;
+  bool has_only_digits = true;
+  for (const std::size_t index : {17, 18, 20, 21, 22, 23, 24, 25}) {
+    const auto digit = static_cast<unsigned char>(text[index] - '0');
+    has_only_digits &= digit <= 9;
+    offset = 10 * offset + digit;
+  }
+  return has_only_digits && offset < 60 * kMicrosecondsPerSecond ? std::optional(offset)
+                                                                 : std::nullopt;
 }
 
-[[gnu::flatten]] std::optional<WallTime> parse_timestamp(std::string_view text) {
+[[gnu::flatten]] std::optional<WallTime> parse_date_time(std::string_view text) {
   namespace chrono = std::chrono;
   FieldReader reader(text);
   const chrono::year_month_day date{chrono::year(reader.read_number("", 4, 9999)),
@@ -122,6 +113,58 @@ void write_digits(char* output, std::size_t digit_count, std::uint32_t number) {
     return std::nullopt;
   }
   return time.count();
+}
+
+}  // namespace
+
+// A confirmation's reply has two times, and those of a batch are up to hold_seconds apart.
+// Formatting each with fmt would cost more than the rest of that reply.
+[[gnu::noinline]] const char* format_timestamp_characters(WallTime time) {
+  namespace chrono = std::chrono;
+  struct CachedSecond {
+    WallTime second = -1;
+    std::array<char, kTimestampSize + 1> text{"0000-00-00T00:00:00.000000Z"};
+  };
+  static thread_local std::array<CachedSecond, kCachedSecondCount> cache;
+  time = std::clamp<WallTime>(time, 0, kMaxWallTime);
+  const WallTime second = time / kMicrosecondsPerSecond;
+  auto& [cached_second, text] = cache[second % kCachedSecondCount];
+  if (std::exchange(cached_second, second) != second) {
+    const chrono::sys_seconds point{chrono::seconds(second)};
+    const auto day = chrono::floor<chrono::days>(point);
+    const chrono::year_month_day date(day);
+    const chrono::hh_mm_ss clock(point - day);
+    write_digits(text.data(), 4, static_cast<int>(date.year()));
+    write_digits(&text[5], 2, static_cast<unsigned>(date.month()));
+    write_digits(&text[8], 2, static_cast<unsigned>(date.day()));
+    write_digits(&text[11], 2, clock.hours().count());
+    write_digits(&text[14], 2, clock.minutes().count());
+    write_digits(&text[17], 2, clock.seconds().count());
+  }
+  // Six digits replace the two leading zeros, and "Z" follows.
+  const std::uint64_t ending =
+      format_eight_digits(time % kMicrosecondsPerSecond) >> 16U | std::uint64_t{'Z'} << 48U;
+  std::memcpy(&text[20], &ending, sizeof(ending));
+  return text.data();
+}
+
+std::optional<WallTime> parse_timestamp(std::string_view text) {
+  // Confirmations return the texts of format_timestamp, and consecutive ones share their minute.
+  struct CachedMinute {
+    WallTime time = 0;
+    std::array<char, kMinuteSize + 1> text{"1970-01-01T00:00"};
+  };
+  static thread_local CachedMinute cache;
+  const std::optional<WallTime> offset = parse_minute_offset(text);
+  if (offset && std::memcmp(text.data(), cache.text.data(), kMinuteSize) == 0) {
+    return cache.time + *offset;
+  }
+  const std::optional<WallTime> time = parse_date_time(text);
+  if (offset && time) {
+    cache.time = *time - *offset;
+    text.copy(cache.text.data(), kMinuteSize);
+  }
+  return time;
 }
 
 }  // namespace tallytree

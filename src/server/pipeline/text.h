@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/decimal.h"
 #include "base/invariant.h"
 
 namespace tallytree {
@@ -39,23 +40,28 @@ inline std::optional<std::uint64_t> parse_unsigned(std::string_view text, std::u
 template <std::size_t kCapacity>
 class TextBuffer {
  public:
-  [[gnu::always_inline]] TextBuffer& operator<<(std::string_view text) {
-    TALLYTREE_ASSERT(text.size() <= kCapacity - size_);
-    std::memcpy(bytes_.data() + size_, text.data(), text.size());
-    size_ += text.size();
+  // Each piece is text or an unsigned number. One call checks the capacity once, and lets the
+  // compiler merge adjacent constant pieces.
+  template <class... Piece>
+  [[gnu::always_inline]] TextBuffer& append_pieces(const Piece&... pieces) {
+    TALLYTREE_ASSERT(size_ + (get_max_size(pieces) + ...) <= bytes_.size());
+    char* end = bytes_.data() + size_;
+    ((end = write_piece(end, pieces)), ...);
+    size_ = static_cast<std::size_t>(end - bytes_.data());
     return *this;
   }
-
-  TextBuffer& operator<<(std::uint64_t number) {
-    const auto result = std::to_chars(bytes_.data() + size_, bytes_.data() + kCapacity, number);
-    TALLYTREE_ASSERT(result.ec == std::errc());
-    size_ = static_cast<std::size_t>(result.ptr - bytes_.data());
-    return *this;
+  [[gnu::always_inline]] TextBuffer& operator<<(std::string_view text) {
+    return append_pieces(text);
+  }
+  [[gnu::always_inline]] TextBuffer& operator<<(std::uint64_t number) {
+    return append_pieces(number);
   }
 
   [[nodiscard]] std::string_view get_text() const { return {bytes_.data(), size_}; }
   // Appends the text to `output`, and empties this buffer.
-  void move_text(Bytes& output) { output.append(bytes_.data(), std::exchange(size_, 0)); }
+  void move_text(Bytes& output) {
+    output.append(bytes_.data(), hide_bound(std::exchange(size_, 0)));
+  }
   // Does so if under half of the capacity is free.
   void move_long_text(Bytes& output) {
     if (size_ > kCapacity / 2) {
@@ -64,7 +70,29 @@ class TextBuffer {
   }
 
  private:
-  std::array<char, kCapacity> bytes_;
+  // Returns `size`. g++ compiles a copy whose size has a known bound to `rep movsq`, which takes
+  // several times as long as memcpy for short text.
+  [[gnu::always_inline]] static std::size_t hide_bound(std::size_t size) {
+    if (__builtin_constant_p(size) == 0) {
+      asm("" : "+r"(size));
+    }
+    return size;
+  }
+
+  [[gnu::always_inline]] static std::size_t get_max_size(std::string_view text) {
+    return text.size();
+  }
+  static std::size_t get_max_size(std::uint64_t /*number*/) { return kMaxDecimalSize; }
+  [[gnu::always_inline]] static char* write_piece(char* output, std::string_view text) {
+    std::memcpy(output, text.data(), hide_bound(text.size()));
+    return output + text.size();
+  }
+  [[gnu::always_inline]] static char* write_piece(char* output, std::uint64_t number) {
+    return write_decimal(output, number);
+  }
+
+  // The margin covers the unused digits of three numbers in one call.
+  std::array<char, kCapacity + 3 * kMaxDecimalSize> bytes_;
   std::size_t size_ = 0;
 };
 

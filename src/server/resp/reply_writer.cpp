@@ -1,7 +1,8 @@
 #include "server/resp/reply_writer.h"
 
 #include <array>
-#include <charconv>
+
+#include "base/decimal.h"
 
 namespace tallytree::resp {
 
@@ -40,8 +41,8 @@ ReplyWriter& ReplyWriter::add_line(char type, std::string_view text) {
 }
 
 ReplyWriter& ReplyWriter::add_number(char type, std::uint64_t value) {
-  std::array<char, 24> line{type};
-  char* end = std::to_chars(&line[1], &line[21], value).ptr;
+  std::array<char, kMaxDecimalSize + 4> line{type};
+  char* end = write_decimal(&line[1], value);
   *end++ = '\r';
   *end++ = '\n';
   output_.append(line.data(), static_cast<std::size_t>(end - line.data()));

@@ -13,6 +13,19 @@ TEST(TimestampTest, RoundTripsAcrossCacheBoundaries) {
   }
 }
 
+TEST(TimestampTest, ValidatesATextWhoseMinuteIsCached) {
+  ASSERT_EQ(parse_timestamp("2027-01-15T08:00:01.000002Z"), 1'800'000'001'000'002);
+  EXPECT_EQ(parse_timestamp("2027-01-15T08:00:59.987654Z"), 1'800'000'059'987'654);
+  EXPECT_EQ(parse_timestamp("2027-01-15T08:00:00.5+01:00"), 1'799'996'400'500'000);
+  for (const char* text :
+       {"2027-01-15T08:00:60.000000Z", "2027-01-15T08:00:0x.000000Z", "2027-01-15T08:00:00.00000/Z",
+        "2027-01-15T08:00-00.000000Z", "2027-01-15T08:00:00,000000Z", "2027-01-15T08:00:00.0000000",
+        "2027-01-15T08:60:00.000000Z", "2027-01-15T08:60:00.000000Z"}) {
+    EXPECT_EQ(parse_timestamp(text), std::nullopt) << text;
+  }
+  EXPECT_EQ(parse_timestamp("2027-01-15T08:01:00.000000Z"), 1'800'000'060'000'000);
+}
+
 TEST(TimestampTest, ParsesOffsetsAndFractions) {
   EXPECT_EQ(parse_timestamp("2027-01-15t08:00:00z"), 1'800'000'000'000'000);
   EXPECT_EQ(parse_timestamp("2027-01-15T13:30:00.5+05:30"), 1'800'000'000'500'000);
