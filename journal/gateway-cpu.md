@@ -40,6 +40,44 @@ All but the last item of the last row took ten quiet gateways from 17,800 to 13,
 | The tour | 14.6, 16.0, 15.4 | 14.2, 14.5, 13.1 |
 | One plain sale | 7.8, 8.4, 7.6 | 7.4, 7.8, 7.9 |
 
+## Replies, changed records and sale lists
+
+The old and the new binary ran at the same time on the same 8 cores of the busy Zen 5, with LTO. It has no instruction counter. Two runs of one binary differed by up to 35%, so the figures are ratios within a pair, or shares of a profile.
+
+`valkey-comparison-tour` with 2 gateways and 300,000 claims/s. Each row includes the earlier ones:
+
+| Change | The gateways' user time, against the start |
+|-|-|
+| Numbers without a branch per digit (`base/decimal.h`); one copy per grant; `parse_timestamp` caches the minute, which took it from 3.6 to 1.3% | 0.94, 0.97, 1.00, 0.98 |
+| No `rep movsq`; the writer by reference; a confirmation's state in place | 0.89, 0.85, 0.94, 0.89 |
+| One capacity check per field instead of one per piece; a shorter path for numbers below 100 | 0.86, 0.84 |
+
+The first row gained little, because its simpler check gave g++ a bound on each copy's size, and g++ then emits `rep movsq`: 4% of the profile. The same instruction had always copied the writer's 1 KiB buffer for each confirmation, which was 1.4%.
+In a profile of all roles, no other function has over 0.2% in such instructions, so we changed no compiler option. With the kernel's part, the gateways' time fell by 10 and 11%. HTTP shares these functions, and was not timed.
+
+12 quiet gateways with 4,200 claims/s each, in four pairs. The totals of these pairs do not resolve such gains:
+
+| Change | Load | Share before | After |
+|-|-|-|-|
+| An update prefetches all of its changed records before it stores one | 5,000 offers/s | 4.0, 5.0, 5.2, 5.3% | 1.8, 1.8, 1.6, 1.7% |
+| A sale list and a round prefetch their filters; a batch finds its sales in a pass of its own | Best available | 12.3, 13.1, 12.6, 12.2% | 10.4, 11.6, 11.0, 10.4% |
+| Also prefetching a record's tour fields in `find_by_names`. Not adopted | Best available | 4.4 to 5.6% | 4.8 to 5.5% |
+| No window for a lane without unsent requests. Not adopted | Best available | 2.4 to 2.8% | 2.2 to 2.8% |
+
+One of 24 quiet gateways below 2 combiners, with 8 shards, makes these system calls:
+
+| Call | Per second | Kernel's share of the profile |
+|-|-|-|
+| `epoll_wait` | 815 | 8.3%, with the scheduler |
+| `recvmsg` | 710 | 6.9% |
+| `sendto` | 625 | 10.1% |
+| `timerfd_settime` | 330 | 1.3% |
+| `poll`, before seats are written | 65 | 0.2% |
+| `pread`, for the wait for a core | 45 | 0.5% |
+
+We removed none. A deferring wakeup needs its second `epoll_wait` to find the clients. Leaving those unread until the batch's time, or keeping a timer that has moved a little, changes when requests are answered.
+The flushes take another 12%, and no source line of them has 0.5%. They appear to be the first cache miss on each object, which a test for "nothing to do" would take too.
+
 ## What 1,000 sales cost
 
 With the same holds, quantities and confirmations, and only grants, 1,000 sales cost a gateway this many times as much as one. These are single runs at 60,000 to 120,000 claims/s on the busy machine.
@@ -78,4 +116,4 @@ A busy gateway takes about 1.5 µs per attempt on the Zen 3. The kernel has 35% 
 We estimate the floor at 0.3 µs: about 90 bytes to decrypt and parse, one SipHash, and five cache misses that overlap.
 
 The next step would be one reply record for a connection's consecutive single requests. Their separate records, locks and completions are about 12% of the profile.
-A quiet gateway still decodes and stores three whole records per sale, with several allocations each.
+A gateway with subscribers still copies the whole record for each event. In large batches, the copies of bytes take 14%, spread over ten callers.

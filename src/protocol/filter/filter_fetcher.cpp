@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
-#include <boost/container/static_vector.hpp>
+#include <boost/container/small_vector.hpp>
 #include <utility>
 
 #include "base/bit_mask.h"
@@ -65,14 +65,19 @@ std::uint64_t FilterFetcher::filter_sealed_claims(std::span<const FilteredClaim>
                                                   std::uint64_t candidates) {
   // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only those of filtered_claims are used.
   std::array<const WinnerFilter*, kMaxRequestRunCount> filters;
+  // NOLINTNEXTLINE(cppcoreguidelines-pro-type-member-init): only those of candidates are used.
+  std::array<Sale*, kMaxRequestRunCount> sales;
+  visit_bits(candidates, [&](unsigned index) {
+    const auto entry = sales_.find(claims[index].record->id);
+    sales[index] = entry == sales_.end() ? nullptr : &entry->second;
+  });
   std::uint64_t counted_claims = 0;
   std::uint64_t filtered_claims = 0;
   visit_bits(candidates, [&](unsigned index) {
-    const auto entry = sales_.find(claims[index].record->id);
-    if (entry == sales_.end() || !entry->second.has_started) {
+    if (sales[index] == nullptr || !sales[index]->has_started) {
       return;
     }
-    Sale& sale = entry->second;
+    Sale& sale = *sales[index];
     ++sale.claim_count;
     counted_claims |= create_mask(index, 1);
     if (sale.transfer_index != kNoTransfer) {
@@ -175,6 +180,13 @@ TimePoint FilterFetcher::get_deadline(TimePoint now) const {
   }
   // A request that has completed since the flush can make its queue due at once.
   return deadline > now ? deadline : now + kMinChunkInterval;
+}
+
+void FilterFetcher::prefetch_filter(SaleId sale_id, std::uint8_t shard) const {
+  if (const auto entry = sales_.find(sale_id);
+      entry != sales_.end() && shard < entry->second.stores.size()) {
+    prefetch_object(entry->second.stores[shard].get_filter());
+  }
 }
 
 bool FilterFetcher::has_filter_blocks(SaleId sale_id, std::uint8_t shard) const {
@@ -340,7 +352,7 @@ std::vector<SaleId> FilterFetcher::select_sales(std::uint8_t shard, TimePoint no
   const std::uint64_t shard_bit = create_mask(shard, 1);
   ShardQueue& queue = queues_[shard];
   const Transfer* first = nullptr;
-  std::vector<const Transfer*> selection;
+  boost::container::small_vector<const Transfer*, kMaxRequestRunCount> selection;
   const auto split = transfers_.begin() +
                      static_cast<std::ptrdiff_t>(std::min(queue.next_index, transfers_.size()));
   for (const auto part :
@@ -362,7 +374,9 @@ std::vector<SaleId> FilterFetcher::select_sales(std::uint8_t shard, TimePoint no
   }
   queue.next_index = static_cast<std::size_t>(first - transfers_.data()) + 1;
   std::ranges::stable_sort(selection, std::greater(), &Transfer::rank);
-  std::vector<SaleId> sale_ids{first->sale_id};
+  std::vector<SaleId> sale_ids;
+  sale_ids.reserve(std::min(selection.size() + 1, kMaxRequestRunCount));
+  sale_ids.push_back(first->sale_id);
   for (const Transfer* transfer : selection) {
     if (transfer != first && sale_ids.size() < kMaxRequestRunCount) {
       sale_ids.push_back(transfer->sale_id);
@@ -375,6 +389,10 @@ std::vector<FilterRequest> FilterFetcher::select_requests(std::uint8_t shard,
                                                           std::span<const SaleId> sale_ids,
                                                           TimePoint now) {
   std::vector<FilterRequest> requests;
+  requests.reserve(sale_ids.size());
+  for (const SaleId sale_id : sale_ids) {
+    prefetch_filter(sale_id, shard);
+  }
   std::uint32_t round_block_count = 0;
   for (const SaleId sale_id : sale_ids) {
     Sale& sale = sales_.at(sale_id);

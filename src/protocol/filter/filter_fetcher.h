@@ -87,6 +87,8 @@ class FilterFetcher {
 
   // Returns the updates since the previous call.
   [[nodiscard]] FilterUpdates take_updates() { return std::exchange(updates_, {}); }
+  // Lets the cache misses of has_filter_blocks overlap for several sales.
+  void prefetch_filter(SaleId sale_id, std::uint8_t shard) const;
   // Returns whether any block of that shard's filter has arrived.
   [[nodiscard]] bool has_filter_blocks(SaleId sale_id, std::uint8_t shard) const;
   // Returns whether every block of that shard's filter has arrived.

@@ -134,7 +134,14 @@ const SaleRecord* BestAvailable::select_sale(const ResolvedList& list, const Bat
     if (!has_filter(*record, options)) {
       return record;
     }
-    shard = shard ? *shard : select_key_shard(*record, element.key);
+    if (!shard) {
+      shard = select_key_shard(*record, element.key);
+      for (const SaleRecord* listed_record : list.records) {
+        if (listed_record != nullptr) {
+          filters_.prefetch_filter(listed_record->id, *shard);
+        }
+      }
+    }
     if (filters_.has_filter_blocks(record->id, *shard)) {
       key_hash = key_hash ? *key_hash : hash_claim_key(record->hash_key, element.key);
       if (!filters_.find_refusal(*record, *key_hash, shard, options)) {

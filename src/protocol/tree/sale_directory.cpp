@@ -88,6 +88,14 @@ const SaleRecord* SaleDirectory::store_record(SaleRecord record) {
   return stored.get();
 }
 
+void SaleDirectory::prefetch_records(std::span<const SaleChange> changes) const {
+  for (const SaleChange& change : changes) {
+    if (const auto position = by_id_.find(change.sale_id); position != by_id_.end()) {
+      prefetch_object(*position->second);
+    }
+  }
+}
+
 const SaleRecord* SaleDirectory::store_change(const SaleChange& change) {
   const auto position = by_id_.find(change.sale_id);
   StoredRecord* record = position == by_id_.end() ? nullptr : position->second.get();

@@ -85,6 +85,8 @@ class SaleDirectory {
   const SaleRecord* store_record(SaleRecord record);
   // The same for a short change. Also returns nullptr for an unknown sale. Throws DecodeError.
   const SaleRecord* store_change(const SaleChange& change);
+  // Lets the cache misses of store_change overlap for all of `changes`.
+  void prefetch_records(std::span<const SaleChange> changes) const;
   // Returns false if the directory has this version or a later one.
   bool store_tour(const TourRecord& record);
   // Removes deleted sales from a part of an update and stores them ahead of the rest, so that a

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 #include <utility>
 
 #include "protocol/wire/packed_list.h"
@@ -12,6 +13,10 @@ namespace {
 
 // Bounds the lanes that have no quota, and those of a combiner whose children ignore theirs.
 constexpr std::size_t kMaxPendingCount = 4 * std::size_t{kMaxWindow};
+
+// Holds the changes of a typical directory update without an allocation.
+template <class Element>
+using ChangeList = boost::container::small_vector<Element, 64>;
 
 std::vector<NodeId> list_parents(const TreeConfig& config) {
   std::vector<NodeId> parents;
@@ -355,7 +360,7 @@ void Uplink::abandon_parent(ParentIndex index, GroupMask groups) {
 void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
   directory_.extract_deletions(
       update, [this](const SaleRecord& record) { handler_.handle_sale_change(record); });
-  std::vector<const SaleRecord*> changed_records;
+  ChangeList<const SaleRecord*> changed_records;
   DirectoryUpdate changes = link.assemble_update(update);
   std::erase_if(changes.tours,
                 [this](const TourRecord& tour) { return !directory_.store_tour(tour); });
@@ -364,12 +369,16 @@ void Uplink::apply_directory_update(ParentLink& link, DirectoryUpdate& update) {
       changed_records.push_back(stored);
     }
   }
-  std::vector<const SaleRecord*> offering_records;
-  visit_packed_list<SaleChange>(update.changes, [&](const SaleChange& change) {
+  ChangeList<SaleChange> sale_changes;
+  visit_packed_list<SaleChange>(update.changes,
+                                [&](const SaleChange& change) { sale_changes.push_back(change); });
+  directory_.prefetch_records({sale_changes.data(), sale_changes.size()});
+  ChangeList<const SaleRecord*> offering_records;
+  for (const SaleChange& change : sale_changes) {
     if (const SaleRecord* stored = directory_.store_change(change)) {
       (change.state ? changed_records : offering_records).push_back(stored);
     }
-  });
+  }
   if (update.version) {
     directory_.advance_version(*update.version);
     directory_.fail_forgotten_sales(
