@@ -53,7 +53,8 @@ The old and the new binary ran at the same time on the same 8 cores of the busy 
 | One capacity check per field instead of one per piece; a shorter path for numbers below 100 | 0.86, 0.84 |
 
 The first row gained little, because its simpler check gave g++ a bound on each copy's size, and g++ then emits `rep movsq`: 4% of the profile. The same instruction had always copied the writer's 1 KiB buffer for each confirmation, which was 1.4%.
-In a profile of all roles, no other function has over 0.2% in such instructions, so we changed no compiler option. With the kernel's part, the gateways' time fell by 10 and 11%. HTTP shares these functions, and was not timed.
+In a profile of all roles, no other function has over 0.2% in such instructions, so we changed no compiler option. With the kernel's part, the gateways' time fell by 10 and 11%. With HTTP batches it fell by 5, 5, 9 and 8%.
+All of these runs include the prefetches below.
 
 12 quiet gateways with 4,200 claims/s each, in four pairs. The totals of these pairs do not resolve such gains:
 
@@ -61,7 +62,8 @@ In a profile of all roles, no other function has over 0.2% in such instructions,
 |-|-|-|-|
 | An update prefetches all of its changed records before it stores one | 5,000 offers/s | 4.0, 5.0, 5.2, 5.3% | 1.8, 1.8, 1.6, 1.7% |
 | A sale list and a round prefetch their filters; a batch finds its sales in a pass of its own | Best available | 12.3, 13.1, 12.6, 12.2% | 10.4, 11.6, 11.0, 10.4% |
-| Also prefetching a record's tour fields in `find_by_names`. Not adopted | Best available | 4.4 to 5.6% | 4.8 to 5.5% |
+| `find_by_names` also prefetches a record's tour fields | Best available | 4.4 to 5.6% | 4.8 to 5.5% |
+| The same | Busy gateways, HTTP batches | 9.4, 10.1, 9.3% | 7.4, 7.6, 7.6% |
 | No window for a lane without unsent requests. Not adopted | Best available | 2.4 to 2.8% | 2.2 to 2.8% |
 
 One of 24 quiet gateways below 2 combiners, with 8 shards, makes these system calls:

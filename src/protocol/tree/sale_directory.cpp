@@ -40,7 +40,7 @@ void SaleDirectory::find_by_names(std::span<const std::string_view> names,
     records[index] = position == by_name_.end() ? nullptr : position->second;
     if (records[index] != nullptr) {
       prefetch_address(position->first.data());
-      prefetch_members(position->second->id, position->second->opening_count);
+      prefetch_members(position->second->id, position->second->seat_lengths);
     }
   }
   for (std::size_t index = 0; index < names.size(); ++index) {
