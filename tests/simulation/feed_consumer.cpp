@@ -177,7 +177,7 @@ void FeedConsumer::apply_change(const Change& change) {
     const auto holder = sale.live_holders.find(seat);
     const bool is_free = holder == sale.live_holders.end();
     // A key that has returned its seats can still be voided, and a shard can have lost a return.
-    require(is_free || context_.has_lost_data ||
+    require(is_free || (context_.has_lost_data && change.type != kGranted) ||
                 (holder->second == &key ? !is_grant : change.type == kVoided),
             "seat {} of {} is {} by {} before its return", seat, name, get_type_name(change.type),
             change.key);

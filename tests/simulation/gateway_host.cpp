@@ -467,9 +467,8 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
       fmt::format("{}.{}", get_operation_name(request->operation), result.status));
   OperationResult renumbered = result;
   if (result.status == Status::kIndeterminate && find_sale_name(request->operation) == nullptr) {
-    require(
-        token <= last_fallible_token_.value_or(token) || get_context().scenario.has_single_fault(),
-        "request #{} for a tour got {}", token, result.status);
+    require(token <= last_fallible_token_.value_or(token), "request #{} for a tour got {}", token,
+            result.status);
     renumbered.status = Status::kUnavailable;
   } else if (result.status == Status::kIndeterminate) {
     const std::string* sale = find_changed_sale(request->operation);

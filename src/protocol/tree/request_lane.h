@@ -197,6 +197,7 @@ void RequestLane::submit_set(const Origin& origin, MemberMask members,
     ++count;
     size += get_encoded_size(LengthPrefixed{kTag, create_request(index)});
   });
+  TALLYTREE_ASSERT(count > 0);
   const std::size_t offset = requests_.size();
   add_slot({.origin = origin,
             .deadline = deadline,

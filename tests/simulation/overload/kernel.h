@@ -149,7 +149,6 @@ class Kernel {
   std::vector<int> free_descriptors_;
   std::deque<SocketPointer> accept_queue_;
   std::size_t max_accept_queue_size_ = 0;
-  // The instance that watches the sockets. The event loop's other one has no simulated descriptor.
   // The instance with all sockets, and the one with only those of Urgency::kPreferred.
   int epoll_ = -1;
   int preferred_epoll_ = -1;

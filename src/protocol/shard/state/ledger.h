@@ -87,7 +87,6 @@ struct Ledger {
     prefetch_address(this);
     prefetch_address(&journal);
     prefetch_address(&changes);
-    prefetch_address(&journal);
   }
 
   // These three require that `index` is in the allocated prefix.
