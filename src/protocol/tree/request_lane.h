@@ -8,6 +8,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/invariant.h"
 #include "protocol/tree/lane_admission.h"
 #include "protocol/tree/origin.h"
 
