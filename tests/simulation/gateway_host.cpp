@@ -467,8 +467,11 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
       fmt::format("{}.{}", get_operation_name(request->operation), result.status));
   OperationResult renumbered = result;
   if (result.status == Status::kIndeterminate && find_sale_name(request->operation) == nullptr) {
-    require(token <= last_fallible_token_.value_or(token), "request #{} for a tour got {}", token,
-            result.status);
+    // A new leader gets the request again, and its first copy may have taken effect.
+    const bool is_resent = get_context().scenario.has_single_fault() &&
+                           get_context().sum_terms() != request->start_term_sum;
+    require(token <= last_fallible_token_.value_or(token) || is_resent,
+            "request #{} for a tour got {}", token, result.status);
     renumbered.status = Status::kUnavailable;
   } else if (result.status == Status::kIndeterminate) {
     const std::string* sale = find_changed_sale(request->operation);
