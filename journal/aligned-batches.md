@@ -33,3 +33,4 @@ The first column is the sum of the four stages that the change affects, near the
 In the tour, that time was 9.1 ms before, and 7.0 to 7.7 in three of four aligned runs; the fourth had 9.6.
 
 **The gain is 1.5 ms, half of our estimate,** because the 20 gateways of a machine now wake together and need the margin. It costs the gateways a timer wakeup: 3% more CPU time in the on-sale and 7% in the tour, against 12% less at the combiners of the on-sale.
+[Five later pairs](where-the-time-goes.md#format-7-latency-headroom-and-losses) showed no effect on the granted p99, in either direction, beyond the noise.

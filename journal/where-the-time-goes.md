@@ -243,5 +243,109 @@ The tables below are of the second `tour` with its limit in set E, and of the wh
     No number of shards that we tried sustains 3 million grants/s with their confirmations: 12 shards on 12 machines reach 2.6 million.
 11. The machines: in set F, the builds with and without the controller are equal in two of three pairs. In the third, a gateway machine had 50% steal time instead of 16.
 
-**What stands in the way** is one thread per shard, the three commits in series, and the ordered replies that pass the slowest shard's delay to every claim. Untried: replies in the order of their completion for batches and the libraries,
-a second thread for a leader's confirmations, and short directory updates for changes of state.
+At that point, one thread per shard, the three commits in series and the ordered replies stood in the way.
+
+## Format 7: latency, headroom and losses
+
+The method is the same, with 1 to 2.5 s of load unless a row says otherwise, and each letter is another set of machines. *Before* is the last build of the previous section. *Now* has [aligned batches](aligned-batches.md),
+[zero-filling under load](zero-filling-under-load.md), the [writer thread](writer-thread.md), short directory updates and the change feed's journal; its sets differ by later fixes. In every set, the worst gateway machine lost 28 to 74% of its time
+to the hypervisor and the worst shard machine up to 64%. No node exceeded 17,800 messages/s. Unless a note says otherwise, the history passed `check` and no claim was refused or failed. *Unordered* is [completion order](completion-order.md).
+Cells are the granted p50 / p99 in ms.
+
+| Set | Load; shards | Build | Runs | Notes |
+|-|-|-|-|-|
+| K | `on-sale-peak`; 6 and 4, alternating | 0.5.0 | 29 / 48, 29 / 46, 39 / 71 | Sold-out p99 88, 102, 75 |
+| | | Now | 34 / 85, 29 / 48, 54 / 105 | 46, 32, 47 |
+| M | The same; 6 | 0.5.0 | 34 / 57, 39 / 65, 35 / 53 | 107, 68, 57. Slowest claims 221, 149, 126 |
+| | | Now | 34 / 59, 40 / 87, 31 / 84 | 44, 67, 84. Slowest 114, 150, 189. 36 to 38 cores |
+| N | The same; 6 | 0.5.0 | 25 / 58, 33 / 59, 44 / 76, 35 / 61, 38 / 150 | |
+| | | Now | 60 / 129, 24 / 42, 26 / 48, 72 / 133, 41 / 80 | A shard machine lost 45% in the two worst |
+| | | Without aligned batches | 37 / 68, 36 / 83, 27 / 43, 30 / 69, 29 / 90† | Also with hardly any zero-filling: 30 / 55, 25 / 61 |
+| K | `tour`; 8 and 6, alternating | Before | 66 / 133, 62 / 107, 50 / 96 | Busiest leader 81 to 85% |
+| | | Now | 65 / 127, 57 / 104, 54 / 89 | 77 to 86%, with two shards fewer |
+| M | `tour`; 8, alternating | Before | 41 / 110, 72 / 140, 43 / 133 | 63 to 71%. 8,071 refusals in the last |
+| | | Now | 44 / 108, 57 / 104, 42 / 82 | 54 to 60% |
+| | Plain tour; 6 | 0.5.0 | 101 / 242† | |
+| E | `tour`; 8 | Before; now; unordered | 40 / 86; 42 / 98; 38 / 117 | Unordered on 6 shards: 37 / 88 |
+| E, M | 10,000 sales, unordered; 8 and 12 | Now | 70 / 528; 51 / 108 | 60,165 refusals on 8. In a third run, generators were not ready |
+| A, E | The tour at 10 million/s; 20 and 16 | Before; now, unordered | 110 / 225†; 64 / 129 | Before, 6 million/s on 12 shards had 73 / 129† |
+| F, K | `tour-best-available`, unordered; 8 | Now | 68 / 256†, 62 / 589 | It had a p50 of 1,496. The busiest gateways now wait for their cores |
+| K | `tour-sustained`, 5 s; 12 | Now | 93 / 1,906 | 639,013 refusals, and some claims failed |
+| A | 10 and 20 million grants/s; 12 | Before | 65 / 111; 326 / 611 | 629,666 refusals at 20 |
+| C, E | 20 million grants/s, unordered; 12 | Now | 159 / 1,692†, 170 / 1,661†; 88 / 426 | 6 million refusals in each of the first two, and 437,460 |
+| M | 10 million grants/s for 20 s, unordered; 12 | Now | 62 / 145 at the median machine | 200 million keys in 1.05 GB per replica. No refusal; **not checked** |
+| E, K | `tour` with a consumer of the change feed | Now | 39 / 85, 65 / 121 | It read 182,000 and, with larger pages, 364,000 changes/s, and fell 11.6 and 3.5 s behind |
+
+The first set's tables were lost, apart from the generators' own: on its median machine the on-sale had 32 / 45 with 6 shards, 31 / 43 with 4, 28 / 48 with 3 and 28 / 84 with 2, and 0.5.0 had 29 / 46 with 6.
+
+| Fault in `tour` | Slowest claim, ms | Notes |
+|-|-|-|
+| A shard leader's machine stops for 2 s | 207, 452†, 229 | Followers noticed after 50 to 57 ms |
+| The root leader's | 317, 2,393†, 517, 200 | The timeout had grown to 272 ms in the second, whose cluster was already overloaded. In the third the election had ended after 90 ms, and the rest is not explained |
+| The whole root stops for 2 s | 7,951† | No claim failed. `check` reported the alarms that the outage delayed, and nothing else |
+| A machine returns with an empty disk, in the on-sale after 50 million keys | 380† | It had caught up after 3.8 s. The p99 per 10 ms was 132 then, and 115 to 126 before |
+| Three regions, 20, 50 and 70 ms apart, without a fault | 859† | 179 / 388 with `leader_zones` and 203 / 477 without; the limit is 60 to 110. That set was the slowest, and had 67 / 236 without any delay in its run with a fault |
+| The leaders' region stops | Infinite† | Two generators in the other regions had 0.1 and 0.6% of their grants fail, after refusals. Their alarms took under 0.9 s |
+
+Three 8-core machines with 9 gateways and 3 shards, and four for the clients:
+
+| Load | Granted p50 / p99 |
+|-|-|
+| The tour through the Go library at 1, 1.8 and 3 million attempts/s | 25 / 42 to 124; 52 / 190; overloaded, with a p99 of 4 s |
+| The same at 1.1 million grants/s, each confirmed | 51 / 133 |
+| `tour-compact` at 1.8 million/s; at 3 million, with 6 gateways on other machines | 99 / 179†; 185 / 937 |
+| `compact-on-sale` at 3 million/s, with 3 gateways | 37 / 67 |
+
+The tables below are of the last `tour` in set M, its best.
+
+| Stage, ms | Near p50 | Near p99 | The limit |
+|-|-|-|-|
+| The generator's write wait, and the reply's socket | 1.8 | 3.9 | 1.2 |
+| From the request's socket until it leaves the combiner | 6.6 | 14.7 | 2.2 |
+| To the shard and back, and the combiner's wait for the other shards | 6.9 | 14.8 | 1.8 |
+| Commit of the keys | 5.6 | 5.9 | 2.3 |
+| Shard to root and back | 4.0 | 5.2 | 1.5 |
+| Commit of the cut | 4.5 | 7.3 | 2.0 |
+| Commit of the block | **6.9** | 7.9 | 0 |
+| Behind an earlier reply of the connection | 5.5 | **22.5** | 0 |
+| Total | 41.7 | 82.2 | 11.0 |
+
+| Gateway machines, ms | Half | 90% | The last |
+|-|-|-|-|
+| Granted p50 | 40 | 49 | 62 |
+| Granted p99 | 70 | 83 | 106 |
+| The last grant, from the first claim | 2,132 | 2,157 | 2,175 |
+| The slowest alarm, from its sale's sell-out | 110 | 119 | 139 |
+
+| Until 90% had their last grant | % user / kernel / disk wait / steal / idle | MB/s sent | The busiest event loop, % | Cores in all event loops |
+|-|-|-|-|-|
+| Gateway machines | 16 / 17 / 0 / 12 / 54 | 18 | 11; a combiner's 29 | 39; the combiners' 8.8 |
+| Shard machines | 6 / 17 / 6 / 14 / 57 | 15 | 60 | 6.5 |
+| Root machines | 5 / 22 / 5 / 25 / 43 | 19 | 36 | 0.8 |
+
+12. **At 20 million grants/s the shards' machines break first, and in the tour the root:** its commit takes 12 to 19 ms at 10 million attempts/s. The on-sale is no faster with fewer shards. Its gateways take 26 of its 37 cores, about half of that in the kernel.
+13. All three. A machine with three replicas then needs 330 MB/s of new memory, and the hypervisor supplies 370 to 470. It receives 150 MB/s, and the tunnel's round trip grows from 1.4 to 2.1 ms at 100 and it ends at 300. And [each sync committed the file system's journal](zero-filling-under-load.md). A reserve of 400 MiB of memory, filled for only a few seconds, gained nothing.
+14. 1.5 ms, and nothing beyond the noise. Their own entries have the runs.
+15. No: 1 million attempts/s meet 50 ms on two of four client machines, and 3 million saturate the servers, which then spend 14% on the library's new connections. The clients took 5 to 9 µs per claim. `plan` accepts 2.2 million requests/s over many sales there and 3.2 million for one, and both were served.
+16. No thread is saturated any more. The last machines were slower ones, with 48 and 58% steal time. Completion order removes its stage from the median, but not from the p99, which belongs to the slow shard's own claims.
+17. Of the targets, only those for the returning machine and the root's outage are met.
+18. **The on-sale is not faster than with 0.5.0.** Its p99 was worse in 8 of 11 pairs, with medians of 84 and 59, while its sold-out p99 was better in 10. Switching off aligned batches did not close that difference, and one build's p99 varied by a factor of 3, so the cause is open.
+    The new generator also polls `/v1/usage`, which the old one does not. Nothing broke at 200 million keys. More than 903 nodes were not tried.
+
+**What stands in the way** is now mostly waiting: ten crossings of the network and three syncs in series, each of which a contended hypervisor lengthens, and a p99 that belongs to the slowest one or two of 55 machines.
+Untried: overlapping the block's commit, which [gains at most 10%](commit-waits.md) in one region and a fifth across regions; fewer bytes per key in the log and in memory; and fewer system calls per round of a gateway.
+
+## On one quiet machine
+
+32 cores without steal time, alternating with 0.5.0. Every history passed its check.
+
+| Load | 0.5.0, or Valkey | Now |
+|-|-|-|
+| One shard, 1,000 sales with holds, overloaded: million claims/s | 0.30, 0.28, 0.27 | 1.08, 1.03, 1.12 |
+| A load that nothing was tuned to: 400,000/s on one shard, 600 sales of skew 0.7, 1 to 6 seats, keys of up to 90 bytes, 25% releases, single RESP requests. Granted p99, ms | 3,295; 2,527; 2,549 | 20, 19, 17 |
+| `tour-compact`: granted p99, ms | | 519 with 26 refusals, 73, 83 |
+| The tour against Valkey: claims per CPU second | 64,000; 65,000; 67,000 | 133,000; 159,000; 156,000 |
+| One sale against Valkey: the same | 204,000; 221,000; 231,000 | 662,000; 621,000; 602,000 |
+| TLS connections per second on six cores; per core-second | | 10,900; 11,900; 10,400. 2,220; 2,370; 2,140 |
+
+The tour has 2.4 times Valkey's claims per CPU second, where the aim is 10. It takes 6.4 µs per claim with its confirmation, in 13 processes, and was not saturated, so that includes the cost of its rounds. Valkey's replicas only replay the script's writes.
