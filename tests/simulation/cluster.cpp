@@ -49,6 +49,7 @@ Cluster::Cluster(Context& context, const GatewayFactory& create_gateway)
           [this] { return get_shard_wall_time(); }),
       groups_(1 + context.scenario.nodes.front().shard_count) {
   context.sum_terms = [this] { return sum_terms(); };
+  context.sum_root_terms = [this] { return sum_terms() - sum_shard_terms(); };
   for (const TreeConfig& config : context.scenario.nodes) {
     add_host(config, create_gateway);
   }

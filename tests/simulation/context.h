@@ -64,6 +64,7 @@ struct Context {
   Statistics statistics;
   // Set by the Cluster.
   std::function<std::uint64_t()> sum_terms;
+  std::function<std::uint64_t()> sum_root_terms;
   // By host and id.
   std::map<std::pair<int, std::uint64_t>, std::weak_ptr<char>> shared_segments;
   // The root replicas whose wall clock has been wrong at some time.

@@ -64,6 +64,15 @@ const std::string* find_changed_sale(const Operation& operation) {
       operation);
 }
 
+std::uint64_t sum_start_terms(const Operation& operation, const Context& context) {
+  if (std::holds_alternative<CreateTour>(operation) ||
+      std::holds_alternative<EditTour>(operation) ||
+      std::holds_alternative<ControlTour>(operation)) {
+    return context.sum_root_terms();
+  }
+  return find_changed_sale(operation) == nullptr ? 0 : context.sum_terms();
+}
+
 // The Checker numbers every sale's seats from 1, so these remove the offset of first_seat.
 void remove_offset(ClaimResult& result, SeatCount offset) {
   result.seat -= result.status != Status::kWaitlisted && result.quantity > 0 ? offset : 0;
@@ -255,7 +264,7 @@ void GatewayHost::submit_operation(const Operation& operation, OperationCallback
       Request{.start_time = get_active_time(),
               .operation = std::make_unique<StartedOperation>(StartedOperation{
                   checker_.begin_operation(operation), operation, std::move(callback),
-                  find_changed_sale(operation) == nullptr ? 0 : get_context().sum_terms()})});
+                  sum_start_terms(operation, get_context())})});
   if (const auto* lookup = std::get_if<LookUpKey>(&operation)) {
     submit_element(KeyAction::kLookUp, {lookup->sale, lookup->key});
   } else if (const auto* change = std::get_if<ChangeHold>(&operation)) {
@@ -469,7 +478,8 @@ void GatewayHost::complete_operation(RequestToken token, const OperationResult& 
   if (result.status == Status::kIndeterminate && find_sale_name(request->operation) == nullptr) {
     // A new leader gets the request again, and its first copy may have taken effect.
     const bool is_resent = get_context().scenario.has_single_fault() &&
-                           get_context().sum_terms() != request->start_term_sum;
+                           request->start_term_sum != 0 &&
+                           get_context().sum_root_terms() != request->start_term_sum;
     require(token <= last_fallible_token_.value_or(token) || is_resent,
             "request #{} for a tour got {}", token, result.status);
     renumbered.status = Status::kUnavailable;

@@ -95,7 +95,7 @@ class GatewayHost : public NodeHost, public ClientHandler {
     Step start = 0;
     Operation operation;
     OperationCallback callback;
-    // 0 unless the operation changes a sale.
+    // Of all groups for a change of a sale, of the root for one of a tour, and otherwise 0.
     std::uint64_t start_term_sum = 0;
   };
   struct OpenBatch {

@@ -136,7 +136,7 @@ class JournalReader {
     if (keys.ledger == nullptr && has_later_deletion()) {
       return end_part(record.get_stamp(), true);
     }
-    if (!keys.records.empty() && !try_read_keys(record, keys)) {
+    if (keys.ledger != nullptr && !keys.records.empty() && !try_read_keys(record, keys)) {
       return false;
     }
     ++scan_count_;
