@@ -160,6 +160,7 @@ Each `bug-*.md` records one bug: the check that found it, its symptom and cause,
 | [simulation](simulation.md) | A deterministic simulation of the whole cluster | Yes |
 | [fault-tests](fault-tests.md) | Fault tests with an independent checker | Yes |
 | [independent-check-tours](independent-check-tours.md) | Recorded histories and directed scenarios check the limit and best available | Yes |
+| [independent-check-format-7](independent-check-format-7.md) | Recorded histories check the change feed, customer tokens and resizing | Yes |
 | [fuzzing](fuzzing.md) | A fuzzer for each source of outside bytes | Yes |
 | [load-generator](load-generator.md) | An open-loop generator and its checker | Yes |
 | [valkey-comparison](valkey-comparison.md) | Valkey is compared at equal durability | The method; cpu-per-claim.md has later figures |

@@ -66,7 +66,8 @@ SaleReading OwnerState::read_sale(SaleId sale_id) const {
       .settings = record.settings,
       .granted = granted,
       .unconfirmed =
-          granted - get_ledger(sale_id).deliveries.count_prefix(LedgerIndex(granted)).acknowledged};
+          granted - get_ledger(sale_id).deliveries.count_prefix(LedgerIndex(granted)).acknowledged,
+      .shard_count = record.shard_count};
 }
 
 Answer OwnerState::find_answer(const ClaimRequest& claim) const {

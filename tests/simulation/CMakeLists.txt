@@ -153,6 +153,10 @@ if(NOT TALLYTREE_SANITIZERS)
            COMMAND cluster_simulation --mode zones --replicas 5 --seed 550)
   set_tests_properties(simulation.known_zones_latency PROPERTIES PASS_REGULAR_EXPRESSION
                        " granted p99 per attempt was [789][0-9][0-9] ms\n")
+  add_test(NAME simulation.known_recovery_goodput
+           COMMAND cluster_simulation --mode recovery --seed 55)
+  set_tests_properties(simulation.known_recovery_goodput PROPERTIES PASS_REGULAR_EXPRESSION
+                       " goodput was 8[5-9]% of the capacity ")
   # The first slow sync starts late in a period of SyncComparison, and ends in the next.
   add_test(NAME simulation.slow_leader_seed_1502
            COMMAND cluster_simulation --mode slow_leader --seed 1502)

@@ -136,6 +136,17 @@ TEST_F(HoldLedgerTest, TimesAnOfferFromTheEventForItsLastPosition) {
   EXPECT_EQ(get_claim("pair").status, kExpired);
 }
 
+TEST_F(HoldLedgerTest, CountsAPositionAfterTheLastOneOfAReadAsWaiting) {
+  grant_numbers("first", 1, kPositionBase + 4);
+  grant_numbers("second", 1, kPositionBase + 5);
+  apply_operation(AssignSeats{kSaleId, 0, {{0, 4, 8}, {1, 5, 9}}, time});
+  for (const SeatCount last_position : {3U, 4U, 5U}) {
+    const HoldCounts counts = get_ledger().holds->count_prefix(2, last_position);
+    EXPECT_EQ(counts[kOffered], last_position - 3);
+    EXPECT_EQ(counts[kWaiting], 5 - last_position);
+  }
+}
+
 TEST_F(HoldLedgerTest, OffersAnIncompleteEntryWhatItHasAndVacatesTheRest) {
   grant_numbers("trio", 3, kPositionBase + 4);
   apply_operation(AssignSeats{kSaleId, 0, {{0, 4, 8}}, time});

@@ -69,13 +69,18 @@ class ShardNodeTest : public testing::Test {
   void run_for(Duration duration) {
     for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
       for (auto& [id, host] : hosts) {
-        host.store.complete_all_writes();
+        if (!are_root_disks_stalled || id.role != Role::kRoot) {
+          host.store.complete_all_writes();
+        }
         (void)host.node->flush(now);
         for (const auto& [peer, frame] : std::exchange(host.sent_frames, {})) {
-          if (peer == kGateway) {
-            receive_answers(frame);
-          } else {
+          if (peer != kGateway) {
             hosts.at(peer).node->handle_frame(id, frame, now);
+          } else if (id.role == Role::kShard) {
+            receive_answers(frame);
+          } else if (const auto update = Decoder(frame).read<DownHeader>().directory_update;
+                     update && !update->records.empty()) {
+            sale = update->records.front();
           }
         }
       }
@@ -93,15 +98,30 @@ class ShardNodeTest : public testing::Test {
     }
   }
 
-  // Sends `run_count` full runs in one frame, and waits for the immediate answers.
-  void send_claims(std::size_t run_count, Duration remaining_time) {
-    const Bytes request = encode(encode(Request(ClaimRequest{1, 1, "key"})));
-    Bytes requests;
-    for (std::size_t index = 0; index < kMaxRequestRunCount; ++index) {
-      requests += request;
+  void create_sale() {
+    const Bytes request = encode(encode(Request(CreateRequest{"sale", {.capacity = 100'000'000}})));
+    for (auto& [id, host] : hosts) {
+      if (id.role == Role::kRoot && host.node->is_leader()) {
+        host.node->handle_connect(kGateway, now);
+        host.node->handle_frame(
+            kGateway,
+            encode(UpHeader{.frame_number = 1, .is_active = true, .shard_count = 1}) +
+                encode(RequestRun{get_request_lane(kRootGroup), 0, 1000, request}),
+            now);
+      }
     }
+    run_for(100ms);
+  }
+
+  // Sends `run_count` full runs of new keys in one frame, and waits for the immediate answers.
+  void send_claims(std::size_t run_count, Duration remaining_time) {
     Bytes frame = encode(UpHeader{.frame_number = ++frame_number, .is_active = true});
     for (std::size_t index = 0; index < run_count; ++index, sequence += kMaxRequestRunCount) {
+      Bytes requests;
+      for (std::size_t offset = 0; offset < kMaxRequestRunCount; ++offset) {
+        const std::string key = std::to_string(sequence + offset);
+        requests += encode(encode(Request(ClaimRequest{sale.id, 1, key, sale.opening_count})));
+      }
       frame += encode(RequestRun{get_request_lane(get_shard_group(0)), sequence,
                                  static_cast<std::uint16_t>(remaining_time / 1ms), requests});
     }
@@ -114,8 +134,10 @@ class ShardNodeTest : public testing::Test {
   ReplicaNode* leader = nullptr;
   std::uint64_t frame_number = 0;
   SequenceNumber sequence = 0;
+  SaleRecord sale{.id = 1};
   LaneQuota quota;
   std::size_t refused_count = 0;
+  bool are_root_disks_stalled = false;
 };
 
 TEST_F(ShardNodeTest, RefusesClaimsWithoutTimeForTheirAnswer) {
@@ -137,6 +159,18 @@ TEST_F(ShardNodeTest, RefusesTheBacklogBeyondItsLimit) {
   send_claims((get_max_backlog_count(quota) + excess_count) / kMaxRequestRunCount, kRequestTimeout);
   EXPECT_GT(refused_count, excess_count / 2);
   EXPECT_LE(refused_count, excess_count);
+}
+
+TEST_F(ShardNodeTest, LogsLittleMoreThanItsWindowWhileTheRootCannotCommit) {
+  create_sale();
+  are_root_disks_stalled = true;
+  // The window grows once, when the leader has measured its rate.
+  for (int round = 0; round < 2; ++round) {
+    send_claims(3 * quota.window / 2 / kMaxRequestRunCount, kRequestTimeout);
+    run_for(250ms);
+  }
+  EXPECT_GE(leader->get_status().stored_key_count, quota.window);
+  EXPECT_LE(leader->get_status().stored_key_count, quota.window * 3 / 2);
 }
 
 }  // namespace
