@@ -7,7 +7,7 @@ No customer exceeded a limit, no key got two grants, and two further runs each d
 | Finding | Cause | Test |
 |-|-|-|
 | A customer token took confirmed seats without payment | A waitlist without `hold_seconds` counted as holds | `CustomerTest` |
-| `has_more` was false before `deleted` had been read, and during a deletion a page could omit acknowledged grants | A page did not wait for a deletion that had already erased keys | `change_feed_test.cpp` |
+| `has_more` was false before `deleted` had been read, and during a deletion a page could omit acknowledged grants | A page did not wait for a deletion that had already erased keys | `HasMoreUntilADeletionOfTheRootIsRead` |
 | Two offline exports of one directory excluded each other | Readers took the exclusive lock | `test_offline_export.py` |
 
 Not covered: link delay, TLS clients, five replicas, the libraries, clock skew, the root's data loss, and a missing alarm.
