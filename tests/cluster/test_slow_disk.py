@@ -55,12 +55,14 @@ def test_slow_leader_hands_over(cluster, role, delay_ms):
 @pytest.mark.parametrize("delay_ms", [30, 400])
 def test_leader_stays_when_every_disk_is_slow(cluster, delay_ms):
     replicas = cluster.list_nodes("shard")
+    # With a file for each replica, a stall between two writes would slow only the leader's disk.
+    delay_path = cluster.directory / "shared-delay"
+    for node_id in replicas:
+        (cluster.directory / str(cluster.processes[node_id].pid)).symlink_to(delay_path)
     with ClaimLoad(cluster, retried_statuses=(429, 503)):
-        for node_id in replicas:
-            set_sync_delay(cluster, node_id, delay_ms)
+        delay_path.write_text(str(delay_ms))
         time.sleep(3)
-        for node_id in replicas:
-            set_sync_delay(cluster, node_id, 0)
+        delay_path.unlink()
     for node_id in replicas:
         log = cluster.get_log_path(node_id).read_text()
         assert HANDOVER_MESSAGE not in log and "its sync outlasted" not in log
