@@ -33,7 +33,8 @@ def run_nginx(http_directives: str, address: tuple[str, int], directory: Path) -
             wait_until(lambda: is_listening(address), "nginx listens")
             yield
         finally:
-            process.terminate()
+            # Without a master process, nginx misses a SIGTERM that arrives just before it polls.
+            process.kill()
 
 
 @contextmanager
